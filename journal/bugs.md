@@ -223,3 +223,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **An observer could miss the block that suspended its member or replaced its key,** and so never give that block's receipts. For a moment a relay showed the member's new state with the old final height, and ended the stream there. We first took the failure for a race in the test. `TestAMemberIsNeverAheadOfTheFinalBlock`.
 - **A retry could be rejected although its transfer had just settled,** if the same block replaced its signer's key. The repair above had covered `Member` alone. Keys, BICs, governance and the admission check could still show a block a moment before its refs did. The replica's view now holds all of them. `TestAMemberIsNeverAheadOfTheFinalBlock`.
 - **`GetGovernance` answered from a disk that might be old,** on a node that had restarted during a stall, and so could give a lower final height than before. We found it by reading. `TestANodeThatHasNotSeenTheChainMoveDoesNotSayWhoGoverns`.
+- **An observer that was cut off when its member was suspended went on showing that member as active.** [It now answers no desk](observers.md#when-the-permit-has-ended) while relays refuse its permit. `TestAnObserverThatMissedTheEndOfItsPermitAnswersNoDesk`.

@@ -28,6 +28,26 @@ The price is that only expiry or a new member's key revokes one.
 
 **Privacy is the real cost.** Checking everything means seeing everything. We made serving observers a choice of each relay, off by default, because what has been shown can't be taken back.
 
+## The same ledger node
+
+An observer was first an assembly of its own, with a second way to open a ledger, finalize a block, raise an alarm, save checkpoints, look for damage and work out a status. It now runs `ledgernode.Node`,
+and package `observer` only takes the place of that node's validator and peers. A block that is dated after its start serves as the validator's nonce, so the rule for when it may answer is the same code too.
+
+We thought of going further, and passing its batches through the mempool as if relays were its peers. But the mempool would ask them for what it lacks, which the feed doesn't offer, and catch-up would have to be kept from skipping signatures and jumping.
+So two things stay with the source of blocks, as they do on a relay: checking desks' signatures, and fetching a damaged block.
+
+## When the permit has ended
+
+A relay lets an open stream have the block that ends its permit. But an observer that was cut off just then was refused afterwards, called that a stall, and went on showing its member as active, and taking its old key.
+
+| Way | Why not, or why |
+|---|---|
+| Let an ended permit fetch the blocks up to its end | Replacing a key is how a member shuts out a thief. The thief could go on reading every member's history, and hold the member's four streams. |
+| Send the receipt of the suspension with the refusal | The observer would know of one block that it lacks, and still not what else has happened. An expired permit has no receipt. |
+| Stop answering in every stall | Relays answer in a stall, and desks want their positions most then. |
+| Stop answering at the first refusal | One lying relay could silence it. |
+| **Stop answering when no block comes, and most of the stake that answers refuses** | Chosen. It covers an expired permit too. |
+
 ## What it costs
 
 All of these are single runs at 3,000 transfers a second with 100,000 accounts, on one 32-core machine whose load average was between 90 and 240 from other work.

@@ -52,5 +52,4 @@ The simulator has three new faults for this: a ledger node alone is killed, is p
 - On one machine both processes run as one user, so a ledger node that has been taken over could read the key's file. Only two machines prevent that.
 - A ledger node has its validator's network key, so it could pose as the validator on a link, though it could sign no vote. And the validator signs Check and Execute on its word.
 - The validator says that it is ready for a version if its own build supports it. On two machines, the operator must see to the other build.
-- An observer shares the replica, the alarm, the API and the console with a ledger node, but is not the same state machine. It has no validator to tell it what is final, and takes its blocks from relays' APIs.
 - On the bench an attacker runs both in one process, since it needs the wires of both. The simulator's attackers have two, as everyone does.

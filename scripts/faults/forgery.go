@@ -29,7 +29,7 @@ func forgeBeyondAThird(flags string) trial {
 }
 
 // An observer takes only final blocks, so its alarm also shows that the attack worked.
-var haltLine = regexp.MustCompile(`msg="ALARM.* reason="(?:ratified|final) block (\d+)\.`)
+var haltLine = regexp.MustCompile(`msg="ALARM.* reason="ratified block (\d+)\.`)
 
 // judgeForgery demands that every observer and honest relay has halted, and that none showed the forged block first.
 func (r *result) judgeForgery(in folders) {

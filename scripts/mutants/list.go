@@ -552,15 +552,15 @@ var mutants = []mutant{
 
 	// Alarms.
 	{"false results in a ratified block raise no alarm", ledgerNode + "/alarm.go",
-		`parent.results != block.Results`, `false`, []string{ledgerNode}},
+		`child.Results != e.results`, `false`, []string{ledgerNode}},
 	{"a ratified block that goes back in time raises no alarm", ledgerNode + "/alarm.go",
-		`parent.block.Time > block.Time`, `false`, []string{ledgerNode}},
+		`child.Time < e.block.Time`, `false`, []string{ledgerNode}},
 	{"a forged signature in a ratified block raises no alarm", mempool + "/blocks.go",
 		`p.config.Forged(block, fault)`, ``, []string{mempool}},
 	{"a restart clears the alarm", ledgerNode + "/alarm.go",
 		`return string(reason), err`, `return "", err`, []string{node}},
 	{"an observer takes a block's proof on trust", observer + "/stream.go",
-		`block.Verify(s.network); err != nil`, `block.Verify(s.network); false`, []string{observer}},
+		`block.Verify(s.history.First()); err != nil`, `block.Verify(s.history.First()); false`, []string{observer}},
 
 	// The API.
 	{"a token is good at any node", access + "/token.go",

@@ -39,11 +39,8 @@ import (
 // A Transport carries messages to other validators. *peer.Transport is the real one, and
 // explains the methods. None of them may block, or call the engine.
 type Transport interface {
-	Send(to stake.Index, channel peer.Channel, payload []byte) bool
-	Keep(peers []stake.Index)
-	Ban(peer stake.Index, reason string)
+	peer.Links
 	Pause(peer stake.Index, length time.Duration)
-	Update(peer.Directory)
 	Ask(address string, key ed25519.PrivateKey, question []byte)
 	Caller() string
 }

@@ -24,8 +24,8 @@ const alarmCost = 100 * time.Microsecond
 // AlarmFile is in the data directory.
 const AlarmFile = "alarm"
 
-// ReadAlarm returns the reason of an alarm that was raised before, or nothing.
-func ReadAlarm(files disk.FS, data string) (string, error) {
+// readAlarm returns the reason of an alarm that was raised before, or nothing.
+func readAlarm(files disk.FS, data string) (string, error) {
 	reason, err := disk.ReadFile(files, filepath.Join(data, AlarmFile))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -36,8 +36,8 @@ func ReadAlarm(files disk.FS, data string) (string, error) {
 	return string(reason), err
 }
 
-// WriteAlarm saves the reason of an alarm.
-func WriteAlarm(files disk.FS, data, reason string) error {
+// writeAlarm saves the reason of an alarm.
+func writeAlarm(files disk.FS, data, reason string) error {
 	if err := disk.WriteFile(files, filepath.Join(data, AlarmFile), []byte(reason)); err != nil {
 		return fmt.Errorf("saving the alarm (%s): %w", reason, err)
 	}
@@ -55,7 +55,7 @@ func (n *Node) raiseAlarm(cause error) {
 	path, reason := filepath.Join(n.config.Data, AlarmFile), n.alarm
 	n.config.Log.Error("ALARM: a ratified block is false, and this ledger node has halted", "reason", n.alarm, "file", path)
 	n.config.Jobs.Start(job.Job{Lane: job.Record, Cost: alarmCost, Work: func() error {
-		return WriteAlarm(n.config.Files, n.config.Data, reason)
+		return writeAlarm(n.config.Files, n.config.Data, reason)
 	}})
 }
 
@@ -73,10 +73,20 @@ func (n *Node) checkBranch() {
 		case block.Height <= n.final.Height:
 		case parent == nil:
 			return
-		case parent.results != block.Results:
-			n.foundFalse(block.Block, fmt.Errorf("it gives its parent the results %+v, and here they are %+v", block.Results, parent.results))
-		case parent.block.Time > block.Time:
-			n.foundFalse(block.Block, errors.New("its time is before its parent's"))
+		default:
+			if fault := parent.checkChild(block.Block); fault != nil {
+				n.foundFalse(block.Block, fault)
+			}
 		}
 	}
+}
+
+func (e *execution) checkChild(child *chain.Block) error {
+	switch {
+	case child.Results != e.results:
+		return fmt.Errorf("it gives its parent the results %+v, and here they are %+v", child.Results, e.results)
+	case child.Time < e.block.Time:
+		return errors.New("its time is before its parent's")
+	}
+	return nil
 }

@@ -174,7 +174,7 @@ func (n *Node) proveFinal() {
 			return
 		}
 		final := chain.FinalBlock{Block: path.Blocks[0], Finality: proof}
-		n.finals = append(n.finals, finalization{Final{FinalBlock: final}, n.executions[final.Hash()].batches})
+		n.finals = append(n.finals, finalization{Final: Final{FinalBlock: final}, batches: n.executions[final.Hash()].batches})
 		n.forest.SetFinal(final)
 		n.forest.Prune(final.Height)
 	}

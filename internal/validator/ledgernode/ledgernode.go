@@ -1,4 +1,4 @@
-// Package ledgernode is a validator's ledger node, as one deterministic state machine.
+// Package ledgernode is a ledger node, as one deterministic state machine.
 //
 // A ledger node holds the contents of blocks, executes them, keeps the chain and serves desks. It signs nothing, and
 // sees no vote. Its validator tells it which blocks are ratified and asks it about candidates, as package link
@@ -6,6 +6,7 @@
 //
 // Like package engine it has no goroutines, clock or randomness of its own, and does all that is slow in jobs. It lives
 // for one link to its validator, and has one part for all that time: a relay's, or that of an archive which is no longer a relay.
+// An observer is the same node with no validator and no peers.
 //
 //	follower      which blocks to execute and which are final; answers to the validator's questions
 //	executor      moving the ledger along, one job at a time
@@ -14,6 +15,7 @@
 //	membership    who is who, as the validator tells it; retired archives
 //	status        whether it is current enough to answer desks
 //	desks         submissions
+//	observing     taking blocks that are final already
 //	pings         showing the validator that it doesn't hang
 package ledgernode
 
@@ -45,15 +47,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
-// A Transport carries messages to other ledger nodes. *peer.Transport is the real one, and
-// explains the methods. None of them may block, or call the node.
-type Transport interface {
-	Send(to stake.Index, channel peer.Channel, payload []byte) bool
-	Keep(peers []stake.Index)
-	Ban(peer stake.Index, reason string)
-	Update(peer.Directory)
-}
-
 // An Audience hears what a ledger node has to tell its desks and its operator. It is called on the loop, so it must be quick.
 type Audience interface {
 	// Attested says that this very block has an attestation.
@@ -82,6 +75,8 @@ type Config struct {
 	History  *epoch.History
 	Table    link.Table
 	Versions replica.Versions
+	// Observer is set for a node without weight, which gets its blocks from TakeProven.
+	Observer bool
 	// Seed must be secret, and new at every start.
 	Seed [32]byte
 
@@ -95,7 +90,7 @@ type Config struct {
 
 	// Report sends to the validator. It may not block, or call the node.
 	Report    func(link.Report)
-	Transport Transport
+	Transport peer.Links
 	Jobs      job.Runner
 	Audience  Audience
 	Log       *slog.Logger
@@ -166,7 +161,7 @@ func Open(config Config, clock func() time.Time) (_ *Node, err error) {
 
 func (n *Node) openLedger() (err error) {
 	c := &n.config
-	if n.alarm, err = ReadAlarm(c.Files, c.Data); err != nil {
+	if n.alarm, err = readAlarm(c.Files, c.Data); err != nil {
 		return err
 	}
 	settings := replica.Config{
@@ -177,7 +172,7 @@ func (n *Node) openLedger() (err error) {
 	case err == nil:
 		defer opening.Close()
 		settings.Opening = io.NewSectionReader(opening, 0, opening.Size())
-	case !errors.Is(err, fs.ErrNotExist):
+	case !errors.Is(err, fs.ErrNotExist) || c.Observer: // That can't start from a checkpoint.
 		return err
 	}
 	if n.replica, err = replica.Open(settings); err != nil {
@@ -325,6 +320,9 @@ func (n *Node) settle(now time.Time) {
 		n.checkBranch()
 		n.startNextJob(now)
 		n.catchUpIfStuck(now)
+	}
+	if n.config.Observer && !n.halted() {
+		n.startNextJob(now)
 	}
 	n.publish()
 }

@@ -17,7 +17,7 @@ type membership struct {
 	self   stake.Index
 	key    ed25519.PrivateKey
 	roster *roster.Roster
-	// relay is false for an archive whose validator is no longer a relay. Its ledger stands still, it has
+	// relay is false for an observer, and for an archive whose validator is no longer a relay. That archive's ledger stands still, it has
 	// no part in the mempool and serves no desk, and it gives the relays the history that they lack.
 	relay bool
 	// asksRetired is set while it lacks history that only a retired archive may have.

@@ -16,8 +16,8 @@ import (
 // Status is what a ledger node knows about itself and its validator.
 type Status struct {
 	Condition condition.Condition
-	// Relay is false for an archive that only keeps its history.
-	Relay bool
+	// Relay is false for an observer, and for an archive that only keeps its history.
+	Relay, Observer bool
 	// Unsure means that it may know less than it reported before it started.
 	Unsure bool
 	// Fetched means that it has every final block that its validator knows of.
@@ -26,7 +26,7 @@ type Status struct {
 	Final chain.FinalBlock
 	// Alarm says why it has halted.
 	Alarm string
-	// Validator is what its validator last said.
+	// Validator is what its validator last said, or what stands in for that on an observer.
 	Validator link.Standing
 	// Roster says who is who, and Electorate who votes now.
 	Roster     *roster.Roster
@@ -86,12 +86,12 @@ func (n *Node) isSure() bool {
 
 func (n *Node) assess() Status {
 	// A newcomer serves no desk before the handover. If its change is withdrawn nobody tells it so, and its ledger goes stale.
-	seated := int(n.self) < len(n.roster.Latest.Validators)
+	seated := n.config.Observer || int(n.self) < len(n.roster.Latest.Validators)
 	usable := n.heard && seated && !n.isBehind() && !n.replica.IsBlank()
 	fetched := usable && n.final.Height >= n.standing.Final
 	n.caughtUp = usable && (n.caughtUp || fetched && n.standing.Condition != condition.CatchingUp)
 	status := Status{
-		Condition: n.standing.Condition, Relay: n.relay, Unsure: !n.isSure() || n.halted(), Fetched: fetched && n.standing.Connected,
+		Condition: n.standing.Condition, Relay: n.relay, Observer: n.config.Observer, Unsure: !n.isSure() || n.halted(), Fetched: fetched && n.standing.Connected,
 		Final: n.final, Alarm: n.alarm, Validator: n.standing, Roster: n.roster, Electorate: n.electorate(), gap: n.gap, seated: seated,
 	}
 	switch {
@@ -124,7 +124,7 @@ func (s Status) Reason() string {
 	case s.Condition == condition.Repairing:
 		own := fmt.Sprintf("blocks %d to %d of the archive are damaged or missing, and it is asking its peers for them", s.gap.First, s.gap.Last)
 		return strings.TrimSuffix(own+"; "+theirs, "; ")
-	case s.Condition != condition.CatchingUp:
+	case s.Condition != condition.CatchingUp || s.Observer && theirs != "":
 		return theirs
 	case s.Validator.Final > s.Final.Height:
 		return fmt.Sprintf("fetching the chain: at height %d of %d", s.Final.Height, s.Validator.Final)

@@ -12,11 +12,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/validator/link"
-	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
@@ -36,18 +34,11 @@ func newTestNode(t *testing.T) testNode {
 	now := time.UnixMilli(int64(file.Time))
 	node, err := Open(Config{
 		History: must.Get(epoch.NewHistory(file, chain.BLS())), Versions: replica.Released(), Files: files, Data: "/ledger", Opening: "/opening",
-		Report: func(link.Report) {}, Transport: noPeers{}, Jobs: idle{}, Log: slog.New(slog.DiscardHandler),
+		Report: func(link.Report) {}, Transport: NoPeers{}, Jobs: idle{}, Log: slog.New(slog.DiscardHandler),
 	}, func() time.Time { return now })
 	must.Succeed(t, err)
 	return testNode{node, now}
 }
-
-type noPeers struct{}
-
-func (noPeers) Send(stake.Index, peer.Channel, []byte) bool { return true }
-func (noPeers) Keep([]stake.Index)                          {}
-func (noPeers) Ban(stake.Index, string)                     {}
-func (noPeers) Update(peer.Directory)                       {}
 
 // at returns the status with the ledger at one height, once a healthy validator has said that another is final.
 func (n testNode) at(ledger, validator, nonceAt uint64) Status {

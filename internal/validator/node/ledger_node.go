@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -11,17 +10,13 @@ import (
 	"os"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/release"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
-	"github.com/tidewater-clearing/tidewater/internal/validator/console"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/link"
 	"github.com/tidewater-clearing/tidewater/internal/validator/link/socket"
-	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
 // relayCheckpoints are kept so that a peer which starts to fetch the newest has about two minutes before it is gone.
@@ -29,17 +24,14 @@ const relayCheckpoints = 8
 
 var errStopped = errors.New("the node has stopped")
 
-// ledgerNode holds the parts of a ledger node's process.
+// ledgerNode is the process of a validator's ledger node.
 type ledgerNode struct {
-	peerNode
+	ledgerProcess
 	wiring *Wiring
 	link   *socket.End[link.Report, link.Notice]
 	// table is the validator's first notice, and early are any that came with it.
 	table link.Table
 	early []link.Notice
-
-	node      *ledgernode.Node
-	executing prometheus.Histogram
 }
 
 // RunLedgerNode is the child's side of Options.LedgerCommand. It runs a ledger node
@@ -98,7 +90,8 @@ func runForEach(ctx context.Context, options Options, links <-chan net.Conn) (er
 func runLedgerNode(ctx context.Context, options Options, wiring *Wiring, stream net.Conn) error {
 	defer stream.Close()
 	options.FS = cmp.Or(options.LedgerFS, options.FS)
-	l := &ledgerNode{peerNode: newPeerNode(newFront(options, options.Home.Ledger.Data, "ledger.admin", options.Home.Ledger.Admin)), wiring: wiring}
+	l := &ledgerNode{wiring: wiring}
+	l.peerNode = newPeerNode(newFront(options, options.Home.Ledger.Data, "ledger.admin", options.Home.Ledger.Admin))
 	l.log = l.log.With("process", "ledger")
 	defer l.close()
 	err := l.run(ctx, stream)
@@ -117,8 +110,9 @@ func (l *ledgerNode) run(ctx context.Context, stream net.Conn) error {
 	if err := startUp(l.prepare, awaitTable, l.listenForAdmin, l.open, l.listenForPeers); err != nil {
 		return err
 	}
-	l.assemble()
-	status, parts := l.node.Status(), []func(context.Context) error{l.servePeers, l.followValidator, l.watch, l.serveAdmin, l.reportPressure, comeForward}
+	l.assemble(l.backend(), l.transport.Version)
+	l.metrics.watchLedgerNode(l)
+	status, parts := l.node.Status(), []func(context.Context) error{l.servePeers, l.reportPressure, comeForward}
 	if status.Relay {
 		if err := l.listenForDesks(); err != nil {
 			return err
@@ -126,9 +120,7 @@ func (l *ledgerNode) run(ctx context.Context, stream net.Conn) error {
 		parts = append(parts, l.serveAPI)
 	}
 	l.log.Info("started", "version", release.Version(), "validator", l.table.Self, "relay", status.Relay, "final", status.Final.Height)
-	defer func() { l.log.Info("stopped", "final", l.node.Status().Final.Height) }()
-	l.loop.start(l.node, func() (bool, error) { return l.node.Status().Alarm != "", l.node.Err() })
-	return l.serve(ctx, parts...)
+	return l.follow(ctx, l.followValidator, parts...)
 }
 
 func (l *ledgerNode) awaitTable(ctx context.Context, stream net.Conn) error {
@@ -160,36 +152,22 @@ func LedgerNetwork(chainID chain.Hash) chain.Hash {
 func (l *ledgerNode) open() (err error) {
 	l.makeTransport(LedgerNetwork(l.network.ID), l.table.Key)
 	l.wiring.attach(l.transport)
-	history := l.Home.History
-	settings := ledgernode.Config{
-		History: l.history, Table: l.table, Versions: l.Versions, Files: l.FS, Data: l.data, Opening: l.Home.Paths.Opening,
-		Store:  store.Options{Archive: history.Archive, KeepHeights: history.KeepBlocks, KeepCheckpoints: relayCheckpoints},
-		Report: l.link.Send, Transport: &l.loop.outgoing, Jobs: &l.loop.lanes, Audience: l, Log: l.log,
-		WrapHost: l.wiring.WrapHost, NewVerifier: l.wiring.NewVerifier, Mistakes: l.Mistakes,
-	}
-	rand.Read(settings.Seed[:])
+	settings := l.settings(l)
+	settings.Table, settings.Report, settings.Transport = l.table, l.link.Send, &l.loop.outgoing
+	settings.Store.KeepCheckpoints, settings.WrapHost, settings.NewVerifier = relayCheckpoints, l.wiring.WrapHost, l.wiring.NewVerifier
 	l.node, err = ledgernode.Open(settings, l.Now)
 	return err
 }
 
-func (l *ledgerNode) assemble() {
-	backend := api.Backend{
-		Network: l.network, Self: l.table.Self, ServesObservers: l.Home.Observers.Serve,
-		Status: l.describe, Evidence: l.node.Evidence, Interceptors: l.wiring.Interceptors,
-	}
+func (l *ledgerNode) backend() api.Backend {
+	backend := api.Backend{Self: l.table.Self, ServesObservers: l.Home.Observers.Serve, Interceptors: l.wiring.Interceptors}
 	if l.node.Status().Relay {
 		backend.Ledger, backend.Pool = l.node.Replica(), l
 	}
 	if l.wiring.WrapPool != nil {
 		backend.Pool = l.wiring.WrapPool(backend.Pool)
 	}
-	l.api = api.New(backend)
-	l.status = l.qualified(l.describe)
-	l.console = console.New(console.Node{
-		Network: l.network, Self: l.table.Self, Status: l.consoleStatus, KeepsLedger: backend.Ledger != nil, Block: l.api.StoredBlock, VersionOf: l.transport.Version,
-	})
-	l.metrics = newMetrics(l.network, l.status)
-	l.metrics.watchLedgerNode(l)
+	return backend
 }
 
 // followValidator ends the node with the link, so no desk is ever answered by one that has lost its validator.
@@ -204,25 +182,11 @@ func (l *ledgerNode) followValidator(ctx context.Context) (err error) {
 	return err
 }
 
-// watch ends the node when a job or the disk fails, or some time after an alarm.
-func (l *ledgerNode) watch(ctx context.Context) error {
-	if halted, err := l.loop.wait(ctx); !halted {
-		return err
-	}
-	l.link.Close() // The validator should know at once that it has no ledger node to rely on.
-	return l.soundAlarm(ctx)
-}
-
-// close ignores errors: whatever matters was synced before anything relied on it.
 func (l *ledgerNode) close() {
-	l.loop.stop()
 	if l.link != nil {
 		l.link.Close()
 	}
-	if l.node != nil {
-		_ = l.node.Close()
-	}
-	l.closeListeners(l.peerListener)
+	l.ledgerProcess.close()
 }
 
 // Submit and Flooding implement api.Pool.
@@ -237,9 +201,3 @@ func (l *ledgerNode) Flooding(encoded [][]byte) (flooding bool) {
 	l.loop.inTurn(func(time.Time) { flooding = l.node.Flooding(encoded) })
 	return flooding
 }
-
-// Attested, Finalized and Executed implement ledgernode.Audience.
-
-func (l *ledgerNode) Attested(header chain.Header)     { l.attested(header) }
-func (l *ledgerNode) Finalized(final ledgernode.Final) { l.finalized(final) }
-func (l *ledgerNode) Executed(took time.Duration)      { l.executing.Observe(took.Seconds()) }

@@ -1,12 +1,13 @@
 // Package node runs validators, ledger nodes and observers on a real machine. It gives each its sockets,
 // disk, clock and threads, and connects it to the API, the console and the metrics. It decides nothing.
 //
-//	validator     a validator's process
-//	supervisor    its part that starts, links and restarts its ledger node
-//	ledger_node   a ledger node's process
-//	observer      an observer's process
-//	front         what all three show to desks and operators
-//	loop, lanes   how a state machine is called, and how its jobs are run
+//	validator        a validator's process
+//	supervisor       its part that starts, links and restarts its ledger node
+//	ledger_process   any ledger node's process, which is one of the next two
+//	ledger_node      a validator's
+//	observer         an observer's
+//	front            what they all show to desks and operators
+//	loop, lanes      how a state machine is called, and how its jobs are run
 package node
 
 import (

@@ -8,14 +8,19 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/internal/validator/node"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -124,7 +129,7 @@ func TestAnObserverIsAdmittedOnlyByItsMembersCurrentKey(t *testing.T) {
 	observer, desk := n.startObserver()
 	awaitRefusal := func(why string) {
 		observer.await("refused because "+why, func(status *v1.GetNetworkResponse) bool {
-			return status.Condition == v1.Condition_CONDITION_STALLED && strings.Contains(status.Reason, why)
+			return status.Condition == v1.Condition_CONDITION_CATCHING_UP && status.Final == nil && strings.Contains(status.Reason, why)
 		})
 	}
 	next, expiry := config.ObserverKey{Network: config.NewSeed()}, time.Now().Add(time.Hour)
@@ -144,4 +149,70 @@ func TestAnObserverIsAdmittedOnlyByItsMembersCurrentKey(t *testing.T) {
 	observer.start()
 	n.settleAt(desk, &instruction.Instruction{Kind: instruction.Suspend, By: 1, Ref: "suspend", Expiry: expiry.UnixMilli(), Subject: 2}, n.member)
 	awaitRefusal("is suspended")
+}
+
+// It can't know what it has missed, so it must not go on showing the member as it was.
+func TestAnObserverThatMissedTheEndOfItsPermitAnswersNoDesk(t *testing.T) {
+	n := startNetwork(t, 1)
+	observer, desk := n.startObserver()
+	cut := n.cutOffFromRelays(observer)
+	other, err := config.ReadMemberKey(n.cluster.MemberKeyPath(2))
+	n.check(err)
+	key, _, err := config.ReadObserver(observer.home.Paths, desk.ChainID())
+	n.check(err)
+	expiry := time.Now().Add(time.Hour)
+	permit := access.NewPermit(desk.ChainID(), instruction.Signer{Member: 2, Secret: other.Signing.Ed25519()}, key.Public(), expiry)
+	n.check(config.WritePermit(observer.home.Paths.Permit, permit))
+	observer.start()
+	observer.awaitFinal()
+
+	cut.Store(true)
+	observer.awaitStalled()
+	suspension := n.settleAt(n.client, &instruction.Instruction{Kind: instruction.Suspend, By: 1, Ref: "suspend", Expiry: expiry.UnixMilli(), Subject: 2}, n.member)
+	cut.Store(false)
+	observer.await("silent", func(status *v1.GetNetworkResponse) bool {
+		return status.Final == nil && strings.Contains(status.Reason, "is suspended")
+	})
+
+	n.settleAt(n.client, &instruction.Instruction{Kind: instruction.Reinstate, By: 1, Ref: "reinstate", Expiry: expiry.UnixMilli(), Subject: 2}, n.member)
+	observer.await("back", func(status *v1.GetNetworkResponse) bool { return status.Final.GetHeight() > suspension.Height })
+}
+
+// cutOffFromRelays stops an observer and the only validator, and starts that again with a switch that breaks every feed.
+func (n *network) cutOffFromRelays(observer *validator) (cut *atomic.Bool) {
+	cut = new(atomic.Bool)
+	observer.stop()
+	relay := n.validators[0]
+	relay.stop()
+	relay.rewire = func(wiring *node.Wiring) { wiring.Interceptors = []connect.Interceptor{feedBreaker{cut: cut}} }
+	relay.start()
+	return cut
+}
+
+type feedBreaker struct {
+	connect.UnaryInterceptorFunc
+	cut *atomic.Bool
+}
+
+func (feedBreaker) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc { return next }
+
+func (b feedBreaker) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
+		if stream.Spec().Procedure == tidewaterv1connect.FeedServiceFollowProcedure {
+			stream = breakableStream{stream, b.cut}
+		}
+		return next(ctx, stream)
+	}
+}
+
+type breakableStream struct {
+	connect.StreamingHandlerConn
+	cut *atomic.Bool
+}
+
+func (s breakableStream) Send(message any) error {
+	if s.cut.Load() {
+		return errors.New("the line is down")
+	}
+	return s.StreamingHandlerConn.Send(message)
 }

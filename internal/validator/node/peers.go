@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/pressure"
 )
 
-// A peerNode is a node that has peers and runs a state machine: a validator or a ledger node.
+// A peerNode runs a state machine: a validator or a ledger node. Only an observer has no peers, and so no transport.
 type peerNode struct {
 	front
 	loop         *loop

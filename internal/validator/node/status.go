@@ -30,7 +30,7 @@ func (v *validator) describe() api.Status {
 }
 
 // describe is the ledger node's status in the API's terms. What it says of voting is its validator's word.
-func (l *ledgerNode) describe() api.Status {
+func (l *ledgerProcess) describe() api.Status {
 	status := l.node.Status()
 	final, validator, halted := status.Final.Height, status.Validator, status.Condition == condition.Halted
 	return api.Status{
@@ -65,8 +65,8 @@ func (v *validator) consoleStatus(context.Context) (console.Status, error) {
 	return v.showStatus(presence, status.LowOnStake()), nil
 }
 
-func (l *ledgerNode) consoleStatus(context.Context) (console.Status, error) {
-	presence := console.Presence{RollCall: true}
+func (l *ledgerProcess) consoleStatus(context.Context) (console.Status, error) {
+	presence := console.Presence{RollCall: !l.node.Status().Observer}
 	if !l.loop.inTurn(func(time.Time) {
 		presence.Validators, presence.Height = l.node.RollCall().Present, l.node.RollCall().Height
 	}) {

@@ -3,7 +3,6 @@ package observer
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"net/http"
 
@@ -14,7 +13,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
 )
@@ -24,7 +22,7 @@ import (
 func (o *Observer) fetchHandovers(ctx context.Context, address string) error {
 	ctx, cancel := context.WithTimeout(ctx, handoverTime)
 	defer cancel()
-	history := o.config.History
+	history := o.history
 	desk := tidewaterv1connect.NewDeskServiceClient(newCaller(func(genesis.Key) error { return nil }), address,
 		connect.WithReadMaxBytes(maxMessageBytes), connect.WithAcceptCompression("gzip", nil, nil))
 	for {
@@ -71,7 +69,7 @@ func (o *Observer) lookForRelays(ctx context.Context, failed *relay) error {
 // keepHandover saves the handovers that a block's receipts need. The first joint seal is itself one. The observer
 // can check that seal by its own ledger, so nothing makes it fetch the handover, but its desks can't do without.
 func (o *Observer) keepHandover(proof *chain.Finality) error {
-	if history, sealed := o.config.History, proof.Sealed(); sealed.Electorate.IsJoint() && sealed.Electorate.Epoch() > history.Latest().Number {
+	if history, sealed := o.history, proof.Sealed(); sealed.Electorate.IsJoint() && sealed.Electorate.Epoch() > history.Latest().Number {
 		_, _ = history.Complete(*sealed, proof.Seal) // If it fails, the handover is fetched once the new table votes alone.
 	}
 	return o.handovers.Save()
@@ -80,33 +78,8 @@ func (o *Observer) keepHandover(proof *chain.Finality) error {
 // followRoster saves any new handovers, and follows the relays that they name. The caller holds applying.
 func (o *Observer) followRoster() error {
 	if change := o.replica.Succession().Change; change != nil {
-		_ = o.config.History.Propose(change) // It fails if the change is done already.
+		_ = o.history.Propose(change) // It fails if the change is done already.
 	}
 	o.relays.follow(o.replica.Final().Electorate)
 	return errors.Join(o.handovers.Resume(), o.handovers.Save())
 }
-
-// checkElectorate holds the handovers to the ledger. They show what a quorum signed, and
-// only the ledger shows that the operators' amendments were executed, and not withdrawn.
-func (o *Observer) checkElectorate(block *wholeBlock) error {
-	parent, succession := o.replica.Final(), o.replica.Succession()
-	if block.Electorate != parent.ChildElectorate() {
-		return fmt.Errorf("it was voted on by %v, and its parent names %v", block.Electorate, parent.ChildElectorate())
-	}
-	voters, err := o.network.For(block.Electorate)
-	if err == nil && !chain.IsClosing(block.Height) && voters.Epoch != inForce(succession).ID {
-		return fmt.Errorf("it was voted on by %v, which is not the ledger's", block.Electorate)
-	}
-	return err
-}
-
-// inForce returns the newest epoch that votes on the next block of transfers.
-func inForce(succession *ledger.Succession) *epoch.Epoch {
-	if succession.Started {
-		return succession.Next
-	}
-	return succession.Epoch
-}
-
-// parameters are those of the observer's final block.
-func (o *Observer) parameters() *genesis.Parameters { return &o.replica.Succession().Epoch.Parameters }

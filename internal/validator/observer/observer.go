@@ -1,157 +1,116 @@
-// Package observer is a node with no stake, which a member runs so that it need not trust a quorum.
+// Package observer runs a ledger node without weight, so that a member need not trust a quorum.
 //
-// It takes final blocks from a few relays, and checks everything in them: the certificates, each
-// desk's signature, and the results. It never jumps to a checkpoint, since that would be to take
-// a quorum's word. Only a block that has passed reaches its replica, which is all that its API shows.
+// The ledger node is package ledgernode's, the same as a relay's. This package takes the place of its validator and its peers. It
+// gets final blocks from a few relays' APIs, checks their certificates and every desk's signature, and hands them over one by one.
+// The ledger node checks the rest, and never jumps to a checkpoint, since that would be to take a quorum's word.
 //
-//	sources  which relays to follow, and when to give up on one
-//	stream   turning one relay's messages into whole, proven blocks
-//	check    checking a block, and the alarm if it is false
-//	handovers following the stake table as it changes
-//	status   whether it has caught up
-//	forward  passing desks' submissions on to relays
-//	upkeep   checkpoints, and repairing the history
+//	sources    which relays to follow, and when to give up on one
+//	stream     turning one relay's messages into whole, proven blocks
+//	blocks     checking their signatures, and handing them to the ledger node
+//	handovers  following the stake table as it changes
+//	standing   telling the ledger node whether it may answer desks
+//	forward    passing desks' submissions on to relays
+//	repair     fetching damaged blocks again
 //
-// It votes on nothing, so unlike a validator it is plain goroutines, and not a state machine.
+// It mostly waits for relays, so unlike the ledger node it is plain goroutines, and not a state machine.
 package observer
 
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"errors"
-	"io"
 	"log/slog"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
-	"github.com/tidewater-clearing/tidewater/internal/validator/store"
-	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
 // Config is an observer's identity and surroundings.
 type Config struct {
-	// History need know only the genesis. The observer extends it.
-	History  *epoch.History
-	Versions replica.Versions
-	Key      ed25519.PrivateKey
+	// Ledger needs no Table, Transport or Report. The observer shares its history, directory and log.
+	Ledger ledgernode.Config
+	// OnLoop makes a call while nothing else calls the ledger node, and reports false if that has stopped.
+	OnLoop func(call func(now time.Time)) bool
+
+	Key ed25519.PrivateKey
 	// Permit is called for each new stream, so that a renewed permit needs no restart.
 	Permit func() (access.Permit, error)
 	// Founders are the addresses of the validators in the genesis.
 	Founders []epoch.Addresses
-
-	Files         disk.FS
-	Data, Opening string
-	Store         store.Options
-
-	// Finalized is told of each block that has passed and is on disk, in order.
-	Finalized func(ledgernode.Final)
-	Log       *slog.Logger
 }
 
 // An Observer is safe for concurrent use. It is the pool of its own API.
 type Observer struct {
 	*forwarder
-	config    Config
-	network   *chain.Network
-	versions  []uint32
-	handovers *roster.Handovers
-	store     *store.Store
+	config  Config
+	history *epoch.History
+	log     *slog.Logger
+
+	node      *ledgernode.Node
 	replica   *replica.Replica
+	handovers *roster.Handovers
 	relays    *relays
 	checks    signatureChecks
 	// applying is held while a block is checked and made final.
 	applying sync.Mutex
 	state
-	// halted is closed once there is an alarm.
-	halted chan struct{}
 }
 
-// Open locks the data directory and recovers what is in it.
-func Open(config Config) (_ *Observer, err error) {
-	o := &Observer{config: config, halted: make(chan struct{}), network: config.History.First(), versions: config.Versions.List()}
+// Open recovers the handovers and the ledger node. Whoever calls it must run that node's loop and jobs, and close it.
+func Open(config Config, clock func() time.Time) (_ *Observer, err error) {
+	ledger := config.Ledger
+	o := &Observer{config: config, history: ledger.History, log: ledger.Log}
 	o.startedAt, o.movedAt = time.Now(), time.Now()
-	rand.Read(config.Store.Seed[:])
-	if o.store, err = store.Open(config.Files, config.Data, config.Store); err != nil {
+	if o.handovers, err = roster.OpenHandovers(ledger.Files, ledger.Data, o.history, o.log); err != nil {
 		return nil, err
 	}
-	if err := o.open(); err != nil {
-		return nil, errors.Join(err, o.store.Close())
+	o.relays = newRelays(roster.New(o.history, config.Founders))
+	if len(o.relays.all) == 0 {
+		return nil, errors.New("the list of addresses gives the API of no relay")
 	}
+	ledger.Observer, ledger.Table, ledger.Transport = true, o.table(), ledgernode.NoPeers{}
+	if o.node, err = ledgernode.Open(ledger, clock); err != nil {
+		return nil, err
+	}
+	o.replica = o.node.Replica()
+	o.proven, o.checks.verifier, o.checks.byDigest = o.replica.Final(), o.replica.Verifier(), map[chain.Hash]*signatureCheck{}
+	if err = o.followRoster(); err == nil {
+		o.forwarder, err = newForwarder(o.history.First(), o.relays.roster())
+	}
+	if err != nil {
+		return nil, errors.Join(err, o.node.Close())
+	}
+	o.tell(clock())
 	return o, nil
 }
 
-func (o *Observer) open() (err error) {
-	c := &o.config
-	if o.alarm, err = ledgernode.ReadAlarm(c.Files, c.Data); err != nil {
-		return err
-	}
-	if o.alarm != "" {
-		close(o.halted)
-	}
-	if o.handovers, err = roster.OpenHandovers(c.Files, c.Data, c.History, c.Log); err != nil {
-		return err
-	}
-	o.relays = newRelays(roster.New(c.History, c.Founders))
-	if len(o.relays.all) == 0 {
-		return errors.New("the list of addresses gives the API of no relay")
-	}
-	opening, err := c.Files.Open(c.Opening)
-	if err != nil {
-		return err
-	}
-	defer opening.Close()
-	settings := replica.Config{Store: o.store, Network: o.network, Versions: c.Versions, Opening: io.NewSectionReader(opening, 0, opening.Size())}
-	if o.replica, err = replica.Open(settings); err != nil {
-		return err
-	}
-	o.checks.verifier, o.checks.byDigest = o.replica.Verifier(), map[chain.Hash]*signatureCheck{}
-	if o.forwarder, err = newForwarder(o.network, o.relays.roster()); err != nil {
-		return err
-	}
-	return o.followRoster()
-}
+// LedgerNode returns the one that it feeds.
+func (o *Observer) LedgerNode() *ledgernode.Node { return o.node }
 
-// Run follows the chain until ctx ends, the disk fails, or there is an alarm. Only a failure is an error.
+// Run follows the chain until ctx ends, or the disk fails. End ctx when the ledger node halts. Nothing is passed on afterwards.
 func (o *Observer) Run(ctx context.Context) error {
 	defer o.client.Close()
+	defer o.checks.running.Wait()
 	group, running := errgroup.WithContext(ctx)
 	for range sources {
 		group.Go(func() error { return o.followRelays(running) })
 	}
-	group.Go(func() error { return o.keepUp(running) })
-	group.Go(func() error { return o.keepHistory(running) })
-	group.Go(func() error {
-		select {
-		case <-o.halted:
-			return errHalted
-		case <-o.store.Failed():
-			return o.store.Err()
-		case <-running.Done():
-			return nil
-		}
-	})
-	err := group.Wait()
-	o.checks.running.Wait()
-	if errors.Is(err, errHalted) {
-		return nil
+	group.Go(func() error { o.keepTelling(running); return nil })
+	group.Go(func() error { o.keepRepairing(running); return nil })
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
 	}
-	return err
+	return nil
 }
 
-// Close releases the data directory, once nothing uses the observer or its replica.
-func (o *Observer) Close() error {
-	o.client.Close()
-	return o.store.Close()
-}
-
-// Replica returns the ledger, which holds only what has been checked.
-func (o *Observer) Replica() *replica.Replica { return o.replica }
+// parameters are those of the observer's final block.
+func (o *Observer) parameters() *genesis.Parameters { return &o.replica.Succession().Epoch.Parameters }

@@ -5,10 +5,12 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -25,7 +27,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
-	"github.com/tidewater-clearing/tidewater/internal/validator/api"
+	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
@@ -131,13 +134,42 @@ func sending(messages ...*v1.FollowResponse) feed {
 	return func() []*v1.FollowResponse { return messages }
 }
 
-// start runs an observer, and returns it with the highest height that it has shown.
-func (w *world) start(feeds ...feed) (_ *observer.Observer, shown *atomic.Uint64, stop func()) {
-	shown = new(atomic.Uint64)
+// A running observer has its ledger node on a loop, which runs each job at once.
+type running struct {
+	*ledgernode.Node
+	ledgernode.Audience
+	// shown is the highest height that it has announced.
+	shown atomic.Uint64
+	stop  func()
+
+	mutex sync.Mutex
+	jobs  job.Manual
+	// halt ends the observer, as a node does after an alarm.
+	halt func()
+}
+
+func (r *running) Finalized(final ledgernode.Final) { r.shown.Store(final.Height) }
+
+func (r *running) onLoop(call func(time.Time)) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	call(time.Now())
+	must.Do(r.jobs.Drain(time.Now()))
+	if r.Status().Alarm != "" {
+		r.halt()
+	}
+	return true
+}
+
+func (w *world) start(feeds ...tidewaterv1connect.FeedServiceHandler) *running {
+	ctx, cancel := context.WithCancel(context.Background())
+	r := &running{halt: cancel}
 	config := observer.Config{
-		History: w.History.Fork(), Versions: replica.Released(), Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Files: w.files, Data: "data", Opening: "opening",
-		Permit:    func() (access.Permit, error) { return access.Permit{}, nil },
-		Finalized: func(final ledgernode.Final) { shown.Store(final.Height) }, Log: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
+		Ledger: ledgernode.Config{
+			History: w.History.Fork(), Versions: replica.Released(), Files: w.files, Data: "data", Opening: "opening",
+			Jobs: &r.jobs, Audience: r, Log: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
+		},
+		OnLoop: r.onLoop, Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Permit: func() (access.Permit, error) { return access.Permit{}, nil },
 	}
 	for number, each := range feeds {
 		listener := must.Get(tls.Listen("tcp", "127.0.0.1:0", must.Get(access.NodeTLS(func() ed25519.PrivateKey { return w.NetworkKeys[number] }, "", ""))))
@@ -147,16 +179,16 @@ func (w *world) start(feeds ...feed) (_ *observer.Observer, shown *atomic.Uint64
 		w.t.Cleanup(func() { server.Close() })
 		config.Founders = append(config.Founders, epoch.Addresses{API: "https://" + listener.Addr().String()})
 	}
-	o := must.Get(observer.Open(config))
-	ctx, cancel := context.WithCancel(context.Background())
-	var running sync.WaitGroup
-	running.Go(func() { must.Do(o.Run(ctx)) })
-	stop = sync.OnceFunc(func() { cancel(); running.Wait(); o.Close() })
-	w.t.Cleanup(stop)
-	return o, shown, stop
+	o := must.Get(observer.Open(config, time.Now))
+	r.Node = o.LedgerNode()
+	var group sync.WaitGroup
+	group.Go(func() { must.Do(o.Run(ctx)) })
+	r.stop = sync.OnceFunc(func() { cancel(); group.Wait(); r.Close() })
+	w.t.Cleanup(r.stop)
+	return r
 }
 
-func (w *world) await(o *observer.Observer, wanted func(api.Status) bool) api.Status {
+func (w *world) await(o *running, wanted func(ledgernode.Status) bool) ledgernode.Status {
 	w.t.Helper()
 	for deadline := time.Now().Add(time.Minute); !wanted(o.Status()); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
@@ -166,8 +198,10 @@ func (w *world) await(o *observer.Observer, wanted func(api.Status) bool) api.St
 	return o.Status()
 }
 
-func hasEnded(status api.Status) bool {
-	return status.Halted || status.Final.Height == length && status.Condition != api.CatchingUp
+func hasHalted(status ledgernode.Status) bool { return status.Condition == condition.Halted }
+
+func hasEnded(status ledgernode.Status) bool {
+	return hasHalted(status) || status.Final.Height == length && status.Condition != condition.CatchingUp
 }
 
 func TestAFalseBlockIsNeverShownThoughAllStakeSignedIt(t *testing.T) {
@@ -182,15 +216,15 @@ func TestAFalseBlockIsNeverShownThoughAllStakeSignedIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 1)
 			for _, relay := range []feed{sending(w.makeChain(forged)...), sending()} { // The alarm outlasts a restart.
-				o, shown, stop := w.start(relay)
+				o := w.start(relay)
 				status := w.await(o, hasEnded)
-				if !strings.Contains(status.Reason, fmt.Sprintf("final block %d.0", falseHeight)) || !status.Halted {
+				if !regexp.MustCompile(fmt.Sprintf(`block %d\.0 |height %[1]d gave`, falseHeight)).MatchString(status.Reason()) || !hasHalted(status) {
 					t.Fatalf("its status is %+v", status)
 				}
-				if shown.Load() >= falseHeight || o.Replica().Final().Height != falseHeight-1 {
-					t.Errorf("it has shown height %d, and its ledger is at %d", shown.Load(), o.Replica().Final().Height)
+				if o.shown.Load() >= falseHeight || o.Replica().Final().Height != falseHeight-1 {
+					t.Errorf("it has shown height %d, and its ledger is at %d", o.shown.Load(), o.Replica().Final().Height)
 				}
-				stop()
+				o.stop()
 			}
 		})
 	}
@@ -204,8 +238,8 @@ func TestTwoFinalChainsRaiseTheAlarm(t *testing.T) {
 	together := func(messages []*v1.FollowResponse) feed {
 		return sync.OnceValue(func() []*v1.FollowResponse { asked.Done(); asked.Wait(); return messages })
 	}
-	o, _, _ := w.start(together(rival), together(w.makeChain(forgery{})))
-	w.await(o, func(status api.Status) bool { return status.Halted })
+	o := w.start(together(rival), together(w.makeChain(forgery{})))
+	w.await(o, hasHalted)
 }
 
 // One relay in eight is honest, and says nothing until all the others have had their turn.
@@ -227,21 +261,21 @@ func TestLyingRelaysNeitherFoolNorHaltAnObserver(t *testing.T) {
 	tried.Add(len(lies))
 	everyoneTried := make(chan struct{})
 	go func() { tried.Wait(); close(everyoneTried) }()
-	feeds := []feed{func() []*v1.FollowResponse {
+	feeds := []tidewaterv1connect.FeedServiceHandler{feed(func() []*v1.FollowResponse {
 		select {
 		case <-everyoneTried:
 			return honest
 		default:
 			return nil
 		}
-	}}
+	})}
 	for _, lie := range lies {
-		feeds = append(feeds, sync.OnceValue(func() []*v1.FollowResponse { tried.Done(); return []*v1.FollowResponse{lie} }))
+		feeds = append(feeds, feed(sync.OnceValue(func() []*v1.FollowResponse { tried.Done(); return []*v1.FollowResponse{lie} })))
 	}
-	o, _, _ := w.start(feeds...)
+	o := w.start(feeds...)
 	status := w.await(o, hasEnded)
-	if status.Halted {
-		t.Error(status.Reason)
+	if hasHalted(status) {
+		t.Error(status.Reason())
 	}
 	if !status.Unsure {
 		t.Error("it takes a chain that ended an hour ago for the newest")
@@ -283,9 +317,31 @@ func (w *world) makeChange() (messages []*v1.FollowResponse) {
 func TestAnObserverHasTheHandoverWhenItShowsTheFirstJointBlock(t *testing.T) {
 	w := newWorld(t, 2)
 	messages := w.makeChange()
-	o, _, _ := w.start(sending(messages...), sending(messages...))
-	status := w.await(o, func(status api.Status) bool { return status.Halted || status.Final.Height == uint64(len(messages)) })
-	if saved := must.Get(w.files.List("data/" + roster.HandoverDirectory)); status.Halted || len(saved) != 1 {
+	o := w.start(sending(messages...), sending(messages...))
+	status := w.await(o, func(status ledgernode.Status) bool {
+		return hasHalted(status) || status.Final.Height == uint64(len(messages))
+	})
+	if saved := must.Get(w.files.List("data/" + roster.HandoverDirectory)); hasHalted(status) || len(saved) != 1 {
 		t.Errorf("it has the handovers %v, and its status is %+v", saved, status)
 	}
+}
+
+// A refusal is a relay that doesn't take the observer's permit.
+type refusal struct{}
+
+func (refusal) Follow(context.Context, *v1.FollowRequest, *connect.ServerStream[v1.FollowResponse]) error {
+	return connect.NewError(connect.CodeUnauthenticated, errors.New("member 1 is suspended"))
+}
+
+// In a stall the observer asks every relay, and a liar among them must not keep it from answering.
+func TestOneRelaysRefusalDoesNotShutAnObserverOut(t *testing.T) {
+	w := newWorld(t, 3)
+	honest := append(w.makeChain(forgery{}), &v1.FollowResponse{FinalHeight: length})
+	o := w.start(refusal{}, sending(honest...), sending(honest...))
+	w.await(o, func(status ledgernode.Status) bool {
+		if status.Final.Height == length && strings.Contains(status.Reason(), "refuse this observer's permit") {
+			t.Fatal(status.Reason())
+		}
+		return status.Condition == condition.Stalled && strings.Contains(status.Reason(), "suspended")
+	})
 }

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
@@ -29,7 +31,17 @@ type relay struct {
 	restUntil time.Time
 	// failedAt is when a stream of it last ended without a block, or zero if that is forgiven.
 	failedAt time.Time
+	// verdict is the last that it has given on the observer's permit, since the newest block.
+	verdict verdict
 }
+
+type verdict int
+
+const (
+	noVerdict verdict = iota
+	accepted
+	refused
+)
 
 type relays struct {
 	mutex sync.Mutex
@@ -124,7 +136,28 @@ func (r *relays) forgive() {
 	defer r.mutex.Unlock()
 	for _, each := range r.all {
 		each.failedAt = time.Time{}
+		if !each.inUse {
+			each.verdict = noVerdict
+		}
 	}
+}
+
+func (r *relays) noteVerdict(of *relay, given verdict) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	of.verdict = given
+}
+
+// refusePermit reports whether more stake has refused the permit than has accepted it. It
+// goes by those that have answered, since few relays may have chosen to serve observers at all.
+func (r *relays) refusePermit() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var stakes [refused + 1]uint64
+	for _, each := range r.all {
+		stakes[each.verdict] += each.stake
+	}
+	return stakes[refused] > stakes[accepted]
 }
 
 // followRelays follows one relay after another, until ctx ends or the observer can't go on.
@@ -137,7 +170,7 @@ func (o *Observer) followRelays(ctx context.Context) error {
 		before, failure := o.replica.Final().Height, error(nil)
 		s := &stream{Observer: o, relay: source, next: before + 1, firstPatience: factor * o.patience()}
 		ended := s.run(ctx, func(block *wholeBlock) error {
-			failure = o.apply(block)
+			failure = o.apply(ctx, block)
 			return failure
 		})
 		if failure == nil && s.next == before+1 && (failedBefore || errors.Is(ended, errOtherKey)) {
@@ -162,7 +195,10 @@ func (o *Observer) streamEnded(source *relay, delivered bool, why error) {
 	if lied {
 		level = slog.LevelWarn
 	}
-	o.config.Log.Log(context.Background(), level, "a relay's stream has ended", "relay", source.number, "reason", why)
+	o.log.Log(context.Background(), level, "a relay's stream has ended", "relay", source.number, "reason", why)
+	if connect.CodeOf(why) == connect.CodeUnauthenticated {
+		o.relays.noteVerdict(source, refused)
+	}
 	o.relays.release(source, delivered, lied)
 	o.noteTrouble(source, why)
 }

@@ -131,6 +131,7 @@ func (s *stream) receive(ctx context.Context, message *v1.FollowResponse) (block
 		}
 		s.next++
 	}
+	s.relays.noteVerdict(s.relay, accepted)
 	s.noteWord(message, s.replica.Final())
 	return block, nil
 }
@@ -145,7 +146,7 @@ func (s *stream) hold(encoded [][]byte) error {
 			continue
 		}
 		s.held[batch.Digest], s.heldBytes = heldBatch{batch, time.Now()}, s.heldBytes+uint64(batch.Size)
-		if s.heldBytes > maxHeldBlocks*uint64(max(s.parameters().MaxBlockBytes, s.config.History.Latest().Parameters.MaxBlockBytes)) {
+		if s.heldBytes > maxHeldBlocks*uint64(max(s.parameters().MaxBlockBytes, s.history.Latest().Parameters.MaxBlockBytes)) {
 			return errors.New("it has sent too many batches that are in no final block")
 		}
 		if s.next > s.replica.Final().Height {
@@ -161,7 +162,7 @@ func (s *stream) assemble(message *v1.FollowResponse) (*wholeBlock, error) {
 	if r.Finish() != nil || block.Height != s.next {
 		return nil, fmt.Errorf("this is not block %d", s.next)
 	}
-	if err := block.Verify(s.network); err != nil {
+	if err := block.Verify(s.history.First()); err != nil {
 		return nil, err
 	}
 	for _, digest := range block.Batches {

@@ -27,8 +27,8 @@ const (
 	// staleAge is how old its newest block may be before an observer that knows of newer ones says that it is catching up.
 	staleAge = 15 * time.Second
 
-	// scrubInterval is how often a little more history is read for damage, and the gaps are looked at.
-	scrubInterval = time.Second
-	// scrubRest keeps a short history from being read over and over.
-	scrubRest = time.Hour
+	// tellInterval is how often the ledger node is told how things stand, if no block comes.
+	tellInterval = 250 * time.Millisecond
+	// repairInterval is how often the gaps in the history are looked at.
+	repairInterval = time.Second
 )

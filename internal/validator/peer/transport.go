@@ -55,6 +55,14 @@ type Config struct {
 	Logger *slog.Logger // optional
 }
 
+// Links are what any state machine needs of a Transport, which explains the methods. None of them may block, or call that machine.
+type Links interface {
+	Send(to stake.Index, channel Channel, payload []byte) bool
+	Keep(peers []stake.Index)
+	Ban(peer stake.Index, reason string)
+	Update(Directory)
+}
+
 // Transport is one validator's end of all its links. It is safe for concurrent use.
 type Transport struct {
 	config    Config

@@ -200,9 +200,6 @@ func (s *Store) ArchivedRefs() *refindex.Index { return s.archivedRefs }
 // Refs returns the log of the refs that the ledger remembers, with its index.
 func (s *Store) Refs() *refindex.Index { return s.refs }
 
-// Failed is closed once the store has failed or been closed.
-func (s *Store) Failed() <-chan struct{} { return s.failed }
-
 // Err returns why Failed is closed, or nil.
 func (s *Store) Err() error {
 	select {

@@ -219,8 +219,7 @@ func TestNothingConfirmedIsLostWhereverTheDiskFails(t *testing.T) {
 		files.FailAfter(0, nil)
 		failed = err != nil
 		if failed {
-			<-s.Failed()
-			if !errors.Is(err, syscall.ENOSPC) || s.Sync() == nil || s.Append(whole(sample(confirmed+1))) == nil {
+			if s.Err() == nil || !errors.Is(err, syscall.ENOSPC) || s.Sync() == nil || s.Append(whole(sample(confirmed+1))) == nil {
 				t.Fatalf("step %d: %v did not stop the store", steps, err)
 			}
 		}

@@ -3,62 +3,18 @@ package observer
 import (
 	"context"
 	"errors"
-	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
-// keepUp saves checkpoints and compacts the ref index as they fall due.
-func (o *Observer) keepUp(ctx context.Context) error {
-	for {
-		advanced := o.replica.Advanced()
-		var jobs job.Manual
-		o.replica.StartUpkeep(&jobs)
-		if err := jobs.Drain(time.Now()); err != nil {
-			return err
-		}
-		select {
-		case <-advanced:
-		case <-ctx.Done():
-			return nil
-		}
-	}
-}
-
-// keepHistory reads through the history for damage, and fetches what is damaged again.
-func (o *Observer) keepHistory(ctx context.Context) error {
-	var scrubAt time.Time
-	for turn := 0; pause(ctx, scrubInterval); turn++ {
-		if time.Now().After(scrubAt) {
-			finished, err := o.store.Scrub()
-			if err != nil {
-				o.config.Log.Error("can't read the history", "error", err)
-			}
-			if finished {
-				scrubAt = time.Now().Add(scrubRest)
-			}
-		}
-		if gaps := o.noteGaps(); len(gaps) > 0 {
+// keepRepairing fetches the blocks that the ledger node has found damaged, since that has no peers to ask.
+func (o *Observer) keepRepairing(ctx context.Context) {
+	for turn := 0; pause(ctx, repairInterval); turn++ {
+		if gaps := o.node.Store().Gaps(); len(gaps) > 0 {
 			o.repair(ctx, gaps[turn%len(gaps)])
 		}
-		if err := o.store.SaveGaps(); err != nil {
-			return err
-		}
 	}
-	return nil
-}
-
-func (o *Observer) noteGaps() []store.Gap {
-	gaps := o.store.Gaps()
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.gap = (store.Gap{})
-	if len(gaps) > 0 && o.config.Store.Archive {
-		o.gap = gaps[0]
-	}
-	return gaps
 }
 
 var errRepaired = errors.New("the block is repaired")
@@ -82,7 +38,7 @@ func (o *Observer) repair(ctx context.Context, gap store.Gap) {
 			return o.restore(block)
 		})
 		if !errors.Is(err, errRepaired) {
-			o.config.Log.Debug("a repair failed", "height", height, "relay", source.number, "error", err)
+			o.log.Debug("a repair failed", "height", height, "relay", source.number, "error", err)
 			return
 		}
 	}
@@ -96,7 +52,7 @@ func (o *Observer) restore(block *wholeBlock) error {
 	if err := replica.CheckOutcomes(block.FinalBlock, block.outcomes); err != nil {
 		return err
 	}
-	if err := o.store.Repair(block.FinalBlock, encoded, block.outcomes); err != nil {
+	if err := o.node.Store().Repair(block.FinalBlock, encoded, block.outcomes); err != nil {
 		return err
 	}
 	return errRepaired

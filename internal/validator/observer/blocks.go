@@ -1,6 +1,7 @@
 package observer
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -13,86 +14,59 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
 
-var errHalted = errors.New("this observer has halted")
-
-// apply checks a block that has a true proof of finality, and makes it final here. Streams deliver
+// apply hands a block with a true proof of finality to the ledger node, and returns once it is final there. Streams deliver
 // in order from the observer's own height, so it is the next block or a copy of an earlier one.
 // A quorum has signed all that can be wrong with it, so whatever is wrong is an alarm.
-func (o *Observer) apply(block *wholeBlock) error {
+func (o *Observer) apply(ctx context.Context, block *wholeBlock) error {
 	o.applying.Lock()
 	defer o.applying.Unlock()
-	if o.Alarm() != "" {
-		return errHalted
+	if ctx.Err() != nil { // The ledger node may not have finished the block before.
+		return ctx.Err()
 	}
 	if block.Height <= o.replica.Final().Height {
 		if own, err := o.replica.Block(block.Height); err == nil && own.Header != block.Header {
-			return o.raiseAlarm(block, errors.New("another block of this height is final too"))
+			return o.raiseAlarm(ctx, block, errors.New("another block of this height is final too"))
 		}
 		return nil
 	}
-	if fault := o.check(block); fault != nil {
-		return o.raiseAlarm(block, fault)
+	for _, batch := range block.batches {
+		if fault := o.checks.verdict(batch, block.Height); fault != nil {
+			return o.raiseAlarm(ctx, block, fmt.Errorf("batch %v: %w", batch.Digest, fault))
+		}
 	}
 	if err := o.keepHandover(block.Finality); err != nil {
 		return err
 	}
-	_, err := o.replica.Execute(block.Block, block.batches)
-	if err == nil {
-		err = o.replica.Finalize(block.FinalBlock) // It compares the results before it shows them.
-	}
-	if errors.Is(err, replica.ErrDiverged) {
-		return o.raiseAlarm(block, err)
-	}
-	if err != nil {
+	if err := o.makeFinal(ctx, block); err != nil {
 		return err
 	}
 	o.checks.forget(block.Height)
-	o.announce(block)
 	return o.followRoster()
 }
 
-// check looks at all but the results of executing the block.
-func (o *Observer) check(block *wholeBlock) error {
-	switch parent := o.replica.Final(); {
-	case block.Parent != parent.Hash():
-		return errors.New("it does not follow the final block before it")
-	case block.Results != o.replica.Results():
-		return fmt.Errorf("it gives its parent the results %+v, and here they are %+v", block.Results, o.replica.Results())
-	case block.Time < parent.Time:
-		return errors.New("its time is before its parent's")
-	}
-	for _, batch := range block.batches {
-		if fault := o.checks.verdict(batch, block.Height); fault != nil {
-			return fmt.Errorf("batch %v: %w", batch.Digest, fault)
-		}
-	}
-	return o.checkElectorate(block)
-}
-
-func (o *Observer) announce(block *wholeBlock) {
-	final := ledgernode.Final{FinalBlock: block.FinalBlock, Fetched: !o.noteBlock(block)}
-	if !final.Fetched {
+func (o *Observer) makeFinal(ctx context.Context, block *wholeBlock) error {
+	level, done := o.noteBlock(block), make(chan struct{})
+	if level {
 		o.relays.forgive()
 	}
-	if outcomes, err := o.replica.Outcomes(block.Height); err == nil && outcomes.Len() > 0 { // Only the console and the metrics show it.
-		final.Outcomes, final.LongestWait = outcomes.Tally(), time.Since(block.arrivedAt)
-		final.MeanWait = final.LongestWait
+	proven := &ledgernode.Proven{FinalBlock: block.FinalBlock, Contents: block.batches, ArrivedAt: block.arrivedAt, Fetched: !level, Done: func() { close(done) }}
+	o.config.OnLoop(func(now time.Time) {
+		o.tell(now)
+		o.node.TakeProven(now, proven)
+	})
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	o.config.Finalized(final)
 }
 
-// raiseAlarm halts the observer, and returns why it can't go on.
-func (o *Observer) raiseAlarm(block *wholeBlock, fault error) error {
-	reason := fmt.Sprintf("final block %d.%d (%v): %v", block.Height, block.Iteration, block.Hash(), fault)
-	o.mutex.Lock()
-	o.alarm = reason
-	o.mutex.Unlock()
-	o.config.Log.Error("ALARM: a final block is false, and this observer has halted", "reason", reason)
-	defer close(o.halted)
-	if err := ledgernode.WriteAlarm(o.config.Files, o.config.Data, reason); err != nil {
-		return err
-	}
-	return errHalted
+// raiseAlarm returns once the observer has been told to stop, so that no other block is applied meanwhile.
+func (o *Observer) raiseAlarm(ctx context.Context, block *wholeBlock, fault error) error {
+	o.config.OnLoop(func(now time.Time) { o.node.FoundFalse(now, block.Block, fault) })
+	<-ctx.Done()
+	return ctx.Err()
 }
 
 // signatureChecks has each batch checked once, on any free processor, as soon as any relay has sent it.

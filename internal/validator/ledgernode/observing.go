@@ -1,0 +1,82 @@
+package ledgernode
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+)
+
+// An observer is a ledger node without weight. It has no validator to sign on its word, and no other ledger node is its peer.
+// Package observer stands in for both: it sends the notices Table, Standing and RollCall, and brings each block once that is final.
+
+// A Proven block has a true proof of finality, and desks' signatures that are right. Nothing else about it has been checked.
+type Proven struct {
+	chain.FinalBlock
+	Contents []*mempool.Batch
+	// ArrivedAt is when the first of its contents came, and Fetched is as in Final.
+	ArrivedAt time.Time
+	Fetched   bool
+	// Done is called once the block is final here. If it is false, the alarm is raised instead.
+	Done func()
+}
+
+// TakeProven gives an observer the block after its final one.
+func (n *Node) TakeProven(now time.Time, block *Proven) {
+	if n.halted() {
+		return
+	}
+	if parent := n.executions[block.Parent]; parent == nil {
+		n.foundFalse(block.Block, errors.New("it does not follow the final block before it"))
+	} else if fault := cmp.Or(parent.checkChild(block.Block), n.checkElectorate(block.Block)); fault != nil {
+		n.foundFalse(block.Block, fault)
+	} else {
+		n.finals = append(n.finals, finalization{Final{FinalBlock: block.FinalBlock, Fetched: block.Fetched}, block.Contents, block})
+	}
+	n.settle(now)
+}
+
+func (n *Node) appliedProven(now time.Time, final finalization) {
+	if len(final.Batches) > 0 {
+		final.LongestWait, final.MeanWait = now.Sub(final.proven.ArrivedAt), now.Sub(final.proven.ArrivedAt)
+	}
+	n.applied(now, final.Final)
+	final.proven.Done()
+}
+
+// FoundFalse raises the alarm for a fault that was found in a block before it got here.
+func (n *Node) FoundFalse(now time.Time, block *chain.Block, fault error) {
+	n.foundFalse(block, fault)
+	n.settle(now)
+}
+
+// checkElectorate holds the handovers to the ledger. They show what a quorum signed, and
+// only the ledger shows that the operators' amendments were executed, and not withdrawn.
+func (n *Node) checkElectorate(block *chain.Block) error {
+	if block.Electorate != n.final.ChildElectorate() {
+		return fmt.Errorf("it was voted on by %v, and its parent names %v", block.Electorate, n.final.ChildElectorate())
+	}
+	succession := n.replica.Succession()
+	inForce := succession.Epoch
+	if succession.Started {
+		inForce = succession.Next
+	}
+	voters, err := n.network.For(block.Electorate)
+	if err == nil && !chain.IsClosing(block.Height) && voters.Epoch != inForce.ID {
+		return fmt.Errorf("it was voted on by %v, which is not the ledger's", block.Electorate)
+	}
+	return err
+}
+
+// NoPeers is an observer's transport.
+type NoPeers struct{}
+
+func (NoPeers) Send(stake.Index, peer.Channel, []byte) bool { return false }
+func (NoPeers) Keep([]stake.Index)                          {}
+func (NoPeers) Ban(stake.Index, string)                     {}
+func (NoPeers) Update(peer.Directory)                       {}

@@ -1,0 +1,138 @@
+package observer
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
+	"github.com/tidewater-clearing/tidewater/internal/validator/link"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+// An observer can't tell an old disk from a current one, and a relay may be behind or may lie. So it answers in two steps, as a
+// relay does. It is level once a relay has nothing newer, and then takes submissions and gives receipts, which can't be stale. It
+// says anything else about the ledger only once it has a block that is dated after its start, which stands in for a validator's nonce.
+
+// maxQuoteLength bounds how much of a relay's own words gets into the status.
+const maxQuoteLength = 300
+
+type state struct {
+	mutex sync.Mutex
+	// proven is the newest block that the ledger node has been given, and movedAt when.
+	proven             chain.FinalBlock
+	startedAt, movedAt time.Time
+	level              bool
+	// freshAt is the height of a block that is dated after the start, or 0.
+	freshAt uint64
+	// target and present are the word of the relay that spoke last, if heard is set.
+	heard           bool
+	target, present uint64
+	// trouble is why the last stream failed. One that was merely late doesn't replace a better reason.
+	trouble string
+	// rumour is set while trouble is a relay's word that it has raised its alarm, which nothing but a new block replaces.
+	rumour bool
+}
+
+// noteWord takes what a relay says of itself. One relay's word never makes the observer stop answering.
+func (o *Observer) noteWord(message *v1.FollowResponse, final chain.FinalBlock) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.heard, o.target = true, message.FinalHeight
+	o.present = min(message.StakePresent, o.history.Current().Table.Total())
+	// A stalled chain brings no block to be level with.
+	o.level = o.level || len(message.Block) == 0 && message.FinalHeight == final.Height
+}
+
+// noteBlock takes the block that the ledger node is given next, and reports whether the observer is level.
+func (o *Observer) noteBlock(block *wholeBlock) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	dated, wasLevel := time.UnixMilli(int64(block.Time)), o.level
+	o.proven, o.movedAt, o.trouble, o.rumour = block.FinalBlock, time.Now(), "", false
+	// Blocks become final in pairs.
+	if newest := block.relayHeight <= block.Height+2; newest {
+		o.level = true
+	} else if time.Since(dated) > staleAge {
+		o.level = false
+	}
+	if o.freshAt == 0 && o.level && dated.After(o.startedAt.Add(o.parameters().ClockTolerance.Duration())) {
+		o.freshAt = block.Height
+	}
+	if o.level && !wasLevel {
+		o.log.Info("caught up", "height", block.Height)
+	}
+	return o.level
+}
+
+func (o *Observer) noteTrouble(source *relay, why error) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.rumour || errors.Is(why, errRotation) || o.trouble != "" && errors.Is(why, errLate) {
+		return
+	}
+	o.trouble = fmt.Sprintf("; relay %d: %.*s", source.number, maxQuoteLength, why)
+	o.rumour = connect.CodeOf(why) == connect.CodeDataLoss
+}
+
+// keepTelling is for what changes without a block, such as a stall.
+func (o *Observer) keepTelling(ctx context.Context) {
+	for pause(ctx, tellInterval) {
+		o.config.OnLoop(o.tell)
+	}
+}
+
+// tell says what a validator would. It is for the ledger node's loop.
+func (o *Observer) tell(now time.Time) {
+	if o.node.Status().Roster.Latest != o.history.Latest() {
+		o.node.Notify(now, o.table())
+	}
+	o.mutex.Lock()
+	standing, rollCall := o.standing(), signersOf(o.proven)
+	o.mutex.Unlock()
+	o.node.Notify(now, standing, rollCall)
+}
+
+// table needs no handovers, since the history is shared.
+func (o *Observer) table() link.Table {
+	return link.Table{Self: access.ObserverNumber(genesis.Key(o.config.Key[ed25519.SeedSize:])), Key: o.config.Key}
+}
+
+// signersOf is all that an observer sees of who votes.
+func signersOf(final chain.FinalBlock) (rollCall link.RollCall) {
+	if final.Finality != nil {
+		rollCall = link.RollCall{Height: final.Height, Present: slices.Clone(final.Finality.Seal.Signers)}
+		rollCall.Present.AddAll(final.Finality.Validation.Signers)
+	}
+	return rollCall
+}
+
+func (o *Observer) standing() link.Standing {
+	final, parameters := o.proven, o.parameters()
+	s := link.Standing{Condition: condition.CatchingUp, Final: final.Height, NonceAt: o.freshAt, Electorate: o.history.Current().Electorate, Present: o.present}
+	switch stalled := time.Since(o.movedAt) > 2*parameters.BlockInterval.Duration()+stallMargin; {
+	case stalled && o.relays.refusePermit(): // The chain may be going on, with a block that suspends a member or replaces a key.
+		s.Reason = fmt.Sprintf("relays refuse this observer's permit, so its ledger stays at height %d, and it answers no desk%s", final.Height, o.trouble)
+	case !o.heard:
+		s.Reason = "no relay has answered yet" + o.trouble
+	case !o.level:
+		s.Final, s.Reason = max(final.Height, o.target), fmt.Sprintf("checking the chain: at height %d of %d%s", final.Height, o.target, o.trouble)
+	case stalled:
+		s.Condition, s.Reason = condition.Stalled, fmt.Sprintf("no relay has sent block %d: the chain has stalled, or this observer is cut off%s", final.Height+1, o.trouble)
+	case parameters.SequentialIterations <= final.Iteration:
+		s.Condition, s.Reason = condition.Emergency, fmt.Sprintf("the first iterations of height %d failed", final.Height)
+	default:
+		s.Condition = condition.Healthy
+	}
+	s.Connected = s.Condition != condition.CatchingUp
+	return s
+}
