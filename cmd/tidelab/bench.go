@@ -58,6 +58,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&network.Dir, "data", "", "directory in which the network's files are kept, or from which it carries on (default: a temporary one in --out)")
 	flags.StringVar(&options.Attach, "attach", "", "load the running network whose genesis.json, addresses.csv and members/ID.key are in this directory")
 	network.Add(flags)
+	flags.IntVar(&options.Clients, "clients", 1, "deal this machine's members out among so many clients, as if each had a machine")
 	flags.IntVar(&options.HostileObservers, "hostile-observers", 0, "this many members' observers take all that they can from the largest relay")
 	flags.StringVar(&startAt, "start-at", "", "when the load starts, in Unix seconds or RFC 3339; needed with --hosts")
 	cli.Require(command, "workload", "out")

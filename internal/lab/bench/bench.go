@@ -38,6 +38,8 @@ type Options struct {
 	Out     string
 	// HostileObservers is how many members' observers take all that they can from the largest relay.
 	HostileObservers int
+	// Clients is how many this machine's members are dealt out among, if more than one. Each gathers and signs its own groups.
+	Clients int
 	// Progress is told what is happening.
 	Progress io.Writer
 }
@@ -56,6 +58,8 @@ type run struct {
 	chain   *chain.Network
 	cluster *devnet.Cluster // has no validators if attached
 	client  *client.Client
+	// senders are the clients that send rows, of which client is the first.
+	senders []*client.Client
 	desk    *desk // nil on a machine that sends nothing
 	watched []*watcher
 
@@ -88,17 +92,17 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer r.cluster.Close()
+	defer r.disconnect()
 	if err := r.connect(); err != nil {
 		return err
 	}
-	defer r.client.Close()
 	if err := r.prepare(ctx); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	before := r.observersUsage()
 	r.play(ctx)
 	unsaved := r.saveObservers(ctx, before)
-	r.client.Close()
+	r.disconnect()
 	r.cluster.Close()
 	r.keepLogs()
 	return errors.Join(context.Cause(ctx), unsaved, r.record.Close())

@@ -64,20 +64,20 @@ func (d *desk) send(ctx context.Context, order *order) {
 	if order.via >= 0 {
 		options = append(options, client.Via(order.via))
 	}
-	row, sent := order.row, d.now()
+	row, sent, sender := order.row, d.now(), d.senders[in.Sender()%uint64(len(d.senders))]
 	done := func(ending *receipt.Ending, err error) {
 		d.note(record.Answer{Row: row, Sent: sent}, ending.AsReceipt(), err)
 	}
 	if in.Kind == instruction.Deliver && in.ValidateUnsigned() == nil {
 		other := workload.BuyersSide(in)
 		// Whatever keeps this side from the ledger shows as a row without an ending.
-		defer d.client.Submit(ctx, &other, func(*receipt.Ending, error) {}, append(slices.Clip(options), d.signersOf(&other))...)
+		defer sender.Submit(ctx, &other, func(*receipt.Ending, error) {}, append(slices.Clip(options), d.signersOf(&other))...)
 	}
 	if d.workload.Transfers[row].MayStayOpen() {
 		options = append(slices.Clip(options), client.OnStep(func(step receipt.Step) { d.noteStep(row, step.Receipt) }))
 	}
 	d.sent.Add(1)
-	if err := d.client.Submit(ctx, &in, done, append(slices.Clip(options), d.signersOf(&in))...); err != nil {
+	if err := sender.Submit(ctx, &in, done, append(slices.Clip(options), d.signersOf(&in))...); err != nil {
 		done(nil, err)
 	}
 }

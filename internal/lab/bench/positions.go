@@ -30,7 +30,10 @@ func (d *desk) warmUp(ctx context.Context) ([]record.AccountStatement, error) {
 	}
 	waiting, stop := context.WithDeadline(ctx, d.readyBy())
 	defer stop()
-	err := d.client.Ready(waiting)
+	var err error
+	for _, sender := range d.senders {
+		err = cmp.Or(err, sender.Ready(waiting))
+	}
 	if err != nil && d.Devnet.Hosts != nil && ctx.Err() == nil {
 		d.display.say("%v", err) // The other machines start regardless.
 		return nil, nil

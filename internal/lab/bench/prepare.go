@@ -72,9 +72,14 @@ func (r *run) connect() (err error) {
 	if len(r.cluster.Observers) > 0 {
 		nodes = r.cluster.ObserverNodes()
 	}
-	if r.client, err = client.New(client.Options{Genesis: r.network.Genesis, Nodes: nodes}); err != nil {
-		return err
+	for len(r.senders) == 0 || share != nil && len(r.senders) < r.Clients {
+		sender, err := client.New(client.Options{Genesis: r.network.Genesis, Nodes: nodes})
+		if err != nil {
+			return err
+		}
+		r.senders = append(r.senders, sender)
 	}
+	r.client = r.senders[0]
 	if share != nil {
 		r.desk = &desk{run: r, members: share}
 	} else {
@@ -83,6 +88,12 @@ func (r *run) connect() (err error) {
 	}
 	r.watched = r.newWatchers()
 	return nil
+}
+
+func (r *run) disconnect() {
+	for _, sender := range r.senders {
+		sender.Close()
+	}
 }
 
 // relays lists them all, this machine's first.
