@@ -15,14 +15,14 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-func TestGatheringNeverTakesMoreThanAThirdOfTheTimeToTheNextBlock(t *testing.T) {
+func TestGroupsLeaveByTheTimetable(t *testing.T) {
 	c, block := offlineClient(), time.UnixMilli(1_800_000_000_000)
 	c.table.network = &chain.Network{Parameters: genesis.Parameters{BlockInterval: 2000}}
 	if got := c.gatherTime(block); got != 40*time.Millisecond {
 		t.Errorf("before it has seen a block, it gathers for %v", got)
 	}
 	c.frontier.blocks, c.frontier.blockTime = 1, uint64(block.UnixMilli())
-	for after, want := range map[time.Duration]time.Duration{-1500: 40, 200: 600, 1700: 100, 1990: 40, 2200: 600, 61_400: 200} {
+	for after, want := range map[time.Duration]time.Duration{-1500: 40, 200: 600, 800: 610, 1700: 20, 1830: 10, 1920: 880, 2200: 600, 61_500: 220} {
 		if got := c.gatherTime(block.Add(after * time.Millisecond)); got != want*time.Millisecond {
 			t.Errorf("%d ms after a block, it gathers for %v, want %d ms", after, got, want)
 		}

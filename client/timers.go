@@ -6,8 +6,8 @@ import "time"
 const (
 	// linger is how long a submission waits for more instructions to share its message.
 	linger = 4 * time.Millisecond
-	// shortestGathering is the part of the block interval, 40 ms of 2 s, for which instructions are gathered to be signed together just before a block.
-	shortestGathering = 50
+	// blindGathering is the part of the block interval, 40 ms of 2 s, for which instructions are gathered to be signed together while the next block's time is not known.
+	blindGathering = 50
 	// reviewInterval is how often the deadlines below are looked at.
 	reviewInterval = 25 * time.Millisecond
 	// sweepInterval is how often callers' contexts are looked at, since there may be a million.
@@ -38,7 +38,7 @@ const (
 	minPause, maxPause = 50 * time.Millisecond, 2 * time.Second
 
 	// pingInterval is the longest that a link goes untested. A machine that has lost
-	// power closes no socket. minPingInterval takes its place while another link is in doubt.
+	// power closes no socket. minPingInterval takes its place while another link is in doubt, or a group is being gathered for this one.
 	pingInterval, minPingInterval = time.Second, 200 * time.Millisecond
 	// answerTimeout is how long a node has to connect, or to acknowledge a message.
 	answerTimeout = 5 * time.Second
