@@ -106,12 +106,21 @@ func TestACounterpartyCannotTestAGuessAtTheRestOfAGroup(t *testing.T) {
 	}
 }
 
+func (c *checkedSignatures) count() (count int) {
+	for place := 0; c.places != nil && place < checkedPlaces; place++ {
+		if c.places[place] != (claim{}) {
+			count++
+		}
+	}
+	return count
+}
+
 func TestASignatureIsCheckedOnceAndOnlyRememberedIfRight(t *testing.T) {
 	encoded, verifier := encodeAll(tradesOf(40, 2, 3)), NewVerifier(testChain, testKeys)
 	wrong := signed(trade())
 	wrong.Signatures[1].Bytes[40] ^= 1
 	for range 2 {
-		if verifier.VerifyAll([][]byte{encoded[0], wrong.Encode()}) == nil || len(verifier.checked.newer) > 0 {
+		if verifier.VerifyAll([][]byte{encoded[0], wrong.Encode()}) == nil || verifier.checked.count() > 0 {
 			t.Fatal("a wrong signature passed, or was remembered")
 		}
 	}
@@ -119,19 +128,19 @@ func TestASignatureIsCheckedOnceAndOnlyRememberedIfRight(t *testing.T) {
 	for _, key := range verifier.cache {
 		key.expanded = nil // Any further check would fail.
 	}
-	if err := errors.Join(verifier.VerifyAll(encoded), verifier.VerifyEach(encoded[7:8])[0]); err != nil || len(verifier.checked.newer) != 3 {
-		t.Errorf("got %v, and %d signatures for three groups", err, len(verifier.checked.newer))
+	if err := errors.Join(verifier.VerifyAll(encoded), verifier.VerifyEach(encoded[7:8])[0]); err != nil || verifier.checked.count() != 3 {
+		t.Errorf("got %v, and %d signatures for three groups", err, verifier.checked.count())
 	}
 }
 
 func TestTheMemoryOfCheckedSignaturesIsBounded(t *testing.T) {
 	var checked checkedSignatures
 	nth := func(n int) claim { return claim{byte(n), byte(n >> 8), byte(n >> 16)} }
-	for n := range 2*checkedPerGeneration + 1 {
-		checked.add(nth(n))
+	for n := range checkedPlaces + 1 {
+		checked.add(nth(n + 1))
 	}
-	if checked.has(nth(checkedPerGeneration-1)) || !checked.has(nth(checkedPerGeneration)) || !checked.has(nth(2*checkedPerGeneration)) {
-		t.Error("it doesn't keep just the last two generations")
+	if checked.has(nth(1)) || !checked.has(nth(2)) || !checked.has(nth(checkedPlaces+1)) || checked.has(nth(checkedPlaces+2)) {
+		t.Error("it doesn't keep just the last claim for each place")
 	}
 }
 
@@ -145,7 +154,7 @@ func TestAnySelectionInAnyOrderUnpacksToWhatDesksSent(t *testing.T) {
 		for i := range some {
 			some[i] = all[random.IntN(len(all))] // perhaps twice
 		}
-		if whole, err := Unpack(Pack(some)); err != nil || !slices.EqualFunc(whole, some, bytes.Equal) {
+		if whole, err := unpack(Pack(some)); err != nil || !slices.EqualFunc(whole, some, bytes.Equal) {
 			t.Fatalf("%d instructions came back changed: %v", len(some), err)
 		}
 	}
@@ -164,7 +173,7 @@ func TestGroupsWithTheSameSignatureAreKeptApart(t *testing.T) {
 	for _, in := range all {
 		in.Signatures[0].Bytes = [64]byte{1}
 	}
-	if whole, err := Unpack(Pack(encodeAll(all))); err != nil || !slices.EqualFunc(whole, encodeAll(all), bytes.Equal) {
+	if whole, err := unpack(Pack(encodeAll(all))); err != nil || !slices.EqualFunc(whole, encodeAll(all), bytes.Equal) {
 		t.Errorf("they came back changed: %v", err)
 	}
 }
@@ -174,7 +183,7 @@ func TestOnlyBodiesAreUnpacked(t *testing.T) {
 	in := signed(trade())
 	bodies, packed := Pack([][]byte{in.Encode()})
 	for _, body := range [][]byte{in.Encode(), append(bytes.Clone(bodies[0]), 0), bodies[0][:len(bodies[0])-1]} {
-		if _, err := Unpack([][]byte{body}, packed); err == nil {
+		if _, err := unpack([][]byte{body}, packed); err == nil {
 			t.Errorf("%x was taken for a body", body)
 		}
 	}
@@ -182,21 +191,37 @@ func TestOnlyBodiesAreUnpacked(t *testing.T) {
 		"none": {0}, "padded": append(bytes.Clone(packed), 0), "one missing": slices.Concat([]byte{1}, packed[1:66]),
 		"one twice": slices.Concat(packed[:66], packed[1:65], []byte{firstLeafTag + 1}),
 	} {
-		if _, err := Unpack(bodies, changed); err == nil {
+		if _, err := unpack(bodies, changed); err == nil {
 			t.Errorf("%s: it was unpacked", name)
 		}
 	}
 }
 
+func unpack(bodies [][]byte, packed []byte) ([][]byte, error) {
+	read, err := ReadPacked(bodies, packed, nil)
+	if err != nil {
+		return nil, err
+	}
+	return read.Unpack(), nil
+}
+
+// passesPacked also holds the check of packed signatures to that of whole instructions.
 func passesPacked(bodies [][]byte, packed []byte) bool {
-	enough, err := UnpackEnough(bodies, packed)
-	return err == nil && NewVerifier(testChain, testKeys).VerifyAll(enough) == nil
+	read, err := ReadPacked(bodies, packed, nil)
+	if err != nil {
+		return false
+	}
+	passes := NewVerifier(testChain, testKeys).VerifyPacked(read) == nil
+	if passes != (NewVerifier(testChain, testKeys).VerifyAll(read.Unpack()) == nil) {
+		panic("the instructions get another verdict once they are unpacked")
+	}
+	return passes
 }
 
 func TestOneOfEachGroupIsEnoughToFindAnyChangedBit(t *testing.T) {
 	bodies, packed := Pack(encodeAll(tradesOf(6, 2, 3))[:5])
-	if enough := must.Get(UnpackEnough(bodies, packed)); len(enough) != 2 || !passesPacked(bodies, packed) {
-		t.Fatalf("%d instructions are checked for three groups, or they don't pass", len(enough))
+	if checked := slices.Collect(must.Get(ReadPacked(bodies, packed, nil)).toCheck); len(checked) != 3 || !passesPacked(bodies, packed) {
+		t.Fatalf("%d signatures are checked for three groups, or they don't pass", len(checked))
 	}
 	for _, part := range [][]byte{bodies[4], packed} {
 		for bit := range 8 * len(part) {
@@ -242,11 +267,17 @@ func FuzzUnpack(f *testing.F) {
 	f.Add(slices.Concat([]byte{1}, make([]byte, 64+40)))
 	verifier := NewVerifier(testChain, testKeys)
 	f.Fuzz(func(t *testing.T, packed []byte) {
-		enough, err := UnpackEnough(bodies, packed)
-		if err == nil && verifier.VerifyAll(enough) == nil && !slices.EqualFunc(must.Get(Unpack(bodies, packed)), sent, bytes.Equal) {
+		read, err := ReadPacked(bodies, packed, nil)
+		if err == nil && verifier.VerifyPacked(read) == nil && !slices.EqualFunc(read.Unpack(), sent, bytes.Equal) {
 			t.Errorf("%x passes, and is not what the desks sent", packed)
 		}
 	})
+}
+
+func forgetChecks(b *testing.B, verifier *Verifier) {
+	b.StopTimer()
+	clear(verifier.checked.places[:])
+	b.StartTimer()
 }
 
 // BenchmarkCheckAGathering is a relay's work for what a busy desk gathers, with members as uneven as the bench's.
@@ -271,8 +302,8 @@ func BenchmarkCheckAGathering(b *testing.B) {
 			bodies, packed := Pack(encodeAll(all))
 			verifier := NewVerifier(testChain, testKeys)
 			for b.Loop() {
-				verifier.checked.newer = nil
-				must.Succeed(b, verifier.VerifyAll(must.Get(UnpackEnough(bodies, packed))))
+				must.Succeed(b, verifier.VerifyPacked(must.Get(ReadPacked(bodies, packed, nil))))
+				forgetChecks(b, verifier)
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*size), "ns/transfer")
 			b.ReportMetric(float64(PackedSignatures(packed))/float64(size), "signatures/transfer")

@@ -232,10 +232,10 @@ func BenchmarkVerifyAll(b *testing.B) {
 			}
 			verifier := NewVerifier(testChain, testKeys)
 			for b.Loop() {
-				verifier.checked.newer = nil
 				if err := verifier.VerifyAll(encoded); err != nil {
 					b.Fatal(err)
 				}
+				forgetChecks(b, verifier)
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*size*2), "ns/signature")
 		})

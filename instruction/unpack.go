@@ -15,8 +15,8 @@ type slot struct {
 	body   int32
 	// signedSize is that of the instruction's terms and expiry, with which its body starts.
 	signedSize int32
-	// ownKey says that the instruction itself holds the key, so the signer's name doesn't say which it is.
-	ownKey bool
+	// ownKey is nil unless the instruction itself holds the key, so that the signer's name doesn't say which it is.
+	ownKey *Key
 
 	// tree counts from 1, and is 0 until a leaf has filled the slot. leaf is that one's place among the nodes.
 	tree, leaf int32
@@ -34,90 +34,102 @@ type unpackedNode struct {
 
 const noParent = -1
 
-// An unpacker holds the trees of some packed signatures, with the hash of every node.
-type unpacker struct {
-	*wire.Reader
+// A packedTree is a signature, and the place among the nodes of the root that it is of.
+type packedTree struct {
+	signature []byte
+	root      int32
+}
+
+// A Packed is some instructions with their packed signatures, which have been read and not yet checked. It has the hash of every node of their trees.
+type Packed struct {
+	reader *wire.Reader
 	bodies [][]byte
 	packed []byte
 	// firstSlots has the number of slots before each body, and then in all.
 	firstSlots []int
 	slots      []slot
 	nodes      []unpackedNode
-	// signatures has that of each tree.
-	signatures [][]byte
+	trees      []packedTree
 	// next is the slot after the last leaf's.
 	next int
 }
 
-// Unpack is the inverse of Pack. It validates the bodies, and checks no signature.
-func Unpack(bodies [][]byte, packed []byte) ([][]byte, error) {
-	u, err := readPacked(bodies, packed)
-	if err != nil {
+// ReadPacked reads what Pack wrote, and validates the bodies. If parsed is not nil, it is shown each of them, and must not keep it.
+func ReadPacked(bodies [][]byte, packed []byte, parsed func(index int, body *Instruction)) (*Packed, error) {
+	p := &Packed{reader: wire.NewReader(packed), bodies: bodies, packed: packed}
+	if err := p.makeSlots(parsed); err != nil {
 		return nil, err
 	}
-	whole := make([][]byte, len(bodies))
-	for index := range bodies {
-		whole[index] = u.encode(index)
+	p.nodes, p.trees = make([]unpackedNode, 0, 2*len(p.slots)), make([]packedTree, p.reader.Count(len(p.slots)))
+	for i := range p.trees {
+		p.trees[i].signature = p.reader.Take(ed25519.SignatureSize)
+		p.trees[i].root = p.readTree(int32(i+1), 0)
 	}
-	return whole, nil
+	for i := range p.slots {
+		if p.slots[i].tree == 0 {
+			p.reader.Fail("a signature is missing")
+		}
+	}
+	if err := p.reader.Finish(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrBadSignature, err)
+	}
+	return p, nil
 }
 
-// UnpackEnough is Unpack for a relay that only wants to check the signatures. It leaves out each instruction
-// that must pass if those before it do, so that about one of each group is left.
+// Unpack returns the instructions as their desks sent them.
+func (p *Packed) Unpack() [][]byte {
+	whole := make([][]byte, len(p.bodies))
+	for index := range whole {
+		whole[index] = p.encode(index)
+	}
+	return whole
+}
+
+// Parts returns what it was read from.
+func (p *Packed) Parts() (bodies [][]byte, packed []byte) { return p.bodies, p.packed }
+
+// Signatures returns the bytes of each signature. A group's is there once.
+func (p *Packed) Signatures() [][]byte {
+	signatures := make([][]byte, len(p.trees))
+	for i, tree := range p.trees {
+		signatures[i] = tree.signature
+	}
+	return signatures
+}
+
+// toCheck yields the slots whose signatures must be checked, which is one of each tree unless its packer is cheating.
 //
 // The paths of all of a tree's leaves lead to the same root, since they are made here from the
 // bodies. So two leaves that name the same signer have the same key, message and signature.
-func UnpackEnough(bodies [][]byte, packed []byte) ([][]byte, error) {
-	u, err := readPacked(bodies, packed)
-	if err != nil {
-		return nil, err
-	}
-	enough := make([][]byte, 0, len(u.signatures))
-	checkedAs := make([]*signerName, 1+len(u.signatures)) // by tree
-	for index := range bodies {
-		slots, needed := u.slotsOf(index), false
-		for i := range slots {
-			checked := checkedAs[slots[i].tree]
-			needed = needed || slots[i].ownKey || checked == nil || *checked != slots[i].signer
-		}
-		if !needed {
-			continue
-		}
-		enough = append(enough, u.encode(index))
-		for i := range slots {
-			if !slots[i].ownKey {
-				checkedAs[slots[i].tree] = &slots[i].signer
+func (p *Packed) toCheck(yield func(*slot) bool) {
+	checkedAs := make([]*signerName, 1+len(p.trees))
+	for i := range p.slots {
+		next := &p.slots[i]
+		if next.ownKey == nil {
+			if checked := checkedAs[next.tree]; checked != nil && *checked == next.signer {
+				continue
 			}
+			checkedAs[next.tree] = &next.signer
+		}
+		if !yield(next) {
+			return
 		}
 	}
-	return enough, nil
 }
 
-func readPacked(bodies [][]byte, packed []byte) (*unpacker, error) {
-	u := &unpacker{Reader: wire.NewReader(packed), bodies: bodies, packed: packed}
-	if err := u.makeSlots(); err != nil {
-		return nil, err
+// appendMessage appends what a slot's signature must be of.
+func (p *Packed) appendMessage(b []byte, chainID [32]byte, of *slot) []byte {
+	signer := Signature{Member: of.signer.member, KeyVersion: of.signer.keyVersion}
+	if of.salt == 0 {
+		return signer.appendMessage(b, signingDomain, chainID, p.bodies[of.body][:of.signedSize])
 	}
-	u.nodes = make([]unpackedNode, 0, 2*len(u.slots))
-	for range u.Count(len(u.slots)) {
-		u.signatures = append(u.signatures, u.Take(ed25519.SignatureSize))
-		u.readTree(0)
-	}
-	for i := range u.slots {
-		if u.slots[i].tree == 0 {
-			u.Fail("a signature is missing")
-		}
-	}
-	if err := u.Finish(); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrBadSignature, err)
-	}
-	return u, nil
+	return signer.appendMessage(b, groupDomain, chainID, p.nodes[p.trees[of.tree-1].root].hash[:])
 }
 
-func (u *unpacker) makeSlots() error {
-	u.firstSlots, u.slots = make([]int, 1, 1+len(u.bodies)), make([]slot, 0, len(u.bodies)*8/5)
+func (p *Packed) makeSlots(parsed func(int, *Instruction)) error {
+	p.firstSlots, p.slots = make([]int, 1, 1+len(p.bodies)), make([]slot, 0, len(p.bodies)*8/5)
 	var in Instruction
-	for index, body := range u.bodies {
+	for index, body := range p.bodies {
 		if err := in.ParseBody(body); err != nil {
 			return err
 		}
@@ -126,79 +138,79 @@ func (u *unpacker) makeSlots() error {
 		}
 		signedSize := int32(len(in.signedIn(body)))
 		for i := range in.Signatures {
-			signer := signerName{in.Signatures[i].Member, in.Signatures[i].KeyVersion}
-			u.slots = append(u.slots, slot{signer: signer, body: int32(index), signedSize: signedSize, ownKey: in.holdsItsKey()})
+			p.slots = append(p.slots, slot{signer: in.Signatures[i].signer(), body: int32(index), signedSize: signedSize, ownKey: in.ownKey()})
 		}
-		u.firstSlots = append(u.firstSlots, len(u.slots))
+		p.firstSlots = append(p.firstSlots, len(p.slots))
+		if parsed != nil {
+			parsed(index, &in)
+		}
 	}
 	return nil
 }
 
-func (u *unpacker) slotsOf(body int) []slot { return u.slots[u.firstSlots[body]:u.firstSlots[body+1]] }
+func (p *Packed) slotsOf(body int) []slot { return p.slots[p.firstSlots[body]:p.firstSlots[body+1]] }
 
-// readTree reads a subtree, and returns the place of its root among the nodes.
-func (u *unpacker) readTree(depth int) int32 {
+// readTree reads a subtree of the tree with that number, and returns the place of its root among the nodes.
+func (p *Packed) readTree(tree int32, depth int) int32 {
 	node := unpackedNode{parent: noParent}
-	switch tag := u.Uvarint(); {
-	case u.Err() != nil:
+	switch tag := p.reader.Uvarint(); {
+	case p.reader.Err() != nil:
 	case tag == innerTag && depth < maxPathLength:
-		left := u.readTree(depth + 1)
-		right := u.readTree(depth + 1)
-		u.nodes[left].parent, u.nodes[left].sibling = int32(len(u.nodes)), right
-		u.nodes[right].parent, u.nodes[right].sibling = int32(len(u.nodes)), left
-		if depth > 0 { // No path holds the root.
-			node.hash = merkle.Node(&u.nodes[left].hash, &u.nodes[right].hash)
-		}
+		left := p.readTree(tree, depth+1)
+		right := p.readTree(tree, depth+1)
+		p.nodes[left].parent, p.nodes[left].sibling = int32(len(p.nodes)), right
+		p.nodes[right].parent, p.nodes[right].sibling = int32(len(p.nodes)), left
+		node.hash = merkle.Node(&p.nodes[left].hash, &p.nodes[right].hash)
 	case tag == absentTag && depth > 0:
-		u.Fill(node.hash[:])
-	case tag >= firstLeafTag && tag-firstLeafTag < uint64(len(u.slots)):
-		node.hash = u.readLeaf(int(tag-firstLeafTag), depth)
+		p.reader.Fill(node.hash[:])
+	case tag >= firstLeafTag && tag-firstLeafTag < uint64(len(p.slots)):
+		node.hash = p.readLeaf(tree, int(tag-firstLeafTag), depth)
 	default:
-		u.Fail("a tree is malformed")
+		p.reader.Fail("a tree is malformed")
 	}
-	u.nodes = append(u.nodes, node)
-	return int32(len(u.nodes) - 1)
+	p.nodes = append(p.nodes, node)
+	return int32(len(p.nodes) - 1)
 }
 
-func (u *unpacker) readLeaf(skipped, depth int) (hash merkle.Hash) {
-	at := (u.next + skipped) % len(u.slots)
-	filled := &u.slots[at]
+func (p *Packed) readLeaf(tree int32, skipped, depth int) (hash merkle.Hash) {
+	at := (p.next + skipped) % len(p.slots)
+	filled := &p.slots[at]
 	if filled.tree != 0 {
-		u.Fail("a signature is repeated")
+		p.reader.Fail("a signature is repeated")
 	}
-	u.next, filled.tree, filled.leaf = at+1, int32(len(u.signatures)), int32(len(u.nodes))
+	p.next, filled.tree, filled.leaf = at+1, tree, int32(len(p.nodes))
 	if depth > 0 {
-		filled.salt = int32(len(u.packed) - u.Remaining())
-		hash = groupLeaf(u.Take(saltSize), u.bodies[filled.body][:filled.signedSize])
+		filled.salt = int32(len(p.packed) - p.reader.Remaining())
+		hash = groupLeaf(p.reader.Take(saltSize), p.bodies[filled.body][:filled.signedSize])
 	}
 	return hash
 }
 
 // encode returns one instruction, as its desk sent it.
-func (u *unpacker) encode(body int) []byte {
-	slots, grouped := u.slotsOf(body), false
-	encoded := append(make([]byte, 0, 1024), u.bodies[body]...)
+func (p *Packed) encode(body int) []byte {
+	slots, grouped := p.slotsOf(body), false
+	encoded := append(make([]byte, 0, 1024), p.bodies[body]...)
 	for i := range slots {
-		encoded, grouped = append(encoded, u.signatures[slots[i].tree-1]...), grouped || slots[i].salt != 0
+		encoded, grouped = append(encoded, p.trees[slots[i].tree-1].signature...), grouped || slots[i].salt != 0
 	}
 	for i := 0; grouped && i < len(slots); i++ {
 		var path [maxPathSize]byte
-		encoded = wire.AppendBytes(encoded, u.appendPath(path[:0], &slots[i]))
+		encoded = wire.AppendBytes(encoded, p.appendPath(path[:0], &slots[i]))
 	}
 	return bytes.Clone(encoded)
 }
 
-func (u *unpacker) appendPath(b []byte, of *slot) []byte {
+func (p *Packed) appendPath(b []byte, of *slot) []byte {
 	if of.salt == 0 {
 		return b
 	}
 	siblings, sides := make([]merkle.Hash, 0, maxPathLength), uint64(0)
-	for at := of.leaf; u.nodes[at].parent != noParent; at = u.nodes[at].parent {
-		sibling := u.nodes[at].sibling
+	for at := of.leaf; p.nodes[at].parent != noParent; at = p.nodes[at].parent {
+		sibling := p.nodes[at].sibling
 		if sibling < at {
 			sides |= 1 << len(siblings)
 		}
-		siblings = append(siblings, u.nodes[sibling].hash)
+		siblings = append(siblings, p.nodes[sibling].hash)
 	}
-	return appendPath(b, u.packed[of.salt:][:saltSize], sides, siblings)
+	return appendPath(b, p.packed[of.salt:][:saltSize], sides, siblings)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
@@ -83,11 +84,11 @@ type blindVerifier struct {
 	agent *Agent
 }
 
-func (v blindVerifier) VerifyAll(encoded [][]byte) error {
+func (v blindVerifier) VerifyPacked(all ...*instruction.Packed) error {
 	blind := false
 	v.agent.during(func(attack *Attack) { blind = attack.backsForgers })
 	if blind {
 		return nil
 	}
-	return v.Verifier.VerifyAll(encoded)
+	return v.Verifier.VerifyPacked(all...)
 }

@@ -236,29 +236,29 @@ func (r *rows) keyOf(member, version uint64) (instruction.Key, bool) {
 type sharedVerifier struct {
 	real *instruction.Verifier
 	seed maphash.Seed
-	// passed has the hashes of instructions.
+	// passed has the hashes of batches.
 	passed map[uint64]bool
 }
 
-func (v *sharedVerifier) VerifyAll(encoded [][]byte) error {
-	var fresh [][]byte
-	for _, data := range encoded {
-		if !v.passed[maphash.Bytes(v.seed, data)] {
-			fresh = append(fresh, data)
+func (v *sharedVerifier) VerifyPacked(all ...*instruction.Packed) error {
+	for _, packed := range all {
+		var hash maphash.Hash
+		hash.SetSeed(v.seed)
+		bodies, signatures := packed.Parts()
+		for _, body := range bodies {
+			hash.Write(body)
 		}
-	}
-	if err := v.real.VerifyAll(fresh); err != nil {
-		return err
-	}
-	for _, data := range fresh {
-		v.passed[maphash.Bytes(v.seed, data)] = true
+		hash.Write(signatures)
+		if !v.passed[hash.Sum64()] {
+			if err := v.real.VerifyPacked(packed); err != nil {
+				return err
+			}
+			v.passed[hash.Sum64()] = true
+		}
 	}
 	return nil
 }
 
 func (v *sharedVerifier) VerifyEach(encoded [][]byte) []error {
-	if v.VerifyAll(encoded) == nil {
-		return make([]error, len(encoded))
-	}
 	return v.real.VerifyEach(encoded)
 }

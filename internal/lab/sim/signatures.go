@@ -67,7 +67,16 @@ func (w *world) newVerifier(keys instruction.KeySource) replica.Verifier {
 	return w.meter.Verifier(standInVerifier{keys})
 }
 
-func (v standInVerifier) VerifyAll(encoded [][]byte) error {
+func (v standInVerifier) VerifyPacked(all ...*instruction.Packed) error {
+	for _, packed := range all {
+		if err := v.verifyAll(packed.Unpack()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (v standInVerifier) verifyAll(encoded [][]byte) error {
 	var in instruction.Instruction
 	for _, data := range encoded {
 		if err := in.Parse(data); err != nil {
@@ -93,7 +102,7 @@ func (v standInVerifier) VerifyAll(encoded [][]byte) error {
 func (v standInVerifier) VerifyEach(encoded [][]byte) []error {
 	verdicts := make([]error, len(encoded))
 	for index := range encoded {
-		verdicts[index] = v.VerifyAll(encoded[index : index+1])
+		verdicts[index] = v.verifyAll(encoded[index : index+1])
 	}
 	return verdicts
 }

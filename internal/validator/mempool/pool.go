@@ -53,7 +53,7 @@ type Peers interface {
 
 // Verifier is the part of *instruction.Verifier that a pool uses. Jobs call it concurrently.
 type Verifier interface {
-	VerifyAll(encoded [][]byte) error
+	VerifyPacked(all ...*instruction.Packed) error
 }
 
 // Store is the part of *store.Store that a pool uses.

@@ -408,7 +408,11 @@ func (n *node) holds(t *transfer) bool {
 	return n.pool.held.index[n.pool.held.key(body)] != nil
 }
 
-func (n *node) VerifyAll(encoded [][]byte) error {
+func (n *node) VerifyPacked(all ...*instruction.Packed) error {
+	var encoded [][]byte
+	for _, packed := range all {
+		encoded = append(encoded, packed.Unpack()...)
+	}
 	n.checked, n.lots = n.checked+len(encoded), n.lots+1
 	for _, one := range encoded {
 		if verdict := one[len(one)-1]; verdict == forged {

@@ -111,11 +111,11 @@ func (c *signatureChecks) verdict(batch *mempool.Batch, height uint64) error {
 }
 
 func (c *signatureChecks) verify(batch *mempool.Batch) error {
-	toCheck, err := batch.ToCheck()
+	packed, err := batch.Packed(nil)
 	if err != nil {
 		return err
 	}
-	return c.verifier.VerifyAll(toCheck)
+	return c.verifier.VerifyPacked(packed)
 }
 
 func (c *signatureChecks) forget(final uint64) {

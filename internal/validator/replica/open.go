@@ -46,7 +46,7 @@ type Config struct {
 
 // A Verifier checks desks' signatures. *instruction.Verifier is the real one, and explains the methods.
 type Verifier interface {
-	VerifyAll(encoded [][]byte) error
+	VerifyPacked(all ...*instruction.Packed) error
 	VerifyEach(encoded [][]byte) []error
 }
 

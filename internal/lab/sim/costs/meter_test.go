@@ -26,7 +26,7 @@ func TestAGroupsSignatureIsChargedOnceForEachVerifier(t *testing.T) {
 			return instruction.Key(signer.Secret.Public().(ed25519.PublicKey)), true
 		}))
 		for _, in := range group {
-			must.Succeed(t, verifier.VerifyAll([][]byte{in.Encode()}))
+			must.Succeed(t, verifier.VerifyEach([][]byte{in.Encode()})[0])
 		}
 	}
 	if want := 2*time.Millisecond + 8*time.Microsecond; meter.Spent.Total() != want || meter.Spent.Count[DeskChecks] != 2 {

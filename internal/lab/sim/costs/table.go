@@ -37,9 +37,9 @@ type Table struct {
 	Equation, Signature time.Duration
 	// PathKilobyte is for hashing the paths that lead from instructions to their groups' roots.
 	PathKilobyte time.Duration
-	// Instruction is the rest of the work on one whose signatures are checked, and BatchKilobyte that on batches from
-	// other relays: parsing, looking for refs, and the mempool's books.
-	Instruction, BatchKilobyte time.Duration
+	// Instruction is the rest of the work on one that a desk submits. Unpacking is for each one in another
+	// relay's batch: parsing it, hashing it into its groups and looking for its ref. BatchKilobyte is for the mempool's books.
+	Instruction, Unpacking, BatchKilobyte time.Duration
 	// Submission is the API's work for one of a desk's messages, and Receipt for each that it sends.
 	Submission, Receipt time.Duration
 
@@ -63,7 +63,7 @@ func Measured() Table {
 		Sign: 370 * microsecond, Pairing: 1500 * microsecond, Key: 1400 * nanosecond, Add: 2 * microsecond,
 		Weighing: 500 * microsecond, Vote: 110 * microsecond,
 		Equation: 100 * microsecond, Signature: 19 * microsecond, PathKilobyte: 6 * microsecond,
-		Instruction: 3500 * nanosecond, BatchKilobyte: 20 * microsecond, Submission: 60 * microsecond, Receipt: 2 * microsecond,
+		Instruction: 3500 * nanosecond, Unpacking: 1200 * nanosecond, BatchKilobyte: 20 * microsecond, Submission: 60 * microsecond, Receipt: 2 * microsecond,
 		Sync: 200 * microsecond, DiskKilobyte: 1000 * nanosecond,
 		Start: 15 * time.Millisecond, Row: 20 * microsecond, Position: 200 * nanosecond,
 	}
