@@ -230,5 +230,5 @@ func inSeconds(length time.Duration) string {
 	if length == Never {
 		return "endless"
 	}
-	return fmt.Sprintf("%.1f s", length.Seconds())
+	return fmt.Sprintf("%.2f s", length.Seconds())
 }
