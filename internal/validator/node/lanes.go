@@ -7,16 +7,23 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 )
 
-// lanes is the job.Runner of a real validator. A lane has goroutines only while it has work.
+// lanes is the job.Runner of a real validator. A lane starts goroutines as it needs them, and keeps
+// them: a new one for each job would have to grow its stack again, which took a ledger node 2% of its time.
 type lanes struct {
 	// finish is called, on the job's goroutine, with each job whose Work has returned.
 	finish func(job.Job, error)
 
 	mutex   sync.Mutex
-	queues  [job.Lanes][]job.Job
-	workers [job.Lanes]int
+	each    [job.Lanes]lane
 	stopped bool
 	running sync.WaitGroup
+}
+
+type lane struct {
+	queue []job.Job
+	// idle counts the workers that wait on wake, and have not been signalled.
+	workers, idle int
+	wake          sync.Cond
 }
 
 // Start implements job.Runner.
@@ -26,10 +33,17 @@ func (l *lanes) Start(next job.Job) {
 	if l.stopped {
 		return
 	}
-	l.queues[next.Lane] = append(l.queues[next.Lane], next)
-	if l.workers[next.Lane] < widthOf(next.Lane) {
-		l.workers[next.Lane]++
-		l.running.Go(func() { l.work(next.Lane) })
+	own := &l.each[next.Lane]
+	own.queue = append(own.queue, next)
+	switch {
+	case own.idle > 0:
+		own.idle--
+		own.wake.Signal()
+	case own.workers < widthOf(next.Lane):
+		if own.workers++; own.workers == 1 {
+			own.wake.L = &l.mutex
+		}
+		l.running.Go(func() { l.work(own) })
 	}
 }
 
@@ -41,23 +55,25 @@ func widthOf(lane job.Lane) int {
 	return 1
 }
 
-func (l *lanes) work(lane job.Lane) {
-	for next, found := l.take(lane); found; next, found = l.take(lane) {
+func (l *lanes) work(own *lane) {
+	for next, found := l.take(own); found; next, found = l.take(own) {
 		l.finish(next, next.Work())
 	}
 }
 
-// take returns a lane's next job, or else retires the caller as one of its workers.
-func (l *lanes) take(lane job.Lane) (next job.Job, found bool) {
+// take waits for a lane's next job. It finds none once the lanes have stopped.
+func (l *lanes) take(own *lane) (next job.Job, found bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	queue := l.queues[lane]
-	if len(queue) == 0 || l.stopped {
-		l.workers[lane]--
+	for len(own.queue) == 0 && !l.stopped {
+		own.idle++
+		own.wake.Wait()
+	}
+	if l.stopped {
 		return next, false
 	}
-	next, queue[0] = queue[0], job.Job{}
-	l.queues[lane] = queue[1:]
+	next, own.queue[0] = own.queue[0], job.Job{}
+	own.queue = own.queue[1:]
 	return next, true
 }
 
@@ -65,6 +81,9 @@ func (l *lanes) take(lane job.Lane) (next job.Job, found bool) {
 func (l *lanes) stop() {
 	l.mutex.Lock()
 	l.stopped = true
+	for i := range l.each {
+		l.each[i].wake.Broadcast()
+	}
 	l.mutex.Unlock()
 	l.running.Wait()
 }
