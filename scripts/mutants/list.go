@@ -610,7 +610,7 @@ var mutants = []mutant{
 	{"a flooder's batches are checked first if it submits from them too", mempool + "/intake.go",
 		`a.rank = min(a.rank, p.fairRank())`, `a.rank = -1`, []string{mempool}},
 	{"a copy is batched again while its batch waits to be checked", mempool + "/held.go",
-		`cmp.Or(p.held.index[k], p.intake.unchecked[k])`, `cmp.Or(p.held.index[k])`, []string{mempool}},
+		`cmp.Or(p.held.index[k], p.intake.find(k))`, `cmp.Or(p.held.index[k])`, []string{mempool}},
 	{"a copy is lost with the forged batch that it relied on", mempool + "/intake.go",
 		`p.giveUpOn(a.heldBatch, anyMember)`, ``, []string{mempool}},
 
