@@ -18,6 +18,8 @@ import (
 	"strconv"
 	"strings"
 
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -116,7 +118,7 @@ func (e Epochs) HasKey(validator stake.Index, key genesis.Key) bool {
 // Verify reports whether a message is signed with a network key that is a validator's in any of the epochs.
 func (e Epochs) Verify(validator stake.Index, message, signature []byte) bool {
 	return slices.ContainsFunc(e.entries(validator), func(entry *epoch.Validator) bool {
-		return ed25519.Verify(entry.NetworkKey[:], message, signature)
+		return voi.Verify(entry.NetworkKey[:], message, signature) // in half the time of the standard library's
 	})
 }
 
