@@ -104,7 +104,7 @@ func DefaultParameters() Parameters {
 		Collectors:           2,
 		MaxBlockBatches:      1024,
 		MaxBlockBytes:        6 << 20,
-		CheckpointInterval:   16,
+		CheckpointInterval:   32,
 		RefWindow:            600_000,
 		RefsKept:             1_500_000,
 	}

@@ -25,7 +25,7 @@ func newPositionsCommand() *cobra.Command {
 
 That list is the word of the validator that it names. With --proof it is instead a statement that is proven true and
 complete, which anyone can check offline with "tidewater verify". Only checkpoints have proofs, so the command waits
-for the next: up to 24 s with the default parameters. With --latest it takes the newest that there is.`,
+for the next: up to 48 s with the default parameters. With --latest it takes the newest that there is.`,
 		Example: "  tidewater positions --key alice.key --account 10\n  tidewater positions --key alice.key --proof monday.json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -19,7 +19,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/link/socket"
 )
 
-// relayCheckpoints are kept so that a peer which starts to fetch the newest has about two minutes before it is gone.
+// relayCheckpoints are kept so that a peer which starts to fetch the newest has about four minutes before it is gone.
 const relayCheckpoints = 8
 
 var errStopped = errors.New("the node has stopped")

@@ -86,7 +86,7 @@ func (r *Replica) scheduleCheckpoint(e *execution, final chain.FinalBlock, repla
 // isTurnToSave reports whether this relay saves a checkpoint once so high a block is final.
 //
 // A block of transfers becomes final as its pair's voting ends, and the machine then has a second to spare. A closing block does so in
-// the middle of the next pair's. So relays take turns at the former: with an interval of 16 there are three, and the root falls due a pair after the last.
+// the middle of the next pair's. So relays take turns at the former: with an interval of 32 there are seven, and the root falls due a pair after the last.
 func (r *Replica) isTurnToSave(c *checkpoint, final, interval uint64) bool {
 	turns := interval/4 - 1
 	return !chain.IsClosing(final) && final >= c.height+2*uint64(r.saveTurn*float64(turns))
