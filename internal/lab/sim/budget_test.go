@@ -59,9 +59,6 @@ type budget struct {
 
 // An inbox follows what has come on a link, and how much of that has been read.
 type inbox struct {
-	// unread are the messages' sizes, and bytes is their sum.
-	unread []int
-	bytes  int
 	use
 	height uint64
 	// entitled is set if it is from a leaf that the relay must serve.
@@ -94,9 +91,10 @@ func holdToBudget(w *world) {
 			b.countSent(from, to, decoded, arrived.sentAt)
 			b.countChecks(from, to, decoded)
 		}
-		b.countRead(from, to, len(arrived.payload))
+		b.inboxOf(from, to)
 		return true
 	}
+	w.onRead = b.countRead
 }
 
 func (b *budget) countSent(from, to *process, message overlay.Message, at time.Duration) {
@@ -149,13 +147,18 @@ func (b *budget) spend(spent item, most limit, at time.Duration) int {
 	return u.count
 }
 
-// countRead is told of each message that arrives, and holds those that have been read since the last to the quota.
-func (b *budget) countRead(from, to *process, size int) {
+// inboxOf opens one when the link's first message arrives.
+func (b *budget) inboxOf(from, to *process) *inbox {
 	l := to.link(from.index)
 	if b.inboxes[l] == nil {
 		b.inboxes[l] = &inbox{entitled: !from.relay && b.relaysOf(from.machine).Has(to.index)}
 	}
-	in, most := b.inboxes[l], fromStranger
+	return b.inboxes[l]
+}
+
+// countRead holds the messages that are read from a link to its quota.
+func (b *budget) countRead(from, to *process, size int) {
+	l, in, most := to.link(from.index), b.inboxOf(from, to), fromStranger
 	if from.relay || b.Changes {
 		most = fromRelay
 	} else if in.entitled || b.inboxes[l.opposite] != nil { // One that has been sent anything is a guest.
@@ -163,10 +166,7 @@ func (b *budget) countRead(from, to *process, size int) {
 	}
 	height := b.judge.ratified
 	in.level = max(0, in.level-most.perSecond*(b.now-in.at).Seconds()-most.perHeight*float64(height-min(height, in.height)))
-	for in.at, in.height = b.now, height; in.bytes > l.unread; in.unread = in.unread[1:] {
-		in.bytes, in.level = in.bytes-in.unread[0], in.level+1+float64(in.unread[0])/4096
-	}
-	in.unread, in.bytes = append(in.unread, size), in.bytes+size
+	in.at, in.height, in.level = b.now, height, in.level+1+float64(size)/4096
 	if in.level > most.atOnce && !to.faulty {
 		b.fail("%v is over its budget: it has read %.0f messages too many from %v", to, in.level-most.atOnce, from)
 	}
