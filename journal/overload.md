@@ -53,7 +53,7 @@ So we wanted a measure that peers can't move, and tried two.
 - **How long its threads wait for a core,** which the kernel counts, works. On average 2.3 threads were waiting in the collapse, and 0.1 to 0.5 in healthy runs.
 
 We first stretched from half a thread. But a healthy run on cores that were shared with other work came to that, so it is now one thread. The stretch is the fourth power of the number,
-so a crowded network comes to rest at about 1.3 threads and three times the usual timeouts. The simulator doesn't model this measure.
+so a crowded network comes to rest at about 1.3 threads and three times the usual timeouts.
 
     tidelab workload --out W --validators 200 --stake equal --accounts 200000 --bonds 50000 --duration 60s
     taskset -c 0-7 tidelab bench --workload W --out R

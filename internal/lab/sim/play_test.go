@@ -89,6 +89,18 @@ func TestRowsAreLateOnComputersThatCannotCheckTheSignaturesInTime(t *testing.T) 
 	}
 }
 
+func TestRelaysSayThatTheyAreShortOfCoresOnlyIfTheyAre(t *testing.T) {
+	t.Parallel()
+	play := smallPlay(20 * time.Second)
+	if got := must.Get(play.Run(1)); got.Short > 0 {
+		t.Errorf("with two cores each, they were short for %.2f of the time", got.Short)
+	}
+	play.Computers, play.Slowness = 1, 20
+	if got := must.Get(play.Run(1)); got.Short < 0.5 {
+		t.Errorf("with two slow cores between them, they were short for %.2f of the time", got.Short)
+	}
+}
+
 // With 30% away the quorum needs every other validator, and one of those is paused for a while.
 func TestTheLongestWaitIsPutDownToTheValidatorThatTheQuorumLacked(t *testing.T) {
 	t.Parallel()

@@ -31,6 +31,8 @@ type Prediction struct {
 	Relay, Leaf Load
 	// Busy is the share of their cores' time that the computers worked meanwhile: the least, the median and the most.
 	Busy [3]float64
+	// Short is the share of that time in which a relay called itself short of cores, on average.
+	Short float64
 	// RelayPeaks and LeafPeaks are the most that any did in one height.
 	RelayPeaks, LeafPeaks [costs.Counts]Peak
 	Stretches             []Stretch
@@ -103,6 +105,7 @@ func (p *playing) predict() *Prediction {
 	prediction.Relay, prediction.Leaf = p.meanLoad(samples, true), p.meanLoad(samples, false)
 	prediction.Busy, prediction.Returns = p.busyShares(samples), p.returns()
 	prediction.Stretches = p.stretches(samples)
+	prediction.Short = p.shortages.share()
 	p.addWaits(prediction)
 	return prediction
 }
@@ -191,7 +194,8 @@ func (p *Prediction) Write(out io.Writer) {
 	fmt.Fprintf(out, "%d rows: %d late, %d without an answer. The wait was %s at the median, %s at p99 and %s at worst.\n",
 		p.Rows, p.Late, p.Unanswered, inSeconds(p.Median), inSeconds(p.P99), inSeconds(p.Worst))
 	fmt.Fprintf(out, "A relay took %s.\nA leaf took %s.\n", p.Relay.describe(int(costs.Activities)), p.Leaf.describe(int(costs.Activities)))
-	fmt.Fprintf(out, "The computers were %.0f%% to %.0f%% busy, and %.0f%% at the median.\n\n", 100*p.Busy[0], 100*p.Busy[2], 100*p.Busy[1])
+	fmt.Fprintf(out, "The computers were %.0f%% to %.0f%% busy, and %.0f%% at the median. Relays were short of cores for %.0f%% of the time.\n\n",
+		100*p.Busy[0], 100*p.Busy[2], 100*p.Busy[1], 100*p.Short)
 	fmt.Fprintf(out, "%-32s%14s  %-38s%14s  %s\n", "", "A relay, each s", "The most in a height", "A leaf, each s", "The most in a height")
 	for count := range costs.Counts {
 		fmt.Fprintf(out, "%-32v%15.1f  %-38v%14.1f  %v\n", count, p.Relay.Rates[count], p.RelayPeaks[count], p.Leaf.Rates[count], p.LeafPeaks[count])

@@ -71,6 +71,7 @@ func (c *Computer) run(t *Thread) {
 	c.update()
 	part := min(t.left, t.sliceLeft)
 	t.left, t.sliceLeft, t.endsAt = t.left-part, t.sliceLeft-part, c.progress+float64(part)
+	t.part, t.beganAt = part, c.updatedAt
 	c.running = append(c.running, t)
 	c.setAlarm()
 }
@@ -124,7 +125,12 @@ type Program struct {
 	killed      bool
 	// asked is all the work that its threads have been given.
 	asked time.Duration
+	// ran is how long its threads have had a core, and waited how long they have had a slot but no core.
+	ran, waited time.Duration
 }
+
+// Usage is what the kernel would say of it. Work that is under way counts once its slice has ended.
+func (p *Program) Usage() (ran, waited time.Duration) { return p.ran, p.waited }
 
 // Start returns a program that runs at most so many threads at once.
 func (c *Computer) Start(slots int) *Program { return &Program{computer: c, slots: slots, free: slots} }
@@ -162,6 +168,8 @@ type Thread struct {
 	then            func()
 	left, sliceLeft time.Duration
 	endsAt          float64
+	// part is the work that it has been running since beganAt.
+	part, beganAt time.Duration
 	// stopping is set while it is between two pieces of work, and still has its slot.
 	stopping bool
 }
@@ -183,6 +191,8 @@ func (t *Thread) Run(work time.Duration, then func()) {
 // stop is called at the end of its work or of its slice.
 func (t *Thread) stop() {
 	p := t.program
+	ran := time.Duration(float64(t.part) * p.computer.slowness)
+	p.ran, p.waited = p.ran+ran, p.waited+max(0, p.computer.updatedAt-t.beganAt-ran)
 	if then := t.then; t.left == 0 {
 		t.then, t.stopping = nil, true
 		then()

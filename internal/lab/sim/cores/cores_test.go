@@ -83,3 +83,13 @@ func TestAQueueKeepsItsOrderAndItsSlotWithinASlice(t *testing.T) {
 	expect(t, finishes(clock, []*Program{p}, 2*ms), 12*ms)
 	expect(t, times, 4*ms, 5*ms, 13*ms)
 }
+
+func TestAProgramKnowsHowLongItHasRunAndWaited(t *testing.T) {
+	clock := new(testClock)
+	c := NewComputer(clock, 1, 2)
+	programs := []*Program{c.Start(1), c.Start(1), c.Start(1)}
+	finishes(clock, programs, 30*ms, 30*ms, 30*ms)
+	if ran, waited := programs[0].Usage(); ran != 60*ms || waited.Round(ms) != 120*ms {
+		t.Errorf("it ran for %v and waited for %v", ran, waited)
+	}
+}

@@ -1,0 +1,29 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/validator/pressure"
+)
+
+// shortages counts how often ledger nodes have read their gauges while rows were being sent, and how often they or their validators were short of cores.
+type shortages struct{ readings, short int }
+
+func (s shortages) share() float64 { return float64(s.short) / float64(max(s.readings, 1)) }
+
+// watchPressure does as a node does: a process judges whether it is short of cores, and a validator then stretches its timeouts.
+func (p *process) watchPressure() {
+	ran, waited := p.program.Usage()
+	p.gauge.Update(pressure.Usage{At: dawn.Add(p.world.now), Ran: ran, Waited: waited, CoresAllowed: p.threads}, 0)
+	reading, play := p.gauge.Reading(), p.world.play
+	if p.engine != nil {
+		p.post(true, func(time.Time) { p.engine.SlowDown(reading.Slowdown()) })
+	}
+	if p.ledger != nil && play.zero != 0 && play.clock() >= 0 && play.rows.sent < len(play.rows.fates) {
+		play.shortages.readings++
+		if reading.ShortOfCores() || p.parent.gauge.Reading().ShortOfCores() {
+			play.shortages.short++
+		}
+	}
+	p.after(pressure.Interval, p.watchPressure)
+}
