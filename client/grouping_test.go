@@ -78,3 +78,27 @@ func TestClosingAnswersWhatIsStillBeingGathered(t *testing.T) {
 		t.Errorf("got %v, with %d outstanding", answers, len(c.room))
 	}
 }
+
+func TestAGroupGrowsBehindABacklogButNotForEver(t *testing.T) {
+	for name, test := range map[string]struct{ backlogFor, want time.Duration }{
+		"no backlog":  {0, 40 * time.Millisecond},
+		"a short one": {time.Second, time.Second},
+		"a long one":  {time.Minute, longestGathering},
+	} {
+		c, began := offlineClient(), time.UnixMilli(1_800_000_000_000)
+		now, next := began, func() {}
+		c.ctx, c.simulation = t.Context(), &Simulation{
+			Now:   func() time.Time { return now },
+			After: func(wait time.Duration, do func()) { next = func() { now = now.Add(wait); do() } },
+		}
+		c.network = c.table.network
+		c.gather(unsignedItem{item: &item{done: func(*receipt.Ending, error) {}}})
+		c.room = make(chan struct{}, 1)
+		for c.room <- struct{}{}; c.gathering != nil; next() {
+			c.backlogged = now.Sub(began) < test.backlogFor
+		}
+		if took := now.Sub(began); took < test.want || took > test.want+2*reviewInterval {
+			t.Errorf("%s: it gathered for %v, want %v", name, took, test.want)
+		}
+	}
+}

@@ -8,6 +8,8 @@ const (
 	linger = 4 * time.Millisecond
 	// blindGathering is the part of the block interval, 40 ms of 2 s, for which instructions are gathered to be signed together while the next block's time is not known.
 	blindGathering = 50
+	// longestGathering bounds a gathering behind a backlog, since callers' contexts are not looked at until it ends.
+	longestGathering = 2 * time.Second
 	// reviewInterval is how often the deadlines below are looked at.
 	reviewInterval = 25 * time.Millisecond
 	// sweepInterval is how often callers' contexts are looked at, since there may be a million.
