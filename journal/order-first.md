@@ -42,6 +42,9 @@ which would be about 270 of them. More relays are [what small machines bear wors
 ## What went wrong on the way
 
 - **A small certificate is easy to come by.** With 30% of stake, attackers need only 7% of honest stake to check a block. Several [new attacks](attacks.md) showed a block's contents to just those few, and all others then had to find them.
+- **A small certificate is easy to lose.** At `3c6530a`, `tidelab sim --changes --seed 2410023` stops for good. Of four relays, two are faulty (31% of stake) and one has a hung ledger node. The fourth (31%) proposes a block, checks it with the liars' help,
+  and loses its disk 0.2 s after it is ratified. No honest node has the contents any more. The old design was safe from this, since two-thirds of stake held every block before it was ordered. We see no cure that keeps the split:
+  with 30% away, ledger nodes with only 45% are left to ask. Nor can the block be skipped, since its checkers may have executed it and given receipts. We left the simulator's faults as they are, so such a seed still fails.
 - **Two builds can each hold 37%,** and certify different results: see [bad-upgrade](bad-upgrade.md).
 - **Leaves check a block's time now,** which let fast clocks run the chain ahead until we [mended that](clocks.md#what-we-had-wrong).
 - **A ledger node that hangs is not replaced.** Its validator goes on voting, so if too many hang the chain stalls though 70% of validators run. That is still so.
