@@ -54,7 +54,7 @@ func (r *run) playFaults(ctx context.Context) {
 		event := record.Event{Kind: record.Played, Fault: step.fault}
 		if fault.RolesFirst {
 			if fault.Action == workload.Kill || fault.Action == workload.Pause {
-				chosenByRole = r.chooseByRole(ctx, fault)
+				chosenByRole = r.workload.ByRole(fault, r.inForce(), r.heightAt(ctx, fault.At))
 			}
 			fault.Validators, event.Validators = chosenByRole, r.runningHere(chosenByRole)
 		}

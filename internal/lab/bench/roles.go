@@ -12,26 +12,6 @@ import (
 // heightsPerInterval counts a block of transfers and the block that closes it.
 const heightsPerInterval = 2
 
-// chooseByRole takes as much stake as the fault names from those who will be missed
-// most: the proposers and collectors of each coming block in turn, and then the largest.
-// Nobody can know who will propose in emergency mode.
-func (r *run) chooseByRole(ctx context.Context, fault workload.Fault) []int {
-	const minRanked = 128 // reaches past the open block, however few the relays
-	var ranked []int
-	network := r.inForce()
-	parameters := network.Parameters
-	for height := r.heightAt(ctx, fault.At); len(ranked) < max(minRanked, len(network.Relays())); height += heightsPerInterval {
-		for iteration := range parameters.SequentialIterations {
-			ranked = append(ranked, int(network.Proposer(height+heightsPerInterval, iteration)))
-		}
-		for _, collector := range network.AllCollectors(height) {
-			ranked = append(ranked, int(collector))
-		}
-	}
-	now := r.workload.AsScheduled(fault.At)
-	return now.Take(append(ranked, now.LargestFirst()...), now.Held(fault.Validators))
-}
-
 // heightAt works out which block of transfers was the last to open by a time. Every machine
 // should come to the same answer, so it counts from a block that is long final on all of them.
 // Only a relay has that block. If none answers, it can only guess.

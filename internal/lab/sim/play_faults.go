@@ -43,6 +43,12 @@ func (p *playing) schedule(fault workload.Fault) {
 		w.at(p.zero+fault.DiskFrom.Duration(), func() { toEach(func(m *machine, _ workload.Fault) { m.backup = m.disk.Backup() })(w, fault) })
 	}
 	w.at(p.zero+fault.At.Duration(), func() {
+		if fault.RolesFirst {
+			if fault.Action == workload.Kill || fault.Action == workload.Pause {
+				p.chosenByRole = p.Workload.ByRole(fault, w.network, max(w.judge.nextHeight(), 3)-2)
+			}
+			fault.Validators = p.chosenByRole
+		}
 		w.note("FAULT %s", p.Workload.Describe(fault))
 		players[fault.Action](w, fault)
 	})
