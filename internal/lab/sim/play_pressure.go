@@ -11,7 +11,7 @@ type shortages struct{ readings, short int }
 
 func (s shortages) share() float64 { return float64(s.short) / float64(max(s.readings, 1)) }
 
-// watchPressure does as a node does: a process judges whether it is short of cores, and a validator then stretches its timeouts.
+// watchPressure does as a node does: a process judges whether it is short of cores, and tells its validator how much that slows it.
 func (p *process) watchPressure() {
 	ran, waited := p.program.Usage()
 	p.gauge.Update(pressure.Usage{At: dawn.Add(p.world.now), Ran: ran, Waited: waited, CoresAllowed: p.threads}, 0)

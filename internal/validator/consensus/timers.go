@@ -32,8 +32,6 @@ type timers struct {
 	rounds    [5]time.Duration
 	observed  int
 	doublings int
-	// slowdown is at least 1: see Core.SlowDown.
-	slowdown float64
 	// relays is how many there are. Beyond manyRelays every wait grows with them.
 	relays int
 }
@@ -92,7 +90,6 @@ func newTimers(parameters genesis.Parameters) timers {
 		interval:      parameters.BlockInterval.Duration(),
 		timeout:       parameters.IterationTimeout.Duration(),
 		emergencyWait: parameters.EmergencyWait.Duration(),
-		slowdown:      1,
 	}
 }
 
@@ -103,7 +100,7 @@ func (t *timers) observeRound(round time.Duration) {
 }
 
 func (t *timers) least() time.Duration {
-	factor := max(t.slowdown, float64(t.relays)/manyRelays)
+	factor := max(1, float64(t.relays)/manyRelays)
 	return time.Duration(min(float64(t.parameters.IterationTimeout.Duration())*factor, float64(t.parameters.MaxIterationTimeout.Duration())))
 }
 

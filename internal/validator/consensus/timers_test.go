@@ -36,25 +36,6 @@ func TestOnlyFiveSlowRoundsInARowStretchTheTimeout(t *testing.T) {
 	}
 }
 
-func TestAShortageOfCoresStretchesTheTimeoutsWhileItLasts(t *testing.T) {
-	c := &Core{timers: newTimers(genesis.DefaultParameters())}
-	usual, usualWait := c.Timeout(), c.timers.requestWait()
-	c.SlowDown(4)
-	if c.Timeout() != 4*usual || c.LeastTimeout() != 4*usual || c.timers.requestWait() != 4*usualWait {
-		t.Errorf("slowed down: %v, at least %v, and an emergency wait of %v", c.Timeout(), c.LeastTimeout(), c.timers.requestWait())
-	}
-	if c.SlowDown(1e12); c.Timeout() != c.timers.parameters.MaxIterationTimeout.Duration() {
-		t.Errorf("%v is not the longest that the genesis allows", c.Timeout())
-	}
-	c.SlowDown(1)
-	for range c.timers.rounds {
-		c.timers.observeRound(usual)
-	}
-	if c.Timeout() != 2*usual || c.LeastTimeout() != usual {
-		t.Errorf("with slow peers alone: %v, and at least %v", c.Timeout(), c.LeastTimeout())
-	}
-}
-
 func TestTheTimeoutsGrowWithTheRelaysOnlyWhenThereAreMany(t *testing.T) {
 	timers := newTimers(genesis.DefaultParameters())
 	usual := timers.timeout

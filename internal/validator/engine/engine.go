@@ -176,7 +176,7 @@ func (e *Engine) Tick(now time.Time) {
 	e.settle(now)
 }
 
-// SlowDown is consensus.Core.SlowDown.
+// SlowDown is overlay.Router.SlowDown.
 func (e *Engine) SlowDown(factor float64) {
 	if !e.halted() && !e.idle {
 		e.router.SlowDown(factor)

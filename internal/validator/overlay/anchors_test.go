@@ -114,3 +114,41 @@ func TestAQuestionStandsUntilItIsAskedAgainHoweverLongAHeightLasts(t *testing.T)
 		}
 	}
 }
+
+// crowd makes every validator so slow that it would need 2.4 s to collect a round.
+func (c *cluster) crowd() {
+	for _, v := range c.validators {
+		v.router.SlowDown(3000)
+	}
+}
+
+func TestCrowdedRelaysNeitherAppealNorRepeatWhileRoundsAreMerelySlow(t *testing.T) {
+	isQuestion := func(p packet) bool { sync, isSync := p.message.(*Sync); return isSync && sync.Standing }
+	for _, crowded := range []bool{false, true} {
+		c := newCluster(t)
+		c.mustPlay("start", "await all attested 4.* within=20s")
+		if c.delay = 400 * time.Millisecond; crowded {
+			c.crowd()
+		}
+		if asked := slices.ContainsFunc(c.sentBy(relayC, 20*time.Second), isQuestion); asked == crowded {
+			t.Errorf("crowded: %t, and c turned to the anchors: %t", crowded, asked)
+		}
+		c.mustPlay("the chain has moved", "await all attested 12.* within=1s")
+	}
+}
+
+func TestAFaultyProposerCostsCrowdedValidatorsNoMoreTime(t *testing.T) {
+	var took []time.Duration
+	for _, crowded := range []bool{false, true} {
+		c := newCluster(t)
+		c.mustPlay("start", "await all attested 4.* within=20s")
+		if crowded {
+			c.crowd()
+		}
+		c.mustPlay("both proposers waste their turns", "drop propose 5.0\ndrop propose 5.1\nawait all attested 6.* within=60s")
+		took = append(took, c.now.Sub(c.start))
+	}
+	if took[1] > took[0]+100*time.Millisecond {
+		t.Errorf("the block took until %v, and until %v when they were crowded", took[0], took[1])
+	}
+}

@@ -2,66 +2,84 @@ package overlay
 
 import "time"
 
-// Every wait of the overlay. Most are parts of the core's iteration timeout, and so
-// stretch with it on a slow network. The figures are for the default of 600 ms.
+// Every wait of the overlay. Most are parts of the core's iteration timeout, and so stretch
+// with it on a slow network. The figures are for the default of 600 ms.
+
+// collectingWork is about what a round costs a collector for each relay, on a small machine that does nothing else.
+const collectingWork = 200 * time.Microsecond
 
 // forgeryRest is how long a relay checks nothing of its leaves' after one has cost it a failed
 // check. It is two pairings' time, which leaves half of the relay for its own votes.
 const forgeryRest = 4 * time.Millisecond
 
+// timeout is what the waits below are parts of.
+func (r *Router) timeout() time.Duration { return max(r.core.Timeout(), r.crowdedTimeout()) }
+
+// crowdedTimeout gives the collectors as long as this machine would need for their work just now. With 200 relays, that
+// matters once it runs ten times slower than it would by itself. An appeal costs about 30 times the packets of a round, so
+// validators that took each other's slowness for faults would have time for nothing else.
+//
+// Only the overlay's waits stretch like this. The core's don't, or a faulty proposer could use them up.
+func (r *Router) crowdedTimeout() time.Duration {
+	round := float64(collectingWork) * float64(len(r.network().Relays())) * r.slowdown
+	return time.Duration(min(round*3/2, float64(r.network().Parameters.MaxIterationTimeout.Duration())))
+}
+
 func (r *Router) interval() time.Duration { return r.network().Parameters.BlockInterval.Duration() }
 
 // bundleWait (10 ms) is how long a relay gathers its leaves' votes, so that one packet and one pairing check serve many.
-func (r *Router) bundleWait() time.Duration { return r.core.Timeout() / 60 }
+func (r *Router) bundleWait() time.Duration { return r.timeout() / 60 }
 
 // bundleGap (80 ms, and 160 after the third bundle) is the least time between two bundles for one statement. Each costs a
 // collector a packet from every relay, and the later ones hold few votes that another uplink hasn't sent already.
 func (r *Router) bundleGap(sent int) time.Duration {
-	return r.core.Timeout() * 2 / 15 << min(sent/3, 1)
+	return r.timeout() * 2 / 15 << min(sent/3, 1)
 }
 
 // leafTripTime (160 ms) is how long after a relay's own vote its leaves' may come, by the bound on a round.
 // Those leave by lastBundleWait (200 ms) after it, whatever the gap.
-func (r *Router) leafTripTime() time.Duration   { return r.core.Timeout() * 4 / 15 }
-func (r *Router) lastBundleWait() time.Duration { return r.core.Timeout() / 3 }
+func (r *Router) leafTripTime() time.Duration   { return r.timeout() * 4 / 15 }
+func (r *Router) lastBundleWait() time.Duration { return r.timeout() / 3 }
 
 // lazyBundleWait (150 ms) is for votes that no desk is waiting for. Among them are Ready votes, which count for little more than an interval.
-func (r *Router) lazyBundleWait() time.Duration { return min(r.core.Timeout(), r.interval()) / 4 }
+func (r *Router) lazyBundleWait() time.Duration { return min(r.timeout(), r.interval()) / 4 }
 
 // standbyWait (400 ms) is for leaves' attestations of a proposed block, which no receipt needs. Unless much stake
 // is away, the relays' own votes have made the certificate by then, and the leaves' are never checked or sent.
 func (r *Router) standbyWait() time.Duration { return r.answerWait() }
 
 // answerWait (400 ms) is how long those upstream have to answer a vote: two round trips and some slack.
-func (r *Router) answerWait() time.Duration { return r.core.Timeout() * 2 / 3 }
+func (r *Router) answerWait() time.Duration { return r.timeout() * 2 / 3 }
 
 // collectorWait (400 ms) is how long the collectors have, before votes go to the anchors
 // too. It alone doesn't stretch on a slow network. Otherwise faulty collectors could answer just in time, have
-// that taken for one, and so earn a longer wait at every height. It does stretch on a machine that is short of cores.
-func (r *Router) collectorWait() time.Duration { return r.core.LeastTimeout() * 2 / 3 }
+// that taken for one, and so earn a longer wait at every height. It does stretch on a machine that is crowded.
+func (r *Router) collectorWait() time.Duration {
+	return max(r.core.LeastTimeout(), r.crowdedTimeout()) * 2 / 3
+}
 
 // standingTime (1.2 s) is how long a relay's question stands. One that is still waiting asks again before then, so it backs off as the repeats do.
-func (r *Router) standingTime() time.Duration { return r.backOff(2 * r.core.Timeout()) }
+func (r *Router) standingTime() time.Duration { return r.backOff(2 * r.timeout()) }
 
 // firstAnswerWait (900 ms) is for an uplink that may have to be connected first.
-func (r *Router) firstAnswerWait() time.Duration { return r.core.Timeout() * 3 / 2 }
+func (r *Router) firstAnswerWait() time.Duration { return r.timeout() * 3 / 2 }
 
 // checkInLead (200 ms) is how long before the opening a proposer checks in: one trip and some slack.
 func (r *Router) checkInLead() time.Duration { return r.core.Timeout() / 3 }
 
 // rollWait (400 ms) is how long after a quorum the late votes have, before the roll is reported.
-func (r *Router) rollWait() time.Duration { return r.core.Timeout() * 2 / 3 }
+func (r *Router) rollWait() time.Duration { return r.timeout() * 2 / 3 }
 
 // askAgainWait (200 ms, then longer) is how long a missing block is waited for, after so many requests.
 func (r *Router) askAgainWait(attempts int) time.Duration {
-	return r.core.Timeout() / 3 * time.Duration(min(attempts, 5))
+	return r.timeout() / 3 * time.Duration(min(attempts, 5))
 }
 
 // overdueWait (1.2 s) is how long after a height's opening something must have been lost.
-func (r *Router) overdueWait() time.Duration { return 2 * r.core.Timeout() }
+func (r *Router) overdueWait() time.Duration { return 2 * r.timeout() }
 
 // resendInterval (1 s) is how often a validator repeats itself in a stall, or when it has just started.
-func (r *Router) resendInterval() time.Duration { return r.core.Timeout() * 5 / 3 }
+func (r *Router) resendInterval() time.Duration { return r.timeout() * 5 / 3 }
 
 // backOff stretches the wait before anything is repeated: not at all in a height's first 2 s, and threefold from 6 s on.
 // A height that lasts that long has lost its quorum, or its busiest relays are overloaded, and repeats make that worse.

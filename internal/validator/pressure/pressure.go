@@ -1,13 +1,12 @@
 // Package pressure tells whether a node is short of cores or of bandwidth.
 //
 // It goes by what the kernel says of this process and its sockets, and never by how soon peers answer. So it points
-// at the machine that needs attention. Faulty peers can make it seem short of cores only by really using them up, so timeouts
-// may depend on that. But many small ones together could feign congestion, so a shortage of bandwidth is only reported.
+// at the machine that needs attention. Faulty peers can make it seem short of cores only by really using them up, so the
+// wait for collectors may depend on that. But many small ones together could feign congestion, so a shortage of bandwidth is only reported.
 package pressure
 
 import (
 	"fmt"
-	"math"
 	"os"
 	"runtime"
 	"strings"
@@ -32,8 +31,8 @@ const (
 
 // A Reading holds means over the last few seconds.
 type Reading struct {
-	// Waiting is how many of the process's threads were waiting for a core.
-	Waiting float64
+	// Running is how many of the process's threads had a core, and Waiting how many were waiting for one.
+	Running, Waiting float64
 	// Busy is the share of its cores that it used.
 	Busy float64
 	// Congested is the share of its links on which packets were queued or lost.
@@ -46,10 +45,12 @@ func (r Reading) ShortOfCores() bool { return r.Waiting > maxWaiting || r.Busy >
 // ShortOfBandwidth reports whether its own connection to the network is the likely bottleneck.
 func (r Reading) ShortOfBandwidth() bool { return r.Congested > maxCongested }
 
-// Slowdown is how many times longer than usual a validator should wait for anything. It is 1 unless the
-// validator is kept waiting for cores. Then it rises steeply, because every timeout that fires makes more work.
+// Slowdown is how many times longer the process's work took than it would have with cores to itself.
 func (r Reading) Slowdown() float64 {
-	return max(1, math.Pow(r.Waiting/maxWaiting, 4))
+	if r.Running == 0 {
+		return 1
+	}
+	return 1 + r.Waiting/r.Running
 }
 
 // Shortage says in words what the node is short of, or is empty.
@@ -98,6 +99,7 @@ func (g *Gauge) Update(usage Usage, congested float64) {
 	}
 	// The totals fall when a thread ends.
 	share := func(spent time.Duration) float64 { return max(0, float64(spent)/float64(usage.At.Sub(last.At))) }
+	reading.Running += newest * (share(usage.Ran-last.Ran) - reading.Running)
 	reading.Waiting += newest * (share(usage.Waited-last.Waited) - reading.Waiting)
 	reading.Busy += newest * (share(usage.Ran-last.Ran)/float64(usage.CoresAllowed) - reading.Busy)
 	reading.Congested += newest * (congested - reading.Congested)

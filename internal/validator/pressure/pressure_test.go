@@ -1,6 +1,7 @@
 package pressure
 
 import (
+	"math"
 	"runtime"
 	"strings"
 	"testing"
@@ -34,19 +35,19 @@ func TestALastingShortageIsNamedAndThenForgotten(t *testing.T) {
 	for name, c := range map[string]struct {
 		running, waiting, congested float64
 		shortage                    string
-		slowsDown                   bool
+		slowdown                    float64
 	}{
-		"room to spare":         {running: 1, waiting: 0.3, congested: 0.3},
-		"crowded out":           {running: 0.1, waiting: 1.5, shortage: "short of cores", slowsDown: true},
-		"using all that it has": {running: 1.95, shortage: "short of cores"},
-		"a narrow link":         {running: 0.1, congested: 0.9, shortage: "short of bandwidth"},
+		"room to spare":         {running: 1, waiting: 0.3, congested: 0.3, slowdown: 1.3},
+		"crowded out":           {running: 0.1, waiting: 1.5, shortage: "short of cores", slowdown: 16},
+		"using all that it has": {running: 1.95, shortage: "short of cores", slowdown: 1},
+		"a narrow link":         {running: 0.1, congested: 0.9, shortage: "short of bandwidth", slowdown: 1},
 	} {
 		m := newMachine()
 		reading := m.pass(30*time.Second, c.running, c.waiting, c.congested)
-		if named, _, _ := strings.Cut(reading.Shortage(), ":"); named != c.shortage || reading.Slowdown() > 3 != c.slowsDown {
+		if named, _, _ := strings.Cut(reading.Shortage(), ":"); named != c.shortage || math.Abs(reading.Slowdown()-c.slowdown) > 0.01 {
 			t.Errorf("%s: %q, and a slowdown of %v", name, reading.Shortage(), reading.Slowdown())
 		}
-		if after := m.pass(10*time.Second, 0.1, 0, 0); after.Shortage() != "" || after.Slowdown() != 1 {
+		if after := m.pass(10*time.Second, 0.1, 0, 0); after.Shortage() != "" || after.Slowdown() > 5 {
 			t.Errorf("%s: afterwards %+v", name, after)
 		}
 	}
@@ -54,7 +55,7 @@ func TestALastingShortageIsNamedAndThenForgotten(t *testing.T) {
 
 func TestABurstOrAThreadThatEndsIsNoShortage(t *testing.T) {
 	m := newMachine()
-	if reading := m.pass(Interval, 2, 1.5, 1); reading.Shortage() != "" || reading.Slowdown() != 1 {
+	if reading := m.pass(Interval, 2, 1.5, 1); reading.Shortage() != "" || reading.Slowdown() > 2 {
 		t.Errorf("after a burst: %+v", reading)
 	}
 	if reading := m.pass(Interval, -100, -100, 0); reading.Waiting < 0 || reading.Busy < 0 {
