@@ -47,4 +47,4 @@ which would be about 270 of them. More relays are [what small machines bear wors
   with 30% away, ledger nodes with only 45% are left to ask. Nor can the block be skipped, since its checkers may have executed it and given receipts. We left the simulator's faults as they are, so such a seed still fails.
 - **Two builds can each hold 37%,** and certify different results: see [bad-upgrade](bad-upgrade.md).
 - **Leaves check a block's time now,** which let fast clocks run the chain ahead until we [mended that](clocks.md#what-we-had-wrong).
-- **A ledger node that hangs is not replaced.** Its validator goes on voting, so if too many hang the chain stalls though 70% of validators run. That is still so.
+- **A ledger node that hung was not replaced.** Its validator went on voting, so if too many hung the chain stalled though 70% of validators ran. A validator now [replaces it](hung-ledger-nodes.md).

@@ -95,3 +95,12 @@ With 89 of 99 relays silent, that makes a return up to 0.6 s slower. `BenchmarkR
 
 **These do not make a starved relay's return quick.** In a run of 48 validators where returning relays got 0.1 to 0.2 core, the last took 16 s. The one that we traced
 fetched no more than it needed, and used about 2.5 s of processor time. So 10 s still needs a quarter of a core. And an archive still fetches what it missed a second time, with signatures, once it is level.
+
+## After a long absence
+
+A validator is to vote within 6 s of its start, however long it was away. It fetches no blocks, so the number of heights that it missed costs nothing. What does cost time is finding the others, if they have replaced their keys meanwhile.
+It used to wait 1.5 s for its old peers before it asked for an introduction. Now it asks at once if its newest block is over five minutes old.
+A validator that was only restarted still waits, because hundreds of those start together, and each question takes a handshake.
+
+In the simulator, three of ten validators slept through 80 handovers and 2,700 heights, and one of them lost its disk. Over eight seeds, the last of the three voted after 5.1 to 6.7 s before the change, and 3.1 to 5.1 s after it.
+`TestAValidatorVotesWithinSixSecondsHoweverLongItWasAway` plays that. The time still grows with the number of handovers missed, since each has to be checked, and one answer holds at most 256.

@@ -20,10 +20,16 @@ const (
 	askPause = 1500 * time.Millisecond
 	// stalledAskPause is longer, because in a true stall every validator asks, and each question takes a handshake.
 	stalledAskPause = 6 * time.Second
+	// longAbsence is time enough for hundreds of validators to replace their keys, or to move. One whose newest
+	// block is older than that asks at once, and then after each hurriedAskPause, which is as often as a peer answers.
+	longAbsence, hurriedAskPause = 5 * time.Minute, 500 * time.Millisecond
 )
 
 // firstAsks fill the 10 s in which a validator is to be back after its start.
 const firstAsks = 6
+
+// hurriedAsks come before those, after a long absence. A long stall looks the same, so they must be few.
+const hurriedAsks = 4
 
 // maxUnchecked is the answers to one round of questions.
 const maxUnchecked = 4
@@ -32,31 +38,42 @@ type introductions struct {
 	random *rand.Rand
 	// askAt is zero while there is no need to ask.
 	askAt time.Time
-	asked int
+	// asked counts the rounds of questions, and hurried those of them that were.
+	asked, hurried int
 	// unchecked counts the answers that are with a job.
 	unchecked int
 }
 
-// askIfLost asks one of the relays that it knows of, which are the likeliest to be running,
-// and one of all the validators, which are the likeliest to include one that is still there.
+// askIfLost begins a round of questions, if one is due.
 func (e *Engine) askIfLost(now time.Time) {
 	in, pause := &e.introductions, askPause
 	switch {
 	case e.idle || !e.core.Connected || e.config.Founders == nil:
-	case e.core.NonceAt == 0 && in.asked < firstAsks: // The peers that have answered may have slept as long as it has.
+	case e.core.NonceAt == 0 && in.asked-in.hurried < firstAsks: // The peers that have answered may have slept as long as it has.
 	case e.core.Stalled:
 		pause = stalledAskPause
 	default:
 		in.askAt = time.Time{}
 		return
 	}
-	if in.askAt.IsZero() && !e.idle { // One that is idle has nothing else to wait for.
+	hurries := in.asked < hurriedAsks && now.Sub(time.UnixMilli(int64(e.final.Time))) > longAbsence
+	if in.askAt.IsZero() && !e.idle && !hurries { // One that is idle has nothing else to wait for.
 		in.askAt = now.Add(askPause)
 	}
 	if now.Before(in.askAt) {
 		return
 	}
+	if hurries {
+		pause, in.hurried = hurriedAskPause, in.hurried+1
+	}
 	in.askAt, in.asked = now.Add(pause), in.asked+1
+	e.askAround()
+}
+
+// askAround asks one of the relays that it knows of, which are the likeliest to be running,
+// and one of all the validators, which are the likeliest to include one that is still there.
+func (e *Engine) askAround() {
+	in := &e.introductions
 	// That may be a stranger, who can waste the checking of one false handover: about a second at worst.
 	e.ask(e.config.Transport.Caller())
 	if join := e.config.Join; len(join) > 0 {
