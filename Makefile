@@ -11,7 +11,7 @@ demo:
 
 # The race detector would find nothing in these, and make them up to ten times slower. The trials
 # only start other processes, and go first since they mostly wait. The rest keep to one goroutine a test.
-WITHOUT_RACE = ./scripts/faults ./scripts/mutants ./internal/lab/sim/... ./internal/lab/audit ./internal/lab/workload ./internal/desk/iso20022 ./internal/desk/gateway \
+WITHOUT_RACE = ./scripts/faults ./scripts/mutants ./internal/lab/sim/... ./internal/lab/audit ./internal/lab/scenario ./internal/desk/iso20022 ./internal/desk/gateway \
 	$(addprefix ./internal/validator/,catchup ledger mempool overlay)
 WITH_RACE = $(filter-out $(shell go list $(WITHOUT_RACE)),$(shell go list ./...))
 # Other tests of the replica need the detector, but not this one, which is its longest.

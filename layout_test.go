@@ -44,7 +44,8 @@ var layers = [][]string{
 	{"internal/validator/forest", "internal/validator/link"},
 	{"internal/validator/condition", "internal/validator/job", "internal/validator/pressure", "internal/validator/timer", "internal/validator/watchdog"},
 	{"internal/validator/ledger", "internal/validator/overlay/health", "internal/validator/overlay/votes", "internal/validator/overlay/entitlement", "internal/validator/overlay/quota"},
-	{"internal/lab/workload", "internal/csvfile", "internal/stamps"},
+	{"internal/lab/scenario"},
+	{"internal/workload", "internal/csvfile", "internal/stamps"},
 	{"internal/protocol", "internal/must", "internal/release"},
 }
 
@@ -130,7 +131,7 @@ func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 	for name, allowed := range map[string][]string{
 		"receipt":                      formats,
 		"client":                       append([]string{"internal/protocol/access"}, formats...),
-		"internal/lab/audit":           append([]string{"internal/lab/bench/record", "internal/csvfile", "internal/lab/workload"}, formats...),
+		"internal/lab/audit":           append([]string{"internal/lab/bench/record", "internal/csvfile", "internal/workload"}, formats...),
 		"internal/validator/consensus": append([]string{"internal/validator/timer", "internal/validator/forest", "internal/validator/link"}, formats...),
 		"internal/validator/ledger":    append([]string{"internal/validator/ledger/netting"}, formats...),
 	} {
@@ -207,9 +208,10 @@ func impurity(node ast.Node) string {
 	return ""
 }
 
-func TestTheOperatorsProgramLinksNothingOfTheLabButTheWorkloadsFormats(t *testing.T) {
-	for _, reached := range readImports(t).reach(t, "cmd/tidewater") {
-		if strings.HasPrefix(reached, "internal/lab/") && reached != "internal/lab/workload" {
+func TestTheOperatorsProgramLinksNothingOfTheLabOrOfTests(t *testing.T) {
+	graph := readImports(t)
+	for _, reached := range graph.reach(t, "cmd/tidewater") {
+		if strings.HasPrefix(reached, "internal/lab/") || slices.Contains(graph[reached], "testing") {
 			t.Errorf("tidewater pulls in %s", reached)
 		}
 	}

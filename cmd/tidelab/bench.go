@@ -12,7 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/report"
-	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 const benchHelp = `Start one validator process for each row of stake.csv, play the transfers and faults on

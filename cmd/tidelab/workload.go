@@ -9,12 +9,12 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/tidewater-clearing/tidewater/internal/cli"
-	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/lab/scenario"
 )
 
 func newWorkloadCommand() *cobra.Command {
 	var out string
-	recipe, table := workload.DefaultRecipe(), cli.StakeFlags{Validators: 64, Shape: "solana"}
+	recipe, table := scenario.DefaultRecipe(), cli.StakeFlags{Validators: 64, Shape: "solana"}
 	command := &cobra.Command{
 		Use:   "workload --out DIR",
 		Short: "Generate a workload for `tidelab bench` from a seed",
@@ -27,7 +27,7 @@ func newWorkloadCommand() *cobra.Command {
 			if recipe.Stakes, err = table.Stakes(recipe.Seed); err != nil {
 				return err
 			}
-			generated, err := workload.Generate(recipe)
+			generated, err := scenario.Generate(recipe)
 			if err != nil {
 				return err
 			}
@@ -52,7 +52,7 @@ func newWorkloadCommand() *cobra.Command {
 	return command
 }
 
-func addRecipeFlags(flags *pflag.FlagSet, recipe *workload.Recipe) {
+func addRecipeFlags(flags *pflag.FlagSet, recipe *scenario.Recipe) {
 	flags.Uint64Var(&recipe.Seed, "seed", recipe.Seed, "seed of every random choice")
 	flags.IntVar(&recipe.Regions, "regions", recipe.Regions, "number of regions; the first holds --share of the stake")
 	flags.IntVar(&recipe.Members, "members", recipe.Members, "number of members")
@@ -65,9 +65,9 @@ func addRecipeFlags(flags *pflag.FlagSet, recipe *workload.Recipe) {
 	flags.IntVar(&recipe.WaitingRate, "waiting-rate", recipe.WaitingRate, "how many of those to enter a second")
 	flags.StringVar(&recipe.Scenario, "scenario", recipe.Scenario, "one of the scenarios above")
 	flags.Float64Var(&recipe.Share, "share", recipe.Share, "fraction of stake that the victims hold")
-	flags.StringVar(&recipe.Victims, "victims", recipe.Victims, "who is hit first: "+strings.Join(workload.VictimOrders, ", "))
-	flags.StringVar(&recipe.Means, "means", recipe.Means, "how the victims drop out: "+strings.Join(workload.Outages, ", "))
-	flags.StringVar(&recipe.Starved, "starved", recipe.Starved, "which of the remaining ledger nodes the starve scenario starves: "+strings.Join(workload.StarvedOrders, ", "))
+	flags.StringVar(&recipe.Victims, "victims", recipe.Victims, "who is hit first: "+strings.Join(scenario.VictimOrders, ", "))
+	flags.StringVar(&recipe.Means, "means", recipe.Means, "how the victims drop out: "+strings.Join(scenario.Outages, ", "))
+	flags.StringVar(&recipe.Starved, "starved", recipe.Starved, "which of the remaining ledger nodes the starve scenario starves: "+strings.Join(scenario.StarvedOrders, ", "))
 	flags.DurationVar(&recipe.FaultAt, "fault-at", recipe.FaultAt, "when trouble starts")
 	flags.DurationVar(&recipe.FaultFor, "fault-for", recipe.FaultFor, "how long it lasts")
 	flags.IntVar(&recipe.BurstRate, "burst-rate", recipe.BurstRate, "transfers a second in the scenarios burst and overload")
@@ -76,7 +76,7 @@ func addRecipeFlags(flags *pflag.FlagSet, recipe *workload.Recipe) {
 
 func listScenarios() string {
 	var list strings.Builder
-	for _, scenario := range workload.Scenarios {
+	for _, scenario := range scenario.Scenarios {
 		fmt.Fprintf(&list, "  %-14s %s\n", scenario.Name, scenario.Summary)
 	}
 	return list.String()

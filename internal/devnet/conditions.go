@@ -7,8 +7,8 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // conditions is the world as a devnet makes it seem to one validator. The

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // Player plays faults on a cluster. Each validator takes its faults in order,

@@ -18,9 +18,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // Files that a devnet adds to a validator's home.

@@ -16,7 +16,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 const (

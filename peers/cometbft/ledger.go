@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // retried marks an instruction whose terms already have an outcome.

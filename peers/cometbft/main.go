@@ -17,7 +17,7 @@ import (
 
 	flag "github.com/spf13/pflag"
 
-	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 func main() {

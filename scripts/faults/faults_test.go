@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
-	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 const attackPackage = "github.com/tidewater-clearing/tidewater/internal/lab/adversary"

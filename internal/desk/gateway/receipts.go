@@ -9,7 +9,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
-	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -121,7 +120,15 @@ func (g *Gateway) report(r *receipt.Receipt, e *entry, source *iso20022.Message)
 // keepProof files a proof under the name of the last reply.
 func (g *Gateway) keepProof(label string, kind iso20022.Kind, proof json.Marshaler) {
 	name := numbered(g.Progress.Written, string(kind), label) + receiptSuffix
-	g.replies = append(g.replies, file{name, append(must.Get(json.MarshalIndent(proof, "", "  ")), '\n')})
+	g.replies = append(g.replies, file{name, append(encoded(json.MarshalIndent(proof, "", "  ")), '\n')})
+}
+
+// encoded takes the result of encoding a proof. The proof has been verified, so only a bug can make that fail.
+func encoded(text []byte, err error) []byte {
+	if err != nil {
+		panic(err)
+	}
+	return text
 }
 
 // noteAllegement gives notice of another member's instruction once, when it is first left unmatched.

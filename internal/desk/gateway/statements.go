@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
-	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -45,7 +44,7 @@ func (g *Gateway) post(r *receipt.Receipt, source *iso20022.Message) {
 	for _, made := range g.desk.Postings(g.underTxID(r), source) {
 		p := &posting{Posting: made}
 		if !r.Instruction.Kind.IsTrade() {
-			p.Receipt = must.Get(r.MarshalJSON())
+			p.Receipt = encoded(r.MarshalJSON())
 		}
 		g.Postings.set(g.nextSerial(), p)
 	}

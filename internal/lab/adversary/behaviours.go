@@ -1,6 +1,6 @@
 package adversary
 
-import "github.com/tidewater-clearing/tidewater/internal/lab/workload"
+import "github.com/tidewater-clearing/tidewater/internal/workload"
 
 // Behaviours are the tactics of each behaviour that a workload's faults can name. They need no shared keys.
 var Behaviours = map[workload.Behaviour][]Tactic{

@@ -15,7 +15,7 @@ import (
 	"fmt"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
-	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // maxCounterexamples is how many a verdict keeps. The rest are only counted.

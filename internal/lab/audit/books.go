@@ -5,7 +5,7 @@ import (
 	"math/big"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
-	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // maxPosition is the most that an account may hold of an asset.

@@ -7,7 +7,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
-	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // The refusals that a transfer can meet, as docs/ledger.md names them.

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
-	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // retryHeights is how long a waiting trade may stay covered without settling: ten seconds of a healthy chain.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // playFlaw returns the figures, and how many ledger nodes raised an alarm. Every row must be answered in the end.

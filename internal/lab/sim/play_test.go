@@ -10,9 +10,10 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/lab/scenario"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
-	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // smallPlay has ten validators with equal stakes, of which the first eight are relays, each on a computer of its own.
@@ -21,10 +22,10 @@ func smallPlay(length time.Duration, faults ...workload.Fault) Play {
 }
 
 func playOf(validators int, length time.Duration, faults ...workload.Fault) Play {
-	recipe := workload.DefaultRecipe()
+	recipe := scenario.DefaultRecipe()
 	recipe.Stakes, recipe.Members, recipe.Accounts, recipe.Bonds = slices.Repeat([]uint64{100}, validators), 12, 500, 50
 	recipe.Rate, recipe.Duration = 300, length
-	played := must.Get(workload.Generate(recipe))
+	played := must.Get(scenario.Generate(recipe))
 	played.Faults = faults
 	deployment := Deployment{Computers: validators, Cores: 2, Slowness: 1, Spread: 1, Tunnelled: true}
 	return Play{Deployment: deployment, Workload: played, Parameters: genesis.DefaultParameters(), Costs: costs.Measured()}

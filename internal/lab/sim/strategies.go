@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
-	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 type tactics = []adversary.Tactic

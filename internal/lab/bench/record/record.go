@@ -10,7 +10,7 @@ import (
 	"encoding/json"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // Folder is the part of an output directory that holds the records.

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
-	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // paceWindow is long enough to hold several blocks, however large.

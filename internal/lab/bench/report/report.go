@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/audit"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
-	"github.com/tidewater-clearing/tidewater/internal/lab/workload"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // Grace is how long a run goes on after its last row, or the last time that one is told to wait for. Later answers don't count.

@@ -1,4 +1,4 @@
-package workload
+package scenario
 
 import (
 	"errors"
@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // The scenarios in this file make more work for the validators that remain, or leave them less to do it with.
@@ -29,35 +30,35 @@ func (g *generator) starve() error {
 		return err
 	}
 	ledgerNodes := len(chain.RelaysOf(table, genesis.DefaultParameters()))
-	remaining := Without(g.ranked(g.Starved), append(g.LargestFirst()[ledgerNodes:], g.Faults[0].away()...))
+	remaining := workload.Without(g.ranked(g.Starved), append(g.LargestFirst()[ledgerNodes:], away(g.Faults[0])...))
 	starved := remaining[:min(len(remaining), (ledgerNodes+9)/10)]
 	from, until := g.span()
-	g.add(Fault{At: from, Action: Starve, Validators: starved, Cores: cores}, Fault{At: until, Action: Starve, Validators: starved})
+	g.add(workload.Fault{At: from, Action: workload.Starve, Validators: starved, Cores: cores}, workload.Fault{At: until, Action: workload.Starve, Validators: starved})
 	return nil
 }
 
 // away returns those whom a fault made by dropOut takes away.
-func (f Fault) away() []int {
-	if f.Action == Partition {
-		return f.Sides[0]
+func away(fault workload.Fault) []int {
+	if fault.Action == workload.Partition {
+		return fault.Sides[0]
 	}
-	return f.Validators
+	return fault.Validators
 }
 
 // crashLoop gives the victims lives of different lengths, so that some end while they start, and others once they vote.
 func (g *generator) crashLoop() error {
-	const shortest, longest Millis = 2_000, 6_000
+	const shortest, longest workload.Millis = 2_000, 6_000
 	from, until := g.span()
 	victims := g.victims(g.Victims, g.Recipe.Share)
-	for at := from; at < until; at += shortest + Millis(g.random.Int64N(int64(longest-shortest))) {
-		g.add(Fault{At: at, Action: Restart, Validators: victims})
+	for at := from; at < until; at += shortest + workload.Millis(g.random.Int64N(int64(longest-shortest))) {
+		g.add(workload.Fault{At: at, Action: workload.Restart, Validators: victims})
 	}
 	return nil
 }
 
 // A crowd is many trades that all end at one moment.
 type crowd struct {
-	at Millis
+	at workload.Millis
 	// lapses makes them short until that moment. Otherwise they fall due at it.
 	lapses bool
 }
@@ -65,12 +66,12 @@ type crowd struct {
 const (
 	crowdSize = 20_000
 	// A crowd's trades are entered in the 10 s that end 5 s before its moment.
-	crowdEntry, crowdNotice Millis = 10_000, 15_000
+	crowdEntry, crowdNotice workload.Millis = 10_000, 15_000
 )
 
 // deadlines freezes the victims twice: as a crowd falls due, and as another lapses.
 func (g *generator) deadlines() error {
-	const frozen Millis = 20_000
+	const frozen workload.Millis = 20_000
 	g.crowds = []crowd{{at: 20_000}, {at: 60_000, lapses: true}}
 	for _, crowd := range g.crowds {
 		g.lastAtLeast((crowd.at + frozen).Duration())
@@ -79,8 +80,8 @@ func (g *generator) deadlines() error {
 	return nil
 }
 
-func (m *market) crowd(c crowd) []Transfer {
-	rows := make([]Transfer, crowdSize)
+func (m *market) crowd(c crowd) []workload.Transfer {
+	rows := make([]workload.Transfer, crowdSize)
 	for row := range rows {
 		terms := m.plainTerms()
 		if c.lapses {
@@ -89,7 +90,7 @@ func (m *market) crowd(c crowd) []Transfer {
 			terms.Due = c.at
 		}
 		ref := "D" + strconv.FormatInt(int64(c.at), 10) + "-" + strconv.Itoa(row)
-		rows[row] = Transfer{At: c.at - crowdNotice + crowdEntry*Millis(row)/crowdSize, Ref: ref, Terms: terms}
+		rows[row] = workload.Transfer{At: c.at - crowdNotice + crowdEntry*workload.Millis(row)/crowdSize, Ref: ref, Terms: terms}
 	}
 	return rows
 }

@@ -38,16 +38,3 @@ func (f Fault) Flaw(validator int, zero time.Time) Flaw {
 	}
 	return Flaw{From: when(f.At)}
 }
-
-// badUpgrade has the flaw show only once the victims are back and vouch for blocks, which is when it can do most harm.
-func (g *generator) badUpgrade() error {
-	const installed, shows, rolledBack = 5_000, 20_000, 45_000
-	g.lastAtLeast(70 * time.Second)
-	victims := g.victims(g.Victims, g.Recipe.Share)
-	g.add(
-		Fault{At: installed, Action: Upgrade, Validators: victims},
-		Fault{At: shows, Action: Miscompute, Validators: victims},
-		Fault{At: rolledBack, Action: Downgrade, Validators: victims},
-	)
-	return nil
-}

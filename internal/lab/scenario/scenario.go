@@ -1,9 +1,11 @@
-package workload
+package scenario
 
 import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // Outages lists the means by which validators drop out.
@@ -38,17 +40,17 @@ var Scenarios = []Scenario{
 	{"bad-upgrade", "the victims install a build that computes wrong results, and later go back (lasts 70 s)", (*generator).badUpgrade},
 	{"power-cut", "every validator loses power", (*generator).powerCut},
 	{"equivocate", "33% of stake equivocates across an even partition of the rest", (*generator).equivocate},
-	{"double-sign", "the victims equivocate, with no partition", misbehave(Equivocate)},
-	{"censor", "the victims leave all that they can out of their blocks, and drop submissions", misbehave(Censor)},
-	{"silent", "the victims vote but never propose", misbehave(Silent)},
-	{"flood", "the victims send forgeries and bad signatures", misbehave(LieAndFlood)},
-	{"replay", "the victims stuff their batches with instructions that they have seen", misbehave(Replay)},
-	{"drop-votes", "the victims cast no votes, and drop those that they should carry or count", misbehave(DropVotes)},
-	{"false-roll", "the victims report the next proposers and collectors absent", misbehave(LieInRollCall)},
-	{"stuff", "the victims fill their blocks with tiny batches", misbehave(Stuff)},
-	{"swamp", "the victims drop votes, and keep a few honest relays at a time busy with forgeries", misbehave(Swamp)},
-	{"forge", "the victims propose and sign blocks with a transfer that no desk signed", misbehave(Forge)},
-	{"forge-results", "the victims sign for false results", misbehave(ForgeResults)},
+	{"double-sign", "the victims equivocate, with no partition", misbehave(workload.Equivocate)},
+	{"censor", "the victims leave all that they can out of their blocks, and drop submissions", misbehave(workload.Censor)},
+	{"silent", "the victims vote but never propose", misbehave(workload.Silent)},
+	{"flood", "the victims send forgeries and bad signatures", misbehave(workload.LieAndFlood)},
+	{"replay", "the victims stuff their batches with instructions that they have seen", misbehave(workload.Replay)},
+	{"drop-votes", "the victims cast no votes, and drop those that they should carry or count", misbehave(workload.DropVotes)},
+	{"false-roll", "the victims report the next proposers and collectors absent", misbehave(workload.LieInRollCall)},
+	{"stuff", "the victims fill their blocks with tiny batches", misbehave(workload.Stuff)},
+	{"swamp", "the victims drop votes, and keep a few honest relays at a time busy with forgeries", misbehave(workload.Swamp)},
+	{"forge", "the victims propose and sign blocks with a transfer that no desk signed", misbehave(workload.Forge)},
+	{"forge-results", "the victims sign for false results", misbehave(workload.ForgeResults)},
 	{"attacks", "the victims play seven attacks in turn, for a minute each (lasts over 7 minutes)", (*generator).attacks},
 	{"greedy-members", "ten more members together offer every relay 100,000 instructions a second", (*generator).greedyMembers},
 	{"clocks", "the victims' clocks are wrong by minutes, half ahead and half behind", (*generator).clocks},
@@ -61,30 +63,30 @@ var Scenarios = []Scenario{
 const (
 	// recovery is the quiet between outages: time to come back, and then the
 	// 10 s before the next that its waits are measured from.
-	recovery Millis = 40_000
+	recovery workload.Millis = 40_000
 	// quickRecovery is no multiple of an interval, so that each outage strikes at another point of a height.
-	quickRecovery Millis = 22_450
+	quickRecovery workload.Millis = 22_450
 	// justAfter is the time that a few restarted validators need to vote again.
-	justAfter   Millis = 12_000
-	surgeLength Millis = 15_000
+	justAfter   workload.Millis = 12_000
+	surgeLength workload.Millis = 15_000
 )
 
-func (g *generator) span() (from, until Millis) {
-	return MillisOf(g.FaultAt), MillisOf(g.FaultAt + g.FaultFor)
+func (g *generator) span() (from, until workload.Millis) {
+	return workload.MillisOf(g.FaultAt), workload.MillisOf(g.FaultAt + g.FaultFor)
 }
 
-func (g *generator) add(faults ...Fault) { g.Faults = append(g.Faults, faults...) }
+func (g *generator) add(faults ...workload.Fault) { g.Faults = append(g.Faults, faults...) }
 
 // dropOut returns the faults that take the victims away and bring them back.
-func (g *generator) dropOut(victims []int, means string, from, until Millis) []Fault {
+func (g *generator) dropOut(victims []int, means string, from, until workload.Millis) []workload.Fault {
 	switch means {
 	case "pause":
-		return []Fault{{At: from, Action: Pause, Validators: victims}, {At: until, Action: Resume, Validators: victims}}
+		return []workload.Fault{{At: from, Action: workload.Pause, Validators: victims}, {At: until, Action: workload.Resume, Validators: victims}}
 	case "partition":
-		sides := [][]int{victims, Without(g.Everyone(), victims)}
-		return []Fault{{At: from, Action: Partition, Sides: sides}, {At: until, Action: Heal}}
+		sides := [][]int{victims, workload.Without(g.Everyone(), victims)}
+		return []workload.Fault{{At: from, Action: workload.Partition, Sides: sides}, {At: until, Action: workload.Heal}}
 	}
-	return []Fault{{At: from, Action: Kill, Validators: victims, PowerLoss: means == "power"}, {At: until, Action: Restart, Validators: victims}}
+	return []workload.Fault{{At: from, Action: workload.Kill, Validators: victims, PowerLoss: means == "power"}, {At: until, Action: workload.Restart, Validators: victims}}
 }
 
 func (g *generator) outage() error {
@@ -121,7 +123,7 @@ func (g *generator) fourOutages() error {
 	return g.inTurn(outages, quickRecovery)
 }
 
-func (g *generator) inTurn(outages [][2]string, quiet Millis) error {
+func (g *generator) inTurn(outages [][2]string, quiet workload.Millis) error {
 	from, until := g.span()
 	for _, outage := range outages {
 		for _, fault := range g.dropOut(g.victims(outage[0], g.Recipe.Share), outage[1], from, until) {
@@ -136,7 +138,7 @@ func (g *generator) inTurn(outages [][2]string, quiet Millis) error {
 func (g *generator) secondWave() error {
 	from, until := g.span()
 	first := g.victims(g.Victims, g.Recipe.Share)
-	second := g.Take(Without(g.LargestFirst(), first), g.Units(g.Recipe.Share))
+	second := g.Take(workload.Without(g.LargestFirst(), first), g.Units(g.Recipe.Share))
 	g.add(g.dropOut(first, g.Means, from, until)...)
 	g.add(g.dropOut(second, g.Means, until+justAfter, until+justAfter+until-from)...)
 	return nil
@@ -161,13 +163,13 @@ func (g *generator) stampede() error {
 	return nil
 }
 
-func (g *generator) returnTogether(away []int, from, until Millis) {
+func (g *generator) returnTogether(away []int, from, until workload.Millis) {
 	quarter, before := len(away)/4, from/2
 	g.add(
-		Fault{At: from, Action: Kill, Validators: away},
-		Fault{At: until, Action: RestartEmptyDisk, Validators: away[:quarter]},
-		Fault{At: until, Action: RestartOldDisk, Validators: away[quarter : 2*quarter], DiskFrom: &before},
-		Fault{At: until, Action: Restart, Validators: away[2*quarter:]},
+		workload.Fault{At: from, Action: workload.Kill, Validators: away},
+		workload.Fault{At: until, Action: workload.RestartEmptyDisk, Validators: away[:quarter]},
+		workload.Fault{At: until, Action: workload.RestartOldDisk, Validators: away[quarter : 2*quarter], DiskFrom: &before},
+		workload.Fault{At: until, Action: workload.Restart, Validators: away[2*quarter:]},
 	)
 }
 
@@ -175,8 +177,8 @@ func (g *generator) returnTogether(away []int, from, until Millis) {
 // the smallest outside it until it holds no more than the share.
 func (g *generator) drawWithinShare(size int) []int {
 	away := g.ranked("random")[:size]
-	largestInside := Without(g.LargestFirst(), Without(g.Everyone(), away))
-	smallestOutside := Without(g.ranked("smallest"), away)
+	largestInside := workload.Without(g.LargestFirst(), workload.Without(g.Everyone(), away))
+	smallestOutside := workload.Without(g.ranked("smallest"), away)
 	for trade := 0; trade < size && g.Held(away) > g.Units(g.Recipe.Share); trade++ {
 		away[slices.Index(away, largestInside[trade])] = smallestOutside[trade]
 	}
@@ -193,16 +195,16 @@ func (g *generator) equivocate() error {
 	from, until := g.span()
 	liars := g.victims(g.Victims, 0.33)
 	g.add(
-		Fault{At: from, Action: Byzantine, Validators: liars, Behaviour: Equivocate},
-		Fault{At: from, Action: Partition, Sides: g.halves(Without(g.Everyone(), liars))},
-		Fault{At: until, Action: Heal},
+		workload.Fault{At: from, Action: workload.Byzantine, Validators: liars, Behaviour: workload.Equivocate},
+		workload.Fault{At: from, Action: workload.Partition, Sides: g.halves(workload.Without(g.Everyone(), liars))},
+		workload.Fault{At: until, Action: workload.Heal},
 	)
 	return nil
 }
 
-func misbehave(behaviour Behaviour) func(*generator) error {
+func misbehave(behaviour workload.Behaviour) func(*generator) error {
 	return func(g *generator) error {
-		g.add(Fault{At: MillisOf(g.FaultAt), Action: Byzantine, Validators: g.victims(g.Victims, g.Recipe.Share), Behaviour: behaviour})
+		g.add(workload.Fault{At: workload.MillisOf(g.FaultAt), Action: workload.Byzantine, Validators: g.victims(g.Victims, g.Recipe.Share), Behaviour: behaviour})
 		return nil
 	}
 }
@@ -210,8 +212,8 @@ func misbehave(behaviour Behaviour) func(*generator) error {
 // attacks leaves for last the two that earn bans, since a banned attacker can do little.
 func (g *generator) attacks() error {
 	at, attackers := g.FaultAt, g.victims(g.Victims, g.Recipe.Share)
-	for _, behaviour := range []Behaviour{Equivocate, Censor, LieInRollCall, DropVotes, Stuff, Swamp, LieAndFlood} {
-		g.add(Fault{At: MillisOf(at), Action: Byzantine, Validators: attackers, Behaviour: behaviour})
+	for _, behaviour := range []workload.Behaviour{workload.Equivocate, workload.Censor, workload.LieInRollCall, workload.DropVotes, workload.Stuff, workload.Swamp, workload.LieAndFlood} {
+		g.add(workload.Fault{At: workload.MillisOf(at), Action: workload.Byzantine, Validators: attackers, Behaviour: behaviour})
 		at += time.Minute
 	}
 	g.lastAtLeast(at)
@@ -222,7 +224,7 @@ func (g *generator) attacks() error {
 func (g *generator) greedyMembers() error {
 	const members, firstMember, rate = 10, 1 << 40, 100_000
 	from, until := g.span()
-	flood := Fault{At: from, Action: Flood, Rate: rate, Until: until}
+	flood := workload.Fault{At: from, Action: workload.Flood, Rate: rate, Until: until}
 	for member := range uint64(members) {
 		flood.Members = append(flood.Members, firstMember+member)
 	}
@@ -231,19 +233,19 @@ func (g *generator) greedyMembers() error {
 }
 
 func (g *generator) clocks() error {
-	const wrongBy Millis = 3 * 60_000
+	const wrongBy workload.Millis = 3 * 60_000
 	from, until := g.span()
 	victims := g.victims(g.Victims, g.Recipe.Share)
 	sides := g.halves(victims)
 	g.add(
-		Fault{At: from, Action: Clock, Validators: sides[0], Offset: wrongBy},
-		Fault{At: from, Action: Clock, Validators: sides[1], Offset: -wrongBy},
-		Fault{At: until, Action: Clock, Validators: victims},
+		workload.Fault{At: from, Action: workload.Clock, Validators: sides[0], Offset: wrongBy},
+		workload.Fault{At: from, Action: workload.Clock, Validators: sides[1], Offset: -wrongBy},
+		workload.Fault{At: until, Action: workload.Clock, Validators: victims},
 	)
 	return nil
 }
 
 func (g *generator) burst() error {
-	g.surgeFrom, g.surgeUntil = MillisOf(g.FaultAt), MillisOf(g.FaultAt)+surgeLength
+	g.surgeFrom, g.surgeUntil = workload.MillisOf(g.FaultAt), workload.MillisOf(g.FaultAt)+surgeLength
 	return nil
 }

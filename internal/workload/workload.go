@@ -1,5 +1,5 @@
-// Package workload reads, writes and generates what `tidelab bench` plays: a
-// stake table, opening positions, timed transfers and timed faults.
+// Package workload reads and writes what a test network is founded on and then plays:
+// a stake table, opening positions, timed transfers and timed faults.
 //
 // The file formats are a public interface, described in docs/bench.md. Reading
 // is strict about what cannot be played and lenient about the rest: a transfer

@@ -2,14 +2,10 @@ package workload
 
 import (
 	"cmp"
-	"errors"
 	"math"
 	"math/big"
 	"slices"
 )
-
-// VictimOrders lists the ways of choosing whom a fault hits.
-var VictimOrders = []string{"largest", "smallest", "region", "roles", "random"}
 
 // Take goes through the candidates in order and takes each whose stake still
 // fits within limit, so that the result holds as near to it as they allow.
@@ -63,45 +59,6 @@ func (w *Workload) LargestFirst() []int {
 	order := w.Everyone()
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(w.Validators[b].Stake, w.Validators[a].Stake) })
 	return order
-}
-
-// ranked lists all validators, those that the order prefers first.
-func (g *generator) ranked(order string) []int {
-	ranked := g.LargestFirst()
-	switch order {
-	case "smallest":
-		slices.Reverse(ranked)
-	case "region":
-		ranked = slices.DeleteFunc(ranked, func(validator int) bool { return g.Validators[validator].Region != regionName(0) })
-	case "random":
-		g.random.Shuffle(len(ranked), func(a, b int) { ranked[a], ranked[b] = ranked[b], ranked[a] })
-	}
-	return ranked
-}
-
-func (g *generator) victims(order string, share float64) []int {
-	return g.Take(g.ranked(order), g.Units(share))
-}
-
-// exactly returns victims that hold precisely that much stake. No table has
-// such a set by luck, so the little that is missing is moved to one of them.
-func (g *generator) exactly(stake uint64) ([]int, error) {
-	victims := g.Take(g.ranked(g.Victims), stake)
-	others := Without(g.LargestFirst(), victims)
-	missing := stake - g.Held(victims)
-	if len(victims) == 0 || len(others) == 0 || g.Validators[others[0]].Stake <= missing {
-		return nil, errors.New("the stake table is too coarse to cut at a third")
-	}
-	g.Validators[victims[0]].Stake += missing
-	g.Validators[others[0]].Stake -= missing
-	return victims, nil
-}
-
-// halves splits validators into two sides of nearly equal stake.
-func (g *generator) halves(validators []int) [][]int {
-	largestFirst := Without(g.LargestFirst(), Without(g.Everyone(), validators))
-	half := g.Take(largestFirst, g.Held(validators)/2)
-	return [][]int{half, Without(validators, half)}
 }
 
 // Without returns, in their order, the validators that are not excluded.

@@ -139,7 +139,7 @@ func parseFaults(text []byte, validators int) ([]Fault, error) {
 	down := make([]bool, validators)
 	for index := range faults {
 		fault := &faults[index]
-		if err := fault.check(down); err != nil {
+		if err := fault.Check(down); err != nil {
 			return nil, fmt.Errorf("fault %d (%s at %d ms): %w", index, fault.Action, fault.At, err)
 		}
 		fault.Validators = distinct(fault.Validators)
@@ -163,9 +163,9 @@ func distinct(validators []int) []int {
 	})
 }
 
-// check says why the fault cannot be played, given who is down, and brings
+// Check says why the fault cannot be played, given who is down, and brings
 // that list up to date.
-func (f Fault) check(down []bool) error {
+func (f Fault) Check(down []bool) error {
 	if f.At < 0 {
 		return errors.New("at_ms: must not be negative")
 	}

@@ -3,7 +3,6 @@ package workload
 import (
 	"math"
 	"slices"
-	"time"
 )
 
 // Amends reports whether any fault is played by submitting an amendment.
@@ -57,28 +56,4 @@ func (f Fault) ApplyTo(stakes []uint64) (after []uint64, valid bool) {
 		return stakes, false
 	}
 	return after, true
-}
-
-// rollingUpgrade never has more than 30% of stake away, unless one validator holds more. Each group
-// of the good build counts as connected again before the next one stops.
-func (g *generator) rollingUpgrade() error {
-	const groups, firstGroup, groupGap = 4, 42_000, 12_000
-	g.lastAtLeast(110 * time.Second)
-	unlucky := g.victims("largest", 0.3)
-	g.add(Fault{At: 5_000, Action: RequestVersion})
-	for _, step := range []Fault{
-		{At: 10_000, Action: Upgrade}, {At: 16_000, Action: Kill}, {At: 19_000, Action: Restart}, {At: 24_000, Action: Kill}, {At: 30_000, Action: Downgrade},
-	} {
-		step.Validators = unlucky
-		g.add(step)
-	}
-	members, held := make([][]int, groups), make([]uint64, groups)
-	for _, validator := range g.LargestFirst() {
-		lightest := slices.Index(held, slices.Min(held))
-		members[lightest], held[lightest] = append(members[lightest], validator), held[lightest]+g.Validators[validator].Stake
-	}
-	for group, validators := range members {
-		g.add(Fault{At: firstGroup + Millis(group)*groupGap, Action: Upgrade, Validators: append([]int{}, validators...)})
-	}
-	return nil
 }

@@ -1,13 +1,17 @@
-package workload
+package scenario
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/workload"
+)
 
 // randomFaults strings episodes together, with a short quiet after each. Every
 // episode stays within what the promises assume: under a third of stake
 // misbehaves or loses its disk, and everything is repaired before the end.
 func (g *generator) randomFaults() error {
-	const longestEpisode, shortestQuiet Millis = 18_000, 10_000
-	end := MillisOf(g.Duration)
+	const longestEpisode, shortestQuiet workload.Millis = 18_000, 10_000
+	end := workload.MillisOf(g.Duration)
 	for from := g.between(2_000, 6_000); from+longestEpisode+shortestQuiet <= end; {
 		until := from + g.between(longestEpisode/4, longestEpisode)
 		if g.random.IntN(4) == 0 {
@@ -27,12 +31,12 @@ func (g *generator) soak() error {
 		return err
 	}
 	spared := g.LargestFirst()[min(2, len(g.Validators)-1)]
-	var faults []Fault
+	var faults []workload.Fault
 	for _, fault := range g.Faults {
-		if slices.Contains([]Action{Kill, Restart, RestartEmptyDisk, RestartOldDisk, Byzantine}, fault.Action) {
-			fault.Validators = Without(fault.Validators, []int{spared})
+		if slices.Contains([]workload.Action{workload.Kill, workload.Restart, workload.RestartEmptyDisk, workload.RestartOldDisk, workload.Byzantine}, fault.Action) {
+			fault.Validators = workload.Without(fault.Validators, []int{spared})
 		}
-		if len(fault.Validators) > 0 || fault.Action == Partition || fault.Action == Heal {
+		if len(fault.Validators) > 0 || fault.Action == workload.Partition || fault.Action == workload.Heal {
 			faults = append(faults, fault)
 		}
 	}
@@ -40,14 +44,14 @@ func (g *generator) soak() error {
 	return nil
 }
 
-func (g *generator) between(least, most Millis) Millis {
-	return least + Millis(g.random.Int64N(int64(most-least)+1))
+func (g *generator) between(least, most workload.Millis) workload.Millis {
+	return least + workload.Millis(g.random.Int64N(int64(most-least)+1))
 }
 
 func (g *generator) pick(choices []string) string { return choices[g.random.IntN(len(choices))] }
 
 // randomStall takes away too much stake, but leaves every disk intact.
-func (g *generator) randomStall(from, until Millis) {
+func (g *generator) randomStall(from, until workload.Millis) {
 	means, share := g.pick(Outages), 0.36+0.3*g.random.Float64()
 	if means == "power" && g.random.IntN(2) == 0 {
 		share = 1
@@ -56,14 +60,14 @@ func (g *generator) randomStall(from, until Millis) {
 }
 
 // randomTroubles overlaps up to three troubles, each with its own victims.
-func (g *generator) randomTroubles(from, until Millis) {
+func (g *generator) randomTroubles(from, until workload.Millis) {
 	candidates := g.ranked(g.pick([]string{"largest", "smallest", "random", "random"}))
 	troubles := g.troubles()
 	count := 1 + g.random.IntN(3)
 	each := g.Units(0.15+0.18*g.random.Float64()) / uint64(count)
 	for _, drawn := range g.random.Perm(len(troubles))[:count] {
 		victims := g.Take(candidates, each)
-		candidates = Without(candidates, victims)
+		candidates = workload.Without(candidates, victims)
 		if slack := (until - from) / 3; len(victims) > 0 {
 			g.add(troubles[drawn](victims, from+g.between(0, slack), until-g.between(0, slack))...)
 		}
@@ -71,37 +75,39 @@ func (g *generator) randomTroubles(from, until Millis) {
 }
 
 // trouble returns the faults that start and end one sort of trouble.
-type trouble func(victims []int, from, until Millis) []Fault
+type trouble func(victims []int, from, until workload.Millis) []workload.Fault
 
 func (g *generator) troubles() []trouble {
-	outage := func(means string, vary func(start, end *Fault)) trouble {
-		return func(victims []int, from, until Millis) []Fault {
+	outage := func(means string, vary func(start, end *workload.Fault)) trouble {
+		return func(victims []int, from, until workload.Millis) []workload.Fault {
 			faults := g.dropOut(victims, means, from, until)
 			vary(&faults[0], &faults[1])
 			return faults
 		}
 	}
-	plain := func(_, _ *Fault) {}
+	plain := func(_, _ *workload.Fault) {}
 	return []trouble{
 		outage("kill", plain),
 		outage("power", plain),
 		outage("pause", plain),
-		outage("partition", func(start, _ *Fault) {
+		outage("partition", func(start, _ *workload.Fault) {
 			start.OneWay = g.random.IntN(2) == 0
 			if g.random.IntN(2) == 0 {
 				start.Sides[0], start.Sides[1] = start.Sides[1], start.Sides[0]
 			}
 		}),
-		outage("kill", func(_, end *Fault) { end.Action = RestartEmptyDisk }),
-		outage("kill", func(start, end *Fault) { end.Action, end.DiskFrom = RestartOldDisk, new(g.between(0, start.At)) }),
-		outage("kill", func(start, _ *Fault) {
-			start.Action, start.Behaviour = Byzantine, drawnBehaviours[g.random.IntN(len(drawnBehaviours))]
+		outage("kill", func(_, end *workload.Fault) { end.Action = workload.RestartEmptyDisk }),
+		outage("kill", func(start, end *workload.Fault) {
+			end.Action, end.DiskFrom = workload.RestartOldDisk, new(g.between(0, start.At))
 		}),
-		outage("kill", func(start, end *Fault) {
-			start.Action, start.Offset, end.Action = Clock, g.between(-300_000, 300_000), Clock
+		outage("kill", func(start, _ *workload.Fault) {
+			start.Action, start.Behaviour = workload.Byzantine, drawnBehaviours[g.random.IntN(len(drawnBehaviours))]
+		}),
+		outage("kill", func(start, end *workload.Fault) {
+			start.Action, start.Offset, end.Action = workload.Clock, g.between(-300_000, 300_000), workload.Clock
 		}),
 	}
 }
 
 // drawnBehaviours never changes, so that a seed keeps its schedule.
-var drawnBehaviours = []Behaviour{Equivocate, Censor, LieAndFlood, Silent}
+var drawnBehaviours = []workload.Behaviour{workload.Equivocate, workload.Censor, workload.LieAndFlood, workload.Silent}

@@ -1,6 +1,10 @@
-package workload
+package scenario
 
-import "strconv"
+import (
+	"strconv"
+
+	"github.com/tidewater-clearing/tidewater/internal/workload"
+)
 
 // Some of the rows of a recipe's Lifecycle share, as fractions of that share. A row may be several of these.
 const (
@@ -11,25 +15,25 @@ const (
 	// circleShare start a circle of three trades in a bond, of which each needs the one before it.
 	circleShare = 0.05
 	// longestDelay bounds the time until a row is due, and then the time for which it waits.
-	longestDelay Millis = 8_000
+	longestDelay workload.Millis = 8_000
 	// circleLot is more than anyone holds, so that only netting can settle a circle.
 	circleLot = 100 * opening
 	// distantFuture is well beyond the end of any run.
-	distantFuture Millis = 24 * 60 * 60 * 1000
+	distantFuture workload.Millis = 24 * 60 * 60 * 1000
 )
 
 // schedule gives a share of the rows dates, patience or another kind. It comes before
 // vary, so that those too are retried, overdrawn and sold on.
-func (m *market) schedule(row *Transfer) {
+func (m *market) schedule(row *workload.Transfer) {
 	if m.Lifecycle == 0 || m.random.Float64() >= m.Lifecycle {
 		return
 	}
 	switch {
 	case m.random.Float64() < payShare:
 		payer, payee := m.holdings[m.firstHolding[m.busyAccount.Uint64()]], row.To
-		row.Terms = Terms{Kind: Pay, From: payer.Account, To: payee, Currency: payer.Asset, Amount: row.Quantity}
-	case row.Kind == DVP && m.random.Float64() < matchedShare:
-		row.Kind = Matched
+		row.Terms = workload.Terms{Kind: workload.Pay, From: payer.Account, To: payee, Currency: payer.Asset, Amount: row.Quantity}
+	case row.Kind == workload.DVP && m.random.Float64() < matchedShare:
+		row.Kind = workload.Matched
 	}
 	if m.random.Float64() < datedShare {
 		row.Due = row.At + m.delay()
@@ -39,21 +43,23 @@ func (m *market) schedule(row *Transfer) {
 	}
 }
 
-func (m *market) delay() Millis { return 1 + Millis(m.random.Int64N(int64(longestDelay))) }
+func (m *market) delay() workload.Millis {
+	return 1 + workload.Millis(m.random.Int64N(int64(longestDelay)))
+}
 
 // circles returns the rows of the recipe's circles.
-func (m *market) circles(times []Millis) (rows []Transfer) {
+func (m *market) circles(times []workload.Millis) (rows []workload.Transfer) {
 	for _, at := range times {
 		if m.Lifecycle == 0 || m.random.Float64() >= m.Lifecycle*circleShare {
 			continue
 		}
 		terms := m.plainTerms()
-		accounts := []Account{terms.From, terms.To, m.plainTerms().To}
+		accounts := []workload.Account{terms.From, terms.To, m.plainTerms().To}
 		terms.Quantity, terms.Due, terms.GiveUp = circleLot, at+longestDelay/2, at+3*longestDelay/2
-		terms.Kind, terms.Currency, terms.Amount = FOP, "", 0
+		terms.Kind, terms.Currency, terms.Amount = workload.FOP, "", 0
 		for index := range accounts {
 			terms.From, terms.To = accounts[index], accounts[(index+1)%len(accounts)]
-			rows = append(rows, Transfer{At: at, Ref: "C" + strconv.Itoa(len(rows)), Terms: terms})
+			rows = append(rows, workload.Transfer{At: at, Ref: "C" + strconv.Itoa(len(rows)), Terms: terms})
 		}
 	}
 	return rows
@@ -61,16 +67,16 @@ func (m *market) circles(times []Millis) (rows []Transfer) {
 
 // waiting returns the recipe's trades that are short for the whole run. They wait for the very
 // positions that the other rows keep crediting, and are spread evenly over the members.
-func (m *market) waiting() []Transfer {
-	rows := make([]Transfer, m.Waiting)
+func (m *market) waiting() []workload.Transfer {
+	rows := make([]workload.Transfer, m.Waiting)
 	for row := range rows {
-		rows[row] = Transfer{At: Millis(row * 1000 / m.WaitingRate), Ref: "W" + strconv.Itoa(row), Terms: m.shortTerms(row, distantFuture)}
+		rows[row] = workload.Transfer{At: workload.Millis(row * 1000 / m.WaitingRate), Ref: "W" + strconv.Itoa(row), Terms: m.shortTerms(row, distantFuture)}
 	}
 	return rows
 }
 
 // shortTerms returns one of a series of trades that nothing will cover. No two are alike, so that no circle of them nets out.
-func (m *market) shortTerms(number int, giveUp Millis) Terms {
+func (m *market) shortTerms(number int, giveUp workload.Millis) workload.Terms {
 	terms, seller := m.plainTerms(), number%m.Accounts
 	terms.From, terms.ISIN = m.holdings[m.firstHolding[seller]].Account, m.holdings[m.firstHolding[seller]+1].Asset
 	terms.Quantity, terms.GiveUp = 10*opening*uint64(1+number%1000)+m.random.Uint64N(opening), giveUp

@@ -1,9 +1,11 @@
-package workload
+package scenario
 
 import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // These scenarios have times of their own, so that their results can be compared
@@ -19,7 +21,7 @@ func (g *generator) massReturn() error {
 	away := g.Take(smallest[:len(smallest)*4/5], limit)
 	g.random.Shuffle(len(away), func(a, b int) { away[a], away[b] = away[b], away[a] })
 	held := g.Held(away)
-	for index, other := range Without(g.ranked("random"), away) {
+	for index, other := range workload.Without(g.ranked("random"), away) {
 		if index >= len(away) {
 			break
 		}
@@ -48,9 +50,9 @@ func (g *generator) handover() error {
 		wiped = append(wiped, small[index])
 	}
 	g.add(
-		Fault{At: 10_000, Action: Kill, Validators: small},
-		Fault{At: 70_000, Action: Restart, Validators: Without(small, wiped)},
-		Fault{At: 70_000, Action: RestartEmptyDisk, Validators: wiped},
+		workload.Fault{At: 10_000, Action: workload.Kill, Validators: small},
+		workload.Fault{At: 70_000, Action: workload.Restart, Validators: workload.Without(small, wiped)},
+		workload.Fault{At: 70_000, Action: workload.RestartEmptyDisk, Validators: wiped},
 	)
 	g.add(g.dropOut(large, "kill", 90_000, 135_000)...)
 	return nil
@@ -60,9 +62,9 @@ func (g *generator) dark() error {
 	g.lastAtLeast(150 * time.Second)
 	_, large := g.smallAndLarge()
 	g.add(
-		Fault{At: 20_000, Action: Kill, Validators: g.Everyone(), PowerLoss: true},
-		Fault{At: 65_000, Action: Restart, Validators: Without(g.Everyone(), large)},
-		Fault{At: 120_000, Action: Restart, Validators: large},
+		workload.Fault{At: 20_000, Action: workload.Kill, Validators: g.Everyone(), PowerLoss: true},
+		workload.Fault{At: 65_000, Action: workload.Restart, Validators: workload.Without(g.Everyone(), large)},
+		workload.Fault{At: 120_000, Action: workload.Restart, Validators: large},
 	)
 	return nil
 }
@@ -72,7 +74,7 @@ func (g *generator) dark() error {
 func (g *generator) smallAndLarge() (small, large []int) {
 	order := g.Everyone()
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(g.Validators[a].Stake, g.Validators[b].Stake) })
-	small = Without(order, Without(order, g.Take(order, g.Units(g.Recipe.Share))))
+	small = workload.Without(order, workload.Without(order, g.Take(order, g.Units(g.Recipe.Share))))
 	slices.Reverse(order)
-	return small, g.Take(Without(order, small), g.Units(g.Recipe.Share))
+	return small, g.Take(workload.Without(order, small), g.Units(g.Recipe.Share))
 }

@@ -1,4 +1,4 @@
-package workload
+package scenario
 
 import (
 	"fmt"
@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // The fraction of rows of each unusual sort. The rest are plain trades.
@@ -23,9 +24,9 @@ const (
 	opening   = 1_000_000_000_000
 	overdraft = 1000 * opening
 	// memory is how far back a row may look for the row that it follows up.
-	memory Millis = 30_000
+	memory workload.Millis = 30_000
 	// Bursts of twice the usual rate last burstLength and come about every burstGap.
-	burstLength, burstGap Millis = 1_000, 20_000
+	burstLength, burstGap workload.Millis = 1_000, 20_000
 )
 
 var currencies = []string{"USD", "USD", "USD", "EUR", "EUR", "GBP"}
@@ -36,7 +37,7 @@ type market struct {
 	Recipe
 	random      *rand.Rand
 	busyAccount *rand.Zipf
-	holdings    []Holding
+	holdings    []workload.Holding
 	// firstHolding[rank] is where an account's holdings start: its cash, then its bonds.
 	firstHolding []int
 	// holders has the ranks of each bond's accounts, if positions are fixed.
@@ -54,12 +55,12 @@ func openMarket(recipe Recipe, random *rand.Rand) *market {
 	busyBond := rand.NewZipf(random, 1.05, 4, uint64(m.Bonds-1))
 	for rank := range m.Accounts {
 		m.firstHolding = append(m.firstHolding, len(m.holdings))
-		account := Account{Member: uint64(rank % m.Members), Number: uint64(rank / m.Members)}
-		m.holdings = append(m.holdings, Holding{account, currencies[random.IntN(len(currencies))], opening})
+		account := workload.Account{Member: uint64(rank % m.Members), Number: uint64(rank / m.Members)}
+		m.holdings = append(m.holdings, workload.Holding{Account: account, Asset: currencies[random.IntN(len(currencies))], Quantity: opening})
 		// Consecutive bonds, so none twice: one or two, and dozens in the busiest accounts.
 		first, count := int(busyBond.Uint64()), min(1+random.IntN(2)+400/(rank+10), m.Bonds)
 		for next := range count {
-			m.holdings = append(m.holdings, Holding{account, isins[(first+next)%m.Bonds], opening})
+			m.holdings = append(m.holdings, workload.Holding{Account: account, Asset: isins[(first+next)%m.Bonds], Quantity: opening})
 		}
 	}
 	m.firstHolding = append(m.firstHolding, len(m.holdings))
@@ -82,43 +83,43 @@ func (m *market) fixPositions() {
 
 // arrivals returns the time of each row: Rate a second on average, with short
 // bursts, and BurstRate a second during the surge.
-func (m *market) arrivals(surgeFrom, surgeUntil Millis) []Millis {
-	weights := make([]float64, MillisOf(m.Duration))
+func (m *market) arrivals(surgeFrom, surgeUntil workload.Millis) []workload.Millis {
+	weights := make([]float64, workload.MillisOf(m.Duration))
 	var total float64
-	var burstEnd Millis
+	var burstEnd workload.Millis
 	for at := range weights {
 		if m.random.Int64N(int64(burstGap)) == 0 {
-			burstEnd = Millis(at) + burstLength
+			burstEnd = workload.Millis(at) + burstLength
 		}
 		weights[at] = 2 * m.random.Float64()
-		if Millis(at) < burstEnd {
+		if workload.Millis(at) < burstEnd {
 			weights[at] *= 2
 		}
 		total += weights[at]
 	}
-	var times []Millis
+	var times []workload.Millis
 	owed := 0.5
 	for at, weight := range weights {
-		if Millis(at) >= surgeFrom && Millis(at) < surgeUntil {
+		if workload.Millis(at) >= surgeFrom && workload.Millis(at) < surgeUntil {
 			owed += float64(m.BurstRate) / 1000
 		} else {
 			owed += weight / total * float64(m.Rate) * m.Duration.Seconds()
 		}
 		for ; owed >= 1; owed-- {
-			times = append(times, Millis(at))
+			times = append(times, workload.Millis(at))
 		}
 	}
 	return times
 }
 
-func (m *market) trade(times []Millis) []Transfer {
-	rows := make([]Transfer, len(times))
+func (m *market) trade(times []workload.Millis) []workload.Transfer {
+	rows := make([]workload.Transfer, len(times))
 	oldest := 0
 	for row, at := range times {
 		for times[oldest] < at-memory {
 			oldest++
 		}
-		rows[row] = Transfer{At: at, Ref: "T" + strconv.Itoa(row), Terms: m.plainTerms()}
+		rows[row] = workload.Transfer{At: at, Ref: "T" + strconv.Itoa(row), Terms: m.plainTerms()}
 		m.schedule(&rows[row])
 		if row > oldest {
 			m.vary(&rows[row], rows[oldest+m.random.IntN(row-oldest)])
@@ -127,7 +128,7 @@ func (m *market) trade(times []Millis) []Transfer {
 	return rows
 }
 
-func (m *market) plainTerms() Terms {
+func (m *market) plainTerms() workload.Terms {
 	seller, buyer := m.busyAccount.Uint64(), m.busyAccount.Uint64()
 	if buyer == seller {
 		buyer = (buyer + 1) % uint64(m.Accounts)
@@ -138,16 +139,16 @@ func (m *market) plainTerms() Terms {
 		buyer = uint64(holders[m.random.IntN(len(holders))])
 	}
 	cash := m.holdings[m.firstHolding[buyer]]
-	terms := Terms{Kind: FOP, From: sold.Account, To: cash.Account, ISIN: sold.Asset, Quantity: 1000 * (1 + m.random.Uint64N(1000))}
+	terms := workload.Terms{Kind: workload.FOP, From: sold.Account, To: cash.Account, ISIN: sold.Asset, Quantity: 1000 * (1 + m.random.Uint64N(1000))}
 	if m.random.IntN(2) == 0 {
 		pricePerThousand := 900 + m.random.Uint64N(200)
-		terms.Kind, terms.Currency, terms.Amount = DVP, cash.Asset, terms.Quantity/1000*pricePerThousand
+		terms.Kind, terms.Currency, terms.Amount = workload.DVP, cash.Asset, terms.Quantity/1000*pricePerThousand
 	}
 	return terms
 }
 
 // vary turns a few plain rows into unusual ones.
-func (m *market) vary(row *Transfer, earlier Transfer) {
+func (m *market) vary(row *workload.Transfer, earlier workload.Transfer) {
 	draw := m.random.Float64()
 	drawn := func(share float64) bool {
 		draw -= share
@@ -158,20 +159,20 @@ func (m *market) vary(row *Transfer, earlier Transfer) {
 		row.Ref, row.Terms = earlier.Ref, earlier.Terms
 	case drawn(reusedRefShare):
 		row.Ref, row.Terms = earlier.Ref, earlier.Terms
-		if row.Kind == Pay {
+		if row.Kind == workload.Pay {
 			row.Amount++
 		} else {
 			row.Quantity++
 		}
 	case drawn(overdraftShare):
-		if row.Kind != FOP {
+		if row.Kind != workload.FOP {
 			row.Amount = overdraft
 		} else {
 			row.Quantity = overdraft
 		}
 	case drawn(sameAccountShare):
 		row.To = row.From
-	case drawn(onwardSaleShare) && row.Kind != Pay && earlier.Kind != Pay:
+	case drawn(onwardSaleShare) && row.Kind != workload.Pay && earlier.Kind != workload.Pay:
 		row.From, row.ISIN, row.Quantity = earlier.To, earlier.ISIN, earlier.Quantity
 		if m.FixedPositions {
 			row.To = earlier.From

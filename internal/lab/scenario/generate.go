@@ -1,4 +1,6 @@
-package workload
+// Package scenario generates the workloads that `tidelab bench` and the simulator play: a market with uneven
+// accounts and bonds, and a schedule of faults for each kind of trouble.
+package scenario
 
 import (
 	"cmp"
@@ -7,6 +9,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // Recipe describes a workload to generate. Equal recipes give equal workloads.
@@ -56,15 +60,15 @@ func DefaultRecipe() Recipe {
 // generator holds a workload while it is being made.
 type generator struct {
 	Recipe
-	Workload
+	workload.Workload
 	random *rand.Rand
 	// surge is a stretch of time at BurstRate, on top of the usual bursts.
-	surgeFrom, surgeUntil Millis
+	surgeFrom, surgeUntil workload.Millis
 	crowds                []crowd
 }
 
 // Generate makes the workload that the recipe describes.
-func Generate(recipe Recipe) (*Workload, error) {
+func Generate(recipe Recipe) (*workload.Workload, error) {
 	if err := recipe.check(); err != nil {
 		return nil, err
 	}
@@ -77,8 +81,8 @@ func Generate(recipe Recipe) (*Workload, error) {
 	if err := Scenarios[chosen].schedule(&g); err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", recipe.Scenario, err)
 	}
-	slices.SortStableFunc(g.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
-	if count := len(g.Faults); count > 0 && g.Faults[count-1].At > MillisOf(g.Duration) {
+	slices.SortStableFunc(g.Faults, func(a, b workload.Fault) int { return cmp.Compare(a.At, b.At) })
+	if count := len(g.Faults); count > 0 && g.Faults[count-1].At > workload.MillisOf(g.Duration) {
 		return nil, fmt.Errorf("duration: the scenario's last fault comes at %v", g.Faults[count-1].At.Duration())
 	}
 	// The market has a stream of its own, so that scenarios share their traffic.
@@ -89,7 +93,7 @@ func Generate(recipe Recipe) (*Workload, error) {
 	for _, crowd := range g.crowds {
 		g.Transfers = append(g.Transfers, market.crowd(crowd)...)
 	}
-	slices.SortStableFunc(g.Transfers, func(a, b Transfer) int { return cmp.Compare(a.At, b.At) })
+	slices.SortStableFunc(g.Transfers, func(a, b workload.Transfer) int { return cmp.Compare(a.At, b.At) })
 	if g.Waiting > 0 {
 		g.precede(market.waiting())
 	}
@@ -97,9 +101,9 @@ func Generate(recipe Recipe) (*Workload, error) {
 }
 
 // precede puts some rows first, and moves all the rest to a few seconds after them.
-func (g *generator) precede(first []Transfer) {
+func (g *generator) precede(first []workload.Transfer) {
 	delay := first[len(first)-1].At + 5_000
-	postpone := func(times ...*Millis) {
+	postpone := func(times ...*workload.Millis) {
 		for _, at := range times {
 			if *at != 0 {
 				*at += delay
@@ -154,7 +158,7 @@ func (r Recipe) check() error {
 // is furthest behind its share. That mixes large and small in every region.
 func (g *generator) placeValidators() {
 	for _, stake := range g.Recipe.Stakes {
-		g.Validators = append(g.Validators, Validator{Stake: stake})
+		g.Validators = append(g.Validators, workload.Validator{Stake: stake})
 	}
 	held := make([]uint64, g.Recipe.Regions)
 	behind := func(region int) float64 {

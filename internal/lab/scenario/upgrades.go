@@ -1,0 +1,45 @@
+package scenario
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/workload"
+)
+
+// rollingUpgrade never has more than 30% of stake away, unless one validator holds more. Each group
+// of the good build counts as connected again before the next one stops.
+func (g *generator) rollingUpgrade() error {
+	const groups, firstGroup, groupGap = 4, 42_000, 12_000
+	g.lastAtLeast(110 * time.Second)
+	unlucky := g.victims("largest", 0.3)
+	g.add(workload.Fault{At: 5_000, Action: workload.RequestVersion})
+	for _, step := range []workload.Fault{
+		{At: 10_000, Action: workload.Upgrade}, {At: 16_000, Action: workload.Kill}, {At: 19_000, Action: workload.Restart}, {At: 24_000, Action: workload.Kill}, {At: 30_000, Action: workload.Downgrade},
+	} {
+		step.Validators = unlucky
+		g.add(step)
+	}
+	members, held := make([][]int, groups), make([]uint64, groups)
+	for _, validator := range g.LargestFirst() {
+		lightest := slices.Index(held, slices.Min(held))
+		members[lightest], held[lightest] = append(members[lightest], validator), held[lightest]+g.Validators[validator].Stake
+	}
+	for group, validators := range members {
+		g.add(workload.Fault{At: firstGroup + workload.Millis(group)*groupGap, Action: workload.Upgrade, Validators: append([]int{}, validators...)})
+	}
+	return nil
+}
+
+// badUpgrade has the flaw show only once the victims are back and vouch for blocks, which is when it can do most harm.
+func (g *generator) badUpgrade() error {
+	const installed, shows, rolledBack = 5_000, 20_000, 45_000
+	g.lastAtLeast(70 * time.Second)
+	victims := g.victims(g.Victims, g.Recipe.Share)
+	g.add(
+		workload.Fault{At: installed, Action: workload.Upgrade, Validators: victims},
+		workload.Fault{At: shows, Action: workload.Miscompute, Validators: victims},
+		workload.Fault{At: rolledBack, Action: workload.Downgrade, Validators: victims},
+	)
+	return nil
+}
