@@ -78,7 +78,8 @@ func (p *pruning) add(node stake.Index, said error) {
 	p.said = said
 }
 
-// need is for a canvass that has no credible answer yet. Once the pruning is credible, only connected archives are worth asking.
+// need says what a canvass still lacks while it has no credible answer. If credible nodes have pruned the
+// block, more witnesses would say the same. So only the connected nodes are asked, in case one is an archive.
 func (p *pruning) need(c *Client) need {
 	if c.believes(p.nodes) {
 		return needConnected

@@ -77,7 +77,8 @@ func (n *Connection) open(base string, handshake *tls.Config) {
 	n.service, n.settler = over(bytesOnly{transport}, maxAnswerBytes), over(bytesOnly{transport}, maxSettleBytes)
 }
 
-// bytesOnly spares a node the fields that it would spell out. The client reads only what it can verify.
+// bytesOnly asks a node to leave out the decoded copies of receipts that it adds for other callers.
+// The client reads only the bytes that it can verify.
 type bytesOnly struct{ http.RoundTripper }
 
 func (b bytesOnly) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -133,7 +134,8 @@ func (n *Connection) identify(node Node, key genesis.Key) error {
 	return nil
 }
 
-// holderOf goes by the latest table alone. A key that has been replaced may have been stolen.
+// holderOf returns the validator whose network key this is. It looks only in the latest table, since a
+// key that has been replaced may have been stolen.
 func (c *Client) holderOf(key genesis.Key) (_ stake.Index, name string, _ error) {
 	validators := c.receipts.History().Latest().Validators
 	for i := range validators {
@@ -163,7 +165,7 @@ func (n *Connection) isLeaf() bool {
 	return known && !access.IsObserver(number) && !n.client.receipts.History().Current().IsRelay(number)
 }
 
-// name is for a node that has answered.
+// name says who the node is. Call it only once the node has answered.
 func (n *Connection) name() string {
 	number, _ := n.validator()
 	if access.IsObserver(number) {

@@ -111,7 +111,7 @@ func TestOneGoodNodeIsEnough(t *testing.T) {
 			t.Parallel()
 			chain := apitest.Start(t, 5)
 			c := warmClient(t, chain, nodesOf(chain))
-			// These have spread, and only their receipts are owed, when the nodes fail.
+			// These are replicated, and only their receipts are owed, when the nodes fail.
 			before := submitMany(t, c, chain, "before", 10)
 			for _, node := range chain.Nodes[1:] {
 				node.Fail(fault)
@@ -143,7 +143,7 @@ func TestResendingWaitsForNoBlock(t *testing.T) {
 	}
 }
 
-// These relays keep up with the chain and say in good faith that they have spread
+// These relays keep up with the chain and say in good faith that they have replicated
 // everything, so nothing but the missing receipts gives them away.
 func TestRelaysThatHearButAreNotHeardAreFoundOut(t *testing.T) {
 	t.Parallel()
@@ -173,7 +173,7 @@ func TestARelayThatSendsABacklogsReceiptsIsNotBehind(t *testing.T) {
 	must.Do(c.Submit(t.Context(), chain.Transfer("old", 1), func(*receipt.Ending, error) {}))
 	chain.Run(testInterval)
 	final, slow, began := <-withheld, &link{serving: true}, time.Now()
-	if answers, err := c.onFinal(t.Context(), slow, final); err != nil || len(answers) != 1 || !slow.works(slow.height+1, minSpreadTime, began) {
+	if answers, err := c.onFinal(t.Context(), slow, final); err != nil || len(answers) != 1 || !slow.works(slow.height+1, minReplicationTime, began) {
 		t.Errorf("%d answers and %v, or the relay counts as behind", len(answers), err)
 	}
 }
@@ -238,12 +238,12 @@ func TestABacklogGoesToRelaysThatComeBackAtTheirOwnPace(t *testing.T) {
 			}
 		}))
 	}
-	// This one never spreads anything, so its window stays full.
+	// This one never replicates anything, so its window stays full.
 	chain.Nodes[0].Fail(apitest.Censoring)
 	eventually(t, "the first to come back has its share", func() bool { return submitted(chain) > 0 })
-	time.Sleep(2 * minSpreadTime)
+	time.Sleep(2 * minReplicationTime)
 	if sent := submitted(chain); sent >= window+maxSubmissionItems {
-		t.Errorf("one relay was sent %d instructions before it had spread any", sent)
+		t.Errorf("one relay was sent %d instructions before it had replicated any", sent)
 	}
 	chain.Nodes[1].Fail(apitest.None)
 	eventually(t, "the second has them all", func() bool { return chain.Nodes[1].Submitted.Load() >= backlog })
@@ -261,7 +261,7 @@ func TestAStallCostsBoundedCopiesAndEndsByItself(t *testing.T) {
 	}
 	wait := submitMany(t, c, chain, "", transfers)
 	eventually(t, "every relay has been tried", func() bool { return len(c.workingRelays()) == 0 })
-	time.Sleep(2 * maxSpreadTime)
+	time.Sleep(2 * maxReplicationTime)
 	if sent := submitted(chain); sent > transfers*nodes {
 		t.Errorf("%d copies of %d transfers went to %d nodes", sent, transfers, nodes)
 	}

@@ -6,15 +6,15 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// That a relay has spread a submission is only its word. It may have dropped it, or be slow,
-// or reach none but a few that are cut off with it. The client finds out from the chain: a relay
-// is passed over when a final block leaves out something that it was sent in good time. None
-// of its copies counts then, and they go to relays that have not been passed over. That judgement can
-// be wrong, so what was left out also gets more copies, at any relays: see lacksExtraCopies.
+// That a relay has replicated a submission is only its word. It may have dropped it, or be slow, or reach none but a few
+// that are cut off with it. The client finds out from the chain: a relay is passed over when a final block leaves out
+// something that it was sent in good time. None of its copies counts then, and they go to relays that have not been passed
+// over. That judgement can be wrong, so what was left out also gets more copies, at any relays: see lacksExtraCopies.
 //
-// Blocks also leave things out when they are full, or their proposers censor, and other relays
-// would do no better. So a relay is measured against the best in the pool. While all have about
-// as much waiting, none is passed over. Nor is any during a stall, which has no blocks.
+// Blocks also leave things out when they are full, or their proposers censor, and other relays would do no better. So
+// a relay is measured against the best in the pool. If the best has nothing waiting, a block should hold whatever was
+// sent 0.5 s before it was made. If even the best has had something waiting for 2 s, that becomes 2 × 2 + 0.5 = 4.5 s.
+// So while all have about as much waiting, none is passed over. Nor is any during a stall, which has no blocks.
 
 // maxBlocks is for how many blocks of transfers a copy is relied on, even if no relay does better: they
 // may all have lost theirs. It is twice the backlog that relays allow themselves.
@@ -35,8 +35,9 @@ type frontier struct {
 	answeredAt time.Time
 }
 
-// noteBlock takes a new final block. Its time is by another's clock, so it is believed only within what the
-// client has seen for itself. A closing block has its parent's time, and could not have held anything.
+// noteBlock estimates when a new final block was made, and withdraws the copies that have waited for over maxBlocks.
+// The block's time is by its proposer's clock, so the estimate is kept between when the client learned of the block
+// before and decisionTime ago. A closing block is ignored: it has its parent's time, and could not have held anything.
 func (c *Client) noteBlock(block *receipt.Block, now time.Time) {
 	f := &c.frontier
 	if block.Time == f.blockTime {
@@ -64,16 +65,16 @@ func (f *frontier) starves(l *link) bool {
 	return f.answeredAt.Before(f.learnedAt) && f.madeAt.Sub(l.clearedTo) > passMargin
 }
 
-// findPassedOver judges each relay that has sent all its receipts. One that fails
-// is a last resort for first copies, long after its last copy has been answered.
+// findPassedOver decides which relays the newest block has passed over, among those that have sent all their receipts for
+// it. Such a relay is a last resort for first copies for suspicionTime, even once all that it holds has been answered.
 func (c *Client) findPassedOver(now time.Time) {
 	for _, l := range c.links {
 		l.clearedTo = c.frontier.madeAt
 	}
 	for _, s := range c.queue {
-		for _, h := range s.copies {
-			if !h.refused && h.sent.Before(h.link.clearedTo) {
-				h.link.clearedTo = h.sent
+		for _, held := range s.copies {
+			if !held.rejected && held.sent.Before(held.link.clearedTo) {
+				held.link.clearedTo = held.sent
 			}
 		}
 	}
@@ -87,7 +88,7 @@ func (c *Client) findPassedOver(now time.Time) {
 		if l.height >= c.final {
 			l.passedOver = c.frontier.passed(l.clearedTo)
 		}
-		if l.passedOver || l.stuck(c.spreadTime(), now) {
+		if l.passedOver || l.stuck(c.replicationTime(), now) {
 			l.node.suspect(now)
 		}
 	}

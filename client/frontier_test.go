@@ -13,24 +13,24 @@ import (
 
 // The times of a model's network.
 const (
-	modelInterval = 2 * time.Second
-	modelSpread   = 200 * time.Millisecond
-	modelDecision = 500 * time.Millisecond
-	healthyWait   = modelSpread + modelInterval + modelDecision
-	never         = time.Hour
+	modelInterval    = 2 * time.Second
+	modelReplication = 200 * time.Millisecond
+	modelDecision    = 500 * time.Millisecond
+	healthyWait      = modelReplication + modelInterval + modelDecision
+	never            = time.Hour
 )
 
-// A conduct is how long a relay takes to say that something new to it has spread, and to get it to
-// the proposer. Every relay hears all the others, and says at once that what they have spread has.
+// A conduct is how long a relay takes to say that something new to it is replicated, and to get it to
+// the proposer. Every relay hears all the others, and says at once that what they have replicated is so.
 type conduct struct{ says, does time.Duration }
 
 var (
-	sound    = conduct{modelSpread, modelSpread}
+	sound    = conduct{modelReplication, modelReplication}
 	failings = map[string]conduct{
 		"mute with its witnesses": {600 * time.Millisecond, never},
 		"mute alone":              {never, never},
 		"lying":                   {0, never},
-		"slow":                    {modelSpread, 3 * time.Second},
+		"slow":                    {modelReplication, 3 * time.Second},
 	}
 )
 
@@ -80,13 +80,13 @@ func (m *model) step() {
 	now := time.Now()
 	switch time.Since(m.start) % modelInterval {
 	case 0:
-		m.block = slices.DeleteFunc(slices.Clone(m.queue), func(s *submission) bool { return !m.hasSpread(s) })
+		m.block = slices.DeleteFunc(slices.Clone(m.queue), func(s *submission) bool { return !m.isReplicated(s) })
 		m.block = m.block[:min(len(m.block), m.capacity)]
 	case modelDecision:
 		m.finalize(now)
 	}
 	for _, l := range m.links {
-		l.working = l.works(m.final, m.spreadTime(), now)
+		l.working = l.works(m.final, m.replicationTime(), now)
 	}
 	m.reviewSubmissions(now)
 	for index, l := range m.links {
@@ -95,7 +95,7 @@ func (m *model) step() {
 	time.Sleep(reviewInterval)
 }
 
-func (m *model) hasSpread(s *submission) bool {
+func (m *model) isReplicated(s *submission) bool {
 	at, known := m.proposable[s]
 	return known && !at.After(time.Now())
 }
@@ -130,8 +130,8 @@ func (m *model) serve(index int, l *link) {
 	}
 	l.unacknowledged = nil
 	for _, s := range m.queue {
-		if h := s.copyAt(l); h != nil && !h.spread() && (m.hasSpread(s) || now.Sub(h.sent) >= behaviour.says) {
-			m.onSpread(l, s.number)
+		if held := s.copyAt(l); held != nil && !held.replicated() && (m.isReplicated(s) || now.Sub(held.sent) >= behaviour.says) {
+			m.onReplicated(l, s.number)
 		}
 	}
 }
@@ -253,7 +253,7 @@ func TestAStallPassesNoRelayOver(t *testing.T) {
 		s, end := c.enqueue(t), start.Add(time.Hour)
 		c.sendCopy(s, start.Add(modelInterval))
 		holder := s.copies[0].link
-		c.onSpread(holder, s.number)
+		c.onReplicated(holder, s.number)
 		c.findPassedOver(end)
 		if holder.passedOver {
 			t.Error("the relay is blamed during the stall")
@@ -280,13 +280,13 @@ func TestASubmissionThatEveryRelayHasLostIsSentAfresh(t *testing.T) {
 		c.showBlock(now, now.Add(modelDecision))
 		c.showBlock(now, now.Add(modelInterval)) // its closing block
 	}
-	if len(s.copies) != 0 || c.links[0].unspread != 0 || c.links[0].owed != 0 || !c.sendCopy(s, now) {
+	if len(s.copies) != 0 || c.links[0].unreplicated != 0 || c.links[0].owed != 0 || !c.sendCopy(s, now) {
 		t.Errorf("it did not start afresh: %+v", s)
 	}
 }
 
 // Its word about a spare costs a relay nothing, since the others have that already.
-func TestARelayThatSpreadsOnlySparesBecomesALastResort(t *testing.T) {
+func TestARelayThatReplicatesOnlySparesBecomesALastResort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := offlineClient()
 		mute, shared := c.links[0], c.enqueue(t)
@@ -295,8 +295,8 @@ func TestARelayThatSpreadsOnlySparesBecomesALastResort(t *testing.T) {
 		c.sendCopy(shared, time.Now())
 		shared.withdraw(mute)
 		c.sendCopy(shared, time.Now())
-		time.Sleep(c.spreadTime() + reviewInterval)
-		c.onSpread(mute, shared.number)
+		time.Sleep(c.replicationTime() + reviewInterval)
+		c.onReplicated(mute, shared.number)
 		c.findPassedOver(time.Now())
 		if mute.trusted(time.Now()) {
 			t.Error("it would get more first copies")
@@ -334,7 +334,7 @@ func TestFirstCopiesGoToTheRelayThatLastDeliveredAlone(t *testing.T) {
 		s := m.enqueue(t)
 		s.route.fixed, s.route.slot = true, uint(index)
 		m.sendCopy(s, now)
-		m.onSpread(m.links[index], s.number)
+		m.onReplicated(m.links[index], s.number)
 		m.accept(nil, claim{submission: s, item: s.items[0], receipt: &receipt.Receipt{Outcome: instruction.Settled, Block: &receipt.Block{Height: 1}}}, now)
 		if m.choose(new(submission), now) != m.links[index] {
 			t.Errorf("they don't go to relay %d", index)
@@ -348,13 +348,13 @@ func TestASubmissionThatIsPassedOverReachesRelaysThatAreToo(t *testing.T) {
 	c.crowdOfLinks(8)
 	other, s := c.enqueue(t), c.enqueue(t)
 	for _, l := range c.links[1:] {
-		other.copies = append(other.copies, holding{link: l, sent: now, spreadAt: now})
+		other.copies = append(other.copies, relayCopy{link: l, sent: now, replicatedAt: now})
 	}
-	s.copies = []holding{{link: c.links[1], sent: now, spreadAt: now}}
+	s.copies = []relayCopy{{link: c.links[1], sent: now, replicatedAt: now}}
 	now = now.Add(modelInterval)
 	c.showBlock(now.Add(-decisionTime), now)
 	for range poolSize {
-		c.reviewAndSpread(s, now.Add(lagMargin))
+		c.reviewAndReplicate(s, now.Add(lagMargin))
 	}
 	if len(s.copies) < 6 {
 		t.Errorf("it has %d copies", len(s.copies))

@@ -74,8 +74,8 @@ func TestClosingAnswersWhatIsStillBeingGathered(t *testing.T) {
 	must.Succeed(t, c.Submit(t.Context(), chain.Transfer("T", 1), func(_ *receipt.Ending, err error) { answers = append(answers, err) }, SignWith(ledgertest.Signer(1, 0))))
 	c.Close()
 	send()
-	if len(answers) != 1 || answers[0] != ErrClosed || len(c.room) > 0 {
-		t.Errorf("got %v, with %d outstanding", answers, len(c.room))
+	if len(answers) != 1 || answers[0] != ErrClosed || len(c.slots) > 0 {
+		t.Errorf("got %v, with %d outstanding", answers, len(c.slots))
 	}
 }
 
@@ -93,8 +93,8 @@ func TestAGroupGrowsBehindABacklogButNotForEver(t *testing.T) {
 		}
 		c.network = c.table.network
 		c.gather(unsignedItem{item: &item{done: func(*receipt.Ending, error) {}}})
-		c.room = make(chan struct{}, 1)
-		for c.room <- struct{}{}; c.gathering != nil; next() {
+		c.slots = make(chan struct{}, 1)
+		for c.slots <- struct{}{}; c.gathering != nil; next() {
 			c.backlogged = now.Sub(began) < test.backlogFor
 		}
 		if took := now.Sub(began); took < test.want || took > test.want+2*reviewInterval {

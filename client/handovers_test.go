@@ -86,7 +86,7 @@ func TestItFindsThatALeafHasBecomeARelayWhenItsRelaysHaveGone(t *testing.T) {
 	byName.mutex.Lock()
 	defer byName.mutex.Unlock()
 	if !byName.credible(stake.SetOf(10, 11)) || byName.credible(stake.SetOf(0, 1, 2, 3)) {
-		t.Error("it still weighs objections by the old stakes")
+		t.Error("it still weighs rejections by the old stakes")
 	}
 }
 

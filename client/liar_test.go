@@ -186,11 +186,11 @@ var forgeries = map[string]func(*apitest.Chain) lie{
 
 func TestAForgeryIsNeverAnAnswer(t *testing.T) {
 	t.Parallel()
-	for name, tell := range forgeries {
+	for name, pass := range forgeries {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			chain := apitest.Start(t, 1)
-			c := warmClient(t, chain, []Node{startLiar(t, chain, 0, tell(chain))})
+			c := warmClient(t, chain, []Node{startLiar(t, chain, 0, pass(chain))})
 			ctx, cancel := context.WithCancel(testContext(t))
 			answered := make(chan error)
 			go func() {

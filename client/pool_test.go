@@ -57,7 +57,7 @@ func TestARelayThatComesBackHasItsPlaceAgainAndItsStandInLeavesOnceIdle(t *testi
 		t.Fatalf("with one relay down, %d are dialled", len(head))
 	}
 	standIn, s := linkTo(c.candidates[poolSize]), c.enqueue(t)
-	s.copies = append(s.copies, holding{link: standIn})
+	s.copies = append(s.copies, relayCopy{link: standIn})
 	c.links = append(c.links, standIn, linkTo(failed))
 	c.fillPool(now)
 	if !slices.Equal(c.head(), before) || standIn.dropped {
@@ -93,7 +93,7 @@ func TestRelaysAreReplacedOnlyOnceABlockHasPassedMostOfThemOver(t *testing.T) {
 	s := c.enqueue(t)
 	for _, l := range c.links[1:] {
 		l.hangUp = func() {}
-		s.copies = append(s.copies, holding{link: l, sent: sent, spreadAt: sent})
+		s.copies = append(s.copies, relayCopy{link: l, sent: sent, replicatedAt: sent})
 	}
 	now := sent.Add(modelInterval + modelDecision)
 	c.advance(&receipt.Block{Height: 1, Time: uint64(sent.Add(modelInterval).UnixMilli())}, now)

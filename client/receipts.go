@@ -13,7 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// A claim is a receipt, as yet unverified, for an item that is still open.
+// A claim is a receipt, as yet unverified, for an item that has not been answered.
 type claim struct {
 	submission *submission
 	item       *item
@@ -21,8 +21,8 @@ type claim struct {
 	receipt    *receipt.Receipt
 }
 
-// onFinal verifies, outside the mutex, only what tells the client something
-// new: a higher block, or a receipt that no other node has been quicker with.
+// onFinal takes a final block's receipts from one relay. It verifies, outside the mutex, only what tells
+// the client something new: a higher block, or a receipt that no other node has been quicker with.
 func (c *Client) onFinal(ctx context.Context, l *link, final *v1.FinalReceipts) (answers []answer, err error) {
 	header, err := claimedHeader(final.Finality)
 	if err != nil {
@@ -52,7 +52,7 @@ func (c *Client) onFinal(ctx context.Context, l *link, final *v1.FinalReceipts) 
 	for _, claim := range claims {
 		answers = c.accept(answers, claim, now)
 	}
-	if slices.ContainsFunc(answers, func(a answer) bool { return a.freesRoom }) {
+	if slices.ContainsFunc(answers, func(a answer) bool { return a.freesSlot }) {
 		l.behindSince = now
 		c.frontier.answeredAt = now
 	}
@@ -65,9 +65,9 @@ func (c *Client) onFinal(ctx context.Context, l *link, final *v1.FinalReceipts) 
 	return answers, nil
 }
 
-func (o *outbox) claims(receipts []*v1.SubmissionReceipt) (claims []claim) {
+func (t *submissionTracker) claims(receipts []*v1.SubmissionReceipt) (claims []claim) {
 	for _, r := range receipts {
-		s := o.submissions[r.GetSubmission()]
+		s := t.submissions[r.GetSubmission()]
 		if s != nil && !s.forming && int64(r.Index) < int64(len(s.items)) && !s.items[r.Index].answered.Load() {
 			claims = append(claims, claim{submission: s, item: s.items[r.Index], inclusion: r.Inclusion})
 		}
@@ -88,6 +88,8 @@ func (c *claim) verify(block *receipt.Block) (err error) {
 	return nil
 }
 
+// accept turns a verified receipt into an answer. It also learns from it: a relay that called the instruction
+// inadmissible is suspect, and one that held the only copy has shown that it gets instructions into blocks.
 func (c *Client) accept(answers []answer, claim claim, now time.Time) []answer {
 	if claim.receipt == nil {
 		return answers
@@ -97,11 +99,11 @@ func (c *Client) accept(answers []answer, claim claim, now time.Time) []answer {
 			l.node.suspect(now)
 		}
 	}
-	if l := claim.submission.soleHolder(); l != nil && !claim.item.parked {
+	if l := claim.submission.soleHolder(); l != nil && !claim.item.awaitingSettlement {
 		l.delivered = max(l.delivered, claim.receipt.Height)
 	}
 	if !claim.receipt.Outcome.Ended() {
-		return append(c.noteOpen(answers, claim.submission, claim.item), answer{teller: claim.item.teller, receipt: claim.receipt})
+		return append(c.noteOpen(answers, claim.submission, claim.item), answer{steps: claim.item.steps, receipt: claim.receipt})
 	}
 	return c.conclude(answers, claim.submission, claim.item, claim.receipt, nil)
 }

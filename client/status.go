@@ -14,7 +14,7 @@ import (
 // A Status says how far the instruction that used some ref has come. A copy that expired used none.
 type Status struct {
 	// Stage is final exactly if Receipt is an ending. If it is a step, the stage is open. Credible nodes
-	// have vouched for any other stage, or for there being no later step. Only pending, which promises nothing, takes any node's word.
+	// agree on any other stage, or that there is no later step. Only pending, which promises nothing, takes any node's word.
 	Stage   v1.Stage
 	Height  uint64
 	Receipt *receipt.Receipt

@@ -16,7 +16,7 @@ import (
 func offlineClient() *Client {
 	c := &Client{
 		options: Options{Copies: 2}, receipts: must.Get(receipt.LoadVerifier("../receipt/testdata/genesis.json")),
-		outbox: outbox{forming: map[route]*submission{}, submissions: map[uint64]*submission{}},
+		submissionTracker: submissionTracker{forming: map[route]*submission{}, submissions: map[uint64]*submission{}},
 	}
 	c.table = latestTable(c.receipts)
 	for validator := range stake.Index(2) {
@@ -30,7 +30,7 @@ func offlineClient() *Client {
 
 func (c *Client) enqueue(t *testing.T) *submission {
 	c.lastNumber++
-	s := &submission{number: c.lastNumber, items: []*item{{ctx: t.Context()}}, open: 1}
+	s := &submission{number: c.lastNumber, items: []*item{{ctx: t.Context()}}, outstanding: 1}
 	c.submissions[s.number], c.queue = s, append(c.queue, s)
 	return s
 }
@@ -40,7 +40,7 @@ func TestWhenRoomIsShortTheOldestGoFirstAndGoOnce(t *testing.T) {
 	review := func(room int, after time.Duration, want ...int) {
 		t.Helper()
 		for _, l := range c.links {
-			l.unspread = window - room
+			l.unreplicated = window - room
 		}
 		c.reviewSubmissions(now.Add(after))
 		var got []int
@@ -56,10 +56,10 @@ func TestWhenRoomIsShortTheOldestGoFirstAndGoOnce(t *testing.T) {
 	}
 	review(0, 0, 0, 0, 0, 0)
 	review(1, 0, 1, 1, 0, 0)
-	c.queue[0].copies[0].spreadAt = now
+	c.queue[0].copies[0].replicatedAt = now
 	review(1, time.Second, 1, 1, 1, 1)
-	// The second copy follows once the first has spread, and has had its head start.
-	c.queue[3].copies[0].spreadAt = now
+	// The second copy follows once the first is replicated, and has had its head start.
+	c.queue[3].copies[0].replicatedAt = now
 	review(window, time.Second, 2, 1, 1, 1)
 	review(window, 2*time.Second, 2, 1, 1, 2)
 }
@@ -87,14 +87,14 @@ func TestABusyRelayWorksAndAnIdleDebtorDoesNot(t *testing.T) {
 		link
 		works bool
 	}{
-		"owing nothing":                  {link{height: 5, spreadAt: long, behindSince: long}, true},
-		"spreading a backlog":            {link{height: 5, owed: window, spreadAt: now}, true},
-		"spreading nothing":              {link{height: 5, owed: 1, spreadAt: long}, false},
+		"owing nothing":                  {link{height: 5, replicatedAt: long, behindSince: long}, true},
+		"replicating a backlog":          {link{height: 5, owed: window, replicatedAt: now}, true},
+		"replicating nothing":            {link{height: 5, owed: 1, replicatedAt: long}, false},
 		"sending an old block's answers": {link{height: 2, behindSince: now}, true},
 		"behind":                         {link{height: 4, behindSince: long}, false},
 	} {
 		test.serving = true
-		if test.link.works(5, minSpreadTime, now) != test.works {
+		if test.link.works(5, minReplicationTime, now) != test.works {
 			t.Errorf("a relay that is %s works: %t", name, !test.works)
 		}
 	}
@@ -109,12 +109,12 @@ func (c *Client) crowdOfLinks(count int) {
 	}
 }
 
-// reviewAndSpread has every relay say at once that it has spread what it is sent.
-func (c *Client) reviewAndSpread(s *submission, now time.Time) {
+// reviewAndReplicate has every relay say at once that it has replicated what it is sent.
+func (c *Client) reviewAndReplicate(s *submission, now time.Time) {
 	c.reviewSubmissions(now)
 	for i := range s.copies {
 		s.copies[i].release(s)
-		s.copies[i].spreadAt = now
+		s.copies[i].replicatedAt = now
 	}
 }
 
@@ -123,14 +123,14 @@ func TestCopiesAreBoundedHoweverLongAnAnswerTakes(t *testing.T) {
 		c, now := offlineClient(), time.Now()
 		c.crowdOfLinks(poolSize)
 		s := c.enqueue(t)
-		c.reviewAndSpread(s, now)
+		c.reviewAndReplicate(s, now)
 		for range passedOver {
 			now = now.Add(modelInterval)
 			c.showBlock(now.Add(-decisionTime), now)
-			c.reviewAndSpread(s, now.Add(lagMargin))
+			c.reviewAndReplicate(s, now.Add(lagMargin))
 		}
 		for minute := range time.Duration(30) {
-			c.reviewAndSpread(s, now.Add((minute+1)*time.Minute))
+			c.reviewAndReplicate(s, now.Add((minute+1)*time.Minute))
 		}
 		if len(s.copies) != want {
 			t.Errorf("passed over %d times, it has %d copies, want %d", passedOver, len(s.copies), want)
@@ -138,7 +138,7 @@ func TestCopiesAreBoundedHoweverLongAnAnswerTakes(t *testing.T) {
 	}
 }
 
-// It doesn't wait for a block to pass this one over too, nor for the relay to say that it has spread it.
+// It doesn't wait for a block to pass this one over too, nor for the relay to say that it has replicated it.
 func TestACopyAtARelayThatBlocksPassOverDoesNotCount(t *testing.T) {
 	for passedOver, want := range map[bool]int{false: 1, true: 2} {
 		c, now := offlineClient(), time.Now()
@@ -158,10 +158,10 @@ func TestACopyAtARelayThatBlocksPassOverDoesNotCount(t *testing.T) {
 func TestASubmissionFillsUpWhileRoomIsShort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := offlineClient()
-		step := func(unspread int) {
+		step := func(unreplicated int) {
 			c.mutex.Lock()
 			c.add(&item{ctx: t.Context()}, route{})
-			c.links[0].unspread, c.links[1].unspread = unspread, unspread
+			c.links[0].unreplicated, c.links[1].unreplicated = unreplicated, unreplicated
 			c.reviewSubmissions(time.Now())
 			c.mutex.Unlock()
 			time.Sleep(2 * linger)
@@ -211,7 +211,7 @@ func TestARelayWhoseLedgerLagsLosesItsCopiesAndGetsNoNewOnes(t *testing.T) {
 	c, now := offlineClient(), time.Now()
 	c.crowdOfLinks(4)
 	s, none := c.enqueue(t), func(*link) bool { return false }
-	c.reviewAndSpread(s, now)
+	c.reviewAndReplicate(s, now)
 	laggard, level := s.copies[0].link, c.links[3]
 	c.advance(&receipt.Block{Height: 1, Time: uint64(now.UnixMilli())}, now)
 	level.height = 1
@@ -220,7 +220,7 @@ func TestARelayWhoseLedgerLagsLosesItsCopiesAndGetsNoNewOnes(t *testing.T) {
 	if s.copyAt(level) == nil {
 		t.Fatal("the relay that has the block was not asked for the receipt")
 	}
-	c.onSpread(level, s.number)
+	c.onReplicated(level, s.number)
 	for _, l := range c.links {
 		l.height = 1
 	}
@@ -230,11 +230,11 @@ func TestARelayWhoseLedgerLagsLosesItsCopiesAndGetsNoNewOnes(t *testing.T) {
 	}
 }
 
-func TestARelayThatRefusesNewSubmissionsStillGetsCopiesOfThoseThatHaveSpread(t *testing.T) {
+func TestARelayThatRefusesNewSubmissionsStillGetsCopiesOfReplicatedOnes(t *testing.T) {
 	c, now := offlineClient(), time.Now()
 	old, full := c.enqueue(t), c.links[1]
 	c.sendCopy(old, now)
-	c.onSpread(c.links[0], old.number)
+	c.onReplicated(c.links[0], old.number)
 	c.links[0].working = false
 	refused := c.enqueue(t)
 	c.sendCopy(refused, now)

@@ -64,7 +64,8 @@ func (t table) rank(options *Options, random *rand.Rand) (candidates []*candidat
 	return candidates
 }
 
-// relay prefers the address on the chain, which is the newer. But the listed one may be the only way through a desk's firewall.
+// relay returns the candidate for a relay. It is dialled first at its address on the chain, which is the
+// newer. The listed one is kept to fall back on, since it may be the only way through a desk's firewall.
 func (t table) relay(validator stake.Index, listed Node) *candidate {
 	relay := &candidate{Node: listed, listed: listed, weight: float64(t.network.Duties().Of(validator))}
 	if address, usable := t.published(validator); usable && address != listed.Address {

@@ -15,19 +15,20 @@ const (
 	// sweepInterval is how often callers' contexts are looked at, since there may be a million.
 	sweepInterval = 250 * time.Millisecond
 
-	// A relay is given two and a half times the usual time to spread a submission, within these bounds. The
-	// least covers the wait for its next batch and a round trip, and is what a desk loses to a relay that is
-	// cut off. One that vanishes is given half as long. The most keeps slow relays from buying patience.
-	minSpreadTime, maxSpreadTime = 700 * time.Millisecond, 2 * time.Second
+	// A relay is given two and a half times the usual time to replicate a submission, within these bounds. The lower bound covers
+	// the wait for its next batch and a round trip, and is what a desk loses to a relay that is cut off from the others. One that
+	// doesn't even acknowledge is given half as long. The upper bound keeps slow relays from raising the usual time without end.
+	minReplicationTime, maxReplicationTime = 700 * time.Millisecond, 2 * time.Second
 	// lagMargin is how much later than another, beyond its round trip, a relay may
 	// send a block's receipts. Relays learn of a seal within about 150 ms of each other.
 	lagMargin = 300 * time.Millisecond
 	// lagMemory is how long other relays are preferred to one that was later than that: some blocks.
 	lagMemory = 5 * time.Second
-	// doubtTime is how late an acknowledgement is, beyond a round trip, when other relays are preferred and tested.
+	// doubtTime is how late an acknowledgement may be, beyond a round trip. After that the client prefers
+	// other relays, and pings them to see whether they have failed too.
 	doubtTime = 100 * time.Millisecond
-	// passMargin is how long before a block is made a submission must be sent, for the block to
-	// have passed it over. The way through a far relay to a far proposer takes half of it.
+	// passMargin is how long before a block is made a submission must be sent, for the block to be
+	// expected to hold it. The way through a far relay to a far proposer takes half of it.
 	passMargin = 500 * time.Millisecond
 	// decisionTime is about the least that a block takes from its making to its receipts, across regions.
 	decisionTime = 300 * time.Millisecond

@@ -44,7 +44,7 @@ func (c *Client) includesOwn(nodes stake.Set) bool {
 	return false
 }
 
-// believes is credible for those who don't hold the mutex.
+// believes is the same as credible, but takes the mutex itself.
 func (c *Client) believes(nodes stake.Set) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -77,7 +77,8 @@ func (c *Client) callWitnesses(now time.Time) {
 	}
 }
 
-// witnessesAtOnce is about as many as hold a third of stake, on a real table of 1,283 validators.
+// witnessesAtOnce is how many witnesses are called together. It is about as many as hold a third of
+// stake, on a real table of 1,283 validators.
 const witnessesAtOnce = 16
 
 // mayHearMore reports whether some node has yet to have its first chance to connect.

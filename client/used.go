@@ -19,17 +19,18 @@ import (
 type Use struct {
 	// By is the instruction that has used the ref, from a verified receipt.
 	By *instruction.Instruction
-	// NewUntil is set if credible nodes have searched far enough back and found no use. A stamp up to
-	// this time is safe however stale they are: the ledger can't forget a later use before such a stamp is too old.
+	// NewUntil is set if credible nodes have searched far enough back and found no use. It is safe to give the
+	// instruction any signing time up to this one, however far behind those nodes are. If the ref has been
+	// used since, then by the time that the ledger forgets that use, it refuses this signing time as too old.
 	NewUntil time.Time
 }
 
 // Known reports whether the ref has been shown to be used, or to be new.
 func (u Use) Known() bool { return u.By != nil || !u.NewUntil.IsZero() }
 
-// Uses looks up the signer's refs. It is for a desk that may have sent them before, but has no note of their stamps.
+// Uses looks up the signer's refs. It is for a desk that may have sent them before, but has no note of their signing times.
 //
-// The desk vouches that none was sent before since, which is the zero time if it can't say. A ref counts as new only if a
+// The desk promises that none was sent before since, which is the zero time if it can't say. A ref counts as new only if a
 // node of the desk's own, or nodes with a third of stake, remember that far back and know of no use.
 // On a network that has ever forgotten a ref, only an archive remembers everything.
 func (c *Client) Uses(ctx context.Context, signer instruction.Signer, refs []string, since time.Time) (map[string]Use, error) {
@@ -80,23 +81,24 @@ func (s *refSearch) hear(from stake.Index, said map[string]Use) need {
 	return lacking
 }
 
-// judge takes a use from anyone, since it has a receipt. It takes a ref to be new up to the latest time
-// that credible nodes all vouch for. A liar among them could make that so early that the stamp would be too
-// old, so a time before the newest block has the other connected nodes asked too.
+// judge decides what is known of one ref, and says what more is needed. It believes any node that shows a
+// use, since that comes with a receipt. Otherwise the ref is new up to the latest time that credible nodes
+// have all searched to. A liar among them could make that time so early that an instruction signed with it
+// would be too old. So if it is before the newest block, the other connected nodes are asked too.
 func (s *refSearch) judge(ref string) need {
 	nodes := slices.SortedFunc(maps.Keys(s.said), func(a, b stake.Index) int { return s.said[b][ref].NewUntil.Compare(s.said[a][ref].NewUntil) })
 	if at := slices.IndexFunc(nodes, func(node stake.Index) bool { return s.said[node][ref].By != nil }); at >= 0 {
 		s.uses[ref] = s.said[nodes[at]][ref]
 		return needNothing
 	}
-	var vouching, unsure stake.Set
+	var sayNew, unsure stake.Set
 	for _, node := range nodes {
 		use := s.said[node][ref]
 		if !use.Known() {
 			unsure.Add(node)
 			continue
 		}
-		if vouching.Add(node); s.client.credible(vouching) {
+		if sayNew.Add(node); s.client.credible(sayNew) {
 			s.uses[ref] = use
 			if newest := s.client.newest; newest != nil && use.NewUntil.UnixMilli() < int64(newest.Time) {
 				return needConnected

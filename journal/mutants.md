@@ -70,7 +70,7 @@ Someone who had written none of the later replacements planted faults against th
 | The client judges relays by closing blocks | The client's model has none | `TestASubmissionThatEveryRelayHasLostIsSentAfresh` |
 | A block made before a stall blames the relays once it is final | The test's two blocks had one time, so the second was ignored | `TestAStallPassesNoRelayOver` |
 | An old block, in answer to a retry, takes the client back | The case went with the test that had it | `TestAnOldBlockChangesNoJudgement` |
-| A relay's word about spares hides that it spreads nothing else | Blocks give it away too, though later | `TestARelayThatSpreadsOnlySparesBecomesALastResort` |
+| A relay's word about spares hides that it spreads nothing else | Blocks give it away too, though later | `TestARelayThatReplicatesOnlySparesBecomesALastResort` |
 | After a checkpoint, a laggard's final batches are taken for new | Only a restart was tested | `TestABatchThatALaggardListsIsNotProposedIfACheckpointMayHaveCoveredIt` |
 
 A timeout that follows the median round was noticed only by a story's timestamps, and now has `TestOnlyFiveSlowRoundsInARowStretchTheTimeout`.

@@ -74,7 +74,7 @@ func TestAnOpenTradeIsNoRelaysFault(t *testing.T) {
 	chain.Run(testInterval)
 	s := submitHeld(t, c, chain)
 	c.mutex.Lock()
-	queued, outstanding := slices.ContainsFunc(c.queue, func(s *submission) bool { return s.open > 0 }), len(c.room)
+	queued, outstanding := slices.ContainsFunc(c.queue, func(s *submission) bool { return s.outstanding > 0 }), len(c.slots)
 	c.mutex.Unlock()
 	if queued || outstanding > 0 {
 		t.Errorf("relays are still judged by it: %t; it takes up room: %t", queued, outstanding > 0)
@@ -90,7 +90,7 @@ func TestAnOpenTradeIsNoRelaysFault(t *testing.T) {
 	eventually(t, "nothing is kept", func() bool {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		return len(c.parked)+len(c.submissions) == 0
+		return len(c.awaitingSettlement)+len(c.submissions) == 0
 	})
 }
 
@@ -122,12 +122,12 @@ func TestAnEndingThatIsWithheldIsAskedForElsewhere(t *testing.T) {
 	s := submitHeld(t, c, chain)
 	c.mutex.Lock()
 	// Under another number, the relays' receipts no longer reach it. And its copies grow old.
-	parked := c.parked[0]
-	delete(c.submissions, parked.number)
+	awaitingSettlement := c.awaitingSettlement[0]
+	delete(c.submissions, awaitingSettlement.number)
 	c.lastNumber++
-	parked.number, c.submissions[c.lastNumber] = c.lastNumber, parked
-	for i := range parked.copies {
-		parked.copies[i].sent = time.Now().Add(-renewTime)
+	awaitingSettlement.number, c.submissions[c.lastNumber] = c.lastNumber, awaitingSettlement
+	for i := range awaitingSettlement.copies {
+		awaitingSettlement.copies[i].sent = time.Now().Add(-renewTime)
 	}
 	c.mutex.Unlock()
 	release(chain)
@@ -141,10 +141,10 @@ func TestAPrunedStepIsAReasonToWait(t *testing.T) {
 	submitHeld(t, warmClient(t, chain, nodesOf(chain)), chain)
 	c := warmClient(t, chain, []Node{startLiar(t, chain, 0, prunedSteps), startLiar(t, chain, 1, prunedSteps)})
 	s := follow(t, c, chain)
-	eventually(t, "it is parked", func() bool {
+	eventually(t, "it awaits settlement", func() bool {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		return len(c.parked) > 0
+		return len(c.awaitingSettlement) > 0
 	})
 	release(chain)
 	s.await(t, "ending: settled")

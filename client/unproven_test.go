@@ -200,10 +200,10 @@ func TestNodesWithUnderAThirdOfStakeAreNotBelievedThoughNoOtherIsInReach(t *test
 	c.candidates = slices.Repeat([]*candidate{{redialAt: time.Now().Add(time.Hour)}}, 31)
 	s := c.enqueue(t)
 	for liars := range stake.Index(11) {
-		if verdict := c.verdict(s, s.items[0], time.Now()); (liars < jury) != (verdict == nil) || verdict != nil && !errors.Is(verdict, ErrUnconfirmed) {
+		if verdict := c.verdict(s, s.items[0], time.Now()); (liars < enoughRejecters) != (verdict == nil) || verdict != nil && !errors.Is(verdict, ErrUnconfirmed) {
 			t.Fatalf("on the word of %d nodes: %v", liars, verdict)
 		}
-		s.object(&link{validator: liars}, s.items[0], &RejectedError{})
+		s.noteRejection(&link{validator: liars}, s.items[0], &RejectedError{})
 	}
 	if !errors.As(c.verdict(s, s.items[0], time.Now()), new(*RejectedError)) {
 		t.Error("over a third are not believed either")
@@ -211,7 +211,7 @@ func TestNodesWithUnderAThirdOfStakeAreNotBelievedThoughNoOtherIsInReach(t *test
 }
 
 func TestAnInstructionWithoutAStampIsToldToSetOne(t *testing.T) {
-	for _, objection := range []error{ErrTooOld, &RejectedError{Field: "stamp"}} {
+	for _, reason := range []error{ErrTooOld, &RejectedError{Field: "stamp"}} {
 		for stamp, advised := range map[int64]bool{0: true, 1: false} {
 			in := instruction.Instruction{Kind: instruction.Open, Ref: "open", Stamp: stamp, Expiry: 1, To: instruction.Account{Member: 1, ID: "1"}}
 			in.Sign([32]byte{}, ledgertest.Signer(1, 0))
@@ -219,8 +219,8 @@ func TestAnInstructionWithoutAStampIsToldToSetOne(t *testing.T) {
 			c.own, c.links = stake.SetOf(0), nil
 			s := c.enqueue(t)
 			s.items[0].encoded = in.Encode()
-			s.object(new(link), s.items[0], objection)
-			if err := c.verdict(s, s.items[0], time.Now()); !errors.Is(err, objection) || strings.Contains(err.Error(), "set the Stamp") != advised {
+			s.noteRejection(new(link), s.items[0], reason)
+			if err := c.verdict(s, s.items[0], time.Now()); !errors.Is(err, reason) || strings.Contains(err.Error(), "set the Stamp") != advised {
 				t.Errorf("with a stamp of %d: %v", stamp, err)
 			}
 		}

@@ -1,0 +1,137 @@
+package client
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// An instruction that has had a step is in the ledger, and may stay open for weeks. No relay is at fault for
+// that. So once all of a submission's items have had a step or an ending, it is awaiting settlement: it leaves
+// the queue by which relays are judged, and its copies now only say which relays will send the endings.
+//
+// Such a submission is sent again if those relays go, and now and then to another, in case they are
+// withholding an ending. There may be a million such items, and a relay must check each one's
+// signatures again. So they go at a pace that leaves the relays free for new instructions.
+
+const (
+	// awaitingPerReview is how many of these submissions one review looks at.
+	awaitingPerReview = 1024
+	// resendsPerReview is how many items one review may send again, on average: 5,000 a second.
+	resendsPerReview = 128
+	// spareCost slows down the resends that are only a precaution. If a relay that works has an item
+	// already, sending it again uses up as much of the allowance as 16 others.
+	spareCost = 16
+)
+
+// A settlementWatch holds the submissions that are awaiting settlement. They stay in submissionTracker.submissions too.
+type settlementWatch struct {
+	awaitingSettlement []*submission
+	nextToReview       int
+	// resends is what is left of resendsPerReview. A submission may overdraw it.
+	resends int
+}
+
+// OnStep has each step of the instruction passed to a function, in order and before its ending. It is
+// called as Submit's done is. Steps that came while no relay had the instruction from this client are
+// left out, but for the newest. To have them all, use Outcomes.
+func OnStep(each func(receipt.Step)) SubmitOption {
+	return func(o *submitOptions) { o.onStep = each }
+}
+
+// A stepSequencer passes an item's steps to the caller in the ledger's order, each at most once and
+// none after the ending, although several relays bring them at the same time.
+type stepSequencer struct {
+	mutex  sync.Mutex
+	onStep func(receipt.Step)
+	height uint64
+	order  uint32
+	ended  bool
+}
+
+func (s *stepSequencer) pass(r *receipt.Receipt) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if step, _ := r.Step(); !s.ended && (r.Height > s.height || r.Height == s.height && r.Order > s.order) {
+		s.height, s.order = r.Height, r.Order
+		s.onStep(step)
+	}
+}
+
+func (s *stepSequencer) end() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.ended = true
+}
+
+// noteOpen records that the ledger holds an instruction which has yet to settle. That may take weeks,
+// so we no longer judge a relay by how soon it sends the final receipt.
+func (t *submissionTracker) noteOpen(answers []answer, s *submission, it *item) []answer {
+	if it.answered.Load() || it.awaitingSettlement {
+		return answers
+	}
+	it.awaitingSettlement = true
+	s.awaitingSettlement++
+	return append(answers, t.leaveQueue(s, it))
+}
+
+func (t *submissionTracker) awaitSettlement(s *submission, now time.Time) {
+	for i := range s.copies {
+		if held := &s.copies[i]; !held.replicated() {
+			held.replicatedAt = now // leaveQueue has released the copy, and this keeps it from being released twice.
+		}
+	}
+	s.passes, t.awaitingSettlement = 0, append(t.awaitingSettlement, s)
+}
+
+// reviewAwaiting looks at the next few submissions that are awaiting settlement. It drops what callers have given up on, and sends
+// a submission again if no relay that works has it. Only if the allowance is untouched does it renew one that has such a relay.
+func (c *Client) reviewAwaiting(answers []answer, now time.Time) []answer {
+	c.resends = min(c.resends+resendsPerReview, resendsPerReview)
+	spare := c.resends == resendsPerReview
+	for range min(awaitingPerReview, len(c.awaitingSettlement)) {
+		c.nextToReview %= len(c.awaitingSettlement)
+		s := c.awaitingSettlement[c.nextToReview]
+		answers = c.abandon(answers, s, func(it *item) error { return it.ctx.Err() })
+		if s.awaitingSettlement == 0 {
+			c.awaitingSettlement[c.nextToReview] = c.awaitingSettlement[len(c.awaitingSettlement)-1]
+			c.awaitingSettlement = slices.Delete(c.awaitingSettlement, len(c.awaitingSettlement)-1, len(c.awaitingSettlement))
+			continue
+		}
+		c.nextToReview++
+		s.copies = slices.DeleteFunc(s.copies, func(held relayCopy) bool { return held.link.dropped })
+		switch {
+		case c.backlogged:
+		case !slices.ContainsFunc(s.copies, relayCopy.live):
+			if c.resends > 0 && c.sendCopy(s, now) {
+				c.resends, spare = c.resends-s.awaitingSettlement, false
+			}
+		case spare && c.renew(s, now):
+			c.resends, spare = c.resends-spareCost*s.awaitingSettlement, false
+		}
+	}
+	return answers
+}
+
+// renew sends a spare if one is lacking. Otherwise it moves the oldest copy to another relay, once
+// that copy is older than renewTime.
+func (c *Client) renew(s *submission, now time.Time) bool {
+	if len(s.copies) >= min(c.options.Copies, len(c.links)) {
+		if now.Sub(s.copies[0].sent) < renewTime {
+			return false
+		}
+		s.withdraw(s.copies[0].link)
+	}
+	return c.sendCopy(s, now)
+}
+
+// submitAfresh moves an item that was awaiting settlement into a new submission, because a relay has
+// rejected it. The rules in rejections.go then decide whom to believe.
+func (c *Client) submitAfresh(s *submission, it *item) {
+	it.answered.Store(true)
+	s.awaitingSettlement--
+	c.forgetIfDone(s)
+	c.add(&item{ctx: it.ctx, encoded: it.encoded, done: it.done, steps: it.steps, releasedSlot: true}, route{})
+}

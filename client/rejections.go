@@ -1,0 +1,154 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// A node can decline to answer an instruction in three ways: it fails the admission check, its receipt
+// has been pruned, or it is too old. Here all three are called rejections. None comes with a proof,
+// and a desk that is told "it was never carried out" may send it afresh, and so pay twice.
+//
+// So the client believes a rejection only if credible nodes (see trust.go) give the same reason. If one
+// relay with 2% of stake says "unknown account", the instruction goes to other relays, the largest first.
+// That ends when one of them gets it into a block, or when those that say the same hold a third of stake.
+
+// enoughRejecters is how many nodes must reject an instruction before the client gives up on finding credible ones.
+const enoughRejecters = 6
+
+// An unprovenRejection is one reason, and the nodes that have given it.
+type unprovenRejection struct {
+	reason error // a *RejectedError, ErrPruned or ErrTooOld
+	nodes  stake.Set
+}
+
+// errStepPruned is ErrPruned for an instruction that is still open. It is no answer, but only a reason to wait.
+var errStepPruned = errors.New("the newest step has been pruned")
+
+// onRejections records what one relay has said against some of a submission's items. It answers an
+// item at once only if the client can see the fault for itself, as it can a bad signature.
+func (c *Client) onRejections(l *link, s *submission, rejections map[uint32]error) (answers []answer, _ error) {
+	certain := map[uint32]error{}
+	for index := range rejections {
+		if int64(index) >= int64(len(s.items)) {
+			return nil, fmt.Errorf("%w: a rejection of nothing", ErrForged)
+		}
+		if fault := c.signatures.VerifyEach([][]byte{s.items[index].encoded})[0]; errors.Is(fault, instruction.ErrBadSignature) {
+			certain[index] = rejected(fault)
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, reason := range rejections {
+		switch it := s.items[index]; {
+		case certain[index] != nil:
+			answers = c.conclude(answers, s, it, nil, certain[index])
+		case it.answered.Load(), it.awaitingSettlement && reason == errStepPruned:
+		case it.awaitingSettlement:
+			c.submitAfresh(s, it)
+		case reason == errStepPruned:
+			it.saidOpen = true
+			s.noteRejection(l, it, ErrPruned)
+		default:
+			s.noteRejection(l, it, reason)
+		}
+	}
+	return answers, nil
+}
+
+// noteRejection records that a node will not answer an item. Only its first reason counts.
+func (s *submission) noteRejection(l *link, it *item, reason error) {
+	if !it.rejecters.Has(l.validator) {
+		at := slices.IndexFunc(it.rejections, func(r unprovenRejection) bool { return gist(r.reason) == gist(reason) })
+		if at < 0 {
+			at, it.rejections = len(it.rejections), append(it.rejections, unprovenRejection{reason: reason})
+		}
+		it.rejections[at].nodes.Add(l.validator)
+		it.rejecters.Add(l.validator)
+	}
+	if held := s.copyAt(l); held != nil {
+		held.rejected = true
+	}
+	s.disputed = true
+}
+
+// gist is a reason without its figures, such as heights and times, on which honest nodes may differ.
+func gist(reason error) string {
+	return strings.Join(strings.FieldsFunc(reason.Error(), unicode.IsDigit), "#")
+}
+
+func (it *item) wasRejectedBy(node stake.Index) bool {
+	return slices.ContainsFunc(it.rejections, func(r unprovenRejection) bool { return r.nodes.Has(node) && errors.As(r.reason, new(*RejectedError)) })
+}
+
+// verdict returns the error with which to answer a rejected item, or nil to go on waiting. A rejection
+// becomes the answer once it is credible, unless a working node that has the instruction might yet get
+// it through. If there are no more nodes to ask, the answer is ErrUnconfirmed.
+func (c *Client) verdict(s *submission, it *item, now time.Time) error {
+	if it.rejections == nil || slices.ContainsFunc(s.copies, func(held relayCopy) bool { return held.link.working && !it.rejecters.Has(held.link.validator) }) {
+		return nil
+	}
+	untried := func(l *link) bool { return l.working && !s.tried.Has(l.validator) }
+	if slices.ContainsFunc(c.links, func(l *link) bool { return l.node.Own && untried(l) }) {
+		return nil // It may keep the archive, and so know more than any others.
+	}
+	if reason := c.credibleReason(it); reason != nil {
+		return adviseOnStamp(reason, it.encoded)
+	}
+	if slices.ContainsFunc(c.links, untried) {
+		return nil
+	}
+	c.callWitnesses(now)
+	switch {
+	case c.mayHearMore() || it.rejecters.Len() < min(enoughRejecters, len(c.candidates)):
+		return nil
+	case it.saidOpen:
+		return ErrPruned // That only has the client wait, which is safe on anybody's word.
+	}
+	commonest := slices.MaxFunc(it.rejections, func(a, b unprovenRejection) int { return a.nodes.Len() - b.nodes.Len() })
+	return fmt.Errorf("%w; %d of %d say %q", ErrUnconfirmed, commonest.nodes.Len(), it.rejecters.Len(), commonest.reason.Error())
+}
+
+// credibleReason returns a reason that credible nodes agree on, or nil. It prefers what the desk's own node says.
+func (c *Client) credibleReason(it *item) error {
+	at := slices.IndexFunc(it.rejections, func(r unprovenRejection) bool { return c.includesOwn(r.nodes) })
+	if at < 0 {
+		at = slices.IndexFunc(it.rejections, func(r unprovenRejection) bool { return c.credible(r.nodes) })
+	}
+	if at < 0 {
+		return nil
+	}
+	if rejection, rejected := errors.AsType[*RejectedError](it.rejections[at].reason); rejected {
+		rejection.Nodes = it.rejections[at].nodes.Len()
+	}
+	return it.rejections[at].reason
+}
+
+// adviseOnStamp adds advice to the rejection of an instruction whose signing time was never set. Such
+// instructions work until the network first forgets refs, so the mistake may show only long after it was made.
+func adviseOnStamp(reason error, encoded []byte) error {
+	rejection, rejected := errors.AsType[*RejectedError](reason)
+	if reason != ErrTooOld && !(rejected && rejection.Field == "stamp") {
+		return reason
+	}
+	if in, err := instruction.Decode(encoded); err != nil || in.Stamp != 0 {
+		return reason
+	}
+	return fmt.Errorf("%w. Its Stamp is 0, which means 1970: set the Stamp of each new instruction to time.Now().UnixMilli(), and keep it for retries", reason)
+}
+
+// recount is called when a rejected item has been answered. If it was the last one, the submission is
+// no longer disputed, and the copies at the relays that rejected it count again.
+func (s *submission) recount() {
+	s.disputed = slices.ContainsFunc(s.items, func(it *item) bool { return it.rejections != nil && !it.answered.Load() })
+	for i := range s.copies {
+		s.copies[i].rejected = s.copies[i].rejected && s.disputed
+	}
+}
