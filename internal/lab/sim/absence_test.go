@@ -27,7 +27,7 @@ func keepChanging(t *testing.T, w *world, handovers int, among ...stake.Index) {
 			stakes[giver], stakes[taker] = stakes[taker], stakes[giver]
 			w.operators.askForStakes(stakes)
 		}
-		expect(t, w, 2*time.Minute, "the table changes", func() bool { return w.history.Latest() != before && w.judge.ledger.Agenda.Next == nil })
+		expect(t, w, 2*time.Minute, "the table changes", func() bool { return w.history.Latest() != before && w.judge.ledger.Amendments.Next == nil })
 	}
 }
 

@@ -153,7 +153,7 @@ func (m *machine) isAway(reached uint64) bool {
 		return true
 	}
 	// A change may stay proposed while stake is away, and a leaf that it promotes has its ledger node all that time.
-	proposed := m.world.judge.ledger.Agenda.Next
+	proposed := m.world.judge.ledger.Amendments.Next
 	mayServe := m.relay || proposed != nil && status.Roster.Proposed != nil && status.Roster.Proposed.ID == proposed.ID && status.Relay
 	return !status.Voting || status.Unsure || status.Condition == condition.CatchingUp || status.Final <= reached || m.relay && !serving || serving && !mayServe
 }

@@ -90,7 +90,7 @@ func (o *operators) keepActing() {
 
 // settle upgrades every build, and withdraws the one change that can never be ready. It reports whether nothing is left to do.
 func (o *operators) settle() bool {
-	agenda := &o.judge.ledger.Agenda
+	agenda := &o.judge.ledger.Amendments
 	for _, amendment := range agenda.Waiting {
 		if terms, sets := amendment.Terms.(*epoch.SetStakes); sets && len(terms.Newcomers) > 0 && terms.Newcomers[0].Name == phantomName && o.desks.allAnswered() {
 			o.retract(amendment.Serial)
@@ -104,11 +104,11 @@ func (o *operators) settle() bool {
 	return agenda.Next == nil && len(agenda.Waiting) == 0 && o.desks.allAnswered()
 }
 
-func (o *operators) epoch() *epoch.Epoch { return o.judge.ledger.Agenda.Epoch }
+func (o *operators) epoch() *epoch.Epoch { return o.judge.ledger.Amendments.Epoch }
 
 // mayChangeStakes allows one such amendment at a time, since two tables that are each survivable may not be together.
 func (o *operators) mayChangeStakes() bool {
-	agenda := &o.judge.ledger.Agenda
+	agenda := &o.judge.ledger.Amendments
 	return agenda.Next == nil && int64(o.judge.final[uint64(len(o.judge.leaves)-1)].Time) > o.stakesUntil &&
 		!slices.ContainsFunc(agenda.Waiting, func(amendment *epoch.Amendment) bool {
 			_, rotates := amendment.Terms.(*epoch.RotateKeys)
@@ -209,7 +209,7 @@ func (o *operators) addPhantom() {
 }
 
 func (o *operators) withdraw() {
-	if waiting := o.judge.ledger.Agenda.Waiting; len(waiting) > 0 {
+	if waiting := o.judge.ledger.Amendments.Waiting; len(waiting) > 0 {
 		amendment := pick(o.random, waiting...)
 		if _, rotates := amendment.Terms.(*epoch.RotateKeys); rotates {
 			o.retract(0)

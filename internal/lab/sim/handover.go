@@ -124,7 +124,7 @@ func sum(stakes []uint64) (total uint64) {
 // changeTable asks for a change unless one is under way. Honest validators swap their stakes, so the adversary has
 // the same share of every table. If it may also keep some of them away, they only replace their keys, for the same reason.
 func (s *saboteur) changeTable() {
-	if !s.operators.mayChangeStakes() || len(s.judge.ledger.Agenda.Waiting) > 0 || !s.desks.allAnswered() {
+	if !s.operators.mayChangeStakes() || len(s.judge.ledger.Amendments.Waiting) > 0 || !s.desks.allAnswered() {
 		return
 	}
 	stakes, honest := stakesOf(s.operators.epoch()), slices.DeleteFunc(s.shuffled(), s.members.Has)

@@ -194,7 +194,7 @@ func (w *world) recover() time.Duration {
 // finishChanges waits for whatever is on the agenda, and then again for every validator.
 func (w *world) finishChanges(isAway func(*machine) bool) {
 	if !w.runUntil(agendaWithin, w.operators.settle) {
-		w.fail("%d amendments are still waiting %v after everyone was back", len(w.judge.ledger.Agenda.Waiting), agendaWithin)
+		w.fail("%d amendments are still waiting %v after everyone was back", len(w.judge.ledger.Amendments.Waiting), agendaWithin)
 	}
 	if !w.runUntil(recoverWithin, func() bool { return !slices.ContainsFunc(w.machines, isAway) }) && w.failure == nil {
 		w.failToRecover(w.machines[slices.IndexFunc(w.machines, isAway)], recoverWithin)

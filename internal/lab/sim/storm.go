@@ -204,7 +204,7 @@ func setClocksWrong(w *world) func() { return w.onSome("gets a wrong clock", (*m
 
 // partTables parts those who gain by the change in hand from those who don't, so that each side may have one table's quorum.
 func partTables(w *world) func() {
-	agenda := &w.judge.ledger.Agenda
+	agenda := &w.judge.ledger.Amendments
 	if agenda.Next == nil {
 		return nothing
 	}

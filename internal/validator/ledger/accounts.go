@@ -76,9 +76,9 @@ func (x *execution) admitGift(kind instruction.Kind, securities, cash *leg) inst
 	return x.admitUnsolicited(gift.to, gift.target, kind == instruction.FOP)
 }
 
-// admitUnsolicited judges a credit that the account's member has not signed for. Such credits are how
-// dust arrives. A bond needs the account's standing consent, even if it is held there already: otherwise
-// the answer would tell the sender whether it is. Cash does not, as there are few currencies and an empty account must be
+// admitUnsolicited judges a credit that the account's member has not signed for. Others could use such credits to fill its
+// quota with tiny positions. A bond needs the account's standing consent, even if it is held there already: otherwise the
+// answer would tell the sender whether it is. Cash does not, as there are few currencies and an empty account must be
 // payable. Neither may start a position in the second half of the member's quota, so others can never keep it from trading.
 func (x *execution) admitUnsolicited(to place, held uint64, isBond bool) instruction.Outcome {
 	book := x.ledger.books[to.member]

@@ -7,31 +7,34 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// A cycle lapses the trades that are overdue, and nets those that have fallen due together with some that
-// are short. It can take some tenths of a second, so it runs only in a block without instructions. Every block
-// of transfers is followed by one, its closing block, whose results the transfers' receipts don't need.
+// A cycle is the work that the ledger does for open trades when no instruction asks for it. It lapses
+// the trades that are overdue, and nets those that have fallen due together with some that are short.
+// It can take some tenths of a second, so it runs only in a block without instructions. Every block of
+// transfers is followed by one, its closing block, whose results the transfers' receipts don't need.
 //
 // Trades that fall due are netted before they are tried one by one. Settling the easy ones first would
 // spend cash and securities that a larger set could have made better use of.
 //
-// While few trades are short, all of them are candidates. Among a million, the ledger follows the
-// securities and the cash instead: from one trade to those that it would cover, and so on. That leads
-// round a circle, and ends at once at a trade that nobody is waiting for. It starts from the trades that are
-// new, since one of them may have closed a circle, and from a sweep that in time passes every trade.
+// Netting can take only some tens of thousands of trades, its candidates. While few trades are short, all of them
+// are candidates. Among a million, the ledger has to search for circles, such as A owing B, B owing C and C owing
+// A, in which nobody can go first. It follows the securities and the cash from one trade to those that it would
+// cover, and so on, which ends at once at a trade that nobody is waiting for. It starts from the trades that are
+// new, since one of them may have closed a circle, and from a sweep that in time passes every short trade.
 
 // In milliseconds of the blocks' time.
 const (
 	// minCycleGap keeps cycles to a fraction of a processor, however short the block interval is.
 	minCycleGap = 1000
-	// Sweeps are spaced so that for each millisecond they do at most sweepRate of work, or have nettingRate
-	// trades netted. That is about a twentieth of a processor.
+	// These set the pause after a sweep: one millisecond for every 16 units of work that it did, and one
+	// for every 5 trades that it sent to be netted. So a sweep that found 10,000 candidates is followed by
+	// at least 2 s without one. That keeps sweeps to about a twentieth of a processor.
 	sweepRate, nettingRate = 16, 5
 )
 
-// In multiples of Limits.Work.
+// What one block may do, in multiples of Limits.Work. A unit is about one seek in a queue.
 const (
 	timetableWork = 6
-	// candidateWork bounds a cycle's candidates. Following new trades takes up to one.
+	// candidateWork bounds a cycle's candidates. It leaves room beside the trades that fall due for those that follow finds.
 	candidateWork = timetableWork + 2
 	sweepWork     = 4
 	// A block with instructions has less time for retries, since desks are waiting for it.
@@ -41,7 +44,7 @@ const (
 // maxFollowWork bounds the search from one trade, and with it the circles that are found among very many trades.
 const maxFollowWork = 256
 
-// attendToTrades follows a block's instructions.
+// attendToTrades does a block's work for open trades, after its instructions. Only a block without instructions runs a cycle.
 func (x *execution) attendToTrades() {
 	x.passOnRevocations()
 	if len(x.block.Bodies) > 0 {
@@ -96,7 +99,7 @@ func (x *execution) takeTimetable() (due []*trade) {
 			return 0, false
 		}
 		pivots[member] = next.successor()
-		if t := r.trade(next.number()); !x.catchUp(t) {
+		if t := r.trade(next.number()); !x.applyDeferred(t) {
 			due = append(due, t)
 		}
 		return 1, true
@@ -104,7 +107,7 @@ func (x *execution) takeTimetable() (due []*trade) {
 	return due
 }
 
-// candidates are the trades that one cycle nets.
+// candidates are the trades that one cycle hands to netting.
 type candidates struct {
 	trades []*trade
 	has    map[uint64]bool
@@ -118,10 +121,13 @@ func (c *candidates) add(t *trade) bool {
 	return true
 }
 
+// gather chooses a cycle's candidates. It takes every short trade if they fit, and if either they are no
+// more than the trades that are due, or it is time for a sweep and something has changed. Otherwise it
+// takes the due trades, and what it finds by following them, the newest short trades, and the sweep.
 func (x *execution) gather(due []*trade) []*trade {
 	r, limit := x.register, x.ledger.Limits.Work
 	short, sweeping := x.queues.short.size, x.block.Time >= r.nextSweep
-	if len(due)+short <= candidateWork*limit && (len(due) >= short || sweeping && (r.stirred || len(due) > 0)) {
+	if len(due)+short <= candidateWork*limit && (len(due) >= short || sweeping && (r.changedSinceSweep || len(due) > 0)) {
 		return x.gatherAll(due)
 	}
 	c := &candidates{has: make(map[uint64]bool, len(due))}
@@ -156,16 +162,17 @@ func (x *execution) gatherAll(due []*trade) []*trade {
 	for member := range r.shares {
 		r.shares[member].unswept = 0
 	}
-	r.stirred, r.nextSweep = false, x.block.Time+int64(x.queues.short.size/nettingRate)
+	r.changedSinceSweep, r.nextSweep = false, x.block.Time+int64(x.queues.short.size/nettingRate)
 	return all
 }
 
-// sweep goes on round each member's short trades, until it has been all the way since anything last changed.
+// sweep follows the next few of each member's short trades, going on from where the last sweep stopped. It
+// has nothing more to do for a member once it has passed all of its trades since anything last changed.
 func (x *execution) sweep(c *candidates) {
 	r, before, spent := x.register, len(c.trades), 0
 	allowance := max(min(candidateWork*x.ledger.Limits.Work-before, sweepWork*x.ledger.Limits.Work), 1)
 	for member := range r.shares {
-		if s := &r.shares[member]; r.stirred || s.unswept > s.short {
+		if s := &r.shares[member]; r.changedSinceSweep || s.unswept > s.short {
 			s.unswept = s.short
 		}
 	}
@@ -184,11 +191,12 @@ func (x *execution) sweep(c *candidates) {
 		spent += work
 		return work, s.unswept > 0
 	})
-	r.stirred, r.nextSweep = false, x.block.Time+int64(spent/sweepRate+(len(c.trades)-before)/nettingRate)
+	r.changedSinceSweep, r.nextSweep = false, x.block.Time+int64(spent/sweepRate+(len(c.trades)-before)/nettingRate)
 }
 
-// follow adds the short trades that a trade would cover, then those that they would, and so on. If
-// there are any, it adds that trade too. It returns its work.
+// follow searches breadth first for trades that might be netted with `from`. If A's trade paid B, B could
+// pay C, and C could pay A. Every short trade that is reached in this way becomes a candidate, and if
+// there are any, so does `from`. The search stops at maxFollowWork, and returns the work that it spent.
 func (x *execution) follow(c *candidates, from *trade) (work int) {
 	brought := map[positionKey]uint64{}
 	for reached := []*trade{from}; len(reached) > 0 && work < maxFollowWork; reached = reached[1:] {

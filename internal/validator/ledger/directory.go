@@ -37,8 +37,8 @@ const (
 	maxAccounts = 1<<slotNumberBits - 1
 )
 
-// A spelling is room for an identifier.
-type spelling [instruction.MaxAccountIDLength]byte
+// An idBuffer is room for an identifier.
+type idBuffer [instruction.MaxAccountIDLength]byte
 
 // Members choose the identifiers, so they must not be able to predict which ones collide.
 var directorySeed = maphash.MakeSeed()
@@ -50,7 +50,7 @@ func groupsOf(accounts int) int { return (accounts + groupSize - 1) / groupSize 
 func (d *directory) size() int { return d.count }
 
 // decode returns an account's identifier, and where its code ends. It reads no text beyond that.
-func (d *directory) decode(account uint64, room *spelling) (id []byte, end int) {
+func (d *directory) decode(account uint64, room *idBuffer) (id []byte, end int) {
 	text, length := d.text, 0
 	end = int(d.starts[account/groupSize])
 	for range account%groupSize + 1 {
@@ -62,7 +62,7 @@ func (d *directory) decode(account uint64, room *spelling) (id []byte, end int) 
 	return room[:length], end
 }
 
-func (d *directory) spell(account uint64, room *spelling) []byte {
+func (d *directory) spell(account uint64, room *idBuffer) []byte {
 	id, _ := d.decode(account, room)
 	return id
 }
@@ -76,10 +76,10 @@ func (d *directory) touch(account uint64) byte {
 	return d.text[d.starts[group]] + d.text[end-1]
 }
 
-func (d *directory) id(account uint64) string { return string(d.spell(account, new(spelling))) }
+func (d *directory) id(account uint64) string { return string(d.spell(account, new(idBuffer))) }
 
 func (d *directory) isNamed(account uint64, id string) bool {
-	return account < uint64(d.count) && string(d.spell(account, new(spelling))) == id
+	return account < uint64(d.count) && string(d.spell(account, new(idBuffer))) == id
 }
 
 func (d *directory) takesUnsolicited(account uint64) bool {
@@ -152,7 +152,7 @@ func (d *directory) appendID(id string) {
 	if d.count%groupSize == 0 {
 		d.starts, d.unsolicited = append(d.starts, uint32(len(d.text))), append(d.unsolicited, 0)
 	} else {
-		before := d.spell(uint64(d.count-1), new(spelling))
+		before := d.spell(uint64(d.count-1), new(idBuffer))
 		for shared < min(len(before), len(id)-1) && before[shared] == id[shared] {
 			shared++
 		}
@@ -167,7 +167,7 @@ func (d *directory) reserve(count int) {
 	more := groupsOf(count) - len(d.starts)
 	d.starts, d.unsolicited = slices.Grow(d.starts, more), slices.Grow(d.unsolicited, more)
 	d.slots = slotsFor(count)
-	var room spelling
+	var room idBuffer
 	for account := range uint64(d.count) {
 		hash := maphash.Bytes(directorySeed, d.spell(account, &room))
 		at := d.home(hash)
@@ -186,7 +186,7 @@ func (d *directory) removeNewest() {
 		d.slots[d.slotOf(id, hashID(id))] = 0
 	}
 	if newest > 0 {
-		_, end = d.decode(newest-1, new(spelling))
+		_, end = d.decode(newest-1, new(idBuffer))
 	}
 	d.setUnsolicited(newest, false)
 	d.count--

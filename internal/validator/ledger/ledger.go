@@ -64,13 +64,13 @@ type layer struct {
 // registry is all the state but the positions. Its parts are never changed once
 // their block has been executed.
 type registry struct {
-	members  *members
-	assets   *assets
-	supplies []supply // by asset
-	register *register
-	payouts  *payouts
-	agenda   *agenda
-	memory   memory
+	members    *members
+	assets     *assets
+	supplies   []supply // by asset
+	register   *register
+	payouts    *payouts
+	amendments *pendingAmendments
+	memory     memory
 }
 
 // Block is what the ledger needs to know of a block.
@@ -84,7 +84,8 @@ type Block struct {
 	Retires bool
 }
 
-// Leaf is one outcome of a block.
+// Leaf is one outcome of a block, with the instruction that it is of. It is a leaf of the block's
+// Merkle tree of outcomes, and has nothing to do with the validators that are called leaves.
 type Leaf struct {
 	Body []byte
 	// Source is the instruction's index in the block, or Earlier.
@@ -94,7 +95,7 @@ type Leaf struct {
 	Progress *instruction.Progress
 }
 
-// Said returns the leaf's progress, which may be zero.
+// Said returns the leaf's Progress, or the zero value if that is nil.
 func (l *Leaf) Said() instruction.Progress {
 	if l.Progress == nil {
 		return instruction.Progress{}
@@ -111,7 +112,7 @@ type Effects struct {
 	// Refs are the block's entries of the ref log. The caller must copy them before the
 	// next Apply, and add them to the History before it commits the block.
 	Refs []Ref
-	// Remembered is what counts of the log after the block.
+	// Remembered is the part of the ref log that has not been forgotten after the block.
 	Remembered Remembered
 	// Positions is a hash of every quantity written, so that a validator whose
 	// positions have gone wrong finds out as soon as it uses one.
@@ -143,7 +144,7 @@ func (l *Ledger) Apply(block Block, history History) (Effects, error) {
 		l.pop()
 		return Effects{}, err
 	}
-	return Effects{Leaves: x.leaves, Refs: l.pending.newest(x.refs), Remembered: x.memory.Remembered, Positions: x.digest(), Succession: x.agenda.Succession}, nil
+	return Effects{Leaves: x.leaves, Refs: l.pending.newest(x.refs), Remembered: x.memory.Remembered, Positions: x.digest(), Succession: x.amendments.Succession}, nil
 }
 
 // Undo takes back the newest block, which must not be committed or have an

@@ -9,8 +9,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// maxMatchSteps bounds the search for a match in each direction. It passes only over instructions that
-// are about to lapse or be cancelled, and that the one counterparty sent for this very trade.
+// maxMatchSteps bounds how many unmatched trades the search looks at, above the wanted amount and
+// again below it. It skips only those that are about to lapse or be cancelled. They all come from the
+// one counterparty and have this very trade's terms, so no third party can hide a match behind them.
 const maxMatchSteps = 16
 
 // enter takes in a trade that may stay open. Unless it is refused outright, it writes its own leaf.

@@ -120,11 +120,11 @@ func checkThreshold(in *instruction.Instruction, threshold int) error {
 // A Membership is the members, their keys and who governs, as of one committed block. Its answers never change, so
 // whoever holds it beside other things of that block can't be shown a key without the block that brought it. It is safe for concurrent use.
 type Membership struct {
-	members *members
-	agenda  *agenda
-	height  uint64
-	time    int64
-	scheme  *chain.Scheme
+	members    *members
+	amendments *pendingAmendments
+	height     uint64
+	time       int64
+	scheme     *chain.Scheme
 
 	// The rest is what the admission check has made of amendments since that block.
 	mutex    sync.Mutex
@@ -137,7 +137,7 @@ func (l *Ledger) Membership() *Membership { return l.membership.Load() }
 
 func (l *Ledger) publishMembership(final *layer) {
 	l.membership.Store(&Membership{
-		members: final.members, agenda: final.agenda, height: final.height, time: final.time, scheme: &l.Scheme,
+		members: final.members, amendments: final.amendments, height: final.height, time: final.time, scheme: &l.Scheme,
 		verdicts: map[TermsHash]func() error{}, asked: map[uint64]int{},
 	})
 }

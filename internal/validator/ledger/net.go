@@ -10,8 +10,8 @@ import (
 const (
 	// stepsPerTrade is the netting's budget for each candidate.
 	stepsPerTrade = netting.Budget / 20_000
-	// maxNetted is the largest leg that is netted. All of a cycle's then add up to less than half of the largest
-	// position, so that absurd trades can't crowd out real ones by threatening an overflow.
+	// maxNetted is the largest leg that is netted. All the legs of one cycle then add up to less than half of the largest position.
+	// Netting leaves out trades that might overflow a position, so without this bound a few absurd trades could crowd out real ones.
 	maxNetted = 1 << 47
 )
 
@@ -24,7 +24,7 @@ type netSet struct {
 	balances  []int64
 	// numbers has each position's index plus one, by its member, account and asset.
 	numbers table
-	// starting counts, for each member, the positions that are started.
+	// starting counts, for each member, the empty positions that candidates credit. Each may come to count towards its quota.
 	starting map[uint32]int
 }
 
@@ -91,7 +91,8 @@ func (x *execution) mayNet(t *trade) bool {
 		(left.Amount == 0 || x.assets.index(t.cash) != unknownAsset)
 }
 
-// addTo leaves out a trade that its receiver doesn't accept, or that would start a position for which there might be no room, whichever others are taken.
+// addTo adds a trade to the set, unless its receiver doesn't accept it, or it credits an empty position that the receiver's quota
+// may have no room for. It assumes that every earlier candidate will settle, so the quota holds whichever of them netting takes.
 func (x *execution) addTo(set *netSet, t *trade, near hints) {
 	var legs [2]netting.Leg
 	from, to := [2]hint{near.seller, near.buyer}, [2]hint{near.buyer, near.seller}

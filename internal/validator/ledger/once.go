@@ -2,8 +2,13 @@ package ledger
 
 import "github.com/tidewater-clearing/tidewater/instruction"
 
-// execute gives an instruction its outcome, unless it already has one, may have had one
-// that is forgotten, or is not its sender's to answer for.
+// A desk may send an instruction any number of times, through any relays, and it must be carried out at most once. So the first
+// instruction to be executed under a sender's ref uses that ref, and the ref log records a hash of its terms. Say that ref "T1" has
+// paid 100. Another copy of it gets no outcome, since the first receipt answers it. "T1" for 200 is refused as RefUsed. Refusals are
+// logged too, under keys of their own (see refs.go), so that each is given only once. window.go says how entries are forgotten.
+
+// execute gives an instruction its outcome. It gives none to one that has had its outcome already, is so
+// old that it may have had one that is forgotten, or is not signed by those who may speak for its sender.
 func (x *execution) execute(p *prepared, index int) error {
 	if p.malformed || x.authorise(&p.Instruction) != nil {
 		return nil
@@ -29,7 +34,8 @@ func (x *execution) execute(p *prepared, index int) error {
 	return nil
 }
 
-// keepIfPostdated keeps the entry that p has just made under a key.
+// keepIfPostdated holds on to the log entry that p has just made under a key, if p's signing time is
+// in the future: see postdated.go.
 func (x *execution) keepIfPostdated(p *prepared, key RefKey) {
 	if x.memory.isPostdated(p.Stamp) {
 		made, _ := x.ledger.pending.find(key)
@@ -95,8 +101,9 @@ func (f FinalRefs) Held(sender uint64, key RefKey) []Ref {
 	return nil
 }
 
-// refuseLate answers, once, a copy that has expired. It must leave the ref unused: the sender may have
-// signed the same terms with a later expiry, and whoever holds the old copy could otherwise get in first.
+// refuseLate gives the outcome Expired to a copy that reached a block too late, unless it has had it
+// before. It must leave the ref unused: the sender may have signed the same terms with a later expiry,
+// and whoever holds the old copy could otherwise get in first.
 func (x *execution) refuseLate(leaf Leaf, p *prepared) error {
 	key := ExpiredKey(p.key, p.terms, p.Expiry)
 	if answered, err := x.remembersAny(p.Sender(), key); err != nil || answered {
@@ -108,8 +115,9 @@ func (x *execution) refuseLate(leaf Leaf, p *prepared) error {
 	return nil
 }
 
-// refuseReuse answers, once, an instruction whose ref has other terms. The refusal promises that
-// it never settles, so the ref must stay in use for as long as its stamp is not too old.
+// refuseReuse gives the outcome RefUsed to an instruction whose ref has been used with other terms, unless it has had
+// an outcome before. The refusal promises that it never settles. So the ref must stay in use until this instruction is
+// too old, which may be long after the first use would be forgotten. That use is therefore logged again.
 func (x *execution) refuseReuse(leaf Leaf, p *prepared, user Ref) error {
 	key := ReuseKey(p.key, p.terms)
 	if answered, err := x.remembersAny(p.Sender(), key, ExpiredKey(p.key, p.terms, p.Expiry)); err != nil || answered {

@@ -19,11 +19,12 @@ import (
 // The work is spread over blocks, while the bond goes on trading: see payout_sweep.go. Nothing is
 // copied at the record time. Instead, the first change to a position after that time saves what it held, until it
 // holds that again. So a holder's entitlement follows from its saved quantity if it has one, and otherwise from its position.
+// If A holds 100 at the record time and then sells 30 to B, who held none, the ledger saves 100 for A and 0 for B.
 
-// maxPayoutsOfBond bounds the quantities that one transfer may have to save.
+// maxPayoutsOfBond is how many payouts one bond may have open. A transfer may have to save its quantities for each of them.
 const maxPayoutsOfBond = 4
 
-// A payout belongs to the block that last changed it. Later ones change a copy.
+// A payout is an open Coupon or Repay. Only the block at its height may change it, and later blocks change a copy: see ownPayout.
 type payout struct {
 	openInstruction
 	terms  instruction.Instruction
@@ -136,7 +137,7 @@ func (x *execution) announce(in *prepared, body []byte) instruction.Outcome {
 	return reported
 }
 
-// permitPayout returns the paying account, if all who signed hold their offices and none is suspended.
+// permitPayout returns the paying account, if all who signed still have their roles and none is suspended.
 func (x *execution) permitPayout(in *instruction.Instruction) (place, instruction.Outcome) {
 	if !x.signersHoldOffice(in) || in.Kind == instruction.Repay && x.members.find(in.Subject).suspended {
 		return place{}, instruction.NotPermitted
@@ -151,7 +152,7 @@ func (x *execution) signersHoldOffice(in *instruction.Instruction) bool {
 		(in.Kind != instruction.Repay || x.mayApprove(in.Subject, issuer))
 }
 
-// mayApprove reports whether a member may vouch for the price of an issuer's repayment. The issuer
+// mayApprove reports whether a member may approve the price of an issuer's repayment. The issuer
 // may itself only if it is the sole operator, who could as well give itself every holder's key.
 func (x *execution) mayApprove(member, issuer uint64) bool {
 	operators := x.members.roles.Operators
@@ -187,7 +188,8 @@ func (x *execution) advancePayout(p *payout) {
 	x.reportPayout(p, outcome, progress)
 }
 
-// judgePayout depends on no holder, so that none can keep the others from being paid.
+// judgePayout decides whether a payout waits, fails or begins to pay. It looks at no holder, so that
+// none can keep the others from being paid.
 func (x *execution) judgePayout(p *payout) instruction.Outcome {
 	switch {
 	case x.block.Time < p.due:
@@ -228,8 +230,8 @@ func (x *execution) reportPayout(p *payout, outcome instruction.Outcome, progres
 	}
 }
 
-// attendToPayouts follows a block's instructions. The holders are paid in the blocks without any:
-// every block of transfers is followed by one, and no desk's receipt waits for its results.
+// attendToPayouts advances the payouts that are due, after a block's instructions. Holders are paid only in blocks
+// without instructions: every block of transfers is followed by one, and no desk's receipt waits for its results.
 func (x *execution) attendToPayouts() {
 	for _, p := range x.payouts.where(func(p *payout) bool { return p.step != instruction.Paying && p.due <= x.block.Time }) {
 		x.advancePayout(p)
@@ -239,7 +241,7 @@ func (x *execution) attendToPayouts() {
 	}
 }
 
-// cancelPayout reports whether a member's ref named a payout that had not begun to pay.
+// cancelPayout cancels the payout that has a ref, unless it has begun to pay, and reports whether it did.
 func (x *execution) cancelPayout(key RefKey) bool {
 	p := x.payouts.byKey[key]
 	if p == nil || p.step == instruction.Paying {
@@ -259,7 +261,7 @@ func (x *execution) cancelPayoutsSignedBy(id uint64) {
 	})
 }
 
-// endPayoutsOutOfOffice ends those whose issuer or operator has just lost that office. It can't be left until
+// endPayoutsOutOfOffice ends those whose issuer or operator has just lost that role. It can't be left until
 // they are due, which may be centuries away: till then they would fill their bond's places, and a repayment would freeze it.
 func (x *execution) endPayoutsOutOfOffice() {
 	x.endPayouts(instruction.NotPermitted, func(in *instruction.Instruction) bool { return !x.signersHoldOffice(in) })
@@ -285,8 +287,9 @@ func (x *execution) isFrozen(bond uint32) bool {
 	return false
 }
 
-// saveForPayouts is told of each change to a position. Where the sweep has yet to come, it keeps a saved quantity for just
-// those positions that differ from the record time's. So each is for a position that existed then or exists now, and the
+// saveForPayouts is called for each change to a position. For each payout whose record time has passed and whose
+// sweep has yet to reach the position, it saves the quantity of the record time. It drops that again when the
+// position returns to it. So every saved quantity is for a position that existed then or exists now, and the
 // members' quotas bound them. A unit that passes through a million empty accounts leaves two, and not a million.
 func (x *execution) saveForPayouts(at place, before, after uint64) {
 	for _, key := range x.payouts.byBond[at.asset] {

@@ -7,22 +7,23 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// An instruction that takes a day to collect its signatures would be too old when it arrived, so its
-// stamp is put in the future. The ref log would then forget it while it could still be carried out. So
-// its ref is kept in the state until the stamp's time has come, and is then logged again.
-// Each member has a quota of those.
+// An instruction that takes a day to collect its signatures would be too old when it arrived, so it is postdated: its signing time
+// (the field Stamp) is put in the future. But the ref log forgets an entry one window after its block. If an instruction that is
+// dated Friday settled on Thursday, it could be forgotten while a copy of it was not yet too old, and so settle twice. So its ref
+// is kept in the state until its signing time has come, and is then logged again. Each member has a quota of such refs.
 
 const (
 	// MaxPostdated bounds the refs that are kept for one member.
 	MaxPostdated = 4096
-	// maxPostdatedPetitions is for each validator, of which there are many more. One that petitions during a stall is ahead of the chain.
+	// maxPostdatedPetitions is the quota for each validator, and is small since there are many more of them than members.
+	// They need one because the blocks' time stands still in a stall, so a petition that is signed then counts as postdated.
 	maxPostdatedPetitions = maxTries
 )
 
 // ErrTooManyPostdated means that the sender's quota is used up.
 var ErrTooManyPostdated error = &instruction.FieldError{Field: "stamp", Problem: "is ahead of the chain, like too many others of this sender's: check the clock"}
 
-// A keptRef never changes.
+// A keptRef is a log entry that the state holds until a signing time has come. It never changes.
 type keptRef struct {
 	Ref
 	sender uint64
@@ -43,7 +44,7 @@ func wordsOf(key RefKey) [2]uint64 {
 	return [2]uint64{binary.BigEndian.Uint64(key[:8]), binary.BigEndian.Uint64(key[8:])}
 }
 
-// stampWords sort the kept refs by stamp, and then by key.
+// stampWords sort the kept refs by signing time, and then by key.
 func (kept *keptRef) stampWords() [3]uint64 {
 	key := wordsOf(kept.Key)
 	return [3]uint64{uint64(kept.stamp), key[0], key[1]}
@@ -81,8 +82,9 @@ func (x *execution) ownPostdated() *postdated {
 
 func (m *memory) isPostdated(stamp int64) bool { return stamp >= m.Newest.Edge }
 
-// hasRoomFor is false for an instruction that could not be remembered for long enough. Such a one
-// gets no leaf: a refusal would promise that it never settles, and that too would be forgotten.
+// hasRoomFor reports whether the instruction could be remembered for long enough. It can't if it is
+// dated too far ahead, or its sender's quota is full. It then gets no outcome at all: a refusal would
+// promise that it never settles, and that too would have to be remembered.
 func (m *memory) hasRoomFor(in *instruction.Instruction) bool {
 	return !m.isPostdated(in.Stamp) || in.CheckPostdating(m.Newest.Edge) == nil && m.checkQuota(in) == nil
 }
@@ -101,13 +103,13 @@ func (m *memory) checkQuota(in *instruction.Instruction) error {
 	return nil
 }
 
-// CheckQuota tells the admission check whether the sender may postdate one more instruction. How far ahead
-// the stamp is takes a clock to judge: the final block's time may be years old, as at the start of a chain.
+// CheckQuota tells the admission check whether the sender may postdate one more instruction. It doesn't judge how far ahead
+// the signing time is, which takes a real clock: the final block's time may be years old, as at the start of a chain.
 func (f FinalRefs) CheckQuota(in *instruction.Instruction) error {
 	return f.state.memory.checkQuota(in)
 }
 
-// keep holds a ref in the state for as long as a stamp is postdated.
+// keep holds a ref in the state until a signing time is no longer in the future.
 func (x *execution) keep(ref Ref, sender uint64, stamp int64) {
 	own := x.ownPostdated()
 	if earlier, kept := own.find(sender, ref.Key); kept {
@@ -117,7 +119,7 @@ func (x *execution) keep(ref Ref, sender uint64, stamp int64) {
 	own.add(&keptRef{ref, sender, stamp})
 }
 
-// followKept moves a kept ref on to its instruction's ending.
+// followKept updates a kept ref, if there is one, to name its instruction's ending in place of an earlier step.
 func (x *execution) followKept(ending Ref) {
 	if earlier, kept := x.memory.postdated.byKey.find(wordsOf(ending.Key)); kept {
 		x.keep(ending, earlier.sender, earlier.stamp)

@@ -23,18 +23,20 @@ type register struct {
 	retryTurn, timetableTurn, sweepTurn, revocationTurn uint32
 	// lastCycle is a time, and nextSweep the earliest for a sweep.
 	lastCycle, nextSweep int64
-	// stirred says that since the last sweep a trade has fallen short, or a position has risen while some were.
-	stirred bool
+	// changedSinceSweep says that another sweep might find more: a trade has fallen short since the last,
+	// or a position has risen while some trades were short.
+	changedSinceSweep bool
 }
 
 // A share is what the register knows of one member.
 type share struct {
 	// open counts the instructions that it has sent, and short the trades that lack one of its positions.
 	open, short int
-	// The sweep has unswept of those trades to go, and goes on after swept.
+	// unswept is how many of those short trades the sweep has yet to pass, and swept is the last that it passed.
 	unswept int
 	swept   shortEntry
-	// revocations counts its revoked keys. If revoking is not zero, its trades from that number on have yet to hear of the last.
+	// revocations counts its revoked keys. If revoking is not zero, the last revocation has yet to be
+	// applied to its trades from that number on.
 	revocations uint32
 	revoking    uint64
 }
@@ -65,7 +67,7 @@ func (r *registry) openRef(key RefKey) (Ref, bool) {
 	return Ref{}, false
 }
 
-// shareOf is for reading.
+// shareOf returns a copy of a member's share. To change it, use ownShare.
 func (r *register) shareOf(member uint32) share {
 	if int(member) < len(r.shares) {
 		return r.shares[member]

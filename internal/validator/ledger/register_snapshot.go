@@ -14,7 +14,7 @@ import (
 func (e encoder) register(r *register) {
 	e.numbers(r.numbered, r.examined, uint64(r.lastCycle), uint64(r.nextSweep),
 		uint64(r.retryTurn), uint64(r.timetableTurn), uint64(r.sweepTurn), uint64(r.revocationTurn))
-	e.Write(wire.AppendBool(e.AvailableBuffer(), r.stirred))
+	e.Write(wire.AppendBool(e.AvailableBuffer(), r.changedSinceSweep))
 	e.number(len(r.shares))
 	for _, s := range r.shares {
 		e.numbers(uint64(s.unswept), uint64(s.revocations), s.revoking, uint64(s.swept.priority), uint64(s.swept.day), s.swept.need, s.swept.number)
@@ -62,7 +62,7 @@ func (d *registerDecoder) register() *register {
 	r := newRegister()
 	r.numbered, r.examined, r.lastCycle, r.nextSweep = d.number(), d.number(), int64(d.number()), int64(d.number())
 	r.retryTurn, r.timetableTurn, r.sweepTurn, r.revocationTurn = uint32(d.number()), uint32(d.number()), uint32(d.number()), uint32(d.number())
-	r.stirred = d.take(1)[0] != 0
+	r.changedSinceSweep = d.take(1)[0] != 0
 	r.shares = make([]share, d.count(len(d.books)))
 	for i := range r.shares {
 		r.shares[i] = share{unswept: int(d.number()), revocations: uint32(d.number()), revoking: d.number(),

@@ -15,15 +15,15 @@ import (
 // tryWork is what trying a trade counts for. A seek counts for one.
 const tryWork = 16
 
-// noteCredit is told of every position that rises.
+// noteCredit is called for every position that rises. If short trades are waiting for that position, it marks it for retry.
 func (x *execution) noteCredit(at place) {
 	r := x.register
 	if x.queues.short.size == 0 {
 		return
 	}
-	if !r.stirred {
+	if !r.changedSinceSweep {
 		r = x.ownRegister()
-		r.stirred = true
+		r.changedSinceSweep = true
 	}
 	if r.shareOf(at.member).short == 0 {
 		return
@@ -34,8 +34,8 @@ func (x *execution) noteCredit(at place) {
 	}
 }
 
-// covered yields, in order, the trades in a position's queue that need no more than is available.
-// It adds one to work for the position, and one for each priority and day in which it passes some over.
+// covered yields, in order, the trades in a position's queue that need no more than is available. It adds its seeks
+// to work: one for the position, and one for each priority and day in which it skips trades that are too large.
 func (x *execution) covered(key positionKey, available uint64, work *int) iter.Seq[*trade] {
 	return func(yield func(*trade) bool) {
 		*work++
@@ -57,7 +57,8 @@ func (x *execution) covered(key positionKey, available uint64, work *int) iter.S
 	}
 }
 
-// retry tries the trades whose positions have been credited, and then those that they supply in turn.
+// retry tries the short trades whose positions have been credited, until the allowance is spent. One
+// that settles credits other positions, whose trades are then tried too.
 func (x *execution) retry(allowance int) {
 	for work := 0; x.register.credited.size > 0 && work < allowance; {
 		r := x.ownRegister()
@@ -76,7 +77,7 @@ func (x *execution) retry(allowance int) {
 			continue
 		}
 		work += tryWork
-		if !x.catchUp(first) {
+		if !x.applyDeferred(first) {
 			x.proceed(first)
 		}
 	}

@@ -2,7 +2,7 @@ package ledger
 
 import "github.com/tidewater-clearing/tidewater/instruction"
 
-// unrefused is what the checks below return when they have no objection.
+// unrefused is what the checks below return when they find no reason to refuse.
 const unrefused instruction.Outcome = 0
 
 // place is a position in one member's book.

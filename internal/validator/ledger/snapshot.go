@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// A snapshot is its block's time, the agenda, the members, the window, the assets, their owners, the books, the open
+// A snapshot is its block's time, the pending amendments, the members, the window, the assets, their owners, the books, the open
 // trades and its table of contents, in that order. An opening is the assets and the books
 // alone. A book is a member's accounts, and then its positions.
 // Equal states have equal bytes, since validators agree on their hash.
@@ -47,7 +47,7 @@ func (s *Snapshot) Write(w io.Writer) error {
 	e := encoder{bufio.NewWriterSize(out, bufferSize)}
 	offset := func() uint64 { return out.count + uint64(e.Buffered()) }
 	e.numbers(uint64(s.at.time))
-	e.agenda(s.at.agenda)
+	e.pendingAmendments(s.at.amendments)
 	e.members(s.at.members)
 	e.memory(s.at.memory)
 	s.Contents = Contents{assets: offset()}

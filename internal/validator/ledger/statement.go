@@ -56,7 +56,7 @@ type lister struct {
 	codes    []uint64
 	// account is that of the position before, plus one.
 	account uint64
-	room    spelling
+	room    idBuffer
 }
 
 func (l *lister) append(list []byte, held entry) []byte {

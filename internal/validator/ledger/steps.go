@@ -74,7 +74,7 @@ func (x *execution) balance(key positionKey) uint64 {
 	return x.read(&at)
 }
 
-// proceed advances a trade that is in the register. It writes no leaf if it waits for the same reason as before.
+// proceed advances a trade that is in the register. It reports no outcome if the trade still waits for the same reason as before.
 func (x *execution) proceed(old *trade) {
 	t := *old
 	if outcome, progress := x.advance(&t, hints{}); outcome != old.step {
@@ -88,8 +88,8 @@ func (x *execution) end(old *trade, outcome instruction.Outcome) {
 	x.report(old, new(*old), outcome, old.progress())
 }
 
-// report writes a leaf for each of a changed trade's instructions. If it is still open, a copy
-// takes the place of the old one, which may be nil. So a trade that ends at once never reaches the heap.
+// report writes an outcome for each of a changed trade's instructions. If the trade is still open, a copy of it takes
+// the place of old, which is nil for a new trade. Copying only then keeps a trade that ends at once off the heap.
 func (x *execution) report(old, t *trade, outcome instruction.Outcome, progress instruction.Progress) {
 	var shared *instruction.Progress
 	if progress != (instruction.Progress{}) {
@@ -104,7 +104,7 @@ func (x *execution) report(old, t *trade, outcome instruction.Outcome, progress 
 	}
 	if !outcome.Ended() {
 		x.replace(old, new(*t))
-		x.register.stirred = x.register.stirred || t.isShort()
+		x.register.changedSinceSweep = x.register.changedSinceSweep || t.isShort()
 		return
 	}
 	if old != nil {
@@ -115,7 +115,8 @@ func (x *execution) report(old, t *trade, outcome instruction.Outcome, progress 
 	}
 }
 
-// answerRequest ends a Cancel with its trade.
+// answerRequest ends a Cancel that was waiting for the other side's, now that its trade has ended. It
+// has succeeded only if the trade was cancelled.
 func (x *execution) answerRequest(request openInstruction, ending instruction.Outcome) {
 	if ending == instruction.Cancelled {
 		x.emitFor(&request, instruction.Settled, nil)
@@ -134,19 +135,21 @@ func (x *execution) emitFor(open *openInstruction, outcome instruction.Outcome, 
 	x.emit(leaf, open.newest.Key, open.newest.Terms)
 }
 
-// A block has time to end only so many trades. One that is overdue, or whose key has been revoked, may
-// therefore stay in the register for a while. Nothing else happens to it meanwhile: whatever meets it
-// either passes it over, as it is not live, or catches it up first.
+// A block has time to end only so many trades. So one that is overdue, or whose key has been revoked,
+// may stay in the register for some blocks before it gets its outcome. It must not match or settle
+// meanwhile. So any code that meets a trade either skips it unless isLive, or calls applyDeferred first.
 
 func (x *execution) isLive(t *trade) bool { return !x.isOverdue(t) && x.revokedSides(t) == 0 }
 
-// isOverdue gives every trade its first try, however late the block in which it falls due.
+// isOverdue reports whether a trade is past its last time. One that still awaits its date is not, so
+// every trade gets its first try, however late the block in which it falls due.
 func (x *execution) isOverdue(t *trade) bool {
 	return x.block.Time > t.lapse && t.step != instruction.AwaitingDate
 }
 
-// catchUp does to a trade what is owed to it, and reports whether there was anything.
-func (x *execution) catchUp(t *trade) bool {
+// applyDeferred lapses a trade that is overdue, or cancels or holds one whose member has revoked its
+// key. It reports whether it did either.
+func (x *execution) applyDeferred(t *trade) bool {
 	switch revoked := x.revokedSides(t); {
 	case x.isOverdue(t):
 		x.end(t, instruction.Lapsed)

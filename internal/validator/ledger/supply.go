@@ -7,7 +7,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// A supply is all that exists of an asset. It has two words, since an opening may hold more than one position could.
+// A supply is the total quantity of an asset. It has two words, since an opening may hold more than one position could.
 type supply struct{ high, low uint64 }
 
 func (s supply) plus(quantity uint64) supply {

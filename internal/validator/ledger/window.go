@@ -7,20 +7,21 @@ import (
 )
 
 // The ledger can't remember every ref for ever, and must never carry out the same terms twice.
-// The stamp among the terms reconciles the two. An instruction in a block has a stamp below that
-// block's edge, which is a little after the block's time. So once the horizon has passed the edge,
-// no copy of that instruction can be carried out again, whatever its expiry, and its ref can go.
+// So the terms include the signing time (the field Stamp), and the ledger ignores any instruction that
+// was signed before its horizon. An instruction in a block was signed before that block's edge, which
+// is up to 30 s after the block's time. So once the horizon has passed the edge, no copy of that
+// instruction can be carried out again, whatever its expiry, and its ref can be forgotten.
 //
 //	        horizon                                 the block's time   edge
 //	───────────┼──────────────────────────────────────────────┼─────────┼────────────
 //	 too old   │  every use of these terms is in the ref log            │ postdated
 //
-// The few instructions whose stamps are beyond the edge are remembered apart: see postdated.go.
+// The few instructions whose signing times are beyond the edge are remembered apart: see postdated.go.
 
 const (
 	// MaxClockAllowance is how far, in milliseconds, a desk's clock may be ahead of a block's before its instructions count as postdated.
 	MaxClockAllowance = 30_000
-	// marksPerWindow sets the steps in which refs are forgotten.
+	// marksPerWindow sets the steps in which refs are forgotten: about a 32nd of the window at a time.
 	marksPerWindow = 32
 )
 
@@ -29,7 +30,7 @@ type Mark struct {
 	Height uint64
 	// Refs is the length of the log after that block.
 	Refs uint64
-	// Edge is above the stamps of all instructions up to that block, except the postdated.
+	// Edge is later than the signing times of all instructions up to that block, except the postdated.
 	Edge int64
 }
 
@@ -42,10 +43,10 @@ func mayForget(parameters *genesis.Parameters, mark, newest Mark, now int64) boo
 		newest.Refs-mark.Refs >= uint64(parameters.RefsKept)
 }
 
-// Remembered is the part of the ref log that counts after a block: from one mark to the other.
+// Remembered is the part of the ref log that has not been forgotten after a block. It runs from one mark to the other.
 type Remembered struct{ Forgotten, Newest Mark }
 
-// TooOld reports whether a stamp is below the horizon, so that the ledger can't say what became of its instruction.
+// TooOld reports whether a signing time is before the horizon, so that the ledger can't say what became of its instruction.
 func (r Remembered) TooOld(stamp int64) bool { return stamp < r.Forgotten.Edge }
 
 // memory is what the ledger knows of refs, beside the log itself.
@@ -63,9 +64,10 @@ func (m *memory) lastMark() Mark {
 	return m.marks[len(m.marks)-1]
 }
 
-// moveWindow begins a block.
+// moveWindow is the first thing that a block does. It sets a new mark if one is due, forgets the refs
+// that are out of the window, and logs again the postdated refs whose time has come.
 func (x *execution) moveWindow() {
-	m, parameters, now := &x.memory, &x.agenda.Epoch.Parameters, x.block.Time
+	m, parameters, now := &x.memory, &x.amendments.Epoch.Parameters, x.block.Time
 	window, last := int64(parameters.RefWindow), m.lastMark()
 	if window > 0 && m.Newest.Edge-last.Edge > window/marksPerWindow && m.Newest.Refs-last.Refs >= uint64(parameters.RefsKept)/marksPerWindow {
 		m.marks = append(slices.Clip(m.marks), m.Newest)

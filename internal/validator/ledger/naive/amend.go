@@ -13,8 +13,8 @@ import (
 
 const day = 24 * 60 * 60 * 1000
 
-// Agenda is the amendments and what has come of them. Package epoch says what each does to an epoch.
-type Agenda struct {
+// PendingAmendments is the amendments and what has come of them. Package epoch says what each does to an epoch.
+type PendingAmendments struct {
 	// Scheme checks signatures. It is BLS unless it is replaced at height 0.
 	Scheme chain.Scheme
 	Epoch  *epoch.Epoch
@@ -71,11 +71,11 @@ func without(amendments, unwanted []*epoch.Amendment) []*epoch.Amendment {
 	return only(amendments, func(amendment *epoch.Amendment) bool { return !slices.Contains(unwanted, amendment) })
 }
 
-func (a *Agenda) inTrack(wanted int) []*epoch.Amendment {
+func (a *PendingAmendments) inTrack(wanted int) []*epoch.Amendment {
 	return only(a.Waiting, func(amendment *epoch.Amendment) bool { return track(amendment) == wanted })
 }
 
-func (a *Agenda) base() *epoch.Epoch {
+func (a *PendingAmendments) base() *epoch.Epoch {
 	if a.started {
 		return a.Next
 	}
@@ -85,12 +85,12 @@ func (a *Agenda) base() *epoch.Epoch {
 // Before returns the same state, told what the next block's header starts or retires.
 func (n *Ledger) Before(starts uint32, retires bool) *Ledger {
 	told := *n
-	told.Agenda.starts, told.Agenda.retires = starts, retires
+	told.Amendments.starts, told.Amendments.retires = starts, retires
 	return &told
 }
 
 func (n *Ledger) followHeader(now int64) {
-	a := &n.Agenda
+	a := &n.Amendments
 	a.fullAt, a.replacedAt, a.checks = maps.Clone(a.fullAt), maps.Clone(a.replacedAt), map[bool]int{}
 	if a.retires && a.started {
 		a.replacedAt[uint64(a.Next.Number)] = now
@@ -106,7 +106,7 @@ func (n *Ledger) followHeader(now int64) {
 	a.starts, a.retires = 0, false
 }
 
-func (a *Agenda) mayPetition(in instruction.Instruction) bool {
+func (a *PendingAmendments) mayPetition(in instruction.Instruction) bool {
 	for index, validator := range a.base().Validators {
 		if in.By == instruction.ValidatorSender(uint32(index)) {
 			return validator.NetworkKey == genesis.Key(in.Key)
@@ -116,7 +116,7 @@ func (a *Agenda) mayPetition(in instruction.Instruction) bool {
 }
 
 func (n *Ledger) amend(in instruction.Instruction, now int64) instruction.Outcome {
-	a, anyone := &n.Agenda, in.By == instruction.Anyone
+	a, anyone := &n.Amendments, in.By == instruction.Anyone
 	amendment, err := epoch.DecodeAmendment([]byte(in.Amendment))
 	if a.fullAt[in.By]-now > 7*day {
 		return instruction.LimitReached
@@ -148,28 +148,28 @@ func (n *Ledger) screen(sender uint64, amendment *epoch.Amendment) instruction.O
 	var refused, noRoom, keyTaken bool
 	switch terms := amendment.Terms.(type) {
 	case *epoch.Convict:
-		culprit, validators := int(terms.Evidence.First.Signer), n.Agenda.base().Validators
+		culprit, validators := int(terms.Evidence.First.Signer), n.Amendments.base().Validators
 		refused = culprit < len(validators) && validators[culprit].Convicted
-		for _, other := range only(n.Agenda.Waiting, convicts) {
+		for _, other := range only(n.Amendments.Waiting, convicts) {
 			refused = refused || int(other.Terms.(*epoch.Convict).Evidence.First.Signer) == culprit
 		}
 	case *epoch.RotateKeys:
 		refused = sender != instruction.ValidatorSender(uint32(terms.Validator))
-		for _, waiting := range n.Agenda.Waiting {
+		for _, waiting := range n.Amendments.Waiting {
 			other, rotates := waiting.Terms.(*epoch.RotateKeys)
 			noRoom = noRoom || rotates && other.Validator == terms.Validator
 			keyTaken = keyTaken || rotates && (other.VoteKey == terms.VoteKey || other.NetworkKey == terms.NetworkKey)
 		}
 	case *epoch.ReplaceOperatorKey:
 		refused = sender != terms.Member || n.Members[sender].Key != instruction.Key(terms.Key)
-		for _, waiting := range n.Agenda.Waiting {
+		for _, waiting := range n.Amendments.Waiting {
 			other, replaces := waiting.Terms.(*epoch.ReplaceOperatorKey)
 			noRoom = noRoom || replaces && other.Member == sender
 		}
 	default:
-		refused = instruction.IsPetitioner(sender) || amendment.Serial <= n.Agenda.serials[track(amendment)] || newcomers(amendment) > 32
-		noRoom = len(n.Agenda.inTrack(track(amendment))) == map[int]int{table: 16, upgrade: 1}[track(amendment)] ||
-			track(amendment) == table && newcomers(n.Agenda.Waiting...)+newcomers(amendment) > 32
+		refused = instruction.IsPetitioner(sender) || amendment.Serial <= n.Amendments.serials[track(amendment)] || newcomers(amendment) > 32
+		noRoom = len(n.Amendments.inTrack(track(amendment))) == map[int]int{table: 16, upgrade: 1}[track(amendment)] ||
+			track(amendment) == table && newcomers(n.Amendments.Waiting...)+newcomers(amendment) > 32
 		keyTaken = !n.inGoodStanding(amendment)
 	}
 	switch {
@@ -187,7 +187,7 @@ func (n *Ledger) inGoodStanding(amendment *epoch.Amendment) bool {
 		return known && !member.Suspended && member.Key == instruction.Key(key)
 	}
 	for _, approval := range amendment.Approvals {
-		if operator, _ := n.Agenda.base().Operator(approval.Member); !good(approval.Member, operator.Key) {
+		if operator, _ := n.Amendments.base().Operator(approval.Member); !good(approval.Member, operator.Key) {
 			return false
 		}
 	}
@@ -195,7 +195,7 @@ func (n *Ledger) inGoodStanding(amendment *epoch.Amendment) bool {
 	return !appoints || !slices.ContainsFunc(terms.Operators, func(operator epoch.Operator) bool { return !good(operator.Member, operator.Key) })
 }
 
-func (a *Agenda) passes(amendment *epoch.Amendment, now int64) bool {
+func (a *PendingAmendments) passes(amendment *epoch.Amendment, now int64) bool {
 	draft := a.base().Draft(a.Scheme, a.number+1)
 	for _, earlier := range a.inTrack(table) {
 		if track(amendment) == table {
@@ -214,7 +214,7 @@ func (a *Agenda) passes(amendment *epoch.Amendment, now int64) bool {
 	return staleSince == 0 || staleSince > a.Epoch.Number || replaced && now < replacedAt+day
 }
 
-func (a *Agenda) retract(serial uint64) instruction.Outcome {
+func (a *PendingAmendments) retract(serial uint64) instruction.Outcome {
 	named := only(a.Waiting, func(amendment *epoch.Amendment) bool {
 		return track(amendment) != own && amendment.Serial == serial || track(amendment) == own && !convicts(amendment) && serial == 0
 	})
@@ -225,7 +225,7 @@ func (a *Agenda) retract(serial uint64) instruction.Outcome {
 	return instruction.Settled
 }
 
-func (a *Agenda) retractApprovedBy(member uint64) {
+func (a *PendingAmendments) retractApprovedBy(member uint64) {
 	for _, amendment := range append(a.inTrack(table), a.inTrack(upgrade)...) {
 		if slices.ContainsFunc(amendment.Approvals, func(approval epoch.Approval) bool { return approval.Member == member }) {
 			a.withdraw([]*epoch.Amendment{amendment})
@@ -233,14 +233,14 @@ func (a *Agenda) retractApprovedBy(member uint64) {
 	}
 }
 
-func (a *Agenda) withdraw(named []*epoch.Amendment) {
+func (a *PendingAmendments) withdraw(named []*epoch.Amendment) {
 	a.Waiting = without(a.Waiting, named)
 	if len(without(a.change, named)) < len(a.change) {
 		a.Next, a.change = nil, nil
 	}
 }
 
-func (a *Agenda) propose() {
+func (a *PendingAmendments) propose() {
 	a.age++
 	turn := map[int]int{table: 60, own: 60, upgrade: 12}[a.track]
 	if a.started || len(a.Waiting) == len(a.change) || a.Next != nil && a.age < turn {

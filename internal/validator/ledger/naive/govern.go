@@ -24,7 +24,7 @@ func (n *Ledger) govern(in instruction.Instruction, now int64) instruction.Outco
 	case instruction.Amend, instruction.Petition:
 		return n.amend(in, now)
 	case instruction.Retract:
-		return n.Agenda.retract(in.Serial)
+		return n.Amendments.retract(in.Serial)
 	case instruction.Appoint, instruction.Dismiss, instruction.Assign:
 		return n.changeOffices(in)
 	case instruction.AnnounceKey:
@@ -49,7 +49,7 @@ func (n *Ledger) govern(in instruction.Instruction, now int64) instruction.Outco
 		outcome := n.giveKey(in.By, in.Key)
 		if outcome == instruction.Settled && in.Kind == instruction.RevokeKey {
 			n.disownAllOf(in.By)
-			n.Agenda.retractApprovedBy(in.By)
+			n.Amendments.retractApprovedBy(in.By)
 		}
 		return outcome
 	}

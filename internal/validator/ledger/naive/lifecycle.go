@@ -22,11 +22,11 @@ type lifecycle struct {
 	// trades are oldest first.
 	trades []*trade
 	// Members take turns in the order of their admission, and accounts in that of their opening.
-	admitted []uint64
-	opened   []instruction.Account
-	credited map[position]bool
-	revokers map[uint64]bool
-	stirred  bool
+	admitted          []uint64
+	opened            []instruction.Account
+	credited          map[position]bool
+	revokers          map[uint64]bool
+	changedSinceSweep bool
 	// arriving names the instruction that is being carried out.
 	arriving  name
 	lastCycle int64
@@ -277,7 +277,7 @@ func (n *Ledger) report(t *trade, outcome instruction.Outcome, moved instruction
 		}
 	}
 	if !outcome.Ended() {
-		n.stirred = n.stirred || t.isShort()
+		n.changedSinceSweep = n.changedSinceSweep || t.isShort()
 		return
 	}
 	n.remove(t)

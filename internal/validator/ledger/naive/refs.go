@@ -14,7 +14,7 @@ type refs struct {
 	log            []entry
 	forgotten, now mark
 	marks          []mark
-	// postdated has the stamp until which each entry is kept.
+	// postdated has the signing time until which each entry is kept.
 	postdated map[entry]int64
 }
 
@@ -66,7 +66,7 @@ func (r refs) after(now int64, parameters genesis.Parameters) refs {
 	return r
 }
 
-// TooOld reports whether an instruction with this stamp can no longer get an outcome.
+// TooOld reports whether an instruction with this signing time can no longer get an outcome.
 func (n *Ledger) TooOld(stamp int64) bool { return stamp < n.refs.forgotten.edge }
 
 // take gives an instruction its leaf, if it is to have one.

@@ -56,7 +56,7 @@ func (n *Ledger) noting(change func()) {
 	change()
 	for at, quantity := range n.positions {
 		if quantity > before[at] {
-			n.stirred = true
+			n.changedSinceSweep = true
 			if slices.Contains(lacked, at) {
 				n.credited[at] = true
 			}
@@ -129,8 +129,8 @@ func (n *Ledger) cycle() {
 	for ; len(due) > 0 && due[0].priority() != instruction.Normal; due = due[1:] {
 		n.proceed(due[0])
 	}
-	if len(due) > 0 || n.stirred {
-		n.stirred = false
+	if len(due) > 0 || n.changedSinceSweep {
+		n.changedSinceSweep = false
 		n.net(append(n.where((*trade).isShort), due...))
 	}
 	for _, t := range due {

@@ -26,6 +26,8 @@ func (s *search) improve(budget int) {
 // stepsPerRetry keeps a few hopeless trades from spending what the others could use.
 const stepsPerRetry = 250_000
 
+// retry takes one dropped trade back, drops others to repair what that overdraws, and undoes it all
+// unless the set is now worth more.
 func (s *search) retry(number int32) {
 	before := s.value
 	s.kept = number

@@ -1,5 +1,6 @@
 // Package netting chooses waiting trades that can settle together although they can't settle one by one.
 //
+// If A owes B 100, B owes C 100 and C owes A 90, and A has 10, then none of them can pay first, but all three can at once.
 // A set of trades can settle if every position covers its net change. Finding the most valuable such
 // set is NP-hard, and every relay must find the same one in a fraction of a block interval. So this is a
 // local search in whole numbers, which counts its own steps:
@@ -51,7 +52,8 @@ func Select(trades []Trade, balances []int64, budget int) []bool {
 	return s.taken
 }
 
-// admissible returns the trades with which no position's turnover can overflow, by priority.
+// admissible returns the trades that the search may take, by priority. It leaves out any that would take a
+// position's balance plus all its debits and credits beyond an int64. So no subset can overflow, in any order.
 func admissible(trades []Trade, balances []int64) (admitted []int32) {
 	turnover := slices.Clone(balances)
 	fits := func(leg Leg) bool {

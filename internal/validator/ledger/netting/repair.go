@@ -5,8 +5,9 @@ import "math/bits"
 // candidates is how many of a position's trades are compared for each one that is dropped. More choose no better.
 const candidates = 24
 
-// repairAll drops trades until nothing is overdrawn. Each position gets steps in proportion to its trades, so members
-// who build a puzzle spend only their own. A position that has run out drops its least urgent trades without looking.
+// repairAll drops trades until nothing is overdrawn. Each position gets steps in proportion to its
+// trades, so members who contrive a hard case among themselves spend only their own steps. A position
+// that has run out drops its least urgent trades without comparing them.
 func (s *search) repairAll(budget int) {
 	var overdrawn worklist
 	allowance := make([]int, len(s.net))
@@ -78,8 +79,8 @@ type trial struct {
 	loss, relief int64
 }
 
-// cheapestDrop returns the trade that an overdrawn position had best give up, or none if the steps run out first.
-// It goes round the position's trades from the least urgent, and carries on next time from where it stopped.
+// cheapestDrop returns the trade whose dropping loses the least value for each unit of the overdraft that it removes, or none if the
+// steps run out first. It goes round the position's trades from the least urgent, and carries on next time from where it stopped.
 func (s *search) cheapestDrop(overdrawn int32) int32 {
 	best, at := trial{trade: none}, &s.positions[overdrawn]
 	for seen, tried := 0, 0; seen < len(at.debits) && tried < candidates && !s.exhausted(); seen++ {
@@ -129,7 +130,8 @@ func (s *search) dropWithDependants(number int32) bool {
 	return true
 }
 
-// bestFit returns the smallest delivery that covers a quantity, or else the largest, among those that are taken or those that are not.
+// bestFit returns the smallest delivery that covers a quantity, or the largest if none does. It looks
+// only at trades that are in the set if taken is true, and only at dropped ones if it is false.
 func (s *search) bestFit(among []int32, taken bool, needed int64) int32 {
 	if s.exhausted() || len(among) > s.steps {
 		s.steps = min(s.steps, 0)

@@ -10,14 +10,16 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
 
-// Amendments that have been accepted wait on the agenda, and the ledger makes changes of them,
-// one at a time. It only proposes: consensus starts a change once enough stake is ready for
-// it, ends it after a joint seal, and says both in headers.
+// Amendments that have been accepted are pending until the ledger makes changes of them, one change at a time. It only
+// proposes: consensus starts a change once enough stake is ready for it, ends it after a joint seal, and says both in headers.
 //
-// A change may never be ready. The stake that it names may be absent, or an upgrade may be
-// days ahead of the builds. That must not keep a validator from replacing a leaked key. So
-// amendments wait in three tracks, a change takes from one track only, and one that has had its
-// turn gives way to whatever else is waiting. It comes back later under a new number.
+// A change may never be ready. The stake that it names may be absent, or an upgrade may be days ahead of the builds. That
+// must not keep a validator from replacing a leaked key. So amendments wait in three tracks, a change takes from one track
+// only, and one that has had its turn gives way to whatever else is waiting. It comes back later under a new number.
+//
+// For example, an upgrade is proposed at height 100, and too few validators have the build. A
+// validator asks for new keys at height 105. At height 112 the upgrade has had its 12 heights, so the
+// new keys are proposed in its place. Once that change is over, the upgrade is proposed again.
 
 // A track is the amendments that may share a change.
 type track uint8
@@ -43,10 +45,10 @@ var tracks = [trackCount]struct {
 }
 
 const (
-	// maxTableAmendments may wait. One that would make their change too large is refused.
+	// maxTableAmendments is how many amendments may wait in the table's track. One that would make their change too large is refused.
 	maxTableAmendments = 16
-	// Every validator checks a change at the same moment, and a leaf may have only an eighth of a core.
-	// maxOwnAmendments of two pairing checks each, or maxNewcomers of one, take that leaf half a second.
+	// These bound the time that checking one change takes. Every validator checks it at the same moment, and a small one may have only
+	// an eighth of a core. There, 16 amendments with two pairing checks each, or 32 new validators with one each, take half a second.
 	maxOwnAmendments, maxNewcomers = 16, 32
 )
 
@@ -90,8 +92,9 @@ func (s *Succession) base() *epoch.Epoch {
 	return s.Epoch
 }
 
-// agenda is shared between blocks, and so are its parts: a block replaces what it changes.
-type agenda struct {
+// pendingAmendments is the amendments that have been accepted and have not started, with the state of the change
+// that is made of them. It is shared between blocks, and so are its parts: a block replaces what it changes.
+type pendingAmendments struct {
 	*Succession
 	// waiting includes the amendments of a change until it starts.
 	waiting []*epoch.Amendment
@@ -101,20 +104,20 @@ type agenda struct {
 	since  uint64
 	// serials are the highest that each track has accepted, so that nobody can bring back what was retracted.
 	serials [trackCount]uint64
-	// spent says until when each sender has used up its tries: see spendTry.
+	// spent has, for each sender that has spent tries, the time at which it has them all back: see spendTry.
 	spent map[uint64]int64
-	// answerable says until when validators answer for the keys that each epoch replaced.
+	// answerable has, for each recent epoch, the time until which the keys that it replaced can still convict their validators.
 	answerable map[uint64]int64
 }
 
-// ownAgenda returns this block's own copy of the agenda, to be changed.
-func (x *execution) ownAgenda() *agenda {
-	if x.agenda == x.parent.agenda {
-		own := *x.agenda
+// ownPendingAmendments returns this block's own copy of the pending amendments, to be changed.
+func (x *execution) ownPendingAmendments() *pendingAmendments {
+	if x.amendments == x.parent.amendments {
+		own := *x.amendments
 		own.waiting, own.spent, own.answerable = slices.Clone(own.waiting), stillToCome(own.spent, x.block.Time), stillToCome(own.answerable, x.block.Time)
-		x.agenda = &own
+		x.amendments = &own
 	}
-	return x.agenda
+	return x.amendments
 }
 
 func stillToCome(times map[uint64]int64, now int64) map[uint64]int64 {
@@ -124,16 +127,17 @@ func stillToCome(times map[uint64]int64, now int64) map[uint64]int64 {
 	return kept
 }
 
-// followHeader comes before the block's instructions, so none of them can retract a change that it starts.
+// followHeader starts the proposed change, or retires the old table, if the block's header says so. It
+// comes before the block's instructions, so none of them can retract a change that this block starts.
 func (x *execution) followHeader() {
-	now := x.agenda.Succession
+	now := x.amendments.Succession
 	switch {
 	case x.block.Starts != 0 && now.Change != nil && now.Change.Number == x.block.Starts:
-		own := x.ownAgenda()
+		own := x.ownPendingAmendments()
 		own.Succession = &Succession{now.Epoch, now.Change, now.Next, true}
 		own.waiting = slices.DeleteFunc(own.waiting, own.isProposed)
 	case x.block.Retires && now.Started:
-		own := x.ownAgenda()
+		own := x.ownPendingAmendments()
 		own.Succession = &Succession{Epoch: now.Next}
 		own.answerable[uint64(now.Next.Number)] = x.block.Time + formerKeyLife.Milliseconds()
 		roles := &x.ownMembers().roles
@@ -145,11 +149,11 @@ func (x *execution) followHeader() {
 	}
 }
 
-func (a *agenda) isProposed(amendment *epoch.Amendment) bool {
+func (a *pendingAmendments) isProposed(amendment *epoch.Amendment) bool {
 	return a.Change != nil && slices.Contains(a.Change.Amendments, amendment)
 }
 
-// retract takes the operators' amendment with a serial off the agenda, or with serial 0 every replacement of a key.
+// retract withdraws the operators' pending amendment that has a serial. Serial 0 withdraws every pending replacement of a key.
 func (x *execution) retract(serial uint64) instruction.Outcome {
 	named := func(amendment *epoch.Amendment) bool {
 		if trackOf(amendment) == ownTrack {
@@ -163,7 +167,7 @@ func (x *execution) retract(serial uint64) instruction.Outcome {
 	return instruction.Settled
 }
 
-// retractApprovedBy takes the operators' amendments that a member has approved off the agenda.
+// retractApprovedBy withdraws the operators' pending amendments that a member has approved.
 func (x *execution) retractApprovedBy(member uint64) {
 	x.withdraw(func(amendment *epoch.Amendment) bool {
 		return trackOf(amendment) != ownTrack &&
@@ -171,12 +175,13 @@ func (x *execution) retractApprovedBy(member uint64) {
 	})
 }
 
-// withdraw takes some amendments that wait off the agenda, with any proposed change that has one. It reports whether there were any.
+// withdraw removes the pending amendments that are named, and drops the proposed change if it has one
+// of them and has not started. It reports whether any was named.
 func (x *execution) withdraw(named func(*epoch.Amendment) bool) bool {
-	if !slices.ContainsFunc(x.agenda.waiting, named) {
+	if !slices.ContainsFunc(x.amendments.waiting, named) {
 		return false
 	}
-	own := x.ownAgenda()
+	own := x.ownPendingAmendments()
 	own.waiting = slices.DeleteFunc(own.waiting, named)
 	if own.Change != nil && !own.Started && slices.ContainsFunc(own.Change.Amendments, named) {
 		own.Succession = &Succession{Epoch: own.Epoch}
@@ -189,12 +194,13 @@ func isEvidence(amendment *epoch.Amendment) bool {
 	return convicts
 }
 
-// proposeChange comes after the block's instructions.
+// proposeChange makes a change from the next track that has amendments waiting, if no change is
+// proposed or the proposed one has had its turn. It comes after the block's instructions.
 func (x *execution) proposeChange() {
-	if a := x.agenda; a.Started || len(a.waiting) == 0 || a.Change != nil && !a.hasHadItsTurn(x.height) {
+	if a := x.amendments; a.Started || len(a.waiting) == 0 || a.Change != nil && !a.hasHadItsTurn(x.height) {
 		return
 	}
-	own := x.ownAgenda()
+	own := x.ownPendingAmendments()
 	if own.Change != nil && own.track == ownTrack { // It may hold more than one change does.
 		own.waiting = append(slices.DeleteFunc(own.waiting, own.isProposed), own.Change.Amendments...)
 	}
@@ -209,17 +215,17 @@ func (x *execution) proposeChange() {
 	}
 }
 
-func (a *agenda) hasHadItsTurn(height uint64) bool {
+func (a *pendingAmendments) hasHadItsTurn(height uint64) bool {
 	return len(a.waiting) > len(a.Change.Amendments) && height >= a.since+tracks[a.track].turn
 }
 
-func (a *agenda) inTrack(wanted track) []*epoch.Amendment {
+func (a *pendingAmendments) inTrack(wanted track) []*epoch.Amendment {
 	return slices.DeleteFunc(slices.Clone(a.waiting), func(amendment *epoch.Amendment) bool { return trackOf(amendment) != wanted })
 }
 
 // draft makes a change of the present track, and drops the amendments that others have since
-// made impossible. Every leaf will check the change, so it must pass the very same checks here.
-func (a *agenda) draft(scheme chain.Scheme) *epoch.Draft {
+// made impossible. Every validator will check the change, so it must pass the very same checks here.
+func (a *pendingAmendments) draft(scheme chain.Scheme) *epoch.Draft {
 	draft, candidates := a.Epoch.Draft(scheme, a.number+1), a.inTrack(a.track)
 	// Evidence goes first, while the keys that signed it are still the culprit's.
 	evidence := slices.DeleteFunc(slices.Clone(candidates), func(amendment *epoch.Amendment) bool { return !isEvidence(amendment) })
@@ -239,7 +245,7 @@ func (a *agenda) draft(scheme chain.Scheme) *epoch.Draft {
 }
 
 // Succession returns the epoch, and the change to it that is proposed or running.
-func (m *Membership) Succession() *Succession { return m.agenda.Succession }
+func (m *Membership) Succession() *Succession { return m.amendments.Succession }
 
 // Governance is who governs as of a final block, and what is under way. Nothing in it may be changed.
 type Governance struct {
@@ -253,5 +259,5 @@ type Governance struct {
 
 // Governance returns who governs.
 func (m *Membership) Governance() Governance {
-	return Governance{m.height, m.agenda.Succession, m.agenda.waiting, m.members.roles, m.members.notices()}
+	return Governance{m.height, m.amendments.Succession, m.amendments.waiting, m.members.roles, m.members.notices()}
 }

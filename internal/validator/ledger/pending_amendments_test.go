@@ -59,7 +59,7 @@ func newCouncil(t *testing.T, validators validatorKey) *council {
 	c := &council{T: t, history: mapHistory{}, versions: map[uint64]uint64{}, made: map[genesis.Key]validatorKey{}, now: 1000}
 	c.Ledger = must.Get(Open(file, bytes.NewReader(opening), int64(len(opening))))
 	c.naive = naive.New(file, asNaive(holdings), naive.Limits(standardLimits))
-	c.Scheme, c.naive.Agenda.Scheme = standin.Scheme{}, standin.Scheme{}
+	c.Scheme, c.naive.Amendments.Scheme = standin.Scheme{}, standin.Scheme{}
 	for range validators {
 		c.newKey()
 	}
@@ -181,7 +181,7 @@ func (c *council) restart() {
 }
 
 func (c *council) compare() {
-	got, want := c.Membership().Succession(), c.naive.Agenda
+	got, want := c.Membership().Succession(), c.naive.Amendments
 	same := func(a, b *epoch.Amendment) bool { return bytes.Equal(a.Append(nil), b.Append(nil)) }
 	if got.Epoch.ID != want.Epoch.ID || got.ChangeHash() != (&Succession{Next: want.Next}).ChangeHash() || !slices.EqualFunc(c.Membership().Governance().Waiting, want.Waiting, same) {
 		c.Fatalf("got %+v with %d waiting, want %+v", got, len(c.Membership().Governance().Waiting), want)
@@ -218,7 +218,7 @@ func (c *council) complete() {
 	c.run(Block{Retires: true})
 }
 
-func (c *council) objection(in instruction.Instruction) string {
+func (c *council) rejection(in instruction.Instruction) string {
 	in = must.Get(instruction.DecodeBody(c.body(in)))
 	return fmt.Sprint(c.Membership().CheckParties(&in))
 }
@@ -244,12 +244,12 @@ func TestABadAmendmentGetsAClearErrorAndChangesNothing(t *testing.T) {
 		"only validator 1":     byAnother,
 		"is not signed":        c.accuse(1, c.signerOf(2), instruction.Anyone),
 	} {
-		if got := c.objection(in); !strings.Contains(got, reason) {
+		if got := c.rejection(in); !strings.Contains(got, reason) {
 			t.Errorf("the admission check says %q, and not %q", got, reason)
 		}
 		c.expect(instruction.AmendmentRefused, in)
 		if len(c.Membership().Governance().Waiting) > 0 || c.Membership().Succession().Change != nil {
-			t.Fatalf("%s: it is on the agenda", reason)
+			t.Fatalf("%s: it is pending", reason)
 		}
 	}
 	forged := c.rotate(1)
@@ -333,7 +333,7 @@ func TestOperatorsAddValidatorsInBoundedSteps(t *testing.T) {
 	c.expect(instruction.Settled, add(30))
 }
 
-func TestNobodyCanFloodTheAgenda(t *testing.T) {
+func TestNobodyCanFloodThePendingAmendments(t *testing.T) {
 	c := newCouncil(t, 4)
 	for range maxTries {
 		c.expect(instruction.Settled, c.rotate(0))
@@ -347,7 +347,7 @@ func TestNobodyCanFloodTheAgenda(t *testing.T) {
 		t.Error(got)
 	}
 	for asked := range admissionsPerBlock + 1 {
-		if got := c.objection(junk[0]); strings.Contains(got, "after the next block") != (asked == admissionsPerBlock) {
+		if got := c.rejection(junk[0]); strings.Contains(got, "after the next block") != (asked == admissionsPerBlock) {
 			t.Errorf("admission %d: %s", asked, got)
 		}
 	}
@@ -431,7 +431,7 @@ func TestAmendmentsAgreeWithTheNaiveLedger(t *testing.T) {
 			}
 			c.run(block, instructions...)
 			if random.IntN(25) == 0 {
-				c.idle(tracks[c.tip().agenda.track].turn)
+				c.idle(tracks[c.tip().amendments.track].turn)
 			}
 		}
 		if c.Membership().Succession().Epoch.Number == 0 {

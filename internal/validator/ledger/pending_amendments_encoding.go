@@ -15,7 +15,7 @@ const (
 	startedChange
 )
 
-func (e encoder) agenda(a *agenda) {
+func (e encoder) pendingAmendments(a *pendingAmendments) {
 	e.sized(a.Epoch.Append(nil))
 	e.number(len(a.waiting))
 	for _, amendment := range a.waiting {
@@ -51,8 +51,8 @@ func (e encoder) times(times map[uint64]int64) {
 	}
 }
 
-func (d *decoder) agenda() *agenda {
-	a := &agenda{Succession: &Succession{Epoch: decodeSized(d, epoch.Read)}}
+func (d *decoder) pendingAmendments() *pendingAmendments {
+	a := &pendingAmendments{Succession: &Succession{Epoch: decodeSized(d, epoch.Read)}}
 	for count := d.count(unlimited); count > 0 && d.err == nil; count-- {
 		amendment, err := epoch.DecodeAmendment(d.sized())
 		if err != nil {
@@ -82,7 +82,7 @@ func (d *decoder) agenda() *agenda {
 	return a
 }
 
-func (d *decoder) proposedChange(a *agenda) *epoch.Change {
+func (d *decoder) proposedChange(a *pendingAmendments) *epoch.Change {
 	change := &epoch.Change{Number: a.number, Base: a.Epoch.ID}
 	for count := d.count(epoch.MaxAmendments); count > 0; count-- {
 		place := d.number()
