@@ -122,7 +122,8 @@ type Listing struct {
 	locations []location
 }
 
-// Listing is for a reader that needs more than one part of a block. Each of the other calls reads that record again.
+// Listing returns a final block with its outcomes, and lets its batches be read. It reads the block's
+// record once, where Block, Outcomes and Batches would each read it again.
 func (s *Store) Listing(height uint64) (Listing, error) {
 	block, _, err := s.readBlock(height, 0, 0, anyBatch)
 	return Listing{block.FinalBlock, block.outcomes, s, block.locations}, err

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// minCheckpoints leaves one to fall back on, and to serve while the newest is not yet vouched for.
+	// minCheckpoints is the fewest that are kept. The older one is there in case the newest is damaged,
+	// and to serve to others until a final block has confirmed the newest one's hash.
 	minCheckpoints = 2
 
 	// A checkpoint's file is its contents in pages, then their length, each with a checksum.

@@ -9,11 +9,13 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// Batches and final blocks share one log, so that one sync covers both and a
-// block can point at batches that were written as they arrived. The log is cut
-// into numbered segments. Each begins with three records that sum up all that
-// went before, so that starting up reads only the last segment, and finding a
-// height needs no list of segments in memory.
+// Batches and final blocks share one log, so that one sync covers both and a block can point at batches that were written
+// as they arrived. The log is cut into numbered segments. Each begins with three records that sum up all that went before,
+// so that starting up reads only the last segment, and finding a height needs no list of segments in memory.
+//
+// For example, a batch is written near the end of segment 7, and the block that names it goes into segment
+// 8. Segment 8 then begins with a header that says that it needs segment 7, the offsets of segment 7's
+// blocks, and the place of that batch. Pruning keeps segment 7 for as long as it keeps that block.
 const (
 	kindHeader byte = iota + 1 // a segmentHeader
 	kindTable                  // the offsets of the previous segment's blocks
@@ -42,7 +44,7 @@ func readLocation(r *wire.Reader) location { return location{r.Uvarint(), int64(
 // A segmentHeader is the first record of a segment.
 type segmentHeader struct {
 	first uint64 // the height of its first block
-	start uint64 // the height after the last jump to a checkpoint, or 1
+	start uint64 // the height at which a snapshot sync last began the history afresh, or 1
 	needs uint64 // the oldest segment that this one or a later one may point into
 }
 
@@ -82,7 +84,7 @@ func decodeOffsets(data []byte) (offsets []int64, err error) {
 	return offsets, finish(r)
 }
 
-// A heldBatch can be found by its digest.
+// A heldBatch is one that the store can find by its digest, since it is not in a final block yet, or only recently.
 type heldBatch struct {
 	location
 	since uint64 // the final height when it was written, or that of the last block to name it

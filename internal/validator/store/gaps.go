@@ -27,7 +27,7 @@ const (
 // to read and can't, or has reason to doubt.
 type Gap struct{ First, Last uint64 }
 
-// gapList is kept in a file, so that a restart doesn't make the store look whole.
+// A gapList is a set of heights, as ranges. It is kept in a file, so that a restart doesn't make the store look whole.
 type gapList struct {
 	name   string     // of the file
 	saving sync.Mutex // taken before mutex
@@ -116,8 +116,8 @@ func (s *Store) saveList(list *gapList) error {
 	return s.fail(disk.WriteFile(s.fs, filepath.Join(s.directory, list.name), record.Append(nil, kindGaps, contents)))
 }
 
-// loadGaps does without a file that is corrupt. Scrub then starts from the oldest
-// height and finds the gaps again, and every height is taken to lack its signatures.
+// loadGaps reads both lists, and gets by if either file is corrupt. Without the gaps, Scrub starts from the oldest
+// height and finds them again. Without the unsigned heights, every height is taken to lack its signatures.
 func (s *Store) loadGaps() error {
 	if err := s.loadList(&s.gaps); err != nil && !errors.Is(err, ErrCorrupt) {
 		return err

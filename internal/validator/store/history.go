@@ -14,8 +14,8 @@ const maxCachedTables = 8
 // made. No block has this offset, since a segment begins with its header.
 const lostBlock = 0
 
-// A blockTable locates the blocks of one segment. It answers for the heights
-// from first up to end, where the next segment begins, so for a gap there too.
+// A blockTable locates the blocks of one segment. It covers the heights from first up to end, where the next
+// segment begins. If the log skipped some of those, it has no offsets for them, and reports them as corrupt.
 type blockTable struct {
 	segment, first, end uint64
 	offsets             []int64
@@ -190,10 +190,9 @@ func (s *Store) prune(keepFrom uint64) error {
 	return err
 }
 
-// SkipTo moves the end of the log up, because the ledger has jumped to a checkpoint of
-// another validator's. The next block to be appended is the one after height. A store
-// that has blocks which are not due to be pruned keeps them, and is left with a gap.
-// So is any archive. Others begin their history afresh.
+// SkipTo moves the end of the log up, because a snapshot sync has taken the ledger to another relay's checkpoint. The
+// next block to be appended is the one after height. An archive keeps its blocks, and is left with a gap to repair. So
+// is a store whose blocks are not all due to be pruned. Any other drops them, and begins its history afresh.
 func (s *Store) SkipTo(height uint64) error {
 	if last := s.Height(); s.options.Archive || s.Oldest() <= last && last+s.options.KeepHeights > height {
 		return s.LeaveGapTo(height)
@@ -218,8 +217,8 @@ func (s *Store) skipTo(height uint64) error {
 	return nil
 }
 
-// LeaveGapTo moves the end of the log up to a height that it had reached before
-// it was damaged. The blocks that it has stay, and the others become a gap.
+// LeaveGapTo moves the end of the log up to a height, such as one that it had reached before it was
+// damaged. The blocks that it has stay, and the others become a gap.
 func (s *Store) LeaveGapTo(height uint64) error {
 	defer s.lockAll()()
 	if height < s.tail.height() {

@@ -48,14 +48,15 @@ func (s *Store) recoverTail(segments []uint64) error {
 		case segment == last && t.whole && len(t.damaged) == 0:
 			return s.resume(t)
 		case t.first != 0:
-			return s.succeed(t, last)
+			return s.continueAfterDamage(t, last)
 		}
 	}
 	return s.beginSegment(last+1, segmentHeader{first: 1, start: 1}, nil, nil)
 }
 
-// succeed begins a segment after the last one, to follow on from a damaged one.
-func (s *Store) succeed(damaged *tail, last uint64) error {
+// continueAfterDamage begins a new segment after the last file, which carries on from what is sound in
+// a damaged one. The blocks that were lost from the middle of that become gaps.
+func (s *Store) continueAfterDamage(damaged *tail, last uint64) error {
 	file, err := s.fs.Open(s.path(segmentFolder, damaged.segment))
 	if err != nil {
 		return err

@@ -54,7 +54,7 @@ type Options struct {
 	KeepCheckpoints int
 	// SegmentSize is about how large a file of the log grows. 0 means 16 MiB.
 	SegmentSize int64
-	// RefTableEntries, if not 0, is how few refs the index takes to write a run.
+	// RefTableEntries, if not 0, is how many refs the index gathers in memory before it writes a run. Tests make it small.
 	RefTableEntries int
 	// Seed is all of the store's randomness. It must be unpredictable to others.
 	Seed [32]byte
@@ -72,7 +72,7 @@ type Store struct {
 	// unsigned are the heights that an archive may have stored without desks' signatures.
 	unsigned gapList
 	random   *rand.Rand // guarded by mutex
-	// checkOutcomes is explained at CheckOutcomesWith.
+	// checkOutcomes tests each block that is read: see CheckOutcomesWith.
 	checkOutcomes func(final chain.FinalBlock, outcomes []byte) error
 
 	failOnce sync.Once
@@ -141,7 +141,7 @@ func (s *Store) open() (err error) {
 	if err := s.recoverLog(); err != nil {
 		return err
 	}
-	s.gaps.remove(Gap{s.Height() + 1, EndOfTime}) // Those are appended again.
+	s.gaps.remove(Gap{s.Height() + 1, EndOfTime}) // Heights beyond the log's end will be appended, not repaired.
 	s.unsigned.remove(Gap{s.Height() + 1, EndOfTime})
 	if err := errors.Join(s.pruneRepaired(), s.fs.MakeDirectory(s.folderPath(pieceFolder))); err != nil {
 		return err
@@ -200,7 +200,7 @@ func (s *Store) ArchivedRefs() *refindex.Index { return s.archivedRefs }
 // Refs returns the log of the refs that the ledger remembers, with its index.
 func (s *Store) Refs() *refindex.Index { return s.refs }
 
-// Err returns why Failed is closed, or nil.
+// Err returns why the store has failed or is closed, or nil if it can be used.
 func (s *Store) Err() error {
 	select {
 	case <-s.failed:
@@ -210,7 +210,7 @@ func (s *Store) Err() error {
 	}
 }
 
-// fail makes an error final. It passes nil through.
+// fail records an error as the store's failure, after which it writes nothing more. It does nothing with nil.
 func (s *Store) fail(err error) error {
 	if err == nil {
 		return nil

@@ -32,7 +32,8 @@ type tail struct {
 	blocks  []int64 // the offset of each height from first on
 	held    map[chain.Hash]heldBatch
 
-	// A scan finds out whether the three records that begin a segment are there, and where it is damaged.
+	// These are set by scanSegment. whole says that the header and the list of held batches were sound,
+	// and damaged has the offsets of the records that were not.
 	whole   bool
 	damaged []int64
 
@@ -141,7 +142,8 @@ func (s *Store) roll(h segmentHeader) error {
 	return s.fail(s.beginSegment(s.tail.segment+1, h, s.tail.blocks, s.tail.held))
 }
 
-// rollIfFull doesn't wait for a sync that is under way: the next caller will do it.
+// rollIfFull begins a new segment if the tail has reached its size. If a sync is under way it does
+// nothing rather than wait, and leaves that to the next caller.
 func (s *Store) rollIfFull() error {
 	if !s.syncing.TryLock() {
 		return nil

@@ -23,10 +23,10 @@ const (
 
 	// itemsPerStep take about 4 ms to merge.
 	itemsPerStep = 128 << 10
-	// creditPerEntry is how many items may be merged for each new entry. It is about
-	// three times as often as an entry is ever rewritten in a log of billions.
+	// creditPerEntry is how many items may be merged for each new entry. In a log of billions, merges
+	// rewrite an entry some 40 times in all, so this is about three times what they need to keep up.
 	creditPerEntry = 128
-	// maxCredit keeps a quiet spell from saving up more than about 0.1 s of merging.
+	// maxCredit keeps a time with nothing to merge from saving up more than about 0.1 s of merging.
 	maxCredit = 4 << 20
 
 	// Beyond these, Append compacts by itself, which bounds memory and the cost of a lookup.

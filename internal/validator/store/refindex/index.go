@@ -1,19 +1,15 @@
 // Package refindex finds refs among very many, in bounded memory.
 //
-// The truth is a log of entries in the order of their becoming final, which is
-// the same on every validator. All else is derived from it, and is rebuilt if
-// lost: a hash table over the newest entries, and files of sorted fingerprints,
-// called runs, over the older ones. Runs are merged, step by step, so that
-// there are few. Nearly every lookup is of a new ref, so all but the very
-// largest runs have a filter in memory that answers "no" without a read.
+// The truth is a log of entries in the order of their becoming final, which is the same on every validator. All else
+// is derived from it, and is rebuilt if lost: a hash table over the newest entries, and files of sorted fingerprints,
+// called runs, over the older ones. Runs are merged, step by step, so that there are few. Nearly every lookup is of a
+// new ref, so all but the very largest runs have a Bloom filter in memory that answers "no" without a read.
 //
-// The log's old end can be forgotten. Its files go at once, and the runs shed their
-// forgotten items when they are next merged.
+// The log's old end can be forgotten. Its files go at once, and the runs shed their forgotten items when they are next merged.
 //
-// Appends are not synced: after a crash the caller rewinds to its checkpoint
-// and appends the same entries again. Rewinding only hides entries, and
-// appending what is already there only uncovers it, so a restart rebuilds
-// nothing.
+// Appends are not synced: after a crash the caller seeks back to its checkpoint, executes the later blocks again, and so
+// appends the same entries again. Say that the log has 1,000 entries and the checkpoint counts 900. Seek(900) only hides
+// the last 100 from lookups, and Append uncovers each one that it finds already there. So a restart rebuilds nothing.
 package refindex
 
 import (
@@ -72,9 +68,9 @@ type Index struct {
 	// The three locks are taken in this order.
 	access  sync.RWMutex // held by lookups and appends, never by Compact
 	visible uint64       // the number of the next entry
-	// astray is set while that number is outside the log.
-	astray bool
-	salt   salt
+	// outsideLog is set while visible is a number that the log neither holds nor ends at: see Seek.
+	outsideLog bool
+	salt       salt
 
 	compacting sync.Mutex // held for a step; runs and merges change only with this and layout
 
@@ -86,8 +82,8 @@ type Index struct {
 	due    atomic.Bool
 }
 
-// Open opens or creates the index in a directory. What was found corrupt is gone
-// at the next Open: a run is rebuilt, and the log is shorter, with its end set aside.
+// Open opens or creates the index in a directory. It mends what an earlier process found corrupt: a run
+// is rebuilt from the log, and a log has been cut at the damage, with the rest set aside (see aside.go).
 func Open(files disk.FS, directory string, options Options) (*Index, error) {
 	// Validators that share a machine should not all write a run at the same height.
 	tableEntries := cmp.Or(min(options.TableEntries, maxTableEntries), maxTableEntries-options.Random.IntN(maxTableEntries/4))
@@ -246,7 +242,7 @@ func (x *Index) Holds(first, end uint64) bool {
 func (x *Index) Seek(next uint64) {
 	x.access.Lock()
 	defer x.access.Unlock()
-	x.visible, x.astray = next, next < x.log.first() || next > x.log.end()
+	x.visible, x.outsideLog = next, next < x.log.first() || next > x.log.end()
 }
 
 // Forget gives back the space of the entries below a number, a file at a time.
@@ -282,7 +278,7 @@ func (x *Index) Append(entries []Entry) error {
 	if err := x.Err(); err != nil || len(entries) == 0 {
 		return err
 	}
-	if x.astray {
+	if x.outsideLog {
 		if err := x.beginAfresh(); err != nil {
 			return x.fail(err)
 		}
@@ -307,12 +303,12 @@ func (x *Index) beginAfresh() error {
 	if err := x.log.beginAfresh(x.visible); err != nil {
 		return err
 	}
-	x.astray = false
+	x.outsideLog = false
 	return x.load()
 }
 
-// uncover returns those of the entries that the log doesn't already hold,
-// hidden. If it holds others in their place, it sets those aside.
+// uncover compares entries that are being appended with the hidden ones in their places, and returns those
+// that still have to be written. If a hidden entry differs, the log is cut there and the rest set aside.
 func (x *Index) uncover(entries []Entry) (fresh []Entry, err error) {
 	overlap := int(min(x.log.end()-x.visible, uint64(len(entries))))
 	hidden, err := x.log.read(nil, x.visible, overlap)
@@ -377,7 +373,7 @@ func (x *Index) Read(first uint64, count int) ([]Entry, error) {
 }
 
 func (x *Index) checkHeld(first, end uint64) error {
-	if !x.astray && x.log.end() < x.visible {
+	if !x.outsideLog && x.log.end() < x.visible {
 		return x.fail(fmt.Errorf("the log has been cut short: %w", record.ErrCorrupt))
 	}
 	if first > end || end > x.visible || !x.Holds(first, end) {
@@ -398,7 +394,7 @@ func (x *Index) read(empty []Entry, first uint64, count int) ([]Entry, error) {
 	return nil, failure
 }
 
-// checkRun handles an error in reading a run.
+// checkRun fails the index if reading a run gave an error. It removes a corrupt run, so that the next Open rebuilds it.
 func (x *Index) checkRun(r *run, err error) error {
 	if errors.Is(err, record.ErrCorrupt) {
 		err = errors.Join(err, x.fs.Remove(x.pathOf(r.span)), x.fs.SyncDirectory(x.directory))

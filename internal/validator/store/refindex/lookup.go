@@ -80,7 +80,8 @@ func (s *search) run() error {
 		}
 	}
 	for _, r := range slices.Backward(s.index.runs) {
-		// A replay looks up just the entries that are hidden, so in their runs each would cost a read.
+		// Runs outside the span are skipped unread. After a restart the ledger looks up the very refs that are
+		// hidden, and each would pass its run's filter and cost a read.
 		if r.first >= s.among.end || r.end <= s.among.first {
 			continue
 		}

@@ -7,6 +7,10 @@
 // of records ever written is appended and synced there. A log that holds fewer
 // than the last mark says is corrupt. Anything unsound beyond the mark was
 // never relied on, and is cut off.
+//
+// Say that the log has 41 sound records and then a broken one. If the last mark is 41, the power
+// failed while the 42nd was being written, and its vote was never sent. If the mark is 42, the
+// vote may have been sent, and the validator no longer knows what it was.
 package signing
 
 import (
@@ -238,8 +242,8 @@ func appendDurably(file disk.File, data []byte) error {
 	return file.Sync()
 }
 
-// begin replaces a missing or corrupt log. The old log goes first, or the new
-// marks could vouch for what is left of it.
+// begin replaces a missing or corrupt log. The old log is removed first. Otherwise a crash could leave
+// it beside the new marks, whose low count would make it look intact.
 func (l *Log) begin() error {
 	if err := l.fs.Remove(l.logPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
