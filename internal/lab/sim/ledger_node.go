@@ -175,7 +175,7 @@ func (p *process) openLedger(notices []messages.Notice) {
 		Files: p.disk, Data: ledgerDirectory, Opening: openingPath, Store: p.storeOptions, Limits: w.limits,
 		Mistakes:  next.Flawed(func() workload.Flaw { return p.flaw }),
 		Transport: around.Transport, Jobs: around.Jobs, WrapHost: around.WrapHost, NewVerifier: around.NewVerifier,
-		Report: func(report messages.Report) { p.report(reports, report) }, Audience: ledgerAudience{p}, Log: p.logger(),
+		Report: func(report messages.Report) { p.report(reports, report) }, Listener: ledgerListener{p}, Log: p.logger(),
 	}
 	if p.withoutOpening {
 		config.Opening = ""
@@ -204,12 +204,12 @@ func (p *process) report(on *socket[messages.Report], report messages.Report) {
 	})
 }
 
-// ledgerAudience implements ledgernode.Audience.
-type ledgerAudience struct{ *process }
+// ledgerListener implements ledgernode.Listener.
+type ledgerListener struct{ *process }
 
-func (ledgerAudience) Executed(time.Duration) {}
+func (ledgerListener) Executed(time.Duration) {}
 
-func (a ledgerAudience) Finalized(final ledgernode.Final) {
+func (a ledgerListener) Finalized(final ledgernode.Final) {
 	w, p := a.world, a.process
 	p.Finalized(final.FinalBlock, final.Present)
 	if w.play != nil { // The naive ledger is too slow for the real rate, and the desks there use the API.

@@ -81,7 +81,7 @@ func (e *Engine) carryOut(now time.Time, effects overlay.Effects) {
 	e.send(now, effects.SendAfterSave)
 	e.tell(now, effects.NotifyAfterSave...)
 	for _, header := range effects.Attested {
-		e.afterSaves(now, func(time.Time) { e.config.Audience.Attested(header) })
+		e.afterSaves(now, func(time.Time) { e.config.Listener.Attested(header) })
 		e.tell(now, link.Attested{Header: header})
 	}
 	for _, final := range effects.Final {
@@ -126,7 +126,7 @@ func (e *Engine) announce(final chain.FinalBlock) {
 	e.config.Log.Debug("final", "height", final.Height, "iteration", final.Iteration)
 	present, height := e.router.Presence()
 	e.tellRollCall(present, height)
-	e.config.Audience.Finalized(final, present)
+	e.config.Listener.Finalized(final, present)
 }
 
 // noteStatus passes on what has changed in the status of consensus.
@@ -142,7 +142,7 @@ func (e *Engine) noteStatus(now time.Time, status overlay.Status) {
 		e.tellOpening()
 	}
 	if status.Ratified == before.Ratified+1 && before.Connected && !chain.IsClosing(status.Ratified) {
-		c.Audience.Timed(Deciding, max(0, now.Sub(before.Opening)))
+		c.Listener.Timed(Deciding, max(0, now.Sub(before.Opening)))
 	}
 	if status.Stalled && !before.Stalled {
 		c.Log.Warn("stalled: no quorum", "height", status.Ratified+1)

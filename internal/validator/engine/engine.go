@@ -68,7 +68,7 @@ type Config struct {
 
 	Transport Transport
 	Jobs      job.Runner
-	Audience  Audience
+	Listener  Listener
 	Log       *slog.Logger
 
 	// Breach, if not nil, lets the simulator leave out a signing rule, to show that it is needed.

@@ -47,8 +47,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
-// An Audience hears what a ledger node has to tell its desks and its operator. It is called on the loop, so it must be quick.
-type Audience interface {
+// A Listener hears what a ledger node has to tell its desks and its operator. It is called on the loop, so it must be quick.
+type Listener interface {
 	// Attested says that this very block has an attestation.
 	Attested(chain.Header)
 	// Finalized says that a block is final, and on disk. Heights rise, and may skip.
@@ -92,7 +92,7 @@ type Config struct {
 	Report    func(link.Report)
 	Transport peer.Links
 	Jobs      job.Runner
-	Audience  Audience
+	Listener  Listener
 	Log       *slog.Logger
 
 	// WrapHost, if not nil, lets a test come between the follower and the blocks' contents.
@@ -247,7 +247,7 @@ func (n *Node) take(now time.Time, notice link.Notice) {
 	case link.Opening:
 		n.pool.NextOpening(now, notice.At, notice.Proposer)
 	case link.Attested:
-		n.config.Audience.Attested(notice.Header)
+		n.config.Listener.Attested(notice.Header)
 	case link.RollCall:
 		n.rollCall = notice
 	case link.Caught:

@@ -23,11 +23,11 @@ type ledgerProcess struct {
 }
 
 // settings leave out where the node's blocks come from.
-func (l *ledgerProcess) settings(audience ledgernode.Audience) ledgernode.Config {
+func (l *ledgerProcess) settings(listener ledgernode.Listener) ledgernode.Config {
 	settings := ledgernode.Config{
 		History: l.history, Versions: l.Versions, Files: l.FS, Data: l.data, Opening: l.Home.Paths.Opening,
 		Store: store.Options{Archive: l.Home.History.Archive, KeepHeights: l.Home.History.KeepBlocks},
-		Jobs:  &l.loop.lanes, Audience: audience, Log: l.log, Mistakes: l.Mistakes,
+		Jobs:  &l.loop.lanes, Listener: listener, Log: l.log, Mistakes: l.Mistakes,
 	}
 	rand.Read(settings.Seed[:])
 	return settings
@@ -78,7 +78,7 @@ func (l *ledgerProcess) close() {
 	l.closeListeners(l.peerListener)
 }
 
-// Attested, Finalized and Executed implement ledgernode.Audience.
+// Attested, Finalized and Executed implement ledgernode.Listener.
 
 func (l *ledgerProcess) Attested(header chain.Header)     { l.attested(header) }
 func (l *ledgerProcess) Finalized(final ledgernode.Final) { l.finalized(final) }

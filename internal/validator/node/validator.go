@@ -86,7 +86,7 @@ func (v *validator) openEngine() error {
 	v.wire()
 	settings := engine.Config{
 		History: v.history, ReadKeys: v.readKeys, Self: v.self, Versions: v.Versions, Founders: founders, Join: v.Home.Peers.Join,
-		Files: v.FS, Data: v.data, Transport: &v.loop.outgoing, Jobs: &v.loop.lanes, Audience: v, Log: v.log,
+		Files: v.FS, Data: v.data, Transport: &v.loop.outgoing, Jobs: &v.loop.lanes, Listener: v, Log: v.log,
 	}
 	rand.Read(settings.Seed[:])
 	if v.engine, err = engine.Open(settings, v.Now); err != nil {
@@ -151,7 +151,7 @@ func (v *validator) Introduced(address string, answer []byte) {
 	v.loop.inTurn(func(time.Time) { v.engine.Introduced(address, answer) })
 }
 
-// Attested, Finalized, Voted and Timed implement engine.Audience.
+// Attested, Finalized, Voted and Timed implement engine.Listener.
 
 func (v *validator) Attested(header chain.Header) { v.attested(header) }
 

@@ -137,7 +137,7 @@ func sending(messages ...*v1.FollowResponse) feed {
 // A running observer has its ledger node on a loop, which runs each job at once.
 type running struct {
 	*ledgernode.Node
-	ledgernode.Audience
+	ledgernode.Listener
 	// shown is the highest height that it has announced.
 	shown atomic.Uint64
 	stop  func()
@@ -167,7 +167,7 @@ func (w *world) start(feeds ...tidewaterv1connect.FeedServiceHandler) *running {
 	config := observer.Config{
 		Ledger: ledgernode.Config{
 			History: w.History.Fork(), Versions: replica.Released(), Files: w.files, Data: "data", Opening: "opening",
-			Jobs: &r.jobs, Audience: r, Log: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
+			Jobs: &r.jobs, Listener: r, Log: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
 		},
 		OnLoop: r.onLoop, Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Permit: func() (access.Permit, error) { return access.Permit{}, nil },
 	}

@@ -7,8 +7,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// An Audience hears what a validator has to tell its operator. It is called on the loop, so it must be quick.
-type Audience interface {
+// A Listener hears what a validator has to tell its operator. It is called on the loop, so it must be quick.
+type Listener interface {
 	// Attested says that this very block has an attestation.
 	Attested(chain.Header)
 	// Finalized says that a block is final, and that its proof is on disk. Heights rise, and may skip.
