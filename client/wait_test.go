@@ -27,12 +27,12 @@ func BenchmarkWait(b *testing.B) {
 func measureWait(b *testing.B, copies int, fault apitest.Fault) {
 	const rate, seconds, interval = 1000, 12, 2 * time.Second
 	chain := apitest.Start(b, poolSize+1, allRelays)
-	chain.SpreadDelay = 200 * time.Millisecond
+	chain.ReplicationDelay = 200 * time.Millisecond
 	c := startClient(b, Options{Genesis: chain.Genesis, Nodes: nodesOf(chain)[1:], Copies: copies})
 	eventually(b, "the client is warm", func() bool { return len(c.workingRelays()) >= poolSize })
 	chain.Run(interval)
 	// The worst moment: what is sent next only just makes it into a block.
-	time.AfterFunc(3*interval-chain.SpreadDelay-100*time.Millisecond, func() {
+	time.AfterFunc(3*interval-chain.ReplicationDelay-100*time.Millisecond, func() {
 		busiestFirst := slices.SortedFunc(slices.Values(chain.Nodes[1:]), func(a, b *apitest.Node) int {
 			return cmp.Compare(b.Submitted.Load(), a.Submitted.Load())
 		})

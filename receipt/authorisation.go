@@ -111,9 +111,9 @@ func (v *Verifier) verifyAuthorisation(compact []byte) (*Authorisation, error) {
 	return a, nil
 }
 
-// proveKey returns the very version that a signer names, which must have come in by the given height. Any other
-// would let whoever stole an old key, or holds a later one, sign in its place. A founder's first key is the
-// one in the genesis file, whatever a receipt says: a table that has retired could sign an admission for it.
+// proveKey returns the key of exactly the version that a signer names, which must have come in by the given height. Accepting
+// another version would let whoever stole an old key, or holds a later one, sign in its place. A founder's first key is always taken
+// from the genesis file, and never from a receipt, since a table that has retired could sign a false admission for that member.
 func (v *Verifier) proveKey(signer instruction.Signature, keyReceipt []byte, height uint64) (instruction.Key, error) {
 	founders := v.network.Genesis.Members
 	at := slices.IndexFunc(founders, func(founder genesis.Member) bool { return founder.ID == signer.Member })
@@ -138,8 +138,9 @@ func (v *Verifier) proveKey(signer instruction.Signature, keyReceipt []byte, hei
 	return r.Instruction.Key, nil
 }
 
-// bringsIn reports whether an instruction that settled gave the signer's member that version of its key. One is enough for
-// any version, since a replacement settles only if it is signed with the current one, and a restoration only if it names the next.
+// bringsIn reports whether an instruction that settled gave the signer's member that version of its key.
+// One receipt proves any version, without those of the versions before it. That is because a replacement
+// settles only if it is signed with the current version, and a restoration only if it names the next.
 func bringsIn(in *instruction.Instruction, signer instruction.Signature) bool {
 	if signer.KeyVersion == 0 {
 		return in.Kind == instruction.Admit && in.Subject == signer.Member

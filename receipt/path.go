@@ -11,8 +11,8 @@ import (
 // maxPathLength allows for a billion leaves in a tree.
 const maxPathLength = 30
 
-// A path is a leaf's way up a Merkle tree. It records on which side each sibling lies rather than
-// the leaf's index and the tree's size, which a path does not prove: so no byte of it is left unchecked.
+// A path is a leaf's way up a Merkle tree: the siblings, and on which side each lies. It doesn't hold the leaf's index and the
+// tree's size, because several such pairs give the same sides. Anyone could then alter them, and the receipt would still verify.
 type path struct {
 	// sides are the leaf's index in a full tree as deep as the path.
 	sides    uint64

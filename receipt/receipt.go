@@ -24,8 +24,9 @@ import (
 const (
 	// MaxSize bounds a receipt in either form. A usual one has 1 to 5 KB.
 	MaxSize = 8 << 20
-	// maxStampAhead is a day more than the ledger allows, in milliseconds. A table that has retired can sign
-	// only old blocks, so this keeps it from forging the outcome of a new instruction.
+	// maxStampAhead is how far an instruction's signing time may be after its block's time, in milliseconds: a
+	// day more than the ledger allows. The stolen keys of a table that has retired can sign only blocks that
+	// are dated before its handover. So from 33 days later, they can't forge the outcome of a new instruction.
 	maxStampAhead = (instruction.MaxPostdatingDays + 1) * 24 * 60 * 60 * 1000
 	// magic opens the compact form, and tells it from JSON.
 	magic = "tidewater receipt 1\x00"
@@ -55,8 +56,8 @@ type Receipt struct {
 	Instruction instruction.Instruction
 	Outcome     instruction.Outcome
 	Progress    instruction.Progress
-	// Order sorts a block's receipts as they were executed. It has gaps: it is
-	// the way down the Merkle tree, which unlike an index the path does prove.
+	// Order sorts a block's receipts as they were executed, but has gaps. It is made from the turns that
+	// the Merkle path takes, which the path proves. It would not prove an index.
 	Order uint32
 
 	inclusion []byte

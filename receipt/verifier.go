@@ -25,8 +25,8 @@ type Verifier struct {
 	verdicts memo[proofName, *Block]
 }
 
-// A proofName has the hash of a whole proof, never that of its block: a forged proof of a block that is
-// known to be final must still fail. It has the verifier's epoch, since a handover can change a verdict.
+// A proofName is the key under which a verdict is remembered. It has the hash of the whole proof, never that of its block: a forged
+// proof of a block that is known to be final must still fail. It has the verifier's epoch, since a handover can change a verdict.
 type proofName struct {
 	hash  [sha256.Size]byte
 	epoch uint32

@@ -132,8 +132,8 @@ func submit(ctx context.Context, c *client.Client, in *instruction.Instruction, 
 	return c.SubmitForFirst(ctx, in, done)
 }
 
-// stampAhead stamps the next few windows of lines when the first of them is due. Stamping
-// the whole file at once would leave the last lines of a slow one too old to be carried out.
+// stampAhead gives the next few windows of lines their signing times, when the first of them is due. Doing
+// so for the whole file at once would leave the last lines of a slow one too old to be carried out.
 func stampAhead(ctx context.Context, lines []Line, next int, options Options) error {
 	atOnce := 8 * options.window()
 	if next%atOnce != 0 {

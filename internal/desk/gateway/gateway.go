@@ -36,7 +36,8 @@ const (
 	turnTimeout = 10 * time.Second
 	// statementRetry is the pause after nodes have failed to give a statement, which costs them a listing each time.
 	statementRetry = 5 * time.Second
-	// instructionLife is only a formality: the network's window on refs decides how late an instruction can get in.
+	// instructionLife is the time to an instruction's expiry. It is long enough never to matter: the
+	// network's window on refs decides how late an instruction can get in.
 	instructionLife = remembered
 	// remembered is how long a TxId is refused after its instruction has ended. It is T2S's three months.
 	remembered = 92 * 24 * time.Hour
@@ -164,8 +165,8 @@ func pause(ctx context.Context, length time.Duration) {
 	}
 }
 
-// turn returns the network's trouble, which a later turn may not have, and the disk's
-// error, after which what is in memory no longer matches the journal.
+// turn takes one turn. It returns two kinds of failure. trouble is the network's, which a later turn may not have.
+// err is the disk's, after which what is in memory no longer matches the journal, and the gateway must stop.
 func (g *Gateway) turn(ctx context.Context) (trouble, err error) {
 	asking, cancel := context.WithTimeout(ctx, turnTimeout)
 	defer cancel()
@@ -175,7 +176,8 @@ func (g *Gateway) turn(ctx context.Context) (trouble, err error) {
 	trouble = g.follow(asking)
 	g.collectAnswers()
 	g.writeStatements()
-	// Receipts that are still unread may be of the very TxIds in the inbox, if the state was set back.
+	// Messages wait until all receipts have been read. If the state has been restored from a backup, the
+	// unread receipts may be of the very TxIds that are in the inbox.
 	if trouble == nil && g.Progress.Cursor.Height > g.final.Height {
 		trouble, err = g.readMessages(asking)
 	}

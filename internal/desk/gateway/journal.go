@@ -114,7 +114,8 @@ func (j *journal) save(s *state) error {
 	return err
 }
 
-// canSkip spares the disk a line for every empty block.
+// canSkip reports whether nothing has changed but the cursor, and that by less than idleHeights. It
+// spares the disk a line for every empty block.
 func (j *journal) canSkip(s *state) bool {
 	idle := s.Progress
 	idle.Cursor = j.saved.Cursor

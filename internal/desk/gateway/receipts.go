@@ -106,7 +106,7 @@ func (g *Gateway) outcomeOf(id string) instruction.Outcome {
 	return 0
 }
 
-// report keeps the receipt of a settlement beside its confirmation, which by itself proves nothing.
+// report writes the replies for a trade's receipt. Beside a confirmation, which by itself proves nothing, it files the receipt too.
 func (g *Gateway) report(r *receipt.Receipt, e *entry, source *iso20022.Message) {
 	g.Log.Info(r.Outcome.String(), "ref", r.Instruction.Ref, "height", r.Height)
 	for _, reply := range g.desk.Report(g.underTxID(r), source, e.Outcome) {

@@ -23,8 +23,8 @@ type sending struct {
 	judgedAt uint64
 }
 
-// leadOfNodes is how many heights the nodes that turned an instruction away may have been ahead of us.
-// An earlier try, from before a crash, may be in one of those blocks.
+// leadOfNodes is how many more heights of the history the gateway reads before it believes a failure. The nodes that turned the
+// instruction away may have been that far ahead of it, and an earlier try, from before a crash, may be in one of those blocks.
 const leadOfNodes = 2
 
 type answer struct {
@@ -63,9 +63,9 @@ func (g *Gateway) submit(ctx context.Context, in *instruction.Instruction) *send
 	return s
 }
 
-// collectAnswers deals with what the member's history did not. That is the one source of
-// receipts, so that replies keep the ledger's order; but a rejection is in no block, and
-// a node can leave a receipt out of the history.
+// collectAnswers handles the client's answers to what the gateway has sent. Receipts normally come
+// from the member's history instead, so that replies keep the ledger's order. That leaves rejections,
+// which are in no block, and any receipt that a node has left out of the history.
 func (g *Gateway) collectAnswers() {
 	for _, e := range g.unanswered {
 		if e.sending == nil || e.answered() {
@@ -91,7 +91,8 @@ func (g *Gateway) collectAnswers() {
 	})
 }
 
-// turnedAway keeps the entry, since a node that holds the signed instruction may yet pass it on.
+// turnedAway reports a failure to the back office, or has the instruction sent again if the failure
+// may pass. It keeps the entry, since a node that holds the signed instruction may yet pass it on.
 func (g *Gateway) turnedAway(e *entry, err error) {
 	faults := explain(err)
 	if faults == nil {
@@ -105,7 +106,7 @@ func (g *Gateway) turnedAway(e *entry, err error) {
 	g.reject(arrival{Message: e.source(), label: e.Label}, e.Request, faults)
 }
 
-// explain is nil for a failure after which the instruction is to be sent again.
+// explain puts a failure in ISO 20022's terms. It returns nil for one after which the instruction is to be sent again.
 func explain(err error) iso20022.Faults {
 	rejection, rejected := errors.AsType[*client.RejectedError](err)
 	code := "OTHR"

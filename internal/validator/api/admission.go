@@ -30,8 +30,9 @@ type submission struct {
 	number  uint64
 }
 
-// keepsPlace reports whether an instruction is an empty one, which in a session only keeps a place.
-func (s submission) keepsPlace(encoded []byte) bool { return len(encoded) == 0 && s.session != nil }
+// isPlaceholder reports whether an instruction is an empty one in a session. A client that resends a
+// submission leaves those that have been answered empty, so that the others keep their indexes.
+func (s submission) isPlaceholder(encoded []byte) bool { return len(encoded) == 0 && s.session != nil }
 
 var (
 	errFull     = errors.New("too many instructions are pending")
@@ -44,7 +45,7 @@ func (s *Server) admit(ctx context.Context, sent submission) ([]arrival, error) 
 	if s.hasNoRoomFor(sent.encoded) { // before the signatures, which are most of the work
 		return nil, errFlooding
 	}
-	faults, err := s.check(ctx, slices.DeleteFunc(slices.Clone(sent.encoded), sent.keepsPlace))
+	faults, err := s.check(ctx, slices.DeleteFunc(slices.Clone(sent.encoded), sent.isPlaceholder))
 	if err != nil {
 		return nil, err
 	}
@@ -63,22 +64,22 @@ func (s *Server) admit(ctx context.Context, sent submission) ([]arrival, error) 
 		}
 	}
 	s.waiting.remove(answered)
-	spread := func() {
+	replicated := func() {
 		if sent.session != nil {
-			sent.session.notify(notice{spread: sent.number})
+			sent.session.notify(notice{replicated: sent.number})
 		}
 	}
 	if len(fresh) == 0 {
-		spread()
-	} else if err := s.backend.Pool.Submit(fresh, spread); err != nil {
+		replicated()
+	} else if err := s.backend.Pool.Submit(fresh, replicated); err != nil {
 		s.waiting.remove(watches)
 		return nil, err
 	}
 	return arrivals, nil
 }
 
-// hasNoRoomFor leaves out the instructions that have an outcome. A desk whose relay lags
-// asks another for the receipts, and must get them however much is waiting there.
+// hasNoRoomFor reports whether the pool would turn a submission away. It doesn't count the instructions that have an
+// outcome already: a desk whose relay lags asks another for the receipts, and must get them however much is waiting there.
 func (s *Server) hasNoRoomFor(encoded [][]byte) bool {
 	if !s.backend.Pool.Flooding(encoded) {
 		return false
@@ -90,10 +91,11 @@ func (s *Server) hasNoRoomFor(encoded [][]byte) bool {
 	return len(fresh) == len(encoded) || s.backend.Pool.Flooding(fresh)
 }
 
-// check is the ledger's admission check. It keeps its turn only for the signatures: every submission needs one,
-// and the rest may read an old block for each of a thousand retries, each time behind other readers.
+// check runs the admission check, and returns a fault or nil for each instruction. It holds one of the
+// few turns for checking only while it verifies signatures. The rest may wait for the disk, reading an
+// old block for each of a thousand retries, and would hold up every other submission.
 func (s *Server) check(ctx context.Context, encoded [][]byte) ([]error, error) {
-	release, err := s.awaitTurn(ctx)
+	release, err := s.awaitCheckingTurn(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +110,7 @@ func (s *Server) sortOut(sent submission, faults []error) ([]arrival, []*watch) 
 	height, now := s.backend.Ledger.Final().Height, s.backend.Now().UnixMilli()
 	arrivals, watches := make([]arrival, len(sent.encoded)), make([]*watch, 0, len(faults))
 	for i, encoded := range sent.encoded {
-		if sent.keepsPlace(encoded) {
+		if sent.isPlaceholder(encoded) {
 			continue
 		}
 		a, fault := &arrivals[i], faults[0]
@@ -116,7 +118,7 @@ func (s *Server) sortOut(sent submission, faults []error) ([]arrival, []*watch) 
 		if a.instruction.Parse(encoded) != nil {
 			a.instruction = instruction.Instruction{} // not even its ref is fit to repeat
 		}
-		if fault := byTheClock(&a.instruction, fault, now); fault != nil {
+		if fault := judgeSigningTime(&a.instruction, fault, now); fault != nil {
 			a.rejection = rejection(fault)
 			continue
 		}
@@ -127,9 +129,10 @@ func (s *Server) sortOut(sent submission, faults []error) ([]arrival, []*watch) 
 	return arrivals, watches
 }
 
-// byTheClock completes the ledger's verdict on a stamp. After a stall the chain's time may be behind for a
-// block or two, and a member's backlog then fills its quota of postdated refs through no fault of its own.
-func byTheClock(in *instruction.Instruction, fault error, now int64) error {
+// judgeSigningTime corrects the ledger's verdict on an instruction by this node's clock. It rejects one that is dated too far
+// ahead. And it lets in one that the ledger took for postdated, and over the quota, if it is on time by the clock. After a stall
+// of a minute the chain's time may be that far behind for a block or two, and a member's whole backlog would look postdated.
+func judgeSigningTime(in *instruction.Instruction, fault error, now int64) error {
 	chainIsBehind := errors.Is(fault, ledger.ErrTooManyPostdated) && in.Kind != instruction.Petition && in.Stamp <= now+ledger.MaxClockAllowance
 	if fault == nil || chainIsBehind {
 		return in.CheckPostdating(now)
@@ -157,7 +160,7 @@ func (s *Server) recall(a *arrival) bool {
 // Submit implements the schema. A signed instruction is its own authority to
 // see its receipt.
 func (s *Server) Submit(ctx context.Context, request *v1.SubmitRequest) (*v1.SubmitResponse, error) {
-	if err := cmp.Or(checkCount("instructions", len(request.Instructions)), s.serving()); err != nil {
+	if err := cmp.Or(checkCount("instructions", len(request.Instructions)), s.checkServing()); err != nil {
 		return nil, err
 	}
 	release, err := s.reserve(ctx, request.WaitMs, len(request.Instructions))

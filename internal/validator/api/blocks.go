@@ -112,7 +112,7 @@ func describe(stage v1.Stage, header *chain.Header) *v1.Block {
 // WatchBlocks implements the schema.
 func (s *Server) WatchBlocks(ctx context.Context, _ *v1.WatchBlocksRequest, stream *connect.ServerStream[v1.WatchBlocksResponse]) error {
 	// In this order, so that the first report is not stale and none after it is missed.
-	if err := s.current(); err != nil {
+	if err := s.checkCurrent(); err != nil {
 		return err
 	}
 	position := s.reports.end()
@@ -136,7 +136,7 @@ func (s *Server) WatchBlocks(ctx context.Context, _ *v1.WatchBlocksRequest, stre
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if err := s.current(); err != nil {
+		if err := s.checkCurrent(); err != nil {
 			return err
 		}
 	}
@@ -186,7 +186,7 @@ func (s *Server) ListBlocks(ctx context.Context, request *v1.ListBlocksRequest) 
 	if request.Limit > blocksPerPage {
 		return nil, invalid("limit", "must be at most %d", blocksPerPage)
 	}
-	if err := s.current(); err != nil {
+	if err := s.checkCurrent(); err != nil {
 		return nil, err
 	}
 	limit, final := uint64(max(request.Limit, 1)), s.backend.Ledger.Final().Height

@@ -29,7 +29,7 @@ func (s *Server) caller(ctx context.Context) (access.Token, error) {
 // authorise accepts only a member's current key, so replacing a stolen key
 // also ends what it could read.
 func (s *Server) authorise(token access.Token) error {
-	if err := s.current(); err != nil {
+	if err := s.checkCurrent(); err != nil {
 		return err
 	}
 	member, known := s.backend.Ledger.Member(token.Member)

@@ -51,17 +51,20 @@ func rejection(fault error) *v1.FieldError {
 
 func (s *Server) status() Status { return s.Qualify(s.backend.Status()) }
 
-// current fails unless the node is sure that what it says of the ledger is not stale.
-func (s *Server) current() error {
+// A node must never answer from a stale ledger, but answers differ in how much harm that could do. So each call makes
+// one of three checks, from the strictest down. A position or "this ref is unknown" is believed on the node's word, and
+// needs checkCurrent. A receipt is true however old the node's ledger is, and needs only checkServing or checkSettling.
+
+// checkCurrent fails unless the node is sure that what it says of the ledger is not stale.
+func (s *Server) checkCurrent() error {
 	if status := s.status(); status.Unsure && !status.Halted && status.Condition != CatchingUp {
 		return retryError(connect.CodeUnavailable, "this node has not seen the chain move since it started", catchUpPause)
 	}
-	return s.serving()
+	return s.checkServing()
 }
 
-// serving fails while the node is catching up. It is the weaker check, and is enough for
-// taking instructions and giving receipts, since a receipt can't be stale.
-func (s *Server) serving() error {
+// checkServing fails while the node is catching up, or has halted. It is enough for taking instructions and giving receipts.
+func (s *Server) checkServing() error {
 	switch status := s.status(); {
 	case status.Halted:
 		return retryError(connect.CodeUnavailable, status.Reason, catchUpPause)
@@ -71,13 +74,14 @@ func (s *Server) serving() error {
 	return nil
 }
 
-// settling is the weakest check, and is for Settle alone. After a stall the desks' backlog takes seconds
-// to check, and a relay that has nothing left to fetch would otherwise be idle until it may vote.
-func (s *Server) settling() error {
+// checkSettling is checkServing, but also passes a node that has every final block it knows of and is
+// only making sure that there are no more. It is for Settle alone. After a stall the desks' backlog
+// takes seconds to check, and such a relay would otherwise be idle until it may vote.
+func (s *Server) checkSettling() error {
 	if status := s.status(); status.Fetched && !status.Halted {
 		return nil
 	}
-	return s.serving()
+	return s.checkServing()
 }
 
 func checkCount(field string, count int) error {

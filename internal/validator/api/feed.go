@@ -80,12 +80,13 @@ func (s *Server) Follow(ctx context.Context, request *v1.FollowRequest, stream *
 	return err
 }
 
-// admitInTurn bounds the work on calls that are refused, which no member's budget pays for.
+// admitInTurn checks an observer's credential, in one of maxAdmitting slots. No member's budget pays
+// for a call that is refused, so the slots are what bounds the work on those.
 func (f *feed) admitInTurn() error {
 	if status := f.backend.Status(); status.Halted {
 		return connect.NewError(connect.CodeDataLoss, errors.New(status.Reason))
 	}
-	if err := f.serving(); err != nil {
+	if err := f.checkServing(); err != nil {
 		return err
 	}
 	turn := f.feeds.admitting.claim(connectionOf(f.ctx))
@@ -218,7 +219,7 @@ func (f *feed) sendBlock(height uint64) error {
 	return f.send(last)
 }
 
-// read pays for the time that it takes, since a little data can be slow to find.
+// read reads the disk, and charges the feed for the time that this took, since a little data can be slow to find.
 func (f *feed) read(height uint64, read func() error) error {
 	if err := f.feeds.reading.Acquire(f.ctx, 1); err != nil {
 		return err
@@ -233,7 +234,7 @@ func (f *feed) read(height uint64, read func() error) error {
 }
 
 func (f *feed) send(message *v1.FollowResponse) error {
-	if err := cmp.Or(f.pay(messageCost+proto.Size(message)), f.serving()); err != nil {
+	if err := cmp.Or(f.pay(messageCost+proto.Size(message)), f.checkServing()); err != nil {
 		return err
 	}
 	message.FinalHeight, message.StakePresent = f.backend.Ledger.Final().Height, f.backend.Status().StakePresent

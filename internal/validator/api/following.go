@@ -14,8 +14,8 @@ type follower struct {
 	slot    slot
 }
 
-// followers are bounded apart from the watches, so that open instructions can't keep new ones out.
-// A session that finds no room gets the newest step alone, and has to ask again.
+// followers are all the followers, by name. They have limits of their own, so that open instructions can't use up the
+// room for watches and keep new ones out. A session that finds no room gets the newest step alone, and has to ask again.
 type followers struct {
 	byName   map[name][]follower
 	bySender map[uint64]int
@@ -40,7 +40,7 @@ func (f *followers) add(of name, next follower) {
 // tell adds a leaf to the matches of those who follow its instruction.
 func (f *followers) tell(in *instruction.Instruction, outcome instruction.Outcome, leaf int, matches map[*session][]match) {
 	of := nameOf(in)
-	// Other copies under the ref have leaves of the same name.
+	// These two outcomes have the same name, but are of other instructions than the one that is open.
 	if len(f.byName[of]) == 0 || outcome == instruction.RefUsed || outcome == instruction.Expired {
 		return
 	}

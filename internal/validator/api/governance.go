@@ -13,7 +13,7 @@ import (
 
 // GetGovernance implements the schema. It is public, as a notice of a new key has to be.
 func (s *Server) GetGovernance(ctx context.Context, _ *v1.GetGovernanceRequest) (*v1.GetGovernanceResponse, error) {
-	if err := s.current(); err != nil {
+	if err := s.checkCurrent(); err != nil {
 		return nil, err
 	}
 	// The answer may have a megabyte, so it takes its turn with the listings. All who ask for it count as one member.

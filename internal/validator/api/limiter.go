@@ -23,7 +23,7 @@ import (
 type connection struct {
 	net.Conn
 	address netip.Prefix
-	// checking is shared by an address's connections: see Server.awaitTurn.
+	// checking is shared by an address's connections: see Server.awaitCheckingTurn.
 	checking *semaphore.Weighted
 	// counted is its share of the limit on connections.
 	counted *claim
@@ -92,7 +92,8 @@ func newLimiter(capacity int) *limiter {
 // claim returns an empty claim.
 func (l *limiter) claim(by *connection) *claim { return &claim{limiter: l, connection: by} }
 
-// grow fails if there is no room, and no other address has more than this one would.
+// grow adds to a claim. If there is no room, it takes some from an address that holds more than this
+// one would, and fails if there is none.
 func (c *claim) grow(amount int) bool {
 	l, address := c.limiter, c.connection.address
 	l.mutex.Lock()
@@ -193,14 +194,14 @@ func withConnection(ctx context.Context, socket net.Conn) context.Context {
 
 func connectionOf(ctx context.Context) *connection { return ctx.Value(connectionKey{}).(*connection) }
 
-// newCheckers leaves half of the cores to voting.
+// newCheckers returns the turns for checking signatures: one for every two cores, which leaves the other half to voting.
 func newCheckers() *semaphore.Weighted {
 	return semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1)))
 }
 
-// awaitTurn queues for checking signatures. An address's calls first queue among
+// awaitCheckingTurn queues for checking signatures. An address's calls first queue among
 // themselves, so a thousand submissions of forgeries delay a desk no more than a few.
-func (s *Server) awaitTurn(ctx context.Context) (release func(), err error) {
+func (s *Server) awaitCheckingTurn(ctx context.Context) (release func(), err error) {
 	own := connectionOf(ctx).checking
 	if err := own.Acquire(ctx, 1); err != nil {
 		return nil, err

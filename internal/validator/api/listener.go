@@ -143,7 +143,7 @@ func (c *call) Read(into []byte) (int, error) {
 	return read, err
 }
 
-// endRequest is for when one of a stream's many requests has been read in full.
+// endRequest resets the limits on size and time, once one of a stream's many requests has been read in full.
 func (c *call) endRequest() {
 	c.received = 0
 	c.SetReadDeadline(time.Time{})

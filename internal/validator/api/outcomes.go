@@ -51,7 +51,8 @@ func (s *Server) lookUp(of name, last *v1.InstructionStatus) (*v1.InstructionSta
 			status.Stage, status.Height = v1.Stage_STAGE_ATTESTED, header.Height
 		}
 	}
-	// If it is known, a new use of a forgotten ref may be on its way, and the old one is not what is asked for.
+	// Only a ref that is unknown so far is searched for among forgotten ones. If it is pending, that may
+	// be a new use of a forgotten ref, and the old use is not what is asked for.
 	place, final, searched, err := s.backend.Ledger.Search(of.member, of.ref, status.Stage == v1.Stage_STAGE_UNKNOWN)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInternal, err)
@@ -138,7 +139,7 @@ func (s *Server) await(ctx context.Context, waitMs uint32, stepsAfter *uint64, c
 				stage == v1.Stage_STAGE_OPEN && stepsAfter != nil && statuses[i].Height > *stepsAfter
 		}
 		if !slices.Contains(last, false) || !time.Now().Before(deadline) {
-			return statuses, s.serving()
+			return statuses, s.checkServing()
 		}
 		select {
 		case <-advanced:
@@ -184,8 +185,8 @@ func (s *Server) awaitHeight(ctx context.Context, height uint64) error {
 	return ctx.Err()
 }
 
-// outcomesPage asks for the block afresh at each page, so that a caller who is slow to
-// read keeps only that page in memory, and not the whole block.
+// outcomesPage returns a page of a member's outcomes in one block. It asks for the block afresh at each
+// page, so that a caller who is slow to read keeps only that page in memory, and not the whole block.
 func (s *Server) outcomesPage(member, height uint64, skip int) (*v1.WatchOutcomesResponse, error) {
 	outcomes, err := s.backend.Ledger.OutcomesFor(member, height)
 	if err != nil {

@@ -8,13 +8,16 @@ import (
 	"connectrpc.com/connect"
 )
 
-// The limiters bound what is in progress, but a refusal is over at once, and the caller can
-// ask for the next. So each refusal also puts its address in debt, which time pays off.
+// The limiters bound what is in progress, but a refusal is over at once, and the caller can ask for the next.
+// So each refusal also puts its address in debt, which time pays off: 1 ms for each rejected instruction.
 //
-// A desk may share its address with a flooder, so it is not the address that waits. Each
-// connection has credit, which refusals use up and accepted work restores. One that has none
-// left is not read while the debt is large. And a connection keeps its place among
-// maxConnections until its refusals are paid for, even if it has closed, so that a new one is no way out.
+// A desk may share its address with a flooder, so it is not the address that waits. Each connection has
+// credit for 2,048 rejections, which accepted work restores one for one. A connection that has none left
+// is not read while its address owes more than a second. So a flooder soon gets only 1,000 forgeries a
+// second checked, and the desk beside it, whose instructions are accepted, is never slowed.
+//
+// A connection keeps its place among maxConnections until its refusals are paid for, even if it has
+// closed, so that a new one is no way out.
 
 // A debt is when an address will have paid for its refusals so far.
 type debt struct {
@@ -49,7 +52,7 @@ func (a *account) charge(accepted, rejected int) {
 	}
 }
 
-// chargeSubmission counts one that has nothing good in it as a refused call too.
+// chargeSubmission charges for a submission's instructions. If all of them were rejected, it counts as a refused call too.
 func (a *account) chargeSubmission(accepted, rejected int) {
 	if accepted == 0 && rejected > 0 {
 		rejected += callWeight

@@ -72,8 +72,8 @@ type Progress struct{ Height, Target uint64 }
 // A Pool gets instructions into blocks. On a relay it leads to the mempool, and on an observer to a client.
 type Pool interface {
 	// Submit takes all of the instructions, or fails because it is overloaded.
-	// It calls spread, if not nil, once other validators hold them.
-	Submit(encoded [][]byte, spread func()) error
+	// It calls replicated, if not nil, once other validators hold them.
+	Submit(encoded [][]byte, replicated func()) error
 	// Flooding reports whether Submit would turn them away.
 	Flooding(encoded [][]byte) bool
 }

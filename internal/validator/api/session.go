@@ -18,11 +18,11 @@ import (
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
-// A notice is news for a session: a final block, or else that a submission has spread.
+// A notice is news for a session: a final block, or else that the submission with a number is replicated.
 type notice struct {
-	outcomes *replica.Outcomes
-	matches  []match
-	spread   uint64
+	outcomes   *replica.Outcomes
+	matches    []match
+	replicated uint64
 }
 
 // A session is one Settle stream. Its handler reads and acknowledges submissions;
@@ -44,7 +44,7 @@ type session struct {
 
 // Settle implements the schema.
 func (s *Server) Settle(ctx context.Context, stream *connect.BidiStream[v1.SettleRequest, v1.SettleResponse]) error {
-	if err := s.settling(); err != nil {
+	if err := s.checkSettling(); err != nil {
 		return err
 	}
 	woken := make(chan struct{}, 1)
@@ -87,7 +87,7 @@ func (s *Server) read(desk *session, stream *connect.BidiStream[v1.SettleRequest
 			return err
 		}
 		call.endRequest()
-		if err := cmp.Or(s.settling(), hold(desk.ctx, itemBytes*len(request.Instructions))); err != nil {
+		if err := cmp.Or(s.checkSettling(), hold(desk.ctx, itemBytes*len(request.Instructions))); err != nil {
 			return err
 		}
 		if err := s.answer(desk, request); err != nil {
@@ -114,7 +114,7 @@ func (s *Server) receive(desk *session, request *v1.SettleRequest, acknowledgeme
 	if err := checkCount("instructions", len(request.Instructions)); err != nil {
 		return err
 	}
-	catchingUp := s.serving()
+	catchingUp := s.checkServing()
 	arrivals, err := s.admit(desk.ctx, submission{encoded: request.Instructions, session: desk, number: request.Submission})
 	if err != nil {
 		acknowledgement.Retry = retryLater(err.Error(), overloadPause)
@@ -208,7 +208,7 @@ func (d *session) sendNotices() (err error) {
 
 func (d *session) sendNotice(news notice) error {
 	if news.outcomes == nil {
-		return d.send(&v1.SettleResponse{Event: &v1.SettleResponse_Spread{Spread: news.spread}})
+		return d.send(&v1.SettleResponse{Event: &v1.SettleResponse_Spread{Spread: news.replicated}})
 	}
 	defer d.unsentBlocks.Add(-1)
 	return d.sendReceipts(&news.outcomes.Excerpt, news.matches, true)

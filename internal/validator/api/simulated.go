@@ -16,7 +16,7 @@ type Session struct {
 
 // OpenSession starts a session, which passes each response to send, and calls wake when there is news to Flush. The server must have a ledger.
 func (s *Server) OpenSession(send func(*v1.SettleResponse), wake func()) (*Session, error) {
-	if err := s.settling(); err != nil {
+	if err := s.checkSettling(); err != nil {
 		return nil, err
 	}
 	caller := &connection{checking: newCheckers(), account: account{debt: new(debt)}}
@@ -29,7 +29,7 @@ func (s *Server) OpenSession(send func(*v1.SettleResponse), wake func()) (*Sessi
 
 // Receive takes a request, and acknowledges it.
 func (s *Session) Receive(request *v1.SettleRequest) error {
-	if err := cmp.Or(context.Cause(s.desk.ctx), s.server.settling()); err != nil {
+	if err := cmp.Or(context.Cause(s.desk.ctx), s.server.checkSettling()); err != nil {
 		return err
 	}
 	return s.server.answer(s.desk, request)

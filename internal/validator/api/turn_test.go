@@ -18,7 +18,7 @@ func TestAStrangersQueueOfForgeriesIsNotADesksQueue(t *testing.T) {
 		}
 		var checked atomic.Int64
 		check := func(ctx context.Context) {
-			release, _ := s.awaitTurn(ctx)
+			release, _ := s.awaitCheckingTurn(ctx)
 			time.Sleep(time.Millisecond)
 			checked.Add(1)
 			release()

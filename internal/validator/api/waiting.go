@@ -57,8 +57,8 @@ func (l *waitingList) add(watches []*watch) bool {
 	return true
 }
 
-// remove drops watches that need no leaf. The session of one that is for an open
-// instruction follows it from now on, unless a block has ended it since it was looked up.
+// remove drops watches whose instructions have been answered from the ledger, or turned away. If one is still
+// open there, its session becomes a follower, unless a block has answered the watch since it was looked up.
 func (l *waitingList) remove(watches []*watch) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -124,14 +124,15 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 	}
 }
 
-// An attempt is a leaf's body, and the sort of key by which it was compared with watches.
+// An attempt records that an outcome's body has been compared with the watches under one sort of key.
 type attempt struct {
 	body string
 	sort int
 }
 
-// takeAnswered removes the watches that a leaf answers. It leaves those that may not read it, and
-// notes that in tried: a trade can have thousands of steps in a block, all with the same body. The mutex is held.
+// takeAnswered removes and returns the watches that an outcome answers. It leaves any whose sender may
+// not read that outcome, and notes in tried that it has. A trade can have thousands of steps in a block,
+// all with the same body, and those watches would otherwise be compared with each. The mutex is held.
 func (l *waitingList) takeAnswered(in *instruction.Instruction, body []byte, outcome instruction.Outcome, tried map[attempt]bool) (answered []*watch) {
 	var buffer [160]byte
 	key, sort := appendKey(buffer[:0], in, body, outcome)
@@ -154,7 +155,8 @@ func (l *waitingList) takeAnswered(in *instruction.Instruction, body []byte, out
 	return answered
 }
 
-// awaits spares most leaves their parsing: among many relays, each is asked about few. The mutex is held.
+// awaits reports whether anyone is waiting for an outcome under this body's sender and ref. It is cheaper than parsing the
+// body, and mostly says no, since each of many relays is asked about few of a block's instructions. The mutex is held.
 func (l *waitingList) awaits(body []byte) bool {
 	var of name
 	of.member, of.ref = instruction.NameOf(body)
@@ -186,8 +188,8 @@ func (s *Server) follow(ctx context.Context, next uint64) {
 	}
 }
 
-// Qualify corrects a node's status if this server is stuck. The engine knows only that the chain moves, which
-// is of no use to a desk that gets no receipts. It takes no lock, since a lock may be the trouble.
+// Qualify changes a node's status to stalled if this server has taken over stuckTime to give out a block's receipts. The engine
+// knows only that the chain moves, which is of no use to a desk that gets none. It takes no lock, since a lock may be the trouble.
 func (s *Server) Qualify(status Status) Status {
 	confirming := status.Condition == Healthy || status.Condition == Emergency || status.Condition == Repairing
 	if since := s.deliveringSince.Load(); confirming && since != nil && time.Since(*since) > stuckTime {
@@ -209,7 +211,7 @@ func (s *Server) Resolve(next uint64) uint64 {
 }
 
 func (s *Server) resolve(height uint64) error {
-	if err := s.settling(); err != nil {
+	if err := s.checkSettling(); err != nil {
 		return err
 	}
 	outcomes, err := s.backend.Ledger.Outcomes(height)

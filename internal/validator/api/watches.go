@@ -58,9 +58,9 @@ func (w *watch) mayRead(executed *instruction.Instruction, body []byte) bool {
 	return watched.Parse(w.encoded) == nil && watched.MayRead(executed)
 }
 
-// A watchIndex finds the watches that a leaf answers without looking at any others, and removes one without
-// looking for it. All callers wait for the same mutex meanwhile, and a member chooses what its instructions
-// have in common: it may have 32,768 pending under one ref, with as many terms or expiries, and a leaf for each.
+// A watchIndex holds the watches. It finds those that an outcome answers without looking at any others, and removes one without
+// searching for it. A list for each ref would not do: one member may have 32,768 instructions pending under one ref, with as many
+// terms or expiries. Comparing each with each one's outcome would take a billion steps, under the mutex that all callers wait for.
 type watchIndex struct {
 	byKey    map[string][]*watch
 	byName   map[name]int

@@ -47,7 +47,7 @@ func (l *lanes) Start(next job.Job) {
 	}
 }
 
-// widthOf leaves a processor to votes, if there is one to spare.
+// widthOf returns how many of a lane's jobs may run at once. It leaves a processor to votes, if there is one to spare.
 func widthOf(lane job.Lane) int {
 	if lane == job.Check {
 		return max(1, runtime.GOMAXPROCS(0)-1)

@@ -19,7 +19,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/link/socket"
 )
 
-// relayCheckpoints are kept so that a peer which starts to fetch the newest has about four minutes before it is gone.
+// relayCheckpoints is how many checkpoints a relay keeps. A peer that starts to fetch the newest then
+// has about four minutes before it is gone.
 const relayCheckpoints = 8
 
 var errStopped = errors.New("the node has stopped")
@@ -137,8 +138,8 @@ func (l *ledgerNode) awaitTable(ctx context.Context, stream net.Conn) error {
 	return nil
 }
 
-// listenForPeers comes last. While the ledger opens, the kernel would accept every peer's call,
-// and then the node would both answer those and dial the same peers: two handshakes with each.
+// listenForPeers opens the port for other ledger nodes. It comes last: while the ledger opens, the kernel would accept
+// every peer's call, and then the node would both answer those and dial the same peers, making two handshakes with each.
 func (l *ledgerNode) listenForPeers() (err error) {
 	l.peerListener, err = listenOn("ledger.peer", l.Home.Ledger.Peer)
 	return err
@@ -170,7 +171,8 @@ func (l *ledgerNode) backend() api.Backend {
 	return backend
 }
 
-// followValidator ends the node with the link, so no desk is ever answered by one that has lost its validator.
+// followValidator passes the validator's notices to the ledger node. It ends the node when the link
+// ends, so no desk is ever answered by one that has lost its validator.
 func (l *ledgerNode) followValidator(ctx context.Context) (err error) {
 	defer context.AfterFunc(ctx, l.link.Close)()
 	for notices := l.early; err == nil; notices, err = l.link.Receive() {
@@ -191,9 +193,9 @@ func (l *ledgerNode) close() {
 
 // Submit and Flooding implement api.Pool.
 
-func (l *ledgerNode) Submit(encoded [][]byte, spread func()) error {
+func (l *ledgerNode) Submit(encoded [][]byte, replicated func()) error {
 	err := errStopped
-	l.loop.inTurn(func(now time.Time) { err = l.node.Submit(now, encoded, spread) })
+	l.loop.inTurn(func(now time.Time) { err = l.node.Submit(now, encoded, replicated) })
 	return err
 }
 

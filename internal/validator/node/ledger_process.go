@@ -22,7 +22,7 @@ type ledgerProcess struct {
 	executing prometheus.Histogram
 }
 
-// settings leave out where the node's blocks come from.
+// settings returns the part of a ledger node's configuration that doesn't depend on where its blocks come from.
 func (l *ledgerProcess) settings(listener ledgernode.Listener) ledgernode.Config {
 	settings := ledgernode.Config{
 		History: l.history, Versions: l.Versions, Files: l.FS, Data: l.data, Opening: l.Home.Paths.Opening,

@@ -22,8 +22,8 @@ import (
 // linkDescriptor is where a child finds its end of the link: the first after its standard three.
 const linkDescriptor = 3
 
-// errPartChanged ends whatever was started for a validator that has since become a relay, or a leaf.
-var errPartChanged = errors.New("the validator has become a relay or a leaf")
+// errRoleChanged ends whatever was started for a validator that has since become a relay, or a leaf.
+var errRoleChanged = errors.New("the validator has become a relay or a leaf")
 
 // A supervisor keeps a ledger node running for as long as its validator needs one, and replaces one that hangs.
 // Nothing that happens to the ledger node ends the validator, or holds up a vote.
@@ -60,7 +60,7 @@ func (s *supervisor) run(ctx context.Context) error {
 			parts.Go(func() error { return s.referDesks(running) })
 		}
 		parts.Go(func() error { return s.awaitChange(running, relay) })
-		if err := parts.Wait(); !errors.Is(err, errPartChanged) {
+		if err := parts.Wait(); !errors.Is(err, errRoleChanged) {
 			return err
 		}
 	}
@@ -80,7 +80,7 @@ func (s *supervisor) awaitChange(ctx context.Context, relay bool) error {
 			return nil
 		}
 	}
-	return errPartChanged
+	return errRoleChanged
 }
 
 func (s *supervisor) referDesks(ctx context.Context) error {
@@ -185,7 +185,7 @@ func (s *supervisor) linkRemote(ctx context.Context, relay bool) error {
 	return s.link(ctx, stream, relay)
 }
 
-// link carries reports to the engine until the link ends. It attaches no ledger node that was started for another part.
+// link carries reports to the engine until the link ends. It attaches no ledger node that was started before the validator last changed its role.
 func (s *supervisor) link(ctx context.Context, stream net.Conn, relay bool) error {
 	s.starts.Add(1)
 	end := socket.ValidatorEnd(ctx, stream, s.network.ID, s.Now)

@@ -45,11 +45,11 @@ func (o *Observer) apply(ctx context.Context, block *wholeBlock) error {
 }
 
 func (o *Observer) makeFinal(ctx context.Context, block *wholeBlock) error {
-	level, done := o.noteBlock(block), make(chan struct{})
-	if level {
+	caughtUp, done := o.noteBlock(block), make(chan struct{})
+	if caughtUp {
 		o.relays.forgive()
 	}
-	proven := &ledgernode.Proven{FinalBlock: block.FinalBlock, Contents: block.batches, ArrivedAt: block.arrivedAt, Fetched: !level, Done: func() { close(done) }}
+	proven := &ledgernode.Proven{FinalBlock: block.FinalBlock, Contents: block.batches, ArrivedAt: block.arrivedAt, Fetched: !caughtUp, Done: func() { close(done) }}
 	o.config.OnLoop(func(now time.Time) {
 		o.tell(now)
 		o.node.TakeProven(now, proven)
@@ -100,7 +100,8 @@ func (c *signatureChecks) start(batch *mempool.Batch, height uint64) *signatureC
 	return check
 }
 
-// verdict is for when the block's parent is final. An earlier check that failed may only have lacked a key that the parent brought in.
+// verdict returns what is wrong with a batch's signatures, or nil. Call it once the block's parent is final.
+// An earlier check that failed is made again, since it may only have lacked a key that the parent brought in.
 func (c *signatureChecks) verdict(batch *mempool.Batch, height uint64) error {
 	check := c.start(batch, height)
 	<-check.done

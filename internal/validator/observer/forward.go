@@ -36,9 +36,9 @@ func newForwarder(network *chain.Network, known *roster.Roster) (*forwarder, err
 	return &forwarder{client: c, outstanding: map[string]bool{}}, err
 }
 
-// Submit implements api.Pool. It calls spread at once, since from here on
-// it is the observer that finds out a bad relay, and not the desk.
-func (f *forwarder) Submit(encoded [][]byte, spread func()) error {
+// Submit implements api.Pool. It calls replicated at once, since from here on it is the observer that
+// finds out a bad relay, and not the desk.
+func (f *forwarder) Submit(encoded [][]byte, replicated func()) error {
 	fresh, room := f.enter(encoded)
 	if !room {
 		return mempool.ErrOverloaded
@@ -50,8 +50,8 @@ func (f *forwarder) Submit(encoded [][]byte, spread func()) error {
 			f.leave(one) // It has passed the admission check, so the observer is stopping.
 		}
 	}
-	if spread != nil {
-		spread()
+	if replicated != nil {
+		replicated()
 	}
 	return nil
 }

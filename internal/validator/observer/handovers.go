@@ -18,7 +18,7 @@ import (
 )
 
 // fetchHandovers takes those that the observer lacks from whoever answers at an address. They prove
-// themselves, and the validator there may have a key that only they can vouch for.
+// themselves, and the validator there may have a key that only they can prove to be its own.
 func (o *Observer) fetchHandovers(ctx context.Context, address string) error {
 	ctx, cancel := context.WithTimeout(ctx, handoverTime)
 	defer cancel()
@@ -52,8 +52,8 @@ func newCaller(accept func(genesis.Key) error) *http.Client {
 	}}
 }
 
-// lookForRelays is for when a relay has failed twice. It may have become a leaf or replaced its key, and
-// then says so itself. If it is gone for good, any other validator can say who has taken its place.
+// lookForRelays asks for handovers when a relay has failed twice. It may have become a leaf or replaced its
+// key, and then says so itself. If it is gone for good, any other validator can say who has taken its place.
 func (o *Observer) lookForRelays(ctx context.Context, failed *relay) error {
 	known := o.relays.roster()
 	if o.fetchHandovers(ctx, failed.api) != nil {

@@ -2,7 +2,7 @@
 //
 // The ledger node is package ledgernode's, the same as a relay's. This package takes the place of its validator and its peers. It
 // gets final blocks from a few relays' APIs, checks their certificates and every desk's signature, and hands them over one by one.
-// The ledger node checks the rest, and never jumps to a checkpoint, since that would be to take a quorum's word.
+// The ledger node checks the rest, and never uses snapshot sync, since that would be to take a quorum's word for the state.
 //
 //	sources    which relays to follow, and when to give up on one
 //	stream     turning one relay's messages into whole, proven blocks

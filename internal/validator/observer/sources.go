@@ -107,9 +107,9 @@ func (r *relays) take() (taken *relay, failedBefore bool) {
 		if each.inUse || now.Before(each.restUntil) {
 			continue
 		}
-		lot := rand.ExpFloat64() / float64(each.stake)
-		if taken == nil || cmp.Or(each.failedAt.Compare(taken.failedAt), cmp.Compare(lot, least)) < 0 {
-			taken, least = each, lot
+		draw := rand.ExpFloat64() / float64(each.stake)
+		if taken == nil || cmp.Or(each.failedAt.Compare(taken.failedAt), cmp.Compare(draw, least)) < 0 {
+			taken, least = each, draw
 		}
 	}
 	if taken == nil {
@@ -130,7 +130,8 @@ func (r *relays) release(used *relay, delivered, lied bool) {
 	}
 }
 
-// forgive is for when the observer has the newest block. Any relay may well have the next.
+// forgive forgets which relays have failed. It is called when the observer has the newest block, since
+// any relay may well have the next.
 func (r *relays) forgive() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -180,7 +181,7 @@ func (o *Observer) followRelays(ctx context.Context) error {
 			return failure
 		}
 		o.streamEnded(source, s.next > before+1, ended)
-		// A link that is slow for the size of the next block must get it through in the end.
+		// The patience doubles while no block gets through, so that even a large block on a slow link does in the end.
 		if o.replica.Final().Height > before {
 			factor = 1
 		} else if errors.Is(ended, errLate) {

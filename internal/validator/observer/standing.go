@@ -19,9 +19,13 @@ import (
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
-// An observer can't tell an old disk from a current one, and a relay may be behind or may lie. So it answers in two steps, as a
-// relay does. It is level once a relay has nothing newer, and then takes submissions and gives receipts, which can't be stale. It
-// says anything else about the ledger only once it has a block that is dated after its start, which stands in for a validator's nonce.
+// An observer can't tell an old disk from a current one, and a relay may be behind or may lie. So it
+// begins to answer in two steps, as a relay does.
+//
+// It is caught up once a relay has nothing newer. It then takes submissions and gives receipts, which are
+// true however old its ledger is. But it might have been restored from last week's backup, and that relay
+// might be replaying last week's chain. So it says anything else about the ledger, such as a position, only
+// once it has a block that is dated after its own start. That does for it what a nonce does for a validator.
 
 // maxQuoteLength bounds how much of a relay's own words gets into the status.
 const maxQuoteLength = 300
@@ -31,7 +35,7 @@ type state struct {
 	// proven is the newest block that the ledger node has been given, and movedAt when.
 	proven             chain.FinalBlock
 	startedAt, movedAt time.Time
-	level              bool
+	caughtUp           bool
 	// freshAt is the height of a block that is dated after the start, or 0.
 	freshAt uint64
 	// target and present are the word of the relay that spoke last, if heard is set.
@@ -39,59 +43,61 @@ type state struct {
 	target, present uint64
 	// trouble is why the last stream failed. One that was merely late doesn't replace a better reason.
 	trouble string
-	// rumour is set while trouble is a relay's word that it has raised its alarm, which nothing but a new block replaces.
-	rumour bool
+	// alarmReported is set while trouble is a relay's word that it has raised its alarm. Only a new block replaces that.
+	alarmReported bool
 }
 
-// noteWord takes what a relay says of itself. One relay's word never makes the observer stop answering.
-func (o *Observer) noteWord(message *v1.FollowResponse, final chain.FinalBlock) {
+// noteRelayStatus takes what a relay says of its own height, and of the stake that is present. One
+// relay's word never makes the observer stop answering.
+func (o *Observer) noteRelayStatus(message *v1.FollowResponse, final chain.FinalBlock) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.heard, o.target = true, message.FinalHeight
 	o.present = min(message.StakePresent, o.history.Current().Table.Total())
-	// A stalled chain brings no block to be level with.
-	o.level = o.level || len(message.Block) == 0 && message.FinalHeight == final.Height
+	// In a stall no block comes, so it is enough that the relay has the same height.
+	o.caughtUp = o.caughtUp || len(message.Block) == 0 && message.FinalHeight == final.Height
 }
 
-// noteBlock takes the block that the ledger node is given next, and reports whether the observer is level.
+// noteBlock takes the block that the ledger node is given next, and reports whether the observer is caught up.
 func (o *Observer) noteBlock(block *wholeBlock) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	dated, wasLevel := time.UnixMilli(int64(block.Time)), o.level
-	o.proven, o.movedAt, o.trouble, o.rumour = block.FinalBlock, time.Now(), "", false
-	// Blocks become final in pairs.
+	dated, wasCaughtUp := time.UnixMilli(int64(block.Time)), o.caughtUp
+	o.proven, o.movedAt, o.trouble, o.alarmReported = block.FinalBlock, time.Now(), "", false
+	// Blocks become final in pairs, so a relay that is up to two heights ahead has nothing much newer.
 	if newest := block.relayHeight <= block.Height+2; newest {
-		o.level = true
+		o.caughtUp = true
 	} else if time.Since(dated) > staleAge {
-		o.level = false
+		o.caughtUp = false
 	}
-	if o.freshAt == 0 && o.level && dated.After(o.startedAt.Add(o.parameters().ClockTolerance.Duration())) {
+	if o.freshAt == 0 && o.caughtUp && dated.After(o.startedAt.Add(o.parameters().ClockTolerance.Duration())) {
 		o.freshAt = block.Height
 	}
-	if o.level && !wasLevel {
+	if o.caughtUp && !wasCaughtUp {
 		o.log.Info("caught up", "height", block.Height)
 	}
-	return o.level
+	return o.caughtUp
 }
 
 func (o *Observer) noteTrouble(source *relay, why error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.rumour || errors.Is(why, errRotation) || o.trouble != "" && errors.Is(why, errLate) {
+	if o.alarmReported || errors.Is(why, errRotation) || o.trouble != "" && errors.Is(why, errLate) {
 		return
 	}
 	o.trouble = fmt.Sprintf("; relay %d: %.*s", source.number, maxQuoteLength, why)
-	o.rumour = connect.CodeOf(why) == connect.CodeDataLoss
+	o.alarmReported = connect.CodeOf(why) == connect.CodeDataLoss
 }
 
-// keepTelling is for what changes without a block, such as a stall.
+// keepTelling calls tell now and then, so that the ledger node hears of what changes without a block, such as a stall.
 func (o *Observer) keepTelling(ctx context.Context) {
 	for pause(ctx, tellInterval) {
 		o.config.OnLoop(o.tell)
 	}
 }
 
-// tell says what a validator would. It is for the ledger node's loop.
+// tell gives the ledger node the notices that a validator would: the table, its standing, and who
+// votes. It runs on the ledger node's loop.
 func (o *Observer) tell(now time.Time) {
 	if o.node.Status().Roster.Latest != o.history.Latest() {
 		o.node.Notify(now, o.table())
@@ -102,12 +108,12 @@ func (o *Observer) tell(now time.Time) {
 	o.node.Notify(now, standing, rollCall)
 }
 
-// table needs no handovers, since the history is shared.
+// table returns the notice that says who this node is. It needs no handovers, since the ledger node shares the observer's history.
 func (o *Observer) table() link.Table {
 	return link.Table{Self: access.ObserverNumber(genesis.Key(o.config.Key[ed25519.SeedSize:])), Key: o.config.Key}
 }
 
-// signersOf is all that an observer sees of who votes.
+// signersOf makes a roll call of those who signed a final block's proof, which is all that an observer sees of who votes.
 func signersOf(final chain.FinalBlock) (rollCall link.RollCall) {
 	if final.Finality != nil {
 		rollCall = link.RollCall{Height: final.Height, Present: slices.Clone(final.Finality.Seal.Signers)}
@@ -124,7 +130,7 @@ func (o *Observer) standing() link.Standing {
 		s.Reason = fmt.Sprintf("relays refuse this observer's permit, so its ledger stays at height %d, and it answers no desk%s", final.Height, o.trouble)
 	case !o.heard:
 		s.Reason = "no relay has answered yet" + o.trouble
-	case !o.level:
+	case !o.caughtUp:
 		s.Final, s.Reason = max(final.Height, o.target), fmt.Sprintf("checking the chain: at height %d of %d%s", final.Height, o.target, o.trouble)
 	case stalled:
 		s.Condition, s.Reason = condition.Stalled, fmt.Sprintf("no relay has sent block %d: the chain has stalled, or this observer is cut off%s", final.Height+1, o.trouble)

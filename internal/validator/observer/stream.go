@@ -46,9 +46,10 @@ type wholeBlock struct {
 
 // A stream is one relay's feed.
 //
-// What a relay merely sends is no sign of life: only proven blocks are. It starts with some
-// patience, which runs down while the observer waits for it, and each block gives back the time
-// by which that block moved the chain. So one that is silent, or drips, is soon replaced.
+// A faulty relay could keep a stream busy with anything, so only proven blocks count as a sign of life.
+// The stream starts with some patience, usually a block interval plus 2 s, which runs down while the
+// observer waits. Each block gives back the time by which it moved the chain. So a relay that sends 2 s
+// blocks every 2 s keeps its stream, and one that is silent, or sends them every 3 s, is soon replaced.
 type stream struct {
 	*Observer
 	relay *relay
@@ -132,7 +133,7 @@ func (s *stream) receive(ctx context.Context, message *v1.FollowResponse) (block
 		s.next++
 	}
 	s.relays.noteVerdict(s.relay, accepted)
-	s.noteWord(message, s.replica.Final())
+	s.noteRelayStatus(message, s.replica.Final())
 	return block, nil
 }
 

@@ -34,8 +34,8 @@ const (
 type Chain struct {
 	*chaintest.Network
 	Nodes []*Node
-	// SpreadDelay is how long an instruction takes to reach the proposer.
-	SpreadDelay time.Duration
+	// ReplicationDelay is how long an instruction takes to reach the proposer.
+	ReplicationDelay time.Duration
 	// Lag is how far blocks are dated behind the clock.
 	Lag time.Duration
 

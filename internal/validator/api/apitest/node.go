@@ -41,11 +41,11 @@ const (
 	Unsure Fault = "unsure"
 	// Lagging learns of an attestation only from the proof of finality that holds it.
 	Lagging Fault = "lagging"
-	// Censoring drops what it acknowledges, and Deceiving also says it has spread.
+	// Censoring drops what it acknowledges, and Deceiving also says that it is replicated.
 	Censoring Fault = "censoring"
 	Deceiving Fault = "deceiving"
 	// Unheard follows the chain, but only others like it get what it sends, and
-	// it takes what they hold to have spread.
+	// it takes what they hold to be replicated.
 	Unheard Fault = "unheard"
 	// Unsigned gets blocks without desks' signatures, as if it had caught up.
 	Unsigned Fault = "unsigned"
@@ -129,16 +129,16 @@ func (n *Node) status() api.Status {
 }
 
 // Submit implements api.Pool.
-func (n *Node) Submit(encoded [][]byte, spread func()) error {
+func (n *Node) Submit(encoded [][]byte, replicated func()) error {
 	n.Submitted.Add(int64(len(encoded)))
 	switch n.fault.Load() {
 	case Overloaded:
 		return mempool.ErrOverloaded
 	case Deceiving, Unheard:
-		spread()
+		replicated()
 	case None, MakingSure:
-		offer := func() { n.chain.Offer(encoded...); spread() }
-		if delay := n.chain.SpreadDelay; delay > 0 {
+		offer := func() { n.chain.Offer(encoded...); replicated() }
+		if delay := n.chain.ReplicationDelay; delay > 0 {
 			time.AfterFunc(delay, offer)
 		} else {
 			offer()
