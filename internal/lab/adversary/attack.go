@@ -23,6 +23,8 @@ type Plot struct {
 	NextHeight uint64
 	// Sides, if not nil, returns those of the partition that there is just now.
 	Sides func() [][]int
+	// NewTransfer returns one that a member who is in the plot has signed. Only FrameProposers needs it.
+	NewTransfer func() []byte
 	// Patient equivocators use a partition for an ambush.
 	Patient bool
 }

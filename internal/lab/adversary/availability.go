@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
@@ -81,12 +80,10 @@ func DribbleBatches(a *Attack) {
 	})
 }
 
-// RotateCheckers leaves every desk's batch out, and has other honest relays check each block. The rest lack
-// its batches when it is ratified, and so can't tell then what it has left out, or hold that against the next.
+// RotateCheckers leaves out all that it may, and has other honest relays check each block. The rest lack its batches when it is ratified.
 func RotateCheckers(a *Attack) {
 	const count = 8
-	a.backsCensors = true
-	a.selects = func(*Agent, ledgernode.Host, []*chain.Block, []chain.Hash) []chain.Hash { return nil }
+	OmitNewest(a)
 	a.nameRareBatches(count, func([][]byte) {})
 }
 
@@ -111,25 +108,20 @@ func (a *Attack) nameRareBatches(count int, named func(batches [][]byte)) {
 	serveNoBatches(a)
 }
 
-// SlowEveryStep makes each of the attackers' heights as long as it can be while their block still wins, so that the next opens as soon as
-// it is closed. What that block left out has then been overdue only briefly, and the next may leave it out too. The block names rare batches,
-// and no desk's unless relays would refuse it. It comes late, and so do the attackers' votes for it.
+// SlowEveryStep makes each of the attackers' heights as long as it can be while their block still wins. The block names
+// rare batches, and no desk's unless relays would refuse it. It comes late, and so do the attackers' votes for it.
 func SlowEveryStep(a *Attack) {
-	const count, thinRun = 8, 3
-	thin, turn, hoard := 0, slices.Clone(a.honestRelays), a.hoard()
-	a.backsCensors = true
+	const count = 8
+	turn, hoard := slices.Clone(a.honestRelays), a.hoard()
+	OmitNewest(a)
 	a.onCandidate(func(agent *Agent, candidate *overlay.Candidate) *overlay.Candidate {
 		if hoard.isEmpty() || candidate.Block.Iteration > 0 {
 			return nil
 		}
 		checkers := a.checkersAmong(turn)
-		turn, thin = slices.Concat(turn[len(checkers):], checkers), (thin+1)%(thinRun+1)
+		turn = slices.Concat(turn[len(checkers):], checkers)
 		_, digests := a.rareBatches(agent, count, hoard.oldest(), checkers)
-		candidate = agent.revise(candidate, func(block *chain.Block) {
-			if block.Batches = slices.Concat(block.Batches, digests); thin > 0 {
-				block.Batches = digests
-			}
-		})
+		candidate = agent.revise(candidate, func(block *chain.Block) { block.Batches = slices.Concat(block.Batches, digests) })
 		a.after(a.timeout()/2-longestTrip, func() { agent.tellRelays(candidate) })
 		return nil
 	})

@@ -184,8 +184,8 @@ func (c *Coalition) falseHint(place forest.Place, epoch uint32) overlay.Message 
 
 // The first bytes of the messages of packages that keep their formats to themselves.
 const (
-	batchItself, batchRequest, batchBundle = 1, 3, 5
-	catchUpAskBatches, catchUpAnswer       = 3, 9
+	batchItself, batchRequest, batchBundle, batchCanvass, batchOffer = 1, 3, 5, 7, 8
+	catchUpAskBatches, catchUpAnswer                                 = 3, 9
 	// An answer's header is followed by five numbers, which say what its sender holds.
 	catchUpHeaderSize, catchUpHoldings = 9, 5
 )
@@ -231,6 +231,20 @@ func digestOf(batch []byte) chain.Hash { return sha256.Sum256(mempool.Unsigned(b
 
 func requestForBatches(digests ...chain.Hash) []byte {
 	return chain.AppendHashes([]byte{batchRequest}, digests)
+}
+
+// canvassesAt returns the final height of a relay that is canvassing.
+func (p packet) canvassesAt() (final uint64, is bool) {
+	if !p.is(peer.Batch, batchCanvass) {
+		return 0, false
+	}
+	r := wire.NewReader(p.payload[1:])
+	_, final = r.Uvarint(), r.Uvarint()
+	return final, true
+}
+
+func offerOf(final uint64, digests []chain.Hash) []byte {
+	return chain.AppendHashes(binary.AppendUvarint([]byte{batchOffer, 0}, final), digests)
 }
 
 // requestForHistory asks, in a few bytes, for a whole final block's batches.

@@ -35,12 +35,21 @@ func ProposeEmpty(a *Attack) {
 // block at once, and an honest proposer would take its place. After an emergency block it tries one all the same.
 func OmitNewest(a *Attack) {
 	a.backsCensors = true
+	var parent *chain.Block
+	var openedAt time.Time
 	a.selects = func(agent *Agent, honest ledgernode.Host, branch []*chain.Block, waiting []chain.Hash) []chain.Hash {
 		if len(branch) > 0 && a.network().IsEmergency(branch[len(branch)-1].Iteration) {
 			return nil
 		}
-		// Relays excuse what came in the last timeout. The margin is for those that heard of things sooner.
-		heldBefore := a.world.Now().Add(min(0, 3*longestTrip-a.timeout()))
+		// The attackers' first turn in a height is no earlier than its opening, and usually just then.
+		if len(branch) == 0 || parent == nil || branch[len(branch)-1].Header != parent.Header {
+			openedAt = a.world.Now()
+		}
+		if len(branch) > 0 {
+			parent = branch[len(branch)-1]
+		}
+		// Relays excuse what came in the timeout before that. The margin is for those that heard of things sooner.
+		heldBefore := openedAt.Add(min(0, longestTrip-a.timeout()))
 		for count := min(1, len(waiting)); count < len(waiting); count++ {
 			if !honest.Censors(&chain.Block{Batches: waiting[:count]}, branch, heldBefore) {
 				agent.played("left transfers out")

@@ -193,6 +193,10 @@ func (b *budget) countChecks(from, to *process, message overlay.Message) {
 		allowOnce(about, 1)
 	case *overlay.Candidate, *overlay.Validated:
 		allowOnce(about, 3) // A ticket, and two certificates or the proposer's signature and one.
+	case *overlay.Ancestry:
+		for _, block := range message.Blocks {
+			b.countChecks(from, to, &overlay.Validated{Block: block})
+		}
 	case *overlay.Roll, *overlay.Readmission, *overlay.Reminder:
 		b.checks[to.machine]++
 	}

@@ -37,6 +37,7 @@ type load struct {
 	entries      [entryRelays]*machine
 	// confirmed is the height that half of the relays have reached.
 	confirmed uint64
+	plotted   int
 }
 
 type transfer struct {
@@ -59,18 +60,29 @@ func (l *load) keepSubmitting() {
 }
 
 func (l *load) newTransfer() *transfer {
+	t := &transfer{order: l.signedTransfer(fmt.Sprint("transfer ", len(l.all)), len(l.all)), submittedAt: l.now}
+	l.all, l.waiting = append(l.all, t), append(l.waiting, t)
+	return t
+}
+
+// plottersTransfer is for attackers who have a member's key. Nobody waits for it.
+func (l *load) plottersTransfer() []byte {
+	l.plotted++
+	return l.signedTransfer(fmt.Sprint("plotted ", l.plotted), 0).encoded
+}
+
+// signedTransfer is from one founder to the next, in turn.
+func (l *load) signedTransfer(ref string, turn int) (o order) {
 	account := func(turn int) instruction.Account {
 		return instruction.Account{Member: ledgertest.Members[turn%ledgertest.Founders], ID: ledgertest.Accounts[0]}
 	}
-	from, to := account(len(l.all)), account(len(l.all)+1)
-	t := &transfer{submittedAt: l.now}
-	t.Instruction = instruction.Instruction{
-		Kind: instruction.FOP, Ref: fmt.Sprint("transfer ", len(l.all)), Expiry: dawn.Add(l.now + 24*time.Hour).UnixMilli(),
+	from, to := account(turn), account(turn+1)
+	o.Instruction = instruction.Instruction{
+		Kind: instruction.FOP, Ref: ref, Expiry: dawn.Add(l.now + 24*time.Hour).UnixMilli(),
 		From: from, To: to, ISIN: ledgertest.Bonds[0], Quantity: 1, Signatures: []instruction.Signature{{Member: from.Member}},
 	}
-	l.desks.sign(&t.order)
-	l.all, l.waiting = append(l.all, t), append(l.waiting, t)
-	return t
+	l.desks.sign(&o)
+	return o
 }
 
 func (l *load) submit(t *transfer) {

@@ -83,6 +83,17 @@ var strategies = []strategy{
 	{"silence-collectors", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.SilenceCollectors, adversary.OmitNewest, adversary.ProposeAtLastMoment}, nil},
 	{"request-everywhere", first(smallestFirst), tactics{adversary.WithholdVotes, adversary.RequestEverywhere}, nil},
 
+	// On the longest wait: docs/protocol.md adds it up.
+	{"frame-proposers", first(smallestRelays), tactics{adversary.WithholdVotes, adversary.FrameProposers}, nil},
+	{"censor-and-drop", coming(adversary.AllProposers), tactics{adversary.WithholdVotes, adversary.DropBundles, adversary.OmitNewest, adversary.ProposeAtLastMoment}, nil},
+	{"frame-and-spoil", coming(adversary.FirstProposer, adversary.SmallestCollector), tactics{adversary.WithholdVotes, adversary.FrameProposers, adversary.WasteTickets, adversary.SpoilSeal}, nil},
+	{"hide-and-strand", coming(adversary.FirstProposer, adversary.SmallestCollector), tactics{
+		adversary.WithholdVotes, adversary.OmitNewest, adversary.WasteTickets, adversary.HideRivalsBatches, adversary.StrandLeaves,
+	}, nil},
+	{"strand-then-spoil", coming(adversary.FirstProposer, adversary.SmallestCollector), tactics{
+		adversary.WithholdVotes, adversary.OmitNewest, adversary.WasteTickets, adversary.HideRivalsBatches, adversary.ByTurns(adversary.StrandLeaves, adversary.SpoilSeal),
+	}, nil},
+
 	// The bench's behaviours that are not among those above.
 	{"equivocate", coming(adversary.FirstProposer), adversary.Behaviours[workload.Equivocate], nil},
 	{"lie-and-flood", first(smallestRelays), adversary.Behaviours[workload.LieAndFlood], nil},

@@ -49,6 +49,8 @@ func TestEveryAttackOnEqualStakesKeepsThePromisedWait(t *testing.T) {
 		"hide-lists": "hid a block's lists", "dribble-batches": "dribbled a batch", "rotate-checkers": "certified a block of its own",
 		"slow-every-step": "held a certificate back", "crowd-tallies": "crowded the tallies", "silence-collectors": "silenced the collectors",
 		"request-everywhere": "requested everywhere", "private-batches": "dribbled a batch", "drain-relays": "asked for a block's worth",
+		"frame-proposers": "offered what it won't send", "frame-and-spoil": "showed a rival", "censor-and-drop": "left transfers out",
+		"hide-and-strand": "stranded leaves", "strand-then-spoil": "hid a rival's batches",
 		"late-then-spoil": "completed a block late",
 		"last-moment":     "completed a block late", "split-tickets": "split a ticket", "capture-uplinks": "told leaves first",
 		"split-vote": "showed a secret block", "emergency-loop": "closed a rival", "late-seal": "sealed late",

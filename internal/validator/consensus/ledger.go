@@ -18,6 +18,8 @@ type ledgerNode struct {
 	// executions are those of the last few heights.
 	executions map[chain.Hash]link.Executed
 	want       link.Want
+	// canvassedFor is the last turn to propose that it was told of in advance.
+	canvassedFor forest.Place
 	// asked is the parent for which a Selection is awaited, and selection the answer until it is used.
 	asked     chain.Hash
 	selection *link.Selection

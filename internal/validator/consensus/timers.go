@@ -53,6 +53,9 @@ func (t *timers) ticketWait(rank float64) time.Duration {
 // lowestTicketWait is how long after emergency mode's first candidate a lower one may still be on its way: one trip and some slack.
 func (t *timers) lowestTicketWait() time.Duration { return t.timeout / 6 }
 
+// canvassTime is how long a proposer needs to ask every relay what it lacks, and to fetch that: three round trips and some slack.
+func (t *timers) canvassTime() time.Duration { return t.timeout * 5 / 6 }
+
 // sealWait is how long after a closing block's attestation its seal may still come. That is
 // short, since the two are gathered together, and each Seal vote travels just ahead of its Attest.
 func (t *timers) sealWait() time.Duration { return t.timeout / 6 }

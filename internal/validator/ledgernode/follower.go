@@ -102,6 +102,8 @@ func (n *Node) notify(now time.Time, notice link.Notice) {
 	case link.Check:
 		n.checks = append(n.checks, notice)
 		n.pool.Fetch(now, notice.Candidate, notice.From)
+	case link.Canvass:
+		n.pool.Canvass(now)
 	case link.Select:
 		n.selectFor = notice.Parent
 	}
@@ -131,7 +133,7 @@ func (n *Node) follow(now time.Time) {
 	n.proveFinal()
 	n.checks = slices.DeleteFunc(n.checks, func(check link.Check) bool { return check.Candidate.Height <= n.tipHeight() || n.judge(check) })
 	n.followTip(now) // A candidate may have become the favourite.
-	if _, executed := n.executions[n.selectFor]; executed && n.path.Whole && n.selectFor == n.forest.TipHash() {
+	if _, executed := n.executions[n.selectFor]; executed && n.path.Whole && n.selectFor == n.forest.TipHash() && !n.pool.AwaitsOffers() {
 		batches := n.host.Select(n.path.Blocks)
 		next := &chain.Block{Header: chain.Header{Electorate: n.forest.TipBlock().Next}, Batches: batches}
 		n.report(link.Selection{Parent: n.selectFor, Batches: batches, Full: n.host.Full(next)})

@@ -22,6 +22,7 @@ const (
 	validatedKind byte = iota + 1
 	certifiedKind
 	checkKind
+	canvassKind
 	selectKind
 	tableKind
 	standingKind
@@ -51,6 +52,8 @@ func AppendNotice(out []byte, notice Notice, now time.Time) []byte {
 		return appendIndex(n.Certificate.Append(append(out, certifiedKind)), n.From)
 	case Check:
 		return appendTime(appendIndex(n.Candidate.Append(append(out, checkKind)), n.From), n.OwedBefore, now)
+	case Canvass:
+		return append(out, canvassKind)
 	case Select:
 		return append(append(out, selectKind), n.Parent[:]...)
 	case Table:
@@ -80,6 +83,8 @@ func ReadNotice(r *wire.Reader, now time.Time) Notice {
 		return Certified{Certificate: chain.ReadCertificate(r), From: readIndex(r)}
 	case checkKind:
 		return Check{Candidate: chain.ReadBlock(r), From: readIndex(r), OwedBefore: readTime(r, now)}
+	case canvassKind:
+		return Canvass{}
 	case selectKind:
 		return Select{Parent: chain.ReadHash(r)}
 	case tableKind:

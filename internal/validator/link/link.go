@@ -49,9 +49,12 @@ type Certified struct {
 type Check struct {
 	Candidate *chain.Block
 	From      stake.Index
-	// OwedBefore, unless it is zero, makes the candidate unfit if it leaves out what was overdue by then.
+	// OwedBefore, unless it is zero, makes the candidate unfit if it leaves out what was waiting by then.
 	OwedBefore time.Time
 }
+
+// Canvass says that the validator is about to propose, so its ledger node should ask the others for any batches that it lacks.
+type Canvass struct{}
 
 // Select asks for a Selection for a child of the tip.
 type Select struct{ Parent chain.Hash }
@@ -106,6 +109,7 @@ type Pong struct{}
 func (Validated) notice() {}
 func (Certified) notice() {}
 func (Check) notice()     {}
+func (Canvass) notice()   {}
 func (Select) notice()    {}
 func (Ping) notice()      {}
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -250,162 +249,65 @@ func TestACheckpointDropsWhatItMayHaveCoveredButNoSubmission(t *testing.T) {
 func TestCensors(t *testing.T) {
 	w := newStalledWorld(t, 3, smallBlocks)
 	judge, batcher := w.relays[0], w.relays[1]
-	var iteration uint32
-	censors := func(batches ...chain.Hash) bool {
-		candidate := w.blockOf(9, batches...)
-		candidate.Iteration = iteration
-		return judge.pool.Censors(candidate, nil, w.now.Add(-600*ms))
-	}
 	expect := func(want bool, when string, batches ...chain.Hash) {
 		t.Helper()
-		if censors(batches...) != want {
+		if judge.pool.Censors(w.blockOf(9, batches...), nil, w.now.Add(-600*ms)) != want {
 			t.Errorf("%s: the verdict is not %v", when, want)
 		}
 	}
 	expect(false, "nothing waits")
 	victim, junk := w.plant(batcher, 1, sound, judge), w.plant(batcher, 1, sound, judge)
-	w.run(200 * ms)
-	expect(false, "the batches have only just come")
-	w.run(second)
-	expect(true, "an empty candidate")
-	expect(false, "the proposer may never have been shown the batch", junk)
-
-	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{w.blockOf(1, chain.Hash{1})}) })
-	w.run(second)
-	expect(false, "the block that passed it over may have been full", junk)
-	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{w.blockOf(3, junk)}) })
-	other := w.plant(batcher, 1, sound, judge)
-	w.run(300 * ms)
-	expect(false, "it has only just been listed to the proposer", other)
-	iteration = 100
-	expect(false, "it may not have reached a secret proposer yet", other)
-	w.run(200 * ms)
-	expect(true, "it has been waiting for an interval and a timeout, so the block that left it out was late", other)
-	w.run(overdueGrace + 200*ms)
-	expect(false, "it is named", victim)
-	if !w.relays[2].has(victim) {
-		t.Error("the judge holds against proposers a batch that it has not spread")
-	}
-}
-
-// The batch is too young to count by its age, so each proposer has the time that it takes to hear of it.
-func TestAnOverdueBatchCountsOnceItCanHaveReachedTheProposer(t *testing.T) {
-	w := newStalledWorld(t, 3)
-	judge := w.relays[0]
-	w.plant(w.relays[1], 1, sound, judge)
-	junk := w.plant(w.relays[1], 1, sound, judge)
 	w.run(600 * ms)
-	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{w.blockOf(1, junk)}) })
-	overdue, next := w.now, w.blockOf(3, w.plant(w.relays[1], 1, sound, judge))
-	w.run(second)
-	for iteration, grace := range map[uint32]time.Duration{0: 0, 100: overdueGrace} {
-		next.Iteration = iteration
-		if judge.pool.Censors(next, nil, overdue.Add(grace-50*ms)) || !judge.pool.Censors(next, nil, overdue.Add(grace+50*ms)) {
-			t.Errorf("against iteration %d it doesn't count from %v after it became overdue", iteration, grace)
-		}
-	}
-}
+	expect(false, "the batches have only just come")
+	w.run(100 * ms)
+	expect(true, "an empty candidate")
+	expect(true, "one batch is left out", junk)
+	expect(false, "both are named", victim, junk)
 
-// A block can be ratified while few relays hold it. The others must not forget what it left out.
-func TestABlockThatIsHeldLateOrNeverStillMakesABatchOverdue(t *testing.T) {
-	for _, arrives := range []bool{true, false} {
-		w := newStalledWorld(t, 3)
-		judge, liar := w.relays[0], w.relays[1]
-		w.plant(w.relays[2], 1, sound, judge)
-		w.run(second)
-		payload, rare := w.batchOf(liar, w.makeUp(1, sound))
-		thin := w.blockOf(1, rare)
-		judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{thin}) })
-		if arrives {
-			liar.sendTo(payload, judge)
-		} else {
-			judge.finalize(thin)
-		}
-		other := w.plant(liar, 1, sound, judge)
-		w.run(second)
-		if !judge.pool.Censors(w.blockOf(3, other), nil, w.now) {
-			t.Errorf("the next block may leave it out too; the first one's batch arrived: %t", arrives)
-		}
-	}
-}
-
-func TestALowerIterationThatReplacesABlockMakesWhatItLeavesOutOverdue(t *testing.T) {
-	w := newStalledWorld(t, 3)
-	judge := w.relays[0]
-	victim, junk := w.plant(w.relays[1], 1, sound, judge), w.plant(w.relays[1], 1, sound, judge)
+	payload, copied := w.batchOf(w.relays[2], w.transfers[0])
+	w.relays[2].sendTo(payload, judge)
 	w.run(second)
-	honest, censoring := w.blockOf(1, victim, junk), w.blockOf(1, junk)
+	expect(false, "the copy is left out", victim, junk)
+	expect(false, "the copy stands in for it", copied, junk)
+
+	honest, censoring := w.blockOf(1, victim), w.blockOf(1, junk)
 	honest.Iteration = 100
-	for _, tip := range []*chain.Block{honest, censoring} {
-		judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{tip}) })
-	}
-	next := w.blockOf(3, w.plant(w.relays[1], 1, sound, judge))
-	if w.run(second); !judge.pool.Censors(next, nil, w.now) {
-		t.Error("the next block may leave the batch out too")
-	}
-}
-
-func TestABlockThatIsDatedBackAndKeptBackStillMakesABatchOverdue(t *testing.T) {
-	w := newStalledWorld(t, 3)
-	judge := w.relays[0]
-	backdated := w.blockOf(1, w.plant(w.relays[1], 1, sound, judge))
-	w.plant(w.relays[1], 1, sound, judge)
-	w.run(w.interval() + 100*ms)
-	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{backdated}) })
-	next := w.blockOf(3, w.plant(w.relays[1], 1, sound, judge))
-	if w.run(100 * ms); !judge.pool.Censors(next, nil, w.now) {
-		t.Error("the next block may leave the batch out too")
-	}
-}
-
-func TestTheProposersThatAnOverdueBatchIsHeldAgainstAtOnceAreToldOfItAtOnce(t *testing.T) {
-	w := newStalledWorld(t, 100)
-	judge := w.relays[0]
-	digest := w.plant(w.relays[1], 1, sound, judge)
-	w.run(second)
-	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{w.blockOf(1)}) })
-	w.run(250 * ms)
-	for iteration := range judge.pool.warnedIterations() {
-		if !w.relays[w.network.Proposer(3, iteration)].has(digest) {
-			t.Errorf("the proposer of iteration %d lacks it", iteration)
-		}
-	}
+	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{honest}) })
+	expect(false, "it is ordered, and so its copy is a replay", junk)
+	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{censoring}) })
+	expect(true, "a lower iteration has replaced the block that had it")
 }
 
 func TestStuffingABlockExcusesOnlyLeavingOutAFlood(t *testing.T) {
-	w := newStalledWorld(t, 3)
-	judge, liar := w.relays[0], w.relays[1]
-	var everyones []*transfer
-	for member := range uint64(80) {
-		everyones = append(everyones, w.makeUp(member, sound))
-	}
-	payload, victim := w.batchOf(w.relays[2], everyones...)
-	w.relays[2].sendTo(payload, judge)
-	flood := w.plant(w.relays[2], 1000, sound, judge)
-	w.run(100 * ms)
-	filling := judge.pool.limits.block / judge.pool.Get(flood).Size
-	stuffings := map[string][]chain.Hash{"large": w.plantMany(filling, 1000, liar, judge), "tiny": w.plantMany(1024, 1, liar, judge)}
-	w.run(3 * second)
-	for range filling {
-		payload, digest := w.batchOf(liar, slices.Repeat(w.transfers[80:90], 100)...)
-		liar.sendTo(payload, judge)
-		stuffings["replayed"] = append(stuffings["replayed"], digest)
-	}
-	w.run(second)
-	// The liar dates its blocks back, and makes them in quick succession.
-	first := w.plantMany(filling, 1000, liar, judge)
-	for height := range uint64(10) {
-		block := w.blockOf(height + 1)
-		block.Time = 0
-		if height%2 == 0 {
-			block.Batches = first
+	for _, name := range []string{"large", "tiny", "replayed"} {
+		w := newStalledWorld(t, 3)
+		judge, liar := w.relays[0], w.relays[1]
+		var everyones []*transfer
+		for member := range uint64(80) {
+			everyones = append(everyones, w.makeUp(member, sound))
 		}
-		w.run(300 * ms)
-		judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{block}) })
-	}
-	w.run(second)
-	for name, stuffing := range stuffings {
-		full, fair := w.blockOf(11, stuffing...), w.blockOf(11, append(slices.Clone(stuffing[1:]), victim)...)
+		payload, victim := w.batchOf(w.relays[2], everyones...)
+		w.relays[2].sendTo(payload, judge)
+		flood := w.plant(w.relays[2], 1000, sound, judge)
+		w.run(100 * ms)
+		var stuffing []chain.Hash
+		switch filling := judge.pool.limits.block / judge.pool.Get(flood).Size; name {
+		case "large":
+			stuffing = w.plantMany(filling, 1000, liar, judge)
+		case "tiny":
+			stuffing = w.plantMany(1024, 1, liar, judge)
+		case "replayed":
+			for range filling {
+				payload, digest := w.batchOf(liar, slices.Repeat(w.transfers[80:90], 100)...)
+				liar.sendTo(payload, judge)
+				stuffing = append(stuffing, digest)
+			}
+		}
+		w.run(3 * second)
+		full, fair := w.blockOf(1, stuffing...), w.blockOf(1, append(slices.Clone(stuffing), victim)...)
+		if judge.pool.Holds(fair) == chain.Invalid {
+			fair.Batches = fair.Batches[1:]
+		}
 		if judge.pool.Holds(full) != chain.Held || !judge.pool.Full(full) || !judge.pool.Censors(full, nil, w.now) {
 			t.Errorf("a block of %s batches may leave desks out", name)
 		}

@@ -28,6 +28,8 @@ const (
 	minGroup = 3
 	// maxBundleSize bounds the batches in one bundle, and leaves room in a message for the rest.
 	maxBundleSize = 3 * MaxSize / 2
+	// smallCut is about 30 transfers, in bytes.
+	smallCut = 4 << 10
 	// maxRecent bounds the batches that a forwarder lists.
 	maxRecent = 64
 )
@@ -117,23 +119,38 @@ func (p *Pool) changeForwarders() {
 	}
 }
 
-// broadcast sends a cut's batches to all the other relays, and to the first ones in one hop.
-func (p *Pool) broadcast(batches []*Batch, first []stake.Index) {
+// needsForwarders is false for a small cut while a third of the relays are making batches. Each relay then sends about
+// as many packets whether they are its own or another's, and a cut that is sent directly needs no announcement.
+func (p *Pool) needsForwarders(batches []*Batch) bool {
+	size := 0
+	for _, batch := range batches {
+		size += batch.Size
+	}
+	return len(p.regions) > 0 && (size > smallCut || 3*p.busyBatchers() < len(p.others))
+}
+
+func (p *Pool) sendDirectly(batches []*Batch, to []stake.Index) {
+	for _, batch := range batches {
+		payload := batchPayload(batch.Signed())
+		for _, relay := range to {
+			p.config.Peers.Send(relay, payload)
+		}
+	}
+}
+
+// broadcast sends a cut's batches to all the other relays, and to the first ones in one hop. It reports whether it relied on forwarders.
+func (p *Pool) broadcast(batches []*Batch, first []stake.Index) (forwarded bool) {
 	direct, served := slices.Clone(first), stake.SetOf(first...)
-	if len(p.regions) == 0 {
-		direct = slices.Concat(first, slices.DeleteFunc(slices.Clone(p.others), served.Has))
+	if !p.needsForwarders(batches) {
+		p.sendDirectly(batches, slices.Concat(first, slices.DeleteFunc(slices.Clone(p.others), served.Has)))
+		return false
 	}
 	for _, r := range p.regions {
 		forwarders, _ := p.onDuty(r)
 		direct = slices.DeleteFunc(direct, func(relay stake.Index) bool { return slices.Contains(forwarders, relay) })
 	}
-	for _, batch := range batches {
-		payload := batchPayload(batch.Signed())
-		for _, relay := range direct {
-			p.config.Peers.Send(relay, payload)
-		}
-	}
-	for len(batches) > 0 && len(p.regions) > 0 {
+	p.sendDirectly(batches, direct)
+	for len(batches) > 0 {
 		count, size := 1, batches[0].Size
 		for ; count < min(len(batches), maxBundled) && size+batches[count].Size <= maxBundleSize; count++ {
 			size += batches[count].Size
@@ -144,6 +161,7 @@ func (p *Pool) broadcast(batches []*Batch, first []stake.Index) {
 		}
 		batches = batches[count:]
 	}
+	return true
 }
 
 func (p *Pool) sendToRegion(r *region, signed bundle, served stake.Set) {
@@ -210,7 +228,7 @@ func (p *Pool) receiveBundle(from stake.Index, m message) {
 		p.receiveBatch(b.batcher, batch)
 	}
 	p.startChecks()
-	p.requestRecent(from, m)
+	p.requestListed(from, m, func(digest chain.Hash) bool { return p.requests.of[digest].madeAt.IsZero() })
 }
 
 // isGenuine blames nobody for a wrong signature, since its sender may know of a key that this relay doesn't yet.
@@ -244,14 +262,4 @@ func (p *Pool) recent() (digests []chain.Hash) {
 		}
 	}
 	return digests
-}
-
-// requestRecent asks a forwarder for what it lists and this relay lacks, unless that has been asked for already.
-func (p *Pool) requestRecent(from stake.Index, m message) {
-	lack := slices.DeleteFunc(m.digests, func(digest chain.Hash) bool {
-		return p.has(digest) || p.intake.bad[digest] != nil || !p.requests.of[digest].madeAt.IsZero()
-	})
-	if len(lack) > 0 && p.takesListed(from, m.final) {
-		p.request(from, lack[:min(len(lack), maxRecent)])
-	}
 }

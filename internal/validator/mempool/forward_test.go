@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -167,5 +168,43 @@ func TestARelayThatHasJustConnectedOrIsBehindIsAForwarderOfLastResort(t *testing
 	}
 	if !isOnDuty(connected) {
 		t.Error("with all excused, they are not taken in turn")
+	}
+}
+
+// Two relays in five acknowledge bundles and pass nothing on, and the network is too quiet for forwarders' lists to make up for it.
+func TestABatchReachesEveryRelayInAFixedTimeWhateverForwardersDo(t *testing.T) {
+	w := newStalledWorld(t, 60)
+	var liars stake.Set
+	others := w.failTwoInFive(func(n *node) { liars.Add(n.index) })
+	w.lose = func(from, _ stake.Index, payload []byte) bool {
+		return liars.Has(from) && kind(payload[0]) != kindAcknowledgement
+	}
+	for _, batcher := range w.relays[:6] {
+		transfer := w.submit(batcher)
+		lacks := func(n *node) bool { return !n.holds(transfer) }
+		if w.run(batcher.pool.announceTime() - 10*ms); !slices.ContainsFunc(others, lacks) {
+			t.Fatal("the forwarders kept it from nobody")
+		}
+		if w.run(3*80*ms + 20*ms); slices.ContainsFunc(others, lacks) {
+			t.Errorf("a relay still lacks the batch of relay %d", batcher.index)
+		}
+	}
+}
+
+// Each relay has a batch that no other has, and one has more than a message lists.
+func TestAProposerThatCanvassesGetsWhatEachRelayHoldsThoughALiarOffersItFirst(t *testing.T) {
+	w := newStalledWorld(t, 60)
+	proposer, liar := w.relays[1], w.relays[4]
+	var planted []chain.Hash
+	for _, relay := range w.relays[5:] {
+		planted = append(planted, w.plant(liar, 1, sound, relay))
+	}
+	planted = append(planted, w.plantMany(2*maxRequests, 1, liar, w.relays[2])...)
+	w.run(second)
+	liar.sendTo(message{kind: kindOffer, digests: planted}.encode(), proposer)
+	proposer.do(func() { proposer.pool.Canvass(w.now) })
+	w.run(3*longestRoundTrip + 10*ms)
+	if lacked := slices.DeleteFunc(planted, func(digest chain.Hash) bool { return proposer.has(digest) }); len(lacked) > 0 {
+		t.Errorf("it lacks %d batches", len(lacked))
 	}
 }

@@ -16,9 +16,7 @@ import (
 // off the proposer is.
 //
 // The batcher may have died halfway through sending, or have left some relays out on purpose. So a
-// relay also lists another's batch if its own desks' instructions are in it. Once a batch is overdue,
-// every relay that has it lists it, and so does each relay that gets it from them. It then reaches all
-// of them in a second or two.
+// relay also lists another's batch if its own desks' instructions are in it.
 const (
 	// listeners is how many relays get an inventory, beside the proposer.
 	listeners = 4
@@ -37,19 +35,12 @@ const (
 type inventory struct {
 	// epoch is what stamps count from.
 	epoch time.Time
-	// sendAt is zero while there is nothing to list.
-	sendAt time.Time
+	// sendAt is zero while there is nothing to list, and announceAt while there is nothing to announce.
+	sendAt, announceAt time.Time
 }
 
 func (p *Pool) shouldList(h *heldBatch) bool {
-	switch {
-	case h.stage != pending:
-		return false
-	case h.owner == p.config.Self || h.watched || !h.overdueSince.IsZero():
-		return true
-	default: // One that was listed to us may be overdue elsewhere. So we list it too, unless it is part of a flood.
-		return h.owner == nobody && h.listed && p.shares.rank(h.charges, nil) <= p.fairRank()
-	}
+	return h.stage == pending && (h.owner == p.config.Self || h.watched)
 }
 
 // listing returns the batches to list or, if they are too many, a random choice of them.
@@ -85,7 +76,7 @@ func (p *Pool) advertise(to ...stake.Index) {
 
 // drawListeners returns who gets the next inventory, the next proposer first.
 func (p *Pool) drawListeners() (to []stake.Index) {
-	for _, relay := range slices.Concat([]stake.Index{p.cutter.proposer}, p.toWarn(), p.drawRelays(listeners, p.isUsable)) {
+	for _, relay := range append([]stake.Index{p.cutter.proposer}, p.drawRelays(listeners, p.isUsable)...) {
 		if relay != p.config.Self && !slices.Contains(to, relay) {
 			to = append(to, relay)
 		}
@@ -143,17 +134,22 @@ func (p *Pool) takesListed(from stake.Index, height uint64) bool {
 }
 
 func (p *Pool) receiveInventory(from stake.Index, m message) {
-	var have, lack []chain.Hash
-	wanted := p.takesListed(from, m.final)
+	have := slices.DeleteFunc(slices.Clone(m.digests), func(digest chain.Hash) bool { return !p.has(digest) })
+	p.config.Peers.Send(from, message{kind: kindAcknowledgement, stamp: m.stamp, final: p.chain.final, digests: have}.encode())
+	p.requestListed(from, m, func(digest chain.Hash) bool { return p.mayRequestListed(from, digest) })
+}
+
+// requestListed asks a message's sender for those of its digests that this relay lacks, and may ask for.
+func (p *Pool) requestListed(from stake.Index, m message, mayAsk func(chain.Hash) bool) {
+	if !p.takesListed(from, m.final) {
+		return
+	}
+	var lack []chain.Hash
 	for _, digest := range m.digests {
-		if p.has(digest) {
-			have = append(have, digest)
-		} else if wanted && len(lack) < maxRequests && p.mayRequestListed(from, digest) {
-			p.requests.update(digest, func(r *requested) { r.listed = true })
+		if len(lack) < maxRequests && !p.has(digest) && p.intake.bad[digest] == nil && mayAsk(digest) {
 			lack = append(lack, digest)
 		}
 	}
-	p.config.Peers.Send(from, message{kind: kindAcknowledgement, stamp: m.stamp, final: p.chain.final, digests: have}.encode())
 	p.request(from, lack)
 }
 

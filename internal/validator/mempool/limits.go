@@ -33,12 +33,6 @@ const (
 	excuseTime = 30 * time.Second
 	// standbyPingInterval is how lately the relays that are next in turn as forwarders must have been heard from.
 	standbyPingInterval = time.Second
-	// passOnDelay is how long a relay gathers others' batches that it has been passed, before it lists them in turn.
-	passOnDelay = 100 * time.Millisecond
-	// overdueGrace is how long an overdue batch has to reach every relay, beyond the time that consensus
-	// allows any batch, before it is held against a proposer that was not told directly.
-	// It takes three or four rounds of passing on.
-	overdueGrace = 700 * time.Millisecond
 	// minRequestGap spaces out the requests for a batch that many relays list at once.
 	// It is far below a round trip, so one that lists a batch and withholds it delays nobody.
 	minRequestGap = 20 * time.Millisecond
@@ -47,6 +41,8 @@ const (
 	// spreadTime is ample for a batch to reach the proposer. One that came later than
 	// this before a block's time was not passed over by that block.
 	spreadTime = 400 * time.Millisecond
+	// longestRoundTrip is between the regions that are furthest apart.
+	longestRoundTrip = 160 * time.Millisecond
 	// minFetchWait covers a round trip between regions. The wait before a block's batches
 	// are asked for again doubles from it up to maxFetchWait, or congestion would feed itself.
 	minFetchWait, maxFetchWait = 200 * time.Millisecond, 2 * time.Second

@@ -22,6 +22,9 @@ const (
 	kindRequest                         // send me these, now or when you get them
 	kindAcknowledgement                 // of your inventory, these had reached me
 	kindBundle                          // a batcher's signed batches, to a forwarder or from one
+	kindAnnouncement                    // as an inventory, but to every relay, and not acknowledged
+	kindCanvass                         // I am about to propose, and have these
+	kindOffer                           // your canvass lacks these
 	kindCount
 )
 
@@ -34,6 +37,8 @@ type message struct {
 	final   uint64
 	digests []chain.Hash
 	bundle  bundle
+	// fingerprints take the place of digests in a canvass, whose stamp is their salt.
+	fingerprints []uint64
 }
 
 // A bundle is batches that their batcher has signed for, so that another relay can pass them on.
@@ -51,6 +56,13 @@ func (m message) encode() []byte {
 	out := []byte{byte(m.kind)}
 	if m.kind != kindRequest {
 		out = binary.AppendUvarint(binary.AppendUvarint(out, m.stamp), m.final)
+	}
+	if m.kind == kindCanvass {
+		out = binary.AppendUvarint(out, uint64(len(m.fingerprints)))
+		for _, fingerprint := range m.fingerprints {
+			out = binary.BigEndian.AppendUint64(out, fingerprint)
+		}
+		return out
 	}
 	out = chain.AppendHashes(out, m.digests)
 	if m.kind == kindBundle {
@@ -88,6 +100,12 @@ func decodeMessage(payload []byte) (message, error) {
 	}
 	if m.kind != kindRequest {
 		m.stamp, m.final = r.Uvarint(), r.Uvarint()
+	}
+	if m.kind == kindCanvass {
+		for range r.Count(maxCanvassed) {
+			m.fingerprints = append(m.fingerprints, r.Uint64())
+		}
+		return m, r.Finish()
 	}
 	m.digests = chain.ReadHashes(r, maxDigests)
 	if m.kind == kindBundle {

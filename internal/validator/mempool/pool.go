@@ -19,6 +19,7 @@
 //	behind     putting those checks off while the relay catches up
 //	held       the batches in memory, and when they are forgotten
 //	inventory  learning that a batch has arrived, and sending it again if not
+//	announce   making sure that relays and the proposer hold the same batches
 //	requests   asking for a batch, and rationing the repeats
 //	blocks     answering consensus about a block's contents
 //	censorship refusing a candidate that leaves desks waiting
@@ -85,7 +86,7 @@ type Config struct {
 	CatchingUp func(now time.Time) bool
 	Store      Store
 
-	// Changed is called when a batch that a block was waiting for has been held or found bad.
+	// Changed is called when a batch that a block was waiting for has been held or found bad, and when AwaitsOffers turns false.
 	// Holds, Select, Censors and Full never call it.
 	Changed func(now time.Time)
 	// Forged is called if a ratified block holds what no honest relay would have accepted.
@@ -125,6 +126,7 @@ type Pool struct {
 	held        heldBatches
 	chain       chainView
 	inventory   inventory
+	canvass     canvass
 	requests    requests
 	fetches     []*fetch
 	requesters  map[stake.Index]*requester
@@ -193,6 +195,12 @@ func (p *Pool) Receive(now time.Time, from stake.Index, payload []byte) {
 		if m.final+maxLead < p.chain.final {
 			p.excuse(from)
 		}
+	case kindAnnouncement:
+		p.receiveAnnouncement(from, m)
+	case kindCanvass:
+		p.receiveCanvass(from, m)
+	case kindOffer:
+		p.receiveOffer(from, m)
 	case kindRequest:
 		p.serve(from, m.digests)
 	}
@@ -216,6 +224,15 @@ func (p *Pool) Tick(now time.Time) {
 	if timer.HasPassed(p.inventory.sendAt, p.now) {
 		p.advertise()
 	}
+	if timer.HasPassed(p.inventory.announceAt, p.now) {
+		p.announce()
+	}
+	if p.AwaitsOffers() && timer.HasPassed(p.canvass.askAgainAt, p.now) {
+		p.askAgainForOffers()
+	}
+	if p.AwaitsOffers() && timer.HasPassed(p.canvass.endsAt, p.now) {
+		p.endCanvass()
+	}
 	if timer.HasPassed(p.intake.resumeAt, p.now) {
 		p.startChecks()
 	}
@@ -227,7 +244,10 @@ func (p *Pool) Tick(now time.Time) {
 
 // Deadline returns when Tick must next be called, or zero if nothing is planned.
 func (p *Pool) Deadline() time.Time {
-	deadline := timer.FirstDeadline(p.cutter.cutAt, p.inventory.sendAt, p.intake.resumeAt, p.outflow.resumeAt)
+	deadline := timer.FirstDeadline(p.cutter.cutAt, p.inventory.sendAt, p.inventory.announceAt, p.intake.resumeAt, p.outflow.resumeAt)
+	if p.AwaitsOffers() {
+		deadline = timer.FirstDeadline(deadline, p.canvass.askAgainAt, p.canvass.endsAt)
+	}
 	for _, f := range p.fetches {
 		deadline = timer.FirstDeadline(deadline, f.askAt)
 	}

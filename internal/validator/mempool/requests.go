@@ -33,8 +33,6 @@ type requested struct {
 	// madeAt is when it was last requested, and fetchedAt when that was last for a block. They are
 	// apart so that a liar who keeps listing a batch can't use up a fetch's turns.
 	madeAt, fetchedAt time.Time
-	// listed says that an inventory has listed it.
-	listed bool
 }
 
 func newRequests() requests {
@@ -70,7 +68,7 @@ func (p *Pool) takeTurns(missing []chain.Hash) (due []chain.Hash) {
 // time. So a relay is also asked out of turn, with a chance that is its share of stake.
 func (p *Pool) mayRequestListed(from stake.Index, digest chain.Hash) bool {
 	last, table := p.requests.of[digest].madeAt, p.config.Network.Table
-	if p.intake.bad[digest] != nil || p.now.Sub(last) < minRequestGap+2*p.lag() {
+	if p.now.Sub(last) < minRequestGap+2*p.lag() {
 		return false
 	}
 	return p.mayRepeat(last) || p.random.Uint64N(table.Total()) < table.Of(from)

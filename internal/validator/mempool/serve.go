@@ -38,6 +38,8 @@ type requester struct {
 	parked map[chain.Hash]time.Time
 	// lookingUp says that the disk is being read for it.
 	lookingUp bool
+	// canvassedAt is when a canvass of its was last answered.
+	canvassedAt time.Time
 }
 
 func (p *Pool) requester(relay stake.Index) *requester {

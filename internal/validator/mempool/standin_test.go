@@ -26,6 +26,8 @@ type standIn struct {
 	copies int
 	// refusals counts the times that a relay has taken an honest block for a censor's.
 	refusals int
+	// late is how long the proposer has waited for offers. As in consensus, a late block doesn't put off the next.
+	late time.Duration
 	// slowest is the longest that a block has taken to be held by a quorum.
 	slowest time.Duration
 }
@@ -33,8 +35,10 @@ type standIn struct {
 // step is about what one round of votes takes.
 const step = 160 * ms
 
-func (w *world) proposer() *node {
-	for turn := int(w.height / 2 * 5); ; turn++ {
+func (w *world) proposer() *node { return w.proposerAfter(w.height) }
+
+func (w *world) proposerAfter(height uint64) *node {
+	for turn := int(height / 2 * 5); ; turn++ {
 		if n := w.relays[turn%len(w.relays)]; !n.paused && !n.absent {
 			return n
 		}
@@ -53,6 +57,13 @@ func (w *world) schedule(opening time.Time) {
 	w.after(opening.Sub(w.now), w.propose)
 }
 
+func (w *world) canvass(parent uint64, opening time.Time) {
+	w.after(opening.Sub(w.now)-500*ms, func() {
+		n := w.proposerAfter(parent)
+		n.do(func() { n.pool.Canvass(w.now) })
+	})
+}
+
 func (w *world) blockOf(height uint64, batches ...chain.Hash) *chain.Block {
 	header := chain.Header{Height: height, Time: uint64(w.now.UnixMilli()), Contents: chain.ContentsHash(batches)}
 	return &chain.Block{Header: header, Batches: batches}
@@ -64,6 +75,11 @@ func (w *world) propose() {
 		return
 	}
 	proposer := w.proposer()
+	if proposer.pool.AwaitsOffers() {
+		w.late += ms
+		w.after(ms, w.propose)
+		return
+	}
 	block := w.blockOf(w.height+1, proposer.pool.Select(w.branch)...)
 	if proposer.pool.Holds(block) != chain.Held {
 		w.Fatalf("relay %d proposed what it can't vote for", proposer.index)
@@ -102,7 +118,8 @@ func (w *world) awaitQuorum(block *chain.Block, transfers []*transfer, full bool
 			w.copies++
 		}
 	}
-	next := proposed.Add(w.interval())
+	next := proposed.Add(w.interval() - w.late)
+	w.late = 0
 	if full {
 		next = w.now
 	}
@@ -114,6 +131,7 @@ func (w *world) ratify(block *chain.Block, transfers []*transfer, next time.Time
 	successor.Time = block.Time
 	branch := append(slices.Clone(w.branch), block)
 	w.everywhere(func(n *node) { n.pool.Ratified(w.now, branch) })
+	w.canvass(successor.Height, next)
 	w.after(2*step, func() {
 		w.height, w.branch, w.blocks = successor.Height, []*chain.Block{successor}, append(w.blocks, block)
 		for _, t := range transfers {

@@ -96,6 +96,7 @@ func (p *Pool) enqueue(s *submission) {
 		all.queued.add(instruction.SenderOf(s.encoded), instruction.Load(s.encoded))
 	}
 	if p.cutter.cutAt.IsZero() {
+		p.cutter.queuedAt = p.now
 		p.planCut()
 	}
 }

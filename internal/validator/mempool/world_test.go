@@ -95,6 +95,7 @@ func smallBlocks(f *genesis.File) { f.Parameters.MaxBlockBytes = 1 << 20 }
 // newWorld has so many relays of equal stake, and a chain that has begun.
 func newWorld(t testing.TB, relays int, adjustments ...func(*genesis.File)) *world {
 	w := newStalledWorld(t, relays, adjustments...)
+	w.canvass(0, w.now.Add(w.interval()))
 	w.schedule(w.now.Add(w.interval()))
 	return w
 }

@@ -1,0 +1,70 @@
+package adversary
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+)
+
+// Tactics against the rule that a candidate must take all that has been waiting, and ones to combine with those on rival blocks.
+
+// DropBundles has the attackers, as forwarders, acknowledge bundles and pass none on.
+func DropBundles(a *Attack) { serveNoBatches(a) }
+
+// FrameProposers has relays refuse honest candidates, by showing each of them transfers that no other has. When a proposer
+// canvasses, every attacker offers it all of those ahead of the honest relays, and sends none. It takes a member's key.
+func FrameProposers(a *Attack) {
+	const remembered = 128
+	var planted []chain.Hash
+	if len(a.relays) == 0 {
+		return
+	}
+	a.every(a.network().Parameters.BlockInterval.Duration(), func() {
+		agent := pick(a.random, a.relays...)
+		for _, relay := range a.honestRelays {
+			planted = append(planted, agent.plant([]stake.Index{relay}, a.NewTransfer()))
+		}
+		planted = planted[max(0, len(planted)-max(remembered, len(a.honestRelays))):]
+		agent.played("planted transfers")
+	})
+	a.onPackets(func(agent *Agent, from stake.Index, arrived packet) {
+		if final, is := arrived.canvassesAt(); is && !a.Accomplices.Has(from) {
+			agent.played("offered what it won't send")
+			agent.validator.Send(peer.Batch, offerOf(final, planted), from)
+		}
+	})
+	serveNoBatches(a)
+}
+
+// WasteTickets uses up the turns of the attackers' tickets, with a batch that nobody has.
+func WasteTickets(a *Attack) {
+	a.onCandidate(func(agent *Agent, candidate *overlay.Candidate) *overlay.Candidate {
+		if candidate.Block.Ticket == nil {
+			return candidate
+		}
+		return agent.revise(candidate, addMissingBatch)
+	})
+}
+
+// HideRivalsBatches adds batches to a rival that only its witnesses have, and shows the other relays a twin that
+// can't be checked, so that they wait out the timeout. It must come before the tactic that raises the rival.
+func HideRivalsBatches(a *Attack) {
+	const count = 8
+	hoard := a.hoard()
+	a.onCandidate(func(agent *Agent, candidate *overlay.Candidate) *overlay.Candidate {
+		if hoard.isEmpty() || candidate.Block.Iteration > 0 {
+			return candidate
+		}
+		witnesses, twin := a.witnesses(candidate.Block), agent.revise(candidate, addMissingBatch)
+		others := slices.DeleteFunc(slices.Clone(a.honestRelays), stake.SetOf(witnesses...).Has)
+		a.after(longestTrip+10*time.Millisecond, func() { agent.tell(twin, others...) })
+		_, digests := a.rareBatches(agent, count, hoard.oldest(), witnesses)
+		agent.played("hid a rival's batches")
+		return agent.revise(candidate, func(block *chain.Block) { block.Batches = slices.Concat(block.Batches, digests) })
+	})
+	serveNoBatches(a)
+}
