@@ -125,7 +125,7 @@ func sayingOfAll(change func(*v1.Acknowledgement)) lie {
 	}}
 }
 
-// A desk that is told so sends the payment again, with a new stamp.
+// A desk that is told so sends the payment again, with a new signing time.
 func TestOneRelayCannotSayThatASettledPaymentNeverWas(t *testing.T) {
 	t.Parallel()
 	chain, old := startForgetful(t, 0)

@@ -70,7 +70,7 @@ type Parameters struct {
 	// that many of its own blocks, and as many of its peers'. Each relay hashes its whole ledger within half of it.
 	CheckpointInterval uint32 `json:"checkpoint_interval"`
 	// The ledger forgets a ref once it is older than RefWindow and is not among the newest RefsKept. An instruction
-	// that is stamped before what is forgotten can't be carried out. A relay that returns must fetch all the
+	// that was signed before what is forgotten can't be carried out. A relay that returns must fetch all the
 	// refs that are remembered before it votes, so these two bound the time of its return.
 	RefWindow Milliseconds `json:"ref_window_ms"`
 	RefsKept  uint32       `json:"refs_kept"`

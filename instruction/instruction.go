@@ -1,5 +1,5 @@
 // Package instruction defines what a member can ask of the ledger, how that is
-// encoded and signed, and the outcomes it can have. docs/ledger.md specifies
+// encoded and signed, and the outcomes it can have. docs/encoding.md specifies
 // the same bytes for other languages.
 //
 // An instruction is named by its sender and ref. Its terms are everything but
@@ -73,7 +73,7 @@ type Instruction struct {
 	Ref string
 	// Stamp is when the instruction was first signed, in Unix milliseconds. It is one of
 	// the terms, so a retry must keep it. It lets the ledger forget old refs: an instruction
-	// whose stamp is older than what the ledger remembers is never carried out. Always set it:
+	// whose signing time is older than what the ledger remembers is never carried out. Always set it:
 	// zero means 1970, which is too old as soon as the network has forgotten anything.
 	Stamp int64
 	// Expiry is the last block time, in Unix milliseconds, at which it may settle.

@@ -13,7 +13,7 @@ const (
 	MaxRefLength = 35
 	// MaxQuantity bounds quantities and amounts to ISO 20022's 18 digits.
 	MaxQuantity = 999_999_999_999_999_999
-	// MaxPostdatingDays bounds how far a stamp may be ahead of the chain, so that a mistaken one doesn't take up room for ever.
+	// MaxPostdatingDays bounds how far a signing time may be ahead of the chain, so that a mistaken one doesn't take up room for ever.
 	MaxPostdatingDays = 32
 	// MaxSignatures bounds how many operators can sign one instruction.
 	MaxSignatures = 16
@@ -189,7 +189,7 @@ func (k Key) Check() error {
 	return nil
 }
 
-// CheckPostdating fails if the stamp is too far after a time, which is in Unix milliseconds.
+// CheckPostdating fails if the signing time is too far after a time, which is in Unix milliseconds.
 func (in *Instruction) CheckPostdating(now int64) error {
 	const day = 86_400_000
 	if in.Stamp-now > MaxPostdatingDays*day {

@@ -3,7 +3,7 @@
 **The problem.** A relay spent 65 µs on a transfer at `62eb38a`, and 23 of them on its 1.5 signatures. Relays on small machines fell behind after every outage, and a
 trial in which signatures cost nothing halved the worst wait there. Faster curve arithmetic would have been ours to write, and needs particular processors.
 
-**What we chose.** A member signs the root of a Merkle tree of instructions, and each instruction carries its path ([ledger.md](../docs/ledger.md#groups)).
+**What we chose.** A member signs the root of a Merkle tree of instructions, and each instruction carries its path ([encoding.md](../docs/encoding.md#groups)).
 
 - *An envelope that travels whole,* with one signature over a list, would be smaller still. But a retry, a cosigned trade and an authorisation all need one instruction
   to stand alone, and a counterparty must not see the rest. With paths, nothing outside the check of a signature knows that groups exist.

@@ -91,7 +91,7 @@ func (d *cosigning) cosign(command *cobra.Command, path string) (*drafts.Draft, 
 	return draft, saveJSON(path, draft)
 }
 
-// noteStamp refuses a second stamp for a ref. The sender could pass it off as a retry, and have both settle.
+// noteStamp refuses a second signing time for a ref. The sender could pass it off as a retry, and have both settle.
 func (d *cosigning) noteStamp(command *cobra.Command, draft *drafts.Draft, signer instruction.Signer) error {
 	stamper, in := d.stamper(d.key, draft.Epoch.Chain, nil, signer), &draft.Instruction
 	if d.anew {

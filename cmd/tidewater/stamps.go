@@ -19,7 +19,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// stampBook is the flags of every command that stamps instructions.
+// stampBook is the flags of every command that gives instructions their signing times.
 type stampBook struct {
 	stampsDirectory string
 	newSince        time.Time
@@ -44,7 +44,7 @@ type signing struct {
 	stamper stamps.Stamper
 }
 
-// finish stamps the draft, and signs it again.
+// finish gives the draft its signing time, and signs it again.
 func (s *signing) finish(ctx context.Context, c *client.Client) error {
 	s.stamper.Client = c
 	return s.signAfter(s.stamper.Stamp(ctx, &s.draft.Instruction))
@@ -77,7 +77,7 @@ func (s *signing) signAfter(err error) error {
 	return err
 }
 
-// transfer never says that a ref is used by other terms when only the stamp differs: the desk would send them again under a new ref.
+// transfer never says that a ref is used by other terms when only the signing time differs: the desk would send them again under a new ref.
 func (d *delivery) transfer(ctx context.Context, c *client.Client, in *instruction.Instruction) (*receipt.Receipt, error) {
 	r, err := c.Instruct(ctx, in)
 	if err != nil || r.Outcome != instruction.RefUsed || d.signing == nil {

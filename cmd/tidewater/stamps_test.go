@@ -52,7 +52,7 @@ func awaitForgetting(chain *apitest.Chain) time.Time {
 	return now
 }
 
-// Only the stamp tells the command that is run again from a new one.
+// Only the signing time tells the command that is run again from a new one.
 func TestACommandThatIsRunAgainBeyondTheWindowMovesNothing(t *testing.T) {
 	chain, expect := openDesk(t, forgetful)
 	// A draft is postdated, so it is not too old however slow this machine is.

@@ -27,7 +27,7 @@ type delivery struct {
 	desk
 	receipt string
 	noWait  bool
-	// signing is nil if the instruction is stamped and signed already.
+	// signing is nil if the instruction has its signing time and signatures already.
 	signing *signing
 }
 

@@ -1,8 +1,8 @@
 // Package stamps makes it safe to run a desk's command again, however much later.
 //
-// The ledger forgets old refs, and tells an old instruction from a new one by its stamp alone. So
-// whoever signs the same instruction again must give it the same stamp. A Book is a file in
-// which a desk notes each ref's stamp before it sends anything.
+// The ledger forgets old refs, and tells an old instruction from a new one by its signing time alone. So
+// whoever signs the same instruction again must give it the same signing time. A Book is a file in
+// which a desk notes each ref's signing time before it sends anything.
 package stamps
 
 import (
@@ -19,7 +19,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 )
 
-// A Book is the path of a file with a line for each ref: the sender, the stamp, and the ref
+// A Book is the path of a file with a line for each ref: the sender, the signing time, and the ref
 // in quotes. If a ref has several, the last one counts. Several processes may share a book.
 type Book string
 
@@ -34,15 +34,15 @@ type Name struct {
 	Ref    string
 }
 
-// An Entry is a ref and its stamp.
+// An Entry is a ref and its signing time.
 type Entry struct {
 	Name
 	Stamp int64
-	// Chosen means that the desk has given this stamp itself, so that it replaces the book's.
+	// Chosen means that the desk has given this signing time itself, so that it replaces the book's.
 	Chosen bool
 }
 
-// Assign replaces each entry's stamp with the one that its ref has had before, and notes the others.
+// Assign replaces each entry's signing time with the one that its ref has had before, and notes the others.
 // Of entries that share a ref, the first decides. The book is on disk when it returns.
 func (b Book) Assign(entries []Entry) error {
 	return b.consult(entries, func(file *os.File, known map[Name]int64) error {
@@ -60,7 +60,7 @@ func (b Book) Assign(entries []Entry) error {
 	})
 }
 
-// missing returns the entries whose stamps are neither chosen nor in the book.
+// missing returns the entries whose signing times are neither chosen nor in the book.
 func (b Book) missing(entries []Entry) (missing []*Entry, _ error) {
 	err := b.consult(entries, func(_ *os.File, known map[Name]int64) error {
 		for i := range entries {
@@ -99,8 +99,8 @@ func (b Book) consult(entries []Entry, use func(file *os.File, known map[Name]in
 	return nil
 }
 
-// read fills in the stamps of the refs that are wanted. It cuts off an unfinished
-// last line: that was never synced, so nothing has been sent with its stamp.
+// read fills in the signing times of the refs that are wanted. It cuts off an unfinished
+// last line: that was never synced, so nothing has been sent with its signing time.
 func read(file *os.File, wanted map[Name]int64) error {
 	lines := bufio.NewReader(file)
 	for number, sound := 1, int64(0); ; number++ {

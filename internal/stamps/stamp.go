@@ -14,10 +14,10 @@ import (
 // ErrMayBeUsed means that a ref is not in the book, and that no credible nodes could show it to be new.
 var ErrMayBeUsed = errors.New("no node that can be believed remembers enough to show that it is new, and with a new stamp it could settle twice")
 
-// A Stamper gives unsigned instructions their stamps.
+// A Stamper gives unsigned instructions their signing times.
 //
 // That the book lacks a ref shows nothing: it may have been lost or set back, and another machine
-// has its own. So a ref gets a fresh stamp only once the network has shown that it is new.
+// has its own. So a ref gets a fresh signing time only once the network has shown that it is new.
 type Stamper struct {
 	Book Book
 	// Client is asked about the refs that the book lacks, if their sender's key is among Signers.
@@ -29,13 +29,13 @@ type Stamper struct {
 	NewSince time.Time
 }
 
-// Stamp gives each instruction that has no stamp the one that its ref had before, or else the present.
+// Stamp gives each instruction that has no signing time the one that its ref had before, or else the present.
 func (s Stamper) Stamp(ctx context.Context, all ...*instruction.Instruction) error {
 	now := time.Now().UnixMilli()
 	return s.assign(ctx, all, func(use client.Use) int64 { return min(now, use.NewUntil.UnixMilli()) })
 }
 
-// Postdate is Stamp for an instruction that is sent later. If its ref is new, it gets the given stamp.
+// Postdate is Stamp for an instruction that is sent later. If its ref is new, it gets the given signing time.
 func (s Stamper) Postdate(ctx context.Context, in *instruction.Instruction, stamp int64) error {
 	return s.assign(ctx, []*instruction.Instruction{in}, func(client.Use) int64 { return stamp })
 }
@@ -57,7 +57,7 @@ func (s Stamper) assign(ctx context.Context, all []*instruction.Instruction, fre
 	return nil
 }
 
-// Earlier returns the stamp that a signed instruction's ref has had before. If the ref is new, it notes the instruction's own and returns that.
+// Earlier returns the signing time that a signed instruction's ref has had before. If the ref is new, it notes the instruction's own and returns that.
 func (s Stamper) Earlier(ctx context.Context, in instruction.Instruction) (int64, error) {
 	own := in.Stamp
 	in.Stamp = 0
@@ -65,7 +65,7 @@ func (s Stamper) Earlier(ctx context.Context, in instruction.Instruction) (int64
 	return in.Stamp, err
 }
 
-// MustAsk reports whether the stamp of an instruction's ref takes a Client to find.
+// MustAsk reports whether an instruction's ref is missing from the book, so that finding its signing time takes a Client.
 func (s Stamper) MustAsk(in *instruction.Instruction) (bool, error) {
 	missing, err := s.Book.missing([]Entry{{Name: Name{in.Sender(), in.Ref}}})
 	return len(missing) > 0 && s.signsFor(in.Sender()), err
@@ -102,7 +102,7 @@ func (s Stamper) signsFor(member uint64) bool {
 }
 
 // Reconcile is for instructions that were refused because their ref was used. If that was by the very same
-// instruction with another stamp, it gives them that stamp, so that sending them again gets its receipt. It returns their indexes.
+// instruction with another signing time, it gives them that signing time, so that sending them again gets its receipt. It returns their indexes.
 func (s Stamper) Reconcile(ctx context.Context, refused ...*instruction.Instruction) (changed []int, _ error) {
 	names := make([]Name, len(refused))
 	for i, in := range refused {

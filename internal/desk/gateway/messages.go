@@ -176,7 +176,7 @@ func (g *Gateway) enterTrade(a arrival, in instruction.Instruction, earlier *ent
 	g.enter(a, id, e, in)
 }
 
-// enter fixes an instruction's terms for good. Its stamp is among them, so every later try is the same instruction.
+// enter fixes an instruction's terms for good. Its signing time is among them, so every later try is the same instruction.
 func (g *Gateway) enter(a arrival, name string, e *entry, in instruction.Instruction) {
 	in.Stamp, in.Expiry = max(in.Stamp, g.now().UnixMilli()), g.now().Add(instructionLife).UnixMilli()
 	in.Sign(g.chainID, g.Signer)

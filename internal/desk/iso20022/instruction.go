@@ -19,7 +19,7 @@ func (m *Message) TransactionID() string {
 	return id
 }
 
-// ReadInstruction returns the terms of a sese.023, which still need a stamp and an expiry, or
+// ReadInstruction returns the terms of a sese.023, which still need a signing time and an expiry, or
 // else every reason to reject it. An error is the Directory's: try again later.
 func (d *Desk) ReadInstruction(m *Message) (instruction.Instruction, Faults, error) {
 	r := &reader{Desk: d, body: m.body}

@@ -10,7 +10,7 @@ import (
 
 // A Request is a sese.020, or one part of a sese.030.
 type Request struct {
-	// Instruction is a Cancel, a Hold or a Release. It still needs a ref, a stamp and an expiry.
+	// Instruction is a Cancel, a Hold or a Release. It still needs a ref, a signing time and an expiry.
 	Instruction instruction.Instruction
 	// Faults are the reasons to reject it.
 	Faults Faults

@@ -26,7 +26,7 @@ func (d *desk) instruction(order *order) instruction.Instruction {
 	return d.workload.Transfers[order.row].Instruction(d.start, order.stamp, d.expiry)
 }
 
-// prepareOrders reads the keys, and orders and stamps the rows. They are signed only when they are due.
+// prepareOrders reads the keys, sorts the rows, and gives them their signing times. They are signed only when they are due.
 func (d *desk) prepareOrders() error {
 	d.signers = map[uint64]instruction.Signer{}
 	for _, member := range d.workload.Members() {
@@ -80,7 +80,7 @@ func (d *desk) arrange() {
 }
 
 // stamp gives each row about the time at which it is due. A row that repeats a ref, of this run
-// or of an earlier one on the same network, gets that ref's stamp instead.
+// or of an earlier one on the same network, gets that ref's signing time instead.
 func (d *desk) stamp() error {
 	start := cmp.Or(d.StartAt, time.Now()).UnixMilli()
 	entries := make([]stamps.Entry, len(d.orders))

@@ -66,7 +66,7 @@ func TestNoRouteTakesAnEndlessBody(t *testing.T) {
 	}
 }
 
-// After a stall, a block may be dated long ago. What desks have stamped meanwhile then counts as postdated, and can fill a quota.
+// After a stall, a block may be dated long ago. What desks have signed meanwhile then counts as postdated, and can fill a quota.
 func TestADeskIsNotRejectedBecauseTheChainsTimeIsBehind(t *testing.T) {
 	d := newDesk(t)
 	d.Lag = time.Hour

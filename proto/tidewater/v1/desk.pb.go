@@ -42,7 +42,7 @@ const (
 	Stage_STAGE_ATTESTED Stage = 4
 	// Its block can never be undone. An instruction has ended: only this stage has an outcome.
 	Stage_STAGE_FINAL Stage = 5
-	// Its stamp is older than the refs that the ledger remembers. It can't be carried
+	// Its signing time is older than the refs that the ledger remembers. It can't be carried
 	// out any more, but it may have been: ask an archive. Only Submit says this.
 	Stage_STAGE_TOO_OLD Stage = 6
 	// An instruction has had a step in a final block, and has yet to end.
@@ -305,7 +305,7 @@ type Span struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Any use that the node has forgotten was before this time. It is 0 if it has forgotten none.
 	SinceMs int64 `protobuf:"varint,1,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
-	// The ledger remembers any later use for as long as a stamp below this is not too old.
+	// The ledger remembers any later use for as long as a signing time below this is not too old.
 	UntilMs       int64 `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

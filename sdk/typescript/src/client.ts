@@ -54,12 +54,12 @@ export class Rejected extends Error {
   }
 }
 
-/** TooOld means that the stamp is older than the refs that the ledger remembers. An archive has the receipt, if there is one. */
+/** TooOld means that the signing time is older than the refs that the ledger remembers. An archive has the receipt, if there is one. */
 export class TooOld extends Error {
   override name = "TooOld";
 }
 
-/** Terms without a stamp work until the network first forgets refs, so the mistake may show only long after it was made. */
+/** Terms without a signing time work until the network first forgets refs, so the mistake may show only long after it was made. */
 const adviceOnStamp = ". It has no stamp, which means 1970: give each new instruction `stamp: BigInt(Date.now())`, and keep it for retries";
 
 /** Undecided means that the caller stopped waiting, or that what the nodes say has no proof and they are too few to believe. It may still settle: send it again to find out. */

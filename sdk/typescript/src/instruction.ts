@@ -1,4 +1,4 @@
-// Instructions, their bytes and their signatures: docs/ledger.md.
+// Instructions, their bytes and their signatures: docs/encoding.md.
 
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { parseObject } from "./json.js";
@@ -84,7 +84,7 @@ const oneSidedKinds: Kind[] = ["DELIVER", "RECEIVE", "DELIVER_FREE", "RECEIVE_FR
 const operatorKinds: Kind[] = ["ADMIT", "SUSPEND", "REINSTATE", "RETRACT", "APPOINT", "DISMISS", "ASSIGN", "ANNOUNCE_KEY", "RESTORE_KEY"];
 
 /**
- * Terms are what a member asks for. The same terms never take effect twice. The stamp is when they
+ * Terms are what a member asks for. The same terms never take effect twice. The signing time is when they
  * were first signed, in milliseconds since 1970: store it with the ref, since a retry must keep it.
  * Always give one: none means 1970, which is too old as soon as the network has forgotten anything.
  */

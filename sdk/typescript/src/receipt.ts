@@ -60,7 +60,7 @@ const format = "tidewater receipt 1";
 const compactPrefix = join([format, u8(0)]);
 const saltSize = 16;
 const maxPathSteps = 30;
-/** No ledger takes such a stamp. A table that has retired can sign only old blocks, so this keeps it from forging the outcome of a new instruction. */
+/** No ledger takes such a signing time. A table that has retired can sign only old blocks, so this keeps it from forging the outcome of a new instruction. */
 const maxStampAheadMs = 33n * 86_400_000n;
 const maxRememberedProofs = 256;
 

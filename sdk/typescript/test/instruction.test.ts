@@ -12,8 +12,8 @@ const terms: Terms = {
   securities: { isin: "US0378331005", quantity: 1000n }, cash: { currency: "USD", amount: 99_500n },
 };
 
-test("two members, signing apart, get the bytes that docs/ledger.md prints", async () => {
-  const printed = /and the instruction is\s+```([^`]+)```/.exec(readFileSync(inRepository("docs/ledger.md"), "utf8"))![1];
+test("two members, signing apart, get the bytes that docs/encoding.md prints", async () => {
+  const printed = /and the instruction is\s+```([^`]+)```/.exec(readFileSync(inRepository("docs/encoding.md"), "utf8"))![1];
   const half = encodeInstruction(await sign(chainId, { terms, expiry }, signer(2n)));
   assert.throws(() => validate(decodeInstruction(half)), /member 5 must sign/);
   const whole = await sign(chainId, decodeInstruction(half), signer(5n));

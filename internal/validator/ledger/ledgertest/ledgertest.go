@@ -79,7 +79,7 @@ type Source struct {
 	Schedules bool
 	// Payouts adds coupons and repayments.
 	Payouts bool
-	// StampSpread, if not 0, is how far a stamp may be from the block's time, either way. Otherwise stamps are 0.
+	// StampSpread, if not 0, is how far a signing time may be from the block's time, either way. Otherwise signing times are 0.
 	StampSpread int64
 	earlier     []instruction.Instruction
 	spare       instruction.Key
