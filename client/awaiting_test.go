@@ -14,19 +14,19 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// A story is the receipts that one instruction's callbacks have been given.
-type story struct {
+// A callbackLog is the receipts that one instruction's callbacks have been given.
+type callbackLog struct {
 	mutex sync.Mutex
 	told  []string
 }
 
-func (s *story) add(text string) {
+func (s *callbackLog) add(text string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.told = append(s.told, text)
 }
 
-func (s *story) await(t *testing.T, want ...string) {
+func (s *callbackLog) await(t *testing.T, want ...string) {
 	t.Helper()
 	eventually(t, want[len(want)-1], func() bool {
 		s.mutex.Lock()
@@ -41,14 +41,14 @@ func (s *story) await(t *testing.T, want ...string) {
 var holder = ledgertest.Signer(1, 0)
 
 // submitHeld submits a transfer that stays open until it is released.
-func submitHeld(t *testing.T, c *Client, chain *apitest.Chain) *story {
+func submitHeld(t *testing.T, c *Client, chain *apitest.Chain) *callbackLog {
 	s := follow(t, c, chain)
 	s.await(t, "step: on hold")
 	return s
 }
 
-func follow(t *testing.T, c *Client, chain *apitest.Chain) *story {
-	in, s := chain.Transfer("held", 1), new(story)
+func follow(t *testing.T, c *Client, chain *apitest.Chain) *callbackLog {
+	in, s := chain.Transfer("held", 1), new(callbackLog)
 	in.Schedule.Hold = true
 	in.Sign(chain.ID, holder)
 	must.Succeed(t, c.Submit(testContext(t), in, func(r *receipt.Ending, err error) {

@@ -212,20 +212,20 @@ func TestARelayWhoseLedgerLagsLosesItsCopiesAndGetsNoNewOnes(t *testing.T) {
 	c.crowdOfLinks(4)
 	s, none := c.enqueue(t), func(*link) bool { return false }
 	c.reviewAndReplicate(s, now)
-	laggard, level := s.copies[0].link, c.links[3]
+	laggard, caughtUp := s.copies[0].link, c.links[3]
 	c.advance(&receipt.Block{Height: 1, Time: uint64(now.UnixMilli())}, now)
-	level.height = 1
+	caughtUp.height = 1
 	now = now.Add(lagMargin + reviewInterval)
 	c.reviewAt(now, none)
-	if s.copyAt(level) == nil {
+	if s.copyAt(caughtUp) == nil {
 		t.Fatal("the relay that has the block was not asked for the receipt")
 	}
-	c.onReplicated(level, s.number)
+	c.onReplicated(caughtUp, s.number)
 	for _, l := range c.links {
 		l.height = 1
 	}
 	c.reviewAt(now.Add(time.Second), none)
-	if !laggard.working || c.choose(new(submission), now.Add(time.Second)) != level {
+	if !laggard.working || c.choose(new(submission), now.Add(time.Second)) != caughtUp {
 		t.Error("once it has caught up, it is at once preferred again")
 	}
 }

@@ -61,7 +61,7 @@ func readSteps(t *testing.T) (steps []sharedStep) {
 // sdk/typescript runs the same file.
 func TestSharedChanges(t *testing.T) {
 	if *update {
-		s := &story{forge: newForge(t, "cases")}
+		s := &changingChain{forge: newForge(t, "cases")}
 		for _, add := range []func(){s.malformedChanges, s.firstChange, s.laterChanges, s.statements, s.foundersKeys, s.laterKeys} {
 			add()
 		}
@@ -115,20 +115,20 @@ func FuzzReadHandovers(f *testing.F) {
 	})
 }
 
-// A story changes the forge's table, with a handover at height 10, 20 and 30.
-type story struct {
+// A changingChain changes the forge's table, with a handover at height 10, 20 and 30.
+type changingChain struct {
 	*forge
 	steps []sharedStep
 }
 
 const rivalName = "a rival handover by the retired table"
 
-func (s *story) handover(name string, want verdict, handover *epoch.Handover) {
+func (s *changingChain) handover(name string, want verdict, handover *epoch.Handover) {
 	s.steps = append(s.steps, sharedStep{Name: name, Verdict: want, Handover: handover.Append(nil)})
 }
 
 // receipt is of a block of that height and its sealed child. The edits run before each is certified.
-func (s *story) receipt(name string, want verdict, electorate chain.Electorate, height uint64, signers []stake.Index, edits ...func(*chain.Header)) {
+func (s *changingChain) receipt(name string, want verdict, electorate chain.Electorate, height uint64, signers []stake.Index, edits ...func(*chain.Header)) {
 	block := &chain.Block{Header: s.Header(electorate, height)}
 	block.Contents = chain.Hash{1}
 	for _, edit := range edits {
@@ -145,16 +145,16 @@ func (s *story) receipt(name string, want verdict, electorate chain.Electorate, 
 	s.steps = append(s.steps, sharedStep{Name: name, Verdict: want, Compact: Join(proof.Append(nil), s.inclusion(0))})
 }
 
-func (s *story) ordered(terms epoch.Terms) *epoch.Amendment {
+func (s *changingChain) ordered(terms epoch.Terms) *epoch.Amendment {
 	return s.Approve(terms, ledgertest.Signer(0, 0), ledgertest.Signer(1, 0))
 }
 
 // sealedBy makes a handover that no history need have accepted. All validators below a number sign, with the named keys too.
-func (s *story) sealedBy(change *epoch.Change, header chain.Header, validators stake.Index, moreKeys ...string) *epoch.Handover {
+func (s *changingChain) sealedBy(change *epoch.Change, header chain.Header, validators stake.Index, moreKeys ...string) *epoch.Handover {
 	return &epoch.Handover{Change: change, Header: header, Seal: s.jointSeal(change.Hash(), header, validators, moreKeys...)}
 }
 
-func (s *story) jointSeal(change chain.Hash, header chain.Header, validators stake.Index, moreKeys ...string) *chain.Certificate {
+func (s *changingChain) jointSeal(change chain.Hash, header chain.Header, validators stake.Index, moreKeys ...string) *chain.Certificate {
 	seal := &chain.Certificate{Statement: header.Statement(chain.Seal)}
 	keys := slices.Clone(s.VoteKeys)
 	for _, name := range moreKeys {
@@ -173,7 +173,7 @@ func (s *story) jointSeal(change chain.Hash, header chain.Header, validators sta
 }
 
 // malformedChanges have a true seal, so only their encoding can be the reason to refuse them.
-func (s *story) malformedChanges() {
+func (s *changingChain) malformedChanges() {
 	add := func(name string, amendments ...[]byte) {
 		change := append(binary.BigEndian.AppendUint32(nil, 1), s.ID[:]...)
 		change = append(change, byte(len(amendments)))
@@ -199,7 +199,7 @@ func (s *story) malformedChanges() {
 }
 
 // firstChange hands the largest stake to validator 11, a newcomer, and gives validator 1 a new key.
-func (s *story) firstChange() {
+func (s *changingChain) firstChange() {
 	admit := func(newcomer epoch.Newcomer) *epoch.Amendment {
 		return s.ordered(&epoch.SetStakes{Newcomers: []epoch.Newcomer{newcomer}, Stakes: []epoch.Stake{{Validator: 0}}})
 	}
@@ -235,7 +235,7 @@ func (s *story) firstChange() {
 // Of the first change's tables, these have a quorum of the one and not of the other. Naming nobody means everyone.
 var oldAlone, newAlone, everyone = []stake.Index{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10}, []stake.Index{1, 2, 3, 11}, []stake.Index(nil)
 
-func (s *story) afterFirstChange(change *epoch.Change, joint chain.Header) {
+func (s *changingChain) afterFirstChange(change *epoch.Change, joint chain.Header) {
 	s.receipt("a block of the retired table after its retirement", refused, 0, 11, everyone)
 	s.receipt("a block of the retired table that ends at the handover's height", refused, 0, 9, everyone)
 	s.receipt("a block of the retired table at an old height and a later time", refused, 0, 7, everyone, func(h *chain.Header) { h.Time = joint.Time + 1 })
@@ -255,7 +255,7 @@ func (s *story) afterFirstChange(change *epoch.Change, joint chain.Header) {
 }
 
 // laterChanges has every other kind of amendment, and a change that is withdrawn.
-func (s *story) laterChanges() {
+func (s *changingChain) laterChanges() {
 	s.Propose(s.ordered(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 2}}}))
 	s.receipt("a block of a change that is to be withdrawn", tooShort, chain.Jointly(2), 15, nil)
 	withdrawn := s.steps[len(s.steps)-1]

@@ -13,11 +13,11 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 )
 
-// This file has the story's last steps: the statements and authorisations that a thief could make with the
+// This file has the changingChain's last steps: the statements and authorisations that a thief could make with the
 // keys of the genesis's table, which retired at height 10. It can sign any block before that, with any results.
 
 // prove returns the finality proof of a block with these results.
-func (s *story) prove(electorate chain.Electorate, height uint64, results chain.Results) []byte {
+func (s *changingChain) prove(electorate chain.Electorate, height uint64, results chain.Results) []byte {
 	header := s.Header(electorate, height)
 	header.Contents = chain.Hash{1}
 	child := (&chain.Block{Header: header}).Closing(results)
@@ -26,14 +26,14 @@ func (s *story) prove(electorate chain.Electorate, height uint64, results chain.
 }
 
 // statement returns the file of a member's positions at a checkpoint, as the retired table's block of that height proves them.
-func (s *story) statement(blockHeight, height, time uint64, positions ...Position) string {
+func (s *changingChain) statement(blockHeight, height, time uint64, positions ...Position) string {
 	leaf := portfolio.Leaf{Height: height, Time: time, Member: 2, List: sha256.Sum256(encodeList(positions))}
 	finality := s.prove(0, blockHeight, chain.Results{State: portfolio.State(chain.Hash{7}, leaf.Hash())})
 	statement := Statement{s.ID, leaf.Member, height, time, positions, AppendStatementProof(nil, finality, chain.Hash{7}, leaf, 0, 1, nil)}
 	return string(must.Get(statement.MarshalJSON()))
 }
 
-func (s *story) statements() {
+func (s *changingChain) statements() {
 	add := func(name string, want verdict, file string) {
 		s.steps = append(s.steps, sharedStep{Name: name, Verdict: want, Statement: file})
 	}
@@ -57,7 +57,7 @@ func (s *story) statements() {
 }
 
 // ended returns the receipt of a block's only instruction, and that instruction's signature.
-func (s *story) ended(electorate chain.Electorate, height uint64, outcome instruction.Outcome, in instruction.Instruction, signer instruction.Signer) (receipt, signature []byte) {
+func (s *changingChain) ended(electorate chain.Electorate, height uint64, outcome instruction.Outcome, in instruction.Instruction, signer instruction.Signer) (receipt, signature []byte) {
 	in.Ref, in.Expiry = "r", 1_900_000_000_000
 	in.Sign(s.ID, signer)
 	leaf := instruction.AppendLeaf(nil, in.AppendBody(nil), outcome, instruction.Salt{})
@@ -65,7 +65,7 @@ func (s *story) ended(electorate chain.Electorate, height uint64, outcome instru
 }
 
 // keyReceipt is of a settled instruction in a block of the retired table.
-func (s *story) keyReceipt(in instruction.Instruction, version uint64) []byte {
+func (s *changingChain) keyReceipt(in instruction.Instruction, version uint64) []byte {
 	receipt, _ := s.ended(0, 7, instruction.Settled, in, thief(in.By, version))
 	return receipt
 }
@@ -80,14 +80,14 @@ func thief(member, version uint64) instruction.Signer {
 var thiefsKey = ledgertest.Key(666, 0)
 
 // authorisation is of a payment at height 33, which the table in force made final.
-func (s *story) authorisation(name string, want verdict, signer instruction.Signer, keyReceipts ...[]byte) {
+func (s *changingChain) authorisation(name string, want verdict, signer instruction.Signer, keyReceipts ...[]byte) {
 	pay := instruction.Instruction{Kind: instruction.Pay, From: instruction.Account{Member: signer.Member, ID: "a"}, To: instruction.Account{Member: 2, ID: "b"}, Currency: "USD", Amount: 5}
 	receipt, signature := s.ended(chain.Alone(4), 33, instruction.Settled, pay, signer)
 	s.steps = append(s.steps, sharedStep{Name: "an authorisation " + name, Verdict: want, Authorisation: JoinAuthorisation(receipt, signature, keyReceipts)})
 }
 
 // groupAuthorisations are of a payment that was the third of five that a founder signed together.
-func (s *story) groupAuthorisations() {
+func (s *changingChain) groupAuthorisations() {
 	group := make([]*instruction.Instruction, 5)
 	for i := range group {
 		group[i] = &instruction.Instruction{Kind: instruction.Pay, Ref: "r", Expiry: 1_900_000_000_000, Currency: "USD", Amount: uint64(1 + i),
@@ -105,7 +105,7 @@ func (s *story) groupAuthorisations() {
 	add("with its group's signature and no path", refused, own[:64])
 }
 
-func (s *story) foundersKeys() {
+func (s *changingChain) foundersKeys() {
 	s.groupAuthorisations()
 	s.authorisation("by a founder", accepted, ledgertest.Signer(1, 0), nil)
 	s.authorisation("with no place for its key receipt", refused, ledgertest.Signer(1, 0))
@@ -121,7 +121,7 @@ func (s *story) foundersKeys() {
 	}
 }
 
-func (s *story) laterKeys() {
+func (s *changingChain) laterKeys() {
 	admit := instruction.Instruction{Kind: instruction.Admit, By: 0, Subject: 9, Key: thiefsKey}
 	replace := instruction.Instruction{Kind: instruction.ReplaceKey, By: 1, Key: thiefsKey}
 	restore := instruction.Instruction{Kind: instruction.RestoreKey, By: 0, Subject: 1, Key: thiefsKey, Governance: instruction.Governance{Version: 2}}

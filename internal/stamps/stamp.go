@@ -65,7 +65,8 @@ func (s Stamper) Earlier(ctx context.Context, in instruction.Instruction) (int64
 	return in.Stamp, err
 }
 
-// MustAsk reports whether an instruction's ref is missing from the book, so that finding its signing time takes a Client.
+// MustAsk reports whether finding an instruction's signing time takes a Client: the desk signs for its
+// sender, and its ref is not in the book.
 func (s Stamper) MustAsk(in *instruction.Instruction) (bool, error) {
 	missing, err := s.Book.missing([]Entry{{Name: Name{in.Sender(), in.Ref}}})
 	return len(missing) > 0 && s.signsFor(in.Sender()), err

@@ -12,7 +12,7 @@ import (
 )
 
 func TestASoundRunExercisesAndKeepsEveryPromise(t *testing.T) {
-	findings := newStory(t).audit(t)
+	findings := newSoundRun(t).audit(t)
 	for _, verdict := range findings.Verdicts {
 		if verdict.Result != Kept {
 			t.Errorf("%+v", verdict)
@@ -24,7 +24,7 @@ func TestASoundRunExercisesAndKeepsEveryPromise(t *testing.T) {
 }
 
 func TestAnEmptyRecordKeepsNothing(t *testing.T) {
-	s := newStory(t)
+	s := newSoundRun(t)
 	s.Runs[0].Validators, s.workload.Faults = nil, nil
 	s.Record = record.Record{Runs: s.Runs, Genesis: s.Genesis}
 	findings := s.audit(t)
@@ -38,24 +38,24 @@ func TestAnEmptyRecordKeepsNothing(t *testing.T) {
 // none are things that may happen.
 var doctorings = []struct {
 	name, breaks string
-	doctor       func(*story)
+	doctor       func(*soundRun)
 }{
-	{"a forged receipt", "receipts", func(s *story) { s.Receipts[0].Receipt[100] ^= 1 }},
-	{"a receipt for another ref", "receipts", func(s *story) { s.workload.Transfers[rowWithReceipt].Ref = "other" }},
-	{"a receipt for other terms", "receipts", func(s *story) {
+	{"a forged receipt", "receipts", func(s *soundRun) { s.Receipts[0].Receipt[100] ^= 1 }},
+	{"a receipt for another ref", "receipts", func(s *soundRun) { s.workload.Transfers[rowWithReceipt].Ref = "other" }},
+	{"a receipt for other terms", "receipts", func(s *soundRun) {
 		s.workload.Transfers[rowWithReceipt].Amount--
 		s.workload.Transfers[20].Amount++
 	}},
-	{"an answer that its receipt does not prove", "receipts", func(s *story) { s.Answers[rowWithReceipt].Order = 9 }},
-	{"no receipt kept", "receipts", func(s *story) { s.Receipts = nil }},
+	{"an answer that its receipt does not prove", "receipts", func(s *soundRun) { s.Answers[rowWithReceipt].Order = 9 }},
+	{"no receipt kept", "receipts", func(s *soundRun) { s.Receipts = nil }},
 
-	{"a row confirmed anew after a power cut", "never-reversed", func(s *story) {
+	{"a row confirmed anew after a power cut", "never-reversed", func(s *soundRun) {
 		s.Answers = append(s.Answers, record.Answer{Row: 47, Answered: 70_000, Outcome: record.Settled, Place: s.Answers[55].Place})
 	}},
-	{"two blocks at one height among receipts", "never-reversed", func(s *story) { s.Answers[21].BlockHash = fork }},
-	{"a confirmed block that the nodes have dropped", "never-reversed", func(s *story) { s.Answers[20].BlockHash, s.Answers[21].BlockHash = fork, fork }},
-	{"a node on another chain", "never-reversed one-chain", func(s *story) { s.reported(3, record.Final, 4).BlockHash[1]++ }},
-	{"a receipt whose parent is not the final block", "one-chain", func(s *story) {
+	{"two blocks at one height among receipts", "never-reversed", func(s *soundRun) { s.Answers[21].BlockHash = fork }},
+	{"a confirmed block that the nodes have dropped", "never-reversed", func(s *soundRun) { s.Answers[20].BlockHash, s.Answers[21].BlockHash = fork, fork }},
+	{"a node on another chain", "never-reversed one-chain", func(s *soundRun) { s.reported(3, record.Final, 4).BlockHash[1]++ }},
+	{"a receipt whose parent is not the final block", "one-chain", func(s *soundRun) {
 		for index := range s.Observations {
 			if s.Observations[index].Height == 1 {
 				s.Observations[index].BlockHash[0]++
@@ -64,16 +64,16 @@ var doctorings = []struct {
 		s.Answers[0].BlockHash[0]++
 		s.Answers[1].BlockHash[0]++
 	}},
-	{"a final height that falls over a restart", "final-height", func(s *story) { s.reportAgain(s.reported(2, record.Final, 20), 60_500) }},
-	{"a final height that falls by one", "final-height", func(s *story) { s.reportAgain(s.reported(2, record.Final, 22), 60_500) }},
-	{"a final height repeated by a new stream", "", func(s *story) { s.reportAgain(s.reported(2, record.Final, 23), 60_500) }},
+	{"a final height that falls over a restart", "final-height", func(s *soundRun) { s.reportAgain(s.reported(2, record.Final, 20), 60_500) }},
+	{"a final height that falls by one", "final-height", func(s *soundRun) { s.reportAgain(s.reported(2, record.Final, 22), 60_500) }},
+	{"a final height repeated by a new stream", "", func(s *soundRun) { s.reportAgain(s.reported(2, record.Final, 23), 60_500) }},
 
-	{"a third status", "never-blurred", func(s *story) { s.reported(3, record.Attested, 4).Status = "accepted" }},
-	{"attested again after final", "never-blurred", func(s *story) { s.reportAgain(s.reported(3, record.Attested, 4), 11_000) }},
-	{"final with no later block", "never-blurred", func(s *story) { s.reported(3, record.Final, 4).At = 8_200 }},
-	{"one block with two iterations", "never-blurred", func(s *story) { s.reported(3, record.Attested, 4).Iteration = 3 }},
-	{"iteration 0 replaced", "iteration-zero", func(s *story) { s.reported(3, record.Attested, 4).BlockHash[1]++ }},
-	{"two blocks of iteration 0, of which neither becomes final", "iteration-zero", func(s *story) {
+	{"a third status", "never-blurred", func(s *soundRun) { s.reported(3, record.Attested, 4).Status = "accepted" }},
+	{"attested again after final", "never-blurred", func(s *soundRun) { s.reportAgain(s.reported(3, record.Attested, 4), 11_000) }},
+	{"final with no later block", "never-blurred", func(s *soundRun) { s.reported(3, record.Final, 4).At = 8_200 }},
+	{"one block with two iterations", "never-blurred", func(s *soundRun) { s.reported(3, record.Attested, 4).Iteration = 3 }},
+	{"iteration 0 replaced", "iteration-zero", func(s *soundRun) { s.reported(3, record.Attested, 4).BlockHash[1]++ }},
+	{"two blocks of iteration 0, of which neither becomes final", "iteration-zero", func(s *soundRun) {
 		last := s.Observations[len(s.Observations)-1]
 		for validator := range 2 {
 			s.reportAgain(&last, last.At, func(r *record.Observation) {
@@ -81,160 +81,164 @@ var doctorings = []struct {
 			})
 		}
 	}},
-	{"replaced by the same iteration", "lower-iteration", func(s *story) { s.reported(3, record.Attested, 10).Iteration = 1 }},
-	{"a node goes back to a higher iteration", "lower-iteration", func(s *story) { s.reported(3, record.Attested, 10).At = 21_000 }},
-	{"a node leaves iteration 0 for a while", "iteration-zero", func(s *story) {
+	{"replaced by the same iteration", "lower-iteration", func(s *soundRun) { s.reported(3, record.Attested, 10).Iteration = 1 }},
+	{"a node goes back to a higher iteration", "lower-iteration", func(s *soundRun) { s.reported(3, record.Attested, 10).At = 21_000 }},
+	{"a node leaves iteration 0 for a while", "iteration-zero", func(s *soundRun) {
 		s.reportAgain(s.reported(3, record.Attested, 4), 9_000, func(r *record.Observation) { r.BlockHash[1]++; r.Iteration = 1 })
 	}},
 
-	{"a retry settles again", "retries", func(s *story) {
+	{"a retry settles again", "retries", func(s *soundRun) {
 		s.Answers[rowOfRetry].Place = record.Place{Height: 3, Order: 1, BlockHash: s.hashes[3]}
 	}},
-	{"a ref is used twice", "refs positions", func(s *story) { s.Answers[rowOfRefReuse].Outcome, s.Answers[rowOfRefReuse].Reason = record.Settled, "" }},
-	{"a fresh ref is called used", "refs", func(s *story) { s.Answers[rowUnpaid].Reason = "ref already used" }},
-	{"a valid row is rejected", "door ten-seconds", func(s *story) { s.workload.Transfers[rowMalformed].ISIN = bond }},
-	{"a malformed row gets in", "door", func(s *story) { s.workload.Transfers[rowOverdrawn].Quantity = 1e18 }},
+	{"a ref is used twice", "refs positions", func(s *soundRun) {
+		s.Answers[rowOfRefReuse].Outcome, s.Answers[rowOfRefReuse].Reason = record.Settled, ""
+	}},
+	{"a fresh ref is called used", "refs", func(s *soundRun) { s.Answers[rowUnpaid].Reason = "ref already used" }},
+	{"a valid row is rejected", "door ten-seconds", func(s *soundRun) { s.workload.Transfers[rowMalformed].ISIN = bond }},
+	{"a malformed row gets in", "door", func(s *soundRun) { s.workload.Transfers[rowOverdrawn].Quantity = 1e18 }},
 
-	{"the wrong refusal", "outcomes", func(s *story) { s.Answers[rowOverdrawn].Reason = "short of cash" }},
-	{"refused though covered", "outcomes", func(s *story) { s.workload.Transfers[rowUnpaid].Amount = 5 }},
-	{"expired too soon", "outcomes", func(s *story) { s.Answers[rowUnpaid].Reason = "expired" }},
-	{"expired in time", "", func(s *story) { s.Answers[rowUnpaid].Reason, s.Runs[0].Expiry = "expired", 1 }},
-	{"an expired copy and a retry with the same expiry disagree", "retries", func(s *story) {
+	{"the wrong refusal", "outcomes", func(s *soundRun) { s.Answers[rowOverdrawn].Reason = "short of cash" }},
+	{"refused though covered", "outcomes", func(s *soundRun) { s.workload.Transfers[rowUnpaid].Amount = 5 }},
+	{"expired too soon", "outcomes", func(s *soundRun) { s.Answers[rowUnpaid].Reason = "expired" }},
+	{"expired in time", "", func(s *soundRun) { s.Answers[rowUnpaid].Reason, s.Runs[0].Expiry = "expired", 1 }},
+	{"an expired copy and a retry with the same expiry disagree", "retries", func(s *soundRun) {
 		s.Answers[rowOfRetry].Outcome, s.Answers[rowOfRetry].Reason, s.Runs[0].Expiry = record.Refused, "expired", 1
 	}},
-	{"a copy expires first, though nothing was signed again", "retries", func(s *story) { s.expireACopy(2, 0); s.Runs = s.Runs[:1] }},
-	{"an expired copy, and a fresh one that settles", "", func(s *story) { s.expireACopy(2, 0) }},
-	{"a copy expires later in the block that settled its terms", "retries", func(s *story) { s.expireACopy(2, 9) }},
-	{"a copy expires in a later block", "retries", func(s *story) { s.expireACopy(3, 0) }},
-	{"a copy expires before any run's expiry", "retries", func(s *story) { s.expireACopy(2, 0); s.Runs[0].Expiry = 1 << 41 }},
-	{"an expired instruction leaves its ref to other terms", "", func(s *story) { s.expireAndReuse() }},
-	{"an expired instruction is said to have used its ref", "refs", func(s *story) { s.expireAndReuse().Reason = "ref already used" }},
-	{"two instructions in one place", "outcomes", func(s *story) { s.Answers[21].Order = 0 }},
-	{"an overdraft", "outcomes no-overdraft", func(s *story) {
+	{"a copy expires first, though nothing was signed again", "retries", func(s *soundRun) { s.expireACopy(2, 0); s.Runs = s.Runs[:1] }},
+	{"an expired copy, and a fresh one that settles", "", func(s *soundRun) { s.expireACopy(2, 0) }},
+	{"a copy expires later in the block that settled its terms", "retries", func(s *soundRun) { s.expireACopy(2, 9) }},
+	{"a copy expires in a later block", "retries", func(s *soundRun) { s.expireACopy(3, 0) }},
+	{"a copy expires before any run's expiry", "retries", func(s *soundRun) { s.expireACopy(2, 0); s.Runs[0].Expiry = 1 << 41 }},
+	{"an expired instruction leaves its ref to other terms", "", func(s *soundRun) { s.expireAndReuse() }},
+	{"an expired instruction is said to have used its ref", "refs", func(s *soundRun) { s.expireAndReuse().Reason = "ref already used" }},
+	{"two instructions in one place", "outcomes", func(s *soundRun) { s.Answers[21].Order = 0 }},
+	{"an overdraft", "outcomes no-overdraft", func(s *soundRun) {
 		s.workload.Transfers[rowCount-1].Quantity = 1000
 		s.Statements = nil
 	}},
-	{"an overflow", "outcomes", func(s *story) {
+	{"an overflow", "outcomes", func(s *soundRun) {
 		s.workload.Holdings = append(s.workload.Holdings, workload.Holding{Account: buyer, Asset: bond, Quantity: maxPosition - tradeCount + 1})
 		s.Statements = nil
 	}},
-	{"one leg without the other", "positions", func(s *story) { s.Statements[0].Changed[1].Quantity -= 2; s.Statements[1].Changed[1].Quantity += 2 }},
-	{"a position that never moved", "positions conservation", func(s *story) { s.Statements[0].Changed = s.Statements[0].Changed[1:] }},
-	{"money from nowhere", "positions conservation", func(s *story) {
+	{"one leg without the other", "positions", func(s *soundRun) { s.Statements[0].Changed[1].Quantity -= 2; s.Statements[1].Changed[1].Quantity += 2 }},
+	{"a position that never moved", "positions conservation", func(s *soundRun) { s.Statements[0].Changed = s.Statements[0].Changed[1:] }},
+	{"money from nowhere", "positions conservation", func(s *soundRun) {
 		s.Statements[0].Changed = append(s.Statements[0].Changed, record.Position{Account: 99, Asset: "EUR", Quantity: 1})
 	}},
-	{"a statement from mid-run", "", func(s *story) {
+	{"a statement from mid-run", "", func(s *soundRun) {
 		s.Statements[0] = record.AccountStatement{Member: 1, Height: 1, Changed: []record.Position{{Account: 10, Asset: bond, Quantity: 998}, {Account: 10, Asset: "USD", Quantity: 4}}}
 	}},
-	{"a chain with a past", "", func(s *story) {
+	{"a chain with a past", "", func(s *soundRun) {
 		s.workload.Holdings[0].Quantity = 1
 		s.Statements = append(s.Statements, record.AccountStatement{Member: 1, Before: true, Changed: []record.Position{{Account: 10, Asset: bond, Quantity: 1000}}})
 	}},
 
-	{"settled before it was due", "due", func(s *story) { s.Answers[rowDated].BlockTime -= 501 }},
-	{"lapsed too soon", "due", func(s *story) { s.Answers[rowLapsed].BlockTime -= 500 }},
+	{"settled before it was due", "due", func(s *soundRun) { s.Answers[rowDated].BlockTime -= 501 }},
+	{"lapsed too soon", "due", func(s *soundRun) { s.Answers[rowLapsed].BlockTime -= 500 }},
 	// The block with the receipt is dated 4 s, on a day that ends at 6 s. Its last row is due 3 s after the start.
-	{"sent just before its block's day ended", "", func(s *story) { s.Runs[0].Start = 2999 }},
-	{"sent as its block's day ended", "backdating", func(s *story) { s.Runs[0].Start = 3000 }},
-	{"sent within the tolerance after that", "", func(s *story) { s.Runs[0].Start, s.Runs[0].Parameters.ClockTolerance = 4999, 2000 }},
-	{"sent beyond the tolerance", "backdating", func(s *story) { s.Runs[0].Start, s.Runs[0].Parameters.ClockTolerance = 5000, 2000 }},
-	{"a trade that waits enters in a block of an earlier day", "backdating", func(s *story) { s.Steps[0].Height, s.Steps[0].BlockHash = 2, s.hashes[2] }},
-	{"a step after the ending", "steps", func(s *story) { s.Steps[1].Height, s.Steps[1].BlockHash = 50, s.hashes[50] }},
-	{"a step that the terms don't allow", "steps", func(s *story) { s.Steps[1].Step = "awaiting cash" }},
-	{"refused, though it was to wait", "outcomes waiting", func(s *story) { s.Answers[rowLapsed].Reason = "short of securities" }},
-	{"lapsed, though long covered", "waiting", func(s *story) { s.workload.Transfers[rowLapsed].Quantity = 1 }},
-	{"lapsed, though it was to be tried once", "outcomes due", func(s *story) {
+	{"sent just before its block's day ended", "", func(s *soundRun) { s.Runs[0].Start = 2999 }},
+	{"sent as its block's day ended", "backdating", func(s *soundRun) { s.Runs[0].Start = 3000 }},
+	{"sent within the tolerance after that", "", func(s *soundRun) { s.Runs[0].Start, s.Runs[0].Parameters.ClockTolerance = 4999, 2000 }},
+	{"sent beyond the tolerance", "backdating", func(s *soundRun) { s.Runs[0].Start, s.Runs[0].Parameters.ClockTolerance = 5000, 2000 }},
+	{"a trade that waits enters in a block of an earlier day", "backdating", func(s *soundRun) { s.Steps[0].Height, s.Steps[0].BlockHash = 2, s.hashes[2] }},
+	{"a step after the ending", "steps", func(s *soundRun) { s.Steps[1].Height, s.Steps[1].BlockHash = 50, s.hashes[50] }},
+	{"a step that the terms don't allow", "steps", func(s *soundRun) { s.Steps[1].Step = "awaiting cash" }},
+	{"refused, though it was to wait", "outcomes waiting", func(s *soundRun) { s.Answers[rowLapsed].Reason = "short of securities" }},
+	{"lapsed, though long covered", "waiting", func(s *soundRun) { s.workload.Transfers[rowLapsed].Quantity = 1 }},
+	{"lapsed, though it was to be tried once", "outcomes due", func(s *soundRun) {
 		s.workload.Transfers[rowLapsed].Due, s.Steps = 90_000, s.Steps[:4]
 		s.workload.Transfers[rowLapsed].GiveUp = 90_000
 	}},
-	{"a circle that only netting settles", "", func(s *story) { s.makeCircle() }},
-	{"a circle that is not said to be netted", "outcomes no-overdraft", func(s *story) {
+	{"a circle that only netting settles", "", func(s *soundRun) { s.makeCircle() }},
+	{"a circle that is not said to be netted", "outcomes no-overdraft", func(s *soundRun) {
 		s.makeCircle()
 		s.Answers[rowNetted].Netted, s.Answers[rowNetted+1].Netted = false, false
 	}},
-	{"a netted set that is not covered", "no-overdraft netting", func(s *story) {
+	{"a netted set that is not covered", "no-overdraft netting", func(s *soundRun) {
 		there, _ := s.makeCircle()
 		there.Quantity += 1000
 		s.workload.Transfers[rowNetted+2].Terms = workload.Terms{Kind: workload.FOP, From: buyer, To: seller, ISIN: bond, Quantity: 999}
 		s.Statements = nil
 	}},
-	{"a row that waits for a day, as it was told", "", func(s *story) { s.workload.Transfers[rowLapsed].GiveUp = 86_400_000; s.forget(rowLapsed) }},
-	{"a row that was told to wait, and never entered", "ten-seconds", func(s *story) {
+	{"a row that waits for a day, as it was told", "", func(s *soundRun) { s.workload.Transfers[rowLapsed].GiveUp = 86_400_000; s.forget(rowLapsed) }},
+	{"a row that was told to wait, and never entered", "ten-seconds", func(s *soundRun) {
 		s.workload.Transfers[rowLapsed].GiveUp, s.Steps = 86_400_000, s.Steps[:4]
 		s.forget(rowLapsed)
 	}},
 
-	{"10 s with exactly 70%", "ten-seconds", func(s *story) { s.Answers[15].Answered = 25_000 }},
-	{"just under 10 s", "", func(s *story) { s.Answers[15].Answered = 24_999 }},
-	{"10 s with 67%", "", func(s *story) { s.Answers[35].Answered = 47_000 }},
-	{"a row of the stall is left behind", "ten-seconds", func(s *story) { s.Answers[55].Answered = 80_000 }},
-	{"a row of the stall comes just under 20 s after the restart", "", func(s *story) { s.Answers[55].Answered = 79_999 }},
-	{"slow under attack", "under-attack", func(s *story) { s.Answers[100].Answered = 110_000 }},
-	{"no progress with 67%", "keeps-confirming", func(s *story) { s.holdBack(35_000, 49_000) }},
-	{"confirmed without a quorum", "stalls-safely", func(s *story) { s.Answers[55].Answered = 59_000 }},
-	{"a receipt that was on its way", "", func(s *story) { s.Answers[47].Answered = 52_000 }},
-	{"empty blocks without a quorum", "stalls-safely", func(s *story) { s.reportAgain(s.reported(3, record.Attested, 27), 59_000) }},
-	{"a kill that was played late", "", func(s *story) { s.Answers[55].Answered, s.Events[2].At = 59_000, 56_000 }},
-	{"confirmed across a partition", "stalls-safely", func(s *story) { s.split(false, []int{0, 1, 2}, []int{3}) }},
-	{"confirmed across a one-way partition", "stalls-safely", func(s *story) { s.split(true, []int{3}, []int{0, 1, 2}) }},
-	{"confirmed through a validator on no side", "", func(s *story) { s.split(false, []int{0, 1}, []int{3}) }},
-	{"confirmed while too many are paused", "stalls-safely", func(s *story) {
+	{"10 s with exactly 70%", "ten-seconds", func(s *soundRun) { s.Answers[15].Answered = 25_000 }},
+	{"just under 10 s", "", func(s *soundRun) { s.Answers[15].Answered = 24_999 }},
+	{"10 s with 67%", "", func(s *soundRun) { s.Answers[35].Answered = 47_000 }},
+	{"a row of the stall is left behind", "ten-seconds", func(s *soundRun) { s.Answers[55].Answered = 80_000 }},
+	{"a row of the stall comes just under 20 s after the restart", "", func(s *soundRun) { s.Answers[55].Answered = 79_999 }},
+	{"slow under attack", "under-attack", func(s *soundRun) { s.Answers[100].Answered = 110_000 }},
+	{"no progress with 67%", "keeps-confirming", func(s *soundRun) { s.holdBack(35_000, 49_000) }},
+	{"confirmed without a quorum", "stalls-safely", func(s *soundRun) { s.Answers[55].Answered = 59_000 }},
+	{"a receipt that was on its way", "", func(s *soundRun) { s.Answers[47].Answered = 52_000 }},
+	{"empty blocks without a quorum", "stalls-safely", func(s *soundRun) { s.reportAgain(s.reported(3, record.Attested, 27), 59_000) }},
+	{"a kill that was played late", "", func(s *soundRun) { s.Answers[55].Answered, s.Events[2].At = 59_000, 56_000 }},
+	{"confirmed across a partition", "stalls-safely", func(s *soundRun) { s.split(false, []int{0, 1, 2}, []int{3}) }},
+	{"confirmed across a one-way partition", "stalls-safely", func(s *soundRun) { s.split(true, []int{3}, []int{0, 1, 2}) }},
+	{"confirmed through a validator on no side", "", func(s *soundRun) { s.split(false, []int{0, 1}, []int{3}) }},
+	{"confirmed while too many are paused", "stalls-safely", func(s *soundRun) {
 		s.outside = []workload.Fault{{At: 70_000, Action: workload.Pause, Validators: []int{3}}, {At: 80_000, Action: workload.Resume, Validators: []int{3}}}
 	}},
-	{"victims chosen by role count, not those named", "", func(s *story) {
+	{"victims chosen by role count, not those named", "", func(s *soundRun) {
 		s.workload.Faults[0].RolesFirst, s.workload.Faults[0].Validators, s.Events[0].Validators = true, []int{3}, []int{0}
 	}},
-	{"slow to resume", "resumes", func(s *story) { s.holdBack(60_000, 66_001) }},
-	{"an unanswered row, which settled", "ten-seconds answered", func(s *story) { s.forget(35) }},
-	{"an unanswered row excuses only its own amount", "positions ten-seconds answered", func(s *story) {
+	{"slow to resume", "resumes", func(s *soundRun) { s.holdBack(60_000, 66_001) }},
+	{"an unanswered row, which settled", "ten-seconds answered", func(s *soundRun) { s.forget(35) }},
+	{"an unanswered row excuses only its own amount", "positions ten-seconds answered", func(s *soundRun) {
 		s.forget(35)
 		s.Statements[0].Changed[0].Quantity--
 		s.Statements[1].Changed[0].Quantity++
 	}},
-	{"unanswered for want of a quorum", "", func(s *story) {
+	{"unanswered for want of a quorum", "", func(s *soundRun) {
 		s.outside = []workload.Fault{{At: 125_000, Action: workload.Kill, Validators: []int{3}}}
 		s.forget(119)
 	}},
-	{"a desk that lost power is no excuse", "ten-seconds", func(s *story) {
+	{"a desk that lost power is no excuse", "ten-seconds", func(s *soundRun) {
 		s.Runs = append(s.Runs, s.Runs[0])
 		s.Answers[15].Sent, s.Answers[15].Answered = 70_000, 71_000
 	}},
 
-	{"an empty disk reports before catching up", "catches-up-first", func(s *story) { s.reportAgain(s.reported(0, record.Final, 3), 60_500) }},
-	{"a validator never votes again", "votes-again", func(s *story) {
+	{"an empty disk reports before catching up", "catches-up-first", func(s *soundRun) { s.reportAgain(s.reported(0, record.Final, 3), 60_500) }},
+	{"a validator never votes again", "votes-again", func(s *soundRun) {
 		s.drop(record.Voting, 66_000)
 		s.drop(record.Accused, 125_000)
 		s.workload.Faults[5] = workload.Fault{At: 90_000, Action: workload.Heal}
 	}},
-	{"a network that never comes back can't excuse itself", "under-attack answered votes-again", func(s *story) {
+	{"a network that never comes back can't excuse itself", "under-attack answered votes-again", func(s *soundRun) {
 		s.drop(record.Voting, 61_000)
 		s.drop(record.Voting, 66_000)
 		s.forget(100)
 	}},
-	{"evidence against one that restarted", "evidence", func(s *story) { s.Events = append(s.Events, record.Event{Kind: record.Accused, Validators: []int{2}}) }},
-	{"evidence against one that only censored", "evidence", func(s *story) { s.workload.Faults[5].Behaviour = workload.Censor }},
-	{"a table that nobody asked for", "tables", func(s *story) { s.workload.Faults[6].Stakes = []uint64{1, 1, 1, 1} }},
-	{"a table from before the run", "", func(s *story) {
+	{"evidence against one that restarted", "evidence", func(s *soundRun) {
+		s.Events = append(s.Events, record.Event{Kind: record.Accused, Validators: []int{2}})
+	}},
+	{"evidence against one that only censored", "evidence", func(s *soundRun) { s.workload.Faults[5].Behaviour = workload.Censor }},
+	{"a table that nobody asked for", "tables", func(s *soundRun) { s.workload.Faults[6].Stakes = []uint64{1, 1, 1, 1} }},
+	{"a table from before the run", "", func(s *soundRun) {
 		s.Statements, s.workload.Faults[6].At = []record.AccountStatement{{Member: 1, Before: true, Height: 99}}, 110_000
 	}},
-	{"a change that never happens", "changes", func(s *story) { s.workload.Faults[6].At, s.Tables = 61_000, nil }},
-	{"a change that never moves, with new keys in its way", "changes", func(s *story) {
+	{"a change that never happens", "changes", func(s *soundRun) { s.workload.Faults[6].At, s.Tables = 61_000, nil }},
+	{"a change that never moves, with new keys in its way", "changes", func(s *soundRun) {
 		s.workload.Faults[6].At, s.Tables = 61_000, nil
 		s.workload.Faults = append(s.workload.Faults, workload.Fault{At: 92_000, Action: workload.RotateKeys, Validators: []int{3}})
 	}},
-	{"a table before it was asked for", "tables", func(s *story) { s.workload.Faults[6].At = 110_000 }},
-	{"a change without a joint vote", "tables", func(s *story) { s.Tables = s.Tables[1:] }},
-	{"confirmed without a quorum of the new table", "stalls-safely", func(s *story) {
+	{"a table before it was asked for", "tables", func(s *soundRun) { s.workload.Faults[6].At = 110_000 }},
+	{"a change without a joint vote", "tables", func(s *soundRun) { s.Tables = s.Tables[1:] }},
+	{"confirmed without a quorum of the new table", "stalls-safely", func(s *soundRun) {
 		s.Tables, s.Tables[0].Stakes[1] = s.Tables[:1], 1000
 		s.outside = []workload.Fault{{At: 91_000, Action: workload.Pause, Validators: []int{1}}}
 	}},
-	{"a crash", "no-crash", func(s *story) {
+	{"a crash", "no-crash", func(s *soundRun) {
 		s.Events = append(s.Events, record.Event{At: 5, Kind: record.Crashed, Validators: []int{1}})
 	}},
 }
 
 // expireACopy answers the retry as expired, at a place, and has a second run sign with another expiry.
-func (s *story) expireACopy(height uint64, order uint32) {
+func (s *soundRun) expireACopy(height uint64, order uint32) {
 	answer := &s.Answers[rowOfRetry]
 	answer.Outcome, answer.Reason, answer.Place = record.Refused, "expired", record.Place{Height: height, Order: order, BlockHash: s.hashes[height]}
 	s.Runs = append(s.Runs, s.Runs[0])
@@ -242,14 +246,14 @@ func (s *story) expireACopy(height uint64, order uint32) {
 }
 
 // expireAndReuse has one row expire, and returns the answer to a later one with its ref.
-func (s *story) expireAndReuse() *record.Answer {
+func (s *soundRun) expireAndReuse() *record.Answer {
 	s.Answers[rowOverdrawn].Reason, s.Runs[0].Expiry = "expired", 1
 	s.workload.Transfers[rowUnpaid].Ref = s.workload.Transfers[rowOverdrawn].Ref
 	return &s.Answers[rowUnpaid]
 }
 
 // split cuts the network from 70 s to 80 s, which the story takes no notice of.
-func (s *story) split(oneWay bool, sides ...[]int) {
+func (s *soundRun) split(oneWay bool, sides ...[]int) {
 	s.outside = []workload.Fault{{At: 70_000, Action: workload.Partition, Sides: sides, OneWay: oneWay}, {At: 80_000, Action: workload.Heal}}
 }
 
@@ -257,7 +261,7 @@ func TestDoctoredRecordsBreakExactlyTheirPromises(t *testing.T) {
 	canFail := map[string]bool{}
 	for _, doctoring := range doctorings {
 		t.Run(doctoring.name, func(t *testing.T) {
-			s := newStory(t)
+			s := newSoundRun(t)
 			doctoring.doctor(s)
 			findings := s.audit(t)
 			if got := strings.Join(findings.Broken(), " "); got != doctoring.breaks {
@@ -283,22 +287,22 @@ func TestDoctoredRecordsBreakExactlyTheirPromises(t *testing.T) {
 }
 
 func TestARecordOfSomethingElseIsRefused(t *testing.T) {
-	for name, doctor := range map[string]func(*story){
-		"fewer rows":   func(s *story) { s.workload.Transfers = s.workload.Transfers[1:] },
-		"other stakes": func(s *story) { s.workload.Validators[0].Stake++ },
-		"other stakes, and no faults": func(s *story) {
+	for name, doctor := range map[string]func(*soundRun){
+		"fewer rows":   func(s *soundRun) { s.workload.Transfers = s.workload.Transfers[1:] },
+		"other stakes": func(s *soundRun) { s.workload.Validators[0].Stake++ },
+		"other stakes, and no faults": func(s *soundRun) {
 			s.workload.Validators[0].Stake++
 			s.workload.Faults, s.Events = nil, nil
 		},
-		"another chain":      func(s *story) { s.Runs[0].ChainID = fork },
-		"no genesis file":    func(s *story) { s.Genesis = nil },
-		"no such row":        func(s *story) { s.Answers[0].Row = rowCount },
-		"no such validator":  func(s *story) { s.Observations[0].Validator = -1 },
-		"no such fault":      func(s *story) { s.Events[0].Fault = 7 },
-		"no such voter":      func(s *story) { s.Events[6].Validators = []int{4} },
-		"no row for receipt": func(s *story) { s.Receipts[0].Row = -1 },
+		"another chain":      func(s *soundRun) { s.Runs[0].ChainID = fork },
+		"no genesis file":    func(s *soundRun) { s.Genesis = nil },
+		"no such row":        func(s *soundRun) { s.Answers[0].Row = rowCount },
+		"no such validator":  func(s *soundRun) { s.Observations[0].Validator = -1 },
+		"no such fault":      func(s *soundRun) { s.Events[0].Fault = 7 },
+		"no such voter":      func(s *soundRun) { s.Events[6].Validators = []int{4} },
+		"no row for receipt": func(s *soundRun) { s.Receipts[0].Row = -1 },
 	} {
-		s := newStory(t)
+		s := newSoundRun(t)
 		doctor(s)
 		if _, err := Check(&s.workload, &s.Record, nil); err == nil {
 			t.Errorf("%s: no error", name)
@@ -319,7 +323,7 @@ func TestEveryCheckIsDocumented(t *testing.T) {
 }
 
 func TestANetworkThatWasAlreadyRunningMayHaveOtherStakes(t *testing.T) {
-	s := newStory(t)
+	s := newSoundRun(t)
 	s.workload.Validators[0].Stake++
 	s.workload.Faults, s.Events, s.Runs[0].Validators = nil, nil, nil
 	if _, err := Check(&s.workload, &s.Record, nil); err != nil {

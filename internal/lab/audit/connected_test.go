@@ -95,18 +95,18 @@ func TestDuringAChangeTheSmallerShareCounts(t *testing.T) {
 func TestARowIsLateOnceAndOnlyForWantOfAnyAnswer(t *testing.T) {
 	for name, test := range map[string]struct {
 		late   int
-		doctor func(*story)
+		doctor func(*soundRun)
 	}{
-		"just under 10 s":              {0, func(s *story) { s.Answers[15].Answered = 24_999 }},
-		"10 s":                         {1, func(s *story) { s.Answers[15].Answered = 25_000 }},
-		"10 s with 67%":                {0, func(s *story) { s.Answers[35].Answered = 47_000 }},
-		"10 s under attack":            {1, func(s *story) { s.Answers[100].Answered = 110_000 }},
-		"a valid row is rejected":      {0, func(s *story) { s.workload.Transfers[rowMalformed].ISIN = bond }},
-		"a malformed row is forgotten": {1, func(s *story) { s.forget(rowMalformed) }},
-		"no step and no ending":        {1, func(s *story) { s.Steps = s.Steps[:4]; s.forget(rowLapsed) }},
-		"told to wait for a day":       {0, func(s *story) { s.workload.Transfers[rowLapsed].GiveUp = 86_400_000; s.forget(rowLapsed) }},
+		"just under 10 s":              {0, func(s *soundRun) { s.Answers[15].Answered = 24_999 }},
+		"10 s":                         {1, func(s *soundRun) { s.Answers[15].Answered = 25_000 }},
+		"10 s with 67%":                {0, func(s *soundRun) { s.Answers[35].Answered = 47_000 }},
+		"10 s under attack":            {1, func(s *soundRun) { s.Answers[100].Answered = 110_000 }},
+		"a valid row is rejected":      {0, func(s *soundRun) { s.workload.Transfers[rowMalformed].ISIN = bond }},
+		"a malformed row is forgotten": {1, func(s *soundRun) { s.forget(rowMalformed) }},
+		"no step and no ending":        {1, func(s *soundRun) { s.Steps = s.Steps[:4]; s.forget(rowLapsed) }},
+		"told to wait for a day":       {0, func(s *soundRun) { s.workload.Transfers[rowLapsed].GiveUp = 86_400_000; s.forget(rowLapsed) }},
 	} {
-		s := newStory(t)
+		s := newSoundRun(t)
 		test.doctor(s)
 		if got := s.audit(t).Late; got != test.late {
 			t.Errorf("%s: %d rows are late, want %d", name, got, test.late)

@@ -58,7 +58,7 @@ type life struct {
 	waited millis
 }
 
-// change is a step of the world's story.
+// change is one entry of the timeline.
 type change struct {
 	at    millis
 	apply func(*world)

@@ -33,19 +33,19 @@ const (
 	tradeCount     = rowCount - 6
 )
 
-// story is a sound run that exercises every promise, for tests to doctor.
+// A soundRun is a made-up record that exercises every promise, for tests to doctor.
 // Validator 3, with 66% of stake, is always there. The others leave one by one:
 // 70% remains from 10 s, 67% from 30 s, and no quorum from 50 s until 60 s.
 // From 90 s, 30% equivocates.
-type story struct {
+type soundRun struct {
 	workload workload.Workload
 	record.Record
 	outside []workload.Fault
 	hashes  map[uint64]genesis.Hash
 }
 
-func newStory(t *testing.T) *story {
-	s := &story{hashes: map[uint64]genesis.Hash{}}
+func newSoundRun(t *testing.T) *soundRun {
+	s := &soundRun{hashes: map[uint64]genesis.Hash{}}
 	for _, stake := range []uint64{30, 3, 1, 66} {
 		s.workload.Validators = append(s.workload.Validators, workload.Validator{Stake: stake})
 	}
@@ -58,7 +58,7 @@ func newStory(t *testing.T) *story {
 }
 
 // writeSchedules has one matched row wait for its time, two settle together, and one lapse.
-func (s *story) writeSchedules() {
+func (s *soundRun) writeSchedules() {
 	rows := s.workload.Transfers
 	step := func(row int, name string, heightsEarlier uint64) {
 		height := s.Answers[row].Height - heightsEarlier
@@ -79,7 +79,7 @@ func (s *story) writeSchedules() {
 }
 
 // makeCircle has the netted rows pass a million bonds there and back, which neither could alone.
-func (s *story) makeCircle() (there, back *workload.Transfer) {
+func (s *soundRun) makeCircle() (there, back *workload.Transfer) {
 	there, back = &s.workload.Transfers[rowNetted], &s.workload.Transfers[rowNetted+1]
 	there.Quantity, there.Amount = 1_000_002, 1_000_004
 	back.From, back.To, back.Quantity, back.Amount = buyer, seller, 1_000_000, 1_000_000
@@ -88,7 +88,7 @@ func (s *story) makeCircle() (there, back *workload.Transfer) {
 
 var seller, buyer = workload.Account{Member: 1, Number: 10}, workload.Account{Member: 2, Number: 20}
 
-func (s *story) writeRows() {
+func (s *soundRun) writeRows() {
 	s.workload.Holdings = []workload.Holding{{Account: seller, Asset: bond, Quantity: 1000}, {Account: buyer, Asset: "USD", Quantity: 1000}}
 	rows := make([]workload.Transfer, rowCount)
 	for row := range rows {
@@ -108,7 +108,7 @@ func (s *story) writeRows() {
 	}
 }
 
-func (s *story) writeFaults() {
+func (s *soundRun) writeFaults() {
 	s.workload.Faults = []workload.Fault{
 		{At: 10_000, Action: workload.Kill, Validators: []int{0}},
 		{At: 30_000, Action: workload.Kill, Validators: []int{1}},
@@ -134,7 +134,7 @@ func (s *story) writeFaults() {
 }
 
 // writeReceipt makes the first two blocks real, and proves one row of the second.
-func (s *story) writeReceipt(t *testing.T) {
+func (s *soundRun) writeReceipt(t *testing.T) {
 	shortDays := func(file *genesis.File) { file.Time, file.Settlement.DayLength = 0, 3000 }
 	network, row := chaintest.New(t, s.workload.Stakes(), shortDays), s.workload.Transfers[rowWithReceipt]
 	in := instruction.Instruction{
@@ -157,7 +157,7 @@ func (s *story) writeReceipt(t *testing.T) {
 
 // writeBlocks attests a block every 2 s but for the stall, with the rows that
 // are due. That makes the block before it final.
-func (s *story) writeBlocks() {
+func (s *soundRun) writeBlocks() {
 	var height uint64
 	var last millis
 	for now := millis(2000); now <= 122_000; now += 2000 {
@@ -184,7 +184,7 @@ func (s *story) writeBlocks() {
 var fork = genesis.Hash{0xf0, 0x0f}
 
 // report gives every fifth height iteration 1.
-func (s *story) report(at millis, status record.Status, height uint64) {
+func (s *soundRun) report(at millis, status record.Status, height uint64) {
 	for validator, leaves := range []millis{10_000, 30_000, 50_000, never} {
 		if at < leaves || at > 60_000 && (validator > 0 || at < 90_000) {
 			report := record.Observation{At: at, Validator: validator, Status: status, Height: height, BlockHash: s.hashes[height]}
@@ -196,7 +196,7 @@ func (s *story) report(at millis, status record.Status, height uint64) {
 	}
 }
 
-func (s *story) answerUntil(due, now millis, height uint64) {
+func (s *soundRun) answerUntil(due, now millis, height uint64) {
 	refusals := map[int]string{rowOfRefReuse: "ref already used", rowOverdrawn: "short of securities", rowUnpaid: "short of cash"}
 	for place := uint32(0); len(s.Answers) < rowCount && s.workload.Transfers[len(s.Answers)].At < due; place++ {
 		row := len(s.Answers)
@@ -214,14 +214,14 @@ func (s *story) answerUntil(due, now millis, height uint64) {
 	}
 }
 
-func (s *story) reported(validator int, status record.Status, height uint64) *record.Observation {
+func (s *soundRun) reported(validator int, status record.Status, height uint64) *record.Observation {
 	return &s.Observations[slices.IndexFunc(s.Observations, func(report record.Observation) bool {
 		return report.Validator == validator && report.Status == status && report.Height == height
 	})]
 }
 
 // reportAgain adds a doctored copy of a report.
-func (s *story) reportAgain(report *record.Observation, at millis, doctors ...func(*record.Observation)) {
+func (s *soundRun) reportAgain(report *record.Observation, at millis, doctors ...func(*record.Observation)) {
 	again := *report
 	again.At = at
 	for _, doctor := range doctors {
@@ -231,7 +231,7 @@ func (s *story) reportAgain(report *record.Observation, at millis, doctors ...fu
 }
 
 // holdBack delays the answers that came within a span until its end.
-func (s *story) holdBack(from, until millis) {
+func (s *soundRun) holdBack(from, until millis) {
 	for row := range s.Answers {
 		if answer := &s.Answers[row]; (span{from, until}).holds(answer.Answered) {
 			answer.Answered = until
@@ -239,13 +239,13 @@ func (s *story) holdBack(from, until millis) {
 	}
 }
 
-func (s *story) forget(row int) { s.Answers[row] = record.Answer{Row: row, Outcome: record.Unknown} }
+func (s *soundRun) forget(row int) { s.Answers[row] = record.Answer{Row: row, Outcome: record.Unknown} }
 
-func (s *story) drop(kind record.EventKind, at millis) {
+func (s *soundRun) drop(kind record.EventKind, at millis) {
 	s.Events = slices.DeleteFunc(s.Events, func(event record.Event) bool { return event.Kind == kind && event.At == at })
 }
 
-func (s *story) audit(t *testing.T) *Findings {
+func (s *soundRun) audit(t *testing.T) *Findings {
 	t.Helper()
 	findings, err := Check(&s.workload, &s.Record, s.outside)
 	if err != nil {
