@@ -104,3 +104,9 @@ A validator that was only restarted still waits, because hundreds of those start
 
 In the simulator, three of ten validators slept through 80 handovers and 2,700 heights, and one of them lost its disk. Over eight seeds, the last of the three voted after 5.1 to 6.7 s before the change, and 3.1 to 5.1 s after it.
 `TestAValidatorVotesWithinSixSecondsHoweverLongItWasAway` plays that. The time still grows with the number of handovers missed, since each has to be checked, and one answer holds at most 256.
+
+With real processes on one machine, 14 of 60 validators (30% of stake) were away for 12 minutes at 3,000 transfers a second, which is longer than the ledger remembers refs.
+The last of them voted 3.4 s after its start, and the last ledger node had caught up after 4.8 s. No row waited over 3.5 s. That is one run, at `24d4cd3`, and it has not been made on 2,000 validators.
+
+    tidelab workload --out W --validators 60 --accounts 1000000 --bonds 50000 --scenario outage --victims random --fault-for 12m --duration 13m --seed 7
+    tidelab bench --workload W --out R
