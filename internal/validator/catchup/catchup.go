@@ -137,7 +137,7 @@ func (s *Service) Reach(now time.Time, height uint64) {
 		s.spell = &spell{Service: s, began: now, from: s.height(), progressAt: now, blocks: newBlocks(s.height() + 1)}
 		s.Logger.Info("catching up", "from", s.height(), "to", height)
 		s.server.behind.Store(true)
-		s.fetcher.inquireOfAll(now)
+		s.fetcher.inquireIfDue(now)
 		s.spell.doubtSignatures()
 	}
 	if s.spell != nil && height > s.spell.goal {

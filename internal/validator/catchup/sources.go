@@ -99,13 +99,6 @@ func (s *sources) inquire(of *source) {
 	s.config.Peers.Send(of.peer, message{kind: askHoldings}.encode())
 }
 
-func (s *sources) inquireOfAll(now time.Time) {
-	for _, each := range s.all {
-		s.inquire(each)
-	}
-	s.inquiredAt = now
-}
-
 func (s *sources) inquireIfDue(now time.Time) {
 	if now.Sub(s.inquiredAt) < inquiryInterval {
 		return

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -167,6 +168,40 @@ func (c *cutOff) Outbound(stake.Index) (time.Duration, bool) {
 	return 0, true
 }
 
+// dialOrder lists the peers as they would be dialled.
+type dialOrder chan stake.Index
+
+func (d dialOrder) Outbound(to stake.Index) (time.Duration, bool) {
+	select {
+	case d <- to:
+	default:
+	}
+	return 0, true
+}
+
+func TestFirstDialsThatMustWaitGoInTheOrderGiven(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var given []stake.Index
+		for _, peer := range rand.Perm(5 * maxFirstDials) {
+			given = append(given, stake.Index(1+peer))
+		}
+		dialled, key := make(dialOrder, len(given)), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+		transport := New(Config{Directory: Directory{Key: key, Peers: make([]Peer, 1+len(given))}, Shaper: dialled})
+		transport.firstDials.free = 0
+		close(transport.started)
+		transport.Keep(given)
+		for _, want := range given {
+			synctest.Wait()
+			transport.firstDials.handOn()
+			if got := <-dialled; got != want {
+				t.Errorf("it dialled %d when it was the turn of %d", got, want)
+			}
+		}
+		transport.stop()
+		transport.workers.Wait()
+	})
+}
+
 func TestDialsInVainAreBoundedHoweverManyPeersAreAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const away, seconds = 1000, 60
@@ -177,7 +212,7 @@ func TestDialsInVainAreBoundedHoweverManyPeersAreAway(t *testing.T) {
 		for peer := range stake.Index(away) {
 			l := transport.link(1 + peer)
 			l.backoff = maxBackoff
-			l.keep(true)
+			l.keep(true, 0)
 		}
 		time.Sleep(seconds*time.Second - 1)
 		transport.stop()

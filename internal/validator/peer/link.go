@@ -56,6 +56,7 @@ type link struct {
 	connections  [2]*connection // by origin
 	current      *connection
 	kept         bool
+	rank         int  // of its first dial
 	bundled      bool // while a Bundler holds messages in the queues
 	dialling     bool
 	down         bool // as last reported
@@ -121,9 +122,10 @@ func (l *link) flush() {
 	}
 }
 
-func (l *link) keep(kept bool) {
+func (l *link) keep(kept bool, rank int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.rank = rank
 	if l.kept != kept {
 		l.kept = kept
 		l.stir()
@@ -179,9 +181,9 @@ func (l *link) dialWhileNeeded() {
 	}
 	for t.lifetime.Err() == nil {
 		l.mutex.Lock()
-		needed, wait, turns := l.needsConnection(), time.Until(l.nextDial), t.firstDials
+		needed, wait, line, rank := l.needsConnection(), time.Until(l.nextDial), &t.firstDials, l.rank
 		if l.backoff > 0 {
-			turns = t.redials
+			line, rank = &t.redials, 0 // Peers that stay away would otherwise keep the rest from ever being tried.
 		}
 		l.dialling = needed
 		l.mutex.Unlock()
@@ -191,7 +193,7 @@ func (l *link) dialWhileNeeded() {
 		case wait > 0:
 			t.sleep(wait)
 		default:
-			l.dialInTurn(turns)
+			l.dialInTurn(line, rank)
 		}
 	}
 }

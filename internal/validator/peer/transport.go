@@ -103,8 +103,8 @@ func New(config Config) *Transport {
 		config:          config,
 		protocols:       protocolsOf(config.ChainID),
 		links:           map[stake.Index]*link{},
-		firstDials:      turns{make(chan struct{}, maxFirstDials), firstDialTurn},
-		redials:         turns{make(chan struct{}, maxRedials), redialTurn},
+		firstDials:      turns{free: maxFirstDials, longest: firstDialTurn},
+		redials:         turns{free: maxRedials, longest: redialTurn},
 		introductions:   rate.NewLimiter(maxAnswer, maxAnswer),
 		versionWarnings: rate.Sometimes{Interval: warningGap},
 		started:         make(chan struct{}),
@@ -193,16 +193,17 @@ func (t *Transport) enqueuePastTap(to stake.Index, channel Channel, m message) (
 }
 
 // Keep replaces the set of peers whose links are dialled ahead of need and
-// never closed for being idle.
+// never closed for being idle. Their first dials take turns in the order given.
 func (t *Transport) Keep(peers []stake.Index) {
 	t.keeping.Lock()
 	defer t.keeping.Unlock()
-	kept := make(map[*link]bool, len(peers))
-	for _, peer := range peers {
-		kept[t.link(peer)] = true
+	ranks := make(map[*link]int, len(peers))
+	for rank, peer := range peers {
+		ranks[t.link(peer)] = rank
 	}
 	for _, l := range t.allLinks() {
-		l.keep(kept[l])
+		rank, kept := ranks[l]
+		l.keep(kept, rank)
 	}
 }
 
