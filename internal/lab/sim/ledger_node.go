@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/next"
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim/cores"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -43,6 +44,7 @@ func (p *process) supervise() {
 	}
 	child := p.newProcess()
 	p.child, child.parent = child, p
+	p.world.standBack(child.program, cores.Nice12)
 	p.post(true, func(now time.Time) {
 		if !child.dead && p.engine.Status().Relay == relay {
 			end := &validatorEnd{child: child}

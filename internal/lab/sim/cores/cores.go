@@ -3,6 +3,7 @@
 // There are two schedulers, as under a real validator. Go's gives each program a few slots (GOMAXPROCS), for which
 // its threads queue, and takes a slot away after 10 ms. The kernel's shares the cores equally among all threads that
 // have a slot. So on two cores with six such threads, a millisecond of work takes three.
+// Programs that have lowered their priority get smaller shares.
 package cores
 
 import (
@@ -13,6 +14,20 @@ import (
 
 // timeSlice is how long a thread keeps its slot while others of its program wait.
 const timeSlice = 10 * time.Millisecond
+
+// A Priority is a program's standing with the kernel.
+type Priority int
+
+// The priorities, from the highest.
+const (
+	Usual Priority = iota
+	Nice5
+	Nice12
+	priorities
+)
+
+// weights are Linux's.
+var weights = [priorities]float64{1024, 335, 70}
 
 // A Clock is simulated time.
 type Clock interface {
@@ -27,8 +42,10 @@ type Computer struct {
 	slowness float64
 
 	running []*Thread
-	// progress is how much work a thread would have done by updatedAt, had it always been running.
-	progress  float64
+	// counts has how many of them there are of each priority.
+	counts [priorities]int
+	// progress is how much work a thread of each priority would have done by updatedAt, had it always been running.
+	progress  [priorities]float64
 	updatedAt time.Duration
 	busy      time.Duration
 	// alarm is the earliest call of ring that is due, or zero.
@@ -53,9 +70,22 @@ func (c *Computer) Busy() time.Duration {
 // Slowness is as it was given.
 func (c *Computer) Slowness() float64 { return c.slowness }
 
-// stretch is how long a nanosecond of a running thread's work takes just now.
-func (c *Computer) stretch() float64 {
-	return c.slowness * max(1, float64(len(c.running))/float64(c.cores))
+// stretches has how long a nanosecond of a running thread's work takes just now, for each priority.
+// No thread can use more than a core, and what it leaves goes to the lower priorities.
+func (c *Computer) stretches() (stretches [priorities]float64) {
+	cores, weight := float64(c.cores), 0.0
+	for priority, count := range c.counts {
+		weight += weights[priority] * float64(count)
+	}
+	for priority, count := range c.counts {
+		stretches[priority] = c.slowness
+		if crowding := weight / weights[priority] / cores; crowding > 1 {
+			stretches[priority] *= crowding
+		} else {
+			cores, weight = cores-float64(count), weight-weights[priority]*float64(count)
+		}
+	}
+	return stretches
 }
 
 // update must come before any change in who is running.
@@ -63,27 +93,31 @@ func (c *Computer) update() {
 	passed := c.clock.Now() - c.updatedAt
 	c.updatedAt += passed
 	c.busy += passed * time.Duration(min(len(c.running), c.cores))
-	c.progress += float64(passed) / c.stretch()
+	for priority, stretch := range c.stretches() {
+		c.progress[priority] += float64(passed) / stretch
+	}
 }
 
 // run gives a thread the cores until its work or its slice ends.
 func (c *Computer) run(t *Thread) {
 	c.update()
 	part := min(t.left, t.sliceLeft)
-	t.left, t.sliceLeft, t.endsAt = t.left-part, t.sliceLeft-part, c.progress+float64(part)
 	t.part, t.beganAt = part, c.updatedAt
+	t.left, t.sliceLeft, t.endsAt = t.left-part, t.sliceLeft-part, c.progress[t.program.priority]+float64(part)
+	c.counts[t.program.priority]++
 	c.running = append(c.running, t)
 	c.setAlarm()
 }
 
 // next returns the place of the thread that will finish first, and how long that will take.
 func (c *Computer) next() (place int, wait time.Duration) {
+	stretches, least := c.stretches(), math.Inf(1)
 	for index, t := range c.running {
-		if t.endsAt < c.running[place].endsAt {
-			place = index
+		if left := (t.endsAt - c.progress[t.program.priority]) * stretches[t.program.priority]; left < least {
+			place, least = index, left
 		}
 	}
-	return place, time.Duration(math.Round((c.running[place].endsAt - c.progress) * c.stretch()))
+	return place, time.Duration(math.Round(least))
 }
 
 func (c *Computer) setAlarm() {
@@ -110,6 +144,7 @@ func (c *Computer) finishWhatIsDue() {
 		}
 		t := c.running[place]
 		c.running = slices.Delete(c.running, place, place+1)
+		c.counts[t.program.priority]--
 		t.stop()
 	}
 	c.ringing = false
@@ -119,6 +154,7 @@ func (c *Computer) finishWhatIsDue() {
 // A Program is a process of the operating system.
 type Program struct {
 	computer *Computer
+	priority Priority
 	// free counts those of its slots that no thread has.
 	slots, free int
 	waiting     []*Thread
@@ -148,7 +184,27 @@ func (p *Program) Kill() {
 	c := p.computer
 	c.update()
 	p.killed, p.waiting = true, nil
+	before := len(c.running)
 	c.running = slices.DeleteFunc(c.running, func(t *Thread) bool { return t.program == p })
+	c.counts[p.priority] -= before - len(c.running)
+	c.setAlarm()
+}
+
+// SetPriority applies at once, to work that is under way too.
+func (p *Program) SetPriority(priority Priority) {
+	c, before := p.computer, p.priority
+	if priority == before {
+		return
+	}
+	c.update()
+	p.priority = priority
+	for _, t := range c.running {
+		if t.program == p {
+			t.endsAt += c.progress[priority] - c.progress[before]
+			c.counts[before]--
+			c.counts[priority]++
+		}
+	}
 	c.setAlarm()
 }
 

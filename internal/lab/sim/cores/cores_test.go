@@ -58,6 +58,16 @@ func TestProgramsShareTheCoresEqually(t *testing.T) {
 	expect(t, []time.Duration{c.Busy().Round(time.Microsecond)}, 63*ms)
 }
 
+func TestALowerPriorityGetsASmallerShareAndAllThatIsLeft(t *testing.T) {
+	for cores, want := range map[int][]time.Duration{1: {1359 * ms, 2048 * ms}, 2: {1024 * ms, 1024 * ms}} {
+		clock := new(testClock)
+		c := NewComputer(clock, cores, 1)
+		yielding := c.Start(1)
+		clock.At(0, func() { yielding.SetPriority(Nice5) })
+		expect(t, finishes(clock, []*Program{c.Start(1), yielding}, 1024*ms, 1024*ms), want...)
+	}
+}
+
 func TestAThreadWaitsOneSliceForItsProgramsOnlySlot(t *testing.T) {
 	clock := new(testClock)
 	p := NewComputer(clock, 8, 1).Start(1)
