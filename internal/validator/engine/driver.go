@@ -29,7 +29,7 @@ func (e *Engine) openConsensus(now time.Time) error {
 		Records: records, Seed: e.seedFor("consensus"), Breach: c.Breach,
 	}
 	e.final = newestFinal(e.network.Origin, records)
-	e.router = overlay.New(overlay.Config{Config: config, Health: &e.health, Near: e.roster.Near(e.self), DrawWith: e.drawWith}, now)
+	e.router = overlay.New(overlay.Config{Config: config, Health: &e.health, Near: e.roster.Near(e.self), DrawWith: e.drawWith, Cores: c.Cores}, now)
 	e.noteStatus(now, e.router.Status())
 	e.roster = e.nextRoster()
 	e.applyRoster(now)
@@ -148,6 +148,10 @@ func (e *Engine) noteStatus(now time.Time, status overlay.Status) {
 		c.Log.Warn("stalled: no quorum", "height", status.Ratified+1)
 	} else if before.Stalled && !status.Stalled {
 		c.Log.Info("resumed", "height", status.Ratified)
+	}
+	if status.Full && !e.hasBeenFull {
+		e.hasBeenFull = true
+		c.Log.Warn("this relay has too few cores for its share of the leaves, and is sending some to other relays", "cores", c.Cores)
 	}
 	if status.Standing != before.Standing {
 		c.Log.Info(standings[status.Standing], "height", status.Ratified+1)

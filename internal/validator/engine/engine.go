@@ -61,6 +61,8 @@ type Config struct {
 	// at the addresses in Join.
 	Founders []epoch.Addresses
 	Join     []string
+	// Cores is as in overlay.Config.
+	Cores int
 
 	Files disk.FS
 	// Data is the directory for all that the validator writes.
@@ -79,6 +81,8 @@ type Config struct {
 // except for those that say that they are safe for concurrent use.
 type Engine struct {
 	config Config
+	// hasBeenFull keeps the warning of that to one line.
+	hasBeenFull bool
 	// network is the genesis's, and checks the proofs of every epoch.
 	network *chain.Network
 	membership

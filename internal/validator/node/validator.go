@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -86,7 +87,7 @@ func (v *validator) openEngine() error {
 	v.wire()
 	settings := engine.Config{
 		History: v.history, ReadKeys: v.readKeys, Self: v.self, Versions: v.Versions, Founders: founders, Join: v.Home.Peers.Join,
-		Files: v.FS, Data: v.data, Transport: &v.loop.outgoing, Jobs: &v.loop.lanes, Listener: v, Log: v.log,
+		Files: v.FS, Data: v.data, Transport: &v.loop.outgoing, Jobs: &v.loop.lanes, Listener: v, Log: v.log, Cores: runtime.GOMAXPROCS(0),
 	}
 	rand.Read(settings.Seed[:])
 	if v.engine, err = engine.Open(settings, v.Now); err != nil {

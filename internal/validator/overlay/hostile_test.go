@@ -145,7 +145,7 @@ func (a attacker) message(from stake.Index) Message {
 	case 8:
 		place := func() forest.Place { return forest.Place{Height: a.height(), Iteration: a.iteration()} }
 		progress := consensus.Progress{Tip: place(), Attested: place(), Sealed: a.height(), Wave: a.iteration(), Lowest: a.iteration()}
-		return &Sync{progress, pick(a, true, false), pick(a, true, false), pick(a, true, false), pick(a, true, false), chain.Nonce{byte(a.random.Uint32())}}
+		return &Sync{progress, pick(a, true, false), pick(a, true, false), pick(a, true, false), pick(a, true, false), pick(a, true, false), chain.Nonce{byte(a.random.Uint32())}}
 	case 10:
 		nonce, _ := a.validators[leafE].router.core.Nonce()
 		return &Readmission{&chain.NonceProof{Nonces: []chain.Nonce{nonce}, Block: block, Certificate: a.certificate(statement)}}

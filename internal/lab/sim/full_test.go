@@ -1,0 +1,88 @@
+//go:build !race
+
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+const largeRelays, smallRelays, leavesOnOneCore = 3, 20, 64
+
+// steepWorld has three relays with 41% of stake, which about 120 leaves draw each.
+// The small relays hold 29.6%, so without them a quorum needs nine leaves in ten.
+func steepWorld(t *testing.T, cores int) (w *world, small stake.Set) {
+	parameters := withRelays(largeRelays + smallRelays)
+	parameters.PreferredRelays = parameters.MinimumRelays
+	w = unstarted(t, parameters, slices.Concat(slices.Repeat([]uint64{13_600}, largeRelays), slices.Repeat([]uint64{1480}, smallRelays), slices.Repeat([]uint64{164}, 180))...)
+	for _, m := range w.machines {
+		m.cores = cores
+	}
+	return w, stake.SetOf(w.network.Table.Largest()[largeRelays : largeRelays+smallRelays]...)
+}
+
+func countLeaves(t *testing.T, w *world) map[stake.Index]int {
+	leaves := map[stake.Index]int{}
+	for _, m := range w.machines[largeRelays+smallRelays:] {
+		for _, l := range m.process.used {
+			if l.kept {
+				leaves[l.peer]++
+			}
+		}
+		if !m.isVoting() {
+			t.Errorf("%v doesn't vote", m)
+		}
+	}
+	return leaves
+}
+
+func TestARelayThatIsFullSendsLeavesElsewhereUntilTheyHaveNobodyElse(t *testing.T) {
+	w, small := steepWorld(t, 1)
+	w.warmUp()
+	leaves := countLeaves(t, w)
+	for relay := range stake.Index(largeRelays) {
+		if count := leaves[relay]; count > leavesOnOneCore || count < leavesOnOneCore*3/4 { // Some have just given it up as their oldest.
+			t.Errorf("relay %d has %d leaves", relay, leaves[relay])
+		}
+	}
+	w.drop(small, false)
+	expectTransfer(t, w, promisedWait)
+}
+
+func TestLeavesGoBackToFullRelaysWhenTheOthersDropTheirVotes(t *testing.T) {
+	w, small := steepWorld(t, 1)
+	w.expectLiars()
+	w.warmUp()
+	w.liars.launch(adversary.Plot{Accomplices: small}, small, adversary.WithholdVotes)
+	expectTransfer(t, w, 20*time.Second)
+	expectTransfer(t, w, promisedWait)
+}
+
+// Two cores have room for the usual leaves of these relays, but not for all those that come in an outage, or that an attacker can send.
+func TestARelayWithTheCoresForItsTableTurnsNoLeafAway(t *testing.T) {
+	w, small := steepWorld(t, 2)
+	if most := w.network.MostLeaves(); most > 2*leavesOnOneCore {
+		t.Fatalf("the largest relay expects %d leaves", most)
+	}
+	w.warmUp()
+	w.drop(small, false)
+	expectTransfer(t, w, promisedWait)
+	w.run(10 * time.Second)
+	for _, m := range w.machines[:largeRelays] {
+		if leaves := countLeaves(t, w)[m.index]; leaves <= 2*leavesOnOneCore {
+			t.Errorf("%v has %d leaves", m, leaves)
+		}
+	}
+}
+
+func TestSmallRelaysThatDropVotesStallNoRelaysThatHaveTheCores(t *testing.T) {
+	w, small := steepWorld(t, 2)
+	w.expectLiars()
+	w.warmUp()
+	w.liars.launch(adversary.Plot{Accomplices: small}, small, adversary.WithholdVotes)
+	expectTransfer(t, w, promisedWait)
+}
