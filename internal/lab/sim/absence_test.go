@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
@@ -63,4 +64,18 @@ func returnFromLongAbsence(t *testing.T, seed uint64) {
 		return !slices.ContainsFunc(slices.Collect(sleepers.All()), func(sleeper stake.Index) bool { return w.machines[sleeper].signedThrough <= returnedAt })
 	})
 	expect(t, w, 30*time.Second, "the largest serves desks again", w.machines[0].servesDesks)
+}
+
+func TestALeafThatSeesAFreshBlockAsksForNoIntroduction(t *testing.T) {
+	w := running(t, 8, slices.Concat(slices.Repeat([]uint64{100}, 8), []uint64{1})...)
+	leaf, restart := w.machines[8], w.drop(stake.SetOf(8), true)
+	w.run(30 * time.Second)
+	height := w.judge.nextHeight()
+	w.stepUntil(func() bool { return w.judge.attestable > height }) // Its nonce then has to wait for most of an interval.
+	before := leaf.bill.Count[costs.Handshakes]
+	restart()
+	expect(t, w, promisedWait, "it votes", leaf.isVoting)
+	if made := leaf.bill.Count[costs.Handshakes] - before; made > int(w.network.Parameters.Uplinks) {
+		t.Errorf("it made %d handshakes", made)
+	}
 }

@@ -23,6 +23,8 @@ const (
 	// longAbsence is time enough for hundreds of validators to replace their keys, or to move. One whose newest
 	// block is older than that asks at once, and then after each hurriedAskPause, which is as often as a peer answers.
 	longAbsence, hurriedAskPause = 5 * time.Minute, 500 * time.Millisecond
+	// freshAge is less than a change of the table takes. So a validator whose newest block is younger than that has missed none.
+	freshAge = 10 * time.Second
 )
 
 // firstAsks fill the 10 s in which a validator is to be back after its start.
@@ -46,17 +48,17 @@ type introductions struct {
 
 // askIfLost begins a round of questions, if one is due.
 func (e *Engine) askIfLost(now time.Time) {
-	in, pause := &e.introductions, askPause
+	in, pause, age := &e.introductions, askPause, now.Sub(time.UnixMilli(int64(e.final.Time)))
 	switch {
 	case e.idle || !e.core.Connected || e.config.Founders == nil:
-	case e.core.NonceAt == 0 && in.asked-in.hurried < firstAsks: // The peers that have answered may have slept as long as it has.
+	case e.core.NonceAt == 0 && in.asked-in.hurried < firstAsks && age > freshAge: // The peers that have answered may have slept as long as it has.
 	case e.core.Stalled:
 		pause = stalledAskPause
 	default:
 		in.askAt = time.Time{}
 		return
 	}
-	hurries := in.asked < hurriedAsks && now.Sub(time.UnixMilli(int64(e.final.Time))) > longAbsence
+	hurries := in.asked < hurriedAsks && age > longAbsence
 	if in.askAt.IsZero() && !e.idle && !hurries { // One that is idle has nothing else to wait for.
 		in.askAt = now.Add(askPause)
 	}
@@ -118,12 +120,13 @@ func (e *Engine) Introduced(address string, answer []byte) {
 	var introduction roster.Introduction
 	var err error
 	history, known := e.config.History, max(e.core.Final, e.told.height)
-	e.start(job.Job{Lane: job.Table, Cost: changeCost, Work: func() error {
+	e.start(job.Job{Lane: job.Table, Work: func() error {
 		introduction, err = roster.DecodeIntroduction(answer)
 		if err != nil {
 			return nil
 		}
-		if introduction.Newest != nil && introduction.Newest.Header().Height < known {
+		// In a stall everyone asks, and gets the proof of a block that it knows to be final.
+		if newest := introduction.Newest; newest != nil && (newest.Header().Height < known || newest.Header().Height == known && introduction.Change == nil) {
 			introduction.Newest = nil
 		}
 		err = introduction.Check(history)
