@@ -8,8 +8,8 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A leaf could grow a relay's outbox without bound**, by cycling through one more statement than the relay remembers for it. `TestQuietFloodsLeaveMemoryFlat`. Validate votes for made-up iterations also cost a committee each. `TestVotesForDistantIterationsAreNotKept`.
 - **In emergency mode a higher iteration could overtake a lower one that already had its quorum**, because each was held back on its own timer. Story `emergency-mode`.
 - **Dropping a corrupt block also lost the good blocks before it**, because its batches lie earlier in the log. Blocks are no longer dropped. `TestAFlippedBitCostsOneBlock`.
-- **A relay that jumped to a checkpoint gave up all its blocks,** so two outages in a row could leave a recent receipt with nobody but the archives. Found by reading. It now keeps them, and fetches those that it skipped. `TestARelayThatJumpsKeepsItsHistoryAndFillsTheGap`.
-- **A peer that claimed pruned blocks and never sent them could keep a validator from jumping to a checkpoint.** `TestJumpsWhenBlocksAreClaimedButNeverSent`.
+- **A relay that jumped to a checkpoint gave up all its blocks,** so two outages in a row could leave a recent receipt with nobody but the archives. Found by reading. It now keeps them, and fetches those that it skipped. `TestAfterSnapshotSyncARelayKeepsItsHistoryAndFillsTheGap`.
+- **A peer that claimed pruned blocks and never sent them could keep a validator from jumping to a checkpoint.** `TestUsesSnapshotSyncWhenBlocksAreClaimedButNeverSent`.
 - **A relay that batched its own submissions could ask only paused relays to confirm them**, and the submitter waited for gossip. It now asks random relays, and asks again. `TestNoTransferAtALiveRelayNoticesAnOutage`.
 - **A validator's reported final height could fall.** Restarted on an old or empty disk, with only others like it in reach, it took the chain to be stalled and answered from what they had. It now reports no height or position until its nonce is in a ratified block. `TestTheReportedHeightDoesNotFallWhenOnlyOldDisksAreInReach`.
 - **Once relays were a few seconds behind with checking batches, every height became an emergency block**, also after the load had ended: votes were quick, so no wait stretched, and empty blocks never shrank the backlog. Each emergency block now doubles the emergency wait. Story `slow-contents`.

@@ -29,7 +29,7 @@ const (
 	relayCount, stayingCount = 20, 4
 )
 
-// BenchmarkReturn measures how long a relay takes from opening its data to being level with a
+// BenchmarkReturn measures how long a relay takes from opening its data to having caught up with a
 // chain that waits for it: alone, and in a crowd of sixteen. One kept its disk while it was away for two
 // minutes; one has a copy from three minutes before that; one has none.
 //
@@ -174,14 +174,14 @@ func (c *cluster) playReturn(b *testing.B, disks map[string]string, slowdown int
 		// A handshake and a seal take three round trips.
 		c.schedule(began.Add(opening+3*120*time.Millisecond), func() { c.reach(n) })
 	}
-	c.runUntil(10*time.Minute, func() (level bool) {
-		level = true
+	c.runUntil(10*time.Minute, func() (caughtUp bool) {
+		caughtUp = true
 		for i, n := range returning {
 			if len(n.applied) == 0 || n.Active() {
-				level, slowest[kinds[i]+"-level-s"] = false, c.now.Sub(began)
+				caughtUp, slowest[kinds[i]+"-level-s"] = false, c.now.Sub(began)
 			}
 		}
-		return level
+		return caughtUp
 	})
 	must.Succeed(b, c.catchUp(returning...))
 	for name, took := range slowest {

@@ -23,7 +23,7 @@ const (
 	maxReplayBytes, maxReplayBlocks = 4 << 20, 32
 )
 
-// What the work costs, for the simulator and for weighing a jump.
+// What the work costs, for the simulator and for weighing a snapshot sync against replaying.
 const (
 	proofCost       = 4 * time.Millisecond
 	instructionCost = 6 * time.Microsecond
@@ -59,7 +59,7 @@ func (s *slot) isAsked() bool { return s.request != nil && !s.request.ended }
 func (s *slot) isWhole() bool { return s.block != nil && !slices.Contains(s.block.Contents, nil) }
 
 // skipTo forgets the blocks below a height.
-func (s *spell) skipTo(now time.Time, height uint64) {
+func (s *syncSession) skipTo(now time.Time, height uint64) {
 	b := &s.blocks
 	if height <= b.first {
 		return
@@ -72,14 +72,14 @@ func (s *spell) skipTo(now time.Time, height uint64) {
 	s.progressAt = now
 }
 
-func (s *spell) dropBlocks() {
+func (s *syncSession) dropBlocks() {
 	for _, each := range s.blocks.slots {
 		s.fetcher.withdraw(each.request)
 	}
 	s.blocks = newBlocks(s.height() + 1)
 }
 
-func (s *spell) requestBlocks() {
+func (s *syncSession) requestBlocks() {
 	bytes := 0
 	for i := range s.blocks.slots {
 		each, height := &s.blocks.slots[i], s.blocks.first+uint64(i)
@@ -97,8 +97,9 @@ func (s *spell) requestBlocks() {
 	}
 }
 
-// requestListing asks for more than the goal. The peer may have got further, and that saves a round trip.
-func (s *spell) requestListing(first uint64, slots []slot) {
+// requestListing asks for the headers and proofs of the next few heights, even beyond the goal. The
+// peer may have got further, and that saves a round trip.
+func (s *syncSession) requestListing(first uint64, slots []slot) {
 	if taken := slices.IndexFunc(slots, func(each slot) bool { return each.block != nil || each.isAsked() }); taken >= 0 {
 		slots = slots[:taken]
 	}
@@ -154,7 +155,7 @@ func (s *Service) heldBatches(digests []chain.Hash) []*mempool.Batch {
 	return held
 }
 
-func (s *spell) acceptListing(listed []replica.PastBlock) {
+func (s *syncSession) acceptListing(listed []replica.PastBlock) {
 	for _, block := range listed {
 		s.goal = max(s.goal, block.Final.Height)
 		if each := s.blocks.at(block.Final.Height); each != nil {
@@ -166,7 +167,7 @@ func (s *spell) acceptListing(listed []replica.PastBlock) {
 	}
 }
 
-func (s *spell) requestContents(each *slot) {
+func (s *syncSession) requestContents(each *slot) {
 	block := each.block
 	query := message{kind: askBatches, height: block.Final.Height, count: uint32(len(block.Contents))}
 	var places []int
@@ -224,7 +225,7 @@ func sizeOf(batches []*mempool.Batch) (bytes int) {
 	return bytes
 }
 
-func (s *spell) replayWhatIsWhole() {
+func (s *syncSession) replayWhatIsWhole() {
 	if s.working || s.Replica.IsBlank() || s.blocks.first != s.height()+1 {
 		return
 	}

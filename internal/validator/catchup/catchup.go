@@ -1,4 +1,4 @@
-// Package catchup fetches what a relay has missed while it was away, until it is level
+// Package catchup fetches what a relay has missed while it was away, until it has caught up
 // with the chain. It also serves other relays that are catching up.
 //
 // Only proofs of finality move a returning relay, so it never chooses among forks
@@ -6,7 +6,7 @@
 // from many relays at once: final blocks and their batches, after a checkpoint if that
 // is quicker or the blocks are gone. Each answer is checked as it arrives, so a peer that
 // lies is known at once. Desks' signatures are left out, since the quorum that made a
-// block final has vouched for them.
+// block final has already had them verified.
 //
 // Whatever has been replayed or staged is on disk, so after a crash the same
 // procedure simply finds less to do.
@@ -15,9 +15,9 @@
 //
 //	fetcher, sources  putting requests to peers until one answers truly
 //	blocks            listing, fetching and replaying final blocks
-//	checkpoint        deciding on a jump, and making it
-//	staging           passing a checkpoint's pieces on to others who are jumping
-//	repair            filling the gaps in the history, once level
+//	snapshot_sync     fetching a checkpoint in place of the blocks before it
+//	staging           passing a checkpoint's pieces on to others who are fetching it
+//	repair            filling the gaps in the history, once caught up
 //	server, answers   serving others fairly, within a budget
 package catchup
 
@@ -62,7 +62,7 @@ type Config struct {
 	// Arrived returns a batch that the mempool has in memory, checked or not, or else nil.
 	Arrived func(digest chain.Hash) *mempool.Batch
 	// Applied is called on the loop with the blocks that catching up has made final, in
-	// order. They are on disk. After a jump, the first is the checkpoint's.
+	// order. They are on disk. After a snapshot sync, the first is the checkpoint's.
 	Applied func(now time.Time, finals []chain.FinalBlock)
 	// Lacking, if not nil, is told before each pass of repairs whether the last one failed to get
 	// something. It returns further peers that may have it.
@@ -80,12 +80,12 @@ type Service struct {
 	repairs repairs
 	// interval is that of checkpoints.
 	interval uint64
-	// spell is nil while this validator is level.
-	spell *spell
+	// session is nil while this relay is caught up.
+	session *syncSession
 }
 
-// A spell lasts from learning that this relay is behind until it is level again.
-type spell struct {
+// A syncSession lasts from learning that this relay is behind until it has caught up.
+type syncSession struct {
 	*Service
 	began time.Time
 	from  uint64
@@ -96,15 +96,15 @@ type spell struct {
 	// working is set while a job of the Ledger lane is replaying blocks or importing a checkpoint.
 	working bool
 
-	blocks blocks
-	jump   *jump
-	// weighed is the newest checkpoint that has been considered for a jump.
+	blocks   blocks
+	snapshot *snapshotSync
+	// weighed is the newest checkpoint that has been considered for a snapshot sync.
 	weighed uint64
-	// jumpTook is how long the last jump took, whether or not it succeeded.
-	jumpTook time.Duration
+	// snapshotTook is how long the last snapshot sync took, whether or not it succeeded.
+	snapshotTook time.Duration
 }
 
-// New returns a service that is level, as far as it knows.
+// New returns a service that is caught up, as far as it knows.
 func New(config Config) *Service {
 	s := &Service{Config: config, interval: uint64(config.Network.Parameters.CheckpointInterval)}
 	s.fetcher = newFetcher(&s.Config, rand.New(rand.NewChaCha8(config.Seed)))
@@ -133,30 +133,30 @@ func (s *Service) Follow(now time.Time, network *chain.Network, relays []stake.I
 // Reach says that a height is final, and has the replica brought there. It never gives
 // up, and does no harm if the replica gets there by other means meanwhile.
 func (s *Service) Reach(now time.Time, height uint64) {
-	if s.spell == nil && height > s.height() {
-		s.spell = &spell{Service: s, began: now, from: s.height(), progressAt: now, blocks: newBlocks(s.height() + 1)}
+	if s.session == nil && height > s.height() {
+		s.session = &syncSession{Service: s, began: now, from: s.height(), progressAt: now, blocks: newBlocks(s.height() + 1)}
 		s.Logger.Info("catching up", "from", s.height(), "to", height)
 		s.server.behind.Store(true)
 		s.fetcher.inquireIfDue(now)
-		s.spell.doubtSignatures()
+		s.session.markUnsignedFromHere()
 	}
-	if s.spell != nil && height > s.spell.goal {
-		s.spell.goal = height
+	if s.session != nil && height > s.session.goal {
+		s.session.goal = height
 		s.Tick(now)
 	}
 }
 
 // Active reports whether the replica has yet to reach a height that is known to be final.
-func (s *Service) Active() bool { return s.spell != nil }
+func (s *Service) Active() bool { return s.session != nil }
 
 // Progressing reports whether it is active, and blocks or pieces are arriving. It is
 // false if no peer has what comes next, as when all relays are equally far behind.
 func (s *Service) Progressing(now time.Time) bool {
-	if s.spell == nil {
+	if s.session == nil {
 		return false
 	}
 	next := s.height() + 1
-	return s.spell.working || now.Sub(s.spell.progressAt) < soleSourceTime && (s.fetcher.claim(holdsBlock(next)) || s.fetcher.claim(offersCheckpoint(next)))
+	return s.session.working || now.Sub(s.session.progressAt) < soleSourceTime && (s.fetcher.claim(holdsBlock(next)) || s.fetcher.claim(offersCheckpoint(next)))
 }
 
 // Receive takes a peer's message.
@@ -182,8 +182,8 @@ func (s *Service) Link(now time.Time, peer stake.Index, up bool) {
 
 // Tick does whatever has become possible or due.
 func (s *Service) Tick(now time.Time) {
-	if s.spell != nil {
-		s.spell.advance(now)
+	if s.session != nil {
+		s.session.advance(now)
 	}
 	s.repairs.advance(now)
 	s.fetcher.dispatch(now)
@@ -205,9 +205,9 @@ func (s *Service) start(lane job.Lane, cost time.Duration, work func() error, do
 	}})
 }
 
-// advance needs no timer of its own. A spell always has a job or a request
-// under way, and while there is a request, inquiries keep Tick coming.
-func (s *spell) advance(now time.Time) {
+// advance takes the session's next steps, or ends it if the goal is reached. It needs no timer of its own. A
+// session always has a job or a request under way, and while there is a request, inquiries keep Tick coming.
+func (s *syncSession) advance(now time.Time) {
 	if !s.working {
 		s.skipTo(now, s.height()+1)
 		if s.height() >= s.goal {
@@ -215,17 +215,17 @@ func (s *spell) advance(now time.Time) {
 			return
 		}
 	}
-	s.advanceJump(now)
+	s.advanceSnapshotSync(now)
 	if !s.expectsManifest() {
 		s.replayWhatIsWhole()
 		s.requestBlocks()
 	}
 }
 
-func (s *spell) end(now time.Time) {
-	s.abandonJump()
+func (s *syncSession) end(now time.Time) {
+	s.abandonSnapshotSync()
 	s.dropBlocks()
-	s.Service.spell = nil
+	s.Service.session = nil
 	s.server.staged.Store(nil)
 	s.server.behind.Store(false)
 	s.Logger.Info("caught up", "from", s.from, "to", s.height(), "took", now.Sub(s.began))
@@ -235,10 +235,10 @@ func (s *spell) end(now time.Time) {
 	}})
 }
 
-// doubtSignatures has an archive note on disk, before it stores any block, that every height from here
+// markUnsignedFromHere has an archive note on disk, before it stores any block, that every height from here
 // on may lack desks' signatures. The mark is cut back to the heights that were really fetched when the
-// spell ends or, after a crash, at the next start.
-func (s *spell) doubtSignatures() {
+// session ends or, after a crash, at the next start.
+func (s *syncSession) markUnsignedFromHere() {
 	if s.Archive {
 		s.Jobs.Start(job.Job{Lane: job.Ledger, Work: func() error {
 			return s.Store.MarkUnsigned(store.Gap{First: s.height() + 1, Last: store.EndOfTime})
@@ -247,7 +247,7 @@ func (s *spell) doubtSignatures() {
 }
 
 // change runs the one job that moves the replica, and reports the blocks that it made final.
-func (s *spell) change(cost time.Duration, work func() ([]chain.FinalBlock, error), done func()) {
+func (s *syncSession) change(cost time.Duration, work func() ([]chain.FinalBlock, error), done func()) {
 	s.working = true
 	var finals []chain.FinalBlock
 	s.start(job.Ledger, cost, func() (err error) {
@@ -257,7 +257,7 @@ func (s *spell) change(cost time.Duration, work func() ([]chain.FinalBlock, erro
 		s.working, s.progressAt = false, now
 		done()
 		s.Replica.StartUpkeep(s.Jobs)
-		// So that whoever is told finds Active false, if these were the last.
+		// This comes before Applied, so that its caller finds Active false if these blocks were the last.
 		s.advance(now)
 		if len(finals) > 0 {
 			s.Applied(now, finals)

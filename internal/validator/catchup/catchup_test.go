@@ -23,7 +23,7 @@ var (
 	archive = store.Options{Archive: true, SegmentSize: 8 << 10}
 )
 
-// never is a checkpoint interval that leaves nothing to jump to.
+// never is a checkpoint interval that leaves no checkpoint to fetch.
 const never = 1 << 20
 
 func heights(first, last uint64) (all []uint64) {
@@ -117,7 +117,7 @@ func TestFetchesOnlyTheBatchesThatItLacks(t *testing.T) {
 
 func TestPeersThatAreBehindAreAskedOnlyIfNoOtherWillDo(t *testing.T) {
 	c := foundCluster(t, 12, keeping, never)
-	level, behind, returning := c.nodes[:4], c.nodes[4:11], c.nodes[11]
+	caughtUp, behind, returning := c.nodes[:4], c.nodes[4:11], c.nodes[11]
 	c.follow(12, c.nodes[:11]...)
 	for _, n := range behind {
 		n.Reach(c.now, 100)
@@ -127,7 +127,7 @@ func TestPeersThatAreBehindAreAskedOnlyIfNoOtherWillDo(t *testing.T) {
 	if requests := asked(askBlocks, behind) + asked(askBatches, behind); requests > 0 {
 		t.Errorf("those that are behind got %d requests", requests)
 	}
-	for _, n := range level {
+	for _, n := range caughtUp {
 		n.stop()
 	}
 	returning.files = disk.NewMemory()
@@ -165,7 +165,7 @@ func TestEndsWhenConsensusGetsThereFirst(t *testing.T) {
 	must.Succeed(t, c.catchUp(c.nodes...))
 }
 
-func TestJumpsToACheckpointWhenTheBlocksAreGone(t *testing.T) {
+func TestUsesSnapshotSyncWhenTheBlocksAreGone(t *testing.T) {
 	c := newCluster(t, 4, pruning)
 	empty, old := c.nodes[2], c.nodes[3]
 	c.follow(10, old)
@@ -197,7 +197,7 @@ func TestWithoutTheOpeningPositionsItWaitsForACheckpoint(t *testing.T) {
 	}
 }
 
-func TestJumpsOverALongRefLog(t *testing.T) {
+func TestSnapshotSyncFetchesALongRefLog(t *testing.T) {
 	c := foundCluster(t, 4, pruning, 4)
 	c.follow(4*70+2, c.nodes[0])
 	must.Succeed(t, c.catchUp(c.nodes[3]))
@@ -206,7 +206,7 @@ func TestJumpsOverALongRefLog(t *testing.T) {
 	}
 }
 
-func TestJumpsOnlyWhenThatIsQuicker(t *testing.T) {
+func TestUsesSnapshotSyncOnlyWhenThatIsQuicker(t *testing.T) {
 	c := newCluster(t, 4, keeping)
 	far, near := c.nodes[2], c.nodes[3]
 	c.follow(60, near)
@@ -223,11 +223,11 @@ func TestACrowdWithFewToServeItPrefersBlocks(t *testing.T) {
 	c.follow(76, c.nodes[0])
 	must.Succeed(t, c.catchUp(c.nodes[1:]...))
 	if pieces := asked(askState, c.nodes); pieces > len(c.nodes)/3 {
-		t.Fatalf("%d of them jumped", pieces)
+		t.Fatalf("%d of them fetched a checkpoint", pieces)
 	}
 }
 
-func TestFetchesNoBlockThatItJumpsOver(t *testing.T) {
+func TestFetchesNoBlockThatSnapshotSyncSkips(t *testing.T) {
 	c := newCluster(t, 4, keeping)
 	c.follow(76, c.nodes[:3]...)
 	refuse(busy, func(request message) bool {
@@ -239,10 +239,10 @@ func TestFetchesNoBlockThatItJumpsOver(t *testing.T) {
 	must.Succeed(t, c.catchUp(c.nodes[3]))
 }
 
-func TestASlowJumpIsFinishedAndNotRepeated(t *testing.T) {
+func TestASlowSnapshotSyncIsFinishedAndNotRepeated(t *testing.T) {
 	c := newCluster(t, 4, store.Options{KeepHeights: 1, KeepCheckpoints: 8, SegmentSize: 8 << 10})
 	returning := c.nodes[3]
-	c.nodes[1].stop() // A crowd would not jump again in any case.
+	c.nodes[1].stop() // A crowd would not fetch another checkpoint in any case.
 	c.nodes[2].stop()
 	c.follow(70, c.nodes[0])
 	refuse(busy, func(request message) bool { return request.kind == askState }, c.nodes[0])
@@ -256,7 +256,7 @@ func TestASlowJumpIsFinishedAndNotRepeated(t *testing.T) {
 	}
 }
 
-func TestJumpsWhenBlocksAreClaimedButNeverSent(t *testing.T) {
+func TestUsesSnapshotSyncWhenBlocksAreClaimedButNeverSent(t *testing.T) {
 	c := newCluster(t, 4, pruning)
 	c.follow(62, c.nodes[3])
 	c.follow(70, c.nodes[:2]...)
@@ -434,7 +434,7 @@ func TestPiecesAlreadyHeldAreNotFetchedAgain(t *testing.T) {
 }
 
 // The only relay that stayed sends the first to return every piece but one, and the second no refs at all.
-func TestRelaysThatJumpTogetherPassPiecesOn(t *testing.T) {
+func TestRelaysInSnapshotSyncPassPiecesOn(t *testing.T) {
 	c := newCluster(t, 4, pruning)
 	server, first, second := c.nodes[0], c.nodes[2], c.nodes[3]
 	c.follow(70, server)

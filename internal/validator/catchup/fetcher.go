@@ -46,7 +46,7 @@ type attempt struct {
 	// overdueAt is when it stops counting among maxAttempts. It still takes up one of its
 	// peer's places, so a peer that is silent is soon asked nothing more.
 	overdueAt time.Time
-	// doubted is set once that has happened.
+	// doubted is set once reviewOverdue has let it become overdue.
 	doubted bool
 }
 
@@ -119,9 +119,10 @@ func (f *fetcher) dispatch(now time.Time) {
 	}
 }
 
-// reviewOverdue keeps a relay that is slow itself from fetching everything twice. All its answers are late
-// together, and copies would make them later. So a large request is given more time, unless one that was sent
-// well after it has been answered, which puts the blame on its peer. If answers stop coming, one goes ahead as a probe to find that out.
+// reviewOverdue decides which late requests for large answers may be put to a second peer. The fault may be this relay's
+// own, if its link or processor is slow. All its answers are then late together, and copies would make them later. So
+// such a request is repeated only if one that was sent probeGap after it has been answered, which puts the blame on its
+// peer. If no answers come at all, one request at a time is repeated as a probe, and the rest are given more time.
 func (f *fetcher) reviewOverdue(now time.Time) {
 	for _, a := range f.attempts {
 		switch {

@@ -129,7 +129,7 @@ func (n *node) serve(saved *store.Store, ledger *replica.Replica) {
 	})
 }
 
-// forgetOpening leaves an empty node without the opening positions, so that it has to jump.
+// forgetOpening leaves an empty node without the opening positions, so that it needs a snapshot sync.
 func (n *node) forgetOpening() {
 	n.serve(n.Store, must.Get(replica.Open(replica.Config{Store: n.Store, Network: n.cluster.network.Network})))
 }
@@ -247,12 +247,12 @@ func (c *cluster) reach(nodes ...*node) {
 	}
 }
 
-// catchUp returns an error unless the nodes are soon level, with the right ledger and history.
+// catchUp returns an error unless the nodes are soon caught up, with the right ledger and history.
 func (c *cluster) catchUp(nodes ...*node) (err error) {
 	c.reach(nodes...)
 	for _, n := range nodes {
-		level := c.runUntil(time.Minute, func() bool { return n.failure != nil || n.height() == uint64(len(c.finals)) && !n.Active() })
-		if n.failure != nil || !level {
+		caughtUp := c.runUntil(time.Minute, func() bool { return n.failure != nil || n.height() == uint64(len(c.finals)) && !n.Active() })
+		if n.failure != nil || !caughtUp {
 			return errors.Join(n.failure, fmt.Errorf("validator %d is at height %d", n.index, n.height()))
 		}
 		err = errors.Join(err, n.compareWithAuthor())

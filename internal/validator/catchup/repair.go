@@ -26,8 +26,8 @@ const (
 	signatureRate = 1 << 20
 )
 
-// repairs make the history whole, while the validator is level and nothing waits for them. They
-// fetch the blocks that were damaged or jumped over and, for an archive, desks' signatures.
+// repairs make the history whole, once the relay has caught up and nothing waits for them. They
+// fetch the blocks that were damaged or skipped by a snapshot sync and, for an archive, desks' signatures.
 type repairs struct {
 	*Service
 	wakeAt time.Time
@@ -48,7 +48,8 @@ type repairs struct {
 type stretch struct {
 	store.Gap
 	signed bool
-	// skip doubles with each height that nobody delivers, since its neighbours have usually gone too.
+	// skip is how many heights to pass over before the next try. It doubles with each height that nobody
+	// delivers, since its neighbours have usually gone too.
 	skip uint64
 }
 
@@ -76,7 +77,7 @@ func (r *repairs) advance(now time.Time) {
 			r.giveUp(now, each)
 		}
 	}
-	for r.spell == nil && len(r.underWay) < maxRepairs && len(r.stretches) > 0 && r.paidAt.Before(now.Add(scrubInterval)) {
+	for r.session == nil && len(r.underWay) < maxRepairs && len(r.stretches) > 0 && r.paidAt.Before(now.Add(scrubInterval)) {
 		if s := r.stretches[len(r.stretches)-1]; s.First+s.skip <= s.Last {
 			r.beginNext(s)
 		} else if len(r.underWay) == 0 {
@@ -89,7 +90,7 @@ func (r *repairs) advance(now time.Time) {
 		return
 	}
 	r.wakeAt = now.Add(scrubInterval)
-	if r.spell == nil && !r.looking {
+	if r.session == nil && !r.looking {
 		r.look(now)
 	}
 }
@@ -121,8 +122,8 @@ func (r *repairs) look(now time.Time) {
 	})
 }
 
-// plan puts missing blocks before missing signatures. An archive takes a block
-// without its signatures only after it has failed to get both.
+// plan lists the stretches of a pass, which are worked on from the last. So missing blocks go before missing
+// signatures, and an archive takes a block without its signatures only after it has failed to get both.
 func (r *repairs) plan(gaps, unsigned []store.Gap) {
 	for _, gap := range unsigned {
 		r.stretches = append(r.stretches, &stretch{Gap: gap, signed: true})

@@ -61,8 +61,8 @@ func TestCorruptHistoryIsFetchedAgain(t *testing.T) {
 	}
 }
 
-// If every jump gave up the blocks before it, two outages in a row could leave a receipt with nobody.
-func TestARelayThatJumpsKeepsItsHistoryAndFillsTheGap(t *testing.T) {
+// If every snapshot sync gave up the blocks before it, two outages in a row could leave a receipt with nobody.
+func TestAfterSnapshotSyncARelayKeepsItsHistoryAndFillsTheGap(t *testing.T) {
 	c := newCluster(t, 4, store.Options{KeepHeights: 1000})
 	returning := c.nodes[3]
 	c.follow(5, returning)
@@ -74,10 +74,10 @@ func TestARelayThatJumpsKeepsItsHistoryAndFillsTheGap(t *testing.T) {
 	returning.awaitWholeHistory()
 }
 
-func TestAnArchiveIsLevelFirstAndThenFetchesEverySignature(t *testing.T) {
+func TestAnArchiveCatchesUpFirstAndThenFetchesEverySignature(t *testing.T) {
 	c := newCluster(t, 4, archive)
 	empty, old := c.nodes[2], c.nodes[3]
-	c.nodes[1].stop() // A crowd would not jump.
+	c.nodes[1].stop() // A crowd would not fetch a checkpoint.
 	c.follow(60, old)
 	c.follow(66)
 	c.extend(transfers(20_000))

@@ -20,13 +20,14 @@ const (
 	networkRate, leastRate, mostRate = 640 << 20, 1 << 20, 16 << 20
 	// requestCost, in bytes, stands for the work of any request, however small its answer.
 	requestCost = 32 << 10
-	// A request may wait for each so many bytes of the rate. All that wait then take half a second at most.
+	// One request may wait for each rateForEachWaiting of the rate, so 8 at 16 MiB a second. All that wait
+	// then take half a second at most.
 	rateForEachWaiting = 2 << 20
 	// fairShares is how many peers can be served at once before any is thought to have had too much.
 	fairShares = 8
-	// jumpWeight makes a checkpoint's bytes count for more against that share. Those who
+	// snapshotWeight makes a checkpoint's bytes count for more against that share. Those who
 	// need only blocks are nearly done, and once they are, they vote and help to serve.
-	jumpWeight = 4
+	snapshotWeight = 4
 )
 
 type server struct {
@@ -65,7 +66,7 @@ func (s *server) shareWith(relays int) {
 func (s *server) staging() staging { return *cmp.Or(s.staged.Load(), new(staging)) }
 
 func (s *server) receive(now time.Time, from stake.Index, request message) {
-	// That is no offence: the peer may have heard of a change of relays before this one has, or after.
+	// The peer is not banned for asking: it may have heard of a change of relays before this one has, or after.
 	if !s.MayRead(from) {
 		s.Peers.Send(from, message{kind: unavailable, id: request.id}.encode())
 		return
@@ -120,7 +121,7 @@ func (s *server) charge(now time.Time, served queued, bytes int) {
 	price := time.Duration(bytes+requestCost) * time.Second / time.Duration(s.rate)
 	s.paidAt = now.Add(max(s.paidAt.Sub(now), 0) + price)
 	if served.kind.wantsPiece() {
-		price *= jumpWeight
+		price *= snapshotWeight
 	}
 	s.usedUntil[served.by] = now.Add(min(max(s.usedUntil[served.by].Sub(now), 0)+fairShares*price, usageMemory))
 }

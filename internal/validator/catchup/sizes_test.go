@@ -16,7 +16,7 @@ import (
 
 // Honest data that is just over or just under a limit must not look like a lie.
 
-// returnsUnharmed has an empty archive fetch the whole chain from one peer: by a jump and repairs if there is a checkpoint, or else block by block.
+// returnsUnharmed has an empty archive fetch the whole chain from one peer: by a snapshot sync and repairs if there is a checkpoint, or else block by block.
 func (c *cluster) returnsUnharmed() {
 	c.Helper()
 	server, returning := c.nodes[0], c.nodes[3]
@@ -58,7 +58,7 @@ func (c *cluster) dueTogether(trades, padding int) uint64 {
 }
 
 // Each of these makes a chain, and returns the size of something in it. That is under a full answer, and grows by about a byte for each
-// of padding. A chain of six blocks has a checkpoint to jump to. Of a block's hundred batches, an answer is to be full with all but the last.
+// of padding. A chain of six blocks has a checkpoint to fetch. Of a block's hundred batches, an answer is to be full with all but the last.
 var growingWithPadding = map[string]func(c *cluster, padding int) int{
 	"a record": func(c *cluster, padding int) int {
 		record := must.Get(c.author.Replica.StoredOutcomes(c.dueTogether(14_000, padding)))

@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
-// peersPerInquiry goes round 200 relays in about three seconds.
+// peersPerInquiry is how many peers are asked what they hold at each inquiryInterval. That goes round 200 relays in about three seconds.
 const peersPerInquiry = 32
 
 // A source is a relay, as something to fetch from. Whether it can be reached at all is for the health view to say.
@@ -33,8 +33,8 @@ func (s *source) expected() time.Duration {
 
 func (s *source) learn(took time.Duration) { s.delivery = (s.delivery + took) / 2 }
 
-// refused rests a source, and counts it as slower. Otherwise one that refuses quickly would always be
-// asked first.
+// refused leaves a source alone for a while, and counts it as slower by that much. Otherwise one that
+// refuses quickly would always be asked first.
 func (s *source) refused(now time.Time, rest time.Duration) {
 	s.restUntil, s.delivery = now.Add(rest), min(s.delivery+rest, answerLifetime)
 }
@@ -75,7 +75,8 @@ func (s *sources) follow(relays []stake.Index) (added []*source) {
 	return added
 }
 
-// welcome takes a validator that has asked what this one holds, and so keeps a ledger too.
+// welcome adds a peer as a guest, if it is not a source yet. It is called for one that has sent a
+// request, and so keeps a ledger too.
 func (s *sources) welcome(peer stake.Index) {
 	if s.byPeer[peer] == nil {
 		s.byPeer[peer] = &source{peer: peer, delivery: presumedDelivery}

@@ -19,7 +19,7 @@ const (
 	// link or processor may be to blame.
 	probeGap = 600 * time.Millisecond
 	// behindHandicap is added to the time expected of a peer that is catching up itself. It has few of the blocks
-	// and no time to spare, so it is asked only when those that are level are all busy or slow.
+	// and no time to spare, so it is asked only when those that are caught up are all busy or slow.
 	behindHandicap = 2 * time.Second
 	// answerLifetime is when the transport would have dropped an answer that is still not here.
 	answerLifetime = 10 * time.Second
@@ -32,7 +32,8 @@ const (
 	// stuckAfter is how long blocks or pieces may fail to arrive before another way is tried.
 	// It outlasts a silent peer or two.
 	stuckAfter = 6 * time.Second
-	// soleSourceTime is how long blocks may fail to arrive before the mempool goes back to fetching and checking batches.
+	// soleSourceTime is how long blocks may fail to arrive before Progressing says so. The mempool, which
+	// rests while catching up brings all that is needed, then goes back to fetching and checking batches.
 	soleSourceTime = stuckAfter / 2
 )
 
