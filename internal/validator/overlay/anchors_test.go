@@ -118,7 +118,7 @@ func TestAQuestionStandsUntilItIsAskedAgainHoweverLongAHeightLasts(t *testing.T)
 // crowd makes every validator so slow that it would need 2.4 s to collect a round.
 func (c *cluster) crowd() {
 	for _, v := range c.validators {
-		v.router.SlowDown(3000)
+		v.router.SlowDown(120)
 	}
 }
 

@@ -5,8 +5,9 @@ import "time"
 // Every wait of the overlay. Most are parts of the core's iteration timeout, and so stretch
 // with it on a slow network. The figures are for the default of 600 ms.
 
-// collectingWork is about what a round costs a collector for each relay, on a small machine that does nothing else.
-const collectingWork = 200 * time.Microsecond
+// A round takes a small machine that does nothing else about roundWork, for the signatures that are made and
+// checked one after the other. Its collector also needs collectingWork for each relay's packet.
+const roundWork, collectingWork = 20 * time.Millisecond, 100 * time.Microsecond
 
 // forgeryRest is how long a relay checks nothing of its leaves' after one has cost it a failed
 // check. It is two pairings' time, which leaves half of the relay for its own votes.
@@ -21,7 +22,7 @@ func (r *Router) timeout() time.Duration { return max(r.core.Timeout(), r.crowde
 //
 // Only the overlay's waits stretch like this. The core's don't, or a faulty proposer could use them up.
 func (r *Router) crowdedTimeout() time.Duration {
-	round := float64(collectingWork) * float64(len(r.network().Relays())) * r.slowdown
+	round := float64(roundWork+collectingWork*time.Duration(len(r.network().Relays()))) * r.slowdown
 	return time.Duration(min(round*3/2, float64(r.network().Parameters.MaxIterationTimeout.Duration())))
 }
 
