@@ -24,8 +24,8 @@ type height struct {
 	givenUp, requested bool
 
 	candidates, validated offers
-	// backing and ratifying space out the turns that candidates and validated blocks get.
-	backing, ratifying turns
+	// ratifying spaces out the turns that validated blocks get.
+	ratifying turns
 	// vouched are the statements signed here for blocks without a proposer. The closing height starts a
 	// new list, so a vote that was lost and forgotten long before its block won is signed again.
 	vouched []chain.Statement
@@ -69,7 +69,7 @@ func (h *height) restart(electorate chain.Electorate) {
 
 func (h *height) endWave(request *chain.Certificate) {
 	h.pacemaker.endWave(request.Iteration)
-	h.request, h.givenUp, h.requested, h.candidates, h.backing, h.ticket = request, false, false, nil, turns{}, nil
+	h.request, h.givenUp, h.requested, h.candidates, h.ticket = request, false, false, nil, nil
 }
 
 // moveToTip follows a new tip, which is higher or a lower iteration of the same height.
@@ -77,7 +77,7 @@ func (c *Core) moveToTip() {
 	tip, left := c.forest.Tip(), c.height
 	if tip.Height < left.number {
 		if !chain.IsClosing(left.number) { // What was built on the old tip is dead. But see mayRatify.
-			left.backing, left.ratifying = turns{}, turns{}
+			left.ratifying = turns{}
 		}
 		return
 	}

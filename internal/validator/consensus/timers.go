@@ -53,6 +53,10 @@ func (t *timers) ticketWait(rank float64) time.Duration {
 // lowestTicketWait is how long after emergency mode's first candidate a lower one may still be on its way: one trip and some slack.
 func (t *timers) lowestTicketWait() time.Duration { return t.timeout / 6 }
 
+// favouriteTime is how long into emergency mode the lowest candidate is the only one that is backed. It doesn't
+// count from when that one came, or a faulty ticket that came just before an honest one would cost a whole timeout more.
+func (t *timers) favouriteTime() time.Duration { return t.timeout * 4 / 3 }
+
 // canvassTime is how long a proposer needs to ask every relay what it lacks, and to fetch that: three round trips and some slack.
 func (t *timers) canvassTime() time.Duration { return t.timeout * 5 / 6 }
 

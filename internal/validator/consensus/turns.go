@@ -15,21 +15,21 @@ import (
 // Leaves vote on all that they are shown. No block is ratified without honest relays, and a leaf that held
 // back could be made to by a faulty uplink that showed it a block kept from the others.
 
-// turns remembers the blocks of one height that have been chosen.
+// turns remembers the validated blocks of one height that have been chosen.
 type turns struct {
-	lowest          uint32
-	firstAt, lastAt time.Time
+	lowest uint32
+	lastAt time.Time
 }
 
 func (t *turns) take(iteration uint32, now time.Time) {
-	if t.firstAt.IsZero() {
-		t.lowest, t.firstAt = iteration, now
+	if t.lastAt.IsZero() {
+		t.lowest = iteration
 	}
 	t.lowest, t.lastAt = min(t.lowest, iteration), now
 }
 
 // chooseCandidates backs the candidates whose turn it is. That is one of each sequential iteration. In emergency
-// mode it is the lowest, once any lower one would have arrived, and after a timeout it is all the others.
+// mode it is the lowest, once any lower one would have arrived, and after favouriteTime it is all the others.
 func (c *Core) chooseCandidates() {
 	h := c.height
 	for _, candidate := range h.candidates {
@@ -45,9 +45,6 @@ func (c *Core) chooseCandidates() {
 			return
 		}
 		candidate.chosen = true
-		if candidate.Ticket != nil {
-			h.backing.take(candidate.Iteration, c.clock.Now)
-		}
 		c.effects.Backed = append(c.effects.Backed, candidate.candidate())
 	}
 }
@@ -62,7 +59,7 @@ func (c *Core) mayBack(candidate *offer) bool {
 	case candidate.Iteration >= h.pacemaker.open || c.isRatifying():
 		return false
 	case c.hasFavouriteTicket(): // That goes for a sequential candidate too, which is late.
-		return c.clock.Due(h.backing.firstAt.Add(c.timers.timeout))
+		return c.clock.Due(h.pacemaker.openedAt.Add(c.timers.favouriteTime()))
 	case candidate.Ticket == nil:
 		return true
 	}

@@ -64,21 +64,21 @@ func TestOneCandidateOfASequentialIterationIsBackedOnceThatOpens(t *testing.T) {
 	c.playCandidates(t, turn{want: iterations{1}})
 }
 
-func TestTheLowestTicketHasATimeoutToItself(t *testing.T) {
+func TestTheLowestTicketHasTheStartOfEmergencyModeToItself(t *testing.T) {
 	c := newTestCore(t, aRelay)
-	c.height.pacemaker.open = emergency
+	c.height.pacemaker.open, c.height.pacemaker.openedAt = emergency, c.clock.Now
 	c.playCandidates(t,
 		turn{arrive: iterations{50}},
 		turn{after: 99 * ms, arrive: iterations{30, 70}},
 		turn{after: ms, want: iterations{30}},
-		turn{after: 599 * ms, arrive: iterations{0, 10}},
+		turn{after: 699 * ms, arrive: iterations{0, 10}},
 		turn{after: ms, want: iterations{0, 10, 50, 70}},
 	)
 }
 
 func TestAnUnfitTicketGivesUpItsTurnAtOnce(t *testing.T) {
 	c := newTestCore(t, aRelay)
-	c.height.pacemaker.open = emergency
+	c.height.pacemaker.open, c.height.pacemaker.openedAt = emergency, c.clock.Now
 	c.playCandidates(t, turn{arrive: iterations{30, 50}}, turn{after: 100 * ms, want: iterations{30}})
 	c.height.candidates[0].refused = true
 	c.playCandidates(t, turn{want: iterations{50}})
