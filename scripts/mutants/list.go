@@ -249,6 +249,8 @@ var mutants = []mutant{
 		`r.mayAnswer(r.allowances.blocks, uplink)`, `true`, []string{overlay}},
 	{"a batcher relies on its forwarders alone", mempool + "/cut.go",
 		`if forwarded {`, `if false && forwarded {`, []string{mempool}},
+	{"a ticket answers for what forwarders kept from it", mempool + "/censorship.go",
+		`candidate.Ticket != nil && `, `false && `, []string{mempool}},
 	{"a canvass is never answered", mempool + "/pool.go",
 		`p.receiveCanvass(from, m)`, ``, []string{mempool}},
 	{"a liar's offer keeps a proposer from asking anyone else", mempool + "/announce.go",

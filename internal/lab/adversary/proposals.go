@@ -50,8 +50,12 @@ func OmitNewest(a *Attack) {
 		}
 		// Relays excuse what came in the timeout before that. The margin is for those that heard of things sooner.
 		heldBefore := openedAt.Add(min(0, longestTrip-a.timeout()))
+		var ticket *chain.Ticket // Relays excuse more in a block that has one.
+		if parent != nil && a.network().Proposer(parent.Height+1, 0) != agent.self {
+			ticket = new(chain.Ticket)
+		}
 		for count := min(1, len(waiting)); count < len(waiting); count++ {
-			if !honest.Censors(&chain.Block{Batches: waiting[:count]}, branch, heldBefore) {
+			if !honest.Censors(&chain.Block{Batches: waiting[:count], Ticket: ticket}, branch, heldBefore) {
 				agent.played("left transfers out")
 				return waiting[:count]
 			}

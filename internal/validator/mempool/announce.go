@@ -44,6 +44,7 @@ func (p *Pool) announce() {
 			digests, h.announceBy = append(digests, h.Digest), time.Time{}
 		}
 	}
+	p.noteTold(digests...)
 	for some := range slices.Chunk(digests, maxRequests) {
 		p.tellAll(message{kind: kindAnnouncement, digests: some})
 	}
@@ -60,7 +61,16 @@ func (p *Pool) tellAll(m message) {
 
 // receiveAnnouncement requests what it lacks even if another relay has just been asked, since an announcement is not repeated.
 func (p *Pool) receiveAnnouncement(from stake.Index, m message) {
+	p.noteTold(m.digests...)
 	p.requestListed(from, m, anyDigest)
+}
+
+func (p *Pool) noteTold(digests ...chain.Hash) {
+	for _, digest := range digests {
+		if h := p.held.byDigest[digest]; h != nil && h.toldAt.IsZero() {
+			h.toldAt = p.now
+		}
+	}
 }
 
 func anyDigest(chain.Hash) bool { return true }

@@ -191,6 +191,28 @@ func TestABatchReachesEveryRelayInAFixedTimeWhateverForwardersDo(t *testing.T) {
 	}
 }
 
+func TestATicketAnswersForABatchOnlyOnceEveryRelayHasBeenToldOfIt(t *testing.T) {
+	w := newStalledWorld(t, 60)
+	batcher, ticket := w.relays[0], w.blockOf(1)
+	ticket.Ticket = &chain.Ticket{}
+	refusals := func(candidate *chain.Block) (count int) {
+		for _, n := range w.relays {
+			if n.pool.Censors(candidate, nil, w.now) {
+				count++
+			}
+		}
+		return count
+	}
+	w.submit(batcher)
+	w.run(batcher.pool.announceTime() - 10*ms)
+	if first, later := refusals(w.blockOf(1)), refusals(ticket); first != len(w.relays) || later > listeners+1 {
+		t.Errorf("before the announcement, %d relays refuse the first proposer and %d a ticket", first, later)
+	}
+	if w.run(100 * ms); refusals(ticket) != len(w.relays) {
+		t.Errorf("after it, only %d refuse a ticket", refusals(ticket))
+	}
+}
+
 // Each relay has a batch that no other has, and one has more than a message lists.
 func TestAProposerThatCanvassesGetsWhatEachRelayHoldsThoughALiarOffersItFirst(t *testing.T) {
 	w := newStalledWorld(t, 60)

@@ -184,6 +184,9 @@ func (p *Pool) Receive(now time.Time, from stake.Index, payload []byte) {
 	case kindBatch:
 		if batch := p.decode(from, payload[1:]); batch != nil {
 			p.receiveBatch(from, batch)
+			if from == batch.Batcher {
+				p.noteTold(batch.Digest)
+			}
 			p.startChecks()
 		}
 	case kindBundle:
