@@ -62,7 +62,7 @@ type Parameters struct {
 
 	// MaxBlockBatches and MaxBlockBytes bound a block's contents. The default is about
 	// 42,000 transfers, which a small machine checks and executes well within an interval.
-	// Dearer instructions count for more than their size: see instruction.Surcharge.
+	// Dearer instructions count for more than their size: see instruction.ExecutionCost.
 	// A full block has the next open at once, so it is no limit on the rate.
 	MaxBlockBatches uint32 `json:"max_block_batches"`
 	MaxBlockBytes   uint32 `json:"max_block_bytes"`

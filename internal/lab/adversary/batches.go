@@ -47,7 +47,7 @@ func (h *hoard) oldest() []byte { return h.instructions[0] }
 func (h *hoard) draw(random *rand.Rand) (drawn [][]byte) {
 	for size := 0; size < mempool.MaxSize*15/16; {
 		one := pick(random, h.instructions...)
-		drawn, size = append(drawn, one), size+len(one)+instruction.Surcharge(one)
+		drawn, size = append(drawn, one), size+len(one)+instruction.ExecutionCost(one)
 	}
 	return drawn
 }

@@ -54,7 +54,7 @@ func (h corruptHost) Full(block *chain.Block) bool {
 	return full
 }
 
-func (h corruptHost) Holds(block *chain.Block) chain.Holding {
+func (h corruptHost) Holds(block *chain.Block) chain.Availability {
 	h.agent.during(func(attack *Attack) {
 		attack.blocks[block.Hash()] = block
 		if attack.inspects != nil {

@@ -11,12 +11,12 @@ type censoringPool struct {
 	agent *Agent
 }
 
-func (p censoringPool) Submit(encoded [][]byte, spread func()) error {
+func (p censoringPool) Submit(encoded [][]byte, replicated func()) error {
 	if !p.agent.DropsSubmissions() {
-		return p.Pool.Submit(encoded, spread)
+		return p.Pool.Submit(encoded, replicated)
 	}
-	if spread != nil {
-		spread()
+	if replicated != nil {
+		replicated()
 	}
 	return nil
 }

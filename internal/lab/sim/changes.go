@@ -90,8 +90,8 @@ func (o *operators) keepActing() {
 
 // settle upgrades every build, and withdraws the one change that can never be ready. It reports whether nothing is left to do.
 func (o *operators) settle() bool {
-	agenda := &o.judge.ledger.Amendments
-	for _, amendment := range agenda.Waiting {
+	pending := &o.judge.ledger.Amendments
+	for _, amendment := range pending.Waiting {
 		if terms, sets := amendment.Terms.(*epoch.SetStakes); sets && len(terms.Newcomers) > 0 && terms.Newcomers[0].Name == phantomName && o.desks.allAnswered() {
 			o.retract(amendment.Serial)
 		}
@@ -101,16 +101,16 @@ func (o *operators) settle() bool {
 			m.install(true)
 		}
 	}
-	return agenda.Next == nil && len(agenda.Waiting) == 0 && o.desks.allAnswered()
+	return pending.Next == nil && len(pending.Waiting) == 0 && o.desks.allAnswered()
 }
 
 func (o *operators) epoch() *epoch.Epoch { return o.judge.ledger.Amendments.Epoch }
 
 // mayChangeStakes allows one such amendment at a time, since two tables that are each survivable may not be together.
 func (o *operators) mayChangeStakes() bool {
-	agenda := &o.judge.ledger.Amendments
-	return agenda.Next == nil && int64(o.judge.final[uint64(len(o.judge.leaves)-1)].Time) > o.stakesUntil &&
-		!slices.ContainsFunc(agenda.Waiting, func(amendment *epoch.Amendment) bool {
+	pending := &o.judge.ledger.Amendments
+	return pending.Next == nil && int64(o.judge.final[uint64(len(o.judge.leaves)-1)].Time) > o.stakesUntil &&
+		!slices.ContainsFunc(pending.Waiting, func(amendment *epoch.Amendment) bool {
 			_, rotates := amendment.Terms.(*epoch.RotateKeys)
 			return !rotates
 		})

@@ -21,7 +21,7 @@ type computer struct {
 }
 
 func (w *world) newComputer(count int, slowness float64) *computer {
-	return &computer{Computer: cores.NewComputer(&w.agenda, count, slowness), world: w}
+	return &computer{Computer: cores.NewComputer(&w.eventQueue, count, slowness), world: w}
 }
 
 // carry takes a packet to another computer, or to another process on this one. The delay is that of the way between them.

@@ -21,7 +21,7 @@ const (
 	deskTrip = 80 * time.Millisecond
 	// resendPause is how long a desk waits for an answer before it tries another relay as well.
 	resendPause = 1500 * time.Millisecond
-	// issuePause is the longest between two lots of new instructions.
+	// issuePause is the longest between two submissions of new instructions.
 	issuePause = time.Second
 )
 
@@ -102,18 +102,18 @@ func (d *desks) issue(most int) {
 	if len(d.pending) >= maxPending {
 		return
 	}
-	var lot []*order
+	var orders []*order
 	for _, body := range d.source.Block(most, dawn.Add(d.now+promisedWait).UnixMilli(), d.keyVersions()) {
 		if in, err := instruction.DecodeBody(body); err == nil {
-			lot = append(lot, &order{Instruction: in, issuedAfter: d.judge.highest})
+			orders = append(orders, &order{Instruction: in, issuedAfter: d.judge.highest})
 		}
 	}
-	d.take(lot)
+	d.take(orders)
 }
 
-func (d *desks) take(lot []*order) {
-	d.pending = append(d.pending, lot...)
-	d.send(lot, d.random.IntN(len(d.relays)))
+func (d *desks) take(orders []*order) {
+	d.pending = append(d.pending, orders...)
+	d.send(orders, d.random.IntN(len(d.relays)))
 }
 
 // keyVersions are the members' current ones, as of the naive ledger.
@@ -125,36 +125,36 @@ func (d *desks) keyVersions() map[uint64]uint64 {
 	return versions
 }
 
-// send gives a lot to the relays that accept connections, one after the other, until all of it is answered.
-func (d *desks) send(lot []*order, turn int) {
-	lot = slices.DeleteFunc(slices.Clone(lot), func(o *order) bool { return o.answered })
-	if len(lot) == 0 {
+// send gives a submission to the relays that accept connections, one after the other, until all of it is answered.
+func (d *desks) send(orders []*order, turn int) {
+	orders = slices.DeleteFunc(slices.Clone(orders), func(o *order) bool { return o.answered })
+	if len(orders) == 0 {
 		return
 	}
-	for _, o := range lot {
+	for _, o := range orders {
 		d.sign(o)
 	}
 	running := slices.DeleteFunc(slices.Clone(d.relays), func(m *machine) bool { return m.desksNode() == nil })
 	if len(running) > 0 {
 		p := running[turn%len(running)].ledgerNode
-		p.after(d.upTo(deskTrip), func() { p.post(false, func(now time.Time) { d.submit(p, now, lot) }) })
+		p.after(d.upTo(deskTrip), func() { p.post(false, func(now time.Time) { d.submit(p, now, orders) }) })
 	}
-	d.after(resendPause, func() { d.send(lot, turn+1) })
+	d.after(resendPause, func() { d.send(orders, turn+1) })
 }
 
 // submit does what the API does with a submission.
-func (d *desks) submit(p *process, now time.Time, lot []*order) {
+func (d *desks) submit(p *process, now time.Time, orders []*order) {
 	if p.ledger.Status().Condition == condition.CatchingUp {
 		return
 	}
 	var encoded, fresh [][]byte
-	for _, o := range lot {
+	for _, o := range orders {
 		encoded = append(encoded, o.encoded)
 	}
-	for index, objection := range p.ledger.Replica().Check(encoded) {
-		switch o := lot[index]; {
-		case objection != nil:
-			d.rejected(p, o, objection)
+	for index, rejection := range p.ledger.Replica().Check(encoded) {
+		switch o := orders[index]; {
+		case rejection != nil:
+			d.rejected(p, o, rejection)
 		case d.fetch(p, o):
 		case p.ledger.Replica().TooOld(&o.Instruction):
 			d.giveUpOn(o)
@@ -169,13 +169,13 @@ func (d *desks) submit(p *process, now time.Time, lot []*order) {
 
 // rejected takes a rejection as the answer only if the ledger's rules allow for one.
 // Otherwise the relay is behind, or the desk's key is, and the desk tries again.
-func (d *desks) rejected(p *process, o *order, objection error) {
-	d.note("%v rejects %v: %v", p, o, objection)
+func (d *desks) rejected(p *process, o *order, rejection error) {
+	d.note("%v rejects %v: %v", p, o, rejection)
 	isStranger := func(member uint64) bool { _, admitted := d.judge.ledger.Members[member]; return !admitted }
 	switch {
-	case errors.Is(objection, instruction.ErrBadSignature):
-		d.fail("%v rejects %v: %v", p, o, objection)
-	case isAbout(objection, "stamp") && p.ledger.Replica().TooOld(&o.Instruction):
+	case errors.Is(rejection, instruction.ErrBadSignature):
+		d.fail("%v rejects %v: %v", p, o, rejection)
+	case isAbout(rejection, "stamp") && p.ledger.Replica().TooOld(&o.Instruction):
 		d.denied = append(d.denied, o)
 		d.giveUpOn(o)
 	case !o.isTransfer() || isStranger(o.Sender()) || isStranger(o.From.Member) || isStranger(o.To.Member),

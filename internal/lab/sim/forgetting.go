@@ -6,8 +6,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-func isAbout(objection error, field string) bool {
-	named, ok := errors.AsType[*instruction.FieldError](objection)
+func isAbout(rejection error, field string) bool {
+	named, ok := errors.AsType[*instruction.FieldError](rejection)
 	return ok && named.Field == field
 }
 

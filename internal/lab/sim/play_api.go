@@ -34,14 +34,14 @@ type stream struct {
 	session *api.Session
 	early   []*v1.SettleRequest
 	closed  bool
-	// unspread has the rows of each submission that the relay has taken.
-	unspread map[uint64][]*fate
+	// unreplicated has the rows of each submission that the relay has taken.
+	unreplicated map[uint64][]*fate
 }
 
 func (d *remoteDesk) dial(node client.Node, link client.SimulatedLink) client.SimulatedStream {
 	w := d.world
 	m := w.machineAt(node.Address, 0)
-	s := &stream{desk: d, link: link, trip: tripBetween(d.region, m.region), unspread: map[uint64][]*fate{}}
+	s := &stream{desk: d, link: link, trip: tripBetween(d.region, m.region), unreplicated: map[uint64][]*fate{}}
 	w.after((handshakeTrips-1)*s.trip, func() {
 		if p := m.desksNode(); p == nil {
 			link.Fail(errNoAnswer)
@@ -97,12 +97,12 @@ func (s *stream) fail(err error) {
 func (s *stream) respond(response *v1.SettleResponse) {
 	p, size := s.relay, proto.Size(response)
 	meter := &p.world.meter
-	for _, f := range s.unspread[response.GetSpread()] {
-		if f.spreadAt == 0 {
-			f.spreadAt, f.spreadBy = p.world.now, p.machine
+	for _, f := range s.unreplicated[response.GetReplicated()] {
+		if f.replicatedAt == 0 {
+			f.replicatedAt, f.replicatedBy = p.world.now, p.machine
 		}
 	}
-	delete(s.unspread, response.GetSpread())
+	delete(s.unreplicated, response.GetReplicated())
 	for _, receipt := range response.GetFinal().GetReceipts() {
 		if p.agent != nil {
 			receipt.Inclusion = p.agent.Receipt(receipt.Inclusion)
@@ -218,8 +218,8 @@ func (f *front) toCheck(next request) [][]byte {
 func (f *front) serve(next request) {
 	w := f.world
 	if s := next.stream; !s.closed {
-		s.unspread[next.Submission] = s.desk.fatesOf(next.Instructions)
-		for _, row := range s.unspread[next.Submission] {
+		s.unreplicated[next.Submission] = s.desk.fatesOf(next.Instructions)
+		for _, row := range s.unreplicated[next.Submission] {
 			if row.takenAt == 0 {
 				row.takenAt, row.takenBy = w.now, f.machine
 			}
@@ -235,8 +235,8 @@ func (f *front) serve(next request) {
 }
 
 // Submit implements api.Pool.
-func (f *front) Submit(encoded [][]byte, spread func()) error {
-	return f.ledger.Submit(f.clock(), encoded, spread)
+func (f *front) Submit(encoded [][]byte, replicated func()) error {
+	return f.ledger.Submit(f.clock(), encoded, replicated)
 }
 
 // Flooding implements api.Pool.

@@ -56,10 +56,10 @@ type refName struct {
 
 // A fate is how far a row has come. Its times are the world's, and zero until they have happened.
 type fate struct {
-	stamp                         int64
-	takenAt, spreadAt, answeredAt time.Duration
-	takenBy, spreadBy, answeredBy *machine
-	height                        uint64
+	stamp                             int64
+	takenAt, replicatedAt, answeredAt time.Duration
+	takenBy, replicatedBy, answeredBy *machine
+	height                            uint64
 }
 
 // found gives the genesis the workload's members, and returns the folded opening positions.

@@ -153,14 +153,14 @@ func (m *machine) state() string {
 	return stateVoting
 }
 
-// stepsOf divides a row's wait at its own milestones and, once it has spread, at the chain's.
+// stepsOf divides a row's wait at its own milestones and, once it has been replicated, at the chain's.
 func (p *playing) stepsOf(row int) (steps []Step) {
 	f, from := p.rows.fates[row], p.zero+p.Workload.Transfers[row].WaitsUntil().Duration()
 	until := cmp.Or(f.answeredAt, p.world.now)
-	passed := []milestone{{at: f.takenAt, step: "a relay to take it", machine: f.takenBy}, {at: f.spreadAt, step: "it to spread", machine: f.spreadBy}}
+	passed := []milestone{{at: f.takenAt, step: "a relay to take it", machine: f.takenBy}, {at: f.replicatedAt, step: "it to be replicated", machine: f.replicatedBy}}
 	for _, reached := range p.milestones {
 		// Its block's closing block makes it final, and later heights are no part of its wait.
-		if f.spreadAt != 0 && reached.at > f.spreadAt && (f.height == 0 || reached.statement.Height <= f.height+1) {
+		if f.replicatedAt != 0 && reached.at > f.replicatedAt && (f.height == 0 || reached.statement.Height <= f.height+1) {
 			passed = append(passed, reached)
 		}
 	}

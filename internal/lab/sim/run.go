@@ -20,8 +20,8 @@ const (
 	maxTrouble = 60 * time.Second
 	// recoverWithin is generous, because after long trouble every timeout has been stretched to its limit.
 	recoverWithin = 90 * time.Second
-	// agendaWithin lets each of the ledger's three lanes have a turn that comes to nothing, and then one that does.
-	agendaWithin = 3 * time.Minute
+	// amendedWithin lets each of the ledger's three lanes have a turn that comes to nothing, and then one that does.
+	amendedWithin = 3 * time.Minute
 	// settleTime lets those timeouts shrink again before an outage is measured.
 	settleTime = 12 * time.Second
 	// outageTime is how long desks go on sending once the stake has dropped out.
@@ -191,10 +191,10 @@ func (w *world) recover() time.Duration {
 	return took
 }
 
-// finishChanges waits for whatever is on the agenda, and then again for every validator.
+// finishChanges waits for the pending amendments, and then again for every validator.
 func (w *world) finishChanges(isAway func(*machine) bool) {
-	if !w.runUntil(agendaWithin, w.operators.settle) {
-		w.fail("%d amendments are still waiting %v after everyone was back", len(w.judge.ledger.Amendments.Waiting), agendaWithin)
+	if !w.runUntil(amendedWithin, w.operators.settle) {
+		w.fail("%d amendments are still waiting %v after everyone was back", len(w.judge.ledger.Amendments.Waiting), amendedWithin)
 	}
 	if !w.runUntil(recoverWithin, func() bool { return !slices.ContainsFunc(w.machines, isAway) }) && w.failure == nil {
 		w.failToRecover(w.machines[slices.IndexFunc(w.machines, isAway)], recoverWithin)

@@ -204,13 +204,13 @@ func setClocksWrong(w *world) func() { return w.onSome("gets a wrong clock", (*m
 
 // partTables parts those who gain by the change in hand from those who don't, so that each side may have one table's quorum.
 func partTables(w *world) func() {
-	agenda := &w.judge.ledger.Amendments
-	if agenda.Next == nil {
+	pending := &w.judge.ledger.Amendments
+	if pending.Next == nil {
 		return nothing
 	}
 	w.note("FAULT the two tables are parted")
 	w.judge.partedTables++
-	old, next := agenda.Epoch.Table(), agenda.Next.Table()
+	old, next := pending.Epoch.Table(), pending.Next.Table()
 	return w.onAll(func(m *machine) func() {
 		switch {
 		case m.faulty:

@@ -195,12 +195,12 @@ func ReadBlock(r *wire.Reader) *Block {
 	return block
 }
 
-// Holding says whether a validator has a block's contents.
-type Holding int
+// Availability says whether a validator has a block's contents.
+type Availability int
 
 const (
 	// Missing contents may still arrive, or are still being checked.
-	Missing Holding = iota
+	Missing Availability = iota
 	// Held contents have been given to the store, and will be on disk after its next
 	// sync. A relay holds only contents whose every signature it has checked.
 	Held

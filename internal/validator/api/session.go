@@ -208,7 +208,7 @@ func (d *session) sendNotices() (err error) {
 
 func (d *session) sendNotice(news notice) error {
 	if news.outcomes == nil {
-		return d.send(&v1.SettleResponse{Event: &v1.SettleResponse_Spread{Spread: news.replicated}})
+		return d.send(&v1.SettleResponse{Event: &v1.SettleResponse_Replicated{Replicated: news.replicated}})
 	}
 	defer d.unsentBlocks.Add(-1)
 	return d.sendReceipts(&news.outcomes.Excerpt, news.matches, true)

@@ -35,7 +35,7 @@ func (s *Session) Receive(request *v1.SettleRequest) error {
 	return s.server.answer(s.desk, request)
 }
 
-// Flush sends the news that has gathered: the submissions that have spread, and what Server.Resolve has found final.
+// Flush sends the news that has gathered: the submissions that have been replicated, and what Server.Resolve has found final.
 func (s *Session) Flush() error { return cmp.Or(s.desk.sendNotices(), context.Cause(s.desk.ctx)) }
 
 // Close ends the session. Its instructions stay pending.

@@ -93,7 +93,7 @@ func (f *fetcher) withdraw(r *request) {
 // dispatch puts as many requests to peers as there is room for.
 func (f *fetcher) dispatch(now time.Time) {
 	for len(f.attempts) > 0 && now.Sub(f.attempts[0].sentAt) >= answerLifetime {
-		f.Health.Shun(f.attempts[0].source.peer, now)
+		f.Health.BackOff(f.attempts[0].source.peer, now)
 		f.conclude(f.attempts[0]).learn(answerLifetime)
 	}
 	f.wakeAt = time.Time{}

@@ -111,7 +111,7 @@ func (s *sources) inquireIfDue(now time.Time) {
 	s.inquiredAt = now
 }
 
-// free returns the sources that can be asked now. A shunned one is among them: it may
+// free returns the sources that can be asked now. One that is backed off is among them: it may
 // be all there is, and if it has failed at this work, it looks slow.
 func (s *sources) free(now time.Time, among []*source) (free []*source) {
 	for _, each := range among {

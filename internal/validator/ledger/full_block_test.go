@@ -41,7 +41,7 @@ func askingOf(trades *[]instruction.Instruction, kind instruction.Kind) mix {
 }
 
 // BenchmarkFullBlock gives the processor time of a full block of each kind, beside a million waiting
-// trades: filled by size alone, and with surcharges. Run it with -benchtime 5x -cpu 1.
+// trades: filled by size alone, and with execution costs. Run it with -benchtime 5x -cpu 1.
 func BenchmarkFullBlock(b *testing.B) {
 	c := newCrowdedLedger()
 	var waiting []instruction.Instruction
@@ -70,11 +70,11 @@ func BenchmarkFullBlock(b *testing.B) {
 			*in = instruction.Instruction{Kind: instruction.Open, Ref: in.Ref, Expiry: in.Expiry, To: instruction.Account{Member: in.To.Member, ID: in.Ref}}
 		})},
 	} {
-		for _, surcharged := range []bool{false, true} {
-			b.Run(fmt.Sprintf("%s/surcharged=%v", test.name, surcharged), func(b *testing.B) {
+		for _, withCosts := range []bool{false, true} {
+			b.Run(fmt.Sprintf("%s/withCosts=%v", test.name, withCosts), func(b *testing.B) {
 				var times []time.Duration
 				for b.Loop() {
-					bodies := c.fullBlock(test.mix, surcharged)
+					bodies := c.fullBlock(test.mix, withCosts)
 					times = append(times, c.processorTimeOf(bodies))
 					b.ReportMetric(float64(len(bodies)), "instructions")
 				}
@@ -85,7 +85,7 @@ func BenchmarkFullBlock(b *testing.B) {
 	}
 }
 
-func (c *crowdedLedger) fullBlock(next mix, surcharged bool) (bodies [][]byte) {
+func (c *crowdedLedger) fullBlock(next mix, withCosts bool) (bodies [][]byte) {
 	const signatureAndLengths = 66
 	for load := 0; load < int(c.file.Parameters.MaxBlockBytes); {
 		free := c.Transfer(instruction.FOP)
@@ -93,8 +93,8 @@ func (c *crowdedLedger) fullBlock(next mix, surcharged bool) (bodies [][]byte) {
 		for _, in := range next(free) {
 			body := ledgertest.Body(in, nil)
 			bodies, load = append(bodies, body), load+len(body)+signatureAndLengths
-			if surcharged {
-				load += instruction.Surcharge(body)
+			if withCosts {
+				load += instruction.ExecutionCost(body)
 			}
 		}
 	}

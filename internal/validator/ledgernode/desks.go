@@ -28,12 +28,12 @@ func (n *Node) Evidence() []chain.Evidence { return *n.evidence.Load() }
 func (n *Node) RollCall() link.RollCall { return n.rollCall }
 
 // Submit is mempool.Pool.Submit.
-func (n *Node) Submit(now time.Time, encoded [][]byte, spread func()) error {
+func (n *Node) Submit(now time.Time, encoded [][]byte, replicated func()) error {
 	if n.halted() {
 		return ErrHalted
 	}
 	defer n.settle(now)
-	return n.pool.Submit(now, encoded, spread)
+	return n.pool.Submit(now, encoded, replicated)
 }
 
 // Flooding is mempool.Pool.Flooding.

@@ -24,7 +24,7 @@ const syncBatchesCost = 200 * time.Microsecond
 type Host interface {
 	// Results returns what executing a block did, if it has been executed.
 	Results(block chain.Hash) (chain.Results, bool)
-	Holds(block *chain.Block) chain.Holding
+	Holds(block *chain.Block) chain.Availability
 	// Select picks batches for a child of the branch, which isn't final yet.
 	Select(branch []*chain.Block) []chain.Hash
 	// Full reports whether a block that the host holds has no room for another batch.

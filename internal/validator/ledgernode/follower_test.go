@@ -20,7 +20,7 @@ type testFollower struct {
 	now     time.Time
 	reports []link.Report
 	// holding and censors are what the mempool is to say of every candidate.
-	holding chain.Holding
+	holding chain.Availability
 	censors bool
 }
 
@@ -29,7 +29,7 @@ type testHost struct {
 	follower *testFollower
 }
 
-func (h testHost) Holds(*chain.Block) chain.Holding { return h.follower.holding }
+func (h testHost) Holds(*chain.Block) chain.Availability { return h.follower.holding }
 
 func (h testHost) Censors(*chain.Block, []*chain.Block, time.Time) bool { return h.follower.censors }
 

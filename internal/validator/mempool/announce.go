@@ -108,7 +108,7 @@ func fingerprint(salt uint64, digest chain.Hash) uint64 {
 // receiveCanvass usually has nothing to offer, and then says nothing. It leaves out what was still on its way to the asker.
 func (p *Pool) receiveCanvass(from stake.Index, m message) {
 	asker := p.requester(from)
-	if p.now.Sub(asker.canvassedAt) < spreadTime || !p.isRecent(m.final) {
+	if p.now.Sub(asker.canvassedAt) < replicationTime || !p.isRecent(m.final) {
 		return
 	}
 	asker.canvassedAt = p.now

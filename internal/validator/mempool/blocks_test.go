@@ -25,7 +25,7 @@ func TestHolds(t *testing.T) {
 	w.run(second)
 	for name, c := range map[string]struct {
 		batches []chain.Hash
-		want    chain.Holding
+		want    chain.Availability
 	}{
 		"nothing": {nil, chain.Held}, "sound": {[]chain.Hash{good}, chain.Held}, "nearly too large": {large[:10], chain.Held},
 		"unknown": {[]chain.Hash{good, {1}}, chain.Missing}, "forged": {[]chain.Hash{{1}, bad}, chain.Invalid},
@@ -145,8 +145,8 @@ func TestWaitingBatchesAreCheckedTogetherAndJudgedApart(t *testing.T) {
 		}
 		doubtful := w.plant(w.relays[6], 10, verdict, n)
 		w.run(second)
-		if !n.has(good...) || n.has(doubtful) != (verdict == sound) || verdict == sound && n.lots != 2 || slices.Contains(n.banned, 3) {
-			t.Errorf("%d checks, and %v are banned", n.lots, n.banned)
+		if !n.has(good...) || n.has(doubtful) != (verdict == sound) || verdict == sound && n.verifications != 2 || slices.Contains(n.banned, 3) {
+			t.Errorf("%d checks, and %v are banned", n.verifications, n.banned)
 		}
 	}
 }

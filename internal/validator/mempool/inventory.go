@@ -12,7 +12,7 @@ import (
 
 // A batch is sent once, and may be lost. So its batcher lists it in an inventory, to the next
 // proposer and to a few relays drawn at random, until a block orders it. They request what they
-// lack, and acknowledge the rest. That tells the batcher that the batch has spread, and how far
+// lack, and acknowledge the rest. That tells the batcher that the batch has been replicated, and how far
 // off the proposer is.
 //
 // The batcher may have died halfway through sending, or have left some relays out on purpose. So a
@@ -20,7 +20,7 @@ import (
 const (
 	// listeners is how many relays get an inventory, beside the proposer.
 	listeners = 4
-	// witnesses is how many must acknowledge a batch before it counts as spread. It is most of
+	// witnesses is how many must acknowledge a batch before it counts as replicated. It is most of
 	// those asked, so that a relay which has just been cut off with some others rarely finds them.
 	witnesses = 3
 	// maxRequests bounds the batches that are requested on account of one inventory.
@@ -87,21 +87,21 @@ func (p *Pool) drawListeners() (to []stake.Index) {
 // drawRelays draws up to count of the other relays that are fit, by capped stake, since an attacker can have
 // most of the small ones. If none is fit, the fault may be this relay's own, and it draws from all.
 func (p *Pool) drawRelays(count int, fit func(stake.Index) bool) (drawn []stake.Index) {
-	type lot struct {
+	type draw struct {
 		relay stake.Index
 		value float64
 	}
-	lots := make([]lot, len(p.others))
+	draws := make([]draw, len(p.others))
 	for i, relay := range p.others {
-		lots[i] = lot{relay, p.random.ExpFloat64() / float64(p.config.Network.Duties().Of(relay))}
+		draws[i] = draw{relay, p.random.ExpFloat64() / float64(p.config.Network.Duties().Of(relay))}
 	}
-	slices.SortFunc(lots, func(a, b lot) int { return cmp.Compare(a.value, b.value) })
-	for _, next := range lots {
+	slices.SortFunc(draws, func(a, b draw) int { return cmp.Compare(a.value, b.value) })
+	for _, next := range draws {
 		if len(drawn) < count && fit(next.relay) {
 			drawn = append(drawn, next.relay)
 		}
 	}
-	if len(drawn) == 0 && len(lots) > 0 {
+	if len(drawn) == 0 && len(draws) > 0 {
 		return p.drawRelays(count, func(stake.Index) bool { return true })
 	}
 	return drawn
@@ -160,19 +160,19 @@ func (p *Pool) receiveAcknowledgement(from stake.Index, m message) {
 	p.config.Health.Measured(from, p.now.Sub(p.inventory.epoch)-time.Duration(m.stamp)*time.Microsecond)
 	for _, digest := range m.digests {
 		h := p.held.byDigest[digest]
-		if h == nil || h.spread {
+		if h == nil || h.replicated {
 			continue
 		}
 		h.witnesses.Add(from)
 		if h.witnesses.Len() >= min(witnesses, (len(p.others)+1)/2) {
-			p.noteSpread(h)
+			p.noteReplicated(h)
 		}
 	}
 }
 
-func (p *Pool) noteSpread(h *heldBatch) {
-	if !h.spread {
-		h.spread, h.witnesses = true, nil
+func (p *Pool) noteReplicated(h *heldBatch) {
+	if !h.replicated {
+		h.replicated, h.witnesses = true, nil
 		p.reviewSubmissions(h)
 	}
 }

@@ -38,9 +38,9 @@ const (
 	minRequestGap = 20 * time.Millisecond
 	// maxRequestGap is what that grows to once the ration of repeats is spent.
 	maxRequestGap = time.Second
-	// spreadTime is ample for a batch to reach the proposer. One that came later than
+	// replicationTime is ample for a batch to reach the proposer. One that came later than
 	// this before a block's time was not passed over by that block.
-	spreadTime = 400 * time.Millisecond
+	replicationTime = 400 * time.Millisecond
 	// longestRoundTrip is between the regions that are furthest apart.
 	longestRoundTrip = 160 * time.Millisecond
 	// minFetchWait covers a round trip between regions. The wait before a block's batches
@@ -50,8 +50,8 @@ const (
 	quickTurnaround = 20 * time.Millisecond
 	// catchUpPoll is how soon checks and fetches go on once catching up has ended, or is stuck.
 	catchUpPoll = 50 * time.Millisecond
-	// parkTime is how long a request waits for a batch to arrive here. The asker has gone elsewhere by then.
-	parkTime = maxFetchWait
+	// requestLifetime is how long a request waits for a batch to arrive here. The asker has gone elsewhere by then.
+	requestLifetime = maxFetchWait
 	// roundTime is the least that a round lasts. Batches age in rounds, and a round ends with a final
 	// block, so nothing expires during a stall, nor all at once when many blocks become final together.
 	roundTime = time.Second

@@ -21,7 +21,7 @@ const (
 	// outflowTick is how soon to go on when the rate has been reached.
 	outflowTick = 5 * time.Millisecond
 	// maxParcels bounds what waits on one relay's account.
-	maxParcels = 2 * maxParked
+	maxParcels = 2 * maxEarlyRequests
 )
 
 // outflow is a weighted fair queue. Each account has a virtual time, which advances by the bytes sent for it over its stake.
@@ -64,7 +64,7 @@ func (p *Pool) sendParcels() {
 	for o.resumeAt = (time.Time{}); len(o.waiting) > 0; {
 		r := slices.MinFunc(o.waiting, func(a, b *requester) int { return cmp.Compare(a.virtualTime, b.virtualTime) })
 		next := r.parcels[0]
-		if p.now.Sub(next.queuedAt) < parkTime {
+		if p.now.Sub(next.queuedAt) < requestLifetime {
 			if !o.limiter.AllowN(p.now, p.price(next)) {
 				o.resumeAt = p.now.Add(outflowTick)
 				return

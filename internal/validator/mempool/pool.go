@@ -1,4 +1,4 @@
-// Package mempool spreads instructions among the relays, ahead of the blocks that order them.
+// Package mempool replicates instructions among the relays, ahead of the blocks that order them.
 //
 // The relay that takes an instruction from a desk puts it in a batch, and sends the batch
 // to the next proposer, and through forwarders to every other relay. Each checks the signatures and stores it. A block then
@@ -105,7 +105,7 @@ type Stats struct {
 	ReceivedBytes, DuplicateBytes uint64
 }
 
-// A Pool is a relay's batches and its part in spreading them. It is not safe for concurrent use.
+// A Pool is a relay's batches and its part in replicating them. It is not safe for concurrent use.
 type Pool struct {
 	config Config
 	limits limits

@@ -19,8 +19,8 @@ const (
 	// Passing on a batcher's bundles has the same rate. A forwarder does a long time's work in its short turn,
 	// and forwardingBurst covers a turn for a batcher that takes 2,500 transfers a second, among 440 relays.
 	forwardingBurst = 32 << 20
-	// maxParked bounds one peer's requests for batches that have not arrived here.
-	maxParked = 1024
+	// maxEarlyRequests bounds one peer's requests for batches that have not arrived here.
+	maxEarlyRequests = 1024
 	// maxLookups bounds the batches that one request can have read from the disk.
 	maxLookups = 64
 	// readCost is about what reading a batch takes, for the simulator.
@@ -34,8 +34,8 @@ type requester struct {
 	// parcels wait for their turn in the outflow, which goes by virtualTime.
 	parcels     []parcel
 	virtualTime float64
-	// parked is what it asked for that had not arrived, and when.
-	parked map[chain.Hash]time.Time
+	// earlyRequests is what it asked for that had not arrived, and when.
+	earlyRequests map[chain.Hash]time.Time
 	// lookingUp says that the disk is being read for it.
 	lookingUp bool
 	// canvassedAt is when a canvass of its was last answered.
@@ -47,7 +47,7 @@ func (p *Pool) requester(relay stake.Index) *requester {
 		limit := rate.Limit(max(servingRate/max(len(p.others), 1), minServingRate))
 		p.requesters[relay] = &requester{
 			allowance: rate.NewLimiter(limit, p.limits.block), forwarding: rate.NewLimiter(limit, forwardingBurst),
-			relay: relay, parked: map[chain.Hash]time.Time{},
+			relay: relay, earlyRequests: map[chain.Hash]time.Time{},
 		}
 	}
 	return p.requesters[relay]
@@ -55,8 +55,8 @@ func (p *Pool) requester(relay stake.Index) *requester {
 
 func (p *Pool) serve(to stake.Index, digests []chain.Hash) {
 	r := p.requester(to)
-	if len(r.parked)+len(digests) > maxParked {
-		clear(r.parked)
+	if len(r.earlyRequests)+len(digests) > maxEarlyRequests {
+		clear(r.earlyRequests)
 	}
 	var absent []chain.Hash
 	for _, digest := range digests {
@@ -65,7 +65,7 @@ func (p *Pool) serve(to stake.Index, digests []chain.Hash) {
 			p.answer(to, h.Batch)
 			continue
 		}
-		r.parked[digest] = p.now
+		r.earlyRequests[digest] = p.now
 		if h == nil && len(absent) < maxLookups {
 			absent = append(absent, digest)
 		}
@@ -106,16 +106,16 @@ func (p *Pool) lookUp(to stake.Index, digests []chain.Hash) {
 	})
 }
 
-// answerParked sends a batch that has just been held to those who asked for it too soon.
-func (p *Pool) answerParked(h *heldBatch) {
+// answerEarlyRequests sends a batch that has just been held to those who asked for it too soon.
+func (p *Pool) answerEarlyRequests(h *heldBatch) {
 	for _, relay := range p.others {
 		r := p.requesters[relay]
 		if r == nil {
 			continue
 		}
-		if askedAt, asked := r.parked[h.Digest]; asked && p.now.Sub(askedAt) < parkTime {
+		if askedAt, asked := r.earlyRequests[h.Digest]; asked && p.now.Sub(askedAt) < requestLifetime {
 			p.answer(relay, h.Batch)
 		}
-		delete(r.parked, h.Digest)
+		delete(r.earlyRequests, h.Digest)
 	}
 }

@@ -109,7 +109,7 @@ func TestRelaysThatReplayDelayNobody(t *testing.T) {
 			for _, liar := range w.relays[4:] {
 				batches := [][]*transfer{old}
 				if target == "everyone's new ones" {
-					batches[0] = slices.DeleteFunc(slices.Clone(w.transfers[len(w.transfers)-900:]), func(t *transfer) bool { return t.spread.IsZero() })
+					batches[0] = slices.DeleteFunc(slices.Clone(w.transfers[len(w.transfers)-900:]), func(t *transfer) bool { return t.replicated.IsZero() })
 				} else if target == "tiny batches" {
 					batches = slices.Collect(slices.Chunk(old[:100], 1))
 				}
@@ -227,7 +227,7 @@ func TestWhatRelaysSendUnaskedIsBoundedAndLeavesRoomForOthers(t *testing.T) {
 	}
 	digest := w.plant(w.relays[1], 1000, sound, victim)
 	own := w.submit(victim)
-	w.until(second, "others' batches are still taken, and its own made", func() bool { return victim.has(digest) && !own.spread.IsZero() })
+	w.until(second, "others' batches are still taken, and its own made", func() bool { return victim.has(digest) && !own.replicated.IsZero() })
 }
 
 func TestABacklogDrainsInBlocksWithinTheLimitAndIsSentOnce(t *testing.T) {

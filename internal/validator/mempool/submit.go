@@ -20,10 +20,10 @@ type submission struct {
 	waiters  []*waiter
 }
 
-// A waiter is one call of Submit that wants to hear when its instructions have spread.
+// A waiter is one call of Submit that wants to hear when its instructions have been replicated.
 type waiter struct {
-	remaining int
-	spread    func()
+	remaining  int
+	replicated func()
 }
 
 // submissions are the instructions that this relay has promised to see into a final block.
@@ -40,9 +40,9 @@ type submissions struct {
 }
 
 // Submit takes instructions that have passed the admission check, all or none, and sees
-// them into a final block. It keeps the slices. If spread is not nil, it is called once,
+// them into a final block. It keeps the slices. If replicated is not nil, it is called once,
 // when other relays hold them all, and must not block.
-func (p *Pool) Submit(now time.Time, encoded [][]byte, spread func()) error {
+func (p *Pool) Submit(now time.Time, encoded [][]byte, replicated func()) error {
 	p.now = now
 	for _, one := range encoded {
 		if body, _ := instruction.Split(one); len(body) < minBodySize || len(one) > instruction.MaxSize {
@@ -52,10 +52,10 @@ func (p *Pool) Submit(now time.Time, encoded [][]byte, spread func()) error {
 	if p.Flooding(encoded) {
 		return ErrOverloaded
 	}
-	w := &waiter{remaining: 1, spread: spread} // The one is this call's, and is released below.
+	w := &waiter{remaining: 1, replicated: replicated} // The one is this call's, and is released below.
 	for _, one := range encoded {
 		s := p.enter(one)
-		if spread != nil && (s.batch == nil || !s.batch.spread) {
+		if replicated != nil && (s.batch == nil || !s.batch.replicated) {
 			p.addWaiter(s, w)
 		}
 	}
@@ -112,8 +112,8 @@ func (p *Pool) addWaiter(s *submission, w *waiter) {
 
 func (w *waiter) release() {
 	w.remaining--
-	if w.remaining == 0 && w.spread != nil {
-		w.spread()
+	if w.remaining == 0 && w.replicated != nil {
+		w.replicated()
 	}
 }
 
@@ -131,13 +131,13 @@ func (p *Pool) submissionsIn(h *heldBatch) func(yield func(*submission) bool) {
 	}
 }
 
-// reviewSubmissions takes note that a batch has arrived, has been held, has spread or has become final.
+// reviewSubmissions takes note that a batch has arrived, has been held, has been replicated or has become final.
 func (p *Pool) reviewSubmissions(h *heldBatch) {
 	for s := range p.submissionsIn(h) {
 		if h.owner == p.config.Self || s.batch == nil && !s.letDown {
 			p.relyOn(s, h)
 		}
-		if h.spread {
+		if h.replicated {
 			for _, w := range s.waiters {
 				w.release()
 			}

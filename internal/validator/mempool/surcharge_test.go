@@ -55,7 +55,7 @@ func TestABlockOfTooManyWaitingTradesIsInvalidThoughItsBytesFit(t *testing.T) {
 	w.makeTradesWait(members - 1)
 	planted := w.plantMany(11, waitingPerMiB/10, w.relays[1], w.relays[0])
 	w.run(second)
-	for count, expected := range map[int]chain.Holding{9: chain.Held, 11: chain.Invalid} {
+	for count, expected := range map[int]chain.Availability{9: chain.Held, 11: chain.Invalid} {
 		if holding := w.relays[0].pool.Holds(w.blockOf(1, planted[:count]...)); holding != expected {
 			t.Errorf("a block of %d batches is %v, and should be %v", count, holding, expected)
 		}

@@ -62,10 +62,10 @@ type world struct {
 }
 
 type transfer struct {
-	member                     uint64
-	encoded                    []byte
-	submitted, spread, ordered time.Time
-	refused, final             bool
+	member                         uint64
+	encoded                        []byte
+	submitted, replicated, ordered time.Time
+	refused, final                 bool
 }
 
 type event struct {
@@ -191,8 +191,8 @@ func (w *world) load(perSecond int, duration time.Duration, to ...*node) {
 	w.after(0, next)
 }
 
-func spread(t *transfer) time.Time  { return t.spread }
-func inBlock(t *transfer) time.Time { return t.ordered }
+func replicated(t *transfer) time.Time { return t.replicated }
+func inBlock(t *transfer) time.Time    { return t.ordered }
 
 // waits returns the sorted times from submission until a moment, and fails if one never came.
 func (w *world) waits(transfers []*transfer, moment func(*transfer) time.Time) (waits []time.Duration) {
@@ -273,10 +273,10 @@ type node struct {
 	egress       int
 	sendingUntil time.Time
 
-	sentBytes, sentMessages, checked, lots, changes int
-	banned                                          []stake.Index
-	alarm                                           error
-	knowsNewKey                                     bool
+	sentBytes, sentMessages, checked, verifications, changes int
+	banned                                                   []stake.Index
+	alarm                                                    error
+	knowsNewKey                                              bool
 
 	disk        map[chain.Hash][]byte
 	finals      map[chain.Hash]bool
@@ -315,8 +315,8 @@ func (n *node) do(event func()) {
 func (n *node) submit(t *transfer) {
 	n.do(func() {
 		err := n.pool.Submit(n.now, [][]byte{t.encoded}, func() {
-			if t.spread.IsZero() {
-				t.spread = n.now
+			if t.replicated.IsZero() {
+				t.replicated = n.now
 			}
 		})
 		t.refused = errors.Is(err, ErrOverloaded)
@@ -414,7 +414,7 @@ func (n *node) VerifyPacked(all ...*instruction.Packed) error {
 	for _, packed := range all {
 		encoded = append(encoded, packed.Unpack()...)
 	}
-	n.checked, n.lots = n.checked+len(encoded), n.lots+1
+	n.checked, n.verifications = n.checked+len(encoded), n.verifications+1
 	for _, one := range encoded {
 		if verdict := one[len(one)-1]; verdict == forged {
 			return instruction.ErrBadSignature

@@ -48,11 +48,11 @@ func (r *Replica) CheckAgainstLedger(encoded [][]byte, verdicts []error) {
 // replaced their keys: a rejection would suggest that the first one never settled.
 func (r *Replica) checkAgainstLedger(in *instruction.Instruction) error {
 	view := r.view.Load()
-	objection := cmp.Or(view.members.CheckParties(in), view.refs.CheckQuota(in))
+	rejection := cmp.Or(view.members.CheckParties(in), view.refs.CheckQuota(in))
 	switch tooOld := view.refs.TooOld(in.Stamp); {
-	case objection == nil && tooOld:
+	case rejection == nil && tooOld:
 		return r.checkTooOld(in)
-	case objection == nil || tooOld && !r.hasArchived(view):
+	case rejection == nil || tooOld && !r.hasArchived(view):
 		return nil
 	}
 	// Whatever its terms, the ref's first use must be one that these keys may read.
@@ -62,7 +62,7 @@ func (r *Replica) checkAgainstLedger(in *instruction.Instruction) error {
 			return nil
 		}
 	}
-	return objection
+	return rejection
 }
 
 // Recall is FindTerms for a desk's instruction whose signatures are right. It finds

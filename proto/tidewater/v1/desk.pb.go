@@ -757,7 +757,7 @@ type SettleResponse struct {
 	// Types that are valid to be assigned to Event:
 	//
 	//	*SettleResponse_Acknowledgement
-	//	*SettleResponse_Spread
+	//	*SettleResponse_Replicated
 	//	*SettleResponse_Final
 	Event         isSettleResponse_Event `protobuf_oneof:"event"`
 	unknownFields protoimpl.UnknownFields
@@ -810,10 +810,10 @@ func (x *SettleResponse) GetAcknowledgement() *Acknowledgement {
 	return nil
 }
 
-func (x *SettleResponse) GetSpread() uint64 {
+func (x *SettleResponse) GetReplicated() uint64 {
 	if x != nil {
-		if x, ok := x.Event.(*SettleResponse_Spread); ok {
-			return x.Spread
+		if x, ok := x.Event.(*SettleResponse_Replicated); ok {
+			return x.Replicated
 		}
 	}
 	return 0
@@ -837,9 +837,9 @@ type SettleResponse_Acknowledgement struct {
 	Acknowledgement *Acknowledgement `protobuf:"bytes,1,opt,name=acknowledgement,proto3,oneof"`
 }
 
-type SettleResponse_Spread struct {
+type SettleResponse_Replicated struct {
 	// Other validators hold what was pending of the submission with this number.
-	Spread uint64 `protobuf:"varint,2,opt,name=spread,proto3,oneof"`
+	Replicated uint64 `protobuf:"varint,2,opt,name=replicated,proto3,oneof"`
 }
 
 type SettleResponse_Final struct {
@@ -849,7 +849,7 @@ type SettleResponse_Final struct {
 
 func (*SettleResponse_Acknowledgement) isSettleResponse_Event() {}
 
-func (*SettleResponse_Spread) isSettleResponse_Event() {}
+func (*SettleResponse_Replicated) isSettleResponse_Event() {}
 
 func (*SettleResponse_Final) isSettleResponse_Event() {}
 
@@ -3121,10 +3121,12 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\n" +
 	"submission\x18\x01 \x01(\x04R\n" +
 	"submission\x12\"\n" +
-	"\finstructions\x18\x02 \x03(\fR\finstructions\"\xb3\x01\n" +
+	"\finstructions\x18\x02 \x03(\fR\finstructions\"\xbb\x01\n" +
 	"\x0eSettleResponse\x12I\n" +
-	"\x0facknowledgement\x18\x01 \x01(\v2\x1d.tidewater.v1.AcknowledgementH\x00R\x0facknowledgement\x12\x18\n" +
-	"\x06spread\x18\x02 \x01(\x04H\x00R\x06spread\x123\n" +
+	"\x0facknowledgement\x18\x01 \x01(\v2\x1d.tidewater.v1.AcknowledgementH\x00R\x0facknowledgement\x12 \n" +
+	"\n" +
+	"replicated\x18\x02 \x01(\x04H\x00R\n" +
+	"replicated\x123\n" +
 	"\x05final\x18\x03 \x01(\v2\x1b.tidewater.v1.FinalReceiptsH\x00R\x05finalB\a\n" +
 	"\x05event\"\xce\x02\n" +
 	"\x0fAcknowledgement\x12\x1e\n" +
@@ -3510,7 +3512,7 @@ func file_tidewater_v1_desk_proto_init() {
 	file_tidewater_v1_desk_proto_msgTypes[5].OneofWrappers = []any{}
 	file_tidewater_v1_desk_proto_msgTypes[8].OneofWrappers = []any{
 		(*SettleResponse_Acknowledgement)(nil),
-		(*SettleResponse_Spread)(nil),
+		(*SettleResponse_Replicated)(nil),
 		(*SettleResponse_Final)(nil),
 	}
 	file_tidewater_v1_desk_proto_msgTypes[12].OneofWrappers = []any{}

@@ -5,7 +5,7 @@
 // message from it settles that, because a peer gains nothing by proving that it is
 // there. The second is whether it does its work. What a peer says can't settle that: one
 // that answers every ping may still drop every vote. So a peer that has failed at some
-// work stays shunned until its time is up, whatever it sends meanwhile.
+// work stays backed off until its time is up, whatever it sends meanwhile.
 //
 // The view is advice about whom to ask. It must never shorten a safety margin.
 //
@@ -29,10 +29,10 @@ const (
 	maxRoundTrip = 2 * time.Second
 	// answerSlack is allowed on top of the slowest recent round trip, for a peer with a busy processor.
 	answerSlack = 120 * time.Millisecond
-	// minShunning is short, because a first failure may have been our own.
-	minShunning = 2 * time.Second
-	// maxShunning ends the doubling. A peer that goes this long without failing starts afresh.
-	maxShunning = time.Minute
+	// minBackOff is short, because a first failure may have been our own.
+	minBackOff = 2 * time.Second
+	// maxBackOff ends the doubling. A peer that goes this long without failing starts afresh.
+	maxBackOff = time.Minute
 	// BanTime is short, because a banned validator's stake is offline, and it may have been repaired. A
 	// restarted validator counts as connected after 10 s, so by then its ban must be over and its links back.
 	BanTime = 7 * time.Second
@@ -46,8 +46,8 @@ const (
 	Responsive State = iota
 	// Unknown peers have not been heard from, and have done nothing wrong.
 	Unknown
-	// Shunned peers can be reached, but lately failed at work that they were given.
-	Shunned
+	// BackedOff peers can be reached, but lately failed at work that they were given.
+	BackedOff
 	// Silent peers owe an answer that is overdue. A paused or cut-off peer closes no socket, and looks like this.
 	Silent
 	// Broken peers have lost their link, and have not been heard from since.
@@ -57,14 +57,14 @@ const (
 )
 
 func (s State) String() string {
-	return [...]string{"responsive", "unknown", "shunned", "silent", "broken", "banned"}[s]
+	return [...]string{"responsive", "unknown", "backed off", "silent", "broken", "banned"}[s]
 }
 
 // Usable reports whether nothing speaks against giving the peer work.
 func (s State) Usable() bool { return s <= Unknown }
 
 // Reachable reports whether a message to the peer is likely to arrive.
-func (s State) Reachable() bool { return s <= Shunned }
+func (s State) Reachable() bool { return s <= BackedOff }
 
 // View holds what is known of every peer. The zero value knows nothing, and is ready.
 // It is safe for concurrent use.
@@ -80,10 +80,10 @@ type record struct {
 	answerBy time.Time
 	broken   bool
 	// roundTrips has the newest first, and zeros where none has been measured.
-	roundTrips   [4]time.Duration
-	shunning     time.Duration
-	shunnedUntil time.Time
-	bannedUntil  time.Time
+	roundTrips     [4]time.Duration
+	backOff        time.Duration
+	backedOffUntil time.Time
+	bannedUntil    time.Time
 }
 
 func (v *View) read(peer stake.Index) record {
@@ -110,7 +110,7 @@ func (v *View) update(peer stake.Index, change func(*record)) {
 }
 
 // Heard records that a message came from the peer. It shows that the peer can be
-// reached, and nothing more: it lifts neither a shunning nor a ban.
+// reached, and nothing more: it lifts neither a back-off nor a ban.
 func (v *View) Heard(peer stake.Index, now time.Time) {
 	v.update(peer, func(r *record) { r.heardAt, r.answerBy, r.broken = now, time.Time{}, false })
 }
@@ -149,18 +149,18 @@ func (v *View) LinkChanged(peer stake.Index, up bool, now time.Time) {
 	}
 }
 
-// Shun records that the peer could be reached, yet did not do its work. Each time
-// doubles the shunning. Failures during a shunning count as the one that began it.
-func (v *View) Shun(peer stake.Index, now time.Time) {
+// BackOff records that the peer could be reached, yet did not do its work. Each time
+// doubles the back-off. Failures during a back-off count as the one that began it.
+func (v *View) BackOff(peer stake.Index, now time.Time) {
 	v.update(peer, func(r *record) {
-		if now.Before(r.shunnedUntil) {
+		if now.Before(r.backedOffUntil) {
 			return
 		}
-		if now.Sub(r.shunnedUntil) > maxShunning {
-			r.shunning = 0
+		if now.Sub(r.backedOffUntil) > maxBackOff {
+			r.backOff = 0
 		}
-		r.shunning = min(max(2*r.shunning, minShunning), maxShunning)
-		r.shunnedUntil = now.Add(r.shunning)
+		r.backOff = min(max(2*r.backOff, minBackOff), maxBackOff)
+		r.backedOffUntil = now.Add(r.backOff)
 	})
 }
 
@@ -185,8 +185,8 @@ func (v *View) State(peer stake.Index, now time.Time) State {
 		return Broken
 	case !r.answerBy.IsZero() && !now.Before(r.answerBy):
 		return Silent
-	case now.Before(r.shunnedUntil):
-		return Shunned
+	case now.Before(r.backedOffUntil):
+		return BackedOff
 	case r.heardAt.IsZero():
 		return Unknown
 	default:

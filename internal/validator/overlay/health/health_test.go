@@ -37,12 +37,12 @@ func TestALinkStaysBrokenUntilThePeerIsBack(t *testing.T) {
 	expectState(t, &view, 0, Responsive)
 }
 
-func TestTalkLiftsNeitherAShunningNorABan(t *testing.T) {
+func TestTalkLiftsNeitherABackOffNorABan(t *testing.T) {
 	var view View
-	view.Shun(peer, start)
+	view.BackOff(peer, start)
 	view.Heard(peer, start)
-	expectState(t, &view, minShunning-1, Shunned)
-	expectState(t, &view, minShunning, Responsive)
+	expectState(t, &view, minBackOff-1, BackedOff)
+	expectState(t, &view, minBackOff, Responsive)
 
 	if !view.Ban(peer, start) || view.Ban(peer, start.Add(time.Second)) {
 		t.Fatal("only the first ban is news")
@@ -52,19 +52,19 @@ func TestTalkLiftsNeitherAShunningNorABan(t *testing.T) {
 	expectState(t, &view, BanTime, Responsive)
 }
 
-func TestShunningDoublesAndIsForgiven(t *testing.T) {
+func TestABackOffDoublesAndIsForgiven(t *testing.T) {
 	var view View
 	var elapsed time.Duration
 	for _, seconds := range []time.Duration{2, 4, 8, 16, 32, 60, 60} {
-		view.Shun(peer, start.Add(elapsed))
-		view.Shun(peer, start.Add(elapsed+time.Second))
+		view.BackOff(peer, start.Add(elapsed))
+		view.BackOff(peer, start.Add(elapsed+time.Second))
 		elapsed += seconds * time.Second
-		expectState(t, &view, elapsed-1, Shunned)
+		expectState(t, &view, elapsed-1, BackedOff)
 		expectState(t, &view, elapsed, Unknown)
 	}
-	elapsed += 2 * maxShunning
-	view.Shun(peer, start.Add(elapsed))
-	expectState(t, &view, elapsed+minShunning, Unknown)
+	elapsed += 2 * maxBackOff
+	view.BackOff(peer, start.Add(elapsed))
+	expectState(t, &view, elapsed+minBackOff, Unknown)
 }
 
 func TestRoundTripsAreRecentAndBelievable(t *testing.T) {

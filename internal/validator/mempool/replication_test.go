@@ -17,9 +17,9 @@ import (
 // slack is the way to the farthest proposer, the margin for its check, and the way from it to a quorum.
 const slack = 230 * ms
 
-// spreadLimit is the longest gap between cuts, how far a new proposer can move the next, and the
+// replicationLimit is the longest gap between cuts, how far a new proposer can move the next, and the
 // longest round trip. It must stay below the 700 ms after which a client gives up on a relay.
-const spreadLimit = (363 + 100 + 160 + 5) * ms
+const replicationLimit = (363 + 100 + 160 + 5) * ms
 
 func TestAHealthyNetworkSendsAndChecksEverythingOnceAndMissesNoBlock(t *testing.T) {
 	for _, interval := range []genesis.Milliseconds{2000, 600} {
@@ -27,7 +27,7 @@ func TestAHealthyNetworkSendsAndChecksEverythingOnceAndMissesNoBlock(t *testing.
 		w.load(500, 8*second, w.relays[:5]...)
 		w.run(12 * second)
 		w.expectWithin(w.interval()+slack, w.transfers, inBlock)
-		w.expectWithin(spreadLimit, w.transfers, spread)
+		w.expectWithin(replicationLimit, w.transfers, replicated)
 		idle := w.relays[11]
 		if w.copies > 0 || idle.checked != len(w.transfers) || idle.pool.Stats().DuplicateBytes > 0 {
 			t.Errorf("%d copies in blocks, %d of %d checked, and %+v", w.copies, idle.checked, len(w.transfers), idle.pool.Stats())
@@ -42,7 +42,7 @@ func TestTinyNetworks(t *testing.T) {
 		w.load(20, 3*second, w.relays...)
 		w.run(6 * second)
 		w.expectWithin(w.interval()+slack, w.transfers, inBlock)
-		w.expectWithin(spreadLimit, w.transfers, spread)
+		w.expectWithin(replicationLimit, w.transfers, replicated)
 		w.expectDrained()
 	}
 }
@@ -61,11 +61,11 @@ func TestTheMoreRelaysMakeBatchesTheFewerEachMakes(t *testing.T) {
 func TestACopyOfWhatHasSpreadCostsNothing(t *testing.T) {
 	w := newWorld(t, 7)
 	first := w.submit(w.relays[0])
-	w.until(second, "it spreads", func() bool { return !first.spread.IsZero() })
+	w.until(second, "it is replicated", func() bool { return !first.replicated.IsZero() })
 	w.run(50 * ms)
-	first.spread = time.Time{}
+	first.replicated = time.Time{}
 	w.relays[2].submit(first)
-	if first.spread != w.now || !w.relays[2].holds(first) {
+	if first.replicated != w.now || !w.relays[2].holds(first) {
 		t.Error("the second relay didn't know it at once")
 	}
 	w.expectDrained()
@@ -95,12 +95,12 @@ func TestACopyWaitsForAnUncheckedBatchAndOutlivesAForgedOne(t *testing.T) {
 		w.until(second, "it arrives", func() bool { return busy.pool.Arrived(digest) != nil })
 		busy.submit(transfer)
 		w.run(800 * ms)
-		if !transfer.spread.IsZero() || busy.pool.cutter.serial != 0 {
-			t.Error("before the check, it batched the copy or said that it had spread")
+		if !transfer.replicated.IsZero() || busy.pool.cutter.serial != 0 {
+			t.Error("before the check, it batched the copy or said that it had been replicated")
 		}
 		w.run(4 * second)
-		if transfer.spread.IsZero() || transfer.ordered.IsZero() || w.copies > 0 {
-			t.Errorf("spread at %v and ordered at %v, with %d copies", transfer.spread, transfer.ordered, w.copies)
+		if transfer.replicated.IsZero() || transfer.ordered.IsZero() || w.copies > 0 {
+			t.Errorf("replicated at %v and ordered at %v, with %d copies", transfer.replicated, transfer.ordered, w.copies)
 		}
 	}
 }
@@ -115,7 +115,7 @@ func TestNoTransferAtALiveRelayNoticesAnOutage(t *testing.T) {
 		}
 		w.run(12 * second)
 		w.expectWithin(w.interval()+slack+80*ms, w.transfers, inBlock)
-		w.expectWithin(1500*ms, w.transfers, spread)
+		w.expectWithin(1500*ms, w.transfers, replicated)
 	}
 }
 
@@ -125,12 +125,12 @@ func TestAnIsolatedRelayKeepsItsInstructionsUntilTheHeal(t *testing.T) {
 	w.lose = func(from, _ stake.Index, _ []byte) bool { return from == isolated.index }
 	transfer := w.submit(isolated)
 	w.run(7 * second)
-	if !transfer.spread.IsZero() {
-		t.Error("it said that the instruction had spread")
+	if !transfer.replicated.IsZero() {
+		t.Error("it said that the instruction had been replicated")
 	}
 	w.lose, transfer.submitted = nil, w.now
 	w.expectDrained()
-	w.expectWithin(second, w.transfers, spread)
+	w.expectWithin(second, w.transfers, replicated)
 	w.expectWithin(w.interval()+second, w.transfers, inBlock)
 }
 
@@ -141,12 +141,12 @@ func TestARelayCutOffForLongerThanABatchLivesKeepsItsInstructions(t *testing.T) 
 	alone.absent = true
 	transfer := w.submit(alone)
 	w.run(3 * pendingRounds * w.interval())
-	if !transfer.spread.IsZero() {
-		t.Error("it said that the instruction had spread")
+	if !transfer.replicated.IsZero() {
+		t.Error("it said that the instruction had been replicated")
 	}
 	w.lose, transfer.submitted = nil, w.now
 	w.expectDrained()
-	w.expectWithin(2*second, w.transfers, spread)
+	w.expectWithin(2*second, w.transfers, replicated)
 	w.expectWithin(2*w.interval(), w.transfers, inBlock)
 }
 
