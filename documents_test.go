@@ -49,6 +49,31 @@ func TestTheDocumentsLinkOnlyToFilesThatExist(t *testing.T) {
 	}
 }
 
+// anchorsOf returns the name by which a link reaches each heading of a document.
+func anchorsOf(text string) map[string]bool {
+	punctuation := regexp.MustCompile(`[^\pL\pN _-]`)
+	anchors := map[string]bool{}
+	for _, heading := range regexp.MustCompile(`(?m)^#+ (.*)$`).FindAllStringSubmatch(text, -1) {
+		anchors[strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(heading[1]), ""), " ", "-")] = true
+	}
+	return anchors
+}
+
+func TestTheDocumentsLinkOnlyToHeadingsThatExist(t *testing.T) {
+	documents := readAll(t, ".md")
+	for document, text := range documents {
+		for _, link := range regexp.MustCompile(`\]\(([^:#)]*)#([^)]+)\)`).FindAllStringSubmatch(text, -1) {
+			target := document
+			if link[1] != "" {
+				target = path.Join(path.Dir(document), link[1])
+			}
+			if !anchorsOf(documents[target] + documents[path.Join(target, "README.md")])[link[2]] {
+				t.Errorf("%s links to %s#%s, which does not exist", document, link[1], link[2])
+			}
+		}
+	}
+}
+
 func TestTheJournalIndexesEveryEntry(t *testing.T) {
 	const index = "journal/README.md"
 	documents := readAll(t, ".md")
