@@ -224,3 +224,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A retry could be rejected although its transfer had just settled,** if the same block replaced its signer's key. The repair above had covered `Member` alone. Keys, BICs, governance and the admission check could still show a block a moment before its refs did. The replica's view now holds all of them. `TestAMemberIsNeverAheadOfTheFinalBlock`.
 - **`GetGovernance` answered from a disk that might be old,** on a node that had restarted during a stall, and so could give a lower final height than before. We found it by reading. `TestANodeThatHasNotSeenTheChainMoveDoesNotSayWhoGoverns`.
 - **An observer that was cut off when its member was suspended went on showing that member as active.** [It now answers no desk](observers.md#when-the-permit-has-ended) while relays refuse its permit. `TestAnObserverThatMissedTheEndOfItsPermitAnswersNoDesk`.
+- **A batch that came between 0.65 and 0.6 s before a height opened counted against its proposer, but was too young to be offered to it.** So a faulty relay with a member's key could have the relays of the proposer's region refuse any first candidate. We found it by reading. `TestACanvassTurnsUpAllThatIsHeldAgainstItsProposer`.
+- **Each canvass made a relay go through every replay that it held.** With a pool full of them that took 7.5 ms on one machine, so 60 faulty relays could take all of its loop's time. We found it by reading. `TestACanvassGoesThroughReplaysOnlyOnceForEachBlock`.

@@ -105,7 +105,13 @@ func fingerprint(salt uint64, digest chain.Hash) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-// receiveCanvass usually has nothing to offer, and then says nothing. It leaves out what was still on its way to the asker.
+// offerAge is how long a batch must have been here to be offered. A proposer canvasses five-sixths of a timeout before its
+// height opens, and owes a place to what was here a whole timeout before. Younger batches are mostly still on their way to it.
+func (p *Pool) offerAge() time.Duration {
+	return p.config.Network.Parameters.IterationTimeout.Duration() / 6
+}
+
+// receiveCanvass says nothing if it has nothing to offer.
 func (p *Pool) receiveCanvass(from stake.Index, m message) {
 	asker := p.requester(from)
 	if p.now.Sub(asker.canvassedAt) < replicationTime || !p.isRecent(m.final) {
@@ -113,12 +119,15 @@ func (p *Pool) receiveCanvass(from stake.Index, m message) {
 	}
 	asker.canvassedAt = p.now
 	var digests []chain.Hash
-	for _, h := range p.waitingSince(p.now.Add(-forwardTime)) {
+	for _, h := range p.waitingSince(p.now.Add(-p.offerAge())) {
+		if len(digests) == p.limits.blockBatches {
+			break
+		}
 		if _, listed := slices.BinarySearch(m.fingerprints, fingerprint(m.stamp, h.Digest)); !listed {
 			digests = append(digests, h.Digest)
 		}
 	}
-	for some := range slices.Chunk(digests[:min(len(digests), p.limits.blockBatches)], maxRequests) {
+	for some := range slices.Chunk(digests, maxRequests) {
 		p.config.Peers.Send(from, message{kind: kindOffer, final: p.chain.final, digests: some}.encode())
 	}
 }

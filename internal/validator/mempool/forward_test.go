@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -228,5 +229,54 @@ func TestAProposerThatCanvassesGetsWhatEachRelayHoldsThoughALiarOffersItFirst(t 
 	w.run(3*longestRoundTrip + 10*ms)
 	if lacked := slices.DeleteFunc(planted, func(digest chain.Hash) bool { return proposer.has(digest) }); len(lacked) > 0 {
 		t.Errorf("it lacks %d batches", len(lacked))
+	}
+}
+
+// A liar can aim a batch at the last moment at which it counts against the proposer.
+func TestACanvassTurnsUpAllThatIsHeldAgainstItsProposer(t *testing.T) {
+	w := newStalledWorld(t, 60)
+	proposer, liar, neighbour := w.relays[0], w.relays[3], w.relays[6]
+	opening := w.now.Add(second)
+	for early := 500 * ms; early < 800*ms; early += 10 * ms {
+		w.after(second-early, func() { w.plant(liar, 1, sound, neighbour) })
+	}
+	w.canvass(0, opening)
+	w.run(second)
+	if neighbour.pool.Censors(w.blockOf(1, proposer.pool.Select(nil)...), nil, opening.Add(-600*ms)) {
+		t.Error("its candidate is refused")
+	}
+}
+
+// Any relay may canvass, and anyone can fill a pool with replays.
+func TestACanvassGoesThroughReplaysOnlyOnceForEachBlock(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	judge, liar := w.relays[0], w.relays[1]
+	original := w.plant(w.relays[2], 100, sound, judge)
+	w.run(second)
+	payload, replays := w.batchOf(liar, w.transfers...)
+	liar.sendTo(payload, judge)
+	isOffered := func() (offered bool) {
+		w.run(second)
+		w.lose = func(_, _ stake.Index, payload []byte) bool {
+			offered = offered || kind(payload[0]) == kindOffer && bytes.Contains(payload, replays[:])
+			return true
+		}
+		judge.pool.Receive(w.now, liar.index, message{kind: kindCanvass}.encode())
+		return offered
+	}
+	honest := w.blockOf(1, original)
+	honest.Iteration = 100
+	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{honest}) })
+	if isOffered() {
+		t.Fatal("it offers replays")
+	}
+	held := judge.pool.held.byDigest[replays]
+	items := held.items
+	held.items = nil // Any further look at them would panic.
+	isOffered()
+	held.items = items
+	judge.do(func() { judge.pool.Ratified(w.now, []*chain.Block{w.blockOf(1)}) })
+	if !isOffered() {
+		t.Error("it takes them for replays though the block that had them was replaced")
 	}
 }
