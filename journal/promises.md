@@ -23,7 +23,8 @@ The audit, the second checker and a third short script found no wrong answer in 
 The bench can't signal a ledger node alone, so a script did that by process id. The checkers were not told, and so they call those kills crashes.
 
 In the last run one stall ended with four empty blocks, and the first receipt came 5.4 s after the last validator's first vote, and 10.0 s after the restart. The audit's `resumes` gave 0.00 s,
-because the validators' status said that they vote only once the chain had moved. Starting its clock at the first vote would ask too much where ledger nodes are still catching up, so the record needs an event for that.
+because the validators' status said that they vote only once the chain had moved. Starting its clock at the first vote would ask too much where ledger nodes are still catching up, so the record now has the event `caught_up`, which needs no final height.
+In three stalls of ten validators on one machine it came 0.2 to 0.8 s before `voting`, and the slowest first receipt 0.45 s after it.
 
 `TestOneSlowClockInABareQuorumDoesNotStopTransfersAfterAStall` once allowed 10 s from a restart of 66% of stake. That asked more than the promise: only 67% is up, and a restarted validator counts only after 10 s.
 It now allows 6 s to vote and 10 s more. The old limit would be missed narrowly in a few seeds, with 10.7 s at worst in twenty.

@@ -44,7 +44,7 @@ def answer_at(deadlines, shift):
 
 
 def never_back(lines):
-    return [line for line in lines if line["kind"] not in ("voting", "voted")]
+    return [line for line in lines if line["kind"] not in ("caught_up", "voting", "voted")]
 
 
 def fall_back(validator):

@@ -187,6 +187,8 @@ var doctorings = []struct {
 		s.workload.Faults[0].RolesFirst, s.workload.Faults[0].Validators, s.Events[0].Validators = true, []int{3}, []int{0}
 	}},
 	{"slow to resume", "resumes", func(s *soundRun) { s.holdBack(60_000, 66_001) }},
+	{"slow to resume, and no final height is given until then", "resumes", func(s *soundRun) { s.resumeAt(66_001, 61_000) }},
+	{"slow to resume, for want of ledger nodes that have caught up", "", func(s *soundRun) { s.resumeAt(66_001, 61_001) }},
 	{"an unanswered row, which settled", "ten-seconds answered", func(s *soundRun) { s.forget(35) }},
 	{"an unanswered row excuses only its own amount", "positions ten-seconds answered", func(s *soundRun) {
 		s.forget(35)

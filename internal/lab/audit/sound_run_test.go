@@ -239,6 +239,15 @@ func (s *soundRun) holdBack(from, until millis) {
 	}
 }
 
+// resumeAt delays the first receipt after the stall. As real validators do, those that end it give no final height before that.
+func (s *soundRun) resumeAt(at, caughtUpAt millis) {
+	s.holdBack(60_000, at)
+	s.drop(record.Voting, 61_000)
+	s.Events = append(s.Events,
+		record.Event{At: caughtUpAt, Kind: record.CaughtUp, Validators: []int{1, 2}},
+		record.Event{At: at, Kind: record.Voting, Validators: []int{1, 2}})
+}
+
 func (s *soundRun) forget(row int) { s.Answers[row] = record.Answer{Row: row, Outcome: record.Unknown} }
 
 func (s *soundRun) drop(kind record.EventKind, at millis) {

@@ -34,7 +34,7 @@ type period struct {
 	connected share
 	// counted are those who count, wherever they are.
 	counted []int
-	// voting is that, or more if validators say sooner that they vote.
+	// voting is that, or more if validators say sooner that they vote and have caught up.
 	voting share
 	// able adds those who have restarted on their own disks, and so need
 	// nobody's help to vote again.
@@ -93,6 +93,8 @@ func changesOf(faults []workload.Fault, events []record.Event, finals map[uint64
 		case record.Played:
 			done[event.Fault] = max(done[event.Fault], event.At)
 			chosen[event.Fault] = append(chosen[event.Fault], event.Validators...)
+		case record.CaughtUp:
+			changes = append(changes, change{event.At, func(w *world) { w.catchUp(event.Validators) }})
 		case record.Voting:
 			changes = append(changes, change{event.At, func(w *world) { w.vote(event.Validators, event.At) }})
 		}

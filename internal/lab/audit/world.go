@@ -31,6 +31,8 @@ type validator struct {
 	// returning is from a restart until it votes. If its disk was lost, that
 	// stays so through further restarts.
 	returning, lostDisk bool
+	// catchingUp is from a restart until it says that it votes and has caught up. Unlike returning, that can end in a stall.
+	catchingUp bool
 	// changing counts the faults that are being played on it.
 	changing int
 	life     *life
@@ -98,7 +100,7 @@ func (w *world) suffer(number int, fault workload.Fault) {
 	}
 	if restarts {
 		v.life = &life{validator: number, span: span{fault.At, never}, lostDisk: fault.Action.LosesDisk(), voted: never}
-		v.returning, v.lostDisk = true, v.lostDisk || v.life.lostDisk
+		v.returning, v.catchingUp, v.lostDisk = true, true, v.lostDisk || v.life.lostDisk
 		w.lives = append(w.lives, v.life)
 	}
 }
@@ -120,7 +122,14 @@ func (w *world) beginPartition(fault workload.Fault) (finish func()) {
 	return func() { w.partitions = w.partitions[max(0, slices.Index(w.partitions, next)):] }
 }
 
+func (w *world) catchUp(numbers []int) {
+	for _, number := range numbers {
+		w.validators[number].catchingUp = false
+	}
+}
+
 func (w *world) vote(numbers []int, at millis) {
+	w.catchUp(numbers)
 	for _, number := range numbers {
 		if v := &w.validators[number]; v.life != nil && v.returning {
 			v.returning, v.lostDisk, v.life.voted = false, false, at
@@ -133,7 +142,7 @@ func (w *world) pass(s span) {
 	p := period{span: s, connected: w.connectedAt(s.from), voting: big.NewRat(1, 1), able: big.NewRat(1, 1), possible: new(big.Rat)}
 	p.counted, p.stalled = w.thoseCounted(s.from), !isQuorum(w.reach(w.scheduled[len(w.scheduled)-1], (*validator).awake))
 	for _, partition := range w.partitions {
-		p.voting = smaller(p.voting, w.clique(partition, func(v *validator) bool { return v.sound() && !v.returning }))
+		p.voting = smaller(p.voting, w.clique(partition, func(v *validator) bool { return v.sound() && !v.catchingUp }))
 		p.able = smaller(p.able, w.clique(partition, func(v *validator) bool { return v.sound() && !v.lostDisk }))
 		p.possible = larger(p.possible, w.reach(partition, func(v *validator) bool { return v.awake() || v.changing > 0 }))
 		p.partitioned = p.partitioned || len(partition.sideOf) > 0

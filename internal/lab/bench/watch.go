@@ -37,8 +37,8 @@ type watcher struct {
 	state      func() devnet.State
 	connection *client.Connection
 
-	// votingLife is the last life in which it said that it votes.
-	votingLife atomic.Int64
+	// caughtUpLife is the last life in which it said that it votes and has caught up, and votingLife the last in which it also gave a final height.
+	caughtUpLife, votingLife atomic.Int64
 	// excuse is why it did not, when last asked.
 	excuse      atomic.Value
 	finalHeight atomic.Uint64
@@ -115,6 +115,9 @@ func (w *watcher) askIfVoting(ctx context.Context) bool {
 	defer stop()
 	life := w.state().Life
 	status, err := w.connection.Status(asking)
+	if status.GetVoting() && status.Condition != v1.Condition_CONDITION_CATCHING_UP && w.caughtUpLife.Swap(int64(life)) < int64(life) && w.begun.Load() {
+		w.record.Events.Add(record.Event{At: w.now(), Kind: record.CaughtUp, Validators: []int{w.number}})
+	}
 	// A new chain's first height waits for the validators to find each other.
 	voting := (status.GetVoting() || !w.hasStake()) && status.GetFinal().GetHeight() > 0
 	switch {

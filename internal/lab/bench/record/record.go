@@ -147,7 +147,9 @@ type EventKind string
 const (
 	// Played means that this machine has done its share of a fault.
 	Played EventKind = "played"
-	// Voting means that a validator that was started says that it votes.
+	// CaughtUp means that a restarted validator says that it votes, and that neither it nor its ledger node is catching up.
+	CaughtUp EventKind = "caught_up"
+	// Voting means that it also gives a final height. After a stall it can't until the chain has moved.
 	Voting EventKind = "voting"
 	// Voted means that a restarted validator has saved and sent its first vote.
 	Voted EventKind = "voted"
