@@ -14,6 +14,8 @@ trial in which signatures cost nothing halved the worst wait there. Faster curve
 
 ## When a desk sends
 
+This rule has since given way to [a timetable](relay-cpu.md#the-second-attempt), for the same reasons and with half as many groups.
+
 A fixed 250 ms of gathering would add 250 ms to the worst wait, which is that of a transfer that just misses a block. But time spent at the desk is free while the next block is far
 off. So the client gathers for a third of the time that is left, and for 40 ms at least. Half of the time saves a fifth of the signatures. We did not take it, for this reason:
 

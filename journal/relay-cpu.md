@@ -3,9 +3,10 @@
 **The problem.** A relay and its ledger node were to take half of `62eb38a`'s CPU. On 2,000 validators on 122 two-core VMs, at 3,000 transfers a second, that is 0.11 core, and after [groups](groups.md) they took 0.155.
 Profiles from those machines gave 0.033 to desks' signatures, 0.022 to checking leaves' votes, 0.015 to checkpoints and 0.013 to execution.
 
-**We missed.** Every large saving that we found makes some desk wait longer. The two changes that we kept save 0.002 to 0.005 core in the simulator.
+**We missed, narrowly: on one machine a relay now takes 56% of what it did.** [The second attempt](#the-second-attempt) has the figures. It has not been measured on the VMs.
+The first attempt found that every large saving makes some desk wait longer, and kept two changes that save 0.002 to 0.005 core in the simulator.
 
-## What we kept
+## What we kept at first
 
 **Leaves' attestations of a proposed block wait 400 ms,** where they waited 150. No receipt needs that certificate, and relays hold enough stake to make it alone. But it took just over 150 ms to come, so relays checked nearly all of those votes a moment
 before they became needless. A relay now checks a fifth fewer votes and certificates. That saves little, because those votes came in one bundle, and the pairing for each bundle is about half of the cost.
@@ -52,8 +53,41 @@ This is the best lever that we found. It is part of [the bound on a round](ancho
 
 **A quicker checkpoint.** One pass over the pages, accounts spelt in order and varints without branches saved 6%, 4% and 11% of it, with both builds on one core in `BenchmarkBlocks`. That is 0.001 core, for some 60 lines.
 
+## The second attempt
+
+These were measured only together.
+
+| Change | Saves | Costs |
+|---|---|---|
+| Desks send [groups](groups.md) by a timetable: five for each block, where there were ten | A third of the signatures | A row is gathered for up to 0.9 s. A relay that dies meanwhile would cost it a block, so the client pings that relay every 200 ms |
+| Behind a backlog, a group grows for up to 2 s | Signatures, when relays have no time to spare | A caller's cancellation is noticed that much later |
+| A batch's signatures are checked as they are packed | Encoding and parsing one instruction of each group again, and parsing every body twice | Nothing that we know of |
+| A checkpoint every 32 heights, not 16 | Half of a sixth of a ledger node's time | A proven statement takes up to 48 s, not 24. A restart replays 0.1 s of CPU more on average, and a snapshot is twice as old |
+| A lane keeps its goroutines | 2% of a ledger node's time, which went on growing stacks | A few idle stacks |
+| Unchecked batches are indexed only once a desk submits | A map entry for each instruction, on the relays that have no desks | The first submission after a pause builds the index |
+| Bundles' signatures are checked with the library that checks desks' | Half of that check | Nothing that we know of |
+
+Both builds ran in turn on one 32-core machine that did nothing else, with real processes: 500 validators, 50 of them relays, at 3,000 transfers a second. The new one had `--clients 3`, so that its groups are as small as those of three machines of desks.
+
+    tidelab workload --out W --validators 500 --accounts 1000000 --bonds 50000 --duration 64s --seed 1
+    tidelab bench --workload W --out R --clients 3
+
+| Three runs each | `62eb38a` | `c379a59` |
+|---|---|---|
+| **A relay with its ledger node, cores** | 0.253, 0.199, 0.193 | 0.123, 0.108, 0.111 |
+| Of which the ledger node | | 0.081, 0.070, 0.072 |
+| The busiest relay | 0.326, 0.253, 0.245 | 0.155, 0.132, 0.146 |
+| A leaf | 0.014, 0.012, 0.011 | 0.012, 0.011, 0.011 |
+| A relay's memory, MB | 140, 138, 137 | 174, 175, 175 |
+| A relay sends, KB/s | 527, 531, 534 | 373, 375, 377 |
+| p99, s | 3.08, 2.72, 2.73 | 2.74, 2.68, 2.71 |
+| Worst, s | 4.00, 2.89, 2.83 | 2.88, 2.81, 2.83 |
+| Late rows, and promises that the audit found broken | none | none |
+
+The medians are 0.199 and 0.111 core. The first run of `62eb38a` waited far longer for the machine's host than any other, and without it the ratio is the same.
+Waits did not change. Memory grew by a quarter, since a relay is now two processes. A third of what is left is the validator's, which no transfer touches.
+
 ## Not built
 
 - **Hashing only the members' lists that changed.** At this rate every member trades in every interval. Hashing a list in parts would change the proof of a statement.
-- **A checkpoint every 32 heights** would save about 0.007 core, by arithmetic, and operators can set it. But a returning ledger node would replay up to 0.25 s of CPU more, on a machine that is short of it, and the last is back after 9.5 s of the 10 allowed. Statements would take twice as long, too.
 - **Forwarding leaves' votes unchecked,** or from only one uplink at first. A faulty leaf or uplink could then send a round to the anchors although its collectors are honest.
