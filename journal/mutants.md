@@ -79,3 +79,6 @@ A timeout that follows the median round was noticed only by a story's timestamps
 
 Four of 199 mutants survived their packages' tests. One had become equivalent to the code, and now makes another fault. A test of slow jumps had stopped telling the difference, because a newer rule about crowds gave
 the same result there. A forged reminder and the syncing of refs before a checkpoint had no test of their own, and now have. A review also found that one commit had deleted thirty mutants by mistake. They are back.
+
+One more had come to survive by the next review: a relay that batches a whole backlog again. Its test no longer had any batch that three blocks passed over.
+`TestWhatOnlyWaitsItsTurnInABacklogIsNotBatchedAgain` plants such a backlog.

@@ -284,6 +284,21 @@ func TestCopiesOfABacklogAreRarelyBatchedAgainByBusyRelays(t *testing.T) {
 	}
 }
 
+// The backlog fills six blocks, so its last batches are passed over five times.
+func TestWhatOnlyWaitsItsTurnInABacklogIsNotBatchedAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, smallBlocks)
+	w.stalled = true
+	w.plantMany(42, 1000, w.relays[1], w.relays...)
+	w.run(3 * second)
+	w.relays[0].insist(w.transfers[len(w.transfers)-100:], func(*transfer) {})
+	w.stalled = false
+	w.run(20 * second)
+	if w.waits(w.transfers, inBlock); w.copies > 0 {
+		t.Errorf("%d copies were ordered", w.copies)
+	}
+}
+
 func TestOverloadIsRefusedMemberByMember(t *testing.T) {
 	w := newStalledWorld(t, 2)
 	n := w.relays[0]
