@@ -26,6 +26,7 @@ var players = map[workload.Action]func(*world, workload.Fault){
 			m.process.resume()
 		}
 	}),
+	workload.Starve:     toEach((*machine).starve),
 	workload.Miscompute: toEach(func(m *machine, fault workload.Fault) { m.flaw = fault.Flaw(int(m.index), dawn.Add(m.world.play.zero)) }),
 	workload.Upgrade:    toEach((*machine).restartWithBuild),
 	workload.Downgrade:  toEach((*machine).restartWithBuild),
@@ -68,6 +69,13 @@ func (m *machine) kill() {
 	}
 	m.held = 1
 	m.world.play.reform(m)
+}
+
+func (m *machine) starve(fault workload.Fault) {
+	m.ledgerCores = fault.Cores
+	if m.process != nil && m.process.child != nil {
+		m.process.child.program.Limit(m.ledgerCores)
+	}
 }
 
 // restartWith keeps the machine's own disk if it is given none.

@@ -15,6 +15,9 @@ import (
 // timeSlice is how long a thread keeps its slot while others of its program wait.
 const timeSlice = 10 * time.Millisecond
 
+// mostSaved is the unused processor time that a program with a limit may keep for later, as under the bench.
+const mostSaved = 20 * time.Millisecond
+
 // A Priority is a program's standing with the kernel.
 type Priority int
 
@@ -100,8 +103,12 @@ func (c *Computer) update() {
 
 // run gives a thread the cores until its work or its slice ends.
 func (c *Computer) run(t *Thread) {
+	if t.program.holdsBack(t) {
+		return
+	}
 	c.update()
 	part := min(t.left, t.sliceLeft)
+	t.program.drawOnLimit(part)
 	t.part, t.beganAt = part, c.updatedAt
 	t.left, t.sliceLeft, t.endsAt = t.left-part, t.sliceLeft-part, c.progress[t.program.priority]+float64(part)
 	c.counts[t.program.priority]++
@@ -163,6 +170,33 @@ type Program struct {
 	asked time.Duration
 	// ran is how long its threads have had a core, and waited how long they have had a slot but no core.
 	ran, waited time.Duration
+	// limit is how many cores it may use, or zero for any number. The work that it has begun uses that up until paidAt.
+	limit  float64
+	paidAt time.Duration
+}
+
+// Limit holds it to so many cores on average. Zero lifts the limit.
+func (p *Program) Limit(cores float64) { p.limit, p.paidAt = cores, p.computer.clock.Now() }
+
+// holdsBack reports whether the program is over its limit, and if so runs the thread later.
+func (p *Program) holdsBack(t *Thread) bool {
+	clock := p.computer.clock
+	if p.paidAt <= clock.Now() {
+		return false
+	}
+	clock.At(p.paidAt, func() {
+		if !p.killed {
+			p.computer.run(t)
+		}
+	})
+	return true
+}
+
+func (p *Program) drawOnLimit(work time.Duration) {
+	if p.limit > 0 {
+		earliest := p.computer.clock.Now() - time.Duration(float64(mostSaved)/p.limit)
+		p.paidAt = max(p.paidAt, earliest) + time.Duration(float64(work)*p.computer.slowness/p.limit)
+	}
 }
 
 // Usage is what the kernel would say of it. Work that is under way counts once its slice has ended.

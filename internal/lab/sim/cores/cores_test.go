@@ -103,3 +103,12 @@ func TestAProgramKnowsHowLongItHasRunAndWaited(t *testing.T) {
 		t.Errorf("it ran for %v and waited for %v", ran, waited)
 	}
 }
+
+func TestALimitedProgramGetsItsShareAndLeavesTheRestToOthers(t *testing.T) {
+	clock := new(testClock)
+	c := NewComputer(clock, 1, 1)
+	limited := c.Start(1)
+	limited.Limit(0.1)
+	// Its ten slices begin 100 ms apart, and the first two are shared with the other program.
+	expect(t, finishes(clock, []*Program{limited, c.Start(1)}, 100*ms, 150*ms), 910*ms, 170*ms)
+}
