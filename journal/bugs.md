@@ -226,3 +226,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **An observer that was cut off when its member was suspended went on showing that member as active.** [It now answers no desk](observers.md#when-the-permit-has-ended) while relays refuse its permit. `TestAnObserverThatMissedTheEndOfItsPermitAnswersNoDesk`.
 - **A batch that came between 0.65 and 0.6 s before a height opened counted against its proposer, but was too young to be offered to it.** So a faulty relay with a member's key could have the relays of the proposer's region refuse any first candidate. We found it by reading. `TestACanvassTurnsUpAllThatIsHeldAgainstItsProposer`.
 - **Each canvass made a relay go through every replay that it held.** With a pool full of them that took 7.5 ms on one machine, so 60 faulty relays could take all of its loop's time. We found it by reading. `TestACanvassGoesThroughReplaysOnlyOnceForEachBlock`.
+- **A full relay left an honest leaf unread.** A leaf behind a one-way cut never hears that a relay is full, and keeps greeting it. It had only a stranger's quota there, and had used that up after 35 s. The simulator found it in `blackout`. `TestAFullRelayKeepsReadingALeafThatCannotHearItsAnswer`.

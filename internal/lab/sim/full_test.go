@@ -86,3 +86,18 @@ func TestSmallRelaysThatDropVotesStallNoRelaysThatHaveTheCores(t *testing.T) {
 	w.liars.launch(adversary.Plot{Accomplices: small}, small, adversary.WithholdVotes)
 	expectTransfer(t, w, promisedWait)
 }
+
+// A leaf that hears nothing never learns that a relay is full, and so greets it again and again. The judge fails a run in which that goes unread.
+func TestAFullRelayKeepsReadingALeafThatCannotHearItsAnswer(t *testing.T) {
+	w, _ := steepWorld(t, 1)
+	w.warmUp()
+	w.weather.oneWay = true
+	for _, m := range w.machines {
+		m.side = 1
+	}
+	for _, m := range w.machines[largeRelays+smallRelays:] {
+		m.side = 2
+	}
+	w.run(2 * time.Minute)
+	expectTransfer(t, w, promisedWait)
+}

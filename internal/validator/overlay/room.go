@@ -23,7 +23,7 @@ const maxGuests = 4
 var (
 	relayQuota = quota.Quota{AtOnce: 768, PerHeight: 24, PerTimeout: 12}
 	leafQuota  = quota.Quota{AtOnce: 384, PerHeight: 8, PerTimeout: 12}
-	// strangerQuota is for a leaf that is not served here. An honest one soon goes elsewhere, but it may bring a quarter of a megabyte of handovers.
+	// strangerQuota is for a leaf that has no right to be served here. An honest one soon goes elsewhere, but it may bring a quarter of a megabyte of handovers.
 	strangerQuota = quota.Quota{AtOnce: 96, PerTimeout: 0.3}
 )
 
@@ -32,12 +32,18 @@ func (r *Router) Charge(from stake.Index, size int) time.Duration {
 	allowed := strangerQuota
 	if r.core.IsRelay(from) {
 		allowed = relayQuota
-	} else if r.relay != nil && r.relay.served.Has(from) {
+	} else if r.relay != nil && (r.relay.served.Has(from) || r.mayInsist(from)) {
 		allowed = leafQuota
 	}
 	// The timeout that this validator goes by may have stretched further than the peer's.
 	timeout := r.network().Parameters.IterationTimeout.Duration()
 	return r.quotas.Charge(from, size, allowed, quota.Moment{Now: r.clock.Now, Height: r.core.Attempt().Height, Timeout: timeout})
+}
+
+// mayInsist reports whether a leaf could have this relay serve it, full or not. Such a leaf gets a leaf's quota even if it has
+// been turned away, since one that hears nothing doesn't know that it has.
+func (r *Router) mayInsist(leaf stake.Index) bool {
+	return r.core.IsValidator(leaf) && r.isEntitled(r.core.Latest(), r.self, leaf)
 }
 
 // isEntitled reports whether a leaf is entitled to a relay in a table. This validator is one of the two, and peer is the other.
