@@ -12,7 +12,7 @@ header has to commit to them. The workload and machine are those of [execution.m
   chosen. The price is that a single position has no proof: a statement of positions is one node's word.
 
 Every relay takes the checkpoint at the same height, and several may share a core. Writing was first paced, with a pause after each page, which took a
-goroutine, a clock and a way to hurry or abandon it. Now it is one plain job, and each relay starts it a random number of heights later, in [one of a few turns](relay-cpu.md#what-we-kept).
+goroutine, a clock and a way to hurry or abandon it. Now it is one plain job, and each relay starts it a random number of heights later, in [one of a few turns](relay-cpu.md#what-we-kept-at-first).
 Execution is held up only while one member's book is copied.
 
 The root falls due at a fixed height, whether or not the checkpoint's block is final by then. Waiting for finality there would let a
