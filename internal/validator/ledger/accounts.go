@@ -9,7 +9,7 @@ type Account struct {
 	Unsolicited bool
 }
 
-// open opens an account. If it is open already, only what it accepts can change.
+// open opens an account. If the account is open already, only its setting for unsolicited bonds can change.
 func (x *execution) open(p *prepared) instruction.Outcome {
 	member, _, refusal := x.parties(p.To.Member, p.To.Member)
 	if refusal != unrefused {
@@ -25,7 +25,8 @@ func (x *execution) open(p *prepared) instruction.Outcome {
 	return instruction.Settled
 }
 
-// locate returns an account's place, with no asset yet, if it is open and its member may trade.
+// locate returns where an account is in the ledger, with no asset chosen yet. It returns a refusal unless the account
+// is open and its member may trade.
 func (x *execution) locate(account instruction.Account) (place, instruction.Outcome) {
 	member, _, refusal := x.parties(account.Member, account.Member)
 	if refusal != unrefused {
@@ -34,7 +35,8 @@ func (x *execution) locate(account instruction.Account) (place, instruction.Outc
 	return x.find(member, account.ID, &guess{})
 }
 
-// locateBoth is locate for an instruction's From and To. It judges both members before either account.
+// locateBoth locates an instruction's From and To accounts. It checks both members before either account, which decides
+// the refusal if several things are wrong.
 func (x *execution) locateBoth(p *prepared) (from, to place, refusal instruction.Outcome) {
 	seller, buyer, refusal := x.parties(p.From.Member, p.To.Member)
 	if refusal == unrefused {
@@ -46,7 +48,8 @@ func (x *execution) locateBoth(p *prepared) (from, to place, refusal instruction
 	return from, to, refusal
 }
 
-// A guess is where prefetch expects an account and its position to be. A wrong one only costs time.
+// A guess is where prefetch expects an account and its position to be. It is checked before use, so a wrong guess only
+// costs time.
 type guess struct {
 	party
 	hint hint
@@ -64,7 +67,7 @@ func (x *execution) find(member uint32, id string, g *guess) (place, instruction
 	return place{member: member, position: position{account: account}}, unrefused
 }
 
-// admitGift applies admitUnsolicited to the trades that only the giver signs.
+// admitGift applies admitUnsolicited to a FOP or a Pay between two members. Only the giver signs those kinds.
 func (x *execution) admitGift(kind instruction.Kind, securities, cash *leg) instruction.Outcome {
 	gift := securities
 	if kind == instruction.Pay {
@@ -76,10 +79,13 @@ func (x *execution) admitGift(kind instruction.Kind, securities, cash *leg) inst
 	return x.admitUnsolicited(gift.to, gift.target, kind == instruction.FOP)
 }
 
-// admitUnsolicited judges a credit that the account's member has not signed for. Others could use such credits to fill its
-// quota with tiny positions. A bond needs the account's standing consent, even if it is held there already: otherwise the
-// answer would tell the sender whether it is. Cash does not, as there are few currencies and an empty account must be
-// payable. Neither may start a position in the second half of the member's quota, so others can never keep it from trading.
+// admitUnsolicited judges a credit that the account's member has not signed for. Other members could use such credits
+// to fill that member's quota of positions with tiny ones.
+//
+// A bond needs the account to be marked as taking unsolicited bonds, even if the account holds that bond already:
+// otherwise the outcome would tell the sender what the account holds. Cash needs no such consent, as there are few
+// currencies and an empty account must be payable. Neither bonds nor cash may start a new position once the member has
+// used half of its quota, so others can never keep the member from trading.
 func (x *execution) admitUnsolicited(to place, held uint64, isBond bool) instruction.Outcome {
 	book := x.ledger.books[to.member]
 	switch {

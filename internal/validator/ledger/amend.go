@@ -14,27 +14,30 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
 
-// Checking an amendment takes milliseconds, a hundred times what a transfer does, and a change stays
-// in every desk's file of handovers for ever. So both are rationed. An honest relay admits no bad
-// amendment, and the rations are for the ones that a dishonest relay puts in a block.
+// Checking an amendment takes milliseconds, a hundred times what a transfer does, and a change stays in every desk's
+// file of handovers for ever. So both checks and changes are rationed. An honest relay admits no bad amendment, so the
+// limits on failed checks are for the amendments that a dishonest relay puts in a block.
 const (
-	// A sender has maxTries, and gets one back every tryInterval. It spends one on
-	// replacing its keys, and one on each amendment that fails its checks.
+	// Each sender has a budget of maxTries tries, and gets one try back every tryInterval. It spends a try each time
+	// that it replaces its keys, and on each amendment of its own that fails the full check.
 	maxTries, tryInterval = 8, 24 * time.Hour
-	// checksPerBlock is how many amendments one block checks in full, not counting the operators' own.
-	// They take about 50 ms, for which the block's receipts wait, and are more than changes can take in
-	// between blocks. A sender's tries run out, so nobody can use up all the checks for long.
+	// checksPerBlock is how many amendments one block checks in full, not counting those that operators send. So many
+	// checks take about 50 ms, for which the block's receipts wait, and accept amendments faster than changes can take
+	// them in. A sender's tries run out, so nobody can use up all the checks for long.
 	checksPerBlock = 16
-	// anyonesChecksPerBlock is a separate allowance for petitions from instruction.Anyone. That sender has
-	// no tries to run out of, so a flood in its name could otherwise use up checksPerBlock for ever.
+	// anyonesChecksPerBlock is how many petitions from instruction.Anyone one block checks in full, on top of
+	// checksPerBlock. That sender has no tries to run out of, so a flood in its name could otherwise use up
+	// checksPerBlock for ever.
 	anyonesChecksPerBlock = 4
 	// admissionsPerBlock is how many of one sender's amendments a relay checks between two final blocks.
 	admissionsPerBlock = 8
-	// formerKeyLife is how long a key that has been replaced still convicts. With none, a culprit would
-	// escape by replacing it at once. With no end, a key that had leaked could never be left behind.
+	// formerKeyLife is how long after a vote key is replaced evidence signed with it can still convict its validator.
+	// If that time were zero, a culprit would escape by replacing its key at once. If it were endless, a validator
+	// whose key had leaked could be convicted with it for ever.
 	formerKeyLife = 24 * time.Hour
-	// serialReach is how far a serial, which is a time, may be from the block's. So signatures
-	// that were never used lapse, and a clock that is far ahead can't use up all the serials.
+	// serialReach is how far an amendment's serial, which is a time, may be from the block's time. So a signed
+	// amendment that was never handed in lapses. And since serials must rise, one from a clock that is far ahead would
+	// block all that follow it.
 	serialReach = 7 * 24 * time.Hour
 )
 
@@ -95,7 +98,8 @@ func (x *execution) amend(p *prepared) instruction.Outcome {
 	return instruction.Settled
 }
 
-// takeCheck counts one full check against the block's allowance, and reports whether there was room for it.
+// takeCheck counts one full check of an amendment against the block's limit, and reports whether the limit allows it.
+// Operators' amendments are not counted.
 func (x *execution) takeCheck(sender uint64) bool {
 	switch {
 	case slices.Contains(x.members.roles.Operators, sender):
@@ -108,8 +112,8 @@ func (x *execution) takeCheck(sender uint64) bool {
 	return x.checks <= checksPerBlock
 }
 
-// spendTry takes one of a sender's tries, by putting off for a day the time at which it has them all
-// back. While that time is over 7 days away, it has none of its 8 left.
+// spendTry takes one of a sender's tries. We keep no count, but only the time at which the sender will have all 8 tries
+// back, and each try moves that time on by a day. While that time is over 7 days away, the sender has no try left.
 func (a *pendingAmendments) spendTry(sender uint64, now int64) {
 	a.spent[sender] = max(a.spent[sender], now) + tryInterval.Milliseconds()
 }
@@ -187,8 +191,8 @@ func (c *amendmentCheck) isPresentKey(id uint64, key genesis.Key) bool {
 	return m != nil && m.keys[len(m.keys)-1].key == instruction.Key(key)
 }
 
-// screenOperators screens an amendment that the operators have approved. It includes what package
-// epoch can't know of them: who is suspended, and whose key as a member has been replaced.
+// screenOperators screens an amendment that the operators have approved. That includes two checks that package epoch
+// can't make: no operator that it names may be suspended, or have replaced the named key as a member.
 func (c *amendmentCheck) screenOperators() error {
 	track := trackOf(c.amendment)
 	earlier := c.amendments.inTrack(track)
@@ -218,13 +222,14 @@ func (c *amendmentCheck) screenOperators() error {
 	return nil
 }
 
-// verify makes the checks that every validator will make of the change, against the epoch as the amendment will find it.
+// verify makes the same checks of the amendment, signatures included, that every validator will later make of the
+// change that contains it. It checks against the epoch that the amendment will be applied to.
 func (c *amendmentCheck) verify() error {
 	base := c.amendments.base()
 	draft := base.Draft(c.scheme, c.amendments.number+1)
 	if trackOf(c.amendment) == tableTrack {
 		for _, earlier := range c.amendments.inTrack(tableTrack) {
-			_ = draft.Redo(earlier) // One that no longer fits will be left out of the change too.
+			_ = draft.Redo(earlier) // An earlier amendment that fails here will be left out of the change too.
 		}
 	}
 	if err := draft.Add(c.amendment); err != nil {
@@ -268,8 +273,10 @@ func (m *Membership) checkAmendment(in *instruction.Instruction) error {
 	return nil
 }
 
-// ration returns the check if the sender has any of its admissionsPerBlock left, and otherwise a refusal. Copies of one
-// instruction share a single check, so whoever sees the instruction can't use up its sender's ration by sending it again.
+// ration limits the amendments that a relay checks for one sender between two final blocks. It returns a function that
+// runs the check or, if the sender has used up its admissionsPerBlock, a function that returns a refusal. Copies of one
+// instruction share a single check, so whoever sees the instruction can't use up its sender's ration by sending it
+// again.
 func (m *Membership) ration(in *instruction.Instruction, check func() error) func() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -2,12 +2,12 @@ package ledger
 
 import "math/bits"
 
-// A bloomFilter tells quickly that a key is not in a set. Every transfer asks whether some short trade
-// is waiting for the position that it credits. The answer is nearly always no, which takes a tree a
-// dozen cache misses, and the filter one: each key sets three bits of a single word.
+// A bloomFilter tells quickly that a key is not in a set. Every transfer asks whether some short trade is waiting for
+// the position that it credits. The answer is nearly always no, which takes a tree a dozen cache misses, and the filter
+// one: each key sets three bits of a single word.
 //
-// Keys are never taken out, so once it is full another is made. Its false positives differ between
-// validators, and must only ever cost time. The zero value is empty, and has no room.
+// Keys are never taken out, so a full filter is replaced by a new one. False positives differ between validators, and
+// must only ever cost time. The zero value is empty, and has no room.
 type bloomFilter struct {
 	words []uint64
 	// room is how many more keys it takes.
@@ -17,7 +17,7 @@ type bloomFilter struct {
 // keysPerWord lets about one absent key in a hundred through a full filter.
 const keysPerWord = 4
 
-// newBloomFilter has room for so many keys, and for as many again.
+// newBloomFilter returns a filter with room for twice the given number of keys.
 func newBloomFilter(keys int) bloomFilter {
 	words := 2*keys/keysPerWord + 1
 	return bloomFilter{words: make([]uint64, words), room: words * keysPerWord}

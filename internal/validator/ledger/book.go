@@ -88,15 +88,15 @@ type bisection struct {
 
 func (b *book) bisect(p position) bisection { return bisection{b.index, p, 0, len(b.index)} }
 
-// step does no harm once rest is 1.
+// step halves the part of the index that is left to search. Once rest is 1, further steps change nothing.
 func (s *bisection) step() {
 	half := s.rest >> 1
 	s.page += half &^ s.wanted.precedes(s.index[s.page+half].floor())
 	s.rest -= half
 }
 
-// A hint is where a position was last seen: its page's place in the index, and its
-// own place in the page. A wrong one only costs time.
+// A hint is where a position was last seen: its page's place in the index, and its own place in the page. A hint is
+// checked before use, so a wrong hint only costs time.
 type hint struct{ page, entry int }
 
 func (b *book) covers(page int, p position) bool {
@@ -128,7 +128,7 @@ func (b *book) get(p position, h *hint) uint64 {
 	return 0
 }
 
-// set returns the quantity that was there.
+// set changes a position's quantity, and returns the quantity that was there. Zero removes the position.
 func (b *book) set(p position, h hint, quantity uint64) (before uint64) {
 	page, found := b.seek(p, &h)
 	if found {
@@ -150,9 +150,8 @@ func (b *book) set(p position, h hint, quantity uint64) (before uint64) {
 	return before
 }
 
-// rebalance spreads the entries of a page and a neighbour, and any that are added,
-// evenly over as few pages as it can. Two full pages become three, and so pages
-// stay fuller than if one became two.
+// rebalance spreads the entries of a page and a neighbour, and any that are added, evenly over as few pages as it can.
+// So two full pages become three, which leaves pages fuller than splitting one page into two would.
 func (b *book) rebalance(page int, added ...entry) {
 	first, end := max(min(page, len(b.index)-2), 0), min(page+2, len(b.index))
 	entries := make([]entry, 0, 64)
@@ -200,7 +199,7 @@ func fitIn(count int, floor uint64, entries []entry) bool {
 	return true
 }
 
-// extend adds entries that follow all others.
+// extend adds entries that sort after every position in the book.
 func (b *book) extend(entries []entry) {
 	if b.size == 0 {
 		b.rebalance(0, entries...)
@@ -226,7 +225,7 @@ func (b *book) copyTo(other *book) {
 // all yields the positions in order, a page at a time.
 func (b *book) all() iter.Seq[[]entry] { return b.from(position{}) }
 
-// from is all, without the positions before the first.
+// from yields the positions in order, a page at a time, starting at first or the next position after it.
 func (b *book) from(first position) iter.Seq[[]entry] {
 	return func(yield func([]entry) bool) {
 		var start hint

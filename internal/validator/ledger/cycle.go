@@ -7,34 +7,37 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// A cycle is the work that the ledger does for open trades when no instruction asks for it. It lapses
-// the trades that are overdue, and nets those that have fallen due together with some that are short.
-// It can take some tenths of a second, so it runs only in a block without instructions. Every block of
-// transfers is followed by one, its closing block, whose results the transfers' receipts don't need.
+// A cycle is the work that the ledger does for open trades when no instruction asks for it. It lapses the trades that
+// are overdue, and nets those that have fallen due together with some that are short. It can take some tenths of a
+// second, so it runs only in a block without instructions. Every block of transfers is followed by such a block, its
+// closing block, whose results the transfers' receipts don't need.
 //
-// Trades that fall due are netted before they are tried one by one. Settling the easy ones first would
-// spend cash and securities that a larger set could have made better use of.
+// Trades that fall due are netted before they are tried one by one. Settling the easy ones first would spend cash and
+// securities that a larger set could have made better use of.
 //
-// Netting can take only some tens of thousands of trades, its candidates. While few trades are short, all of them
-// are candidates. Among a million, the ledger has to search for circles, such as A owing B, B owing C and C owing
-// A, in which nobody can go first. It follows the securities and the cash from one trade to those that it would
-// cover, and so on, which ends at once at a trade that nobody is waiting for. It starts from the trades that are
-// new, since one of them may have closed a circle, and from a sweep that in time passes every short trade.
+// Netting can take only some tens of thousands of trades, its candidates. While few trades are short, all of them are
+// candidates. Among a million, the ledger has to search for circles, such as A owing B, B owing C and C owing A, in
+// which nobody can go first. It starts at one trade, finds the short trades that this trade's securities or cash would
+// let settle, and goes on from those. If nobody is waiting for what a trade delivers, the search ends there at once.
+// Searches start from the trades that are new, since a new trade may have closed a circle, and from the trades that a
+// sweep passes, which in time are all the short trades.
 
 // In milliseconds of the blocks' time.
 const (
 	// minCycleGap keeps cycles to a fraction of a processor, however short the block interval is.
 	minCycleGap = 1000
-	// These set the pause after a sweep: one millisecond for every 16 units of work that it did, and one
-	// for every 5 trades that it sent to be netted. So a sweep that found 10,000 candidates is followed by
-	// at least 2 s without one. That keeps sweeps to about a twentieth of a processor.
+	// These set the pause after a sweep: one millisecond for every 16 units of work that it did, and one for every 5
+	// trades that it sent to be netted. So a sweep that found 10,000 candidates is followed by at least 2 s without a
+	// sweep. That keeps sweeps to about a twentieth of a processor.
 	sweepRate, nettingRate = 16, 5
 )
 
-// What one block may do, in multiples of Limits.Work. A unit is about one seek in a queue.
+// How much of each kind of work one block may do, in multiples of Limits.Work. One unit of work is about one seek in a
+// queue.
 const (
 	timetableWork = 6
-	// candidateWork bounds a cycle's candidates. It leaves room beside the trades that fall due for those that follow finds.
+	// candidateWork bounds a cycle's candidates. It is above timetableWork, which bounds the trades that fall due, so
+	// that there is room for the trades that follow finds too.
 	candidateWork = timetableWork + 2
 	sweepWork     = 4
 	// A block with instructions has less time for retries, since desks are waiting for it.
@@ -61,7 +64,8 @@ func (r *register) isCycleDue(now int64) bool {
 	return r.byNumber.size > 0 && now-r.lastCycle >= minCycleGap
 }
 
-// IsLongCycleDue reports whether an empty block on the newest one, with the same time, may take a while to execute.
+// IsLongCycleDue reports whether an empty block may take a while to execute, if it follows the newest block and has the
+// same time. It may if a cycle is due and many trades are open.
 func (l *Ledger) IsLongCycleDue() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -74,7 +78,8 @@ func (x *execution) cycle() {
 	r.lastCycle = x.block.Time
 	due := x.takeTimetable()
 	slices.SortFunc(due, byPrecedence)
-	// Netting goes by value. A trade with priority must not lose to it what it could have had alone.
+	// Netting picks trades by value, and could give another trade what a trade with priority needs. So trades with
+	// priority are first tried alone.
 	for len(due) > 0 && due[0].priority > instruction.Normal {
 		x.proceed(due[0])
 		due = due[1:]
@@ -121,9 +126,11 @@ func (c *candidates) add(t *trade) bool {
 	return true
 }
 
-// gather chooses a cycle's candidates. It takes every short trade if they fit, and if either they are no
-// more than the trades that are due, or it is time for a sweep and something has changed. Otherwise it
-// takes the due trades, and what it finds by following them, the newest short trades, and the sweep.
+// gather chooses a cycle's candidates. It takes all the due trades and all the short trades if they are few enough to
+// net, and one of two things holds: the short trades don't outnumber the due trades, or it is time for a sweep and
+// something has changed. Otherwise it takes the due trades, and the trades that follow reaches from three kinds of
+// start: the due trades, the short trades that are new since the last cycle, and, if it is time, those that the sweep
+// passes.
 func (x *execution) gather(due []*trade) []*trade {
 	r, limit := x.register, x.ledger.Limits.Work
 	short, sweeping := x.queues.short.size, x.block.Time >= r.nextSweep
@@ -153,7 +160,7 @@ func (x *execution) gather(due []*trade) []*trade {
 	return c.trades
 }
 
-// gatherAll is a sweep of every short trade at once.
+// gatherAll returns the due trades and every short trade, and records that as a complete sweep.
 func (x *execution) gatherAll(due []*trade) []*trade {
 	r, all := x.register, append(make([]*trade, 0, len(due)+x.queues.short.size), due...)
 	for key := range x.queues.short.all() {
@@ -166,8 +173,8 @@ func (x *execution) gatherAll(due []*trade) []*trade {
 	return all
 }
 
-// sweep follows the next few of each member's short trades, going on from where the last sweep stopped. It
-// has nothing more to do for a member once it has passed all of its trades since anything last changed.
+// sweep calls follow for the next few of each member's short trades, going on from where the last sweep stopped. Once
+// it has passed all of a member's short trades, it skips that member until something changes.
 func (x *execution) sweep(c *candidates) {
 	r, before, spent := x.register, len(c.trades), 0
 	allowance := max(min(candidateWork*x.ledger.Limits.Work-before, sweepWork*x.ledger.Limits.Work), 1)

@@ -8,28 +8,30 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// directory numbers one member's accounts in the order in which they were opened. A
-// position names its account by that number, so an identifier is stored once however much
-// the account holds, and a page stays as small as if members had chosen dense numbers.
+// directory numbers one member's accounts in the order in which they were opened. A position names its account by that
+// number, so an identifier is stored once however much the account holds, and a page stays as small as if members had
+// chosen dense numbers.
 //
-// A member's identifiers mostly begin alike, so they are front-coded: each is stored as the count
-// of characters that it shares with the one before, and then the rest. An account takes those and about
-// 7 bytes, in slices without pointers. A Go map of strings would take 60, and be scanned by the collector.
+// A member's identifiers mostly begin alike, so they are front-coded: each is stored as the count of characters that it
+// shares with the one before, and then the rest. An account takes that code and about 7 more bytes, in slices without
+// pointers. A Go map of strings would take 60 bytes, and be scanned by the collector.
 type directory struct {
 	count int
 	text  []byte // the coded identifiers, one after another
-	// Accounts are in groups, whose first shares nothing. starts says where each group is in the text.
+	// Accounts are in groups of groupSize. The first identifier of a group is stored in full, so decoding can begin
+	// there. starts says where each group begins in the text.
 	starts []uint32
 	// unsolicited has a byte for each group, and in it a bit for each account that takes bonds from others.
 	unsolicited []byte
-	// slots is a hash table with linear probing. A slot is zero, or an account's
-	// number plus one, under eight bits of its identifier's hash.
+	// slots is a hash table with linear probing. An empty slot is zero. Any other has an account's number plus one in
+	// its low 24 bits, and eight bits of the identifier's hash above them.
 	slots []uint32
 }
 
 const (
 	groupSize = 8
-	// lastCharacter marks the end of an identifier, which is ASCII.
+	// lastCharacter is the bit that is set in an identifier's last character. Identifiers are ASCII, so the bit is
+	// spare.
 	lastCharacter = 0x80
 
 	slotNumberBits = 24
@@ -67,7 +69,8 @@ func (d *directory) spell(account uint64, room *idBuffer) []byte {
 	return id
 }
 
-// touch reads from where an account's group begins and from where it ends, and returns a number that means nothing.
+// touch loads the start and the end of an account's group into the processor's cache. The byte that it returns means
+// nothing, and only keeps the compiler from dropping the loads.
 func (d *directory) touch(account uint64) byte {
 	group, end := account/groupSize, len(d.text)
 	if group+1 < uint64(len(d.starts)) {
@@ -101,7 +104,7 @@ func (d *directory) home(hash uint64) int {
 	return int(home)
 }
 
-// candidate goes from a slot to the next that is empty or has the hash's eight bits.
+// candidate probes from a slot on, and returns the first slot that is empty or has the hash's eight bits.
 func (d *directory) candidate(at int, hash uint64) int {
 	for ; ; at++ {
 		if at == len(d.slots) {
@@ -162,7 +165,8 @@ func (d *directory) appendID(id string) {
 	d.count++
 }
 
-// reserve makes room for that many accounts in all. It enters them oldest first, as removeNewest needs.
+// reserve makes room for that many accounts in all, and rebuilds the hash table. It enters the accounts oldest first,
+// which removeNewest relies on.
 func (d *directory) reserve(count int) {
 	more := groupsOf(count) - len(d.starts)
 	d.starts, d.unsolicited = slices.Grow(d.starts, more), slices.Grow(d.unsolicited, more)
@@ -178,7 +182,8 @@ func (d *directory) reserve(count int) {
 	}
 }
 
-// removeNewest can simply empty the account's slot, since no other was entered after it.
+// removeNewest takes back the account that was opened last. It can simply empty that account's slot: no account was
+// entered later, so no other account's probe runs through the slot.
 func (d *directory) removeNewest() {
 	newest, end := uint64(d.count-1), 0
 	if d.slots != nil {
@@ -193,20 +198,20 @@ func (d *directory) removeNewest() {
 	d.text, d.starts, d.unsolicited = d.text[:end], d.starts[:groupsOf(d.count)], d.unsolicited[:groupsOf(d.count)]
 }
 
-// names returns a directory that can name accounts and no more. It shares the identifiers,
-// which never change unless the block that opened them is undone.
+// names returns a copy of the directory that can only turn account numbers into identifiers. The copy shares the
+// identifiers' memory, which never changes unless the block that opened the accounts is undone.
 func (d *directory) names() directory {
 	return directory{count: d.count, text: d.text, starts: d.starts}
 }
 
-// copyTo makes a copy that can do all but find accounts.
+// copyTo copies the directory into other, without the hash table. So the copy can't look an account up by identifier.
 func (d *directory) copyTo(other *directory) {
 	unsolicited := append(other.unsolicited[:0], d.unsolicited...)
 	*other = d.names()
 	other.unsolicited = unsolicited
 }
 
-// In a snapshot a directory is its count, its text and its bits.
+// In a snapshot a directory is its count of accounts, its coded identifiers, and the bits of unsolicited.
 
 func (e encoder) accounts(d *directory) {
 	e.numbers(uint64(d.count), uint64(len(d.text)))
@@ -230,7 +235,8 @@ func (d *decoder) accounts(into *directory) {
 	}
 }
 
-// identifiers reads a directory that can do all but find accounts, which takes a fraction of the time.
+// identifiers reads a directory without building its hash table, which would take most of the time. So the directory
+// can't look an account up by identifier.
 func (d *decoder) identifiers(into *directory) {
 	count := d.count(maxAccounts)
 	text, starts := make([]byte, 0, d.count(count*(1+instruction.MaxAccountIDLength))), make([]uint32, 0, groupsOf(count))
@@ -253,7 +259,8 @@ func (d *decoder) identifiers(into *directory) {
 	}
 }
 
-// identifierAfter returns the code of an identifier that may share so many characters.
+// identifierAfter reads the code of the next identifier. length is that of the identifier before, and so the most
+// characters that the two can share.
 func (d *decoder) identifierAfter(length int) []byte {
 	d.want(1 + instruction.MaxAccountIDLength)
 	if len(d.window) > 0 && int(d.window[0]) <= length {

@@ -23,7 +23,7 @@ func (x *execution) admit(p *prepared) instruction.Outcome {
 		return instruction.LimitReached
 	}
 	x.ownMembers().add(member{id: p.Subject, bic: strings.Clone(p.BIC), keys: []memberKey{{p.Key, p.key, x.height}}})
-	// An admission that was undone leaves its empty book for the next one.
+	// If an earlier Admit was undone, its empty book is still there, and serves for this member.
 	if len(x.ledger.books) < len(x.members.list) {
 		x.ledger.books = append(x.ledger.books, newBook())
 	}
@@ -38,8 +38,8 @@ func (x *execution) setSuspended(subject uint64, suspended bool) instruction.Out
 	return instruction.Settled
 }
 
-// addKey makes an instruction's key the next version of a member's. It is open to a
-// suspended member too: a leaked key is a likely reason for the suspension.
+// addKey makes the key in an instruction the next version of a member's key. A suspended member may do this too, since
+// a leaked key is a likely reason for the suspension.
 func (x *execution) addKey(id uint64, p *prepared) instruction.Outcome {
 	holder := x.ownMembers().find(id)
 	if len(holder.keys) >= x.ledger.Limits.KeyVersions {

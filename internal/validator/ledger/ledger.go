@@ -1,18 +1,16 @@
-// Package ledger turns blocks of instructions into outcomes. It is
-// deterministic, starts no goroutine, reads no clock and knows nothing of
-// consensus. docs/ledger.md states its rules.
+// Package ledger turns blocks of instructions into outcomes. It is deterministic, starts no goroutine, reads no clock
+// and knows nothing of consensus. docs/ledger.md states its rules.
 //
 // # Speculation
 //
-// Blocks are executed before they are final, and nearly always become final.
-// So there is one copy of the positions, changed in place, and each block
-// leaves a layer with the quantities that it overwrote. Apply pushes a layer, Undo pops
-// one, and Commit only moves a mark. The positions as of an earlier block are
-// the current ones less the later layers, which serves both queries (as of the
-// final block) and snapshots (as of any block, while execution goes on).
+// Blocks are executed before they are final, and nearly always become final. So there is one copy of the positions,
+// changed in place, and each block leaves a layer with the quantities that it overwrote. Apply pushes a layer, Undo
+// pops one, and Commit only advances the index of the last committed layer. The positions as of an earlier block are
+// the current positions with the later layers undone. That serves both queries (as of the final block) and snapshots
+// (as of any block, while execution goes on).
 //
-// The queues of open trades are changed in place too. Everything else (members, assets, the open trades
-// themselves) changes seldom or lives in copy-on-write trees, so each layer simply holds its own version.
+// The queues of open trades are changed in place too. Everything else (members, assets, the open trades themselves)
+// changes seldom or lives in copy-on-write trees, so each layer simply holds its own version.
 package ledger
 
 import (
@@ -35,7 +33,8 @@ type Ledger struct {
 
 	settlement genesis.Settlement
 	calendar   genesis.Calendar
-	// membership lets signatures be checked while a block is being executed.
+	// membership is the members and keys as of the last committed block. It is read without the mutex, so that
+	// signatures can be checked while a block is being executed.
 	membership atomic.Pointer[Membership]
 
 	mutex  sync.Mutex
@@ -49,15 +48,15 @@ type Ledger struct {
 	scratch scratch
 }
 
-// layer is the state after one block, and the way back to the state before it.
+// layer is the state after one block, apart from the positions, with what it takes to undo that block.
 type layer struct {
 	height uint64
 	time   int64
 	registry
 	undo      undoLog
-	refs      int // how many it added
+	refs      int // how many entries the block added to the ref log
 	snapshots int
-	// listed says that a listing as of this block has pages to come.
+	// listed says that a caller has read a page of a listing as of this block, and may come back for the next page.
 	listed bool
 }
 
@@ -79,19 +78,20 @@ type Block struct {
 	Time int64
 	// Bodies are its instructions, without their signatures.
 	Bodies [][]byte
-	// Starts is the number of the change that its header starts, or zero. Retires says that it ends one.
+	// Starts is the number of the change that the block's header starts, or zero. Retires says that the header ends the
+	// running change, by retiring the old stake table.
 	Starts  uint32
 	Retires bool
 }
 
-// Leaf is one outcome of a block, with the instruction that it is of. It is a leaf of the block's
+// Leaf is one outcome of a block, with the body of the instruction that had that outcome. It is a leaf of the block's
 // Merkle tree of outcomes, and has nothing to do with the validators that are called leaves.
 type Leaf struct {
 	Body []byte
 	// Source is the instruction's index in the block, or Earlier.
 	Source  int32
 	Outcome instruction.Outcome
-	// Progress is nil if it is zero.
+	// Progress is what the leaf says of its trade beyond the outcome. It is nil if there is nothing to say.
 	Progress *instruction.Progress
 }
 
@@ -103,7 +103,7 @@ func (l *Leaf) Said() instruction.Progress {
 	return *l.Progress
 }
 
-// Earlier is the Source of an instruction that has had a leaf before.
+// Earlier is the Source of a leaf whose instruction has had a leaf before, in this block or an earlier one.
 const Earlier = -1
 
 // Effects is what a block did.
@@ -114,8 +114,8 @@ type Effects struct {
 	Refs []Ref
 	// Remembered is the part of the ref log that has not been forgotten after the block.
 	Remembered Remembered
-	// Positions is a hash of every quantity written, so that a validator whose
-	// positions have gone wrong finds out as soon as it uses one.
+	// Positions is a hash of every quantity written, so that a validator whose positions have gone wrong finds out as
+	// soon as a block uses a wrong position.
 	Positions [32]byte
 	// Succession is the same pointer from block to block while nothing in it changes.
 	Succession *Succession
@@ -133,9 +133,9 @@ func newLedger(file *genesis.File, first *layer, books []*book) *Ledger {
 
 func (l *Ledger) tip() *layer { return l.layers[len(l.layers)-1] }
 
-// Apply executes the next block, whose signatures have been checked. It keeps
-// no reference to the bodies, but the leaves do. It fails, changing
-// nothing, only if history does.
+// Apply executes the next block, whose signatures have been checked. The ledger keeps no reference to the block's
+// bodies, but the returned leaves point into them. Apply fails only if a lookup in history fails, and then it changes
+// nothing.
 func (l *Ledger) Apply(block Block, history History) (Effects, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -179,7 +179,7 @@ func (l *Ledger) Commit() {
 	l.trim()
 }
 
-// trim drops the layers that nothing can go back to.
+// trim drops the old committed layers that no snapshot or listing needs any more.
 func (l *Ledger) trim() {
 	drop := 0
 	for drop < l.final && l.layers[drop].snapshots == 0 && !l.isListed(l.layers[drop]) {

@@ -13,14 +13,13 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// A member's positions can run to millions, so they are listed a page at a time.
-// The pages of one listing must all be as of one block, or a transfer between two of
-// them could show twice or not at all. So a first page that is not the last marks its
-// block's layer, which then stays for listingLife heights, and later pages are read
-// as of that layer. Nothing is kept for any one caller, so a thousand listings cost
+// A member's positions can run to millions, so they are listed a page at a time. The pages of one listing must all be
+// as of one block, or a transfer that is made between the reading of two pages could show twice or not at all. So when
+// a listing needs more than one page, we keep the layer of the block that was final at its first page for listingLife
+// heights, and later pages are read as of that layer. Nothing is kept for any one caller, so a thousand listings cost
 // no more memory than one.
 
-// listingLife is about half a minute's worth of heights.
+// listingLife is for how many heights a listing can be continued: about half a minute.
 const listingLife = 32
 
 var (
@@ -46,7 +45,7 @@ type Listing struct {
 type Page[Item any] struct {
 	Height uint64
 	Items  []Item
-	// Next is empty on the last page. Only that says so, since any page may be short.
+	// Next is the token for the next page, and is empty on the last page. A short page need not be the last.
 	Next []byte
 }
 
@@ -57,7 +56,8 @@ type bookmark struct {
 	number uint64
 }
 
-// resume finds the layer of a listing, and keeps it until finish.
+// resume returns the layer that a listing reads, and the place where the page starts. The layer is kept until finish is
+// called.
 func (l *Ledger) resume(token []byte) (at *layer, start bookmark, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -79,7 +79,7 @@ func (l *Ledger) resume(token []byte) (at *layer, start bookmark, err error) {
 	return at, start, nil
 }
 
-// finish returns the token of the next page, if there is one.
+// finish lets go of the layer that resume kept, and returns the token of the next page, if there is one.
 func (l *Ledger) finish(at *layer, next *bookmark) (token []byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -131,8 +131,9 @@ func (l *Ledger) ListPositions(listing Listing) (Page[Holding], error) {
 	return Page[Holding]{at.height, holdings(listing.Member, entries, &names, at.assets), l.finish(at, next)}, nil
 }
 
-// accountsAt returns a directory that can name the accounts that were open after a committed
-// layer's block, and looks one up. That one may have been opened later, and then held nothing.
+// accountsAt returns a directory that can name the accounts which a member had after a committed layer's block. It also
+// looks up the account with the given id, in the current state. So it may find an account that was opened after that
+// block, which does no harm, since the account held nothing then.
 func (l *Ledger) accountsAt(at *layer, member uint64, id string) (names directory, account uint64, open bool) {
 	index, known := at.members.index(member)
 	if !known {
@@ -150,7 +151,8 @@ type span struct{ from, end position }
 
 func (s span) contains(p position) bool { return p.precedes(s.from) == 0 && p.precedes(s.end) != 0 }
 
-// cut keeps the first of some entries, and ends the span before the others.
+// cut keeps at most limit of the entries. If there were more, it shortens the span to end at the first entry that it
+// drops.
 func (s *span) cut(entries []entry, limit int) []entry {
 	if len(entries) > limit {
 		s.end, entries = entries[limit].position, entries[:limit]
@@ -158,9 +160,9 @@ func (s *span) cut(entries []entry, limit int) []entry {
 	return entries
 }
 
-// entriesAt returns the first entries of a span as they were after a layer's block, and
-// the part of the span that they cover. It copies the current ones, and then takes back
-// the later blocks' changes. That can be slow, so execution doesn't wait for it.
+// entriesAt returns the first entries of a span as they were after a layer's block, and the part of the span that they
+// cover. It copies the current entries, and then takes back the later blocks' changes. Taking them back can be slow, so
+// it is done outside the lock, where it doesn't hold up execution.
 func (l *Ledger) entriesAt(at *layer, member uint64, within span, limit int) ([]entry, span) {
 	index, known := at.members.index(member)
 	if !known {

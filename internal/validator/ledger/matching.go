@@ -9,12 +9,14 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// maxMatchSteps bounds how many unmatched trades the search looks at, above the wanted amount and
-// again below it. It skips only those that are about to lapse or be cancelled. They all come from the
-// one counterparty and have this very trade's terms, so no third party can hide a match behind them.
+// maxMatchSteps bounds how many unmatched trades the search looks at, above the wanted amount and again below it. The
+// only trades that it passes over are those about to lapse or be cancelled. Those all come from the one counterparty
+// and have this very trade's terms, so no third party can use up the steps and so hide a match.
 const maxMatchSteps = 16
 
-// enter takes in a trade that may stay open. Unless it is refused outright, it writes its own leaf.
+// enter takes in an instruction whose trade may stay open: it matches the instruction if it can, and takes the trade as
+// far as it can go now. Unless an account or a quota refuses the instruction, enter writes the leaves itself and
+// returns reported.
 func (x *execution) enter(p *prepared, body []byte) instruction.Outcome {
 	from, to, refusal := x.locateBoth(p)
 	if refusal != unrefused {
@@ -52,8 +54,8 @@ func (x *execution) enter(p *prepared, body []byte) instruction.Outcome {
 	return reported
 }
 
-// matchFor returns the other side of an instruction, or nil. Of several it takes the nearest
-// in amount, then the oldest.
+// matchFor returns the unmatched trade that is the other side of an instruction, or nil. If several match, it takes the
+// nearest in amount, and then the oldest.
 func (x *execution) matchFor(in *instruction.Instruction, own *trade) (best *trade) {
 	side, oneSided := in.Kind.OtherSide()
 	if !oneSided {
@@ -65,7 +67,7 @@ func (x *execution) matchFor(in *instruction.Instruction, own *trade) (best *tra
 		if !found || next.mandatory() != first.mandatory() {
 			break
 		}
-		group = next.group() // Those before it are empty.
+		group = next.group() // The groups that the seek skipped are empty.
 		wanted := first.in(group, own.optional.digest(group)).with(in.Amount, 0)
 		best = nearer(best, x.matchUnder(wanted, in), in.Amount)
 	}
@@ -90,13 +92,15 @@ func (x *execution) matchUnder(wanted matchKey, in *instruction.Instruction) *tr
 	if above != nil && above.whole.Amount == in.Amount {
 		return above
 	}
-	if above == nil && in.Kind.Receives() && tolerance.Threshold >= in.Amount { // A seller's amount beyond the threshold may differ by more.
+	// The tolerance may be wider once the seller's amount is over the threshold, so look there too.
+	if above == nil && in.Kind.Receives() && tolerance.Threshold >= in.Amount {
 		above = ifAllowed(x.firstLive(wanted.with(tolerance.Threshold+1, 0)))
 	}
 	return nearer(above, ifAllowed(x.firstLiveBelow(wanted)), in.Amount)
 }
 
-// nearer returns the trade that is nearer to an amount, or if neither is, the older. Either may be nil.
+// nearer returns whichever of two trades is nearer to an amount, or the older if they are equally near. Either may be
+// nil.
 func nearer(a, b *trade, amount uint64) *trade {
 	if a == nil || b == nil {
 		return cmp.Or(a, b)
@@ -108,12 +112,13 @@ func nearer(a, b *trade, amount uint64) *trade {
 	return b
 }
 
-// firstLive returns the oldest of those with the lowest amount that is at least the wanted one.
+// firstLive returns the live unmatched trade with the wanted terms whose amount is the lowest at or above the wanted
+// amount. If several have that amount, it returns the oldest.
 func (x *execution) firstLive(wanted matchKey) *trade {
 	return x.firstLiveAmong(x.queues.unmatched.from(wanted), wanted)
 }
 
-// firstLiveBelow returns the oldest of those with the highest amount that is below the wanted one.
+// firstLiveBelow is like firstLive, for the highest amount that is below the wanted amount.
 func (x *execution) firstLiveBelow(wanted matchKey) *trade {
 	if wanted.amount() == 0 {
 		return nil

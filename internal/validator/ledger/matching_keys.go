@@ -7,13 +7,14 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// An optional matching term is compared only if both sides give it, so no one order of the unmatched trades puts all
-// of an instruction's matches together. Nor can the search pass over those that disagree: a custodian may have
-// thousands of trades that differ only in the client, and the search must be both short and sure.
+// An optional matching term is compared only if both sides give it, so no one order of the unmatched trades puts all of
+// an instruction's matches together. Nor can the search step through the trades that disagree on an optional term: a
+// custodian may have thousands of trades that differ only in the client, and the search must be short, yet never miss a
+// match.
 //
-// So the unmatched trades with the same mandatory terms are grouped by which optional ones they give, and each has a
-// key for every subset of those: one key if it gives none, and eight if it gives all three. An instruction looks
-// once in each group, under the terms that both it and that group give.
+// So the unmatched trades with the same mandatory terms are grouped by which optional terms they give, and each trade
+// has a key for every subset of the terms that it gives: one key if it gives none, and eight if it gives all three. An
+// instruction looks once in each group, under the terms that both it and that group give.
 
 // A termSet has a bit for each of the optional terms.
 type termSet uint64
@@ -21,8 +22,9 @@ type termSet uint64
 const (
 	optionalCount         = 3
 	allTerms      termSet = 1<<optionalCount - 1
-	// digestBits is what a key's word has left beside a termSet. Whoever forged a digest of this length
-	// would gain only the match that leaving the term out gives.
+	// digestBits is the length of a digest of optional terms: what is left of a key's 64-bit word beside a termSet. So
+	// short a digest could be forged, but the forger would gain only a match that it could also get by leaving the term
+	// out.
 	digestBits = 64 - optionalCount
 )
 
@@ -49,7 +51,7 @@ func (o *optionalTerms) given() (terms termSet) {
 	return terms
 }
 
-// digest stands for the values of some of the terms. Those that are not given add nothing to it.
+// digest combines the digests of the chosen terms into one. A term that is not given adds nothing to it.
 func (o *optionalTerms) digest(terms termSet) (combined uint64) {
 	for i, digest := range o {
 		if terms&(1<<i) != 0 {

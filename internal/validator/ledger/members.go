@@ -43,9 +43,11 @@ type member struct {
 // A memberKey is one version of a member's key.
 type memberKey struct {
 	key instruction.Key
-	// origin names the leaf of the admission or replacement that brought it in. It is zero for a founder's first.
+	// origin is the ref key of the Admit or the replacement that brought this key in. It is zero for a key from the
+	// genesis file.
 	origin RefKey
-	// height is that leaf's, since its ref may be used again once it is forgotten.
+	// height is where that instruction settled. origin alone would not identify the instruction, since a ref may be
+	// used again once it is forgotten.
 	height uint64
 }
 
@@ -62,7 +64,8 @@ func (m *members) find(id uint64) *member {
 	return nil
 }
 
-// withBIC returns nil if no member has the BIC. Only an admission or a question asks, so there is no index.
+// withBIC returns the member that has a BIC, or nil. Only an Admit or a desk's query asks this, so it scans the list
+// and keeps no index.
 func (m *members) withBIC(bic string) *member {
 	index := slices.IndexFunc(m.list, func(listed member) bool { return listed.bic == bic })
 	if bic == "" || index < 0 {
@@ -78,9 +81,9 @@ func (m *members) add(newcomer member) {
 
 func (m *members) clone() *members { return &members{slices.Clone(m.list), m.indexes.clone(), m.roles} }
 
-// authorise decides whether an instruction's signers may speak for it. One that
-// fails leaves no trace: otherwise the holder of a replaced key, or anyone who
-// stripped an operator's signature in transit, could use up the sender's ref.
+// authorise decides whether an instruction's signers may speak for it. An instruction that fails gets no outcome, and
+// leaves its ref unused. Otherwise the holder of a replaced key, or anyone who stripped an operator's signature in
+// transit, could use up the sender's ref.
 func (m *members) authorise(in *instruction.Instruction) error {
 	if len(in.Signatures) == 0 {
 		return &instruction.FieldError{Field: "signatures", Problem: "there are none"}
@@ -103,9 +106,9 @@ func (m *members) authorise(in *instruction.Instruction) error {
 	return nil
 }
 
-// checkThreshold doesn't count an operator's signature towards its own
-// suspension. So every suspension leaves a threshold of operators who have just
-// shown that they hold their keys, and who can undo it.
+// checkThreshold checks that enough operators have signed. It doesn't count an operator's signature towards its own
+// suspension. So after any suspension there are still enough operators, who have just shown that they hold their keys,
+// to undo it.
 func checkThreshold(in *instruction.Instruction, threshold int) error {
 	isSubject := func(signature instruction.Signature) bool { return signature.Member == in.Subject }
 	switch {
@@ -117,8 +120,9 @@ func checkThreshold(in *instruction.Instruction, threshold int) error {
 	return nil
 }
 
-// A Membership is the members, their keys and who governs, as of one committed block. Its answers never change, so
-// whoever holds it beside other things of that block can't be shown a key without the block that brought it. It is safe for concurrent use.
+// A Membership is the members, their keys and who governs, as of one committed block. Its answers never change. So a
+// reader that keeps it together with other state of the same block never sees a key that a later block brought in. It
+// is safe for concurrent use.
 type Membership struct {
 	members    *members
 	amendments *pendingAmendments
@@ -126,13 +130,14 @@ type Membership struct {
 	time       int64
 	scheme     *chain.Scheme
 
-	// The rest is what the admission check has made of amendments since that block.
+	// The remaining fields serve ration. verdicts has the check of each amendment that a relay was asked to admit since
+	// that block, and asked counts those amendments by sender.
 	mutex    sync.Mutex
 	verdicts map[TermsHash]func() error
 	asked    map[uint64]int
 }
 
-// Membership returns that of the last committed block.
+// Membership returns the membership as of the last committed block.
 func (l *Ledger) Membership() *Membership { return l.membership.Load() }
 
 func (l *Ledger) publishMembership(final *layer) {
@@ -189,7 +194,7 @@ func (m *Membership) key(member, version uint64) (memberKey, bool) {
 // Member returns the member with an id.
 func (m *Membership) Member(id uint64) (Member, bool) { return m.members.find(id).describe() }
 
-// MemberWithBIC is Member for the one that has a BIC.
+// MemberWithBIC returns the member that has a BIC.
 func (m *Membership) MemberWithBIC(bic string) (Member, bool) {
 	return m.members.withBIC(bic).describe()
 }

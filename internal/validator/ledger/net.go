@@ -10,8 +10,9 @@ import (
 const (
 	// stepsPerTrade is the netting's budget for each candidate.
 	stepsPerTrade = netting.Budget / 20_000
-	// maxNetted is the largest leg that is netted. All the legs of one cycle then add up to less than half of the largest position.
-	// Netting leaves out trades that might overflow a position, so without this bound a few absurd trades could crowd out real ones.
+	// maxNetted is the largest leg that is netted. All the legs of one cycle then add up to less than half of the
+	// largest position. Netting leaves out trades that might overflow a position, so without this bound a few trades of
+	// absurd size could get real trades on the same positions left out.
 	maxNetted = 1 << 47
 )
 
@@ -24,7 +25,8 @@ type netSet struct {
 	balances  []int64
 	// numbers has each position's index plus one, by its member, account and asset.
 	numbers table
-	// starting counts, for each member, the empty positions that candidates credit. Each may come to count towards its quota.
+	// starting counts, for each member, the empty positions that candidates credit. If those candidates settle, each
+	// such position counts towards the member's quota.
 	starting map[uint32]int
 }
 
@@ -71,7 +73,8 @@ func (x *execution) net(candidates []*trade) {
 			continue
 		}
 		t := new(*old)
-		if t.request != nil { // Its leaf follows the set's, which must not be interrupted.
+		// The waiting Cancel gets its leaf after the loop, since the leaves of a netted set must be consecutive.
+		if t.request != nil {
 			requests, t.request = append(requests, *t.request), nil
 		}
 		outcome, progress := t.book(t.remaining())

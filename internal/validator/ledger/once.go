@@ -7,8 +7,9 @@ import "github.com/tidewater-clearing/tidewater/instruction"
 // paid 100. Another copy of it gets no outcome, since the first receipt answers it. "T1" for 200 is refused as RefUsed. Refusals are
 // logged too, under keys of their own (see refs.go), so that each is given only once. window.go says how entries are forgotten.
 
-// execute gives an instruction its outcome. It gives none to one that has had its outcome already, is so
-// old that it may have had one that is forgotten, or is not signed by those who may speak for its sender.
+// execute gives an instruction its outcome. An instruction gets no outcome if it is malformed, is not signed by those
+// who may speak for its sender, or has had its outcome already. Nor does it get one if it is so old that an earlier
+// outcome may have been forgotten, or is postdated and can't be remembered for long enough.
 func (x *execution) execute(p *prepared, index int) error {
 	if p.malformed || x.authorise(&p.Instruction) != nil {
 		return nil
@@ -90,7 +91,8 @@ func (f FinalRefs) IsNewestStep(leaf Ref) bool {
 	return open && newest.Height == leaf.Height && newest.Leaf == leaf.Leaf
 }
 
-// Held returns the latest leaf under a ref that the state itself holds, because its instruction is open or was postdated.
+// Held returns the latest leaf under a ref if the state itself holds that leaf, apart from the ref log. The state does
+// so while the instruction is open or postdated. The list has one leaf, or none.
 func (f FinalRefs) Held(sender uint64, key RefKey) []Ref {
 	if open, found := f.state.openRef(key); found {
 		return []Ref{open}
@@ -101,9 +103,9 @@ func (f FinalRefs) Held(sender uint64, key RefKey) []Ref {
 	return nil
 }
 
-// refuseLate gives the outcome Expired to a copy that reached a block too late, unless it has had it
-// before. It must leave the ref unused: the sender may have signed the same terms with a later expiry,
-// and whoever holds the old copy could otherwise get in first.
+// refuseLate gives the outcome Expired to a copy that reached a block too late, unless that copy has had the outcome
+// before. The ref must stay unused: the sender may have signed the same terms with a later expiry, and whoever holds
+// the old copy could otherwise get in first.
 func (x *execution) refuseLate(leaf Leaf, p *prepared) error {
 	key := ExpiredKey(p.key, p.terms, p.Expiry)
 	if answered, err := x.remembersAny(p.Sender(), key); err != nil || answered {
@@ -116,8 +118,9 @@ func (x *execution) refuseLate(leaf Leaf, p *prepared) error {
 }
 
 // refuseReuse gives the outcome RefUsed to an instruction whose ref has been used with other terms, unless it has had
-// an outcome before. The refusal promises that it never settles. So the ref must stay in use until this instruction is
-// too old, which may be long after the first use would be forgotten. That use is therefore logged again.
+// an outcome before. The refusal promises that this instruction never settles. So the ref must stay in use until this
+// instruction is too old, which may be long after the ref's first use would be forgotten. The first use is therefore
+// logged again.
 func (x *execution) refuseReuse(leaf Leaf, p *prepared, user Ref) error {
 	key := ReuseKey(p.key, p.terms)
 	if answered, err := x.remembersAny(p.Sender(), key, ExpiredKey(p.key, p.terms, p.Expiry)); err != nil || answered {
@@ -126,7 +129,8 @@ func (x *execution) refuseReuse(leaf Leaf, p *prepared, user Ref) error {
 	leaf.Outcome = instruction.RefUsed
 	x.emit(leaf, key, p.terms)
 	x.keepIfPostdated(p, key)
-	// Entries since the last mark are forgotten together, so one of them is enough.
+	// Entries after the last Mark are all forgotten at the same time. So if the first use has an entry there already, a
+	// second entry would not keep it any longer.
 	if logged, found := x.logged(p); !found || logged.Number < x.memory.lastMark().Refs {
 		x.log(user)
 	}
@@ -162,9 +166,10 @@ func (x *execution) emit(leaf Leaf, key RefKey, terms TermsHash) {
 	}
 }
 
-// IsLogged reports whether the ref log has an entry for a leaf. It has an instruction's first and last.
-// The steps between have no bound, and only the latest is of use, which the open instruction itself holds.
-// A holder's proceeds are no instruction's leaf.
+// IsLogged reports whether the ref log has an entry for a leaf. The log has an instruction's first leaf and its last.
+// It leaves out the steps between: there can be any number of them, and only the latest is of use, which the open
+// instruction itself holds. It also leaves out a holder's proceeds from a payout, which have no instruction or ref of
+// their own.
 func (leaf *Leaf) IsLogged() bool {
 	return leaf.Source != Earlier || leaf.Outcome.Ended() && !instruction.Kind(leaf.Body[0]).IsProceeds()
 }

@@ -70,7 +70,8 @@ func assetsOf(holdings []Holding) (*assets, error) {
 	return known, nil
 }
 
-// A founder is one member's part of an opening. Taking them one at a time keeps the work in the cache.
+// A founder is one member's part of the opening positions. Taking one member at a time keeps the work in the
+// processor's cache.
 type founder struct {
 	accounts []*Account
 	holdings []*Holding
@@ -106,7 +107,7 @@ func (f *founder) book(known *assets) (*book, error) {
 	return b, nil
 }
 
-// openAccounts numbers them in the order of their identifiers.
+// openAccounts opens a founder's accounts, and numbers them in the order of their identifiers.
 func (f *founder) openAccounts(into *directory) error {
 	ids := make([]string, 0, len(f.accounts)+len(f.holdings))
 	for _, account := range f.accounts {

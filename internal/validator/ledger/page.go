@@ -11,7 +11,8 @@ const (
 	// pageRoom is what the entries may take. The rest is the page's layout, and 8
 	// spare bytes so that the last field can be read as a whole word.
 	pageRoom = pageSize - 4 - 8
-	// maxPageEntries would have one byte for the position and one for the quantity.
+	// maxPageEntries is the most entries that a page can hold, with one byte for each position and one for its
+	// quantity.
 	maxPageEntries = pageRoom / 2
 )
 
@@ -21,10 +22,9 @@ type entry struct {
 	quantity uint64
 }
 
-// page is a few neighbouring positions, in order. Each field takes as many bytes
-// as the page's largest needs, and account numbers count from the page's floor,
-// which the book keeps. So a position usually takes 8 bytes, and can still be
-// found by bisection and changed in place.
+// page is a few neighbouring positions, in order. Each field takes as many bytes as its largest value in the page
+// needs, and account numbers count from the page's floor, which the book keeps. So a position usually takes 8 bytes,
+// and can still be found by bisection and changed in place.
 type page struct {
 	count uint8
 	layout
@@ -69,7 +69,7 @@ func (l layout) masks() (account, asset, quantity uint64) {
 
 func (p *page) word(offset int) uint64 { return binary.LittleEndian.Uint64(p.data[offset : offset+8]) }
 
-// position returns an entry's position, counting from the floor.
+// position returns an entry's position, with the account's number relative to the page's floor.
 func (p *page) position(i int) position {
 	account, asset, _ := p.masks()
 	start := i * int(p.size)
@@ -100,10 +100,10 @@ func (p *page) put(i int, floor uint64, e entry) {
 	binary.LittleEndian.PutUint64(at[p.assetEnd:], e.quantity)
 }
 
-// find returns where a position that counts from the floor is, or where it belongs.
+// find returns the index at which a position is, or belongs. The account's number must be relative to the page's floor.
 func (p *page) find(wanted position) (at int) {
 	account, asset, _ := p.masks()
-	// One more than the count, since it may belong at the end.
+	// There is one more possible place than there are entries, since the position may belong at the end.
 	for rest := int(p.count) + 1; rest > 1; rest -= rest >> 1 {
 		start := (at + rest>>1 - 1) * int(p.size)
 		probe := position{p.word(start) & account, uint32(p.word(start+int(p.accountEnd)) & asset)}
@@ -141,5 +141,6 @@ func (p *page) appendTo(entries []entry, floor uint64) []entry {
 	return entries
 }
 
-// touch reads from each cache line, and returns a number that means nothing.
+// touch loads the page into the processor's cache. The byte that it returns means nothing, and only keeps the compiler
+// from dropping the loads.
 func (p *page) touch() byte { return p.data[0] + p.data[64] + p.data[128] + p.data[192] }

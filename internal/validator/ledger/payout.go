@@ -9,22 +9,24 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// A payout is a coupon or a repayment. It must pay every holder or none, and a bond may have more
-// holders than one block has time for. So the decision and the work are kept apart.
+// A payout is a coupon or a repayment. It must pay every holder or none, and a bond may have more holders than one
+// block has time for. So the decision and the work are kept apart.
 //
-// The decision takes one step. The ledger knows each bond's supply, so it can take the whole sum out
-// of the issuer's account without looking at any holder. After that nothing can fail: a holder's credit
-// ignores its quota and its suspension, and can't overflow while the currency's supply fits in a position.
+// The decision takes one step. The ledger knows each bond's supply, so it can take the whole sum out of the issuer's
+// account without looking at any holder. After that nothing can fail: a holder's credit ignores its quota and its
+// suspension, and can't overflow while the currency's supply fits in a position.
 //
-// The work is spread over blocks, while the bond goes on trading: see payout_sweep.go. Nothing is
-// copied at the record time. Instead, the first change to a position after that time saves what it held, until it
-// holds that again. So a holder's entitlement follows from its saved quantity if it has one, and otherwise from its position.
-// If A holds 100 at the record time and then sells 30 to B, who held none, the ledger saves 100 for A and 0 for B.
+// The work is spread over blocks, while the bond goes on trading: see payout_sweep.go. Nothing is copied at the record
+// time. Instead, the first change to a position after that time saves the quantity that the position held. The saved
+// quantity is dropped if the position returns to it. So a holder's entitlement follows from its saved quantity if it
+// has one, and otherwise from its position. If A holds 100 at the record time and then sells 30 to B, who held none,
+// the ledger saves 100 for A and 0 for B.
 
 // maxPayoutsOfBond is how many payouts one bond may have open. A transfer may have to save its quantities for each of them.
 const maxPayoutsOfBond = 4
 
-// A payout is an open Coupon or Repay. Only the block at its height may change it, and later blocks change a copy: see ownPayout.
+// A payout is an open Coupon or Repay. Each copy of a payout belongs to one block, and only that block may change it. A
+// later block makes its own copy: see ownPayout.
 type payout struct {
 	openInstruction
 	terms  instruction.Instruction
@@ -36,24 +38,27 @@ type payout struct {
 	// step is AwaitingDate, AwaitingCash or Paying.
 	step       instruction.Outcome
 	due, lapse int64
-	// supply follows the bond's until the record time.
+	// supply is the bond's total supply at the record time. Until that time it follows every change to the supply.
 	supply supply
-	// saved has what some accounts held at the record time, by their party's word.
+	// saved has the quantity at the record time of each account whose position has changed since. Its keys are made by
+	// party.word.
 	saved tree[[1]uint64, uint64]
-	// reserved is the cash that has been taken from the payer, and paid is what has been given out, and for what.
+	// reserved is the cash that has been taken from the payer. paid is the cash that has gone to holders so far, and
+	// the quantity of the bond that they were paid for.
 	reserved uint64
 	paid     instruction.Movement
-	// swept says that it is part of its issuer's sweep, and cursor is the first position that this has not passed.
+	// swept says that the payout has joined its issuer's sweep. cursor is the first position that the sweep has not
+	// passed.
 	swept  bool
 	cursor cursor
 }
 
-// payouts are those that have not ended.
+// payouts is the set of payouts that have not ended.
 type payouts struct {
 	byKey  map[RefKey]*payout
 	byBond map[uint32][]RefKey
 	counts map[uint32]int // by the payer's member
-	// numbered is how many there have ever been.
+	// numbered is how many payouts there have ever been.
 	numbered uint64
 }
 
@@ -75,7 +80,7 @@ func (all *payouts) remove(p *payout) {
 	all.counts[p.payer.member]--
 }
 
-// where returns some of them, oldest first.
+// where returns the wanted payouts, oldest first.
 func (all *payouts) where(wanted func(*payout) bool) (found []*payout) {
 	for _, p := range all.byKey {
 		if wanted(p) {
@@ -96,7 +101,7 @@ func (x *execution) ownPayouts() *payouts {
 	return x.payouts
 }
 
-// ownPayout returns this block's own copy of one.
+// ownPayout returns this block's own copy of one payout, to be changed.
 func (x *execution) ownPayout(key RefKey) *payout {
 	p := x.payouts.byKey[key]
 	if p.height != x.height {
@@ -107,7 +112,8 @@ func (x *execution) ownPayout(key RefKey) *payout {
 	return p
 }
 
-// announce takes in a Coupon or a Repay. Unless it is refused outright, it writes its own leaf.
+// announce takes in a Coupon or a Repay. Unless it refuses the instruction outright, it writes the leaf itself and
+// returns reported.
 func (x *execution) announce(in *prepared, body []byte) instruction.Outcome {
 	from, refusal := x.permitPayout(&in.Instruction)
 	if refusal != unrefused {
@@ -119,7 +125,8 @@ func (x *execution) announce(in *prepared, body []byte) instruction.Outcome {
 	switch {
 	case in.Record != 0 && in.Record <= x.block.Time:
 		return instruction.RecordPassed
-	case in.Record != 0 && !x.ledger.calendar.IsEndOfDay(in.Record): // Only there do validators refuse a backdated block.
+	// A record time must be the end of a day: only across that moment do validators refuse a backdated block.
+	case in.Record != 0 && !x.ledger.calendar.IsEndOfDay(in.Record):
 		return instruction.RecordWithinDay
 	case in.Kind == instruction.Repay && slices.ContainsFunc(others, isRepayment):
 		return instruction.BeingRepaid
@@ -130,7 +137,7 @@ func (x *execution) announce(in *prepared, body []byte) instruction.Outcome {
 	all.numbered++
 	p := &payout{openInstruction: newOpenInstruction(&in.Instruction, body, from.member), number: all.numbered, height: x.height,
 		payer: party{from.member, from.account}, bond: bond, supply: x.supplies[bond]}
-	_ = p.terms.ParseBody(p.body) // It has been parsed before. Now its strings are its own.
+	_ = p.terms.ParseBody(p.body) // The body has parsed before. Parsing the copy makes the terms' strings point into it.
 	x.setTimes(p)
 	all.add(p)
 	x.advancePayout(p)
@@ -152,14 +159,15 @@ func (x *execution) signersHoldOffice(in *instruction.Instruction) bool {
 		(in.Kind != instruction.Repay || x.mayApprove(in.Subject, issuer))
 }
 
-// mayApprove reports whether a member may approve the price of an issuer's repayment. The issuer
-// may itself only if it is the sole operator, who could as well give itself every holder's key.
+// mayApprove reports whether a member may approve the price of an issuer's repayment. That takes an operator other than
+// the issuer. The exception is an issuer that is the only operator: it could replace every holder's key anyway, so a
+// refusal would protect nobody.
 func (x *execution) mayApprove(member, issuer uint64) bool {
 	operators := x.members.roles.Operators
 	return slices.Contains(operators, member) && (member != issuer || len(operators) == 1)
 }
 
-// setTimes has a payout fall due and lapse as a matched trade would.
+// setTimes sets when a payout falls due and when it lapses, by the same rules as for a matched trade.
 func (x *execution) setTimes(p *payout) {
 	calendar := x.ledger.calendar
 	p.due = max(p.terms.Schedule.Due, p.terms.Record)
@@ -170,7 +178,8 @@ func (x *execution) setTimes(p *payout) {
 	p.lapse = min(cmp.Or(p.terms.Schedule.GiveUp, math.MaxInt64), calendar.Start(lastDay+1)-1)
 }
 
-// advancePayout takes one that is not paying yet as far as it can go now.
+// advancePayout takes a payout that is not paying yet as far as it can go now. If the payout begins to pay, the whole
+// sum is taken from the payer's account.
 func (x *execution) advancePayout(p *payout) {
 	outcome := x.judgePayout(p)
 	if outcome == p.step {
@@ -188,8 +197,8 @@ func (x *execution) advancePayout(p *payout) {
 	x.reportPayout(p, outcome, progress)
 }
 
-// judgePayout decides whether a payout waits, fails or begins to pay. It looks at no holder, so that
-// none can keep the others from being paid.
+// judgePayout decides whether a payout waits, fails or begins to pay. It looks at no holder, so that no holder can keep
+// the others from being paid.
 func (x *execution) judgePayout(p *payout) instruction.Outcome {
 	switch {
 	case x.block.Time < p.due:
@@ -217,7 +226,7 @@ func (x *execution) cashOf(p *payout, account party) place {
 	return x.placeOf(positionKey{account, assetCode(p.terms.Currency)})
 }
 
-// reportPayout writes the next leaf of one of this block's own payouts.
+// reportPayout writes a payout's next leaf, and removes the payout if it has ended. p must be this block's own copy.
 func (x *execution) reportPayout(p *payout, outcome instruction.Outcome, progress instruction.Progress) {
 	var said *instruction.Progress
 	if progress != (instruction.Progress{}) {
@@ -231,7 +240,8 @@ func (x *execution) reportPayout(p *payout, outcome instruction.Outcome, progres
 }
 
 // attendToPayouts advances the payouts that are due, after a block's instructions. Holders are paid only in blocks
-// without instructions: every block of transfers is followed by one, and no desk's receipt waits for its results.
+// without instructions: every block of transfers is followed by such a block, and the transfers' receipts don't wait
+// for that block's results.
 func (x *execution) attendToPayouts() {
 	for _, p := range x.payouts.where(func(p *payout) bool { return p.step != instruction.Paying && p.due <= x.block.Time }) {
 		x.advancePayout(p)
@@ -251,7 +261,7 @@ func (x *execution) cancelPayout(key RefKey) bool {
 	return true
 }
 
-// cancelPayoutsSignedBy cancels those that a member has sent, or has approved as an operator.
+// cancelPayoutsSignedBy cancels the payouts that a member has sent, or has approved as an operator.
 func (x *execution) cancelPayoutsSignedBy(id uint64) {
 	if member, _ := x.members.index(id); x.payouts.counts[member] == 0 && !slices.Contains(x.members.roles.Operators, id) {
 		return
@@ -261,13 +271,15 @@ func (x *execution) cancelPayoutsSignedBy(id uint64) {
 	})
 }
 
-// endPayoutsOutOfOffice ends those whose issuer or operator has just lost that role. It can't be left until
-// they are due, which may be centuries away: till then they would fill their bond's places, and a repayment would freeze it.
+// endPayoutsOutOfOffice ends the payouts whose issuer or approving operator has just lost that role. This can't wait
+// until they are due, which may be centuries away. Till then they would count towards their bond's maxPayoutsOfBond,
+// and a repayment would freeze the bond from its record time.
 func (x *execution) endPayoutsOutOfOffice() {
 	x.endPayouts(instruction.NotPermitted, func(in *instruction.Instruction) bool { return !x.signersHoldOffice(in) })
 }
 
-// endPayouts ends those with certain terms, oldest first. It spares one that is paying, which must pay all holders.
+// endPayouts ends the payouts with the wanted terms, oldest first. It spares any that is paying, since a payout that
+// has begun must pay all holders.
 func (x *execution) endPayouts(ending instruction.Outcome, wanted func(terms *instruction.Instruction) bool) {
 	for _, p := range x.payouts.where(func(p *payout) bool { return p.step != instruction.Paying && wanted(&p.terms) }) {
 		x.reportPayout(x.ownPayout(p.newest.Key), ending, instruction.Progress{})
@@ -276,8 +288,8 @@ func (x *execution) endPayouts(ending instruction.Outcome, wanted func(terms *in
 
 func (x *execution) isRecorded(p *payout) bool { return p.terms.Record <= x.block.Time }
 
-// isFrozen reports whether a bond is past the record time of its repayment. Whoever
-// bought it then would lose it and get nothing.
+// isFrozen reports whether a bond is past the record time of its repayment, and so may not move. Whoever bought the
+// bond after that time would lose it in the repayment, and be paid nothing.
 func (x *execution) isFrozen(bond uint32) bool {
 	for _, key := range x.payouts.byBond[bond] {
 		if p := x.payouts.byKey[key]; p.terms.Kind == instruction.Repay && x.isRecorded(p) {
@@ -287,10 +299,11 @@ func (x *execution) isFrozen(bond uint32) bool {
 	return false
 }
 
-// saveForPayouts is called for each change to a position. For each payout whose record time has passed and whose
-// sweep has yet to reach the position, it saves the quantity of the record time. It drops that again when the
-// position returns to it. So every saved quantity is for a position that existed then or exists now, and the
-// members' quotas bound them. A unit that passes through a million empty accounts leaves two, and not a million.
+// saveForPayouts is called for each change to a position. For each payout whose record time has passed and whose sweep
+// has yet to reach the position, it saves the quantity that the position held at the record time. It drops the saved
+// quantity if the position returns to that quantity. So every saved quantity is for a position that existed then or
+// exists now, and the members' quotas bound them. A unit that passes through a million empty accounts leaves two saved
+// quantities, and not a million.
 func (x *execution) saveForPayouts(at place, before, after uint64) {
 	for _, key := range x.payouts.byBond[at.asset] {
 		p, holder := x.payouts.byKey[key], [1]uint64{party{at.member, at.account}.word()}

@@ -21,7 +21,8 @@ func (e encoder) payouts(all *payouts) {
 	}
 }
 
-// payouts also adds the cash that they hold to the supplies, which so far count only positions.
+// payouts reads the open payouts. It adds the cash that they have reserved and not yet paid to the currencies'
+// supplies, which so far count only positions.
 func (d *decoder) payouts(state *registry, books []*book) *payouts {
 	all := newPayouts()
 	all.numbered = d.number()

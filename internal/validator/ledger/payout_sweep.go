@@ -8,13 +8,13 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// The ledger keeps no index of a bond's holders, since every transfer would pay for that. To find
-// them it sweeps through all the books, a part in each block. One sweep serves every payout of an issuer's that was
-// paying when it began, so a day on which hundreds of its bonds pay costs little more than one coupon.
-// Issuers share each block equally, since any of them can give its own bond millions of holders.
+// The ledger keeps no index of a bond's holders, since every transfer would have to update it. To find the holders it
+// sweeps through all the books, a part in each block. One sweep serves all of an issuer's payouts that were paying when
+// the sweep began, so a day on which hundreds of its bonds pay costs little more than one coupon. Issuers get equal
+// shares of each block's work, since any issuer can give its own bond millions of holders.
 //
-// The sweep pays the positions that are as they were at the record time, and then the saved quantities.
-// A position that changes behind the cursor is not saved, since it has been paid.
+// The sweep pays the positions that are as they were at the record time, and then the saved quantities. A position that
+// changes behind the cursor is not saved, since it has been paid.
 
 // What one block may do, in multiples of Limits.Work: about 10 ms of scanning and 20 ms of paying.
 const scanWork, payWork = 512, 4
@@ -39,12 +39,14 @@ type entitlement struct {
 	quantity uint64
 }
 
-// A sweepPart is one block's part of the sweeps, which it takes one after another.
+// A sweepPart is the working state for one block's part of the sweeps. The block takes the issuers' sweeps one after
+// another.
 type sweepPart struct {
 	// byBond has the payouts of the sweep in hand. It is a slice, so that a position in another asset costs one load.
 	byBond [][]*payout
 	found  []entitlement
-	// scans and payments are what is left of that sweep's share of the block.
+	// scans is how many more positions the sweep in hand may look at in this block, and payments how many more it may
+	// pay.
 	scans, payments int
 }
 
@@ -53,7 +55,7 @@ func (x *execution) sweepHolders() {
 	scans, payments := scanWork*x.ledger.Limits.Work, payWork*x.ledger.Limits.Work
 	var finished []*payout
 	for i, swept := range sweeps {
-		// What one leaves of its share goes to those after it.
+		// Each sweep gets an equal share of the work that is left, so what it doesn't use goes to the sweeps after it.
 		part.scans, part.payments = max(scans/(len(sweeps)-i), 1), max(payments/(len(sweeps)-i), 1)
 		scans, payments = scans-part.scans, payments-part.payments
 		if x.goOn(part, swept) {
@@ -73,8 +75,9 @@ func (x *execution) sweepHolders() {
 	}
 }
 
-// sweeps returns this block's own copies of the payouts in each issuer's sweep, which it starts if
-// there is none. The newest sweep comes first, so that a long one gets what the short ones leave.
+// sweeps returns a list of payouts for each issuer's sweep, as this block's own copies. It starts a sweep for any
+// issuer that has payouts to pay and no sweep under way. The newest sweep comes first, so that an old, long sweep gets
+// the work that the short ones leave unused.
 func (x *execution) sweeps() (sweeps [][]*payout) {
 	underWay, indexes := map[uint32]bool{}, map[uint32]int{}
 	for _, p := range x.payouts.byKey {
@@ -125,8 +128,8 @@ func (x *execution) scanBooks(part *sweepPart, at *cursor) bool {
 	return true
 }
 
-// take notes what a position is owed, unless it has a saved quantity, which is paid later. A saved zero was
-// there only to keep the sweep from paying this position, so it goes now.
+// take notes what a position is owed by each payout of its bond. A position that has a saved quantity is left for
+// takeSaved. A saved zero was there only to keep the sweep from paying this position, so it is dropped now.
 func (part *sweepPart) take(member uint32, e entry) {
 	holder := party{member, e.account}
 	key := [1]uint64{holder.word()}
@@ -141,7 +144,8 @@ func (part *sweepPart) take(member uint32, e entry) {
 	}
 }
 
-// takeSaved reports whether it has taken the last of the saved quantities.
+// takeSaved notes what the saved quantities are owed, as far as the sweep's share of the block allows. It reports
+// whether it has taken them all.
 func (part *sweepPart) takeSaved(swept []*payout) bool {
 	for _, p := range swept {
 		for ; p.saved.size > 0; part.payments-- {
@@ -178,7 +182,7 @@ func (x *execution) payFromReserve(p *payout, account party, amount uint64) {
 	}
 }
 
-// finishPayout gives back what rounding has left over.
+// finishPayout gives the payer back the cash that rounding has left over, and ends the payout as settled.
 func (x *execution) finishPayout(p *payout) {
 	left := p.reserved - p.paid.Amount
 	x.payFromReserve(p, p.payer, left)

@@ -10,42 +10,47 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
 
-// Amendments that have been accepted are pending until the ledger makes changes of them, one change at a time. It only
-// proposes: consensus starts a change once enough stake is ready for it, ends it after a joint seal, and says both in headers.
+// Amendments that have been accepted are pending until the ledger makes changes of them, one change at a time. The
+// ledger only proposes a change. Consensus starts the change once enough stake is ready for it, and ends it once the
+// old and the new table have sealed a block together. The ledger learns of both from blocks' headers.
 //
-// A change may never be ready. The stake that it names may be absent, or an upgrade may be days ahead of the builds. That
-// must not keep a validator from replacing a leaked key. So amendments wait in three tracks, a change takes from one track
-// only, and one that has had its turn gives way to whatever else is waiting. It comes back later under a new number.
+// Validators may never be ready for a change. The stake that it names may be absent, or an upgrade may be proposed days
+// before they have installed the new build. That must not keep a validator from replacing a leaked key. So amendments
+// wait in three tracks, a change takes from one track only, and a change that has not started within its turn gives way
+// to whatever else is waiting. That change comes back later under a new number.
 //
-// For example, an upgrade is proposed at height 100, and too few validators have the build. A
-// validator asks for new keys at height 105. At height 112 the upgrade has had its 12 heights, so the
-// new keys are proposed in its place. Once that change is over, the upgrade is proposed again.
+// For example, an upgrade is proposed at height 100, and too few validators have the build. A validator asks for new
+// keys at height 105. At height 112 the upgrade has had its 12 heights, so the new keys are proposed in its place. Once
+// that change is over, the upgrade is proposed again.
 
-// A track is the amendments that may share a change.
+// A track is one of the three queues of amendments. Only amendments of the same track may share a change.
 type track uint8
 
 const (
-	tableTrack   track = iota // the operators' stakes, newcomers and own list
+	tableTrack   track = iota // the operators' changes to stakes, validators and the list of operators
 	ownTrack                  // keys that their holders replace, and evidence
 	upgradeTrack              // versions and parameters
 	trackCount
 )
 
 var tracks = [trackCount]struct {
-	// turn is for how many heights a change may wait to start while others wait behind it. That is well
-	// over the 28 or so for which consensus waits for stragglers, and the time that a new relay takes to fetch the ledger.
+	// turn is for how many heights a change may wait to start while others wait behind it. A turn of 60 is well over
+	// the 28 heights or so for which consensus waits for stragglers, and over the time that a new relay takes to fetch
+	// the ledger.
 	turn uint64
 	// perChange bounds the amendments of one change.
 	perChange int
 }{
 	tableTrack: {60, maxTableAmendments},
 	ownTrack:   {60, maxOwnAmendments},
-	// A validator that has the build is ready at once, and 90% leaves no stragglers to wait for.
+	// An upgrade's turn is short. A validator that has the build is ready at once, and since an upgrade needs 90% of
+	// stake, no stragglers are left to wait for.
 	upgradeTrack: {12, 1},
 }
 
 const (
-	// maxTableAmendments is how many amendments may wait in the table's track. One that would make their change too large is refused.
+	// maxTableAmendments is how many amendments may wait in tableTrack. They all go into one change, so a further
+	// amendment is refused.
 	maxTableAmendments = 16
 	// These bound the time that checking one change takes. Every validator checks it at the same moment, and a small one may have only
 	// an eighth of a core. There, 16 amendments with two pairing checks each, or 32 new validators with one each, take half a second.
@@ -69,10 +74,12 @@ func trackOf(amendment *epoch.Amendment) track {
 // A Succession is the epoch in force, and the change to it that is proposed or running. It is never modified.
 type Succession struct {
 	Epoch *epoch.Epoch
-	// Change and the epoch that it makes are nil if there is none.
+	// Change is the change that is proposed or running, and Next is the epoch that it makes. Both are nil if there is
+	// no change.
 	Change *epoch.Change
 	Next   *epoch.Epoch
-	// Started means that the two tables vote together, and that there is no way back.
+	// Started means that the change is running: the old and the new table vote together, and the change can't be
+	// withdrawn.
 	Started bool
 }
 
@@ -92,17 +99,18 @@ func (s *Succession) base() *epoch.Epoch {
 	return s.Epoch
 }
 
-// pendingAmendments is the amendments that have been accepted and have not started, with the state of the change
-// that is made of them. It is shared between blocks, and so are its parts: a block replaces what it changes.
+// pendingAmendments is the amendments that have been accepted and have not started, with the state of the change that
+// is made of them. Blocks share this struct and its parts, so a block that changes any of them makes a copy first.
 type pendingAmendments struct {
 	*Succession
 	// waiting includes the amendments of a change until it starts.
 	waiting []*epoch.Amendment
-	// number, track and since, which is a height, are those of the last change that was proposed.
+	// These describe the last change that was proposed: its number, its track, and the height at which it was proposed.
 	number uint32
 	track  track
 	since  uint64
-	// serials are the highest that each track has accepted, so that nobody can bring back what was retracted.
+	// serials has the highest serial that each track has accepted. A new amendment needs a higher one, so nobody can
+	// hand in again an amendment that was retracted.
 	serials [trackCount]uint64
 	// spent has, for each sender that has spent tries, the time at which it has them all back: see spendTry.
 	spent map[uint64]int64
@@ -175,8 +183,8 @@ func (x *execution) retractApprovedBy(member uint64) {
 	})
 }
 
-// withdraw removes the pending amendments that are named, and drops the proposed change if it has one
-// of them and has not started. It reports whether any was named.
+// withdraw removes the pending amendments for which named is true. If the proposed change contains any of them and has
+// not started, that change is dropped too. It reports whether it removed any amendment.
 func (x *execution) withdraw(named func(*epoch.Amendment) bool) bool {
 	if !slices.ContainsFunc(x.amendments.waiting, named) {
 		return false
@@ -201,7 +209,8 @@ func (x *execution) proposeChange() {
 		return
 	}
 	own := x.ownPendingAmendments()
-	if own.Change != nil && own.track == ownTrack { // It may hold more than one change does.
+	// This track can hold more than one change takes, so the amendments that have had their turn go to the back.
+	if own.Change != nil && own.track == ownTrack {
 		own.waiting = append(slices.DeleteFunc(own.waiting, own.isProposed), own.Change.Amendments...)
 	}
 	own.Succession = &Succession{Epoch: own.Epoch}
@@ -223,8 +232,9 @@ func (a *pendingAmendments) inTrack(wanted track) []*epoch.Amendment {
 	return slices.DeleteFunc(slices.Clone(a.waiting), func(amendment *epoch.Amendment) bool { return trackOf(amendment) != wanted })
 }
 
-// draft makes a change of the present track, and drops the amendments that others have since
-// made impossible. Every validator will check the change, so it must pass the very same checks here.
+// draft collects the present track's waiting amendments into a change. It drops any amendment that other amendments
+// have made impossible since it was accepted. Every validator will check the change, so the change must pass the very
+// same checks here.
 func (a *pendingAmendments) draft(scheme chain.Scheme) *epoch.Draft {
 	draft, candidates := a.Epoch.Draft(scheme, a.number+1), a.inTrack(a.track)
 	// Evidence goes first, while the keys that signed it are still the culprit's.
@@ -235,7 +245,9 @@ func (a *pendingAmendments) draft(scheme chain.Scheme) *epoch.Draft {
 		}
 		add := draft.Add
 		if _, rotates := amendment.Terms.(*epoch.RotateKeys); rotates {
-			add = draft.Redo // Nothing else could have replaced the key that was checked when it came.
+			// Redo skips the signatures. They were checked on arrival, and nothing else can have replaced that key
+			// since.
+			add = draft.Redo
 		}
 		if add(amendment) != nil {
 			a.waiting = slices.DeleteFunc(a.waiting, func(other *epoch.Amendment) bool { return other == amendment })

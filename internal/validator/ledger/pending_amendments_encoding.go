@@ -31,7 +31,7 @@ func (e encoder) pendingAmendments(a *pendingAmendments) {
 	case a.Started:
 		e.number(startedChange)
 		e.sized(a.Change.Append(nil))
-	default: // Its amendments are among those that wait.
+	default: // A proposed change's amendments are still in waiting, so their indexes are enough.
 		e.numbers(proposedChange, uint64(len(a.Change.Amendments)))
 		for _, amendment := range a.Change.Amendments {
 			e.number(slices.Index(a.waiting, amendment))
@@ -95,7 +95,7 @@ func (d *decoder) proposedChange(a *pendingAmendments) *epoch.Change {
 	return change
 }
 
-// sized reads bytes after their length. There may be more than the window holds.
+// sized reads a length, and then that many bytes, which may be more than the decoder buffers at once.
 func (d *decoder) sized() (data []byte) {
 	for size := d.count(unlimited); len(data) < size && d.err == nil; {
 		data = append(data, d.take(min(size-len(data), bufferSize))...)

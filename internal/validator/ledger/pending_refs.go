@@ -5,16 +5,15 @@ import (
 	"math/bits"
 )
 
-// pendingRefs holds the refs of the blocks that are not committed: a list, oldest
-// first, and a hash table of slots that point into it.
+// pendingRefs holds the refs of the blocks that are not committed: a list, oldest first, and a hash table of slots that
+// point into it.
 //
-// Refs leave a whole block at a time, from the front on Commit and from the back on
-// Undo. Either only moves a bound of the list, and leaves stale slots in the table.
-// A lookup ignores a slot that points outside the bounds or at another key. Once
-// the table is half full it is rebuilt without them.
+// Refs leave a whole block at a time, from the front on Commit and from the back on Undo. Each of those only moves a
+// bound of the list, and leaves stale slots in the table. A lookup ignores a slot that points outside the bounds or at
+// another key. Once the table is half full it is rebuilt without them.
 type pendingRefs struct {
 	refs   []Ref
-	first  int // those before it are committed
+	first  int // the index of the first ref that is not committed
 	slots  []pendingSlot
 	filled int
 }
@@ -65,7 +64,8 @@ func (p *pendingRefs) enter(index int) {
 	p.filled++
 }
 
-// rebuild also gives back the memory that a backlog took.
+// rebuild drops the committed refs from the list, and makes the hash table afresh without its stale slots. It grows the
+// table if needed, and shrinks it after a backlog has gone.
 func (p *pendingRefs) rebuild() {
 	live := p.refs[p.first:]
 	if wanted := 1 << bits.Len(uint(3*len(live)+stride)); wanted > len(p.slots) || 4*wanted < len(p.slots) {

@@ -7,16 +7,18 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// An instruction that takes a day to collect its signatures would be too old when it arrived, so it is postdated: its signing time
-// (the field Stamp) is put in the future. But the ref log forgets an entry one window after its block. If an instruction that is
-// dated Friday settled on Thursday, it could be forgotten while a copy of it was not yet too old, and so settle twice. So its ref
-// is kept in the state until its signing time has come, and is then logged again. Each member has a quota of such refs.
+// An instruction that takes a day to collect its signatures would be too old when it arrived, so it is postdated: its
+// signing time (the field Stamp) is put in the future. But the ref log forgets an entry one window after its block.
+// Suppose that an instruction is dated Friday and settles on Thursday. Its entry could be forgotten before Friday, when
+// a copy of it is not yet too old, and the copy would settle again. So a postdated instruction's ref is kept in the
+// state until its signing time has come, and is then logged again. Each member has a quota of such refs.
 
 const (
 	// MaxPostdated bounds the refs that are kept for one member.
 	MaxPostdated = 4096
-	// maxPostdatedPetitions is the quota for each validator, and is small since there are many more of them than members.
-	// They need one because the blocks' time stands still in a stall, so a petition that is signed then counts as postdated.
+	// maxPostdatedPetitions is each validator's quota of postdated refs, and is small since there are many more
+	// validators than members. Validators need a quota because the blocks' time stands still in a stall, so a petition
+	// that is signed during a stall counts as postdated.
 	maxPostdatedPetitions = maxTries
 )
 
@@ -82,9 +84,9 @@ func (x *execution) ownPostdated() *postdated {
 
 func (m *memory) isPostdated(stamp int64) bool { return stamp >= m.Newest.Edge }
 
-// hasRoomFor reports whether the instruction could be remembered for long enough. It can't if it is
-// dated too far ahead, or its sender's quota is full. It then gets no outcome at all: a refusal would
-// promise that it never settles, and that too would have to be remembered.
+// hasRoomFor reports whether the instruction's ref could be remembered for long enough. It can't be if the instruction
+// is dated too far ahead, or its sender's quota of postdated refs is full. The instruction then gets no outcome at all:
+// a refusal would promise that it never settles, and the refusal too would have to be remembered.
 func (m *memory) hasRoomFor(in *instruction.Instruction) bool {
 	return !m.isPostdated(in.Stamp) || in.CheckPostdating(m.Newest.Edge) == nil && m.checkQuota(in) == nil
 }

@@ -31,7 +31,8 @@ func (x *execution) prefetch(window []prepared) {
 	x.ledger.scratch.fetched = fetched + findPages(searches) + x.prefetchCredits(window)
 }
 
-// prefetchRefs loads where each ref would be if it were open or pending, and where it is to go.
+// prefetchRefs loads each ref's slots in two hash tables: that of open trades, and that of pending refs, where the ref
+// is about to be added.
 func (x *execution) prefetchRefs(window []prepared) (fetched byte) {
 	open, pending := x.register.byRef, &x.ledger.pending
 	for i := range window {
@@ -88,7 +89,9 @@ func findPages(searches []search) (fetched byte) {
 	return fetched
 }
 
-// searchesFor aims at the bonds, if there are any. An account's cash is in the same page, unless it holds very many.
+// searchesFor sets up a search for the From and the To account of each instruction. Each looks for the position in the
+// bond, or in the currency if there is no bond. An account's cash is in the same page as its bonds, unless the account
+// has very many positions.
 func (x *execution) searchesFor(window []prepared) []search {
 	searches := x.ledger.scratch.searches[:0]
 	aim := func(account instruction.Account, asset uint32, result *guess) {
@@ -107,7 +110,8 @@ func (x *execution) searchesFor(window []prepared) []search {
 	return searches
 }
 
-// guessAccounts takes each account to be the first whose slot has the right bits of the hash.
+// guessAccounts guesses each search's account number, by taking the first slot that has the right eight bits of the
+// hash. It doesn't compare identifiers, so a guess may be wrong.
 func guessAccounts(searches []search) (fetched byte) {
 	for i := range searches {
 		accounts := &searches[i].book.accounts

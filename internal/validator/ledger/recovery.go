@@ -5,10 +5,10 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// Giving a member a new key gives away all that it holds. So the operators must first put up
-// a notice, which anyone can read, and the member can take it down for as long as the delay
-// lasts: whoever can object has not lost its key. The key then comes in by a second
-// instruction, whose receipt is the proof of it that authorisations need.
+// Giving a member a new key gives away all that it holds. So the operators must first put up a notice, which anyone can
+// read, and wait out a delay. Meanwhile the member can take the notice down by objecting: a member that can sign an
+// objection has not lost its key. After the delay a second instruction brings the new key in. Authorisations use that
+// instruction's receipt as the proof that the key is the member's.
 
 // A Notice says that the operators mean to give a member a new key.
 type Notice struct {
@@ -19,7 +19,8 @@ type Notice struct {
 	Until int64
 }
 
-// announceKey replaces any earlier notice, and so starts the delay afresh.
+// announceKey puts up the operators' notice of a new key for a member. It replaces any earlier notice for that member,
+// and so starts the delay afresh.
 func (x *execution) announceKey(p *prepared) instruction.Outcome {
 	if p.Version != uint64(len(x.members.find(p.Subject).keys)) {
 		return instruction.NotPermitted
@@ -47,7 +48,8 @@ func (x *execution) restoreKey(p *prepared) instruction.Outcome {
 	return x.addKey(p.Subject, p)
 }
 
-// revokeKey is for a key that was stolen. It stops all that the thief may have left waiting on that key's word.
+// revokeKey replaces a key that was stolen. It also stops whatever the thief may have signed and left waiting: the
+// member's payouts, its open trades, and the amendments that it approved.
 func (x *execution) revokeKey(p *prepared) instruction.Outcome {
 	outcome := x.addKey(p.By, p)
 	if outcome == instruction.Settled {

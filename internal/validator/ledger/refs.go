@@ -12,8 +12,9 @@ import (
 // ExpiredKey for each copy that came too late.
 type RefKey = [16]byte
 
-// TermsHash tells a retry from a reuse of its ref. It can't be shorter: a sender
-// who found a collision would leave an honest cosigner without a receipt.
+// TermsHash is a hash of an instruction's terms, which tells a retry from a reuse of the ref with other terms. It can't
+// be shorter. A sender who found two sets of terms with one hash could have the second set taken for a retry, and an
+// honest cosigner of that set would never get a receipt.
 type TermsHash = [16]byte
 
 // Ref says where a leaf is, and which terms its instruction had.
@@ -22,14 +23,15 @@ type Ref struct {
 	Terms  TermsHash
 	Height uint64
 	Leaf   uint32 // its index in the block
-	// Number is its place in the ref log, if that is where it was found.
+	// Number is the entry's place in the ref log. It is set only in a Ref that was read from the log.
 	Number uint64
 }
 
 // History is the ref log, as far as the last committed block. It is the part of the
 // state that is too large for memory, so the ledger leaves it to its caller.
 type History interface {
-	// LookupAll calls found with the newest entry of each of keys that it has. It may leave out what is forgotten.
+	// LookupAll calls found for each of the keys that the log has, with the key's index and its newest entry. It may
+	// leave out entries that are forgotten.
 	LookupAll(keys []RefKey, found func(i int, ref Ref)) error
 }
 
@@ -75,8 +77,8 @@ func Terms(in *instruction.Instruction) TermsHash {
 	return shortHash(in.AppendTerms(buffer[:0]))
 }
 
-// 128 bits are enough: hitting another member's ref takes a second preimage,
-// and a collision among one's own only gets one's own instruction ignored.
+// shortHash is the first 128 bits of SHA-256. That is enough for a ref's key. To hit another member's ref takes a
+// second preimage, and a member that finds a collision among its own refs only gets its own instruction ignored.
 func shortHash(data []byte) [16]byte {
 	sum := sha256.Sum256(data)
 	return [16]byte(sum[:])

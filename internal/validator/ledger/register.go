@@ -2,41 +2,46 @@ package ledger
 
 import "slices"
 
-// The register holds the open trades, of which there may be millions. With the queues, it has them in
-// every order that they are looked for in. So no block goes through them all: it only seeks.
+// The register holds the open trades, of which there may be millions. Between them, the register and the queues index
+// the trades in every order that execution needs. So a block never scans all the trades, but only seeks those that it
+// wants.
 //
-// Each block that changes the register has its own version. Only byNumber points to trades, and the other
-// indexes name them by number. A seek then follows no pointers, and the garbage collector has one tree to scan.
+// Each block that changes the register has its own version. Only byNumber points to trades, and the other indexes name
+// them by number. A seek then follows no pointers, and the garbage collector has one tree to scan.
 type register struct {
 	byNumber tree[[1]uint64, *trade]
 	byRef    *refIndex
 	byMember [][]uint64 // by member index; it may be shorter than the members
-	// credited has the positions that short trades lack, and that have risen since those were tried.
+	// credited has the positions whose waiting trades are to be retried: each position that a short trade lacks, and
+	// that has risen since its waiting trades were last tried.
 	credited set[positionWords]
 	// refs counts the open instructions, the Cancels included.
 	refs int
 
 	shares []share // by member index; it may be shorter than the members
-	// numbered is the highest number given out, and examined the highest at the last cycle.
+	// numbered is the highest number that a trade has been given. examined is what numbered was at the last cycle, so
+	// trades with higher numbers are new since then.
 	numbered, examined uint64
-	// Each kind of work starts with the member whose turn it was when the last block's allowance ran out.
+	// Members take turns at each of these four kinds of work. Each field is the member whose turn it was when the last
+	// block reached its limit for that work, and so the member with whom the next block starts.
 	retryTurn, timetableTurn, sweepTurn, revocationTurn uint32
-	// lastCycle is a time, and nextSweep the earliest for a sweep.
+	// lastCycle is the block time of the last cycle. nextSweep is the earliest block time for the next sweep.
 	lastCycle, nextSweep int64
-	// changedSinceSweep says that another sweep might find more: a trade has fallen short since the last,
-	// or a position has risen while some trades were short.
+	// changedSinceSweep says that another sweep might find more: a trade has fallen short since the last sweep, or a
+	// position has risen while some trades were short.
 	changedSinceSweep bool
 }
 
-// A share is what the register knows of one member.
+// A share is what the register knows of one member. It has nothing to do with a member's share of a block.
 type share struct {
-	// open counts the instructions that it has sent, and short the trades that lack one of its positions.
+	// open counts the member's open instructions for trades. short counts the trades that are waiting for one of the
+	// member's positions.
 	open, short int
 	// unswept is how many of those short trades the sweep has yet to pass, and swept is the last that it passed.
 	unswept int
 	swept   shortEntry
-	// revocations counts its revoked keys. If revoking is not zero, the last revocation has yet to be
-	// applied to its trades from that number on.
+	// revocations counts the keys that the member has revoked. If revoking is not zero, it is a trade's number, and the
+	// last revocation has yet to be applied to the member's trades from that number on.
 	revocations uint32
 	revoking    uint64
 }
@@ -53,7 +58,7 @@ func (x *execution) ownRegister() *register {
 	return x.register
 }
 
-// trade returns nil for one that has ended.
+// trade returns the open trade with a number, or nil if that trade has ended.
 func (r *register) trade(number uint64) *trade { return r.byNumber.get([1]uint64{number}) }
 
 // openRef returns the newest leaf of an open instruction.
@@ -97,7 +102,7 @@ func (r *register) replace(old, next *trade) {
 	r.index(old, next)
 }
 
-// count adds a trade to the totals, or takes it off.
+// count adds a trade to the register's totals if change is 1, and takes it off them if change is -1.
 func (r *register) count(t *trade, change int) {
 	for i := range t.instructions() {
 		r.ownShare(t.sides[i].sender).open += change

@@ -8,21 +8,22 @@ import (
 	"sync/atomic"
 )
 
-// Desks look for open trades by ref and by member, as of a final block, while later blocks are executed.
-// Trees that copy on write would serve, but these keys are scattered, so a block would copy a node for nearly
-// every trade that it enters or ends.
+// Desks look for open trades by ref and by member, as of a final block, while later blocks are executed. Trees that
+// copy on write would serve, but these keys are scattered, so a block would copy a node for nearly every trade that it
+// enters or ends.
 //
-// So these two indexes only suggest numbers, and each version of the register checks them against its own trades.
-// A number is never taken out. All versions can thus share an index, ending a trade costs nothing, and
-// undoing a block leaves the index true. Once the one by ref is full, or far too large, the newest
-// version makes itself both afresh. That takes one pass over its trades, and is not needed
-// again until about as many have come or gone.
+// So the indexes byRef and byMember only suggest trades' numbers, and each version of the register checks the numbers
+// against its own trades. A number is never taken out of an index. All versions can thus share an index, ending a trade
+// costs nothing, and undoing a block leaves the index true. Once byRef is full, or far too large, the newest version of
+// the register builds both indexes afresh. That takes one pass over its trades, and is not needed again until about as
+// many trades have come or gone.
 
-// A refIndex is a hash table with linear probing. A slot is zero, or a trade's number under some bits of its ref's hash.
+// A refIndex is a hash table with linear probing. An empty slot is zero. Any other has a trade's number in its low 48
+// bits, and 16 bits of the ref's hash above them.
 type refIndex struct {
 	// slots are read and written atomically once the index is shared.
 	slots []uint64
-	// room is how many more it takes.
+	// room is how many more refs the index takes.
 	room int
 }
 
@@ -31,7 +32,7 @@ const numberBits = 48
 // spareRefs keeps a small index from being made afresh all the time.
 const spareRefs = 64
 
-// newRefIndex has room for so many refs, and for as many again.
+// newRefIndex returns an index with room for a little over twice the given number of refs.
 func newRefIndex(refs int) *refIndex {
 	room := 2*refs + spareRefs
 	return &refIndex{make([]uint64, room+room/2), room}
@@ -75,7 +76,7 @@ func (r *register) find(key RefKey) (*trade, *openInstruction) {
 	}
 }
 
-// index is told of each replacement once it has been made.
+// index brings byRef and byMember up to date, after next has replaced old in byNumber.
 func (r *register) index(old, next *trade) {
 	const mostRefsOfTrade, mostSlotsPerRef = 3, 24
 	switch {
@@ -103,8 +104,9 @@ func (r *register) indexAfresh() {
 	}
 }
 
-// indexMembers is told of trades in the order of their numbers, so each member's list is sorted.
-// An earlier version's list may be the start of the same array.
+// indexMembers appends a trade's number to the lists of its two members. It is called for trades in the order of their
+// numbers, so each list is sorted. An earlier version of the register may hold a shorter slice of the same array, which
+// appending leaves unchanged.
 func (r *register) indexMembers(t *trade) {
 	for _, member := range slices.Compact([]uint32{t.members[0], t.members[1]}) {
 		for len(r.byMember) <= int(member) {

@@ -9,10 +9,11 @@ import (
 // An OpenTrade is an open instruction, and how its trade stands.
 type OpenTrade struct {
 	Body []byte
-	// Step is why it is open: Unmatched, AwaitingDate, OnHold, AwaitingSecurities or AwaitingCash. A payout may be Paying.
+	// Step is why the trade is open: Unmatched, AwaitingDate, OnHold, AwaitingSecurities or AwaitingCash. A payout may
+	// be Paying.
 	Step     instruction.Outcome
 	Progress instruction.Progress
-	// Lapse is the last block time at which it is open, unless it is matched before.
+	// Lapse is the last block time at which the trade is open. It may change if an unmatched trade is matched.
 	Lapse int64
 }
 
@@ -65,7 +66,7 @@ func (t *trade) appendListed(items []OpenTrade, member uint32) []OpenTrade {
 	return items
 }
 
-// OpenTrades returns all that ListOpenTrades would, at once, and its height.
+// OpenTrades returns every page of ListOpenTrades at once, and the height that they are as of.
 func (l *Ledger) OpenTrades(member uint64) (uint64, []OpenTrade) {
 	page, _ := l.ListOpenTrades(Listing{Member: member, Limit: math.MaxInt}) // Only a token can be wrong.
 	return page.Height, page.Items

@@ -116,7 +116,7 @@ func (d *registerDecoder) trade() *trade {
 	return &t
 }
 
-// body reads one, and parses it into in.
+// body reads an instruction's body, and parses it into d.in.
 func (d *registerDecoder) body() []byte {
 	body := d.take(d.count(bufferSize))
 	if d.in.ParseBody(body) != nil {

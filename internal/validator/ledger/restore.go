@@ -15,7 +15,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// Open returns the ledger at height 0, from the size bytes of its opening.
+// Open returns the ledger at height 0. opening is the opening positions as WriteOpening wrote them, and size is their
+// length.
 func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 	if len(file.Members) > standardLimits.Members {
 		return nil, fmt.Errorf("the genesis file has more than %d members", standardLimits.Members)
@@ -111,7 +112,8 @@ func (d *decoder) number() uint64 {
 	return value
 }
 
-// unlimited is for lists that only the Limits bound, which are execution's to enforce.
+// unlimited is the bound for decoding a list whose length only the Limits restrict. Execution enforces the Limits, and
+// decoding must not: see Limits.
 const unlimited = math.MaxInt
 
 // count reads the length of a list. It refuses one longer than the rest of the
@@ -179,10 +181,11 @@ func (d *decoder) books(state *registry) []*book {
 	return books
 }
 
-// entriesAtOnce is enough for several pages, so that rounding up to whole ones wastes little.
+// entriesAtOnce is how many entries are added to a book at a time. They fill several pages, so little is wasted by
+// rounding up to whole pages.
 const entriesAtOnce = 256
 
-// book adds what it holds to the supplies.
+// book reads one member's accounts and positions, and adds the positions to their assets' supplies.
 func (d *decoder) book(supplies []supply) *book {
 	b, entries := newBook(), make([]entry, 0, entriesAtOnce)
 	d.accounts(&b.accounts)

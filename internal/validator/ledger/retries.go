@@ -4,18 +4,19 @@ import (
 	"iter"
 )
 
-// A short trade queues for the one position that it lacks, and costs nothing until that position is
-// credited. Even then only the trades that the new balance covers are touched: a queue is sorted by
-// priority, day and size, so one seek passes over all of a day's trades that are too large. So a
-// credit of one unit to a position that 100,000 trades lack costs a seek or two.
+// A short trade queues for the one position that it lacks, and costs nothing until that position is credited. Even then
+// only the trades that the new balance covers are touched: a queue is sorted by priority, day and size, so one seek
+// passes over all of a day's trades that are too large. So a credit of one unit to a position that 100,000 trades lack
+// costs a seek or two.
 //
-// Members take turns, one try each, until the block's allowance is spent. What is left waits for the
-// next block. A member that keeps the ledger busy thus delays only itself.
+// Members take turns, one try each, until the block has done all the work that it may spend on retries. What is left
+// waits for the next block. A member that keeps the ledger busy thus delays only itself.
 
-// tryWork is what trying a trade counts for. A seek counts for one.
+// tryWork is how many units of work it counts as to try a trade. A seek counts as one.
 const tryWork = 16
 
-// noteCredit is called for every position that rises. If short trades are waiting for that position, it marks it for retry.
+// noteCredit is called for every position that rises. If short trades are waiting for that position, the position is
+// added to credited, so that retry will try them.
 func (x *execution) noteCredit(at place) {
 	r := x.register
 	if x.queues.short.size == 0 {
@@ -57,8 +58,8 @@ func (x *execution) covered(key positionKey, available uint64, work *int) iter.S
 	}
 }
 
-// retry tries the short trades whose positions have been credited, until the allowance is spent. One
-// that settles credits other positions, whose trades are then tried too.
+// retry tries the short trades whose positions have been credited, until it has done allowance units of work. A trade
+// that settles credits other positions, and the trades that wait for those are then tried too.
 func (x *execution) retry(allowance int) {
 	for work := 0; x.register.credited.size > 0 && work < allowance; {
 		r := x.ownRegister()
@@ -86,8 +87,9 @@ func (x *execution) retry(allowance int) {
 	}
 }
 
-// inTurn gives the members that want one a turn each, round after round from the first, until
-// none has more to do or the allowance is spent. It returns who is to be first next time.
+// inTurn shares work out fairly among the members for which wants is true. It calls turn for each of them, starting
+// with the member first, round after round. It stops when no member has more to do, or when the turns add up to
+// allowance units of work. It returns the member who is to go first next time.
 func (r *register) inTurn(first uint32, allowance int, wants func(*share) bool, turn func(member uint32) (work int, more bool)) uint32 {
 	var round []uint32
 	for i := range r.shares {

@@ -104,8 +104,8 @@ func (x *execution) plan(l *leg, quantity uint64) {
 	l.quantity, l.source, l.target = quantity, x.read(&l.from), x.read(&l.to)
 }
 
-// An account that delivers to itself must hold the quantity, but nothing moves.
-// The absent cash leg of a free transfer is such a leg too.
+// moves reports whether a leg is between two different positions. An account that delivers to itself must hold the
+// quantity, but nothing moves. Nothing moves in the absent cash leg of a free transfer either.
 func (l *leg) moves() bool { return l.from.member != l.to.member || l.from.position != l.to.position }
 
 func (l *leg) overflows() bool { return l.moves() && l.target > MaxPosition-l.quantity }

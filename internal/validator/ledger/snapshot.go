@@ -8,10 +8,10 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// A snapshot is its block's time, the pending amendments, the members, the window, the assets, their owners, the books, the open
-// trades and its table of contents, in that order. An opening is the assets and the books
-// alone. A book is a member's accounts, and then its positions.
-// Equal states have equal bytes, since validators agree on their hash.
+// A snapshot is its block's time, the pending amendments, the members, what the ledger remembers of refs, the assets,
+// their owners, the books, the open trades, the payouts and its table of contents, in that order. The file of opening
+// positions has the assets and the books alone. A book is a member's accounts, and then its positions. Equal states
+// have equal bytes, since validators agree on their hash.
 
 const bufferSize = 64 << 10
 
@@ -23,8 +23,8 @@ type Snapshot struct {
 	Contents Contents
 }
 
-// Snapshot holds the state after the newest block. Until Release, the ledger
-// keeps the way back to it from every later block.
+// Snapshot holds the state after the newest block. Until Release is called, the ledger keeps the undo log of every
+// later block, so that this state can still be read.
 func (l *Ledger) Snapshot() *Snapshot {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -70,7 +70,8 @@ func (s *Snapshot) Write(w io.Writer) error {
 	return e.Flush()
 }
 
-// encoder relies on bufio.Writer's errors being sticky.
+// encoder writes the parts of a snapshot. Its methods needn't check each write, since a bufio.Writer remembers its
+// first error and returns it from Flush.
 type encoder struct{ *bufio.Writer }
 
 func (e encoder) number(n int) { e.numbers(uint64(n)) }

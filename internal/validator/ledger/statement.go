@@ -11,8 +11,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// A snapshot ends with its table of contents, and then with where that begins. So a member's
-// statement can be read from a checkpoint's file without the rest of it, and takes no memory meanwhile.
+// A snapshot ends with its table of contents, and then with the offset of that table. So a member's account statement
+// can be read from a checkpoint's file without reading the rest of the file, and nothing has to be kept in memory for
+// it.
 
 // Contents says where a snapshot has its assets and books.
 type Contents struct {
@@ -54,7 +55,8 @@ func (d *decoder) contents() Contents {
 type lister struct {
 	accounts *directory
 	codes    []uint64
-	// account is that of the position before, plus one.
+	// account is the account number of the position before, plus one. The identifier is written only when the account
+	// changes.
 	account uint64
 	room    idBuffer
 }
@@ -84,7 +86,7 @@ func hashList(b *book, known *assets) [32]byte {
 	return [32]byte(sum.Sum(nil))
 }
 
-// A StoredSnapshot is one that is read a part at a time.
+// A StoredSnapshot is a snapshot in a file, which is read a part at a time.
 type StoredSnapshot struct {
 	Contents
 	file *io.SectionReader

@@ -26,7 +26,8 @@ func (x *execution) advance(t *trade, near hints) (instruction.Outcome, instruct
 	return t.step, t.progress()
 }
 
-// try settles what is left of a trade that is due, or a part of that, or notes what it lacks.
+// try settles what is left of a trade that is due. If it can't, it settles a part where the trade allows that, or notes
+// what the trade lacks.
 func (x *execution) try(t *trade, near hints) (instruction.Outcome, instruction.Progress) {
 	if x.members.list[t.seller.member].suspended || x.members.list[t.buyer.member].suspended {
 		return instruction.MemberSuspended, t.progress()
@@ -50,7 +51,7 @@ func (x *execution) try(t *trade, near hints) (instruction.Outcome, instruction.
 	return t.step, t.progress()
 }
 
-// book notes that a part has moved.
+// book adds a part that has just moved to the trade's total, and returns the trade's outcome: Settled or PartlySettled.
 func (t *trade) book(part instruction.Movement) (instruction.Outcome, instruction.Progress) {
 	t.total = instruction.Movement{Quantity: t.total.Quantity + part.Quantity, Amount: t.total.Amount + part.Amount}
 	progress := t.progress()
@@ -62,7 +63,7 @@ func (t *trade) book(part instruction.Movement) (instruction.Outcome, instructio
 	return instruction.PartlySettled, progress
 }
 
-// near returns an account's place, with no asset yet.
+// near returns the account's place, with no asset chosen yet, and with a hint of where its position is.
 func (p party) near(h hint) place { return place{p.member, position{account: p.account}, h} }
 
 func (x *execution) placeOf(key positionKey) place {
@@ -98,7 +99,7 @@ func (x *execution) report(old, t *trade, outcome instruction.Outcome, progress 
 	for i := range t.instructions() {
 		open := &t.sides[i]
 		if open.newest.Height == 0 && !outcome.Ended() {
-			open.body = bytes.Clone(open.body) // It outlives its block.
+			open.body = bytes.Clone(open.body) // The body must outlive its block.
 		}
 		x.emitFor(open, outcome, shared)
 	}
@@ -115,8 +116,8 @@ func (x *execution) report(old, t *trade, outcome instruction.Outcome, progress 
 	}
 }
 
-// answerRequest ends a Cancel that was waiting for the other side's, now that its trade has ended. It
-// has succeeded only if the trade was cancelled.
+// answerRequest ends a Cancel that was waiting for the other side's, now that its trade has ended. The Cancel has
+// succeeded only if the trade was cancelled.
 func (x *execution) answerRequest(request openInstruction, ending instruction.Outcome) {
 	if ending == instruction.Cancelled {
 		x.emitFor(&request, instruction.Settled, nil)
@@ -125,7 +126,8 @@ func (x *execution) answerRequest(request openInstruction, ending instruction.Ou
 	}
 }
 
-// emitFor writes an open instruction's next leaf. Its first is written while it is being executed.
+// emitFor writes an open instruction's next leaf. An instruction's first leaf is always written while that instruction
+// is being executed, so x.source is its index in the block.
 func (x *execution) emitFor(open *openInstruction, outcome instruction.Outcome, progress *instruction.Progress) {
 	leaf := Leaf{Body: open.body, Source: Earlier, Outcome: outcome, Progress: progress}
 	if open.newest.Height == 0 {
@@ -135,14 +137,15 @@ func (x *execution) emitFor(open *openInstruction, outcome instruction.Outcome, 
 	x.emit(leaf, open.newest.Key, open.newest.Terms)
 }
 
-// A block has time to end only so many trades. So one that is overdue, or whose key has been revoked,
-// may stay in the register for some blocks before it gets its outcome. It must not match or settle
-// meanwhile. So any code that meets a trade either skips it unless isLive, or calls applyDeferred first.
+// isLive reports whether a trade may still match or settle. A block has time to end only so many trades. So a trade
+// that is overdue, or whose member has revoked its key, may stay in the register for some blocks before it gets its
+// outcome. It must not match or settle meanwhile. So any code that meets a trade either skips it unless isLive, or
+// calls applyDeferred first.
 
 func (x *execution) isLive(t *trade) bool { return !x.isOverdue(t) && x.revokedSides(t) == 0 }
 
-// isOverdue reports whether a trade is past its last time. One that still awaits its date is not, so
-// every trade gets its first try, however late the block in which it falls due.
+// isOverdue reports whether a trade is past the last time at which it may be open. A trade that still awaits its date
+// is never overdue, so every trade gets its first try, however late the block in which it falls due.
 func (x *execution) isOverdue(t *trade) bool {
 	return x.block.Time > t.lapse && t.step != instruction.AwaitingDate
 }

@@ -7,7 +7,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// A supply is the total quantity of an asset. It has two words, since an opening may hold more than one position could.
+// A supply is the total quantity of an asset. It takes two words, since the opening positions may add up to more than
+// one word holds.
 type supply struct{ high, low uint64 }
 
 func (s supply) plus(quantity uint64) supply {
@@ -48,7 +49,7 @@ func (x *execution) setSupply(asset uint32, changed supply) {
 // An issuance is how much of a bond or a currency an instruction creates or destroys.
 type issuance struct {
 	code, quantity uint64
-	// entitled are the issuers or the cash agents.
+	// entitled are the members who may do so: the issuers for a bond, and the cash agents for a currency.
 	entitled []uint64
 	shortage instruction.Outcome
 }
@@ -85,7 +86,8 @@ func (x *execution) create(p *prepared) instruction.Outcome {
 	}
 	held, before := x.read(&to), x.supplyOf(to.asset)
 	grown := before.plus(s.quantity)
-	// While all of a currency fits in one position, no holder's share of a payout can overflow.
+	// Funding may not take a currency's supply beyond what one position can hold. While the supply is within that,
+	// crediting a holder with its share of a payout can't overflow.
 	if held > MaxPosition-s.quantity || p.Kind == instruction.Fund && grown.exceeds(MaxPosition) && !before.exceeds(MaxPosition) {
 		return instruction.Overflow
 	}

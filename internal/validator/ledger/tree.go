@@ -18,14 +18,15 @@ func precedes[Key treeKey](a, b *Key) bool {
 	return false
 }
 
-// A tree is a B+ tree. The zero value is empty. It is here instead of a library's because keys
-// of plain words can be compared without a call, and a node's keys lie in the node itself.
+// A tree is a B+ tree. The zero value is empty. We have our own, and not a library's, because keys of plain words can
+// be compared without a call, and a node's keys lie in the node itself.
 //
 // A copy that is made by fork shares its nodes with the original, and copies each before it first changes it.
 type tree[Key treeKey, Value any] struct {
 	root *node[Key, Value]
 	size int
-	// generation counts the forks that led to it. The nodes of the same generation are its own.
+	// generation counts the forks that led to this tree. The nodes of the same generation are this tree's own, and it
+	// may change them in place.
 	generation uint64
 }
 
@@ -49,8 +50,8 @@ func (t tree[Key, Value]) fork() tree[Key, Value] {
 	return t
 }
 
-// rank counts a node's keys that are not above a key. It reads them in order, which
-// is faster than bisecting them, since the processor then loads them ahead.
+// rank counts a node's keys that are not above the given key. It reads them in order, which is faster than bisecting,
+// since the processor then loads them ahead.
 func (n *node[Key, Value]) rank(key *Key) int {
 	keys := n.keys[:n.count]
 	for i := range keys {
@@ -130,7 +131,8 @@ func (n *node[Key, Value]) descend(pivot *Key, yield func(Key, Value) bool) (mor
 	return true
 }
 
-// own returns the node that a link leads to, once it is this tree's alone.
+// own returns the node that a link leads to, ready to be changed. If the node is shared with an earlier tree, own first
+// replaces it by a copy.
 func (t *tree[Key, Value]) own(link **node[Key, Value]) *node[Key, Value] {
 	if (*link).generation != t.generation {
 		copied := new(**link)
@@ -164,7 +166,8 @@ func (t *tree[Key, Value]) put(key Key, value Value) {
 	}
 }
 
-// putUnder returns the node's new neighbour on the right, if it had to split. isLast says that it has none yet.
+// putUnder puts a key and value in the subtree under n. If n had to split, it returns the new node to the right of n.
+// isLast says that n is the rightmost node of its level.
 func (t *tree[Key, Value]) putUnder(n *node[Key, Value], key *Key, value Value, isLast bool) (split *node[Key, Value]) {
 	at := n.rank(key)
 	switch {
@@ -185,8 +188,9 @@ func (t *tree[Key, Value]) putUnder(n *node[Key, Value], key *Key, value Value, 
 	return split
 }
 
-// makeRoom opens a gap in a node, and returns where that is once the node has split, if it was full.
-// At the very end of the tree it splits nothing off, so that keys which come in order fill their nodes.
+// makeRoom opens a gap for one entry in a node, and splits the node first if it is full. It returns the node and the
+// index of the gap, and the new node if there was a split. When the gap is at the very end of the tree, the old node
+// stays full and the new one starts empty, so that keys which come in order fill their nodes.
 func (t *tree[Key, Value]) makeRoom(n *node[Key, Value], at int, isLast bool) (_ *node[Key, Value], gap int, split *node[Key, Value]) {
 	if n.count == fanOut {
 		kept := fanOut / 2
@@ -220,7 +224,8 @@ func (n *node[Key, Value]) extend(other *node[Key, Value], from int) {
 	n.count += other.count - from
 }
 
-// truncate leaves no pointer behind that would keep something alive.
+// truncate cuts a node down to count entries. It clears the rest, so that no stale pointer keeps memory from being
+// freed.
 func (n *node[Key, Value]) truncate(count int) {
 	if n.children != nil {
 		clear(n.children[count:n.count])
@@ -245,7 +250,8 @@ func (t *tree[Key, Value]) remove(key Key) {
 	}
 }
 
-// removeUnder joins a child with a neighbour once the two would leave a quarter of one node free, or it is empty.
+// removeUnder removes a key from the subtree under n. If that leaves a child a quarter full or less, it merges the
+// child with a neighbour, provided that the two fill at most three quarters of a node or the child is empty.
 func (t *tree[Key, Value]) removeUnder(n *node[Key, Value], key *Key) {
 	at := n.rank(key) - 1
 	if n.children == nil {

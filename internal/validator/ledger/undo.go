@@ -12,7 +12,7 @@ type undoLog struct {
 	newest  []uint32 // by member index; counts from 1, and 0 is none
 	// accounts has, by member index, the accounts that the block opened or changed, oldest first.
 	accounts map[uint32][]accountChange
-	// replacements are those of open trades, oldest first.
+	// replacements are the block's changes to open trades, oldest first.
 	replacements []replacement
 }
 

@@ -21,11 +21,12 @@ import (
 const (
 	// MaxClockAllowance is how far, in milliseconds, a desk's clock may be ahead of a block's before its instructions count as postdated.
 	MaxClockAllowance = 30_000
-	// marksPerWindow sets the steps in which refs are forgotten: about a 32nd of the window at a time.
+	// marksPerWindow is how many Marks are set in the span of one window. Refs are forgotten a Mark at a time, and so
+	// in steps of about a 32nd of the window.
 	marksPerWindow = 32
 )
 
-// A Mark is the end of a block, as a place at which the ref log can be cut.
+// A Mark is a point at which the ref log can be cut, to forget the entries before it. It is always the end of a block.
 type Mark struct {
 	Height uint64
 	// Refs is the length of the log after that block.
@@ -34,16 +35,18 @@ type Mark struct {
 	Edge int64
 }
 
-// mayForget reports whether the refs up to a mark are out of the window. That takes blocks as well as time:
-// otherwise the first block after a stall would make all that had waited for it too old. A healthy chain
-// makes two heights in each block interval, so the heights hold nothing back unless it runs at under half speed.
+// mayForget reports whether the refs up to a mark may be forgotten. Enough time must have passed, enough heights, and
+// enough newer refs. If time alone counted, the first block after a long stall would make every instruction that had
+// waited through the stall too old. A healthy chain makes two heights in each block interval, so the condition on
+// heights holds nothing back unless the chain runs at under half speed.
 func mayForget(parameters *genesis.Parameters, mark, newest Mark, now int64) bool {
 	return now-mark.Edge >= int64(parameters.RefWindow) &&
 		newest.Height-mark.Height >= uint64(parameters.RefWindow/parameters.BlockInterval) &&
 		newest.Refs-mark.Refs >= uint64(parameters.RefsKept)
 }
 
-// Remembered is the part of the ref log that has not been forgotten after a block. It runs from one mark to the other.
+// Remembered is the part of the ref log that has not been forgotten after a block: the entries after the mark
+// Forgotten, up to the mark Newest.
 type Remembered struct{ Forgotten, Newest Mark }
 
 // TooOld reports whether a signing time is before the horizon, so that the ledger can't say what became of its instruction.

@@ -26,14 +26,16 @@ func (r *Replica) CheckSignatures(encoded [][]byte) []error {
 	var in instruction.Instruction
 	for i, data := range encoded {
 		if errors.Is(verdicts[i], instruction.ErrUnknownKey) {
-			_ = in.Parse(data)                                                         // It has parsed before.
-			verdicts[i] = cmp.Or(r.view.Load().members.CheckParties(&in), verdicts[i]) // which names the field
+			_ = in.Parse(data) // It has parsed before.
+			// CheckParties gives a better error, which says in which field the unknown member is.
+			verdicts[i] = cmp.Or(r.view.Load().members.CheckParties(&in), verdicts[i])
 		}
 	}
 	return verdicts
 }
 
-// CheckAgainstLedger is the second half of Check, and completes the verdicts of the first. It may read an old block for each retry.
+// CheckAgainstLedger is the second half of Check. It takes the verdicts that CheckSignatures returned, and fills in an
+// error for each instruction that the ledger's state rules out. It may read an old block for each retry.
 func (r *Replica) CheckAgainstLedger(encoded [][]byte, verdicts []error) {
 	var in instruction.Instruction
 	for i, data := range encoded {
@@ -44,8 +46,9 @@ func (r *Replica) CheckAgainstLedger(encoded [][]byte, verdicts []error) {
 	}
 }
 
-// checkAgainstLedger lets a retry through even if its signers have since been suspended or
-// replaced their keys: a rejection would suggest that the first one never settled.
+// checkAgainstLedger checks an instruction's parties, its sender's quota of postdated refs and its age, against the
+// final ledger. It lets a retry through even if its signers have since been suspended or replaced their keys: a
+// rejection would suggest that the original never settled.
 func (r *Replica) checkAgainstLedger(in *instruction.Instruction) error {
 	view := r.view.Load()
 	rejection := cmp.Or(view.members.CheckParties(in), view.refs.CheckQuota(in))
@@ -55,8 +58,9 @@ func (r *Replica) checkAgainstLedger(in *instruction.Instruction) error {
 	case rejection == nil || tooOld && !r.hasArchived(view):
 		return nil
 	}
-	// Whatever its terms, the ref's first use must be one that these keys may read.
-	// Otherwise the time taken to read a leaf would confirm a guess at the terms.
+	// Recall reads an old block only if the terms match, and that takes time. So we first check that these keys may
+	// read whichever instruction used the ref. Otherwise the holder of a replaced key could guess at the terms, and
+	// tell a right guess by how long the answer took.
 	if first, used, _ := r.FindEver(in.Sender(), in.Ref); used && r.mayRead(in, first) {
 		if _, answered := r.Recall(in); answered {
 			return nil
@@ -65,9 +69,9 @@ func (r *Replica) checkAgainstLedger(in *instruction.Instruction) error {
 	return rejection
 }
 
-// Recall is FindTerms for a desk's instruction whose signatures are right. It finds
-// only what those keys may read. A failing disk counts as not found: that stops the
-// node soon, and submitting again is harmless.
+// Recall finds the outcome that a desk's instruction has already had, as FindTerms does, but only if the keys that
+// signed the instruction may read that outcome. The signatures must have been checked. A failing disk counts as not
+// found: the failure stops the node soon, and submitting again is harmless.
 func (r *Replica) Recall(in *instruction.Instruction) (Place, bool) {
 	place, found, _ := r.FindTerms(in)
 	return place, found && (r.hasCurrentKeys(in) || r.mayRead(in, place))
@@ -80,7 +84,9 @@ func (r *Replica) hasCurrentKeys(in *instruction.Instruction) bool {
 	})
 }
 
-// mayRead needs the leaf's signers. If its block is pruned, only current keys will do.
+// mayRead reports whether the keys that signed an instruction may read the outcome at a place. That depends on who
+// signed the instruction that was executed there, so its block is read. If the block can't be read, as when it has been
+// pruned, only members' current keys may read the outcome.
 func (r *Replica) mayRead(in *instruction.Instruction, place Place) bool {
 	excerpt, err := r.ExcerptFor(in.Sender(), place.Height, place.Index)
 	if err != nil {

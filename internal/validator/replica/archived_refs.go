@@ -12,20 +12,21 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/refindex"
 )
 
-// An archive can say what became of an instruction that the ledger has forgotten. It has a second
-// index for that, of every ref since the chain began. No block depends on it, so it is no part of
-// catching up: the archive builds it from its own stored blocks, whenever it has nothing else to do.
+// An archive can say what became of an instruction that the ledger has forgotten. It has a second index for that, of
+// every ref since the chain began. No block depends on this index, so catching up doesn't wait for it: the archive
+// builds the index from its own stored blocks, whenever it has nothing else to do.
 
 // One step of indexing reads this many blocks, or stops once it has this many entries.
 const blocksPerStep, entriesPerStep = 256, 8192
 
-// archiveProgress is how far the index has come.
+// archiveProgress is how far an archive has come in building its index of all refs.
 type archiveProgress struct {
-	// height is the last that is indexed in full.
+	// height is the last height whose refs are all in the index.
 	height atomic.Uint64
 	// last is the newest leaf in the index, which after a crash may be in the middle of a block.
 	last Place
-	// heldUpAt is the final height at which a block could not be read. It is tried again at the next.
+	// heldUpAt is what the final height was when an old block last could not be read. Indexing pauses until the final
+	// height moves on, and then tries that block again.
 	heldUpAt atomic.Uint64
 }
 
@@ -49,7 +50,8 @@ func (r *Replica) resumeArchiving() error {
 	return nil
 }
 
-// archivingGoal is half way through the window. So refs are in the index well before they are forgotten.
+// archivingGoal is the height up to which an archive should index refs: half way from the last height whose refs the
+// ledger has forgotten to the final height. So refs are in the index well before the ledger forgets them.
 func (v *view) archivingGoal() uint64 { return (v.refs.Forgotten.Height + v.final.Height) / 2 }
 
 func (r *Replica) archivingDue() bool {
@@ -57,7 +59,7 @@ func (r *Replica) archivingDue() bool {
 	return r.store.ArchivedRefs() != nil && r.archived.height.Load() < view.archivingGoal() && r.archived.heldUpAt.Load() != view.final.Height
 }
 
-// archiveSomeRefs is a job of the Upkeep lane.
+// archiveSomeRefs adds the refs of the next few stored blocks to the archive's index. It is a job of the Upkeep lane.
 func (r *Replica) archiveSomeRefs() error {
 	view, progress := r.view.Load(), &r.archived
 	var entries []refindex.Entry
@@ -65,7 +67,7 @@ func (r *Replica) archiveSomeRefs() error {
 	for end := min(height+blocksPerStep, view.archivingGoal()); height < end && len(entries) < entriesPerStep; height++ {
 		outcomes, err := r.readOutcomes(height + 1)
 		if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrPruned) || errors.Is(err, store.ErrNotFound) {
-			progress.heldUpAt.Store(view.final.Height) // It is a gap, which is being repaired.
+			progress.heldUpAt.Store(view.final.Height) // The block is in a gap, which is being repaired.
 			break
 		} else if err != nil {
 			return err
@@ -79,7 +81,8 @@ func (r *Replica) archiveSomeRefs() error {
 	return nil
 }
 
-// appendLogged appends the entries of a block's leaves that come after a place.
+// appendLogged appends an index entry for each of a block's outcomes that belongs in the ref log. It skips the outcomes
+// up to and including the place after, which the index has already.
 func appendLogged(entries []refindex.Entry, outcomes *Outcomes, after Place) []refindex.Entry {
 	var in instruction.Instruction
 	for index := range outcomes.Len() {

@@ -15,23 +15,23 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
-// A checkpoint's state is a section with the commitment, then the ledger's
-// snapshot, and is the same on every validator. Its file puts a section with the
-// final block in front, which is not: the proof may have other signers.
+// A checkpoint's file has three parts: a section with the final block, a section with the commitment, and the ledger's
+// snapshot. The last two are the checkpoint's "state", whose bytes are the same on every validator. The first part may
+// differ, since the proof of the block's finality may have other signers.
 
-// A checkpoint is taken as its block is executed, which costs nothing: the ledger
-// only keeps the way back to it. It is hashed and saved later, in one pass.
+// A checkpoint is taken as its block is executed, which costs nothing: the ledger only keeps what it needs to undo
+// later changes. The checkpoint is hashed and saved later, in one pass.
 //
-// Its root falls due half an interval on. If it has not been saved by then, there
-// are two cases. A block that is already final comes with the root that a quorum
-// vouched for, so a replay need not hash the whole ledger at every interval. For any
-// other block, execution stops to hash it: waiting for finality would let a run of
-// unsealed heights stop the chain for good.
+// Its root must go into the results of the block half a checkpoint interval later. If the checkpoint has not been saved
+// by then, there are two cases. A block that is already final comes with the root that a quorum signed, so a replay
+// need not hash the whole ledger at every interval. For any other block, execution stops to hash the checkpoint. If
+// execution waited for the checkpoint to become final and be saved, a run of unsealed heights could stop the chain for
+// good.
 type checkpoint struct {
 	header     *chain.Header
 	height     uint64
 	commitment commitment
-	// final is set before the checkpoint falls due to be saved.
+	// final is the checkpoint's block with its proof. It is set before the checkpoint falls due to be saved.
 	final chain.FinalBlock
 
 	mutex    sync.Mutex
@@ -39,15 +39,16 @@ type checkpoint struct {
 	name     *checkpointName  // nil until it is known
 }
 
-// maxUnsavedIntervals bounds what is replayed after a crash in a long spell of
-// catching up. A shorter spell saves no checkpoint, so as to end sooner.
+// maxUnsavedIntervals is how many checkpoint intervals may be replayed before a checkpoint is saved. Skipping the
+// checkpoints in between makes catching up faster, and this limit bounds what must be replayed again after a crash.
 const maxUnsavedIntervals = 16
 
 func (e *execution) checkpointInterval() uint64 {
 	return uint64(e.succession.Epoch.Parameters.CheckpointInterval)
 }
 
-// followCheckpoints does what falls due at the height of the block just applied.
+// followCheckpoints does the work for checkpoints that belongs to the block just applied. At a multiple of the
+// checkpoint interval it takes a checkpoint, and half an interval later it puts that checkpoint's roots in the summary.
 func (r *Replica) followCheckpoints(e *execution, effects *ledger.Effects) error {
 	interval, c := e.checkpointInterval(), &e.commitment
 	switch age := e.block.Height % interval; {
@@ -65,7 +66,8 @@ func (r *Replica) followCheckpoints(e *execution, effects *ledger.Effects) error
 	return nil
 }
 
-// scheduleCheckpoint is told of each final block, and whether it was replayed.
+// scheduleCheckpoint is called for each block that becomes final, and decides whether the newest final checkpoint is
+// now due to be saved. replayed says that the block came from a peer's history or our own, and not from consensus.
 func (r *Replica) scheduleCheckpoint(e *execution, final chain.FinalBlock, replayed bool) {
 	if taken := e.commitment.takenAt(final.Height); taken != nil {
 		r.giveUpUnsaved()
@@ -83,10 +85,13 @@ func (r *Replica) scheduleCheckpoint(e *execution, final chain.FinalBlock, repla
 	}
 }
 
-// isTurnToSave reports whether this relay saves a checkpoint once so high a block is final.
+// isTurnToSave reports whether this relay should save a checkpoint, now that the given height is final.
 //
-// A block of transfers becomes final as its pair's voting ends, and the machine then has a second to spare. A closing block does so in
-// the middle of the next pair's. So relays take turns at the former: with an interval of 32 there are seven, and the root falls due a pair after the last.
+// A block of transfers and its closing block are voted on one straight after the other. The block of transfers becomes
+// final as that voting ends, and the machine then has a second to spare. The closing block becomes final in the middle
+// of the next such voting. So relays save only when a block of transfers becomes final, and each waits for its own
+// turn. With an interval of 32 there are seven turns, at 1, 3, ... 13 heights after the checkpoint, and the
+// checkpoint's root is needed at 16.
 func (r *Replica) isTurnToSave(c *checkpoint, final, interval uint64) bool {
 	turns := interval/4 - 1
 	return !chain.IsClosing(final) && final >= c.height+2*uint64(r.saveTurn*float64(turns))
@@ -99,8 +104,8 @@ func (r *Replica) giveUpUnsaved() {
 	}
 }
 
-// StartUpkeep starts the next job of upkeep, if any is due, and goes on
-// until none is. Call it on the loop after each change to the replica.
+// StartUpkeep starts the next background job that is due, and goes on until none is. A job saves a checkpoint, or
+// compacts or extends a ref index. Call it on the loop after each change to the replica.
 func (r *Replica) StartUpkeep(jobs job.Runner) {
 	if r.upkeeping {
 		return
@@ -122,12 +127,13 @@ func (r *Replica) StartUpkeep(jobs job.Runner) {
 	jobs.Start(upkeep)
 }
 
-// indexTurnsPerCheckpoint is how many jobs for the ref indexes may come between two checkpoints. On a machine that is slow
-// to save those, another is always due, and the indexes would otherwise never be compacted or extended. So many steps
-// of archiving take in 130,000 refs, where a checkpoint's interval brings about 100,000.
+// indexTurnsPerCheckpoint is how many jobs for the ref indexes may run between the saving of two checkpoints. On a
+// machine that is slow to save checkpoints, another is always due, so without these turns the indexes would never be
+// compacted or extended. 16 steps of archiving index about 130,000 refs, which keeps up with the 100,000 or so that one
+// checkpoint interval brings.
 const indexTurnsPerCheckpoint = 16
 
-// nextIndexWork returns nil if neither ref index needs any.
+// nextIndexWork returns the next piece of work for the ref index or the archive's index, or nil if neither needs any.
 func (r *Replica) nextIndexWork() func() error {
 	switch archived := r.store.ArchivedRefs(); {
 	case r.store.Refs().CompactionDue():
@@ -140,10 +146,11 @@ func (r *Replica) nextIndexWork() func() error {
 	return nil
 }
 
-// What upkeep costs with three million positions.
+// How long it takes to save a checkpoint of three million positions, and to do one job for a ref index.
 const checkpointCost, compactionCost = 250 * time.Millisecond, 4 * time.Millisecond
 
-// findName takes the roots from the summary of a final block, if there is one.
+// findName returns the checkpoint's height and roots. If saving the checkpoint has not worked the roots out yet, it
+// takes them from final, the summary of a block that is being replayed. If final is nil, it hashes the checkpoint now.
 func (c *checkpoint) findName(final *Summary) (checkpointName, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -157,7 +164,8 @@ func (c *checkpoint) findName(final *Summary) (checkpointName, error) {
 	return *c.name, nil
 }
 
-// saveCheckpoint also forgets the refs that none of the store's checkpoints needs.
+// saveCheckpoint writes a checkpoint to the store, and then drops the old entries of the ref log that none of the
+// store's checkpoints needs.
 func (r *Replica) saveCheckpoint(c *checkpoint) error {
 	if err := c.save(r.store); err != nil {
 		return err
@@ -165,8 +173,9 @@ func (r *Replica) saveCheckpoint(c *checkpoint) error {
 	return r.store.Refs().Forget(min(r.firstRefKept(), c.commitment.refs.first))
 }
 
-// firstRefKept returns where the ref log begins for the oldest checkpoint, which may be from before this start.
-// If that one can't be read it returns 0, so nothing is forgotten until the store has replaced it.
+// firstRefKept returns the number of the first ref log entry that the oldest stored checkpoint needs. It reads that
+// from the file, since the checkpoint may be from before the last restart. If the file can't be read it returns 0, so
+// no entry is dropped until the store has replaced that checkpoint.
 func (r *Replica) firstRefKept() uint64 {
 	kept := r.store.Checkpoints()
 	if len(kept) == 0 {
@@ -184,7 +193,8 @@ func (r *Replica) firstRefKept() uint64 {
 	return oldest.refs.first
 }
 
-// save holds the mutex only while it hashes, so that a block which needs the root never waits for a sync.
+// save writes the checkpoint's file. It holds the mutex while it writes and hashes the state, but not while the file is
+// synced, so that a block which needs the root never waits for a sync.
 func (c *checkpoint) save(into *store.Store) error {
 	defer c.release()
 	return writeCheckpoint(into, checkpointHeader{final: c.final}, func(out io.Writer) error {
@@ -203,7 +213,8 @@ func (c *checkpoint) release() {
 	}
 }
 
-// writeState also works out the roots. The mutex is held.
+// writeState writes the commitment and the ledger's snapshot to out. From what it writes it works out the checkpoint's
+// roots, and fails if they differ from those that a final block gave. The caller holds the mutex.
 func (c *checkpoint) writeState(out io.Writer) error {
 	if c.snapshot == nil {
 		return errors.New("saving it has failed")

@@ -12,21 +12,24 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/refindex"
 )
 
-// Results.State must let a returning node check the whole ledger, yet hashing
-// the whole ledger for every block would cost more than executing it. So it has
-// two parts. A running hash covers what each block did, and shows divergence at
-// once. And it vouches for the root of a checkpoint, which is taken every
-// CheckpointInterval heights and enters half an interval later, leaving time to
-// hash and write it in the background. It also covers the block's own record: see record_parts.go.
+// Results.State must let a returning node check the whole ledger, yet hashing the whole ledger for every block would
+// cost more than executing the block. So Results.State is the hash of a Summary, which has three parts.
+//
+// The first is a running hash of what each block did, which shows at once if two ledgers diverge. The second is the
+// root of a recent checkpoint. A checkpoint is taken every CheckpointInterval heights, and its root enters the summary
+// half an interval later, which leaves time to hash and write it in the background. The summary is then said to vouch
+// for that checkpoint. The third is a hash of the block's outcomes as the store keeps them: see record_parts.go.
 
 const (
 	// pieceSize is the size of the parts that a checkpoint is fetched and checked in.
 	pieceSize = 1 << 20
-	// refsPerPiece makes a piece of the ref log no larger.
+	// refsPerPiece is how many entries of the ref log fit in pieceSize bytes.
 	refsPerPiece = pieceSize / refindex.EntrySize
-	// piecesOfRefsKept keeps a quiet network, whose refs span many checkpoints, from cutting its log into many tiny pieces.
+	// piecesOfRefsKept sets the smallest piece of the ref log that a checkpoint cuts off: 1/64 of the parameter
+	// RefsKept. Without it a quiet network, whose remembered refs span many checkpoints, would cut its log into many
+	// tiny pieces.
 	piecesOfRefsKept = 64
-	// maxPieces is a petabyte of them.
+	// maxPieces bounds a list of pieces that is being decoded. So many pieces would be a petabyte.
 	maxPieces = 1 << 30
 )
 
@@ -46,7 +49,7 @@ type commitment struct {
 	next *checkpoint
 }
 
-// checkpointName is zero for no checkpoint.
+// checkpointName identifies a checkpoint by its height and roots. It is zero for no checkpoint.
 type checkpointName struct {
 	height uint64
 	root   chain.Hash
@@ -54,20 +57,23 @@ type checkpointName struct {
 	holdings chain.Hash
 }
 
-// extend moves on by one block. The seed stands for the last running hash, which it covers.
+// extend advances the running hash and the ref log by one block. The previous running hash is not hashed in directly,
+// because the seed is made from it.
 func (c *commitment) extend(seed saltSeed, outcomes, positions chain.Hash, refs []refindex.Entry) {
 	c.running = sha256.Sum256(slices.Concat([]byte("tidewater/running"), seed[:], outcomes[:], positions[:]))
 	c.refs.extend(refs)
 }
 
-// cover has the running hash cover more, if there is any.
+// cover mixes more bytes into the running hash. It does nothing if there are none.
 func (c *commitment) cover(more []byte) {
 	if len(more) > 0 {
 		c.running = sha256.Sum256(slices.Concat(more, c.running[:]))
 	}
 }
 
-// state is in two steps, so that a member's statement can show the holdings' root without the running hash, which is secret.
+// state returns the block's Results.State. It hashes in two steps, first the whole summary and then that hash with the
+// root of the holdings. So the proof of a member's account statement can show the root of the holdings without
+// revealing the running hash, which is secret.
 func (s Summary) state() chain.Hash { return portfolio.State(s.rest(), s.vouched.holdings) }
 
 func (s Summary) rest() chain.Hash { return sha256.Sum256(s.Append([]byte("tidewater/summary"))) }
@@ -115,8 +121,8 @@ func readCommitment(r *wire.Reader) (c commitment) {
 	return c
 }
 
-// refLog hashes the ref log in pieces as it grows, so that no checkpoint has to
-// read it again. Copies share their memory: only the newest may be extended.
+// refLog hashes the ref log in pieces as it grows, so that no checkpoint has to read the log again. Copies of a refLog
+// share their memory, so only the newest copy may be extended.
 type refLog struct {
 	first  uint64 // the number of entries that are forgotten, and so in no piece
 	pieces []refPiece
@@ -148,14 +154,14 @@ func (l *refLog) extend(entries []refindex.Entry) {
 	}
 }
 
-// closePiece makes a piece of the open entries, if there are enough.
+// closePiece makes a new piece of the entries after the last piece, unless they are fewer than least.
 func (l *refLog) closePiece(least int) {
 	if l.openCount() >= max(least, 1) {
 		l.pieces, l.open = append(l.pieces, refPiece{l.end(), sha256.Sum256(l.open)}), nil
 	}
 }
 
-// forget drops the pieces that lie wholly below a number.
+// forget drops the pieces whose entries are all numbered below before.
 func (l *refLog) forget(before uint64) {
 	for len(l.pieces) > 0 && l.pieces[0].end <= before {
 		l.first, l.pieces = l.pieces[0].end, l.pieces[1:]
@@ -169,8 +175,9 @@ func appendEntries(out []byte, entries []refindex.Entry) []byte {
 	return out
 }
 
-// checkpointRoot commits to the pieces of a checkpoint's state, which opens with the hashes of its ref log.
-// The log's length is repeated here, since it tells a relay how much it has missed before it fetches anything.
+// checkpointRoot hashes the list of the pieces of a checkpoint's state, and the length of its ref log. That covers the
+// ref log's contents too, since the state opens with the hashes of the log's pieces. The length is in the state as
+// well. It is repeated here so that a relay can tell how much it has missed before it fetches any piece.
 func checkpointRoot(statePieces []chain.Hash, refs uint64) chain.Hash {
 	return sha256.Sum256(binary.BigEndian.AppendUint64(chain.AppendHashes([]byte("tidewater/checkpoint"), statePieces), refs))
 }

@@ -20,9 +20,9 @@ import (
 // pieces can come from a different peer, and be checked alone.
 type Manifest struct {
 	Height uint64
-	// Pieces is the SHA-256 of each piece of the state. Complete adds those of the ref log.
+	// Pieces is the SHA-256 of each piece of the state. Complete appends the hashes of the ref log's pieces.
 	Pieces []chain.Hash
-	// Refs is the length of the ref log, with what is forgotten.
+	// Refs is the length of the ref log, counting the entries that have been forgotten.
 	Refs uint64
 
 	final       chain.FinalBlock
@@ -101,8 +101,9 @@ func (r *Replica) Offer() ([]byte, bool) {
 // Offered returns the height of the checkpoint that Offer would describe, or 0.
 func (r *Replica) Offered() uint64 { return r.newestWitness().summary.vouched.height }
 
-// newestWitness is zero if no checkpoint on the disk has one. It needn't be the newest final block: on a
-// machine that is slow to save, each checkpoint reaches the disk only after the chain has vouched for the next.
+// newestWitness returns the newest remembered final block that vouches for a checkpoint on our disk, or the zero value
+// if there is none. It needn't be the newest final block: on a machine that is slow to save, each checkpoint reaches
+// the disk only after the chain has vouched for the next checkpoint.
 func (r *Replica) newestWitness() witness {
 	held := r.store.Checkpoints()
 	for _, w := range slices.Backward(r.view.Load().witnesses) {
@@ -159,8 +160,8 @@ func (r *Replica) StatePiece(height uint64, index int) ([]byte, error) {
 	return piece, r.discardIfCorrupt(height, err)
 }
 
-// RefPiece returns some entries of the ref log. They are the same everywhere, so any validator
-// that has passed a checkpoint's height has its pieces, whether or not it saved that one.
+// RefPiece returns count entries of the ref log, from the number first. The log is the same everywhere, so a validator
+// that has passed a checkpoint's height can serve the log's pieces, whether or not it saved that checkpoint.
 func (r *Replica) RefPiece(first uint64, count int) ([]byte, error) {
 	if count > refsPerPiece {
 		return nil, fmt.Errorf("%d entries of the ref log: %w", count, store.ErrNotFound)
@@ -183,8 +184,8 @@ func (r *Replica) readStatePiece(height uint64, offset int64) ([]byte, error) {
 	return piece, err
 }
 
-// Lacks returns the indexes of the pieces that Import will ask for: all but
-// those of the ref log that this validator has made itself.
+// Lacks returns the indexes of the pieces that Import will ask for: every piece of the state, and the pieces of the ref
+// log that reach beyond the end of this validator's own log.
 func (r *Replica) Lacks(m *Manifest) (indexes []int) {
 	held := r.view.Load().refs.Newest.Refs
 	for i := range m.Pieces {
@@ -195,9 +196,9 @@ func (r *Replica) Lacks(m *Manifest) (indexes []int) {
 	return indexes
 }
 
-// Import jumps to a checkpoint above the final height, skipping the blocks
-// before it. The manifest must be complete. It may ask for a piece more than
-// once. If a piece is wrong or can't be had, the replica stays as it was.
+// Import jumps to a checkpoint above the final height, skipping the blocks before it. Complete must have been called on
+// the manifest. Import may ask for a piece more than once. If a piece is wrong or can't be had, the replica stays as it
+// was.
 func (r *Replica) Import(m *Manifest, piece func(index int) ([]byte, error)) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -218,7 +219,8 @@ func (r *Replica) Import(m *Manifest, piece func(index int) ([]byte, error)) err
 	if err := log.checkPieces(held, refPiece); err != nil {
 		return err
 	}
-	// After a long absence the new refs replace the old, without which our own checkpoints are useless. So this one is saved first.
+	// After a long absence the imported refs replace our old ones, and our own checkpoints are useless without those.
+	// So the imported checkpoint is saved first, and a crash in between still leaves us something to start from.
 	if err := r.saveImported(source); err != nil {
 		return err
 	}
@@ -229,7 +231,7 @@ func (r *Replica) Import(m *Manifest, piece func(index int) ([]byte, error)) err
 	return r.fail(r.adopt(start))
 }
 
-// checkPieces makes sure that the pieces from an entry on can be had.
+// checkPieces makes sure that every piece with entries numbered from or higher can be fetched, and has the right hash.
 func (l *refLog) checkPieces(from uint64, fetch func(chain.Hash) ([]byte, error)) error {
 	return l.eachPiece(from, fetch, func([]byte) error { return nil })
 }
@@ -255,7 +257,8 @@ func (l *refLog) eachPiece(from uint64, fetch func(chain.Hash) ([]byte, error), 
 	return visit(l.open[(max(from, start)-start)*refindex.EntrySize:])
 }
 
-// importRefs adds the entries from a number on: every validator's log is the same.
+// importRefs writes the imported log's entries, from the number from on, to our ref index. Earlier entries need no
+// import, since every validator's log is the same.
 func (r *Replica) importRefs(log *refLog, from uint64, fetch func(chain.Hash) ([]byte, error)) error {
 	index := r.store.Refs()
 	index.Seek(from)
@@ -279,7 +282,8 @@ func (r *Replica) saveImported(source pieceSource) error {
 	})
 }
 
-// pieceSource checks each piece again, since it may have been staged on disk.
+// pieceSource fetches a manifest's pieces and checks their hashes. They were checked on arrival, but may have waited on
+// disk since.
 type pieceSource struct {
 	*Manifest
 	fetch func(index int) ([]byte, error)

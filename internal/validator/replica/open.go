@@ -30,13 +30,13 @@ type base struct {
 type Config struct {
 	Store   *store.Store
 	Network *chain.Network
-	// Opening is the opening positions. Only Open reads it. Without them a replica is blank
-	// until it has imported a checkpoint.
+	// Opening is the opening positions. Only Open reads it. If it is nil, the replica has no ledger to start from until
+	// it has imported a checkpoint: see IsBlank.
 	Opening *io.SectionReader
 	Seed    [32]byte
-	// Versions are Released, if none are given.
+	// Versions are the protocol versions that the replica supports. Nil means those of Released.
 	Versions Versions
-	// Limits, if not zero, replace the ledger's, which no test could reach.
+	// Limits, if not zero, replace the ledger's standard limits, which are too large for any test to reach.
 	Limits ledger.Limits
 	// Mistakes are nil in a sound build.
 	Mistakes Mistakes
@@ -131,7 +131,7 @@ func (r *Replica) newestBase(opening *io.SectionReader) (*base, error) {
 				return start, err
 			}
 		}
-		// One that needs more of the ref log than is left stays, for when that has been rebuilt.
+		// This checkpoint needs entries of the ref log that are lost. Its file is kept, since the log may be rebuilt.
 	}
 	return r.loadOpening(opening)
 }
@@ -139,7 +139,8 @@ func (r *Replica) newestBase(opening *io.SectionReader) (*base, error) {
 // IsBlank reports whether the replica has had no state to start from. It can't execute any block.
 func (r *Replica) IsBlank() bool { return r.withoutOpening && r.Final().Height == 0 }
 
-// hasRefsOf finishes an import that was cut short, if the pieces are still staged.
+// hasRefsOf reports whether the ref index holds all the entries that a checkpoint needs. If a crash cut the
+// checkpoint's import short and the fetched pieces are still on disk, it first finishes importing the entries.
 func (r *Replica) hasRefsOf(start *base) (bool, error) {
 	log, index := &start.commitment.refs, r.store.Refs()
 	if start.imported && !index.Holds(log.first, log.end()) && log.checkPieces(0, r.store.StagedPiece) == nil {
@@ -171,8 +172,8 @@ func (r *Replica) loadCheckpoint(height uint64) (*base, error) {
 		return nil, err
 	}
 	defer file.Close()
-	// The checksums can't tell a data directory of another chain.
-	// If handovers have been lost, the state's own word for its chain has to do.
+	// The file's checksums don't show whether it is from another chain's data directory, so we verify its block. That
+	// can't be done if handovers have been lost, and then we rely on the chain id in the checkpoint's state.
 	if err := file.final.Verify(r.network); err != nil && !errors.Is(err, chain.ErrUnknownElectorate) {
 		return nil, fmt.Errorf("checkpoint %d is not of this chain: %w", height, err)
 	}
@@ -207,9 +208,10 @@ func (r *Replica) readState(final chain.FinalBlock, state io.Reader, size int64)
 	return &base{final, final.Finality.Results(), restored, c, false}, nil
 }
 
-// levelStore moves the store up to a base that is ahead of it. An import means to
-// skip the blocks before it, even if a crash came in between. But a checkpoint
-// of our own shows that we had those blocks, and have lost only some of them.
+// levelStore raises the store's height to that of a checkpoint, if the checkpoint is ahead. An imported checkpoint is
+// meant to skip the blocks before it, so the store skips them, even if a crash came between the import and now. A
+// checkpoint that we made ourselves shows that we once had those blocks, so the store marks them as a gap to be
+// repaired.
 func (r *Replica) levelStore(start *base) error {
 	switch height := start.final.Height; {
 	case r.store.Height() >= height:

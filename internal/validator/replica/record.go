@@ -15,19 +15,20 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
-// A record is a block's outcomes as the store keeps them: its summary, the number of
-// instructions in each batch, the number of leaves, the seed of their salts if there
-// are any, then each group's root and leaves. So one receipt takes only its own group
-// and that group's batches.
+// A record is a block's outcomes as the store keeps them. It has, in order: the block's Summary, the number of
+// instructions in each batch, the number of leaves, the seed of the salts if there are any leaves, and then the root
+// and the leaves of each group of 64. So to make one receipt we read only its own group, and the batches that the group
+// refers to.
 //
-// Most leaves take two bytes, since the store has the batches: the outcome, and
-// how far on in the block the instruction is. For an instruction from an earlier
-// block that is 0, and its body follows. A leaf with progress starts with that,
-// after a byte that no outcome has.
+// The store has the batches, so most leaves take only two bytes: the outcome, and how far the leaf's instruction is in
+// the block beyond that of the leaf before. For an instruction from an earlier block that distance is 0, and the
+// instruction's body follows. A leaf that has a Progress starts with the byte withProgress, which is no outcome's code,
+// and then the Progress.
 
 const withProgress = 0
 
-// encodeRecord returns all that follows the summary. A block's results cover these bytes, so to change them takes a new protocol version.
+// encodeRecord returns a block's record, without the summary that goes in front. A block's results cover these bytes,
+// so to change them takes a new protocol version.
 func encodeRecord(o *Outcomes, batches []*mempool.Batch) []byte {
 	out := make([]byte, 0, 256+3*len(batches)+o.roomInRecord())
 	for _, b := range batches {
@@ -46,7 +47,7 @@ func encodeRecord(o *Outcomes, batches []*mempool.Batch) []byte {
 	return out
 }
 
-// roomInRecord is a little more than the groups usually take.
+// roomInRecord estimates, a little generously, how many bytes the block's leaves take in its record.
 func (o *Outcomes) roomInRecord() (size int) {
 	const usualProgressSize = 16
 	for index := range o.count {
@@ -118,7 +119,7 @@ func (d *recordReader) corrupt() error {
 	return fmt.Errorf("the outcomes of height %d: %w", d.Final.Height, store.ErrCorrupt)
 }
 
-// include reads the group of a leaf.
+// include reads and checks the group that a leaf is in, unless that group has been read already.
 func (d *recordReader) include(leaf int) error {
 	if leaf < 0 || leaf >= d.count {
 		return fmt.Errorf("leaf %d of height %d: %w", leaf, d.Final.Height, store.ErrNotFound)

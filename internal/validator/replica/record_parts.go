@@ -12,13 +12,15 @@ import (
 )
 
 // A node that fills a gap can't execute the block, since its ledger has moved on. So it takes the record from a peer,
-// who may lie. The root of the outcomes is not enough to check a record by. It doesn't fix the number of leaves, because an inner
-// node can pose as the root of a group. Nor does it say whether a leaf's instruction came in this block, which decides whether
-// an archive indexes the ref. So a block's summary covers every byte of its record, and only one record passes.
+// who may lie. The root of the outcomes is not enough to check a record by. The root doesn't fix the number of leaves,
+// because an inner node of the tree can pose as the root of a group. Nor does the root say whether a leaf's instruction
+// came in this block, which decides whether an archive indexes the ref. So a block's summary has a hash of every byte
+// of the block's record, and no other record passes the check.
 //
-// A record holds the body of each earlier instruction that has a leaf in its block, so one with many open trades can be too large
-// for a message. It is therefore hashed, and travels, in parts of pieceSize bytes. A part comes with the summary and the hashes
-// of all the parts. So it can be checked alone, and a peer that sends a bad one is known.
+// A record holds the body of each earlier instruction that has a leaf in its block, so the record of a block that moves
+// many open trades can be too large for a message. A record is therefore hashed, and travels, in parts of pieceSize
+// bytes. A part comes with the summary and the hashes of all the parts. So each part can be checked alone, and we know
+// which peer sent a bad part.
 
 // hashParts returns the hash of each part of a record, which is given without its summary.
 func hashParts(contents []byte) []chain.Hash {

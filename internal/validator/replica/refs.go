@@ -22,16 +22,18 @@ type Place struct {
 func placeOf(ref ledger.Ref) Place { return Place{Height: ref.Height, Index: int(ref.Leaf)} }
 
 // FindEver returns the latest final leaf of the instruction that has used a ref, if the ledger remembers it or this is
-// an archive. It covers every block up to what Final returned before the call. It never returns
-// an expired copy's leaf, which the caller could mistake for the end of a later copy.
+// an archive. It covers every block up to what Final returned before the call. It never returns the outcome Expired.
+// That outcome belongs to one late copy of an instruction, and a copy with a later expiry may still settle.
 func (r *Replica) FindEver(member uint64, ref string) (Place, bool, error) {
 	return r.finder(true).latest(member, ledger.FirstKey(member, ref))
 }
 
-// A Span is the part of the chain that a search for a ref covers, as two edges. Since is 0 if it starts at the genesis.
+// A Span is the stretch of the chain that a search for a ref has covered. Both ends are times: the Edge of a
+// ledger.Mark. Since is 0 if the search went back to the genesis.
 type Span struct{ Since, Until int64 }
 
-// Search is FindEver that can leave forgotten refs out, and also says how much it shows if the ref is not found.
+// Search is like FindEver, but looks among forgotten refs only if forgottenToo is set. It also returns the span that it
+// searched, which tells the caller how much "not found" means.
 func (r *Replica) Search(member uint64, ref string, forgottenToo bool) (Place, bool, Span, error) {
 	f := r.finder(forgottenToo)
 	searched := Span{f.refs.Forgotten.Edge, f.refs.Newest.Edge}
@@ -42,8 +44,8 @@ func (r *Replica) Search(member uint64, ref string, forgottenToo bool) (Place, b
 	return place, found, searched, err
 }
 
-// FindTerms returns the latest final leaf that answers an instruction: its own, or that of
-// the one it is a retry of. If it is too old, only an archive is sure to find that.
+// FindTerms returns the latest final leaf that answers an instruction: its own, or that of the original if the
+// instruction is a retry. If the instruction is too old, only an archive is sure to find the leaf.
 func (r *Replica) FindTerms(in *instruction.Instruction) (Place, bool, error) {
 	return r.finderFor(in).answer(in)
 }
@@ -69,7 +71,8 @@ func (r *Replica) finder(forgottenToo bool) finder {
 	return f
 }
 
-// finderFor spares the archive's index the search for every new instruction.
+// finderFor returns a finder for an instruction's ref. The archive's index is searched only if the instruction is too
+// old, which saves that search for every new instruction.
 func (r *Replica) finderFor(in *instruction.Instruction) finder {
 	f := r.finder(false)
 	if f.refs.TooOld(in.Stamp) {
@@ -81,7 +84,8 @@ func (r *Replica) finderFor(in *instruction.Instruction) finder {
 func (f finder) answer(in *instruction.Instruction) (Place, bool, error) {
 	key, expired := ledger.FirstKey(in.Sender(), in.Ref), in.Expiry < int64(f.final.Time)
 	uses, err := f.uses(in.Sender(), key)
-	if len(uses) == 0 && !expired { // Nearly every instruction is new, and is spared the rest.
+	// Nearly every instruction is new, and this saves hashing its terms and looking for refusals.
+	if len(uses) == 0 && !expired {
 		return Place{}, false, err
 	}
 	terms := ledger.Terms(in)
@@ -130,7 +134,7 @@ func (p Place) compare(other Place) int {
 	return cmp.Or(cmp.Compare(p.Height, other.Height), cmp.Compare(p.Index, other.Index))
 }
 
-// logged appends the entries under a key.
+// logged appends to refs the entries under a key, from the ref log and, if it is to be searched, the archive's index.
 func (f finder) logged(refs []ledger.Ref, key ledger.RefKey) ([]ledger.Ref, error) {
 	entries, err := f.log.Lookup(key, f.refs.Forgotten.Refs, f.refs.Newest.Refs)
 	if err == nil && f.archived != nil {
@@ -142,7 +146,7 @@ func (f finder) logged(refs []ledger.Ref, key ledger.RefKey) ([]ledger.Ref, erro
 		return nil, fmt.Errorf("looking up a ref: %w", err)
 	}
 	for _, entry := range entries {
-		if entry.Height <= f.final.Height { // An archive's index outlives a ledger that is being rebuilt.
+		if entry.Height <= f.final.Height { // The archive's index can be ahead of a ledger that is being rebuilt.
 			refs = append(refs, refOf(entry, 0))
 		}
 	}
@@ -156,7 +160,8 @@ func (r *Replica) Executed(member uint64, ref string) (chain.Header, bool) {
 	defer r.mutex.Unlock()
 	pending, found := r.ledger.PendingRef(ledger.FirstKey(member, ref))
 	final := r.applied[0].block.Height
-	if !found || pending.Height <= final { // An old leaf is logged again when its ref is tried with other terms.
+	// A pending entry can name a final leaf: that is logged again when its ref is tried with other terms.
+	if !found || pending.Height <= final {
 		return chain.Header{}, false
 	}
 	return r.applied[pending.Height-final].block.Header, true

@@ -63,34 +63,35 @@ type Replica struct {
 	applied []*execution
 	// unsaved is the newest final checkpoint, until it is due to be saved.
 	unsaved *checkpoint
-	// scheduled is the height of the last checkpoint that was loaded or fell due.
+	// scheduled is the height of the last checkpoint that was loaded, or that fell due to be saved.
 	scheduled uint64
-	// saveTurn, from 0 to 1, says how long after its own height a checkpoint falls due. Each validator
-	// draws its own, so that few are busy with it at any moment.
+	// saveTurn is a random number from 0 to 1, which sets how many heights this validator waits before it saves a
+	// checkpoint. Each validator draws its own, so that few are busy saving at any moment.
 	saveTurn float64
 
-	// due waits for its job. Whoever takes it from here must release it.
+	// due is the checkpoint that waits for a job to save it. Whoever takes a checkpoint from here must release it.
 	due atomic.Pointer[checkpoint]
-	// upkeeping belongs to the loop.
+	// upkeeping says that a job of upkeep is running. Only the node's loop may use it.
 	upkeeping bool
-	// indexTurns is how many more jobs for the ref indexes may go ahead of a checkpoint.
+	// indexTurns is how many more jobs for the ref indexes may run before a checkpoint that is due is saved.
 	indexTurns int
 }
 
-// execution is a block and what came of it. All but the results are dropped
-// when the ledger leaves its fork, and made again if it returns.
+// execution is a block and what came of executing it. When the ledger moves to another fork, the outcomes, record, refs
+// and commitment are dropped, and they are made again if the ledger comes back. The results are kept.
 type execution struct {
 	block   *chain.Block
 	hash    chain.Hash
 	batches []*mempool.Batch
 	results chain.Results
-	// summary is known beforehand only for a block that is replayed.
+	// summary is the Summary that came with a final block which is being replayed. It gives us the checkpoint's root
+	// without hashing the ledger. It is nil for a block that consensus has us execute.
 	summary *Summary
-	// succession is the ledger's after the block.
+	// succession is the ledger's epoch after the block, with any change to that epoch.
 	succession *ledger.Succession
 
 	outcomes   *Outcomes
-	record     []byte // but for its summary
+	record     []byte // without its summary
 	refs       []refindex.Entry
 	commitment commitment
 }
@@ -144,7 +145,7 @@ func (r *Replica) ChangeAfter(block chain.Hash) *epoch.Change {
 // IsLongCycleDue reports whether the closing block of the block that was executed last may take a while.
 func (r *Replica) IsLongCycleDue() bool { return r.view.Load().ledger.IsLongCycleDue() }
 
-// reach puts the ledger on a fork that includes e.
+// reach executes and undoes blocks as needed, until e's block is among those applied to the ledger.
 func (r *Replica) reach(e *execution) error {
 	depth := int(e.block.Height - r.applied[0].block.Height)
 	if depth < len(r.applied) && r.applied[depth] == e {
@@ -157,7 +158,7 @@ func (r *Replica) reach(e *execution) error {
 	return r.apply(e)
 }
 
-// undoTo leaves that many applied blocks, the final one included.
+// undoTo undoes the newest blocks until applied has the given length, which counts the final block.
 func (r *Replica) undoTo(length int) {
 	for len(r.applied) > length {
 		top := r.applied[len(r.applied)-1]
@@ -221,7 +222,8 @@ type PastBlock struct {
 	Summary  Summary
 }
 
-// Replay executes and finalizes blocks, as Finalize takes them. Their summaries must describe them.
+// Replay executes past blocks and makes them final. As for Finalize, they must be in order, with verified proofs. The
+// caller must have checked each block's summary with Summary.Describes.
 func (r *Replica) Replay(blocks ...PastBlock) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -234,7 +236,7 @@ type provenance int
 const (
 	live    provenance = iota // consensus
 	fetched                   // a peer's history
-	stored                    // this validator's own
+	stored                    // this validator's own store
 )
 
 func (r *Replica) replay(blocks []PastBlock, from provenance) error {
@@ -323,8 +325,8 @@ func (r *Replica) dropDeadForks() {
 	}
 }
 
-// fail makes an error final, since the ledger and the store may now differ.
-// It passes nil through.
+// fail remembers the first error, after which the replica refuses every change, since the ledger and the store may now
+// differ. It returns the error that it is given, which may be nil.
 func (r *Replica) fail(err error) error {
 	if r.failure == nil {
 		r.failure = err
@@ -342,7 +344,7 @@ func decodeBatches(encoded [][]byte) (batches []*mempool.Batch, err error) {
 	return batches, nil
 }
 
-// dataOf keeps desks' signatures where the batches came with them.
+// dataOf returns the batches' bytes for the store: with desks' signatures if we have them, and otherwise without.
 func dataOf(batches []*mempool.Batch) [][]byte {
 	encoded := make([][]byte, len(batches))
 	for i, b := range batches {

@@ -8,16 +8,14 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
-// Headers are public, and every receipt shows the hashes of its neighbours in the
-// tree. A trade has so few likely values that its plain hash would give it away, so
-// each leaf is hashed with a salt that a stranger can't guess.
+// Headers are public, and every receipt shows the hashes of its neighbours in the tree. A trade has so few likely
+// values that its plain hash would give it away, so each leaf is hashed with a salt that a stranger can't guess.
 //
-// All relays must choose the same salts, and desks shouldn't have to do anything
-// for them. So the secret comes from what every desk sends anyway and no receipt
-// shows: its signature. A batch's digest covers its signatures, the block's seed
-// covers its batches' digests and the running hash, and the next running hash covers
-// the seed. Only a relay or an observer sees any of the three. To work out a seed, a stranger
-// would need every signature since genesis.
+// All relays must choose the same salts, and desks shouldn't have to do anything for them. So the secret comes from
+// what every desk sends anyway and no receipt shows: its signature. A batch's digest covers its signatures, the block's
+// seed covers its batches' digests and the running hash, and the next running hash covers the seed. Only a relay or an
+// observer sees the digests, the seed or the running hash. To work out a seed, a stranger would need every signature
+// since genesis.
 
 // A saltSeed is the secret from which the salts of one block's leaves are made.
 type saltSeed chain.Hash
@@ -27,7 +25,8 @@ func (c *commitment) saltSeed(batches []chain.Hash) saltSeed {
 	return sha256.Sum256(chain.AppendHashes(append([]byte("tidewater/salt"), c.running[:]...), batches))
 }
 
-// salt tells nothing about the seed, and so nothing about any other leaf's salt.
+// salt returns the salt of the leaf with an index. It is a hash, so it tells nothing about the seed, and so nothing
+// about any other leaf's salt.
 func (s *saltSeed) salt(leaf int) instruction.Salt {
 	var input [len(s) + 4]byte
 	hash := sha256.Sum256(binary.BigEndian.AppendUint32(append(input[:0], s[:]...), uint32(leaf)))

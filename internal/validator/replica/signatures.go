@@ -13,8 +13,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
-// ErrUnsigned means that this validator fetched a block once it was final, without desks'
-// signatures. An archive goes on to fetch those too.
+// ErrUnsigned means that this validator lacks desks' signatures for a block, because it fetched the block after it was
+// final, and so without them. An archive fetches the signatures later.
 var ErrUnsigned = errors.New("this validator doesn't have the block's signatures")
 
 // SignedBatches returns a final block's batches with desks' signatures.
@@ -30,7 +30,8 @@ func (r *Replica) SignedBatches(height uint64) ([][]byte, error) {
 	return batches, err
 }
 
-// SomeSignedBatches is SignedBatches from an index on. It returns at least one, and stops once they add up to enough bytes.
+// SomeSignedBatches is like SignedBatches, but starts at the batch with the index first. It returns at least one batch,
+// and stops once the batches add up to enough bytes.
 func (r *Replica) SomeSignedBatches(height uint64, first, enough int) ([][]byte, error) {
 	some, err := r.store.SomeBatches(height, first, enough)
 	if err != nil || !slices.ContainsFunc(some, isUnsigned) {
@@ -49,7 +50,7 @@ func (r *Replica) SomeSignedBatches(height uint64, first, enough int) ([][]byte,
 
 // Signatures returns the signatures, and their paths, of a final instruction that used its ref.
 func (r *Replica) Signatures(in *instruction.Instruction) ([]byte, error) {
-	// One that was open came in the block of its first outcome.
+	// An instruction that stayed open has several outcomes. Its signatures are in the block of the first.
 	terms := ledger.Terms(in)
 	uses, err := r.finder(true).uses(in.Sender(), ledger.FirstKey(in.Sender(), in.Ref))
 	uses = slices.DeleteFunc(uses, func(use ledger.Ref) bool { return use.Terms != terms })
@@ -81,7 +82,8 @@ func (r *Replica) FindKey(member, version uint64) (Place, bool, error) {
 	if !brought {
 		return Place{}, false, nil
 	}
-	outcomes, err := r.Outcomes(height) // Its ref may be forgotten long before its block is pruned.
+	// We search the block, since the ref may be forgotten long before the block is pruned.
+	outcomes, err := r.Outcomes(height)
 	var in instruction.Instruction
 	for index := 0; err == nil && index < outcomes.Len(); index++ {
 		leaf := outcomes.leaf(index)

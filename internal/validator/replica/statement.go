@@ -44,7 +44,7 @@ type StatementPage struct {
 // A Witness is a final block whose state hash covers the holdings at a checkpoint.
 type Witness struct {
 	Finality *chain.Finality
-	// Rest is the state hash's other part.
+	// Rest is the hash that gives the block's state hash when it is hashed with the root of the holdings.
 	Rest chain.Hash
 	// Checkpoint is the height of those holdings, or 0 if no block covers any yet.
 	Checkpoint uint64

@@ -11,7 +11,7 @@ import (
 
 // Rules are what one version of the protocol does its own way.
 type Rules struct {
-	// AlsoCovers, if not nil, returns more of a block for the running hash of the state to cover.
+	// AlsoCovers, if not nil, returns further bytes of a block that this version mixes into the running hash.
 	AlsoCovers func(*chain.Header) []byte
 }
 
@@ -19,19 +19,19 @@ type Rules struct {
 // version of its epoch, so a build must keep the rules of every version whose blocks it may replay.
 type Versions map[uint32]Rules
 
-// Released returns those that this source supports.
+// Released returns the protocol versions that this source code supports.
 func Released() Versions { return Versions{1: {}} }
 
-// Supports reports whether a version is among them.
+// Supports reports whether a version is in the set.
 func (v Versions) Supports(version uint32) bool {
 	_, found := v[version]
 	return found
 }
 
-// List returns them in order.
+// List returns the version numbers in order.
 func (v Versions) List() []uint32 { return slices.Sorted(maps.Keys(v)) }
 
-// Check returns an UnsupportedError unless a version is among them.
+// Check returns an UnsupportedError unless a version is in the set.
 func (v Versions) Check(version uint32) error {
 	if v.Supports(version) {
 		return nil
@@ -41,9 +41,9 @@ func (v Versions) Check(version uint32) error {
 
 // Mistakes make a replica compute wrong results, for rehearsing a bad upgrade. No released program has any.
 type Mistakes interface {
-	// Limits returns those under which the ledger is to execute a block.
+	// Limits returns the limits under which the ledger is to execute a block, in place of the right ones.
 	Limits(block *chain.Block, right ledger.Limits) ledger.Limits
-	// AlsoCovers returns more for the running hash of the state to cover, or nil.
+	// AlsoCovers returns further bytes to mix into the running hash, or nil.
 	AlsoCovers(*chain.Block) []byte
 }
 

@@ -18,7 +18,7 @@ type view struct {
 	final      chain.FinalBlock
 	results    chain.Results
 	commitment commitment
-	// ledger moves on, so whatever is read from it says which height it is of.
+	// ledger is the one live ledger, which may have moved past this view. So its answers come with their own heights.
 	ledger  *ledger.Ledger
 	refs    ledger.FinalRefs
 	members *ledger.Membership
@@ -28,7 +28,8 @@ type view struct {
 	advanced  chan struct{}
 }
 
-// keptWitnesses is how many intervals late a checkpoint may reach the disk, and still be offered.
+// keptWitnesses is how many checkpoints' witnesses are remembered. So a checkpoint that reaches the disk up to that
+// many checkpoint intervals late can still be offered to peers.
 const keptWitnesses = 8
 
 // A witness is a final block whose summary names a checkpoint.
@@ -50,7 +51,7 @@ func (r *Replica) publish(final chain.FinalBlock, e *execution) {
 	r.view.Store(next)
 }
 
-// A Preview is the contents of the last block with any that was executed. It may never become final.
+// A Preview is the batches of the last block that was executed and was not empty. That block may never become final.
 type Preview struct {
 	Height  uint64
 	Batches []*mempool.Batch
@@ -88,7 +89,7 @@ func (r *Replica) Verifier() Verifier { return r.verifier }
 // Member returns a member as the final ledger has it.
 func (r *Replica) Member(id uint64) (ledger.Member, bool) { return r.view.Load().members.Member(id) }
 
-// MemberWithBIC is Member for the one that has a BIC.
+// MemberWithBIC returns the member that has a BIC, as the final ledger has it.
 func (r *Replica) MemberWithBIC(bic string) (ledger.Member, bool) {
 	return r.view.Load().members.MemberWithBIC(bic)
 }

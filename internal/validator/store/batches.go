@@ -24,7 +24,8 @@ func (s *Store) PutBatch(digest chain.Hash, data []byte) error {
 	return err
 }
 
-// putBatch returns the file if its write-back is due.
+// putBatch appends a batch to the last segment. Once enough has been written since the last write-back, it returns the
+// segment's file, so that the caller can start another write-back outside the lock.
 func (s *Store) putBatch(digest chain.Hash, data []byte) (due disk.File, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -42,7 +43,7 @@ func (s *Store) putBatch(digest chain.Hash, data []byte) (due disk.File, err err
 	return nil, nil
 }
 
-// Batch returns a batch that is not yet in a final block, or only recently.
+// Batch returns a batch by its digest. It finds only a batch that is in no final block yet, or in a recent one.
 func (s *Store) Batch(digest chain.Hash) ([]byte, error) {
 	s.mutex.Lock()
 	batch, held := s.tail.held[digest]
@@ -54,7 +55,7 @@ func (s *Store) Batch(digest chain.Hash) ([]byte, error) {
 	defer reader.close()
 	data, err := reader.batch(batch.location, digest)
 	if errors.Is(err, ErrCorrupt) {
-		// Forget it, so that it is written afresh when it comes again.
+		// Forget the damaged copy, so that the batch is written afresh when it comes again.
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		delete(s.tail.held, digest)
@@ -88,8 +89,8 @@ func (s *Store) newReader() *segmentReader {
 	return &segmentReader{store: s, oldest: s.oldest, tail: blockTable{t.segment, t.first, t.height() + 1, t.blocks}, tailHeader: t.segmentHeader}
 }
 
-// abandonSegment has the next write begin a new segment, if a read has found the
-// present one damaged. Its file may have been cut or removed behind our back.
+// abandonSegment is called when a read has found a segment damaged. If that is the segment being written, the next
+// write begins a new one, since the file may have been cut or removed behind our back.
 func (s *Store) abandonSegment(segment uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

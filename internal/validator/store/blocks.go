@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
-// Height returns the height of the last final block, or the one skipped to.
+// Height returns the height of the last final block, or the height that SkipTo or LeaveGapTo has moved the log to.
 func (s *Store) Height() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -29,11 +29,11 @@ type WholeBlock struct {
 	Outcomes []byte
 }
 
-// Append durably adds the next final blocks, with one sync for all of them. Of
-// their batches, only those that are not held are written.
+// Append durably adds the next final blocks, with one sync for all of them. A batch that PutBatch has written lately is
+// not written again.
 //
-// After damage the ledger may restart below the store's height. The blocks
-// that it then appends a second time are only written if they need repair.
+// After damage the ledger may restart below the store's height. It then appends some blocks a second time, and each of
+// those is written only if the stored copy needs repair.
 func (s *Store) Append(blocks ...WholeBlock) error {
 	for _, block := range blocks {
 		if final := block.Final; len(block.Batches) != len(final.Batches) {
@@ -113,7 +113,8 @@ func (s *Store) Outcomes(height uint64) ([]byte, error) {
 	return block.outcomes, err
 }
 
-// A Listing is a final block and its outcomes, which are one record of the log, and the way to its batches.
+// A Listing is a final block and its outcomes, which are one record of the log, with the locations of the block's
+// batches.
 type Listing struct {
 	Final    chain.FinalBlock
 	Outcomes []byte
@@ -140,7 +141,7 @@ func (l Listing) Batches(first, end int) (batches [][]byte, err error) {
 	if err == nil && len(batches) == end-first {
 		return batches, nil
 	}
-	// The block is damaged or pruned, or has been repaired, and so lies elsewhere.
+	// The block is damaged or pruned, or its sound copy is in a file of repairs. Store.Batches deals with all three.
 	batches, err = l.store.Batches(l.Final.Height)
 	if err != nil {
 		return nil, err
@@ -160,7 +161,7 @@ func (s *Store) SomeBatches(height uint64, first, enough int) ([][]byte, error) 
 
 func anyBatch(int) bool { return true }
 
-// ChosenBatches is SomeBatches with nil in place of each batch that is not wanted. It doesn't read those.
+// ChosenBatches is like SomeBatches, but reads only the wanted batches, and returns nil in place of the others.
 func (s *Store) ChosenBatches(height uint64, first, enough int, wanted func(index int) bool) ([][]byte, error) {
 	_, batches, err := s.readBlock(height, first, enough, wanted)
 	return batches, err
@@ -225,9 +226,10 @@ func (r *segmentReader) block(height uint64) (storedBlock, error) {
 	return block, err
 }
 
-// CheckOutcomesWith has every block that is read from now on put to a check, which returns ErrCorrupt if the
-// outcomes are not the block's. A checksum shows only that they are as they were written. A block that
-// fails is treated as one that fails its checksum: it becomes a gap. Call this before the store is shared.
+// CheckOutcomesWith sets a check for every block that is read from now on. The check returns ErrCorrupt if the stored
+// outcomes are not the block's, which a checksum can't tell: that shows only that the bytes are as they were written. A
+// block that fails the check becomes a gap, just as if it had failed its checksum. Call this before the store is
+// shared.
 func (s *Store) CheckOutcomesWith(check func(final chain.FinalBlock, outcomes []byte) error) {
 	s.checkOutcomes = check
 }

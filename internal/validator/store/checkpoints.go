@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// minCheckpoints is the fewest that are kept. The older one is there in case the newest is damaged,
-	// and to serve to others until a final block has confirmed the newest one's hash.
+	// minCheckpoints is the fewest checkpoints that are kept. The older of the two is there in case the newest is
+	// damaged. It is also the one that peers are offered, until a final block has confirmed the newest checkpoint's
+	// hash.
 	minCheckpoints = 2
 
 	// A checkpoint's file is its contents in pages, then their length, each with a checksum.
@@ -31,9 +32,9 @@ func (s *Store) Checkpoints() []uint64 {
 	return slices.Clone(s.checkpoints)
 }
 
-// WriteCheckpoint writes a checkpoint, whole or not at all, after syncing the
-// ref index. It then removes old checkpoints and prunes. An error of write's
-// own is passed on, and does the store no harm.
+// WriteCheckpoint writes a checkpoint, whole or not at all, after syncing the ref index. It then removes old
+// checkpoints, and prunes old blocks. If the function write fails for a reason of its own, its error is returned, and
+// the store stays usable.
 func (s *Store) WriteCheckpoint(height uint64, write func(io.Writer) error) error {
 	s.checkpointing.Lock()
 	defer s.checkpointing.Unlock()

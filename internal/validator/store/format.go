@@ -9,13 +9,14 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// Batches and final blocks share one log, so that one sync covers both and a block can point at batches that were written
-// as they arrived. The log is cut into numbered segments. Each begins with three records that sum up all that went before,
-// so that starting up reads only the last segment, and finding a height needs no list of segments in memory.
+// Batches and final blocks share one log, so that one sync covers both and a block can point at batches that were
+// written as they arrived. The log is cut into numbered segments. Each begins with three records that sum up the
+// earlier segments: a header, the offsets of the previous segment's blocks, and the earlier batches that later blocks
+// may still name. So starting up reads only the last segment, and finding a height needs no list of segments in memory.
 //
-// For example, a batch is written near the end of segment 7, and the block that names it goes into segment
-// 8. Segment 8 then begins with a header that says that it needs segment 7, the offsets of segment 7's
-// blocks, and the place of that batch. Pruning keeps segment 7 for as long as it keeps that block.
+// For example, a batch is written near the end of segment 7, and the block that names it goes into segment 8. Segment 8
+// then begins with a header that says that it needs segment 7, the offsets of segment 7's blocks, and the place of that
+// batch. Pruning keeps segment 7 for as long as it keeps that block.
 const (
 	kindHeader byte = iota + 1 // a segmentHeader
 	kindTable                  // the offsets of the previous segment's blocks
@@ -23,7 +24,7 @@ const (
 	kindBatch                  // a digest and a batch
 	kindBlock                  // a storedBlock
 
-	// These are each alone in a file.
+	// Each of these kinds is the only record in its file: a repaired block, a piece of a checkpoint, or a list of gaps.
 	kindRepaired
 	kindPiece
 	kindGaps
@@ -84,7 +85,8 @@ func decodeOffsets(data []byte) (offsets []int64, err error) {
 	return offsets, finish(r)
 }
 
-// A heldBatch is one that the store can find by its digest, since it is not in a final block yet, or only recently.
+// A heldBatch is a batch that the store can find by its digest, because it is in no final block yet, or in a recent
+// one.
 type heldBatch struct {
 	location
 	since uint64 // the final height when it was written, or that of the last block to name it
@@ -118,7 +120,8 @@ type storedBlock struct {
 	outcomes  []byte
 }
 
-// encodeHead returns all that precedes the outcomes, which may be too large to be worth copying.
+// encodeHead encodes the part of a block's record that comes before the outcomes. The outcomes are left to the caller,
+// since they may be too large to be worth copying.
 func (b storedBlock) encodeHead() []byte {
 	out := b.FinalBlock.Append(nil)
 	for _, location := range b.locations {

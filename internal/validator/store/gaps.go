@@ -19,7 +19,7 @@ const (
 	// One call of Scrub reads about this much. At one call a second, that is
 	// several times as fast as the chain grows.
 	scrubBytes, scrubHeights = 4 << 20, 64
-	// scrubSaveHeights is how far Scrub goes between records of its progress.
+	// scrubSaveHeights is how many heights Scrub reads between the times at which it saves its progress to disk.
 	scrubSaveHeights = 4096
 )
 
@@ -116,8 +116,9 @@ func (s *Store) saveList(list *gapList) error {
 	return s.fail(disk.WriteFile(s.fs, filepath.Join(s.directory, list.name), record.Append(nil, kindGaps, contents)))
 }
 
-// loadGaps reads both lists, and gets by if either file is corrupt. Without the gaps, Scrub starts from the oldest
-// height and finds them again. Without the unsigned heights, every height is taken to lack its signatures.
+// loadGaps reads the list of gaps and the list of unsigned heights, and gets by if either file is corrupt. If the gaps
+// are lost, Scrub starts from the oldest height and finds them again. If the unsigned heights are lost, every height is
+// taken to lack its signatures.
 func (s *Store) loadGaps() error {
 	if err := s.loadList(&s.gaps); err != nil && !errors.Is(err, ErrCorrupt) {
 		return err
@@ -144,7 +145,8 @@ func (s *Store) loadList(list *gapList) error {
 	return finish(r)
 }
 
-// SaveGaps records the progress of repairs. Without it they would only be checked again after a restart.
+// SaveGaps writes the lists of gaps and of unsigned heights to disk. If it isn't called, the only harm is that heights
+// which have been mended are checked again after a restart.
 func (s *Store) SaveGaps() error {
 	if err := s.Err(); err != nil {
 		return err
@@ -155,14 +157,14 @@ func (s *Store) SaveGaps() error {
 // EndOfTime is a height that will never be reached.
 const EndOfTime = 1 << 62
 
-// MarkUnsigned durably notes that some heights may lack desks' signatures. Those that the store
-// has not reached by the next start are forgotten.
+// MarkUnsigned durably notes that some heights may lack desks' signatures. At the next start, the note is dropped for
+// any heights that the store has not reached.
 func (s *Store) MarkUnsigned(heights Gap) error {
 	s.unsigned.add(heights)
 	return s.SaveGaps()
 }
 
-// MarkSigned takes back MarkUnsigned.
+// MarkSigned notes that some heights have desks' signatures after all. It takes back MarkUnsigned.
 func (s *Store) MarkSigned(heights Gap) { s.unsigned.remove(heights) }
 
 // Unsigned returns the stored heights that are marked as unsigned, lowest first.
@@ -178,8 +180,8 @@ func (s *Store) Unsigned() (unsigned []Gap) {
 	return unsigned
 }
 
-// Gaps returns the gaps that are known, lowest first. A height leaves them
-// when it is repaired, found sound by Check, or pruned.
+// Gaps returns the gaps that are known, lowest first. A height stops being a gap when it is repaired, found sound by
+// Check, or pruned.
 func (s *Store) Gaps() []Gap {
 	s.gaps.remove(Gap{0, s.Oldest() - 1})
 	s.gaps.mutex.Lock()

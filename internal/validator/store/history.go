@@ -10,12 +10,12 @@ import (
 
 const maxCachedTables = 8
 
-// lostBlock stands in a table for a block that was damaged when the table was
-// made. No block has this offset, since a segment begins with its header.
+// lostBlock is the offset that a blockTable has for a block that was damaged when the table was made. No real block has
+// this offset, since a segment begins with its header.
 const lostBlock = 0
 
-// A blockTable locates the blocks of one segment. It covers the heights from first up to end, where the next
-// segment begins. If the log skipped some of those, it has no offsets for them, and reports them as corrupt.
+// A blockTable locates the blocks of one segment. It covers the heights from first up to end, where the next segment
+// begins. If the log skipped some of those heights, the table has no offsets for them, and reports them as corrupt.
 type blockTable struct {
 	segment, first, end uint64
 	offsets             []int64
@@ -71,7 +71,7 @@ func (r *segmentReader) findTable(height uint64) (blockTable, error) {
 	if !errors.Is(err, ErrCorrupt) {
 		return table, err
 	}
-	// The table is only a summary of the segment's own records.
+	// The stored table is damaged, but it can be made again by reading the segment's own records.
 	scanned, err := r.store.scanSegment(table.segment)
 	if err != nil {
 		return blockTable{}, err
@@ -126,9 +126,9 @@ func (r *segmentReader) readHeader(segment uint64) (segmentHeader, error) {
 	return decodeHeader(payload)
 }
 
-// nextHeader returns the header of a segment, or of the next one of which
-// anything can be read. If the header itself is damaged, the segment's blocks
-// tell its first height, and its other fields are 0.
+// nextHeader returns the header of a segment or, if nothing in that segment can be read, of the next segment in which
+// something can. If only the header's record is damaged, the first height is taken from the segment's blocks, and the
+// header's other fields are 0.
 func (r *segmentReader) nextHeader(segment uint64) (uint64, segmentHeader, error) {
 	for ; segment < r.tail.segment; segment++ {
 		if h, err := r.readHeader(segment); !errors.Is(err, ErrCorrupt) {
@@ -144,8 +144,8 @@ func (r *segmentReader) nextHeader(segment uint64) (uint64, segmentHeader, error
 	return segment, r.tailHeader, nil
 }
 
-// findOldest works out where history begins, given the oldest segment. The
-// first few segments may be left only for batches that later ones point to.
+// findOldest works out where history begins, given the oldest segment. History may begin a few segments later, since
+// pruning keeps a segment just for the batches in it that later blocks point to.
 func (s *Store) findOldest(oldest uint64) error {
 	reader := s.newReader()
 	defer reader.close()
@@ -164,7 +164,7 @@ func (s *Store) findOldest(oldest uint64) error {
 	}
 }
 
-// prune removes the segments that no block from a height on needs.
+// prune removes the old segments that are not needed by any block at keepFrom or above.
 func (s *Store) prune(keepFrom uint64) error {
 	reader := s.newReader()
 	defer reader.close()
@@ -191,8 +191,9 @@ func (s *Store) prune(keepFrom uint64) error {
 }
 
 // SkipTo moves the end of the log up, because a snapshot sync has taken the ledger to another relay's checkpoint. The
-// next block to be appended is the one after height. An archive keeps its blocks, and is left with a gap to repair. So
-// is a store whose blocks are not all due to be pruned. Any other drops them, and begins its history afresh.
+// next block to be appended is the one after height. An archive keeps its blocks, and marks the skipped heights as a
+// gap to repair. So does a store that has blocks too recent to be pruned. Any other store drops its blocks, and begins
+// its history afresh.
 func (s *Store) SkipTo(height uint64) error {
 	if last := s.Height(); s.options.Archive || s.Oldest() <= last && last+s.options.KeepHeights > height {
 		return s.LeaveGapTo(height)
@@ -217,8 +218,8 @@ func (s *Store) skipTo(height uint64) error {
 	return nil
 }
 
-// LeaveGapTo moves the end of the log up to a height, such as one that it had reached before it was
-// damaged. The blocks that it has stay, and the others become a gap.
+// LeaveGapTo moves the end of the log up to a height, such as the height that the log had reached before it was
+// damaged. The stored blocks stay, and the heights in between become a gap.
 func (s *Store) LeaveGapTo(height uint64) error {
 	defer s.lockAll()()
 	if height < s.tail.height() {

@@ -35,7 +35,7 @@ func (s *Store) StagedPiece(hash chain.Hash) ([]byte, error) {
 	return data, err
 }
 
-// DiscardPieces removes all staged pieces but these.
+// DiscardPieces removes all the pieces that StagePiece kept, except those with the given hashes.
 func (s *Store) DiscardPieces(except []chain.Hash) error {
 	if err := s.Err(); err != nil {
 		return err

@@ -11,10 +11,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
 )
 
-// Recovery never cuts or removes a segment. A record that fails its checksum may
-// be a write that a power loss tore, or an old one that the disk has damaged,
-// with confirmed blocks after it. The two look alike, so both are handled alike:
-// we take what is sound, leave the file as it is, and write on in a new segment.
+// Recovery never cuts or removes a segment. A record that fails its checksum may be a write that a power loss tore, or
+// an old record that the disk has damaged, with confirmed blocks after it. The two look alike, so both are handled
+// alike: we take what is sound, leave the file as it is, and write on in a new segment.
 
 // recoverLog finds where the log ends, and which heights before that are missing.
 func (s *Store) recoverLog() error {
@@ -37,7 +36,8 @@ func (s *Store) recoverLog() error {
 	return s.noteMissingSegments(segments)
 }
 
-// recoverTail goes on in the last segment if all of it is sound, and else begins another.
+// recoverTail chooses where writing goes on: in the last segment if all of that is sound, and otherwise in a new
+// segment.
 func (s *Store) recoverTail(segments []uint64) error {
 	last := segments[len(segments)-1]
 	for _, segment := range slices.Backward(segments) {
@@ -54,14 +54,14 @@ func (s *Store) recoverTail(segments []uint64) error {
 	return s.beginSegment(last+1, segmentHeader{first: 1, start: 1}, nil, nil)
 }
 
-// continueAfterDamage begins a new segment after the last file, which carries on from what is sound in
-// a damaged one. The blocks that were lost from the middle of that become gaps.
+// continueAfterDamage begins a new segment after the last file. The new segment carries on from the sound records of a
+// damaged segment. Blocks that were lost from the middle of the damaged segment become gaps.
 func (s *Store) continueAfterDamage(damaged *tail, last uint64) error {
 	file, err := s.fs.Open(s.path(segmentFolder, damaged.segment))
 	if err != nil {
 		return err
 	}
-	// A killed process may have left it unsynced, and we are about to rely on it.
+	// A killed process may have left the file unsynced, and we are about to rely on its contents.
 	if err := errors.Join(file.Sync(), file.Close()); err != nil {
 		return err
 	}
@@ -88,7 +88,7 @@ func (s *Store) resume(t *tail) (err error) {
 	if err := t.file.Sync(); err != nil {
 		return errors.Join(err, t.file.Close())
 	}
-	// Sizes differ so that validators don't all begin a segment at the same moment.
+	// The size limit is partly random, so that validators don't all begin a segment at the same moment.
 	size := cmp.Or(s.options.SegmentSize, defaultSegmentSize)
 	t.limit, t.started, t.synced = size-s.random.Int64N(size/4+1), t.file.Size(), t.file.Size()
 	old := s.tail
@@ -99,8 +99,8 @@ func (s *Store) resume(t *tail) (err error) {
 	return nil
 }
 
-// scanSegment reads all of a segment's sound records. Its first height stays 0
-// if none of them tells it.
+// scanSegment reads all of a segment's sound records. The result's first height is 0 if neither the header nor any
+// block could be read.
 func (s *Store) scanSegment(segment uint64) (*tail, error) {
 	t := &tail{segment: segment, held: map[chain.Hash]heldBatch{}}
 	path := s.path(segmentFolder, segment)
@@ -147,7 +147,7 @@ func (t *tail) replayBlock(offset int64, payload []byte) error {
 	}
 	isDamaged := func(at location) bool { return at.segment == t.segment && slices.Contains(t.damaged, at.offset) }
 	if slices.ContainsFunc(block.locations, isDamaged) {
-		return nil // It is lost with its batch.
+		return nil // One of the block's batches is damaged, so the block counts as lost.
 	}
 	for t.height()+1 < block.Height {
 		t.blocks = append(t.blocks, lostBlock)
@@ -156,8 +156,8 @@ func (t *tail) replayBlock(offset int64, payload []byte) error {
 	return nil
 }
 
-// noteMissingSegments records a gap for each run of segment files that is
-// absent. It leaves empty files in their place, so that this happens only once.
+// noteMissingSegments records a gap for each run of segment files that is absent. It leaves empty files in their place,
+// so that the next start doesn't record the same gap again.
 func (s *Store) noteMissingSegments(present []uint64) error {
 	var missing []uint64
 	next := s.oldest.segment

@@ -11,9 +11,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
 )
 
-// Repair stores a sound copy of a block in a gap, or one with signatures that it
-// lacked. The log is never rewritten, so the copy gets a file of its own, which is
-// read when the log fails.
+// Repair stores a sound copy of a block that is in a gap, or a copy with the desks' signatures that the stored block
+// lacks. The log is never rewritten, so the copy gets a file of its own, which is read when reading from the log fails.
 func (s *Store) Repair(final chain.FinalBlock, batches [][]byte, outcomes []byte) error {
 	s.repairing.Lock()
 	defer s.repairing.Unlock()
@@ -43,7 +42,8 @@ func (s *Store) RepairedBatches(height uint64) ([][]byte, error) {
 	return batches, err
 }
 
-// readRepaired returns ErrCorrupt if there is no sound copy, and notes the gap.
+// readRepaired reads the copy of a block that Repair stored. If there is no sound copy, it adds the height to the gaps
+// and returns ErrCorrupt.
 func (s *Store) readRepaired(height uint64) (block storedBlock, batches [][]byte, err error) {
 	contents, err := s.readSingleRecord(s.path(repairedFolder, height))
 	if err == nil {
@@ -68,7 +68,8 @@ func decodeRepaired(data []byte) (block storedBlock, batches [][]byte, err error
 	return block, batches, finish(r)
 }
 
-// pruneRepaired removes the copies of blocks that have been pruned. They are so rare that once per start will do.
+// pruneRepaired removes the repaired copies of blocks that have been pruned. Repairs are so rare that it is enough to
+// do this at each start.
 func (s *Store) pruneRepaired() error {
 	heights, err := s.prepare(repairedFolder)
 	for _, height := range heights {

@@ -38,7 +38,7 @@ var (
 	ErrCorrupt = record.ErrCorrupt
 	// ErrUnusable means that what was read is what was written, but makes no sense.
 	ErrUnusable = record.ErrUnusable
-	// ErrNotFound means that the store doesn't have it, or not yet.
+	// ErrNotFound means that the store doesn't have what was asked for, or doesn't have it yet.
 	ErrNotFound = errors.New("not in the store")
 	// ErrPruned means that a height is older than the store's history.
 	ErrPruned = errors.New("pruned from this validator's history")
@@ -50,11 +50,12 @@ type Options struct {
 	Archive bool
 	// KeepHeights is how many of the newest heights pruning leaves, at least. 0 keeps all.
 	KeepHeights uint64
-	// KeepCheckpoints is how many of the newest are kept. Any number below two means two.
+	// KeepCheckpoints is how many of the newest checkpoints are kept. Any number below two means two.
 	KeepCheckpoints int
 	// SegmentSize is about how large a file of the log grows. 0 means 16 MiB.
 	SegmentSize int64
-	// RefTableEntries, if not 0, is how many refs the index gathers in memory before it writes a run. Tests make it small.
+	// RefTableEntries, if not 0, is how many refs the index gathers in memory before it writes them to a sorted file.
+	// Tests make it small.
 	RefTableEntries int
 	// Seed is all of the store's randomness. It must be unpredictable to others.
 	Seed [32]byte
@@ -79,7 +80,7 @@ type Store struct {
 	failure  error
 	failed   chan struct{}
 
-	// syncing is held while waiting for the disk, so that mutex needn't be. It is taken first.
+	// syncing is held while waiting for the disk, so that mutex needn't be held then. It is taken before mutex.
 	syncing sync.Mutex
 	mutex   sync.Mutex
 	tail    *tail
@@ -107,7 +108,8 @@ func Open(files disk.FS, directory string, options Options) (*Store, error) {
 	return s, nil
 }
 
-// Lock keeps other processes out of a directory, making it if need be. It refuses one of another format.
+// Lock keeps other processes out of a directory, making it if need be. It refuses a directory whose data is in another
+// format.
 func Lock(files disk.FS, directory string) (io.Closer, error) {
 	if err := files.MakeDirectory(directory); err != nil {
 		return nil, err

@@ -12,12 +12,13 @@ import (
 
 const (
 	defaultSegmentSize = 16 << 20
-	// writeBackSize is how much is written before write-back is started.
+	// writeBackSize is how many bytes are appended before we ask the system to start writing them to disk, so that a
+	// later sync has little left to do.
 	writeBackSize = 256 << 10
 
-	// pendingHeights is for how many heights a batch in no final block is held.
+	// pendingHeights is for how many heights a batch that is in no final block can be found by its digest.
 	pendingHeights = 512
-	// finalHeights is for how many heights a final batch can be found by digest.
+	// finalHeights is for how many heights a batch can still be found by its digest once a final block has named it.
 	finalHeights = 32
 	// maxHeldBatches bounds the batches that can be found by digest.
 	maxHeldBatches = 1 << 16
@@ -38,7 +39,7 @@ type tail struct {
 	damaged []int64
 
 	buffer          []byte
-	started, synced int64 // how far write-back has been started, and finished
+	started, synced int64 // the file's size when write-back was last started, and when it was last synced
 }
 
 func (t *tail) height() uint64 { return t.first + uint64(len(t.blocks)) - 1 }
@@ -51,7 +52,7 @@ func (t *tail) write(kind byte, parts ...[]byte) (location, error) {
 	return at, err
 }
 
-// putBatch writes a batch unless it is held.
+// putBatch writes a batch, unless the store can already find it by its digest. It returns where the batch is.
 func (t *tail) putBatch(digest chain.Hash, data []byte) (location, error) {
 	if batch, held := t.held[digest]; held {
 		batch.since = t.height()
@@ -130,7 +131,7 @@ func (s *Store) beginSegment(segment uint64, h segmentHeader, blocks []int64, he
 	return nil
 }
 
-// roll ends the tail and begins another. Both locks must be held.
+// roll syncs the last segment and begins a new one. The caller holds both syncing and mutex.
 func (s *Store) roll(h segmentHeader) error {
 	if err := s.Err(); err != nil {
 		return err

@@ -13,8 +13,9 @@ import (
 // it can't be damaged into naming another version.
 const formatPrefix, formatVersion = "format-", "1"
 
-// checkFormat comes before anything is read. Recovery takes what fails its checksum for damage, and
-// cuts it off or replaces it, which is just what it would do to a newer build's files.
+// checkFormat refuses a directory in another format, and marks a new directory with this build's format. It must run
+// before anything is read. Recovery treats whatever fails its checksum as damage, and replaces it, and would do just
+// that to the files of a newer build.
 func checkFormat(files disk.FS, directory string) error {
 	names, err := files.List(directory)
 	if err != nil {

@@ -23,7 +23,8 @@ func (s *search) improve(budget int) {
 	}
 }
 
-// stepsPerRetry keeps a few hopeless trades from spending what the others could use.
+// stepsPerRetry bounds the steps that go on trying one dropped trade again, so that a few hopeless trades can't use up
+// the budget.
 const stepsPerRetry = 250_000
 
 // retry takes one dropped trade back, drops others to repair what that overdraws, and undoes it all
@@ -59,7 +60,8 @@ func (s *search) repairAbove(floor int64) bool {
 	return false
 }
 
-// takeWithSupplies takes a trade, and the deliveries that bring its seller the securities.
+// takeWithSupplies takes a trade into the set, and with it the dropped deliveries that bring its seller the securities.
+// It reports whether it found enough of them.
 func (s *search) takeWithSupplies(number int32) bool {
 	s.toggle(number)
 	leg := s.trades[number].Securities
@@ -72,7 +74,7 @@ func (s *search) takeWithSupplies(number int32) bool {
 	return true
 }
 
-// takeOnwardDeliveries takes the trades that a trade's securities make possible.
+// takeOnwardDeliveries takes the dropped trades that a trade's buyer can now deliver, and so on down the chain.
 func (s *search) takeOnwardDeliveries(number int32) {
 	leg := s.trades[number].Securities
 	if !leg.moves() || s.exhausted() {

@@ -1,16 +1,16 @@
 // Package netting chooses waiting trades that can settle together although they can't settle one by one.
 //
-// If A owes B 100, B owes C 100 and C owes A 90, and A has 10, then none of them can pay first, but all three can at once.
-// A set of trades can settle if every position covers its net change. Finding the most valuable such
-// set is NP-hard, and every relay must find the same one in a fraction of a block interval. So this is a
-// local search in whole numbers, which counts its own steps:
+// If A owes B 100, B owes C 100 and C owes A 90, and A has 10, then none of them can pay first, but all three can at
+// once. A set of trades can settle if every position covers its net change. Finding the most valuable such set is
+// NP-hard, and every relay must find the same one in a fraction of a block interval. So this is a local search in whole
+// numbers, which counts its own steps:
 //
 //  1. Take every trade.
-//  2. While a position is overdrawn, drop the trade that covers most of that for the value that it loses.
+//  2. While a position is overdrawn, drop the trade that removes most overdraft for the value that is lost.
 //  3. Try each dropped trade again, repair what that overdraws, and keep the result if it is worth more.
 //
-// A buyer that doesn't get its securities can't deliver them onward. So the value that a drop loses
-// includes the rest of the chain, and taking a trade again brings the rest of its chain back.
+// A buyer that doesn't get its securities can't deliver them onward. So the value that a drop loses includes the rest
+// of the chain, and taking a trade again brings the rest of its chain back.
 //
 // journal/netting.md compares this with simpler methods and with the linear relaxation.
 package netting
@@ -42,9 +42,10 @@ const maxValue = 1 << 44
 // value is what settling a trade is worth. A free delivery is worth the least, unless another trade needs it.
 func (t *Trade) value() int64 { return min(t.Cash.Quantity, maxValue) + 1 }
 
-// Select returns which trades to settle. Their net change leaves no balance negative, and none overflows,
-// in whatever order they are booked. Trades come in order of priority, which decides between those that do
-// equally well. Beyond about budget steps, it only sorts the trades and goes through them a few times.
+// Select returns which trades to settle. Their net change leaves no balance negative, and none overflows, in whatever
+// order they are booked. Trades come in order of priority, which decides between those that do equally well. The search
+// takes about budget steps at most. Apart from the search, Select only sorts the trades and goes through them a few
+// times.
 func Select(trades []Trade, balances []int64, budget int) []bool {
 	s := newSearch(trades, balances)
 	s.repairAll(budget / 2)

@@ -2,12 +2,13 @@ package netting
 
 import "math/bits"
 
-// candidates is how many of a position's trades are compared for each one that is dropped. More choose no better.
+// candidates is how many of an overdrawn position's trades are compared in choosing one to drop. Comparing more gives
+// no better results.
 const candidates = 24
 
-// repairAll drops trades until nothing is overdrawn. Each position gets steps in proportion to its
-// trades, so members who contrive a hard case among themselves spend only their own steps. A position
-// that has run out drops its least urgent trades without comparing them.
+// repairAll drops trades until nothing is overdrawn. Each position gets steps in proportion to its trades, so members
+// who contrive a hard case among themselves spend only their own steps. A position that has run out of steps drops its
+// least urgent trades without comparing them.
 func (s *search) repairAll(budget int) {
 	var overdrawn worklist
 	allowance := make([]int, len(s.net))

@@ -22,7 +22,8 @@ type search struct {
 }
 
 type position struct {
-	// debits and credits are the admitted trades that take from it and add to it, by priority.
+	// debits are the admitted trades that take from the position, and credits those that add to it. Both are in order
+	// of priority.
 	debits, credits []int32
 	// cursor is the last of the debits that was considered for dropping.
 	cursor int

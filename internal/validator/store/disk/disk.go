@@ -1,10 +1,8 @@
 // Package disk is the small file system that everything durable is written through.
 //
-// Files only ever grow at the end or are cut short, so what a power loss can
-// do to one is simple to state and to test: it loses some of what was written
-// since the last Sync. OS is the real thing, Memory plays power losses and
-// failing disks in tests, and Track with CutPower plays a power loss on a real
-// process.
+// Files only ever grow at the end or are cut short, so what a power loss can do to a file is simple to state and to
+// test: the file loses some of what was written since the last Sync. OS is the real thing, Memory plays power losses
+// and failing disks in tests, and Track with CutPower plays a power loss on a real process.
 package disk
 
 import (
@@ -61,7 +59,8 @@ type Replacement struct {
 	file File
 }
 
-// BeginReplacement must be followed by Finish or Abandon, unless it fails.
+// BeginReplacement starts to write a file that will replace the one at path. Unless it fails, it must be followed by
+// Finish or Abandon.
 func BeginReplacement(fs FS, path string) (*Replacement, error) {
 	return beginReplacement(fs, path, replaceBufferSize)
 }
@@ -97,7 +96,7 @@ func (r *Replacement) Abandon() error {
 	return errors.Join(r.file.Close(), r.fs.Remove(r.path+UnfinishedSuffix))
 }
 
-// Replace is a Replacement that is written in one go.
+// Replace writes a whole file through a Replacement, in one call. A crash leaves the old file or the new one.
 func Replace(fs FS, path string, write func(io.Writer) error) error {
 	return replace(fs, path, replaceBufferSize, write)
 }
@@ -113,8 +112,8 @@ func replace(fs FS, path string, bufferSize int, write func(io.Writer) error) er
 	return replacement.Finish()
 }
 
-// eagerWriter keeps a large file from piling up in the page cache, where
-// flushing it all at once would delay the sync before a vote.
+// eagerWriter starts a write-back after each write. Otherwise a large file would pile up in the page cache, and
+// flushing it all at once would delay the sync that comes before a vote.
 type eagerWriter struct{ file File }
 
 func (w eagerWriter) Write(data []byte) (int, error) {
@@ -142,7 +141,7 @@ func ReadFile(fs FS, path string) ([]byte, error) {
 	return data, err
 }
 
-// Touch durably makes an empty file, whose name is all that it has to say.
+// Touch durably makes an empty file, for cases where the file's name is the information.
 func Touch(fs FS, path string) error {
 	file, err := fs.Create(path)
 	if err != nil {

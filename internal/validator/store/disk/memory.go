@@ -25,7 +25,8 @@ type Memory struct {
 	remaining int // changes that succeed before failure applies
 }
 
-// contents are only appended to in place, so synced may share data's array.
+// contents are a file's bytes, and the bytes that it had when it was last synced. Only appending changes data in place,
+// so synced may share data's array.
 type contents struct{ data, synced []byte }
 
 // NewMemory returns an empty file system.

@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// Kill ends the process that uses the file system: it releases locks and ends open
-// files. Unlike CutPower it loses nothing, and what was not synced stays so.
+// Kill ends the process that uses the file system: it releases locks and ends open files. Unlike CutPower it loses
+// nothing, and what was not synced stays unsynced.
 func (m *Memory) Kill() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -35,8 +35,8 @@ func (m *Memory) Paths() []string {
 	return slices.Sorted(maps.Keys(m.files))
 }
 
-// AnyDurable reports whether a power loss would leave some file that fits. The
-// test is given what would be left of the file, and must not keep or change it.
+// AnyDurable reports whether a power loss would leave some file for which fits is true. fits is given what would be
+// left of each file, and must not keep or change those bytes.
 func (m *Memory) AnyDurable(fits func(path string, data []byte) bool) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -69,7 +69,8 @@ func (OS) Lock(path string) (io.Closer, error) {
 
 type osLock struct{ file *os.File }
 
-// Close unlocks before it closes. A child that is just being started has a copy of every open file, which would keep the lock for a moment.
+// Close unlocks before it closes. A child process that is just being started has a copy of every open file, and closing
+// alone would leave the lock with that copy for a moment.
 func (l osLock) Close() error {
 	return errors.Join(syscall.Flock(int(l.file.Fd()), syscall.LOCK_UN), l.file.Close())
 }

@@ -10,7 +10,8 @@ import (
 	"syscall"
 )
 
-// A note is a file's inode number, which a rename keeps, and its synced length.
+// noteSize is the size of one entry in Track's file of notes: a file's inode number, which a rename doesn't change, and
+// its synced length.
 const noteSize = 16
 
 // Track returns the real file system, but notes in the file at notesPath how
@@ -51,7 +52,7 @@ func CutPower(directory, notesPath string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	// Inode numbers mean nothing once the directory has been restored or emptied.
+	// The notes are removed, since their inode numbers mean nothing once the directory has been restored or emptied.
 	return os.Remove(notesPath)
 }
 

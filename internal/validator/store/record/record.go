@@ -65,9 +65,8 @@ func Read(source Source, offset int64, buffer []byte) (kind byte, payload []byte
 	return header[8], payload, nil
 }
 
-// Scan visits the records from an offset on, and returns where the sound ones
-// end: at the first that is corrupt, or for which visit says so. A payload is
-// valid only during its visit.
+// Scan visits the records from an offset on, and returns the offset at which the sound records end: that of the first
+// record that is corrupt, or for which visit returns ErrCorrupt. A payload is valid only during its visit.
 func Scan(source Source, offset int64, visit func(offset int64, kind byte, payload []byte) error) (end int64, err error) {
 	var buffer []byte
 	for {
@@ -85,10 +84,9 @@ func Scan(source Source, offset int64, visit func(offset int64, kind byte, paylo
 	}
 }
 
-// Salvage visits all of a file's sound records that can be found, and reports
-// the offset of each corrupt one. It steps over a corrupt record if the length in
-// its header leads to a sound one. It never searches, since a payload could be
-// made to look like a record.
+// Salvage visits all of a file's sound records that can be found, and reports the offset of each corrupt one. It steps
+// over a corrupt record if the length in its header leads to a sound record. It never searches the bytes for the next
+// record, since a payload could be made to look like a record.
 func Salvage(source Source, visit func(offset int64, kind byte, payload []byte) error, corrupt func(offset int64)) error {
 	for start := int64(0); ; {
 		end, err := Scan(source, start, visit)

@@ -9,10 +9,10 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
 )
 
-// The log can only be appended to, so to replace one corrupt entry it is cut there, and
-// the rest is recomputed or fetched. But a network that prunes can't recompute old entries,
-// and every other copy may be damaged too. So what is cut off is first set aside in a
-// file of its own, byte for byte, and stays there until the log has grown back.
+// The log can only be appended to. So to replace one corrupt entry, we cut the log there, and recompute or fetch the
+// entries after it. But old entries can't be recomputed once every node has pruned their blocks, and every other node's
+// copy of the log may be damaged too. So what is cut off is first set aside in a file of its own, byte for byte, and
+// stays there until the log has grown back.
 
 const asideNameFormat = "entries-%d-%d.aside"
 
@@ -26,7 +26,8 @@ func asideSpanOf(name string) (s span) {
 
 func asideName(s span) string { return fmt.Sprintf(asideNameFormat, s.first, s.end) }
 
-// cut takes the entries from a number on out of the log.
+// cut takes the entries from a number on out of the log. If any of them is sound, it first copies them all to a file
+// that is set aside.
 func (l *entryLog) cut(first uint64) error {
 	l.files.Lock()
 	defer l.files.Unlock()
@@ -50,7 +51,7 @@ func (l *entryLog) anySound(among span) (bool, error) {
 	return false, nil
 }
 
-// moveAside is for a segment that doesn't follow the one before it.
+// moveAside sets a whole segment aside, when it doesn't begin where the segment before it ends.
 func (l *entryLog) moveAside(s segment) error {
 	held := span{s.first, s.end()}
 	if err := s.Close(); err != nil {
@@ -62,7 +63,8 @@ func (l *entryLog) moveAside(s segment) error {
 	return l.fs.Rename(l.path(segmentName(s.first)), l.path(asideName(held)))
 }
 
-// removeAside removes the files whose entries are all below a number that the log has synced.
+// removeAside removes each file that was set aside, once the log has grown back and been synced past all of that file's
+// entries.
 func (l *entryLog) removeAside(synced uint64) error {
 	l.files.Lock()
 	defer l.files.Unlock()

@@ -9,27 +9,28 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
-// Compaction writes full tables out as runs, and merges runs so that there are few.
-// The index has no goroutine for it: its owner calls Compact, which takes one short
-// step. Merging the largest runs takes minutes, so merges are paid for as entries
-// arrive, a little for each, and smaller ones overtake a large one that is under way.
+// Compaction writes full tables out as runs, and merges runs so that there are few. The index has no goroutine for it:
+// its owner calls Compact, which takes one short step. Merging the largest runs takes minutes, so the work is spread
+// out: each new entry allows a little more merging. A large merge that is under way pauses while smaller merges of
+// newer runs are done.
 
 const (
-	// A run is merged with all newer ones once it is less than this many times
-	// their size. Runs without a filter cost a read for each lookup, so there
-	// should be fewer of them, at the price of more writing.
+	// A run is merged with all newer runs once it is less than this many times their total size. A run without a Bloom
+	// filter costs a read for each lookup, so it has the higher ratio: that leaves fewer such runs, at the price of
+	// more writing.
 	filteredRatio   = 2
 	unfilteredRatio = 8
 
-	// itemsPerStep take about 4 ms to merge.
+	// itemsPerStep is how many items one step of compaction merges, which takes about 4 ms.
 	itemsPerStep = 128 << 10
 	// creditPerEntry is how many items may be merged for each new entry. In a log of billions, merges
 	// rewrite an entry some 40 times in all, so this is about three times what they need to keep up.
 	creditPerEntry = 128
-	// maxCredit keeps a time with nothing to merge from saving up more than about 0.1 s of merging.
+	// maxCredit bounds the credit that builds up while there is nothing to merge, at about 0.1 s of merging.
 	maxCredit = 4 << 20
 
-	// Beyond these, Append compacts by itself, which bounds memory and the cost of a lookup.
+	// If there are more full tables or more runs than this, Append compacts without waiting for Compact. That bounds
+	// memory, and the cost of a lookup.
 	maxFullTables, maxRuns = 2, 48
 )
 
@@ -42,7 +43,7 @@ type draft struct {
 // A merge is a draft that will replace some runs.
 type merge struct {
 	draft
-	from, to int // their indexes
+	from, to int // the indexes of those runs: from, up to but not including to
 }
 
 // CompactionDue reports whether Compact has work. It never waits.
@@ -66,14 +67,14 @@ func (x *Index) earnCredit(entries int) {
 	x.noteWhetherDue()
 }
 
-// noteWhetherDue needs the layout's lock.
+// noteWhetherDue records whether Compact has work. The caller holds the lock layout.
 func (x *Index) noteWhetherDue() {
 	x.due.Store(len(x.tables) > 1 || x.credit > 0 && x.mustMerge())
 }
 
 func (x *Index) mustMerge() bool { return len(x.merges) > 0 || x.mergeStart() < len(x.runs)-1 }
 
-// beginTable follows the newest table, which is full, with another.
+// beginTable adds an empty table after the newest, which is full. If compaction has fallen too far behind, it compacts.
 func (x *Index) beginTable() error {
 	x.layout.Lock()
 	x.tables = append(x.tables, newTable(x.tables[len(x.tables)-1].end(), x.limits.tableEntries))
@@ -95,7 +96,8 @@ func (x *Index) overgrown() bool {
 	return len(x.tables)-1 > maxFullTables || len(x.runs) > maxRuns && x.mustMerge()
 }
 
-// step and all that it calls need the lock on compacting.
+// step does one step of compaction: it writes out a full table if there is one, and otherwise merges a little. The
+// caller holds the lock compacting, which all that step calls needs too.
 func (x *Index) step() error {
 	x.layout.RLock()
 	oldest, full := x.tables[0], len(x.tables) > 1
@@ -115,7 +117,7 @@ func (x *Index) step() error {
 }
 
 func (x *Index) flush(full *table) error {
-	// A run must never outlive the entries that it points to.
+	// Sync the log first, so that a crash never leaves a run that points to entries which are lost.
 	if _, err := x.log.sync(); err != nil {
 		return err
 	}
@@ -168,7 +170,8 @@ func (x *Index) beginMerge(from int) error {
 	}
 	newest := inputs[len(inputs)-1]
 	covered := x.remembered(span{inputs[0].first, newest.end})
-	covered.first = min(covered.first, newest.first-1) // It must not take the name of a file that it replaces.
+	// A run's file is named after its span, and this keeps the new file from having the name of the newest input.
+	covered.first = min(covered.first, newest.first-1)
 	d, err := x.beginRun(covered, numberedFrom(covered.first, all))
 	if err == nil {
 		x.changeLayout(func() { x.merges = append(x.merges, merge{d, from, len(x.runs)}) })
@@ -196,7 +199,8 @@ func (x *Index) continueMerge(m merge) error {
 	return err
 }
 
-// discard removes a run that has been merged. One that is gone already was read through its open file, so nothing is lost.
+// discard closes and removes a run that has been merged. It does no harm if the file is gone already, since the merge
+// read it through the open file.
 func (x *Index) discard(merged *run) error {
 	closing := merged.file.Close()
 	if err := x.fs.Remove(x.pathOf(merged.span)); !errors.Is(err, fs.ErrNotExist) {
@@ -222,7 +226,7 @@ func (x *Index) beginRun(covered span, next source) (draft, error) {
 	return draft{newRunWriter(r, file, next), file}, err
 }
 
-// continueRun writes a step's worth of a draft. Once it has finished, the run can be read.
+// continueRun writes the next step's worth of a draft. Once it reports that it has finished, the run can be read.
 func (x *Index) continueRun(d draft) (finished bool, err error) {
 	finished, err = d.write(x.limits.stepItems)
 	if err != nil {

@@ -20,8 +20,8 @@ type Entry struct {
 // EntrySize is the size of an entry's encoding.
 const EntrySize = 40
 
-// leafBits lets a height and a leaf's index share a word. The largest block that
-// the parameters allow has fewer leaves, and the heights last for millennia.
+// leafBits is how many bits of a word hold a leaf's index, with the height in the other 38. The largest block that the
+// parameters allow has fewer than 2^26 leaves, and 2^38 heights last for millennia.
 const leafBits = 26
 
 // AppendEntry appends an entry's canonical encoding.

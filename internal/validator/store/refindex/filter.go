@@ -13,7 +13,7 @@ func newFilter(entries uint64) filter {
 	return make(filter, entries*filterBitsPerEntry/(8*filterBlockSize)+1)
 }
 
-// twoBits picks two of a word's bits by the low twelve of choice.
+// twoBits returns a word with two bits set, or one if they coincide. The low twelve bits of choice say which.
 func twoBits(choice uint64) uint64 { return 1<<(choice&63) | 1<<(choice>>6&63) }
 
 func (f filter) add(print uint64) {
@@ -24,8 +24,8 @@ func (f filter) add(print uint64) {
 	block[3] |= twoBits(choice >> 52)
 }
 
-// mayHold has no branch per word, so that the processor can wait for the cache
-// misses of several keys at once.
+// mayHold returns false if the fingerprint is surely not in the filter. It tests all four words without a branch, so
+// that the processor can wait for the cache misses of several keys at once.
 func (f filter) mayHold(print uint64) bool {
 	block, choice := &f[scale(print, uint64(len(f)))], print*spreader
 	lacking := twoBits(choice>>16)&^block[0] | twoBits(choice>>28)&^block[1] |

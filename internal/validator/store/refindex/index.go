@@ -1,15 +1,18 @@
 // Package refindex finds refs among very many, in bounded memory.
 //
-// The truth is a log of entries in the order of their becoming final, which is the same on every validator. All else
-// is derived from it, and is rebuilt if lost: a hash table over the newest entries, and files of sorted fingerprints,
-// called runs, over the older ones. Runs are merged, step by step, so that there are few. Nearly every lookup is of a
+// The truth is a log of entries in the order of their becoming final, which is the same on every validator. All else is
+// derived from it, and is rebuilt if lost: a hash table over the newest entries, and files of sorted fingerprints,
+// called runs, over the older entries. A fingerprint is a short hash of an entry's key, and a run's items each pair a
+// fingerprint with an entry's number. Runs are merged, step by step, so that there are few. Nearly every lookup is of a
 // new ref, so all but the very largest runs have a Bloom filter in memory that answers "no" without a read.
 //
-// The log's old end can be forgotten. Its files go at once, and the runs shed their forgotten items when they are next merged.
+// The log's oldest entries can be forgotten. The log's files for them are removed at once, and the runs drop their
+// items for them when they are next merged.
 //
-// Appends are not synced: after a crash the caller seeks back to its checkpoint, executes the later blocks again, and so
-// appends the same entries again. Say that the log has 1,000 entries and the checkpoint counts 900. Seek(900) only hides
-// the last 100 from lookups, and Append uncovers each one that it finds already there. So a restart rebuilds nothing.
+// Appends are not synced: after a crash the caller seeks back to its checkpoint, executes the later blocks again, and
+// so appends the same entries again. Say that the log has 1,000 entries and the checkpoint counts 900. Seek(900) only
+// hides the last 100 from lookups, and Append uncovers each one that it finds already there. So a restart rebuilds
+// nothing.
 package refindex
 
 import (
@@ -28,9 +31,9 @@ import (
 )
 
 const (
-	// maxFilteredEntries is the largest run with a filter, which takes 12 MiB.
-	// Each run is at least twice as large as all newer ones together, so all
-	// filters take 18 MiB, and more only while a merge is under way.
+	// maxFilteredEntries is the size of the largest run that has a Bloom filter. That filter takes 12 MiB. Each run is
+	// at least twice as large as all newer runs together, so all filters take 18 MiB, and more only while a merge is
+	// under way.
 	maxFilteredEntries = 8 << 20
 )
 
@@ -51,7 +54,7 @@ type Options struct {
 	Random *rand.Rand
 	// TableEntries, if not 0, makes tables small, so that a few refs are enough to make runs and merge them.
 	TableEntries int
-	// OnFailure hears of the first error of the disk, which is final for an Index.
+	// OnFailure is called with the first error of the disk. After that error the Index can't be used.
 	OnFailure func(error)
 }
 
@@ -68,11 +71,11 @@ type Index struct {
 	// The three locks are taken in this order.
 	access  sync.RWMutex // held by lookups and appends, never by Compact
 	visible uint64       // the number of the next entry
-	// outsideLog is set while visible is a number that the log neither holds nor ends at: see Seek.
+	// outsideLog is set when Seek has moved visible before the log's first entry or beyond its end.
 	outsideLog bool
 	salt       salt
 
-	compacting sync.Mutex // held for a step; runs and merges change only with this and layout
+	compacting sync.Mutex // held for a step; runs and merges change only under both this and layout
 
 	layout sync.RWMutex
 	runs   []*run   // oldest first, from the log's first entry or before
@@ -82,10 +85,11 @@ type Index struct {
 	due    atomic.Bool
 }
 
-// Open opens or creates the index in a directory. It mends what an earlier process found corrupt: a run
-// is rebuilt from the log, and a log has been cut at the damage, with the rest set aside (see aside.go).
+// Open opens or creates the index in a directory. It mends what an earlier process found corrupt. A corrupt run is
+// rebuilt from the log. A corrupt log is cut at the damage, and the entries after that are set aside (see aside.go).
 func Open(files disk.FS, directory string, options Options) (*Index, error) {
-	// Validators that share a machine should not all write a run at the same height.
+	// The tables' size is partly random, so that validators that share a machine don't all write a run at the same
+	// height.
 	tableEntries := cmp.Or(min(options.TableEntries, maxTableEntries), maxTableEntries-options.Random.IntN(maxTableEntries/4))
 	segmentEntries := uint64(min(4*tableEntries, maxTableEntries))
 	return open(files, directory, limits{tableEntries, maxFilteredEntries, min(itemsPerStep, 2*tableEntries), segmentEntries}, options)
@@ -232,13 +236,14 @@ func (x *Index) Len() uint64 {
 	return x.visible
 }
 
-// Holds reports whether the log has the entries from first up to end, hidden or not.
+// Holds reports whether the log has the entries from first up to end, even if Seek has hidden them.
 func (x *Index) Holds(first, end uint64) bool {
 	return first == end || x.log.first() <= first && end <= x.log.end()
 }
 
-// Seek sets the number of the next entry, and hides those from there on. They may be back after a restart.
-// If the log neither holds that number nor ends at it, the next Append begins a new log in its place.
+// Seek sets the number of the next entry, and hides the entries from that number on. Hidden entries stay on disk, so a
+// restart may show them again. If the number is before the log's first entry or beyond its end, the next Append
+// replaces the log with a new one that begins there.
 func (x *Index) Seek(next uint64) {
 	x.access.Lock()
 	defer x.access.Unlock()
@@ -307,8 +312,9 @@ func (x *Index) beginAfresh() error {
 	return x.load()
 }
 
-// uncover compares entries that are being appended with the hidden ones in their places, and returns those
-// that still have to be written. If a hidden entry differs, the log is cut there and the rest set aside.
+// uncover compares entries that are being appended with the entries that Seek has hidden in the same places, and
+// returns the entries that still have to be written. If a hidden entry differs, the log is cut there and the rest set
+// aside.
 func (x *Index) uncover(entries []Entry) (fresh []Entry, err error) {
 	overlap := int(min(x.log.end()-x.visible, uint64(len(entries))))
 	hidden, err := x.log.read(nil, x.visible, overlap)

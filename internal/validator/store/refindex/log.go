@@ -21,7 +21,8 @@ const (
 	entriesPerTransfer = 2048
 	// maxDirtyEntries is how many entries are written between write-backs.
 	maxDirtyEntries = 16384
-	// segmentsPerLog keeps the files of a long log few: each is at least this part of the whole.
+	// segmentsPerLog keeps a long log from having many files: a file is ended only once it has at least 1/32 of the
+	// log's entries.
 	segmentsPerLog = 32
 )
 
@@ -35,7 +36,8 @@ type entryLog struct {
 	segments atomic.Pointer[[]segment]
 	// files is held while segments are synced, cut or closed. No other lock is taken under it.
 	files sync.Mutex
-	// synced is the first number of the newest segment whose name is known to be on disk, plus one.
+	// synced says from which segment on sync has work to do. It is one more than the first entry's number in the
+	// segment that was newest at the last sync, or 0 if every segment must be synced.
 	synced uint64
 
 	buffer []byte
@@ -114,7 +116,8 @@ func (l *entryLog) close() (err error) {
 	return err
 }
 
-// beginSegment waits for no sync. If a crash leaves the one before it short, open sets this one aside.
+// beginSegment adds a segment, without waiting for any sync. If a crash then loses the end of the segment before it,
+// open sets the new segment aside.
 func (l *entryLog) beginSegment(first uint64) error {
 	file, err := l.fs.Create(l.path(segmentName(first)))
 	if err == nil {
@@ -154,7 +157,7 @@ func (l *entryLog) write(to segment, entries []Entry) error {
 	return err
 }
 
-// sync makes the log durable, and returns a number that it has reached.
+// sync makes the log durable, and returns the number of the entry up to which it surely is.
 func (l *entryLog) sync() (end uint64, err error) {
 	l.files.Lock()
 	defer l.files.Unlock()
@@ -184,7 +187,7 @@ func (l *entryLog) read(entries []Entry, first uint64, count int) ([]Entry, erro
 	for number, end := first, first+uint64(count); number < end; {
 		s := segments[segmentOf(segments, number)]
 		if number >= s.end() {
-			return entries, record.ErrCorrupt // It has been cut short.
+			return entries, record.ErrCorrupt // The log has been cut short.
 		}
 		part := buffer[:min(end-number, s.end()-number, entriesPerTransfer)*storedSize]
 		if err := record.ReadFull(s, part, int64((number-s.first)*storedSize)); err != nil {
@@ -232,7 +235,8 @@ func (l *entryLog) truncate(number uint64) error {
 	return last.Sync()
 }
 
-// detach takes the segments that end by a number out of the list, for remove. The last one stays.
+// detach takes the segments whose entries are all below a number out of the list, and returns them to be removed. The
+// last segment always stays.
 func (l *entryLog) detach(before uint64) []segment {
 	segments := l.list()
 	count := max(segmentOf(segments, before), 0)
@@ -240,7 +244,8 @@ func (l *entryLog) detach(before uint64) []segment {
 	return segments[:count]
 }
 
-// remove goes in order and syncs each removal, so that a crash leaves no gap at the old end. The lock on files is held.
+// remove deletes segments' files. It goes in order and syncs each removal, so that a crash while the oldest are being
+// removed leaves no hole in the log. The caller holds the lock files.
 func (l *entryLog) remove(segments []segment) error {
 	for _, s := range segments {
 		if err := errors.Join(s.Close(), l.fs.Remove(l.path(segmentName(s.first))), l.fs.SyncDirectory(l.directory)); err != nil {

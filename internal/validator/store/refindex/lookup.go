@@ -5,7 +5,7 @@ import (
 	"sync"
 )
 
-// keysPerGroup are taken through each run together, which overlaps their cache misses.
+// keysPerGroup is how many keys are looked up in each run together, which overlaps their cache misses.
 const keysPerGroup = 256
 
 // Lookup returns the entries with a key among those from first up to end, newest first.
@@ -17,8 +17,8 @@ func (x *Index) Lookup(key Key, first, end uint64) (entries []Entry, err error) 
 	return entries, err
 }
 
-// LookupAll calls found, in no particular order, with the newest entry of each of the keys
-// that has one among those from first up to end. found must not call the index.
+// LookupAll looks for each key among the entries numbered from first up to end. For each key that it finds, it calls
+// found with the newest such entry. The calls come in no particular order, and found must not call the index.
 func (x *Index) LookupAll(keys []Key, first, end uint64, found func(i int, number uint64, entry Entry)) error {
 	return x.search(keys, span{first, end}, func(i int, number uint64, entry Entry) bool {
 		found(i, number, entry)
@@ -80,8 +80,8 @@ func (s *search) run() error {
 		}
 	}
 	for _, r := range slices.Backward(s.index.runs) {
-		// Runs outside the span are skipped unread. After a restart the ledger looks up the very refs that are
-		// hidden, and each would pass its run's filter and cost a read.
+		// Runs outside the span are skipped unread. That matters after a restart, when the ledger executes blocks again
+		// and looks up the very refs that Seek has hidden. Each of those would pass its run's filter, and cost a read.
 		if r.first >= s.among.end || r.end <= s.among.first {
 			continue
 		}
@@ -120,7 +120,8 @@ func (s *search) inRun(r *run) (err error) {
 	return nil
 }
 
-// confirm reads the entries that s.numbers point to: different keys can share a fingerprint.
+// confirm reads the entries that s.numbers point to, and visits those that really have key i. Different keys can share
+// a fingerprint.
 func (s *search) confirm(i int) error {
 	for _, number := range slices.Backward(s.numbers) {
 		if s.done[i] || number < s.among.first || number >= s.among.end {

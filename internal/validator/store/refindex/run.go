@@ -11,10 +11,10 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
 )
 
-// A run's file is a sequence of checksummed pages: items sorted by fingerprint, the
-// filter if it has one, and a summary. An item sits in the page that its
-// fingerprint scales to, or spills into the next, so finding it takes one read
-// and no index in memory.
+// A run's file is a sequence of checksummed pages: items sorted by fingerprint, the filter if it has one, and a last
+// page that describes the run. Fingerprints are evenly spread, so a fingerprint's value says which page its item
+// belongs in: see scale. If that page is full, the item spills into the next. So finding an item takes one read and no
+// index in memory.
 const (
 	pageSize     = 1024
 	pageContents = pageSize - record.ChecksumSize
@@ -25,11 +25,11 @@ const (
 	blocksPerPage    = pageContents / filterBlockSize
 	pagesPerRead     = 64
 
-	// vacant fills the rest of a page. It sorts after every fingerprint.
+	// vacant is the fingerprint that fills the unused places of a page. It sorts after every real fingerprint.
 	vacant = 1 << printBits
 )
 
-// item points from a fingerprint to an entry of the log. Each takes 48 bits.
+// item points from a fingerprint to the number of an entry of the log. On disk each of the two takes 48 bits.
 type item struct{ print, number uint64 }
 
 func (it item) appendTo(page []byte) []byte {
@@ -106,7 +106,7 @@ func newRunWriter(r *run, out io.Writer, next source) *runWriter {
 	return &runWriter{pageWriter: pageWriter{out: out}, run: r, next: next, buffer: make([]item, 0, itemsPerRead)}
 }
 
-// write adds about that many items, or else all that is left of the file.
+// write adds about count more items to the file. If the items run out, it finishes the file and says so.
 func (w *runWriter) write(count int) (finished bool, err error) {
 	for end := w.items + count; w.items < end && w.err == nil; {
 		items, err := w.next(w.buffer)
@@ -283,7 +283,7 @@ func merged(older, newer source) source {
 	}
 }
 
-// numberedFrom leaves out a source's items of entries below a number.
+// numberedFrom filters a source, dropping the items whose entries are numbered below first.
 func numberedFrom(first uint64, all source) source {
 	return func(empty []item) ([]item, error) {
 		for {

@@ -38,8 +38,8 @@ func scale(print, count uint64) uint64 {
 // table is a hash table over the newest entries of the log.
 type table struct {
 	first uint64   // the number of its first entry
-	words []uint64 // for each entry in order, its fingerprint above its offset
-	slots []uint32 // the fingerprint's low bits above the offset plus one; 0 is free
+	words []uint64 // for each entry in order: its fingerprint in the high bits, its offset in the low
+	slots []uint32 // 0 if free, or else a fingerprint's low bits in the high bits, and the offset plus one in the low
 }
 
 func newTable(first uint64, entries int) *table {
@@ -75,8 +75,7 @@ func (t *table) find(numbers []uint64, print uint64) []uint64 {
 
 // sorted returns the table's items as a source for a run.
 func (t *table) sorted() source {
-	// Slots are in order of fingerprint but for the few that collided, so a pass
-	// of insertion finishes the job.
+	// The slots are in order of fingerprint, except for the few that collided, so an insertion sort is fast.
 	words := make([]uint64, 0, len(t.words))
 	for _, slot := range t.slots {
 		if slot != 0 {

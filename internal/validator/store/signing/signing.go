@@ -1,16 +1,14 @@
 // Package signing keeps the record of what a validator has signed.
 //
-// It is the one thing on a validator's disk that can't be fetched again, and a
-// record that has silently lost its end is worse than none. A log alone can't
-// tell a damaged last record from one that was never synced, so a second file
-// holds marks: after each sync of the log, and before Sync returns, the count
-// of records ever written is appended and synced there. A log that holds fewer
-// than the last mark says is corrupt. Anything unsound beyond the mark was
-// never relied on, and is cut off.
+// That record is the one thing on a validator's disk that can't be fetched again, and if it silently lost its end, that
+// would be worse than losing all of it. A log alone can't tell a damaged last record from a record that was never
+// synced, so a second file holds marks. A mark is the count of records ever written. After each sync of the log, and
+// before Sync returns, a new mark is appended and synced. A log that holds fewer than the last mark says is corrupt.
+// Anything unsound beyond the mark was never relied on, and is cut off.
 //
-// Say that the log has 41 sound records and then a broken one. If the last mark is 41, the power
-// failed while the 42nd was being written, and its vote was never sent. If the mark is 42, the
-// vote may have been sent, and the validator no longer knows what it was.
+// Say that the log has 41 sound records and then a broken one. If the last mark is 41, the power failed while the 42nd
+// was being written, and its vote was never sent. If the mark is 42, the vote may have been sent, and the validator no
+// longer knows what it was.
 package signing
 
 import (
@@ -60,7 +58,7 @@ type Found struct {
 const maxForgottenBytes = 256 << 10
 
 const (
-	kindDropped byte = iota + 1 // first in the log: how many records were ever written and are not in it
+	kindDropped byte = iota + 1 // opens the log, and counts the records that were once written but have been dropped
 	kindPlain
 	kindPinned
 	kindMark
@@ -128,7 +126,8 @@ func (l *Log) load() error {
 	if err != nil {
 		return err
 	}
-	// A mark is begun only once the log is synced, so no crash tears both.
+	// A mark is written only once the log is synced, so no crash tears the ends of both files. If both are torn, the
+	// disk is damaged.
 	if end == 0 || l.written < mark || torn && end < l.log.Size() {
 		return record.ErrCorrupt
 	}
@@ -260,8 +259,9 @@ func (l *Log) begin() error {
 	return l.openFiles()
 }
 
-// rewrite replaces both files by their shortest form. The count of records
-// ever written stays the same, so the old marks fit the new log.
+// rewrite replaces both files by their shortest form: the log without its forgotten records, and a single mark. The log
+// is replaced first. It still counts every record ever written, so if a crash leaves the old marks beside the new log,
+// they agree, and the log is found intact.
 func (l *Log) rewrite() error {
 	if err := l.Close(); err != nil {
 		return err
