@@ -16,8 +16,9 @@ type agreement[Answer any] struct {
 	nodes  stake.Set
 }
 
-// agreed returns a listing that credible nodes all give, the same in every field. Nodes list only their newest
-// final block, so honest ones differ if one becomes final just then. Other nodes are then asked, or all of them again.
+// agreed returns a listing that credible nodes all give, the same in every field. Nodes list only their newest final
+// block, so honest nodes differ if a block becomes final between their answers. More nodes are then asked, or the same
+// nodes again.
 //
 // The listing is never older than a block that the client has seen final.
 func agreed[Listing any](ctx context.Context, c *Client, ask func(context.Context, *Connection) (_ Listing, height uint64, _ error),
@@ -67,7 +68,7 @@ func unlessPruned[Answer any](ask func(context.Context, *Connection) (Answer, er
 	}
 }
 
-// A pruning is the nodes that say that they have pruned what was asked for.
+// A pruning is the set of nodes that say that they have pruned the block that was asked about.
 type pruning struct {
 	nodes stake.Set
 	said  error

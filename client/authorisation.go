@@ -9,16 +9,16 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// Authorisation fetches and verifies the proof of who signed the final instruction that used a
-// sender's ref. The signer must be a party to it. Only an archive is sure to have the proof:
-// if the client's usual nodes don't, ask one through Connect.
+// Authorisation fetches and verifies the proof of who signed the final instruction that used a sender's ref. The signer
+// must be a party to that instruction. Only an archive is sure to have the proof: if the client's usual nodes lack it,
+// ask an archive through Connect.
 func (c *Client) Authorisation(ctx context.Context, signer instruction.Signer, sender uint64, ref string) (*receipt.Authorisation, error) {
 	return firstAnswer(ctx, c, queryTimeout, func(ctx context.Context, n *Connection) (*receipt.Authorisation, error) {
 		return n.Authorisation(ctx, signer, sender, ref)
 	})
 }
 
-// Authorisation is Client.Authorisation at this node.
+// Authorisation is like Client.Authorisation, but asks only this node.
 func (n *Connection) Authorisation(ctx context.Context, signer instruction.Signer, sender uint64, ref string) (*receipt.Authorisation, error) {
 	ctx, err := n.as(ctx, signer)
 	if err != nil {

@@ -8,21 +8,21 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// An instruction that has had a step is in the ledger, and may stay open for weeks. No relay is at fault for
-// that. So once all of a submission's items have had a step or an ending, it is awaiting settlement: it leaves
-// the queue by which relays are judged, and its copies now only say which relays will send the endings.
+// An instruction that has had a step is in the ledger, and may stay open for weeks. No relay is at fault for that. So
+// once all of a submission's items have had a step or an ending, the submission is "awaiting settlement". It leaves the
+// queue by which relays are judged, and its list of copies now only says which relays will send the endings.
 //
-// Such a submission is sent again if those relays go, and now and then to another, in case they are
-// withholding an ending. There may be a million such items, and a relay must check each one's
-// signatures again. So they go at a pace that leaves the relays free for new instructions.
+// Such a submission is sent again if those relays fail. Now and then it is also sent to another relay, in case the
+// present ones are withholding an ending. There may be a million such items, and a relay must check each item's
+// signatures again. So they are sent again at a pace that leaves the relays free for new instructions.
 
 const (
-	// awaitingPerReview is how many of these submissions one review looks at.
+	// awaitingPerReview is how many of the submissions that await settlement one review looks at.
 	awaitingPerReview = 1024
 	// resendsPerReview is how many items one review may send again, on average: 5,000 a second.
 	resendsPerReview = 128
-	// spareCost slows down the resends that are only a precaution. If a relay that works has an item
-	// already, sending it again uses up as much of the allowance as 16 others.
+	// spareCost slows down the resends that are only a precaution. If a working relay has an item already, sending the
+	// item to another counts as 16 items against resendsPerReview.
 	spareCost = 16
 )
 
@@ -30,13 +30,14 @@ const (
 type settlementWatch struct {
 	awaitingSettlement []*submission
 	nextToReview       int
-	// resends is what is left of resendsPerReview. A submission may overdraw it.
+	// resends is how many more items may be sent again. Each review tops it up, to at most resendsPerReview. A large
+	// submission may take it below zero.
 	resends int
 }
 
-// OnStep has each step of the instruction passed to a function, in order and before its ending. It is
-// called as Submit's done is. Steps that came while no relay had the instruction from this client are
-// left out, but for the newest. To have them all, use Outcomes.
+// OnStep has each step of the instruction passed to a function, in order and before the ending. Like Submit's done, the
+// function is called on one of the client's goroutines, which it must not hold up. If several steps happen while no
+// relay has the instruction from this client, only the newest of them is passed on. To have every step, use Outcomes.
 func OnStep(each func(receipt.Step)) SubmitOption {
 	return func(o *submitOptions) { o.onStep = each }
 }
@@ -80,14 +81,16 @@ func (t *submissionTracker) noteOpen(answers []answer, s *submission, it *item) 
 func (t *submissionTracker) awaitSettlement(s *submission, now time.Time) {
 	for i := range s.copies {
 		if held := &s.copies[i]; !held.replicated() {
-			held.replicatedAt = now // leaveQueue has released the copy, and this keeps it from being released twice.
+			// LeaveQueue has called release on the copy. Marking it replicated makes a second call do nothing.
+			held.replicatedAt = now
 		}
 	}
 	s.passes, t.awaitingSettlement = 0, append(t.awaitingSettlement, s)
 }
 
-// reviewAwaiting looks at the next few submissions that are awaiting settlement. It drops what callers have given up on, and sends
-// a submission again if no relay that works has it. Only if the allowance is untouched does it renew one that has such a relay.
+// reviewAwaiting looks at the next few submissions that are awaiting settlement. It drops the items that callers have
+// given up on, and sends a submission again if no working relay has it. A submission that a working relay does have may
+// be renewed, but that is only a precaution, so it is done only while none of resendsPerReview has been spent.
 func (c *Client) reviewAwaiting(answers []answer, now time.Time) []answer {
 	c.resends = min(c.resends+resendsPerReview, resendsPerReview)
 	spare := c.resends == resendsPerReview
@@ -115,8 +118,8 @@ func (c *Client) reviewAwaiting(answers []answer, now time.Time) []answer {
 	return answers
 }
 
-// renew sends a spare if one is lacking. Otherwise it moves the oldest copy to another relay, once
-// that copy is older than renewTime.
+// renew sends a submission to one more relay if it has fewer copies than Options.Copies. Otherwise it moves the oldest
+// copy to another relay, once that copy is older than renewTime. It reports whether it sent anything.
 func (c *Client) renew(s *submission, now time.Time) bool {
 	if len(s.copies) >= min(c.options.Copies, len(c.links)) {
 		if now.Sub(s.copies[0].sent) < renewTime {

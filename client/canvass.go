@@ -17,32 +17,36 @@ type need int
 const (
 	// needWitnesses means that the answers so far are not credible.
 	needWitnesses need = iota
-	// needConnected means that they are, but that any node may yet have a better one. It is not worth new connections.
+	// needConnected means that the answers are credible, but that any node may yet have a better answer. That is worth
+	// asking the connected nodes, but not worth new connections.
 	needConnected
 	needNothing
 )
 
 // A canvass puts a question to nodes until their answers are credible.
 //
-// It asks in waves, each of as few nodes as would be credible if they agreed: the desk's own, or else the
-// largest. The next wave goes out once the last has replied to no avail, or has been slow. So a silent node
-// costs one short wait, after which it is asked last; and when all is well nobody else is troubled.
+// It asks in waves. A wave is as few nodes as would be credible if they agreed: the desk's own node, or else those with
+// the most stake. The next wave goes out once the last wave has replied without settling the question, or has been
+// slow. So a silent node costs one short wait, and later questions go to it last. When all is well, only the first wave
+// is asked.
 type canvass[Answer any] struct {
 	timeout time.Duration
-	// wait is how long the question itself asks the nodes to wait.
+	// wait is how long a node may hold its answer back because the question tells it to, as when it waits for a
+	// receipt.
 	wait time.Duration
-	// patience is how long the first wave has before it is slow; 0 means queryStagger. It doubles with each slow wave.
+	// patience is how long the first wave has to reply before it counts as slow; 0 means queryStagger. It doubles with
+	// each slow wave.
 	patience time.Duration
-	// everyone makes each wave all that are connected.
+	// everyone makes each wave include all the connected nodes.
 	everyone bool
 	ask      func(context.Context, *Connection) (Answer, error)
-	// hear is given the answers one at a time.
+	// hear is given the answers one at a time, and returns what is still needed.
 	hear func(from stake.Index, answer Answer) need
 
 	need                    need
 	asked, replied, refused stake.Set
 	failures                []error
-	// wave has the nodes of the newest wave, which is slow after slowAt.
+	// wave has the nodes of the newest wave, which counts as slow after slowAt.
 	wave   stake.Set
 	slowAt time.Time
 }
@@ -107,14 +111,16 @@ func (v *canvass[Answer]) review(c *Client, now time.Time) (links []*link, over 
 	if slices.ContainsFunc(links, func(l *link) bool { return l.isWitness() }) {
 		c.witnessesNeededAt = now
 	}
-	// A question that waits for a receipt is likely to get one, and then needs no witnesses.
+	// Call witnesses if the wave has too little stake. But a question that waits for a receipt is likely to get one,
+	// which needs no witnesses, so it calls them only once nobody is left to ask.
 	if !c.credible(v.wave) && (v.wait == 0 || idle && len(links) == 0) {
 		c.callWitnesses(now)
 	}
 	return links, idle && len(links) == 0 && !c.mayHearMore()
 }
 
-// fillWave adds connected nodes to the wave until it is credible, and returns them.
+// fillWave adds connected nodes to the wave until the wave would be credible if it agreed, and returns the nodes that
+// it added.
 func (v *canvass[Answer]) fillWave(c *Client, now time.Time) (added []*link) {
 	links := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool { return !l.serving || v.asked.Has(l.validator) })
 	rank := func(l *link) uint64 {
@@ -168,7 +174,7 @@ func (v *canvass[Answer]) take(c *Client, next word[Answer]) {
 	}
 }
 
-// conclude says why the answers were not enough, unless they were.
+// conclude returns nil if the answers were credible, and otherwise an error that says why they were not.
 func (v *canvass[Answer]) conclude(c *Client, timeout error) error {
 	if v.need != needWitnesses {
 		return nil

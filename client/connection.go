@@ -23,11 +23,11 @@ import (
 )
 
 const (
-	// maxAnswerBytes bounds one message from a node. The largest honest one has
-	// 1,024 receipts, which a caller of Service can ask for.
+	// maxAnswerBytes bounds one message from a node. The largest honest message has 1,024 receipts, which a caller of
+	// Service can ask for.
 	maxAnswerBytes = 128 << 20
-	// maxSettleBytes is the bound on the stream that every link has. It holds
-	// the longest proof with a message's worth of receipts, or a page of handovers.
+	// maxSettleBytes bounds one message on the Settle stream, which the client keeps open to every relay that it uses.
+	// It is enough for the longest proof with a message's worth of receipts, or for a page of handovers.
 	maxSettleBytes = 4 << 20
 )
 
@@ -36,8 +36,8 @@ const (
 type Connection struct {
 	client  *Client
 	service tidewaterv1connect.DeskServiceClient
-	settler tidewaterv1connect.DeskServiceClient // the same, within maxSettleBytes
-	whole   tidewaterv1connect.DeskServiceClient // the same, with the fields beside the bytes
+	settler tidewaterv1connect.DeskServiceClient // like service, but a message may have only maxSettleBytes
+	whole   tidewaterv1connect.DeskServiceClient // like service, but receipts come with their decoded fields too
 	ctx     context.Context
 	close   context.CancelFunc
 
@@ -114,11 +114,11 @@ func (n *Connection) dial(ctx context.Context, network, address string) (net.Con
 	return socket, err
 }
 
-// identify pins the connection to the first validator that answers, so that a
-// token meant for one is never shown to another.
+// identify checks the key that a node shows in its handshake, and ties the connection to the first validator that
+// answers. So after a reconnection, a token that was made for that validator is never shown to another.
 func (n *Connection) identify(node Node, key genesis.Key) error {
 	validator, name, err := n.client.holderOf(key)
-	if err != nil { // It may have joined, or replaced its key, since the client's latest handover.
+	if err != nil { // The node may have joined, or replaced its key, since the client's latest handover.
 		n.client.fetchFromStranger(n.ctx, node.Address)
 		validator, name, err = n.client.holderOf(key)
 	}
@@ -159,7 +159,7 @@ func (n *Connection) validator() (_ stake.Index, known bool) {
 	return n.identity, n.identified
 }
 
-// isLeaf is false until the node has shown who it is.
+// isLeaf reports whether the node is a validator that is no relay. It is false until the node has shown who it is.
 func (n *Connection) isLeaf() bool {
 	number, known := n.validator()
 	return known && !access.IsObserver(number) && !n.client.receipts.History().Current().IsRelay(number)
@@ -180,7 +180,7 @@ func (n *Connection) Close() { n.close() }
 // Service gives the whole API. Nothing that comes through it is verified.
 func (n *Connection) Service() tidewaterv1connect.DeskServiceClient { return n.whole }
 
-// Status returns the node's own account of itself and the network.
+// Status returns what the node says of itself and the network, unverified.
 func (n *Connection) Status(ctx context.Context) (*v1.GetNetworkResponse, error) {
 	return n.service.GetNetwork(ctx, &v1.GetNetworkRequest{})
 }
@@ -198,7 +198,7 @@ func (n *Connection) Token(ctx context.Context, signer instruction.Signer, life 
 	return access.NewToken(n.client.network.ID, signer, validator, time.Now().Add(life)), nil
 }
 
-// as returns a context for one private call.
+// as returns a context that carries the signer's token, for one call that only a member may make.
 func (n *Connection) as(ctx context.Context, signer instruction.Signer) (context.Context, error) {
 	token, err := n.Token(ctx, signer, tokenLife)
 	ctx, call := connect.NewClientContext(ctx)

@@ -6,38 +6,43 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// That a relay has replicated a submission is only its word. It may have dropped it, or be slow, or reach none but a few
-// that are cut off with it. The client finds out from the chain: a relay is passed over when a final block leaves out
-// something that it was sent in good time. None of its copies counts then, and they go to relays that have not been passed
-// over. That judgement can be wrong, so what was left out also gets more copies, at any relays: see lacksExtraCopies.
+// When a relay says that it has replicated a submission, we have only its word. The relay may have dropped the
+// submission, or be slow, or reach only a few other relays that are cut off with it. The client finds out from the
+// chain: a relay is "passed over" when a final block leaves out something that the relay was sent in good time. The
+// client then relies on none of the copies at that relay, and sends them to relays that have not been passed over. That
+// judgement can be wrong, so a submission that was left out also gets more copies, at any relays: see lacksExtraCopies.
 //
-// Blocks also leave things out when they are full, or their proposers censor, and other relays would do no better. So
-// a relay is measured against the best in the pool. If the best has nothing waiting, a block should hold whatever was
-// sent 0.5 s before it was made. If even the best has had something waiting for 2 s, that becomes 2 × 2 + 0.5 = 4.5 s.
-// So while all have about as much waiting, none is passed over. Nor is any during a stall, which has no blocks.
+// Blocks also leave things out when they are full, or their proposers censor, and then other relays would do no better.
+// So a relay is measured against the best relay in the pool. If the best has nothing waiting, a block should hold
+// whatever was sent 0.5 s before the block was made. If even the best has had something waiting for 2 s, the limit
+// becomes 2 × 2 + 0.5 = 4.5 s. So while all relays have about as much waiting, none is passed over. Nor is any passed
+// over during a stall, since no blocks are made.
 
-// maxBlocks is for how many blocks of transfers a copy is relied on, even if no relay does better: they
-// may all have lost theirs. It is twice the backlog that relays allow themselves.
+// maxBlocks is for how many blocks of transfers the client relies on a copy, at most. After that the copy is withdrawn
+// even if no relay does better, since every relay may have lost its copy. maxBlocks is twice the backlog that relays
+// allow themselves.
 const maxBlocks = 6
 
 // A frontier says how far the chain has come, by the client's own clock.
 type frontier struct {
 	// blocks counts the blocks of transfers that the client has seen.
 	blocks int
-	// counted is the last of them whose passes have been counted.
+	// counted is what blocks was when countPasses last counted, so that each block is counted once.
 	counted int
-	// blockTime is the newest final block's own. The client learned of it at learnedAt, and reckons that it was made at madeAt.
+	// blockTime is the time in the newest final block's header. By the client's own clock, the client learned of that
+	// block at learnedAt, and estimates that it was made at madeAt.
 	blockTime         uint64
 	learnedAt, madeAt time.Time
-	// backlog is how long before that the best relay was sent its oldest unanswered copy.
+	// backlog is how long the oldest unanswered copy at the best relay had waited at madeAt.
 	backlog time.Duration
 	// answeredAt is when the last receipt came.
 	answeredAt time.Time
 }
 
 // noteBlock estimates when a new final block was made, and withdraws the copies that have waited for over maxBlocks.
-// The block's time is by its proposer's clock, so the estimate is kept between when the client learned of the block
-// before and decisionTime ago. A closing block is ignored: it has its parent's time, and could not have held anything.
+// The block's time is by its proposer's clock, which may differ from ours. So the estimate is never earlier than when
+// the client learned of the previous block, unless that was under decisionTime ago, and never later than decisionTime
+// ago. A closing block is ignored: it has its parent's time, and could not have held anything.
 func (c *Client) noteBlock(block *receipt.Block, now time.Time) {
 	f := &c.frontier
 	if block.Time == f.blockTime {
@@ -54,19 +59,21 @@ func (c *Client) noteBlock(block *receipt.Block, now time.Time) {
 	}
 }
 
-// passed reports whether the newest block should have held something that was sent at that time. It
-// should if that had waited over twice as long as anything at the best relay, plus a margin.
+// passed reports whether the newest block should have held something that was sent at that time. It should have if the
+// wait until the block was made is over twice the best relay's backlog, plus passMargin.
 func (f *frontier) passed(sent time.Time) bool {
 	return f.madeAt.Sub(sent) > 2*f.backlog+passMargin
 }
 
-// starves reports whether the newest block left out what a relay holds, and had nothing for the desk at all.
+// starves reports whether the newest block left out something that a relay was sent in good time, while no receipt at
+// all has come since the client learned of that block.
 func (f *frontier) starves(l *link) bool {
 	return f.answeredAt.Before(f.learnedAt) && f.madeAt.Sub(l.clearedTo) > passMargin
 }
 
-// findPassedOver decides which relays the newest block has passed over, among those that have sent all their receipts for
-// it. Such a relay is a last resort for first copies for suspicionTime, even once all that it holds has been answered.
+// findPassedOver decides which relays the newest block has passed over, among the relays that have sent all their
+// receipts for that block. For the next suspicionTime, such a relay gets a submission's first copy only if no other
+// relay can take it, even once all that it holds has been answered.
 func (c *Client) findPassedOver(now time.Time) {
 	for _, l := range c.links {
 		l.clearedTo = c.frontier.madeAt
@@ -94,7 +101,8 @@ func (c *Client) findPassedOver(now time.Time) {
 	}
 }
 
-// countPasses notes the submissions that the newest block has passed over, once its receipts have had time to arrive.
+// countPasses adds one to the passes of each submission that the newest block has left out although it was sent in good
+// time. It first gives the block's receipts time to arrive.
 func (c *Client) countPasses(now time.Time) {
 	f := &c.frontier
 	if f.counted == f.blocks || now.Sub(f.learnedAt) < lagMargin {

@@ -16,7 +16,7 @@ import (
 func (c *Client) Governance(ctx context.Context) (*v1.GetGovernanceResponse, error) {
 	found, err := agreed(ctx, c, func(ctx context.Context, n *Connection) (*v1.GetGovernanceResponse, uint64, error) {
 		response, err := n.service.GetGovernance(ctx, &v1.GetGovernanceRequest{})
-		if err == nil { // Releases may word these differently.
+		if err == nil { // Nodes that run different releases may word these sentences differently.
 			response.ChangeInWords, response.WaitingInWords = nil, nil
 		}
 		return response, response.GetFinalHeight(), err
@@ -24,7 +24,8 @@ func (c *Client) Governance(ctx context.Context) (*v1.GetGovernanceResponse, err
 	return found.answer, err
 }
 
-// GlanceAtGovernance is Governance on one node's word. It is for those who poll, to learn when Governance is worth calling.
+// GlanceAtGovernance is like Governance, but takes one node's word. It is for a caller that polls, to learn when
+// Governance is worth calling.
 func (c *Client) GlanceAtGovernance(ctx context.Context) (*v1.GetGovernanceResponse, error) {
 	c.mutex.Lock()
 	seen := c.final
@@ -85,5 +86,5 @@ func (c *Client) Blocks(ctx context.Context, from uint64) ([]*receipt.Block, err
 	})
 }
 
-// blocksAtOnce are verified in well under a second.
+// blocksAtOnce is how many blocks Blocks asks for. So many are verified in well under a second.
 const blocksAtOnce = 64

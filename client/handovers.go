@@ -15,15 +15,15 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// The stake table changes, and each change has a handover that proves it to whoever knows the table
-// before. So handovers can be taken from anyone, and the client asks whichever node has puzzled it: by a
-// proof that names a later table, by a key that it doesn't know, or by saying that it is no relay.
+// The stake table changes, and each change has a handover that proves it to whoever knows the table before. So
+// handovers can be taken from anyone. The client asks a node for them when that node hints at a later table: when it
+// sends a proof that names such a table, shows a key that the client doesn't know, or says that it is no relay.
 
 // Verifier returns what checks the client's receipts. It has every handover that the client has learned of.
 func (c *Client) Verifier() *receipt.Verifier { return c.receipts }
 
-// FetchHandovers asks some nodes, relays first, for handovers that the client lacks. The client does
-// so by itself whenever it needs one. This is for keeping a file up to date that is used offline.
+// FetchHandovers asks some nodes, relays first, for handovers that the client lacks. The client does so by itself
+// whenever it needs a handover. Call this to bring the file of handovers up to date for verifying receipts offline.
 func (c *Client) FetchHandovers(ctx context.Context) (err error) {
 	var addresses []string
 	c.mutex.Lock()
@@ -45,8 +45,8 @@ func (c *Client) FetchHandovers(ctx context.Context) (err error) {
 	return err
 }
 
-// fetchFromAll succeeds if any node answers. It then waits for the others as long as they bring news,
-// so that one which hides the latest handovers gains nothing by being quick.
+// fetchFromAll asks several nodes for handovers at once, and succeeds if any answers. It then waits for the other nodes
+// for as long as they bring newer handovers, so that a node which hides the latest gains nothing by being quick.
 func (c *Client) fetchFromAll(ctx context.Context, addresses []string) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -71,7 +71,7 @@ func (c *Client) fetchFromAll(ctx context.Context, addresses []string) (err erro
 	return err
 }
 
-// FetchHandovers is Client.FetchHandovers at this node, which may be a leaf.
+// FetchHandovers is like Client.FetchHandovers, but asks only this node, which may be a leaf.
 func (n *Connection) FetchHandovers(ctx context.Context) error {
 	c := n.client
 	for {
@@ -112,8 +112,9 @@ func (c *Client) fetchFromStranger(ctx context.Context, address string) error {
 	return n.FetchHandovers(ctx)
 }
 
-// awaitHandovers fetches them up to an epoch. A block that both tables have attested can prove an
-// earlier one final a moment before they have sealed any, so it is patient.
+// awaitHandovers fetches handovers from this node, up to the epoch that a proof needs. It keeps asking for up to
+// answerTimeout, because the handover may not exist yet. A handover needs a block that both tables have sealed, but a
+// block that both have only attested can prove an earlier block final a moment before that.
 func (n *Connection) awaitHandovers(ctx context.Context, missing *receipt.MissingHandoverError) error {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
@@ -122,7 +123,7 @@ func (n *Connection) awaitHandovers(ctx context.Context, missing *receipt.Missin
 		if n.client.receipts.Epoch() >= missing.Need {
 			break
 		}
-		if n.client.simulation != nil { // Its time stands still, so it can't wait.
+		if n.client.simulation != nil { // A simulation's time stands still during this call, so we can't wait.
 			return missing
 		}
 		if err != nil {
@@ -153,8 +154,8 @@ func proven[Proof any](ctx context.Context, n *Connection, verify func([]byte) (
 	}
 }
 
-// pin saves each new handover, so that no later run believes the table that it retired.
-// saved is the latest epoch that the file has. It looks once more as the client closes.
+// pin runs until the client closes, and saves each new handover to the file, so that no later run believes the table
+// that the handover retired. saved is the latest epoch that the file has. pin saves once more as the client closes.
 func (c *Client) pin(saved uint32) {
 	for open := c.options.Handovers != ""; open; {
 		open = c.wait(sweepInterval)
@@ -167,8 +168,9 @@ func (c *Client) pin(saved uint32) {
 	}
 }
 
-// search finds the way back when every relay that the client knows of has gone. Some
-// that it takes for leaves may be relays by now, and any of them can prove so.
+// search runs until the client closes. While no relay is serving, it asks listed nodes at random for handovers. The
+// table may have changed so that some nodes which the client takes for leaves are relays by now, and any node can prove
+// that.
 func (c *Client) search() {
 	lastServed := time.Now()
 	for c.wait(redialTime) {
@@ -179,13 +181,14 @@ func (c *Client) search() {
 		c.mutex.Unlock()
 		if time.Since(lastServed) > searchDelay {
 			ctx, cancel := context.WithTimeout(c.ctx, answerTimeout)
-			c.fetchFromStranger(ctx, c.options.Nodes[rand.IntN(len(c.options.Nodes))].Address) // If it fails, another is next.
+			// If this fails, the next round tries another node.
+			c.fetchFromStranger(ctx, c.options.Nodes[rand.IntN(len(c.options.Nodes))].Address)
 			cancel()
 		}
 	}
 }
 
-// wait reports whether the client is still open after a while.
+// wait sleeps for a while, and returns false as soon as the client is closed.
 func (c *Client) wait(duration time.Duration) bool {
 	select {
 	case <-time.After(duration):

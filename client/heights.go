@@ -20,7 +20,7 @@ func (c *Client) LastHeightBefore(ctx context.Context, moment time.Time) (uint64
 	if err != nil {
 		return 0, err
 	}
-	// A pruned block is taken to be before the moment, but only a verified one can be the answer.
+	// A pruned block is assumed to be before the moment. But only a block that we have verified can be the answer.
 	before, after, verified := uint64(0), newest+1, true
 	for before+1 < after {
 		middle := before + (after-before)/2

@@ -9,40 +9,48 @@ import (
 	"time"
 )
 
-// The client puts all relays in a line, drawn by stake, and its pool is the first poolSize of them that are up.
-// A relay that fails keeps its place: the next in line stands in for it, and leaves when it is back.
-// So whichever 30% of stake drops next, about 11 of the pool are left.
+// The client puts all relays in a line, drawn by stake, and its pool is the first poolSize of them that are up. A relay
+// that fails keeps its place: the next in line stands in for it, and leaves when it is back. So whichever 30% of stake
+// drops next, about 11 of the pool's 16 are left.
 //
-// If a relay that failed gave up its place instead, the pool would fill with the survivors of each outage.
-// After two outages of 30%, most of it would then be in the 40% of stake that a third can take nearly all of.
+// If a relay that failed gave up its place instead, the pool would fill with the survivors of each outage. After two
+// outages of 30%, most of the pool would then be among the 40% of stake that neither outage touched, and a third outage
+// could take nearly all of the pool at once.
 
-// redialsAtOnce is how many of the line are dialled every redialTime while they are down. The next as many
-// are dialled half as often, and so on, which keeps a client's work small when 1,500 relays are down.
+// redialsAtOnce sets how often relays that are down are dialled. The first redialsAtOnce in the line are dialled every
+// redialTime, the next as many half as often, the next a third as often, and so on. That keeps a client's work small
+// when 1,500 relays are down.
 const redialsAtOnce = 4 * poolSize
 
-// A candidate is a node and its record, which outlives any one connection.
+// A candidate is a node that the client may connect to, with what the client remembers of it from one connection to the
+// next.
 type candidate struct {
-	// Node is how it is dialled next. After a failure its address changes places with otherAddress, if there is one.
+	// Node is how the node is dialled next. If a connection fails before it has served, the address is swapped with
+	// otherAddress, if there is one.
 	Node
 	otherAddress string
-	// listed is how the options give it, and place is where. published is its address on the chain, if that differs.
+	// listed is the node as Options.Nodes gives it, and place is its index there. published is the node's address on
+	// the chain, if that differs from the listed address.
 	listed    Node
 	place     int
 	published string
-	// weight is its stake, if that is known. The node whose turn is least is first in line.
+	// weight is the node's stake, or 1 if that is not known. turn sets the node's place in the line: the lowest is
+	// first.
 	weight, turn    float64
 	linked, wasLeaf bool
-	// failing says that its last link failed, and no new one has served yet.
+	// failing says that the last link to the node failed, and that no new link has served yet.
 	failing bool
-	// witness is its link, if that is outside the pool. It is then still in line for the pool.
+	// witness is the link to the node, if the node is connected only as a witness. The node is then outside the pool,
+	// but still in line for it.
 	witness        *link
 	redialAt       time.Time
 	suspectedUntil time.Time
 	askedLastUntil time.Time
 }
 
-// drawTurn puts a node in line after the given turn. Waits that are exponential
-// make the next in line a fresh draw by stake, whatever has been drawn before.
+// drawTurn gives a node a place in the line, somewhere after the given turn. The distance is exponentially distributed,
+// and shorter for more stake. That distribution has no memory, so the next node in line is always a fresh draw by
+// stake, whatever has been drawn before.
 func (n *candidate) drawTurn(random *rand.Rand, after float64) {
 	n.turn = after + random.ExpFloat64()/n.weight
 }
@@ -65,7 +73,8 @@ func (p *nodePool) head() []*candidate {
 	return p.candidates
 }
 
-// fillPool dials the head of the line, and lets go of the links that are no longer in it.
+// fillPool dials the nodes at the head of the line. It closes a link that is no longer in the head, once that link
+// holds no submission.
 func (c *Client) fillPool(now time.Time) {
 	head := c.head()
 	for _, node := range head {
@@ -82,8 +91,9 @@ func (c *Client) fillPool(now time.Time) {
 	}
 }
 
-// replace takes the place from a relay that is up, but no good. It goes back into the draw with all those behind the pool.
-// If the untried went first, the pool would drift towards the smallest relays, most of which 30% of stake can hold.
+// replace drops a relay that is up but is doing badly, and gives it a new place in the line, drawn afresh among all the
+// relays behind the pool. If it went to the very back, relays that were never tried would always go first. The pool
+// would then drift towards the smallest relays, and an attacker with 30% of stake can own most of those.
 func (c *Client) replace(l *link, now time.Time) {
 	head := c.head()
 	c.drop(l, errReplaced, now)

@@ -11,8 +11,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// ErrNotAdmitted means that credible nodes know of no such admission.
-// That is their word: only an admission has a proof.
+// ErrNotAdmitted means that credible nodes know of no such member's admission. We have only their word for that: an
+// admission has a proof, but its absence has none.
 var ErrNotAdmitted = errors.New("no such member has been admitted")
 
 // Admission returns the verified receipt that admitted a member, which proves its BIC
@@ -21,12 +21,13 @@ func (c *Client) Admission(ctx context.Context, signer instruction.Signer, membe
 	return c.admission(ctx, signer, &v1.GetAdmissionRequest{Member: member})
 }
 
-// AdmissionOfBIC is Admission for the member that has a BIC.
+// AdmissionOfBIC is like Admission, but finds the member by its BIC.
 func (c *Client) AdmissionOfBIC(ctx context.Context, signer instruction.Signer, bic string) (*receipt.Receipt, error) {
 	return c.admission(ctx, signer, &v1.GetAdmissionRequest{Bic: instruction.FullBIC(bic)})
 }
 
-// admission takes a receipt from any node. A denial, or that the receipt has been pruned, takes credible ones.
+// admission asks nodes for the receipt of an admission. It accepts a receipt from any one node. It believes that there
+// is no such member, or that the receipt has been pruned, only from credible nodes.
 func (c *Client) admission(ctx context.Context, signer instruction.Signer, request *v1.GetAdmissionRequest) (found *receipt.Receipt, _ error) {
 	var deniers stake.Set
 	var pruned pruning
@@ -54,7 +55,7 @@ func (c *Client) admission(ctx context.Context, signer instruction.Signer, reque
 	return nil, pruned.failure()
 }
 
-// admission returns nil if the node knows of none.
+// admission asks this node for the receipt, and verifies it. It returns nil if the node knows of no such admission.
 func (n *Connection) admission(ctx context.Context, signer instruction.Signer, request *v1.GetAdmissionRequest) (*receipt.Receipt, error) {
 	ctx, err := n.as(ctx, signer)
 	if err != nil {

@@ -32,19 +32,20 @@ func (c Cursor) before(r *receipt.Receipt) bool {
 
 func after(r *receipt.Receipt) Cursor { return Cursor{r.Height, r.Order + 1} }
 
-// Outcomes passes each the verified receipt of every instruction that the signer is a party to, in the ledger's
-// order, with the cursor from which to resume after it. It goes on until ctx ends or each fails.
+// Outcomes calls the function each with every verified receipt that the signer is a party to, in the ledger's order,
+// and with the cursor from which to resume after that receipt. It goes on until ctx ends or each returns an error.
 //
-// A node can't invent or repeat an outcome, but nothing proves that it left none out. So a block's outcomes are
-// passed on only once credible nodes have listed them, and they are all that any of those has listed.
+// A node can't invent or repeat an outcome, but nothing proves that it left none out. So a block's outcomes are passed
+// on only once credible nodes have listed them, and every outcome that any of those nodes listed is passed on.
 func (c *Client) Outcomes(ctx context.Context, signer instruction.Signer, from Cursor, each func(*receipt.Receipt, Cursor) error) error {
 	return c.History(ctx, signer, from, math.MaxUint64, each)
 }
 
-// History reads some blocks at a time: as many as should hold receiptsAtOnce, going by the last.
+// History reads several blocks at a time. It starts with firstBlocksAtOnce, and then asks for as many blocks as should
+// hold receiptsAtOnce receipts, judging by the last read, up to maxBlocksAtOnce.
 const firstBlocksAtOnce, maxBlocksAtOnce, receiptsAtOnce = 4, 128, 4096
 
-// History is Outcomes up to and including the block at height last.
+// History is like Outcomes, but stops after the block at height last.
 func (c *Client) History(ctx context.Context, signer instruction.Signer, from Cursor, last uint64, each func(*receipt.Receipt, Cursor) error) error {
 	if from.Height == 0 {
 		known, err := untilAnswered(ctx, func() (uint64, error) { return c.knownFinal(ctx) })
@@ -100,8 +101,8 @@ func (c *Client) awaitFinal(ctx context.Context, height uint64) (uint64, error) 
 	}
 }
 
-// A stretch is a member's outcomes in some blocks that are known to be final. So a node that doesn't
-// list them soon is at fault, and can be told from one that has nothing to say.
+// A stretch is a query for a member's outcomes in a range of blocks. The blocks are known to be final, so a node that
+// doesn't list them soon is at fault. If they were not, a silent node might just have nothing to say yet.
 type stretch struct {
 	client *Client
 	signer instruction.Signer

@@ -79,8 +79,9 @@ func firstAnswer[Answer any](ctx context.Context, c *Client, timeout time.Durati
 	return last.answer, last.err
 }
 
-// inTurn asks another node after each queryStagger, round and round, until one answers or all have refused. One that says
-// "not yet" may be behind or lying, and one that is silent holds up no other.
+// inTurn asks another node after each queryStagger, round and round, until one answers or all have refused. It doesn't
+// stop at a node that says "not yet", which may be behind or lying. Nor does a silent node keep the others from being
+// asked.
 func inTurn[Answer any](ctx context.Context, c *Client, timeout time.Duration, ask func(context.Context, *Connection) (Answer, error)) (none Answer, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -136,9 +137,9 @@ func (c *Client) Final(ctx context.Context) (*receipt.Block, error) {
 	}
 }
 
-// knownFinal returns the height of the newest block that the client has seen final. A proof doesn't show
-// that there is no later one, and the client's user may hold a receipt from a moment ago. So unless
-// credible nodes have been sending it their blocks, it asks for their newest.
+// knownFinal returns the height of the newest block that the client has seen final. A proof doesn't show that there is
+// no later final block, and the client's user may hold a receipt from a moment ago. So unless credible nodes have been
+// sending the client their blocks, knownFinal first asks credible nodes for their newest.
 func (c *Client) knownFinal(ctx context.Context) (uint64, error) {
 	var heard stake.Set
 	c.mutex.Lock()
@@ -164,7 +165,8 @@ func (c *Client) knownFinal(ctx context.Context) (uint64, error) {
 	return height, err
 }
 
-// provenHeight is 0 if the node says that no block is final yet.
+// provenHeight returns the height of the node's newest final block, whose proof it verifies. It is 0 if the node says
+// that no block is final yet.
 func (n *Connection) provenHeight(ctx context.Context) (uint64, error) {
 	response, err := n.service.ListBlocks(ctx, &v1.ListBlocksRequest{})
 	if err != nil || len(response.Blocks) == 0 {
@@ -177,7 +179,8 @@ func (n *Connection) provenHeight(ctx context.Context) (uint64, error) {
 	return block.Height, nil
 }
 
-// Network returns one working node's account of the network, which is for people to read and not to act on.
+// Network returns what one working node says of the network. That is unverified, so it is for people to read, and not
+// for programs to act on.
 func (c *Client) Network(ctx context.Context) (*v1.GetNetworkResponse, error) {
 	return firstAnswer(ctx, c, queryTimeout, func(ctx context.Context, n *Connection) (*v1.GetNetworkResponse, error) {
 		return n.Status(ctx)

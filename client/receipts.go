@@ -21,8 +21,8 @@ type claim struct {
 	receipt    *receipt.Receipt
 }
 
-// onFinal takes a final block's receipts from one relay. It verifies, outside the mutex, only what tells
-// the client something new: a higher block, or a receipt that no other node has been quicker with.
+// onFinal takes a final block's receipts from one relay. It verifies, outside the mutex, only what tells the client
+// something new: a higher block, or a receipt for an item that has not been answered yet.
 func (c *Client) onFinal(ctx context.Context, l *link, final *v1.FinalReceipts) (answers []answer, err error) {
 	header, err := claimedHeader(final.Finality)
 	if err != nil {
@@ -30,7 +30,8 @@ func (c *Client) onFinal(ctx context.Context, l *link, final *v1.FinalReceipts) 
 	}
 	c.mutex.Lock()
 	claims := c.claims(final.Receipts)
-	// A later table is news at any height, since the height that the client believes may be a retired table's forgery.
+	// A block from a later table is news at any height, since the height that the client believes may have been forged
+	// by a table that has retired.
 	news := header.Height > c.final || header.Electorate.Epoch() > c.table.Number
 	c.mutex.Unlock()
 	var block *receipt.Block
@@ -88,8 +89,9 @@ func (c *claim) verify(block *receipt.Block) (err error) {
 	return nil
 }
 
-// accept turns a verified receipt into an answer. It also learns from it: a relay that called the instruction
-// inadmissible is suspect, and one that held the only copy has shown that it gets instructions into blocks.
+// accept turns a verified receipt into an answer. It also learns from the receipt: a relay that rejected the
+// instruction becomes suspect, and a relay that held the only good copy has shown that it gets instructions into
+// blocks.
 func (c *Client) accept(answers []answer, claim claim, now time.Time) []answer {
 	if claim.receipt == nil {
 		return answers

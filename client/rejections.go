@@ -12,15 +12,16 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// A node can decline to answer an instruction in three ways: it fails the admission check, its receipt
-// has been pruned, or it is too old. Here all three are called rejections. None comes with a proof,
-// and a desk that is told "it was never carried out" may send it afresh, and so pay twice.
+// A node can decline to answer an instruction in three ways: by saying that the instruction fails the admission check,
+// that its receipt has been pruned, or that it is too old. Here all three are called rejections. None comes with a
+// proof, and a desk that is told "it was never carried out" may send it afresh, and so pay twice.
 //
-// So the client believes a rejection only if credible nodes (see trust.go) give the same reason. If one
-// relay with 2% of stake says "unknown account", the instruction goes to other relays, the largest first.
-// That ends when one of them gets it into a block, or when those that say the same hold a third of stake.
+// So the client believes a rejection only if credible nodes (see trust.go) give the same reason. If one relay with 2%
+// of stake says "unknown account", the instruction goes to other relays, the largest first. That ends when some relay
+// gets the instruction into a block, or when the relays that give the same reason hold a third of stake.
 
-// enoughRejecters is how many nodes must reject an instruction before the client gives up on finding credible ones.
+// enoughRejecters is how many nodes must have rejected an instruction before the client may give up on finding credible
+// nodes, and answer ErrUnconfirmed.
 const enoughRejecters = 6
 
 // An unprovenRejection is one reason, and the nodes that have given it.
@@ -29,11 +30,12 @@ type unprovenRejection struct {
 	nodes  stake.Set
 }
 
-// errStepPruned is ErrPruned for an instruction that is still open. It is no answer, but only a reason to wait.
+// errStepPruned means that a node says that an instruction is still open, but has pruned the block with its newest
+// step. It is never given to the caller, and only tells the client to wait for the ending.
 var errStepPruned = errors.New("the newest step has been pruned")
 
-// onRejections records what one relay has said against some of a submission's items. It answers an
-// item at once only if the client can see the fault for itself, as it can a bad signature.
+// onRejections records what one relay has said against some of a submission's items. It answers an item at once only if
+// the client can confirm the fault for itself, which it can only for a bad signature.
 func (c *Client) onRejections(l *link, s *submission, rejections map[uint32]error) (answers []answer, _ error) {
 	certain := map[uint32]error{}
 	for index := range rejections {
@@ -63,7 +65,7 @@ func (c *Client) onRejections(l *link, s *submission, rejections map[uint32]erro
 	return answers, nil
 }
 
-// noteRejection records that a node will not answer an item. Only its first reason counts.
+// noteRejection records that a node will not answer an item. Only the first reason that each node gives counts.
 func (s *submission) noteRejection(l *link, it *item, reason error) {
 	if !it.rejecters.Has(l.validator) {
 		at := slices.IndexFunc(it.rejections, func(r unprovenRejection) bool { return gist(r.reason) == gist(reason) })
@@ -97,7 +99,7 @@ func (c *Client) verdict(s *submission, it *item, now time.Time) error {
 	}
 	untried := func(l *link) bool { return l.working && !s.tried.Has(l.validator) }
 	if slices.ContainsFunc(c.links, func(l *link) bool { return l.node.Own && untried(l) }) {
-		return nil // It may keep the archive, and so know more than any others.
+		return nil // The desk's own node may keep the archive, and so know more than the others.
 	}
 	if reason := c.credibleReason(it); reason != nil {
 		return adviseOnStamp(reason, it.encoded)
@@ -110,7 +112,7 @@ func (c *Client) verdict(s *submission, it *item, now time.Time) error {
 	case c.mayHearMore() || it.rejecters.Len() < min(enoughRejecters, len(c.candidates)):
 		return nil
 	case it.saidOpen:
-		return ErrPruned // That only has the client wait, which is safe on anybody's word.
+		return ErrPruned // abandon turns this into waiting for the ending, which is safe on anybody's word.
 	}
 	commonest := slices.MaxFunc(it.rejections, func(a, b unprovenRejection) int { return a.nodes.Len() - b.nodes.Len() })
 	return fmt.Errorf("%w; %d of %d say %q", ErrUnconfirmed, commonest.nodes.Len(), it.rejecters.Len(), commonest.reason.Error())
@@ -144,8 +146,8 @@ func adviseOnStamp(reason error, encoded []byte) error {
 	return fmt.Errorf("%w. Its Stamp is 0, which means 1970: set the Stamp of each new instruction to time.Now().UnixMilli(), and keep it for retries", reason)
 }
 
-// recount is called when a rejected item has been answered. If it was the last one, the submission is
-// no longer disputed, and the copies at the relays that rejected it count again.
+// recount is called when a rejected item has been answered. If no other item of the submission stands rejected, the
+// submission is no longer disputed, and the client relies again on the copies at the relays that rejected the item.
 func (s *submission) recount() {
 	s.disputed = slices.ContainsFunc(s.items, func(it *item) bool { return it.rejections != nil && !it.answered.Load() })
 	for i := range s.copies {

@@ -18,9 +18,10 @@ type Simulation struct {
 	Random *rand.Rand
 	// Votes is what the validators sign with.
 	Votes chain.Scheme
-	// Dial starts a Settle stream to a node. The link is to be told what comes of it.
+	// Dial starts a Settle stream to a node. The simulator reports what happens on the stream by calling the link's
+	// methods.
 	Dial func(node Node, link SimulatedLink) SimulatedStream
-	// Handovers returns at once what any node would have of those after an epoch.
+	// Handovers returns, at once, the handovers after an epoch, as any node would give them.
 	Handovers func(after uint32) *v1.ListHandoversResponse
 }
 
@@ -37,8 +38,9 @@ type SimulatedLink struct {
 	link   *link
 }
 
-// Simulate returns a client that has no goroutines, and so does the same again from the same seed. It
-// chooses relays, fails over and verifies receipts as any other does. But it can only Submit.
+// Simulate returns a client that has no goroutines, and so behaves the same in every run with the same seed. It chooses
+// relays, fails over and verifies receipts as a real client does. But it can only submit instructions, and not ask
+// questions.
 func Simulate(options Options, simulation Simulation) (*Client, error) {
 	c, err := newClient(options, simulation.Votes, surroundings{&simulation})
 	if err == nil {

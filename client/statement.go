@@ -10,14 +10,14 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// maxListSize is what the most positions that a member can have would take. A node that goes on beyond it is lying.
+// maxListSize is the most bytes that the list of one member's positions can take. A node that sends more is lying.
 const maxListSize = maxListedItems * (instruction.MaxAccountIDLength + 18)
 
 var errNoStatementYet = errors.New("no block proves the positions at so late a height yet")
 
-// Statement returns the signer's positions with their proof, at the newest height that has one. It waits until that
-// is at least the given height. Only checkpoints have proofs, so this takes up to one and a half of their intervals.
-// With a height of 0 the statement is at least as new as the newest block that the client has seen final.
+// Statement returns the signer's positions with their proof, at the newest height that has a proof. It waits until that
+// height is atLeast or more. Only checkpoints have proofs, so the wait is up to one and a half checkpoint intervals. If
+// atLeast is 0, the statement is at least as new as the newest block that the client has seen final.
 func (c *Client) Statement(ctx context.Context, signer instruction.Signer, atLeast uint64) (_ *receipt.Statement, err error) {
 	if atLeast == 0 {
 		if atLeast, err = untilAnswered(ctx, func() (uint64, error) { return c.knownFinal(ctx) }); err != nil {

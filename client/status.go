@@ -11,10 +11,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// A Status says how far the instruction that used some ref has come. A copy that expired used none.
+// A Status says how far the instruction that used some ref has come. A copy that expired doesn't count, since it left
+// the ref unused.
 type Status struct {
-	// Stage is final exactly if Receipt is an ending. If it is a step, the stage is open. Credible nodes
-	// agree on any other stage, or that there is no later step. Only pending, which promises nothing, takes any node's word.
+	// Stage is final exactly if Receipt is an ending. If Receipt is a step, the stage is open, and credible nodes know
+	// of no later step. A stage without a receipt is the word of credible nodes. The exception is pending, which
+	// promises nothing, and so is taken on any one node's word.
 	Stage   v1.Stage
 	Height  uint64
 	Receipt *receipt.Receipt
@@ -22,13 +24,14 @@ type Status struct {
 
 func (s Status) ended() bool { return s.Receipt != nil && s.Receipt.Outcome.Ended() }
 
-// Status looks up one of the signer's refs. It asks every connected relay, since only those that were sent an instruction
-// know that it is pending. The stage is unknown only if the ref was never used: if it may have been, the error is ErrForgotten.
+// Status looks up one of the signer's refs. It asks every connected relay, since only those that were sent an
+// instruction know that it is pending. The stage is unknown only if the ref was never used: if it may have been used
+// and forgotten, the error is ErrForgotten.
 func (c *Client) Status(ctx context.Context, signer instruction.Signer, ref string) (Status, error) {
 	return c.poll(ctx, signer, ref, 0)
 }
 
-// Await waits for the ending of one of the signer's refs. It takes only a receipt, so any node will do.
+// Await waits for the ending of one of the signer's refs. It accepts only a receipt, so one node's answer is enough.
 func (c *Client) Await(ctx context.Context, signer instruction.Signer, ref string) (*receipt.Ending, error) {
 	for {
 		status, err := c.poll(ctx, signer, ref, pollTime)
@@ -50,7 +53,8 @@ func (c *Client) poll(ctx context.Context, signer instruction.Signer, ref string
 	return tally.result()
 }
 
-// A nodeStatus is one node's Status. Without a receipt, its stage is final or open if the node says that it has pruned that.
+// A nodeStatus is the Status that one node gives. It can be final or open without a receipt, if the node says that it
+// has pruned the receipt's block.
 type nodeStatus struct {
 	Status
 	// remembersAll says that the node has searched all of the chain for the ref.
@@ -60,11 +64,13 @@ type nodeStatus struct {
 // A statusTally adds up what nodes say of one ref.
 type statusTally struct {
 	client *Client
-	// onlyEnding says that nothing is to be believed but a receipt, or that it has been pruned.
+	// onlyEnding says that the caller waits for an ending, and so cares only for its receipt, or for word that the
+	// receipt has been pruned.
 	onlyEnding bool
 
-	proven Status // the furthest that has a receipt
-	// reached has the nodes by the stage that they give without a receipt, and height is the least that they give.
+	proven Status // the furthest status that came with a receipt
+	// reached has the nodes that have given no ending, by the stage that they give. height is the lowest height that
+	// any of them gives.
 	reached             map[v1.Stage]stake.Set
 	height              uint64
 	answered, neverUsed stake.Set
@@ -88,14 +94,15 @@ func (t *statusTally) hear(from stake.Index, said nodeStatus) need {
 	if said.remembersAll {
 		t.neverUsed.Add(from)
 	}
-	// Until one answer or another is credible, a liar's could be what keeps the true one from being so.
+	// While the nodes disagree and no answer is credible, more stake must be asked: a liar's answer may be all that
+	// keeps the true answer short of a third of stake.
 	if _, err := t.result(); err == ErrUnconfirmed && !(t.onlyEnding && t.reached[v1.Stage_STAGE_FINAL] == nil) {
 		return needWitnesses
 	}
 	return needConnected
 }
 
-// result is the furthest stage that has a receipt, or that credible nodes say it has reached.
+// result returns the furthest stage that has a receipt, or that credible nodes say the instruction has reached.
 func (t *statusTally) result() (Status, error) {
 	believes, final := t.client.believes, t.reached[v1.Stage_STAGE_FINAL]
 	switch {

@@ -19,22 +19,24 @@ var errOutdated = errors.New("it is no longer a relay with that key and address"
 type table struct {
 	*epoch.Epoch
 	network *chain.Network
-	// since is the height of its handover.
+	// since is the height of the handover that brought this table in.
 	since uint64
 }
 
 func latestTable(verifier *receipt.Verifier) table {
 	history := verifier.History()
 	t := table{Epoch: history.Latest()}
-	t.network, _ = history.Network(chain.Alone(t.Number)) // Can't fail: it was made to check its handover.
+	// This can't fail: the same network was made when the handover was checked.
+	t.network, _ = history.Network(chain.Alone(t.Number))
 	if t.Number > 0 {
 		t.since = history.Handovers(t.Number-1, 1)[0].Header.Height
 	}
 	return t
 }
 
-// rank lists the relays that have an address, and the nodes that are not known by name, in an order
-// drawn by stake. Faults are bounded in stake, not in number, so that keeps most of the pool sound.
+// rank makes the line of candidates, in an order drawn by stake. The line has the relays that have an address, and any
+// listed nodes whose names aren't in the table. Faults are bounded in stake, not in the number of nodes, so drawing by
+// stake keeps most of the pool sound.
 func (t table) rank(options *Options, random *rand.Rand) (candidates []*candidate) {
 	named, known := map[string]bool{}, map[string]stake.Index{}
 	for index, validator := range slices.Backward(t.Validators) {
@@ -64,8 +66,9 @@ func (t table) rank(options *Options, random *rand.Rand) (candidates []*candidat
 	return candidates
 }
 
-// relay returns the candidate for a relay. It is dialled first at its address on the chain, which is the
-// newer. The listed one is kept to fall back on, since it may be the only way through a desk's firewall.
+// relay returns the candidate for a relay. The relay is dialled first at its address on the chain, which is likely to
+// be newer than the address in the options. That listed address is kept to fall back on, since it may be the only way
+// through a desk's firewall.
 func (t table) relay(validator stake.Index, listed Node) *candidate {
 	relay := &candidate{Node: listed, listed: listed, weight: float64(t.network.Duties().Of(validator))}
 	if address, usable := t.published(validator); usable && address != listed.Address {
@@ -100,15 +103,15 @@ func (t table) allLeaves() error {
 	return fmt.Errorf("nodes: all are leaves in epoch %d; only relays serve desks, such as %s", t.Number, t.Validators[t.network.Table.Largest()[0]].Name)
 }
 
-// followTable brings the pool into line with the latest handover. What is known of a node that
-// stays as it was is kept. A link to any other is outdated: see retireLinks.
+// followTable brings the pool into line with the latest handover. The client keeps what it knows of each relay whose
+// key and address are unchanged. A link to any other node is marked as outdated: see retireLinks.
 func (c *Client) followTable(now time.Time) {
 	if c.receipts.Epoch() == c.table.Number {
 		return
 	}
 	c.table = latestTable(c.receipts)
 	if c.finalEpoch < c.table.Number && c.final > c.table.since {
-		c.final = c.table.since // Only a retired table can have signed for such a height.
+		c.final = c.table.since // Only a retired table has signed for the height that we believed, so it may be forged.
 	}
 	kept := slices.Clone(c.candidates)
 	for _, l := range c.links {
@@ -134,7 +137,8 @@ func (n *candidate) isSameNode(other *candidate) bool {
 	return n.listed == other.listed && n.published == other.published
 }
 
-// reweigh moves a node's turn as if it had been drawn with the new weight. It also gives a node that was found to be a leaf another chance.
+// reweigh moves a node's turn as if it had been drawn with the new weight. If the node was once found to be a leaf,
+// reweigh lifts its ban, since the new table may have made it a relay.
 func (n *candidate) reweigh(weight float64) *candidate {
 	n.turn, n.weight = n.turn*n.weight/weight, weight
 	if n.wasLeaf {

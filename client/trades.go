@@ -19,12 +19,12 @@ type OpenTrades struct {
 
 // An OpenTrade is an instruction that has had a step and no ending.
 type OpenTrade struct {
-	// Instruction is the member's own, if it has sent one for this trade.
+	// Instruction is the member's own instruction, if it has sent one for this trade, and otherwise the counterparty's.
 	Instruction instruction.Instruction
-	// Step is why it is open: Unmatched, AwaitingDate, OnHold, AwaitingSecurities or AwaitingCash.
+	// Step is why the trade is open: Unmatched, AwaitingDate, OnHold, AwaitingSecurities or AwaitingCash.
 	Step     instruction.Outcome
 	Progress instruction.Progress
-	// Lapse is the last time at which it is open, in Unix milliseconds. A match may put that off.
+	// Lapse is the last time at which the trade is open, in Unix milliseconds. A match may make that time later.
 	Lapse int64
 }
 

@@ -10,20 +10,19 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// Some answers have no proof: that a ref is new, that an instruction is rejected, that a list is
-// complete. The client believes one only from nodes that are credible together. That is a node that
-// the desk names as its own, or validators with so much stake that one of them must be honest.
-// docs/trust.md lists every such answer.
+// Some answers have no proof: that a ref is new, that an instruction is rejected, that a list is complete. The client
+// believes such an answer only from nodes that are credible together. That means either a node that the desk names as
+// its own, or validators with so much stake that one of them must be honest. docs/trust.md lists every such answer.
 //
-// Among 2,000 validators, the sixteen relays of the pool seldom hold that much. So when their word
-// is not enough, the client also connects to the largest of the others, as witnesses. Those get no
-// new instructions unless they are drawn into the pool, and are let go once they have not been needed for a while.
+// Among 2,000 validators, the sixteen relays of the pool seldom hold that much. So when their word is not enough, the
+// client also connects to the largest of the others, as witnesses. Witnesses get no new instructions unless they are
+// drawn into the pool, and are let go once they have not been needed for a while.
 
 // ErrUnconfirmed means that an answer has no proof, and that the nodes which gave it are too few
 // to be believed. It may be false, so nothing follows from it: an instruction may yet settle, or may have.
 var ErrUnconfirmed = errors.New("unconfirmed: that takes a node of your own, or nodes with a third of stake")
 
-// errTooFewNodes is ErrUnconfirmed when asking again is no use.
+// errTooFewNodes is the ErrUnconfirmed for when every listed node has answered, so that asking again is no use.
 var errTooFewNodes = fmt.Errorf("%w, and all the nodes that were given hold less", ErrUnconfirmed)
 
 var errNotNeeded = errors.New("it is no longer needed")
@@ -51,7 +50,7 @@ func (c *Client) believes(nodes stake.Set) bool {
 	return c.credible(nodes)
 }
 
-// weightOf is how much a node's word counts: an own node's as much as all stake.
+// weightOf is how much a node's word counts: its stake, or all stake if it is the desk's own node.
 func (c *Client) weightOf(l *link) uint64 {
 	table := c.table.network.Table
 	if l.node.Own {
@@ -60,7 +59,8 @@ func (c *Client) weightOf(l *link) uint64 {
 	return table.Sum(stake.SetOf(l.validator))
 }
 
-// callWitnesses connects to the largest relays outside the pool, and keeps the witnesses that there are.
+// callWitnesses connects to the largest relays outside the pool, at most once in witnessPause. It also keeps the
+// present witnesses connected for another witnessTime.
 func (c *Client) callWitnesses(now time.Time) {
 	c.witnessesNeededAt = now
 	if now.Sub(c.witnessesCalledAt) < witnessPause {
@@ -68,7 +68,8 @@ func (c *Client) callWitnesses(now time.Time) {
 	}
 	c.witnessesCalledAt = now
 	free := slices.DeleteFunc(slices.Clone(c.candidates), func(n *candidate) bool { return n.linked || n.redialAt.After(now) })
-	// Those that have failed go last, or in an outage they could take every turn.
+	// Nodes that have failed go last. Otherwise, in an outage, the same large relays that are down could be called
+	// every time.
 	slices.SortFunc(free, func(a, b *candidate) int {
 		return cmp.Or(a.redialAt.Compare(b.redialAt), cmp.Compare(b.weight, a.weight))
 	})
@@ -93,7 +94,7 @@ func (p *nodePool) awaitsOwn() bool {
 
 func (l *link) isWitness() bool { return l.node.witness == l }
 
-// isFirstTry reports whether it is still connecting, to a node that has never failed.
+// isFirstTry reports whether the link is still connecting, to a node that has never failed.
 func (l *link) isFirstTry() bool { return !l.serving && l.node.redialAt.IsZero() }
 
 // reviewWitnesses keeps the desk's own nodes connected, as many as fit in the pool, and lets idle witnesses go.

@@ -19,20 +19,22 @@ import (
 type Use struct {
 	// By is the instruction that has used the ref, from a verified receipt.
 	By *instruction.Instruction
-	// NewUntil is set if credible nodes have searched far enough back and found no use. It is safe to give the
-	// instruction any signing time up to this one, however far behind those nodes are. If the ref has been
-	// used since, then by the time that the ledger forgets that use, it refuses this signing time as too old.
+	// NewUntil is set if credible nodes have searched far enough back and found no use. It is then safe to give the
+	// instruction any signing time up to NewUntil, however far behind those nodes are. Suppose that the ref was used in
+	// a block that they have not seen. While the ledger remembers that use, the ref can't be used again. And by the
+	// time that the ledger forgets the use, such a signing time is too old.
 	NewUntil time.Time
 }
 
 // Known reports whether the ref has been shown to be used, or to be new.
 func (u Use) Known() bool { return u.By != nil || !u.NewUntil.IsZero() }
 
-// Uses looks up the signer's refs. It is for a desk that may have sent them before, but has no note of their signing times.
+// Uses looks up the signer's refs. It is for a desk that may have sent them before, but has no note of their signing
+// times.
 //
-// The desk promises that none was sent before since, which is the zero time if it can't say. A ref counts as new only if a
-// node of the desk's own, or nodes with a third of stake, remember that far back and know of no use.
-// On a network that has ever forgotten a ref, only an archive remembers everything.
+// The argument since is the desk's promise that none of the refs was sent before that time. Give the zero time if the
+// desk can't say. A ref counts as new only if a node of the desk's own, or nodes with a third of stake, remember that
+// far back and know of no use. On a network that has ever forgotten a ref, only an archive remembers everything.
 func (c *Client) Uses(ctx context.Context, signer instruction.Signer, refs []string, since time.Time) (map[string]Use, error) {
 	const refsPerCall, callsAtOnce = 1024, 4
 	var mutex sync.Mutex
@@ -81,10 +83,10 @@ func (s *refSearch) hear(from stake.Index, said map[string]Use) need {
 	return lacking
 }
 
-// judge decides what is known of one ref, and says what more is needed. It believes any node that shows a
-// use, since that comes with a receipt. Otherwise the ref is new up to the latest time that credible nodes
-// have all searched to. A liar among them could make that time so early that an instruction signed with it
-// would be too old. So if it is before the newest block, the other connected nodes are asked too.
+// judge decides what is known of one ref, and says what more is needed. It believes any node that shows a use, since
+// that comes with a receipt. Otherwise the ref is new up to the latest time that credible nodes have all searched to. A
+// liar among them could make that time so early that an instruction with that signing time would be too old. So if the
+// time is before the newest block's, the other connected nodes are asked too.
 func (s *refSearch) judge(ref string) need {
 	nodes := slices.SortedFunc(maps.Keys(s.said), func(a, b stake.Index) int { return s.said[b][ref].NewUntil.Compare(s.said[a][ref].NewUntil) })
 	if at := slices.IndexFunc(nodes, func(node stake.Index) bool { return s.said[node][ref].By != nil }); at >= 0 {
@@ -137,8 +139,9 @@ func (n *Connection) uses(ctx context.Context, signer instruction.Signer, refs [
 	return uses, nil
 }
 
-// usedRef reports whether a receipt is of the instruction that used a sender's ref. Others under that name
-// have true receipts too: a copy that expired, other terms that came second, and each holder's share of a payout.
+// usedRef reports whether a receipt is of the instruction that used a sender's ref. Other things have true receipts
+// under the same sender and ref: a copy that expired, an instruction with other terms that came second, and each
+// holder's share of a payout.
 func usedRef(r *receipt.Receipt, sender uint64, ref string) bool {
 	in := &r.Instruction
 	return in.Sender() == sender && in.Ref == ref && !in.Kind.IsProceeds() && r.Outcome != instruction.RefUsed && r.Outcome != instruction.Expired
