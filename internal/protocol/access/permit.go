@@ -46,8 +46,8 @@ func NewPermit(chainID chain.Hash, signer instruction.Signer, observer genesis.K
 	return permit
 }
 
-// Credential is what the observer shows to a relay: the permit, and proof that it holds the
-// key. The proof names the relay, so that the relay can't pass for the observer elsewhere.
+// Credential is what the observer shows to a relay: the permit, and proof that the observer holds the key which the
+// permit names. The proof names the relay, so that the relay can't pass for the observer elsewhere.
 func (p Permit) Credential(observer ed25519.PrivateKey, relay stake.Index) []byte {
 	return append(append(p.appendClaims(nil), p.Signature...), ed25519.Sign(observer, p.proofFor(relay))...)
 }

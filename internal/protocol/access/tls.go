@@ -17,13 +17,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 )
 
-// genesisName is the TLS server name by which a caller asks a node to prove
-// itself with its network key. That can't be the only certificate, because
-// browsers refuse Ed25519.
+// genesisName is the TLS server name by which a caller asks a node to prove itself with its network key. Other callers
+// get another certificate, because the network key is Ed25519, which browsers refuse.
 const genesisName = "validator.tidewater.invalid"
 
-// NodeTLS shows the present network key to callers who ask for it, and the operator's
-// certificate to the rest. Without files, it signs a certificate itself.
+// NodeTLS returns a node's TLS configuration. It shows the present network key to callers who ask for that, and the
+// operator's certificate to all others. If no certificate file is given, it makes a self-signed certificate for them.
 func NodeTLS(networkKey func() ed25519.PrivateKey, certificateFile, keyFile string) (*tls.Config, error) {
 	var shown atomic.Pointer[tls.Certificate]
 	public, err := publicCertificate(certificateFile, keyFile)
@@ -81,7 +80,8 @@ func ObserverTLS(observer genesis.Key) *tls.Config {
 	})
 }
 
-// KeyTLS completes a handshake only with a node that proves a network key to which accept has no objection.
+// KeyTLS completes a handshake only if the node proves that it holds a network key, and accept returns nil for that
+// key.
 func KeyTLS(accept func(genesis.Key) error) *tls.Config {
 	return pinned(func(key ed25519.PublicKey) error {
 		if len(key) != ed25519.PublicKeySize {

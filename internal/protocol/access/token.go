@@ -21,8 +21,8 @@ const MaxTokenLife = 24 * time.Hour
 
 const tokenDomain = "tidewater token 1\x00"
 
-// A Token lets its bearer read one member's affairs at one node for a while.
-// It names the node so that the node can't use it elsewhere.
+// A Token lets its bearer read one member's affairs at one node for a while. The token names the node, so that the node
+// can't use the token at other nodes.
 type Token struct {
 	Member     uint64
 	KeyVersion uint64
@@ -76,5 +76,6 @@ func (t Token) appendClaims(out []byte) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(out, uint32(t.Validator)), t.Expiry)
 }
 
-// BytesOnlyHeader, with any value, asks a node to leave out the fields that it spells out beside canonical bytes.
+// BytesOnlyHeader is an HTTP header. With any value, it asks a node to send only the canonical bytes of things such as
+// receipts, and to leave out the decoded fields that it normally adds.
 const BytesOnlyHeader = "Tidewater-Bytes-Only"

@@ -58,16 +58,16 @@ type Keys struct {
 	sums   *keySums
 }
 
-// A Decoder decodes one table's keys after another's. They differ in few places, so it keeps
-// the last and decodes only those. It is safe for concurrent use.
+// A Decoder decodes the keys of one stake table after another. Successive tables differ in few keys, so it keeps the
+// last table's points, and decodes only the keys that differ. It is safe for concurrent use.
 type Decoder struct {
 	mutex  sync.Mutex
 	keys   []PublicKey
 	points []*keyPoint
 }
 
-// Keys decodes keys whose proofs of possession the caller answers for. A validator that has a
-// second key as well gets the sum of the two. The caller must not modify keys afterwards.
+// Keys decodes a table's keys. It checks no proof of possession, so the caller must know that those are good. A
+// validator that has a second key as well gets the sum of the two. The caller must not modify keys afterwards.
 func (d *Decoder) Keys(keys []PublicKey, second map[uint32]PublicKey) (*Keys, error) {
 	points, err := d.decode(keys)
 	if err != nil {
@@ -100,13 +100,14 @@ func (d *Decoder) decode(keys []PublicKey) ([]*keyPoint, error) {
 			return nil, fmt.Errorf("key %d is not a BLS12-381 public key", i)
 		}
 	}
-	if len(keys) > 1 { // A lone key is someone's consent being checked, and no table to compare the next with.
+	// A single key is from an amendment that is being checked. It is no table, so the last table is kept.
+	if len(keys) > 1 {
 		d.keys, d.points = keys, points
 	}
 	return points, nil
 }
 
-// uncompressedKeySize is that of both of a point's coordinates.
+// uncompressedKeySize is the size of a key with both of its point's coordinates.
 const uncompressedKeySize = 2 * len(PublicKey{})
 
 // Uncompressed returns the last table's keys in a form that Recall decodes about twenty times faster, since it needs no square roots.
@@ -120,8 +121,8 @@ func (d *Decoder) Uncompressed() []byte {
 	return out
 }
 
-// Recall makes keys the last table, given what Uncompressed returned for them. It trusts
-// none of that, and reports false unless each point is on the curve and compresses to its key.
+// Recall sets the decoder's last table to these keys, given what Uncompressed returned for them. It doesn't trust those
+// bytes: it reports false unless each point is on the curve and compresses to its key.
 func (d *Decoder) Recall(keys []PublicKey, uncompressed []byte) bool {
 	if len(uncompressed) != len(keys)*uncompressedKeySize {
 		return false
@@ -139,7 +140,8 @@ func (d *Decoder) Recall(keys []PublicKey, uncompressed []byte) bool {
 	return true
 }
 
-// Join adds up two signatures that the caller has made itself, giving one by the sum of their keys.
+// Join adds up two signatures of one message, giving a signature by the sum of their keys. It checks nothing, so the
+// caller must have made both signatures itself.
 func Join(a, b Signature) Signature {
 	points, _ := decode([]Signature{a, b})
 	return encodeSignature(addSignatures(points))
@@ -161,7 +163,8 @@ func (k *Keys) VerifySum(signers []uint32, message []byte, sum Sum) bool {
 	return ok && decodeSum(&signature, sum) && verify(&key, &signature, message, signatureDomain)
 }
 
-// weightBits is the size of each random weight, and so the odds against wrong signatures that cancel.
+// weightBits is the size of each random weight in VerifyEach. Wrong signatures cancel out and pass with odds of about
+// one in 2^64.
 const weightBits = 64
 
 // VerifyEach reports whether every signature is its signer's, for the price of
@@ -183,7 +186,7 @@ func (k *Keys) VerifyEach(signers []uint32, message []byte, signatures []Signatu
 	}
 	weights := make([]byte, len(points)*weightBits/8)
 	rand.Read(weights)
-	key, signature := addWeighted(keys, points, weights) // A sum stays in the subgroup.
+	key, signature := addWeighted(keys, points, weights) // The sum needs no subgroup check, since its parts have had one.
 	return pairingsMatch(key, signature, message, signatureDomain)
 }
 

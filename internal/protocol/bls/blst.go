@@ -13,8 +13,9 @@ type (
 
 var negativeGenerator = subtractKey(keyPoint{}, *blst.P2Generator().ToAffine())
 
-// Given more processors, blst spreads even a few points over them, and so gives up the work that the
-// points could share. Validators are short of processor time, and no check takes long enough to split.
+// Given more processors, blst spreads even a few points over them, which loses the savings of handling the points
+// together. So we keep it to one. Validators are short of processor time, and no check takes long enough to be worth
+// splitting.
 func init() { blst.SetMaxProcs(1) }
 
 func decodeKey(into *keyPoint, key PublicKey) bool { return into.Uncompress(key[:]) != nil }
@@ -60,8 +61,9 @@ func addWeighted(keys []*keyPoint, signatures []signaturePoint, weights []byte) 
 	return blst.P2AffinesMult(keys, weights, weightBits).ToAffine(), blst.P1Affines(signatures).Mult(weights, weightBits).ToAffine()
 }
 
-// pairingsMatch puts both pairings through one Miller loop, to see if their product is one. The library's
-// own check runs a loop for each, and checks the signature's subgroup, which callers have done.
+// pairingsMatch puts both pairings through one Miller loop, to see if their product is the identity. The library's own
+// check is slower: it runs a loop for each pairing, and checks the signature's subgroup, which our callers have done
+// already.
 func pairingsMatch(key *keyPoint, signature *signaturePoint, message, domain []byte) bool {
 	if !isSoundKey(key) {
 		return false

@@ -25,7 +25,7 @@ func decodeUncompressedKey(into *keyPoint, key []byte) bool { return decodePoint
 func decodeSum(into *signaturePoint, sum Sum) bool { return decodePoint(into, sum[:]) }
 
 func decodeSignature(into *signaturePoint, signature *Signature) bool {
-	// The library reads all zeros as the identity, which has a flag of its own.
+	// The library would read all zeros as the identity, but the standard encoding of the identity has a flag set.
 	return *signature != Signature{} && decodePoint(into, signature[:])
 }
 

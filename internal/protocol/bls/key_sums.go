@@ -6,12 +6,14 @@ import (
 	"sync"
 )
 
-// recentSums is enough for the certificates of two heights: a committee's, and those of all stake.
+// recentSums is how many sums of keys are remembered. That is enough for the certificates of two heights, both the
+// committee's and those of all stake.
 const recentSums = 8
 
-// keySums adds up sets of a table's keys. Adding 600 costs two-thirds as much as the rest of a certificate's check.
-// But one certificate has much the same signers as the last, above all in an outage, when every one lacks the same 600.
-// So it starts from the nearest sum that it knows, and adds or subtracts only the keys that differ.
+// keySums adds up sets of a table's keys. Adding 600 keys costs two-thirds as much as the rest of a certificate's
+// check. But one certificate has much the same signers as the last, above all in an outage, when every certificate
+// lacks the same 600 signers. So keySums starts from the nearest sum that it knows, and adds or subtracts only the keys
+// that differ.
 type keySums struct {
 	points []*keyPoint
 
@@ -33,7 +35,8 @@ func newKeySums(points []*keyPoint) *keySums {
 	return &keySums{points: points, known: []*keySum{{signers: nobody}, {everybody, addKeys(points)}}}
 }
 
-// of fails unless there are signers, and each is in the table and is named once.
+// of returns the sum of the signers' keys. It fails unless there are signers, and each is in the table and is named
+// once.
 func (s *keySums) of(signers []uint32) (sum keyPoint, ok bool) {
 	wanted := newBitmap(len(s.points))
 	for _, signer := range signers {
@@ -53,7 +56,8 @@ func (s *keySums) of(signers []uint32) (sum keyPoint, ok bool) {
 	return sum, len(signers) > 0
 }
 
-// worthRemembering keeps sums of a few votes, which are quick to make again, from pushing out those of certificates.
+// worthRemembering is the fewest signers whose sum is remembered. Smaller sums are quick to make again, and would push
+// out those of certificates.
 const worthRemembering = 64
 
 func (s *keySums) nearest(wanted bitmap) *keySum {

@@ -19,8 +19,8 @@ type Hash = merkle.Hash
 type Results struct {
 	Outcomes Hash // the Merkle root of its instructions and their outcomes
 	State    Hash // the ledger after it
-	// Change is the hash of the change of the table that is then proposed or running, or zero.
-	// It tells a leaf, which has no ledger, what to get ready for.
+	// Change is the hash of the change of epoch that is proposed or running after the block, or zero if there is none.
+	// It tells a leaf, which has no ledger, which change to get ready for.
 	Change Hash
 }
 
@@ -34,10 +34,11 @@ type Header struct {
 	Time uint64
 	// Contents is the ContentsHash of the block's batches and nonces.
 	Contents Hash
-	// Results are the parent's, which keeps execution off the voting path.
+	// Results are those of the parent, not of this block. So a block can be voted on before it has been executed.
 	Results Results
-	// Electorate votes on this block, and Next on the next pair of heights. A block of transfers
-	// and its closing block share both. They differ only if the former has a Transition.
+	// Electorate votes on this block. Next will vote on the next block of transfers and its closing block. A block of
+	// transfers and its own closing block have the same values in both fields. Next differs from Electorate only if the
+	// block of transfers has a Transition.
 	Electorate, Next Electorate
 }
 
@@ -120,14 +121,15 @@ func ContentsHash(batches []Hash, nonces ...Hash) Hash {
 	return sha256.Sum256(out)
 }
 
-// IsClosing reports whether a height is that of a closing block. Heights come in pairs.
-// The odd one orders transfers. The even one follows at once, is empty, and records what
-// executing the odd one did, so that desks need not wait an interval for their outcomes.
+// IsClosing reports whether a height is that of a closing block. Heights come in pairs. The block at the odd height
+// orders transfers. The block at the even height follows at once, is empty, and records what executing its parent did,
+// so that desks need not wait a whole block interval for their outcomes.
 func IsClosing(height uint64) bool { return height%2 == 0 }
 
-// Closing returns the header that closes this one, given what executing this block did.
-// It has no proposer. It keeps its parent's iteration, because two rival parents
-// could otherwise use up each other's Ratify votes, and stop the chain.
+// Closing returns the header of this block's closing block, given what executing this block did. A closing block has no
+// proposer, and takes its parent's iteration. If all closing blocks had the same iteration, the closing blocks of two
+// rival parents would compete for it. The Once rule lets a validator ratify only one of them, so the votes could split,
+// and stop the chain.
 func (h *Header) Closing(results Results) Header {
 	return Header{
 		Height: h.Height + 1, Iteration: h.Iteration, Parent: h.Hash(), ParentIteration: h.Iteration,
@@ -135,8 +137,8 @@ func (h *Header) Closing(results Results) Header {
 	}
 }
 
-// Following returns the header of an empty block on this closing block, given what executing this one did.
-// That is all there is to an emergency block, and a proposer starts from it.
+// Following returns the header of an empty child of this closing block, given what executing this block did. An
+// emergency block is just that header, and a proposer starts from it to make a candidate.
 func (h *Header) Following(iteration uint32, results Results) Header {
 	return Header{
 		Height: h.Height + 1, Iteration: iteration, Parent: h.Hash(), ParentIteration: h.Iteration,
@@ -151,16 +153,19 @@ type Block struct {
 	Batches []Hash
 	// Nonces are digests of the nonces of validators that have just started: see NonceProof.
 	Nonces []Hash
-	// Ticket is the proposer's right to an iteration of emergency mode, and nil in any other.
+	// Ticket proves the proposer's right to propose in an iteration of emergency mode. It is nil in any other
+	// iteration.
 	Ticket *Ticket
-	// Transition justifies a proposer in naming another electorate as Next, and is nil otherwise.
+	// Transition proves the proposer's right to name another electorate as Next. It is nil if the electorate doesn't
+	// change.
 	Transition *Transition
-	// Validation is why the network considered the block: its committee
-	// certificate, or what stands in for that. An emergency block has a Request
-	// certificate, and a closing block an Execute certificate. A candidate has none yet.
+	// Validation is the certificate that made the block worth every validator's vote. That is usually its committee
+	// certificate. An emergency block has a Request certificate, and a closing block an Execute certificate. A
+	// candidate has no validation yet.
 	Validation *Certificate
-	// Check is the ledger nodes' word that the block can be executed. Validators need it to ratify a block
-	// that is not a closing block. Their votes then stand for it, so no proof of finality carries it.
+	// Check is the ledger nodes' word that the block can be executed. Validators need this certificate before they
+	// ratify any block but a closing block. Their votes thus show that it existed, so a proof of finality leaves it
+	// out.
 	Check *Certificate
 }
 

@@ -12,11 +12,11 @@ import (
 // FirstVersion is the protocol version with which every chain starts.
 const FirstVersion = 1
 
-// An Electorate names those who vote on a block: the table of one epoch, or, while the table
-// changes, two epochs' tables jointly. Along a chain it only rises.
+// An Electorate names those who vote on a block: the table of one epoch, or, while the table changes, two epochs'
+// tables jointly. The number never falls from a block to its child.
 //
-// An epoch has the number of the change that made it. A change that is withdrawn
-// uses up its number, so that a name never has two meanings.
+// An epoch has the number of the change that made it. A change that is withdrawn uses up its number, so that an
+// Electorate's value never has two meanings.
 type Electorate uint32
 
 // MaxEpoch is the highest number that an electorate can name.
@@ -55,12 +55,14 @@ type Directory interface {
 	Term(Electorate) (Term, error)
 }
 
-// A Term bounds the blocks that an electorate can have voted on. Its ends are the blocks of
-// handovers. Those are irrevocable, so whatever lies beyond them is forged or was abandoned.
+// A Term bounds the heights and times of the blocks that an electorate can have voted on. Each end is the block of a
+// handover. Those blocks are irrevocable, so a block of this electorate beyond them is forged, or on a fork that was
+// abandoned.
 type Term struct {
-	// After is below its first height.
+	// After is a height below all of the electorate's blocks.
 	After uint64
-	// Before is above its last height, and Until is not before its last time. They are zero until it retires.
+	// Before is a height above all of the electorate's blocks, and Until a time that none of them is after. Both are
+	// zero until the electorate retires.
 	Before, Until uint64
 }
 
@@ -92,17 +94,17 @@ func (n *Network) verifyTerm(electorate Electorate, height, time uint64) error {
 	return nil
 }
 
-// A Membership is as much of an epoch as votes depend on.
+// A Membership is the part of an epoch that is needed to check votes.
 type Membership struct {
 	Number     uint32
 	ID         Hash
 	Version    uint32
 	Parameters genesis.Parameters
 	Table      *stake.Table
-	VoteKeys   []*bls.PublicKey // into the epoch's table
+	VoteKeys   []*bls.PublicKey // pointers into the epoch's table
 	Scheme     Scheme
-	// Upgrade is set if the change that made the epoch asks for a version or for parameters,
-	// and EarliestHeight is then the lowest at which its table may vote.
+	// Upgrade is set if the change that made the epoch set the protocol version or the parameters. EarliestHeight is
+	// then the lowest height at which the epoch's table may vote.
 	Upgrade        bool
 	EarliestHeight uint64
 }
@@ -127,8 +129,8 @@ func (n *Network) Alone(epoch *Membership) (*Network, error) {
 
 // Jointly returns the network in which this epoch and the next vote together.
 //
-// A validator whose key changes has the sum of its two keys, so a certificate is still one bitmap
-// and one signature. Both have proofs of possession, so signing with the sum takes both secrets.
+// A validator whose key changes votes with the sum of its old and new keys, so a certificate is still one bitmap and
+// one signature. Both keys have proofs of possession, so signing with the sum takes both secrets.
 func (n *Network) Jointly(next *Network) (*Network, error) {
 	old, second := n.next, map[uint32]bls.PublicKey{}
 	for validator, key := range old.VoteKeys {

@@ -7,21 +7,23 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// A Rule forbids a validator ever to sign both of two statements, in either
-// order. These three rules are the whole safety argument: see spec/.
+// A Rule names a pair of statements that no validator may ever sign both of, in either order. These three rules are the
+// whole safety argument: see spec/.
 type Rule string
 
 const (
 	// Once forbids ratifying, or proposing, two blocks at one height and iteration.
 	Once Rule = "once"
-	// Lock forbids attesting a block and ratifying a child of a higher iteration of its height.
+	// Lock forbids a validator to attest a block, and also to ratify a child of a rival block of the same height and a
+	// higher iteration.
 	Lock Rule = "lock"
-	// SealRule forbids sealing a block and ratifying a lower iteration of its height.
+	// SealRule forbids a validator to seal a block, and also to ratify a block of the same height and a lower
+	// iteration.
 	SealRule Rule = "seal"
 )
 
-// Breach returns the rule that signing both statements breaks, if any. An
-// honest validator asks it before signing, and so does whoever checks evidence.
+// Breach returns the rule that signing both statements breaks, if any. An honest validator calls it before signing, and
+// so does whoever checks evidence.
 func Breach(a, b Statement) (Rule, bool) {
 	if b.Kind != Ratify {
 		a, b = b, a
@@ -41,8 +43,8 @@ func Breach(a, b Statement) (Rule, bool) {
 // Evidence is two votes of one validator that break a rule.
 type Evidence struct{ First, Second Vote }
 
-// Verify returns the rule that the evidence proves its signer broke. The rules hold across
-// electorates, so the two votes may be of different ones, and signed with different keys.
+// Verify returns the rule that the evidence proves its signer broke. The rules hold across electorates, so the two
+// votes may be of different electorates, and signed with different keys.
 func (e Evidence) Verify(network *Network) (Rule, error) {
 	rule, broken := Breach(e.First.Statement, e.Second.Statement)
 	if !broken || e.First.Signer != e.Second.Signer {
@@ -63,7 +65,8 @@ func (e Evidence) Append(out []byte) []byte { return e.Second.Append(e.First.App
 // ReadEvidence reads what Evidence.Append wrote.
 func ReadEvidence(r *wire.Reader) Evidence { return Evidence{ReadVote(r), ReadVote(r)} }
 
-// WithProof returns a new list, in which a proof has replaced any other against the same validator.
+// WithProof returns a copy of a list of evidence, with a proof added. The proof replaces any other against the same
+// validator.
 func WithProof(proofs []Evidence, proof Evidence) []Evidence {
 	return append(slices.DeleteFunc(slices.Clone(proofs), func(other Evidence) bool { return other.First.Signer == proof.First.Signer }), proof)
 }

@@ -8,20 +8,20 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// MaxFinalityHeaders bounds a proof. It needs two headers, and one more for
-// each height in a row that went unsealed.
+// MaxFinalityHeaders bounds the headers in a proof of finality. A proof needs two headers, and one more for each height
+// in a row that went unsealed.
 const MaxFinalityHeaders = 1 << 14
 
 // Finality proves that a block is final, and what executing it did.
 type Finality struct {
-	// Headers are the block's and then its descendants', at least one.
+	// Headers are the final block's header, and then those of one or more of its descendants, in order.
 	Headers []Header
-	// Validation is the block's: see Block.
+	// Validation is the final block's: see Block.Validation.
 	Validation *Certificate
-	// Seal makes the block irrevocable. Usually it is of the last header, and
-	// so also attests a later block.
+	// Seal makes the block irrevocable. Usually it is a seal of the last header. It then seals the block as an
+	// ancestor, and also serves as the attestation of a later block, which finality needs.
 	Seal *Certificate
-	// Attestation is of the last header, if Seal is of the first.
+	// Attestation attests the last header. It is there only if Seal is of the first header, and is nil otherwise.
 	Attestation *Certificate
 }
 
@@ -53,7 +53,8 @@ func (f *Finality) Verify(network *Network) error {
 		return err
 	}
 	for i := range f.Headers {
-		// Only the final block's time counts. An attested child may be replaced by one that is dated earlier.
+		// Every header is checked with the final block's time, not its own. A child that is only attested may yet be
+		// replaced by a block that is dated earlier.
 		if err := network.verifyTerm(f.Headers[i].Electorate, f.Headers[i].Height, f.Header().Time); err != nil {
 			return err
 		}
@@ -110,7 +111,7 @@ func ReadFinality(r *wire.Reader) *Finality {
 	return finality
 }
 
-// A FinalBlock is a block with the proof that it is final. Only the origin has none.
+// A FinalBlock is a block with the proof that it is final. Only the origin, the block of height 0, has no proof.
 type FinalBlock struct {
 	*Block
 	Finality *Finality

@@ -22,9 +22,9 @@ type Keys interface {
 
 // A Scheme is the signatures that votes use: BLS, or the simulator's stand-in.
 type Scheme interface {
-	// Keys prepares validators' keys for use. One that has a second key signs with the sum of the two.
+	// Keys prepares validators' keys for use. A validator that has a second key signs with the sum of the two.
 	Keys(keys []bls.PublicKey, second map[uint32]bls.PublicKey) (Keys, error)
-	// Join adds up two keys' signatures of one message, giving that of their sum.
+	// Join adds up two keys' signatures of one message. The result is a signature by the sum of the two keys.
 	Join(a, b bls.Signature) bls.Signature
 	// VerifyProof checks a proof of possession.
 	VerifyProof(key bls.PublicKey, proof bls.Sum) error
@@ -42,8 +42,8 @@ func VerifyWithKeys(scheme Scheme, message []byte, signature bls.Signature, key 
 	return err == nil && keys.VerifyEach([]uint32{0}, message, []bls.Signature{signature})
 }
 
-// BLS returns the real scheme. Use one for each chain, since it remembers
-// the keys that it decoded last, and the amendments' signatures and proofs that it found good.
+// BLS returns the real scheme. Make just one for each chain and share it, since it remembers the keys that it decoded
+// last, and the amendments' signatures and proofs that it found good.
 func BLS() Scheme { return BLSWith(new(bls.Decoder)) }
 
 // BLSWith is BLS with a decoder that may know a table's keys already.

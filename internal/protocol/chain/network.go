@@ -10,16 +10,15 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// A Network is a chain as one of its electorates sees it: who votes, with what weight and keys,
-// and who does what. A method that is given a statement, or something that holds one, goes by the
-// electorate that the statement names, so any of a chain's Networks checks any of its proofs.
-// It is safe for concurrent use.
+// A Network is a chain as one of its electorates sees it: who votes, with what weight and keys, and who does what. A
+// method that is given a statement, or a vote or certificate for one, switches to the electorate that the statement
+// names. So any of a chain's Networks can check any of the chain's proofs. It is safe for concurrent use.
 type Network struct {
 	ID      Hash
 	Genesis *genesis.File
 	// Origin is the block of height 0. Its parent is the chain's ID.
 	Origin FinalBlock
-	// Directory knows the other electorates. Without one, there are none.
+	// Directory knows the chain's other electorates. If it is nil, no other electorate is known.
 	Directory Directory
 
 	Electorate Electorate
@@ -31,13 +30,14 @@ type Network struct {
 	Table      *stake.Table
 	Keys       Keys
 
-	// old and next are the same outside a change.
+	// old and next are the two epochs of a joint electorate. Otherwise both are the electorate's one epoch.
 	old, next *Membership
 	*schedule
 }
 
-// NewNetwork prepares a genesis file for use, and knows no later table: package epoch does.
-// It trusts the file's proofs of possession: see genesis.File.VerifyProofs. The keys may be nil if no vote is to be verified.
+// NewNetwork returns the network of a genesis file. That network knows no later table: for those, use epoch.NewHistory.
+// It trusts the file's proofs of possession: see genesis.File.VerifyProofs. The keys may be nil if no vote is to be
+// verified.
 func NewNetwork(file *genesis.File, keys Keys) (*Network, error) {
 	if err := file.Validate(); err != nil {
 		return nil, err
@@ -60,8 +60,9 @@ func voteKeysOf(file *genesis.File) []*bls.PublicKey {
 	return keys
 }
 
-// VoteMessage returns the bytes that a vote signs. The epoch's ID covers its table and every one
-// before it, so two validators' votes add up only if they agree on what the electorate's name means.
+// VoteMessage returns the bytes that a vote signs. They include the epoch's ID, which commits to that epoch's table and
+// to every earlier table. So two validators' votes add up only if the validators agree on which table the electorate's
+// number stands for.
 func VoteMessage(chain, epoch Hash, statement Statement) []byte {
 	out := append(make([]byte, 0, 136), "tidewater/vote"...)
 	return statement.Append(append(append(out, chain[:]...), epoch[:]...))
@@ -84,7 +85,8 @@ func (n *Network) VerifyVote(vote Vote) bool {
 		n.Keys.VerifyEach([]uint32{uint32(vote.Signer)}, n.Message(vote.Statement), []bls.Signature{vote.Signature})
 }
 
-// Scale returns what weighs the votes for a statement. In an unknown electorate, nobody weighs anything.
+// Scale returns what weighs the votes for a statement: the committee's seats for Validate, and otherwise stake. In an
+// unknown electorate, every vote weighs nothing.
 func (n *Network) Scale(statement Statement) stake.Scale {
 	n, err := n.For(statement.Electorate)
 	switch {
@@ -96,7 +98,7 @@ func (n *Network) Scale(statement Statement) stake.Scale {
 	return n.Table
 }
 
-// Threshold returns the weight, on its scale, that certifies the statement.
+// Threshold returns the weight of votes, on the statement's Scale, that a certificate of the statement needs.
 func (n *Network) Threshold(statement Statement) stake.Weight {
 	n, err := n.For(statement.Electorate)
 	switch {
@@ -104,7 +106,9 @@ func (n *Network) Threshold(statement Statement) stake.Weight {
 		return stake.Both(math.MaxUint64)
 	case statement.Kind == Validate:
 		return stake.Both(stake.Quorum(uint64(n.Parameters.CommitteeSeats)))
-	case statement.Kind.NeedsLedger(): // Contents and results are a matter of fact, so one honest signer is enough.
+	// Contents and results are a matter of fact, so one honest signer is enough. This threshold is below a quorum, but
+	// more than the faulty stake.
+	case statement.Kind.NeedsLedger():
 		return n.Table.Threshold(func(total uint64) uint64 { return stake.Percent(total, n.Parameters.CheckStakePercent) })
 	case statement.Kind == Ready && n.next.Upgrade:
 		old, next := n.Table.Columns()
@@ -117,7 +121,8 @@ func (n *Network) Threshold(statement Statement) stake.Weight {
 // the Threshold, and a majority of the ledger nodes' own stake.
 //
 // Halfway through a bad upgrade, the old build and the new could each reach the Threshold. Validators would then be
-// split between two closing blocks, neither with a quorum, and the Once rule would keep them so for ever.
+// split between two closing blocks, neither with a quorum, and the Once rule would keep them from ever changing their
+// votes.
 func (n *Network) ContestedThreshold(statement Statement) stake.Weight {
 	threshold := n.Threshold(statement)
 	n, err := n.For(statement.Electorate)
@@ -155,8 +160,9 @@ func RequestFor(electorate Electorate, height uint64, iteration uint32) Statemen
 	return Statement{Kind: Request, Electorate: electorate, Height: height, Iteration: iteration}
 }
 
-// VerifyCertificate checks that a quorum signed the certificate's statement, and had a say at its height.
-// Neither ErrUnknownElectorate nor ErrOutOfTerm shows that whoever sent it is at fault.
+// VerifyCertificate checks that a quorum signed the certificate's statement, and that their table was in force at the
+// statement's height. Neither ErrUnknownElectorate nor ErrOutOfTerm shows that whoever sent the certificate is at
+// fault.
 func (n *Network) VerifyCertificate(certificate *Certificate) error {
 	if err := n.verifyTerm(certificate.Electorate, certificate.Height, 0); err != nil {
 		return err
@@ -212,7 +218,8 @@ func (n *Network) VerifyValidation(header *Header, validation *Certificate) erro
 	return n.VerifyCertificate(validation)
 }
 
-// VerifyCheck checks that enough ledger nodes have vouched for a block. A closing block's validation says that already.
+// VerifyCheck checks that enough ledger nodes have vouched for a block. A closing block needs no Check certificate,
+// since ledger nodes have signed its validation.
 func (n *Network) VerifyCheck(block *Block) error {
 	switch {
 	case IsClosing(block.Height) && block.Check == nil:

@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// MaxBlockNonces bounds the digests of nonces in a block. Each relay may have one.
+// MaxBlockNonces bounds the digests of nonces in a block. A block may hold one digest from each relay.
 const MaxBlockNonces = 2048
 
 // A Nonce is random bytes that a validator draws when it starts. A block that holds

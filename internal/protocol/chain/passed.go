@@ -5,17 +5,19 @@ import (
 	"sync"
 )
 
-// keptChecks allows for 2,000 validators' new keys to wait at once.
+// keptChecks is how many passed checks are remembered: enough for new keys for 2,000 validators to be waiting at once.
 const keptChecks = 4096
 
-// passedChecks remembers checks that succeeded. A relay meets an amendment at admission, each time
-// that it executes a block with it, and again in a change, and should do its pairings only once.
+// passedChecks remembers checks that succeeded. A relay checks the same amendment several times: at admission, each
+// time that it executes a block that holds the amendment, and again in a change. The BLS checks are slow, and should be
+// done only once.
 type passedChecks struct {
 	mutex   sync.Mutex
 	digests map[Hash]struct{}
 }
 
-// once makes a check, unless one with the same inputs has passed. They must be all that the check depends on.
+// once makes a check, unless one with the same inputs has passed. The inputs must include everything that the check
+// depends on.
 func (p *passedChecks) once(inputs []byte, check func() bool) bool {
 	digest := Hash(sha256.Sum256(inputs))
 	p.mutex.Lock()

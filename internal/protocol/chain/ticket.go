@@ -10,13 +10,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// A Ticket gives a relay an iteration of emergency mode.
+// A Ticket gives a relay the right to propose in an iteration of emergency mode.
 //
-// With a public schedule, an attacker could cut off each height's few proposers in
-// turn, or a few members of each committee, and no block of transfers would ever be
-// made. So emergency mode is a secret lottery. A ticket is the relay's signature of
-// the height and the wave. Nobody else can foresee it, and the relay can't choose it,
-// since a key has only one BLS signature for a message.
+// With a public schedule, an attacker could cut off each height's few proposers in turn, or a few members of each
+// committee, and no block of transfers would ever be made. So emergency mode is a secret lottery. A ticket is the
+// relay's signature of the height and the wave. Nobody else can foresee it, and the relay can't choose it, since a key
+// has only one BLS signature for a message.
 type Ticket struct {
 	Proposer  stake.Index
 	Signature bls.Signature
@@ -30,9 +29,9 @@ func (n *Network) TicketMessage(height uint64, wave uint32) []byte {
 
 // TicketIteration returns the iteration that a ticket wins, without checking its signature.
 //
-// The signature's hash picks a point below the relays' total stake. The ticket wins if
-// that is below ParallelIterations times its holder's stake, and the nearer it is to
-// zero, the lower its iteration. So every unit of stake has the same chance of being first.
+// The signature's hash picks a point below the relays' total stake. The ticket wins if that point is below
+// ParallelIterations times its holder's stake, and the nearer the point is to zero, the lower the ticket's iteration.
+// So every unit of stake has the same chance of being first.
 func (n *Network) TicketIteration(ticket *Ticket, wave uint32) (iteration uint32, won bool) {
 	if !n.proposerSet.Has(ticket.Proposer) {
 		return 0, false
@@ -48,7 +47,8 @@ func (n *Network) TicketIteration(ticket *Ticket, wave uint32) (iteration uint32
 	return wave*WaveLength + first + uint32(place.Uint64()), true
 }
 
-// TicketRank returns how far into its wave's tickets an iteration lies, from 0 up to 1.
+// TicketRank returns how late an iteration is among those of its wave that tickets can win: 0 for the first, and nearly
+// 1 for the last.
 func (n *Network) TicketRank(iteration uint32) float64 {
 	first := n.Parameters.SequentialIterations
 	return float64(iteration%WaveLength-first) / float64(WaveLength-1-first)
@@ -62,8 +62,9 @@ func product(factors ...uint64) *big.Int {
 	return result
 }
 
-// ProposerOf returns who a block that has a proposer says that it is. VerifyTicket checks the claim.
-// If the block's electorate is unknown, the answer is no validator's index.
+// ProposerOf returns the proposer of a block that has one: the holder of its ticket, or else the relay that is drawn
+// for its iteration. It doesn't check the ticket: VerifyTicket does. If the block has no ticket and its electorate is
+// unknown, the answer is an index that no validator has.
 func (n *Network) ProposerOf(block *Block) stake.Index {
 	if block.Ticket != nil {
 		return block.Ticket.Proposer

@@ -8,18 +8,19 @@ import (
 )
 
 const (
-	// UpgradePercent is the share of stake that must be ready for a new version or new parameters.
-	// Those that are left behind count as offline, so it is well over a quorum.
+	// UpgradePercent is the share of stake that must be ready for a new version or new parameters. Validators that are
+	// not ready are as good as offline after the upgrade, so the share is well over a quorum.
 	UpgradePercent = 90
-	// ReadyHeights is how long a Ready certificate stays good. Validators sign afresh, so
-	// stake that has since gone away, or gone back to an older build, drops out.
+	// ReadyHeights is for how many heights a Ready certificate can be used to start a change. Validators keep signing
+	// Ready afresh, so stake that has since gone offline, or gone back to an older build, stops counting.
 	ReadyHeights = 8
 )
 
-// A Transition is a proposer's right to name another electorate for the next pair of heights.
-// There are two: from an epoch to a joint electorate, and from that to the new epoch.
+// A Transition proves a proposer's right to name another electorate as its header's Next. A change has two transitions:
+// from the old epoch to the joint electorate, and from that to the new epoch.
 type Transition struct {
-	// Certificate is the joint electorate's Ready certificate, or a joint seal.
+	// Certificate is the joint electorate's Ready certificate in the first transition, and a seal by the joint
+	// electorate in the second.
 	Certificate *Certificate
 	// Sealed is the header that a joint seal is of, and nil with a Ready certificate.
 	Sealed *Header
@@ -41,13 +42,15 @@ func (h *Header) Starts() uint32 {
 	return h.Next.Epoch()
 }
 
-// Retires reports whether this block ends a change, so that the old table votes on no later pair.
+// Retires reports whether this block ends a change, so that the old table votes on nothing after this block's closing
+// block.
 func (h *Header) Retires() bool {
 	return !IsClosing(h.Height) && h.Electorate.IsJoint() && h.Next != h.Electorate
 }
 
-// ReadyFor returns the statement that a validator is ready for a change, given its number and hash.
-// It is signed as a joint vote is, with both keys, and so shows that the joint electorate has a quorum.
+// ReadyFor returns the statement that a validator is ready for a change, given its number and hash. The statement is
+// signed like any vote of the joint electorate, with both the old and the new key if those differ. So its certificate
+// shows that the joint electorate can make a quorum.
 func ReadyFor(number uint32, change Hash, height uint64) Statement {
 	return Statement{Kind: Ready, Electorate: Jointly(number), Height: height, Block: change}
 }

@@ -15,13 +15,13 @@ type Kind byte
 const (
 	// Propose: this is my candidate.
 	Propose Kind = iota + 1
-	// Validate, from a committee: it builds on my tip, and its time is right.
+	// Validate, from a committee: the block builds on my tip, and its time is right.
 	Validate
-	// Ratify: it is validated, ledger nodes have checked it, it builds on my tip, and its time is right.
+	// Ratify: the block is validated, ledger nodes have checked it, it builds on my tip, and its time is right.
 	Ratify
-	// Attest: I saw it ratified, and will never build on a higher iteration.
+	// Attest: I saw the block ratified, and will never build on a higher iteration of its height.
 	Attest
-	// Seal: I attest it, and never ratified, nor will ratify, a lower iteration.
+	// Seal: I attest the block, and have never ratified, nor will ratify, a lower iteration of its height.
 	Seal
 	// Request: this wave has failed, and I ask for its emergency block.
 	Request
@@ -44,7 +44,7 @@ func (k Kind) String() string { return kindNames[k] }
 // Attests reports whether the kind includes an attestation.
 func (k Kind) Attests() bool { return k == Attest || k == Seal }
 
-// NeedsLedger reports whether the kind is a ledger node's word, and not its validator's alone.
+// NeedsLedger reports whether a validator signs this kind only on its ledger node's word.
 func (k Kind) NeedsLedger() bool { return k == Check || k == Execute }
 
 // ShowsRatified reports whether a certificate of this kind proves its block ratified.

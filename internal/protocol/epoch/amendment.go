@@ -44,11 +44,13 @@ var ErrUnknownKind = errors.New("unknown kind of amendment, perhaps of a later p
 // An Amendment is one step of a change, with the signatures that authorise it.
 type Amendment struct {
 	Terms Terms
-	// Serial must exceed that of the last amendment by the same authority: the operators together (whose
-	// upgrades count apart), one validator, or one operator. So nothing is replayed, and yet an amendment
-	// stays good while others pass it. The time in milliseconds serves well. Evidence has none.
+	// Serial must exceed that of the last amendment by the same authority. An authority is the operators together, one
+	// validator, or one operator, and the operators' upgrades have a sequence of their own. So no amendment can be
+	// replayed, and yet an amendment stays valid while other authorities' amendments take effect before it. The time in
+	// milliseconds makes a good serial. Evidence has no serial.
 	Serial uint64
-	// Approvals are operators' signatures, by rising member. A RotateKeys has one by the new network key, under the validator's index.
+	// Approvals are operators' signatures, in order of member id. A RotateKeys that changes the network key has one
+	// approval instead, by the new network key, with the validator's index in place of a member id.
 	Approvals []Approval
 	// Consent is a validator's signature of its own RotateKeys, by the sum of its old and new vote keys. It is zero in any other amendment.
 	Consent bls.Signature
@@ -85,7 +87,7 @@ var termsReaders = map[byte]func(*wire.Reader) Terms{
 	kindRotateKeys: readRotateKeys, kindReplaceOperatorKey: readReplaceOperatorKey, kindConvict: readConvict,
 }
 
-// Approve adds an operator's signature, in place of any earlier one of its own.
+// Approve adds an operator's signature, in place of any earlier signature by the same operator.
 func (a *Amendment) Approve(chainID Hash, member uint64, secret ed25519.PrivateKey) {
 	approval := Approval{Member: member}
 	copy(approval.Signature[:], ed25519.Sign(secret, a.message(chainID)))
@@ -94,7 +96,8 @@ func (a *Amendment) Approve(chainID Hash, member uint64, secret ed25519.PrivateK
 	slices.SortFunc(a.Approvals, func(a, b Approval) int { return cmp.Compare(a.Member, b.Member) })
 }
 
-// SignAsValidator adds a validator's consent to a RotateKeys. The network key is the new one, or nil if it stays.
+// SignAsValidator adds a validator's consent to a RotateKeys, with its present and next vote keys. network is the new
+// network key, or nil if that key doesn't change.
 func (a *Amendment) SignAsValidator(chainID Hash, scheme chain.Scheme, present, next chain.Signer, network ed25519.PrivateKey) {
 	message := a.message(chainID)
 	a.Consent = scheme.Join(present.Sign(message), next.Sign(message))
@@ -107,10 +110,11 @@ func (a *Amendment) message(chainID Hash) []byte {
 	return a.appendTerms(append([]byte("tidewater/amendment"), chainID[:]...))
 }
 
-// ZIP-215 leaves no signature on which two implementations could differ.
+// zip215 selects the ZIP-215 rules for Ed25519, under which all implementations agree on whether a signature is valid.
 var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
 
-// verifyApprovals checks that at least so many of the operators approve, and that nobody else claims to.
+// verifyApprovals checks that at least so many of the operators approve, and that every approval is a valid signature
+// of one of them.
 func (a *Amendment) verifyApprovals(chainID Hash, operators []Operator, needed int) error {
 	message := a.message(chainID)
 	for _, approval := range a.Approvals {

@@ -24,9 +24,9 @@ var ErrOtherBase = errors.New("the change is to another epoch")
 
 // A Change makes one epoch from another. It is never modified.
 type Change struct {
-	// Number is above that of every earlier change, even one that was withdrawn.
+	// Number is above that of every earlier change, even a change that was withdrawn.
 	Number uint32
-	// Base is the ID of the epoch that it amends.
+	// Base is the ID of the epoch that the change amends.
 	Base       Hash
 	Amendments []*Amendment
 }
@@ -42,7 +42,8 @@ func (c *Change) Append(out []byte) []byte {
 	})
 }
 
-// ReadChange reads what Change.Append wrote. The reader's error wraps ErrUnknownKind if that is the reason.
+// ReadChange reads what Change.Append wrote. If an amendment is of an unknown kind, the reader's error wraps
+// ErrUnknownKind.
 func ReadChange(r *wire.Reader) *Change {
 	before := r.Remaining()
 	change := &Change{Number: r.Uint32(), Base: chain.ReadHash(r)}
@@ -85,13 +86,14 @@ func (a *Amendment) possessions() (all []Possession) {
 	return all
 }
 
-// Apply makes every check of a change, and returns the epoch that it makes. A new vote key
-// takes some milliseconds, so a large change takes seconds.
+// Apply makes every check of a change, and returns the epoch that it makes. Checking a new vote key takes some
+// milliseconds, so a large change takes seconds.
 func (e *Epoch) Apply(scheme chain.Scheme, change *Change) (*Epoch, error) {
 	return e.amend(scheme, change, (*Draft).Add)
 }
 
-// Redo is Apply without the signatures and proofs of possession, for a change that has passed it before.
+// Redo is like Apply, but skips the signatures and proofs of possession. It is for a change that has passed Apply
+// before.
 func (e *Epoch) Redo(change *Change) (*Epoch, error) { return e.amend(nil, change, (*Draft).Redo) }
 
 func (e *Epoch) amend(scheme chain.Scheme, change *Change, add func(*Draft, *Amendment) error) (*Epoch, error) {
@@ -111,7 +113,8 @@ func (e *Epoch) amend(scheme chain.Scheme, change *Change, add func(*Draft, *Ame
 	return next, nil
 }
 
-// A Draft gathers amendments into a change. Each is checked against the epoch as those before it left it.
+// A Draft gathers amendments into a change. Each amendment is checked against the epoch as the earlier amendments of
+// the draft have left it.
 type Draft struct {
 	scheme chain.Scheme
 	change Change
@@ -119,7 +122,7 @@ type Draft struct {
 	next   *Epoch
 }
 
-// Draft starts the change of that number to this epoch.
+// Draft starts a change to this epoch, with the given number.
 func (e *Epoch) Draft(scheme chain.Scheme, number uint32) *Draft {
 	next := e.clone()
 	next.Number, next.ID, next.Upgrade, next.EarliestHeight = number, Hash{}, false, 0
@@ -134,9 +137,9 @@ func (e *Epoch) clone() *Epoch {
 	return &copied
 }
 
-// Add makes every check of an amendment, and adds it. If it fails, nothing has changed.
+// Add makes every check of an amendment, and adds it to the draft. If a check fails, the draft stays as it was.
 func (d *Draft) Add(amendment *Amendment) error {
-	// Whatever is added must be read back by others, so it has to pass the decoder's limits too.
+	// Other validators must be able to decode whatever is added, so the amendment has to pass the decoder's limits too.
 	if _, err := DecodeAmendment(amendment.Append(nil)); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
@@ -149,8 +152,9 @@ func (d *Draft) Add(amendment *Amendment) error {
 	return d.prove(amendment)
 }
 
-// checkSigner checks that the amendment's authority exists, and has made no later one. That comes before
-// the signatures: one that replaced a key has a wrong signature when it is sent again, but is better called a replay.
+// checkSigner checks that the amendment's authority exists, and that the serial is above that authority's last. This
+// comes before the check of signatures, for the sake of the error. An amendment that replaced a key has a wrong
+// signature when it is sent again, but is better reported as a replay.
 func (d *Draft) checkSigner(amendment *Amendment) error {
 	switch terms := amendment.Terms.(type) {
 	case *RotateKeys:
@@ -173,8 +177,9 @@ func (d *Draft) checkSigner(amendment *Amendment) error {
 	return checkSerial(amendment.Serial, d.next.Serial)
 }
 
-// prove is Add without the authority, for which a handover's seal vouches. Nothing can vouch for a
-// proof of possession, since a key without one could forge that very seal.
+// prove checks an amendment's proofs of possession, and adds it. Unlike Add it skips the authority's signatures,
+// because it is for a change that comes with a handover, whose seal vouches for those. The seal can't vouch for the
+// proofs of possession, since a key without a proof could forge that very seal.
 func (d *Draft) prove(amendment *Amendment) error {
 	for _, each := range amendment.possessions() {
 		if err := d.scheme.VerifyProof(each.Key, each.Proof); err != nil {
@@ -184,7 +189,8 @@ func (d *Draft) prove(amendment *Amendment) error {
 	return d.Redo(amendment)
 }
 
-// Redo is Add without the signatures and proofs of possession, for an amendment that has passed it before.
+// Redo is like Add, but skips the signatures and proofs of possession. It is for an amendment that has passed Add
+// before.
 func (d *Draft) Redo(amendment *Amendment) error {
 	size := d.size + len(wire.AppendBytes(nil, amendment.Append(nil)))
 	if len(d.change.Amendments) == MaxAmendments || size > MaxChangeSize {

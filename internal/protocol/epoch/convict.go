@@ -8,15 +8,18 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// Convict takes away the stake of a validator that broke a signing rule. The evidence is its own authority.
+// Convict takes away the stake of a validator that broke a signing rule. It needs nobody's approval: the evidence is
+// enough.
 type Convict struct {
 	Evidence chain.Evidence
-	// Epochs are the IDs that the two votes signed. With them, checking the votes takes no history.
-	// They need no check themselves, since the rules hold whichever epoch a vote is for.
+	// Epochs are the IDs of the epochs that the two votes' messages name. With them, the votes can be checked without
+	// the history of epochs. The IDs need no check themselves, since the signing rules hold whichever epoch a vote is
+	// for.
 	Epochs [2]Hash
 }
 
-// NewConvict returns the amendment that acts on evidence, whose electorates the network must know.
+// NewConvict returns the amendment that convicts a validator on some evidence. The network must know the electorates of
+// both votes.
 func NewConvict(network *chain.Network, evidence chain.Evidence) (*Amendment, error) {
 	terms := &Convict{Evidence: evidence}
 	for i, vote := range terms.votes() {
@@ -31,9 +34,12 @@ func NewConvict(network *chain.Network, evidence chain.Evidence) (*Amendment, er
 
 func (c *Convict) votes() [2]chain.Vote { return [2]chain.Vote{c.Evidence.First, c.Evidence.Second} }
 
-// Convicts checks the evidence's signatures. Each vote may be by the validator's present key, or by what it had in the
-// vote's electorate, so that replacing keys is no escape. But a key is often replaced because it has leaked, so the
-// caller may want to refuse old news. staleSince is the first epoch that lacks all the keys of one of the votes, or zero.
+// Convicts checks the evidence's signatures. Each vote may be signed with the validator's present key, or with the key
+// that it had in the vote's electorate, so that replacing its key is no escape.
+//
+// But a key is often replaced because it has leaked, so the caller may want to refuse evidence that rests on a key
+// which was replaced long ago. staleSince helps with that: it is the first epoch by which all the keys that signed one
+// of the votes had been replaced. It is zero if the present key had a part in both votes.
 func (e *Epoch) Convicts(scheme chain.Scheme, c *Convict) (staleSince uint32, err error) {
 	row, err := e.row(c.Evidence.First.Signer)
 	if err != nil {
@@ -55,7 +61,8 @@ func (e *Epoch) Convicts(scheme chain.Scheme, c *Convict) (staleSince uint32, er
 	return staleSince, nil
 }
 
-// keysIn returns the validator's key in an electorate, and the one before it if that electorate replaces it.
+// keysIn returns the validator's vote key in an electorate. If that is the joint electorate in which the key was
+// brought in, the validator signed with its previous key too, and second has that key.
 func (v *Validator) keysIn(electorate chain.Electorate) (key FormerKey, second []bls.PublicKey) {
 	for _, former := range v.FormerKeys {
 		if former.ReplacedIn > electorate.Epoch() {

@@ -42,7 +42,8 @@ func readAddresses(r *wire.Reader) Addresses {
 	return Addresses{readText(r), readText(r), readText(r), readText(r)}
 }
 
-// maxListedAddressSize is more than an amendment allows, since a list comes from an operator's file.
+// maxListedAddressSize bounds an address in a list of validators' addresses. It is more than an amendment allows, since
+// such a list comes from an operator's file.
 const maxListedAddressSize = 1024
 
 // AppendAddresses appends a list of validators' addresses.

@@ -1,10 +1,10 @@
 // Package epoch defines how a chain's validators, operators, parameters and version change.
 //
-// An Epoch is all of those at one time, and epoch 0 is the genesis. A Change makes the next from it.
-// A change is a list of amendments, each of which carries its own authority, so that a leaf can
-// check it without a ledger. While a change runs, both epochs' tables vote. The seal that they make
-// together is the Handover, which proves the new epoch to anyone who knows the old one. A History
-// is the chain of handovers from the genesis, and says which table an electorate's name stands for.
+// An Epoch is all of those at one time, and epoch 0 is the genesis. A Change makes the next epoch. A change is a list
+// of amendments, each of which carries the signatures that authorise it, so that a leaf can check the change without a
+// ledger. While a change runs, both epochs' tables vote. The seal that they make together is the Handover, which proves
+// the new epoch to anyone who knows the old epoch. A History is the chain of handovers from the genesis, and says which
+// table an electorate's name stands for.
 //
 // docs/receipts.md describes the same bytes in prose.
 package epoch
@@ -28,22 +28,27 @@ type Hash = chain.Hash
 // An Epoch is everything that consensus and a verifier need to know. It is never modified.
 type Epoch struct {
 	Chain Hash
-	// Number and ID are the number and hash of the change that made it. Those of epoch 0 are 0 and the chain's ID.
+	// Number and ID are the number and hash of the change that made this epoch. For epoch 0 they are 0 and the chain's
+	// ID.
 	Number uint32
 	ID     Hash
-	// Upgrade is set if that change asked for a version or for parameters, from EarliestHeight on.
+	// Upgrade is set if that change set the protocol version or the parameters. EarliestHeight is then the lowest
+	// height at which the new table may vote.
 	Upgrade        bool
 	EarliestHeight uint64
 
 	Version    uint32
 	Parameters genesis.Parameters
-	// Validators keep their places for ever: a newcomer is appended, and one that retires stays without stake.
+	// Validators keep their indexes for ever: a newcomer is appended, and a validator that retires stays in the list
+	// with no stake.
 	Validators []Validator
 	Operators  []Operator
-	// Threshold is how many operators must approve an amendment, and Serial is that of the last one.
+	// Threshold is how many operators must approve an amendment. Serial is that of the operators' last amendment other
+	// than an Upgrade.
 	Threshold uint32
 	Serial    uint64
-	// UpgradeSerial is that of the last Upgrade. It is apart, since one may wait for days while stakes change.
+	// UpgradeSerial is the serial of the last Upgrade. Upgrades have their own sequence because one may wait for days,
+	// while later amendments change stakes and raise Serial.
 	UpgradeSerial uint64
 }
 
@@ -51,30 +56,33 @@ type Epoch struct {
 type Validator struct {
 	*Identity
 	Stake uint64
-	// Serial is that of its last amendment.
+	// Serial is that of the validator's last RotateKeys.
 	Serial uint64
-	// Convicted is set once evidence has cost it its stake. It never gets any again.
+	// Convicted is set once evidence has cost the validator its stake. It can never be given stake again.
 	Convicted bool
 }
 
-// An Identity is the large part of a row, which seldom changes. Epochs share it, so it is replaced and never modified.
+// An Identity is the large part of a row, which seldom changes. Epochs share an Identity's memory, so it is replaced
+// and never modified.
 type Identity struct {
 	Name       string
 	Addresses  Addresses
 	VoteKey    bls.PublicKey
 	NetworkKey genesis.Key
-	// FormerKeys are its last few vote keys, oldest first. KeySince is the first epoch that has VoteKey.
+	// FormerKeys are the validator's last few vote keys before VoteKey, oldest first. KeySince is the first epoch that
+	// has VoteKey.
 	FormerKeys []FormerKey
 	KeySince   uint32
 }
 
-// MaxFormerKeys is more than the ledger lets a validator replace in the time for which one still convicts.
+// MaxFormerKeys is how many replaced vote keys a row keeps. Evidence that is signed with a replaced key convicts for a
+// day, and the ledger lets a validator replace its key fewer times than this in a day.
 const MaxFormerKeys = 12
 
 // A FormerKey is a vote key that has been replaced.
 type FormerKey struct {
 	Key bls.PublicKey
-	// ReplacedIn is the first epoch that lacks it.
+	// ReplacedIn is the first epoch in which this was no longer the validator's key.
 	ReplacedIn uint32
 }
 
@@ -83,16 +91,18 @@ type Addresses struct {
 	// Peer is for other validators and API for desks. Each is a host and a port, or empty.
 	Peer, API string
 	Region    string
-	// Ledger is where ledger nodes dial the validator's own, if it has one. Left empty, it follows from Peer.
+	// Ledger is where other ledger nodes dial this validator's ledger node, if it has one. If it is empty, the address
+	// is worked out from Peer.
 	Ledger string
 }
 
-// An Operator is a member who has a say in amendments. Its key for those starts as its key in the
-// genesis. It is kept here, apart from the ledger's keys of members, so that a leaf knows it.
+// An Operator is a member who has a say in amendments. The key with which it approves amendments starts as its key in
+// the genesis. That key is kept here, apart from the ledger's keys of members, so that a leaf, which has no ledger,
+// knows it.
 type Operator struct {
 	Member uint64
 	Key    genesis.Key
-	// Serial is that of the last amendment that set its key.
+	// Serial is that of the last amendment that set this operator's key.
 	Serial uint64
 }
 
@@ -161,7 +171,7 @@ func (e *Epoch) Append(out []byte) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(out, e.Serial), e.UpgradeSerial)
 }
 
-// Read reads what Epoch.Append wrote. The caller answers for its being an epoch of the chain.
+// Read reads what Epoch.Append wrote. It doesn't check that this is an epoch of the chain: the caller must know that.
 func Read(r *wire.Reader) *Epoch {
 	e := &Epoch{
 		Chain: chain.ReadHash(r), Number: r.Uint32(), ID: chain.ReadHash(r), Upgrade: r.Bool(), EarliestHeight: r.Uint64(),

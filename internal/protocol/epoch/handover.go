@@ -11,8 +11,9 @@ import (
 // MaxHandoverSize bounds a handover's encoding.
 const MaxHandoverSize = MaxChangeSize + 4096
 
-// A Handover proves an epoch to anyone who knows the one before: a quorum of each table sealed a block
-// together, and their votes signed the change's hash. A change may have several, and any will do.
+// A Handover proves an epoch to anyone who knows the epoch before. It shows that a quorum of each of the two tables
+// sealed a block together, with votes that signed the change's hash. The tables may seal several blocks together, and
+// any of those makes a valid handover.
 type Handover struct {
 	Change *Change
 	Header chain.Header
@@ -27,7 +28,8 @@ func (h *Handover) verify(joint *chain.Network) error {
 	return joint.Within(nil).VerifyCertificate(h.Seal)
 }
 
-// follows checks that the terms of successive tables don't run backwards.
+// follows checks that the handover's block is higher than the previous handover's, so that each table is in force after
+// the table before it.
 func (h *Handover) follows(earlier *chain.Header) error {
 	if h.Header.Height <= earlier.Height {
 		return fmt.Errorf("its block, of height %d, does not come after that of height %d", h.Header.Height, earlier.Height)

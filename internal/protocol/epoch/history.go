@@ -13,26 +13,30 @@ import (
 )
 
 const (
-	// A table of 2,000 validators takes 64 KB beside its identities, and a year may have thousands. So a history keeps
-	// the last keptEpochs and one in every epochsPerLandmark, and makes any other again from its changes.
+	// A table of 2,000 validators takes 64 KB beside its identities, and a year may have thousands of epochs. So a
+	// history keeps only the last keptEpochs epochs, and one in every epochsPerLandmark before those. It rebuilds any
+	// other epoch when asked, by redoing the changes since the nearest kept epoch.
 	keptEpochs        = 3
 	epochsPerLandmark = 256
-	// keptNetworks allows for two changes' worth of electorates, and a few that an old receipt needs.
+	// keptNetworks is how many electorates' Networks are cached: enough for two changes, and a few that old receipts
+	// need.
 	keptNetworks = 8
-	// keptProposals allows for forks that have yet to agree on whether a change was withdrawn.
+	// keptProposals is how many proposed changes are remembered. More than one is needed while forks have yet to agree
+	// on whether a change was withdrawn.
 	keptProposals = 3
 )
 
-// ErrConflict means that a handover is of another line of tables than the one that is known. Unless it is
-// simply false, a quorum of some table has signed both, and only the one that was seen first is believed.
+// ErrConflict means that a handover replaces a table which a known handover has already replaced in another way. Either
+// the handover is false, or a quorum of that table has signed both. Only the handover that was seen first is believed.
 var ErrConflict = errors.New("it contradicts a handover that is already known")
 
-// A History is the epochs of a chain, as far as handovers prove them, and the changes that have been
-// proposed to the last. It only grows. It is safe for concurrent use, and checks signatures without its lock.
+// A History is the epochs of a chain, as far as handovers prove them, and the changes that have been proposed to the
+// last epoch. It only grows. It is safe for concurrent use, and checks signatures without its lock.
 type History struct {
 	scheme chain.Scheme
 	first  *chain.Network
-	// built is shared with the history's forks, and so is checked, the epoch of the last change that passed every check.
+	// built caches the Networks that have been made. checked is the epoch that the last fully checked change makes.
+	// Both are shared with the history's forks, so that a simulator's validators don't each repeat the work.
 	built   *networks
 	checked *atomic.Pointer[Epoch]
 
@@ -46,7 +50,7 @@ type History struct {
 type entry struct {
 	number   uint32
 	id       Hash
-	header   chain.Header // the handover's, or the origin's
+	header   chain.Header // the handover's header, or for epoch 0 that of height 0
 	handover *Handover
 	epoch    *Epoch // nil if it is not kept
 }
@@ -94,11 +98,12 @@ func (h *History) Fork() *History {
 // Scheme returns the signature scheme that the history was given.
 func (h *History) Scheme() chain.Scheme { return h.scheme }
 
-// First returns the network of the genesis. Like any other, it checks the proofs of all.
+// First returns the network of the genesis. Like any of the history's networks, it can check a proof from any known
+// epoch.
 func (h *History) First() *chain.Network { return h.first }
 
-// Latest returns the last epoch that a handover proves. For a pair of heights or two after
-// the handover's block, the one before it still votes too.
+// Latest returns the last epoch that a handover proves. The table of the epoch before still votes too, for up to two
+// blocks of transfers after the handover's block, and their closing blocks.
 func (h *History) Latest() *Epoch {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -109,7 +114,8 @@ func (h *History) latest() *Epoch { return h.entries[len(h.entries)-1].epoch }
 
 // Current returns the network of the latest epoch.
 func (h *History) Current() *chain.Network {
-	network, _ := h.Network(chain.Alone(h.Latest().Number)) // Can't fail: it was made to check its handover.
+	// This can't fail: the same network was made when the handover was checked.
+	network, _ := h.Network(chain.Alone(h.Latest().Number))
 	return network
 }
 
@@ -182,9 +188,9 @@ func (h *History) Handovers(after uint32, limit int) (handovers []*Handover) {
 	return handovers
 }
 
-// Propose makes every check of a change to the latest epoch. From then on its Ready votes and its joint
-// electorate can be checked. The change takes the place of any other with its number, so the caller
-// must have found its hash in a ratified header.
+// Propose makes every check of a change to the latest epoch. From then on, Ready votes for the change, and votes of its
+// joint electorate, can be checked. The change takes the place of any other proposed change with the same number, so
+// the caller must have found the change's hash in a ratified header.
 func (h *History) Propose(change *Change) error {
 	if _, known := h.Change(change.Hash()); known {
 		return nil
@@ -215,8 +221,8 @@ func (h *History) apply(base *Epoch, change *Change) (*Epoch, error) {
 	return next, err
 }
 
-// Complete extends the history with the handover that a joint seal makes of a proposed change.
-// If the change has a handover already, it returns that one.
+// Complete makes a handover from a proposed change and a seal by its joint electorate, and adds the handover to the
+// history. If the change has a handover already, it returns that handover.
 func (h *History) Complete(header chain.Header, seal *chain.Certificate) (*Handover, error) {
 	number := header.Electorate.Epoch()
 	h.mutex.Lock()
@@ -233,11 +239,12 @@ func (h *History) Complete(header chain.Header, seal *chain.Certificate) (*Hando
 	return nil, fmt.Errorf("%v: %w", header.Electorate, chain.ErrUnknownElectorate)
 }
 
-// Extend checks a handover and adds it. One of a change that is done already is ignored.
-// One that needs an earlier handover first fails with ErrOtherBase.
+// Extend checks a handover and adds it. It ignores the handover of a change that is done already. If an earlier
+// handover is needed first, it fails with ErrOtherBase.
 func (h *History) Extend(handover *Handover) error { return h.extend(handover, h.verify) }
 
-// Recall is Extend without the signatures, for a handover that has passed it before and was kept safe since.
+// Recall is like Extend, but skips the signatures. It is for a handover that has passed Extend before, and has been
+// kept safe since.
 func (h *History) Recall(handover *Handover) error {
 	return h.extend(handover, func(handover *Handover, last *entry, _ *proposal) (*Epoch, error) {
 		return last.epoch.Redo(handover.Change)
@@ -261,12 +268,12 @@ func (h *History) extend(handover *Handover, check func(*Handover, *entry, *prop
 		return fmt.Errorf("the handover to epoch %d: %w", change.Number, err)
 	}
 	if !h.add(last.epoch, entry{next.Number, id, handover.Header, handover, next}) {
-		return h.extend(handover, check) // Another came meanwhile, and is most likely of the same change.
+		return h.extend(handover, check) // Another handover came meanwhile, most likely of the same change.
 	}
 	return nil
 }
 
-// compare says whether a change is one of those that are done, or a rival of one.
+// compare says whether a change is done already, or conflicts with a change that is done by amending the same epoch.
 func (h *History) compare(change *Change, id Hash) (done, conflict bool) {
 	if place, found := h.find(change.Number); found && h.entries[place].id == id {
 		return true, false
@@ -291,7 +298,7 @@ func (h *History) verify(handover *Handover, last *entry, proposed *proposal) (n
 	return next, handover.verify(joint)
 }
 
-// add reports whether base was still the latest epoch.
+// add appends an epoch, unless base is no longer the latest epoch, and reports whether it did.
 func (h *History) add(base *Epoch, next entry) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -43,7 +43,7 @@ func (h *History) identify(electorate chain.Electorate) (id Hash, base uint32, e
 
 func (h *History) build(electorate chain.Electorate, id Hash, base uint32) (*chain.Network, error) {
 	next, found := h.Epoch(electorate.Epoch())
-	if !found || next.ID != id { // It was a proposal, and has just given way to another.
+	if !found || next.ID != id { // The epoch was only proposed, and another proposal has just replaced it.
 		return nil, fmt.Errorf("%v: %w", electorate, chain.ErrUnknownElectorate)
 	}
 	if !electorate.IsJoint() {
@@ -76,7 +76,7 @@ func (h *History) jointly(old, next *Epoch) (*chain.Network, error) {
 	})
 }
 
-// networks keeps those that were asked for most lately.
+// networks is a cache of the Networks that were asked for most lately.
 type networks struct {
 	mutex sync.Mutex
 	clock uint64

@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// byOperators is part of the terms that a threshold of operators must approve.
+// byOperators is embedded in each kind of Terms that a threshold of operators must approve, and checks their approvals.
 type byOperators struct{}
 
 func (byOperators) authorise(d *Draft, amendment *Amendment) error {
@@ -20,7 +20,7 @@ func (byOperators) authorise(d *Draft, amendment *Amendment) error {
 	return amendment.verifyApprovals(d.next.Chain, d.next.Operators, int(d.next.Threshold))
 }
 
-// SetOperators replaces the list of operators. It is also how one that has lost its key gets another.
+// SetOperators replaces the list of operators. It is also how an operator that has lost its key gets a new one.
 type SetOperators struct {
 	byOperators
 	// Operators give members and keys. Their serials are ignored.
@@ -50,7 +50,8 @@ func (s *SetOperators) apply(next *Epoch, serial uint64) error {
 	return nil
 }
 
-// checkOperator refuses a shared key, with which one signature would count twice.
+// checkOperator checks an operator against the others in a list. It refuses a key that two operators share, with which
+// one signature would count twice.
 func checkOperator(operator Operator, others []Operator) error {
 	for _, other := range others {
 		if other.Member == operator.Member {
@@ -71,7 +72,7 @@ func readSetOperators(r *wire.Reader) Terms {
 	return &SetOperators{Operators: readList(r, MaxOperators, readOperatorKey), Threshold: r.Uint32()}
 }
 
-// ReplaceOperatorKey gives an operator a new key. It alone approves, with its old one.
+// ReplaceOperatorKey gives an operator a new key. Only that operator has to approve, with its old key.
 type ReplaceOperatorKey struct {
 	Member uint64
 	Key    genesis.Key
@@ -103,11 +104,11 @@ func readReplaceOperatorKey(r *wire.Reader) Terms {
 	return &ReplaceOperatorKey{operator.Member, operator.Key}
 }
 
-// An Upgrade sets the protocol version and all of the parameters. A change that has one starts
-// only once chain.UpgradePercent of the new table's stake is ready.
+// An Upgrade sets the protocol version and all of the parameters. A change that contains an Upgrade starts only once
+// chain.UpgradePercent of the new table's stake is ready.
 type Upgrade struct {
 	byOperators
-	// Version never falls, since what a later one has written may mean nothing to an earlier one.
+	// Version never falls, since what a later version has written may mean nothing to an earlier version.
 	Version    uint32
 	Parameters genesis.Parameters
 	// Height is the lowest at which the change may start.

@@ -97,8 +97,9 @@ func (e *Epoch) row(validator stake.Index) (*Validator, error) {
 	return &e.Validators[validator], nil
 }
 
-// checkRow checks what is to be the row at an index. A vote key that was replaced stays taken,
-// since it still convicts the validator that had it.
+// checkRow checks a row that is to go at an index of the table: that its keys are usable and nobody else's, and that
+// its texts are printable. A vote key that was replaced can't be used again, since evidence signed with it still
+// convicts the validator that had it.
 func (e *Epoch) checkRow(row *Validator, index int) error {
 	if row.VoteKey == (bls.PublicKey{}) {
 		return fmt.Errorf("%w: validator %d has no vote key", ErrInvalid, index)
@@ -164,7 +165,7 @@ func readIndex(r *wire.Reader) stake.Index {
 	return stake.Index(index)
 }
 
-// RotateKeys is a validator's own amendment: it replaces its keys and addresses. Any may stay as they were.
+// RotateKeys is a validator's own amendment: it replaces its keys and addresses. Any of them may stay as it was.
 type RotateKeys struct {
 	Validator  stake.Index
 	VoteKey    bls.PublicKey
@@ -175,11 +176,13 @@ type RotateKeys struct {
 
 func (*RotateKeys) kind() byte { return kindRotateKeys }
 
-// authorise asks for the vote key, which the stake depends on. The network key is used on
-// every connection, and whoever steals only that must not be able to take the other.
+// authorise checks the signatures of a RotateKeys. The validator must sign with its present vote key, and its present
+// network key is not enough. The network key is used on every connection, and whoever steals only that must not be able
+// to replace the vote key, which controls the stake.
 //
-// The new keys sign too. A proof of possession can be copied, so a validator could otherwise claim another's
-// next keys, or its last. That would void the other's amendment, and its node would take itself for the claimant.
+// The new keys must sign too. A proof of possession can be copied, so validator A could otherwise claim keys that
+// validator B is about to use, or used last. That would void B's amendment, and B's node, on finding its keys in A's
+// row, would take itself for A.
 func (k *RotateKeys) authorise(d *Draft, amendment *Amendment) error {
 	present := &d.next.Validators[k.Validator]
 	if !d.scheme.Verify(amendment.message(d.next.Chain), amendment.Consent, present.VoteKey, k.VoteKey) {
@@ -201,7 +204,7 @@ func (k *RotateKeys) apply(next *Epoch, serial uint64) error {
 	}
 	row := *present
 	row.Identity = new(*present.Identity)
-	// A key that is replaced within the change that brought it has signed no vote.
+	// Keep the old key as a former key, unless this same change brought it in, in which case it has signed no vote.
 	if k.VoteKey != row.VoteKey && row.KeySince != next.Number {
 		kept := row.FormerKeys[max(0, len(row.FormerKeys)+1-MaxFormerKeys):]
 		row.FormerKeys, row.KeySince = append(slices.Clip(kept), FormerKey{row.VoteKey, next.Number}), next.Number

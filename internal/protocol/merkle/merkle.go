@@ -92,7 +92,8 @@ func (t *Tree) AppendPath(path []Hash, index int) []Hash {
 	return path
 }
 
-// Sides returns what Climb needs to know beside the path of the leaf at index.
+// Sides returns the bits that Climb takes with the path of the leaf at index: for each step, which side the sibling is
+// on.
 func (t *Tree) Sides(index int) (sides uint64) {
 	step := 0
 	for _, level := range t.levels {
@@ -105,9 +106,9 @@ func (t *Tree) Sides(index int) (sides uint64) {
 	return sides
 }
 
-// Verify reports whether path leads from leaf, at index among count leaves, to
-// root. It proves that the leaf is in the tree. It does not prove index or
-// count: a leaf whose position matters must contain it.
+// Verify reports whether path leads from leaf, at index among count leaves, to root. It proves that the leaf is in the
+// tree. It does not prove index or count, so if a leaf's position matters, the position must be among the leaf's
+// contents.
 func Verify(root, leaf Hash, index, count int, path []Hash) bool {
 	if index < 0 || index >= count {
 		return false

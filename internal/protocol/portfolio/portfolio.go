@@ -1,8 +1,8 @@
-// Package portfolio is how the chain commits to each member's positions, so that a
-// statement of them can be proven. docs/receipts.md specifies the same bytes.
+// Package portfolio is how the chain commits to each member's positions, so that a statement of them can be proven.
+// docs/receipts.md specifies the same bytes.
 //
-// At each checkpoint a member's positions are encoded as one list. A tree has a leaf for each
-// member, with the list's hash and a secret salt, and later blocks' state hashes cover its root.
+// At each checkpoint a member's positions are encoded as one list. A tree has a leaf for each member, with the list's
+// hash and a secret salt, and later blocks' state hashes cover the tree's root.
 package portfolio
 
 import (
@@ -48,7 +48,8 @@ func (l Leaf) Hash() merkle.Hash {
 	return merkle.Leaf(contents)
 }
 
-// State returns a block's state hash. The rest stands for all that only relays need, and shows nothing of it.
+// State returns a block's state hash, from the root of the tree of members' positions and a hash of the rest of the
+// state. Only relays need that rest, and its hash reveals nothing about it.
 func State(rest, root merkle.Hash) merkle.Hash {
 	return sha256.Sum256(slices.Concat([]byte("tidewater/state"), rest[:], root[:]))
 }

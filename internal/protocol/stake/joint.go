@@ -1,15 +1,15 @@
 package stake
 
-// Joint returns the table that votes while one table replaces another. It has two columns of stake,
-// and a quorum must hold in both. Of, Total and every draw go by the old column alone.
-// The new table must not be the shorter, since a validator's index is for ever.
+// Joint returns the table that votes while one table replaces another. It has two columns of stake, and a quorum must
+// hold in both. Of, Total and every draw go by the old column alone. The new table must be at least as long as the old,
+// since validators are never removed.
 func Joint(old, next *Table) *Table {
 	stakes := make([]uint64, next.Len())
 	copy(stakes, old.stakes)
 	return &Table{stakes: stakes, total: old.total, old: old, next: next}
 }
 
-// Columns returns the two tables of a joint table. Any other is both of its own columns.
+// Columns returns the old and the new table of a joint table. For any other table, it returns that table twice.
 func (t *Table) Columns() (old, next *Table) {
 	if t.next == nil {
 		return t, t
@@ -32,7 +32,8 @@ func (t *Table) Threshold(part func(total uint64) uint64) Weight {
 	return Weight{part(old.total), part(next.total)}
 }
 
-// A Weight is an amount in each column of a joint table. Anywhere else the two are equal.
+// A Weight is an amount of stake in each column of a joint table. For any other table, and for a committee's seats, the
+// two amounts are equal.
 type Weight struct{ Old, New uint64 }
 
 // Both returns the weight that has one amount in both columns.

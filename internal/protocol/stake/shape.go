@@ -13,7 +13,7 @@ import (
 // Shapes lists the kinds of table that Generate makes.
 var Shapes = []string{"solana", "zipf", "giant", "equal"}
 
-// averageStake leaves room for nine digits between the largest and the smallest.
+// averageStake is large so that, as whole numbers, the smallest stakes can be a billionth of the average.
 const averageStake = 1e9
 
 // Generate makes up stakes of the given shape, in an order drawn from seed.
@@ -38,7 +38,7 @@ func weightByRank(shape string, count float64) (func(rank float64) float64, erro
 		return func(rank float64) float64 { return solanaWeight((rank + 0.5) / count) }, nil
 	case "zipf":
 		return func(rank float64) float64 { return count / (rank + 1) }, nil
-	case "giant": // One validator holds 30%, and the rest is dust.
+	case "giant": // One validator holds 30%, and the others share the rest equally.
 		return func(rank float64) float64 {
 			if rank == 0 {
 				return (count - 1) * 3 / 7

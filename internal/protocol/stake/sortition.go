@@ -73,10 +73,10 @@ type Committee struct {
 	total uint64
 }
 
-// Committee lays the validators' stakes end to end in a random order and gives
-// a seat to each of so many evenly spaced points. Unlike independent draws,
-// this gives every validator its fair number of seats to within one, so the
-// committee's absent share stays close to the network's. There must be fewer than 65,536 seats.
+// Committee draws a committee. It lays the validators' stakes end to end in a random order, marks as many evenly spaced
+// points along them as there are seats, and gives each point's seat to the validator whose stake it falls in. Unlike
+// independent draws, this gives every validator its fair number of seats to within one, so the committee's absent share
+// stays close to the network's. There must be fewer than 65,536 seats.
 func (t *Table) Committee(seed Seed, seats uint32) *Committee {
 	stream := draws{seed: seed}
 	line := stream.shuffle(t.indexes())

@@ -89,8 +89,8 @@ func (t *Table) Largest() []Index {
 	return order
 }
 
-// LargestHolding returns the fewest of the largest validators that hold so much
-// stake, and more of them if that makes fewer than atLeast.
+// LargestHolding returns the fewest of the largest validators that hold the given stake together. If those are fewer
+// than atLeast, it returns the largest atLeast.
 func (t *Table) LargestHolding(share uint64, atLeast int) []Index {
 	order := t.Largest()
 	var held uint64
@@ -106,7 +106,7 @@ func (t *Table) LargestHolding(share uint64, atLeast int) []Index {
 // Holders returns the number of validators that have stake.
 func (t *Table) Holders() int { return len(t.indexes()) }
 
-// indexes leaves out those without stake, so that they have no bearing on any draw.
+// indexes returns the validators that have stake. Leaving the others out keeps them from affecting any draw.
 func (t *Table) indexes() []Index {
 	indexes := make([]Index, 0, len(t.stakes))
 	for i, amount := range t.stakes {
@@ -117,8 +117,8 @@ func (t *Table) indexes() []Index {
 	return indexes
 }
 
-// Capped returns a table in which only the given validators have stake, and none has more than a cap. The cap is
-// the lowest that leaves them so much in all, and there is none if they hold less.
+// Capped returns a table in which only the given validators have stake, and none has more than a cap. The cap is the
+// lowest at which their stakes still add up to total. If they hold less than total, nobody is capped.
 func (t *Table) Capped(validators []Index, total uint64) *Table {
 	capAt := func(most uint64) (sum uint64) {
 		for _, validator := range validators {

@@ -13,9 +13,9 @@ import (
 	"strings"
 )
 
-// Unmarshal is json.Unmarshal for a text that says what json.Marshal would say of the result. It may have
-// another layout and order of names, null for an empty list, and optional names whose values are empty.
-// The type's names must be of lower-case letters, digits and underscores.
+// Unmarshal is like json.Unmarshal, but accepts a text only if json.Marshal of the result would say the same. The text
+// may differ from that in its layout and its order of names. It may also have null for an empty list, and optional
+// names whose values are empty. The type's names must be of lower-case letters, digits and underscores.
 func Unmarshal(text []byte, into any) error {
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
@@ -29,7 +29,7 @@ func Unmarshal(text []byte, into any) error {
 	if err != nil {
 		return err
 	}
-	// What a program wrote differs only in its layout, and needs no closer look.
+	// A text that a program wrote usually differs from Marshal's only in its layout, and then needs no closer look.
 	if compact := new(bytes.Buffer); json.Compact(compact, text) == nil && bytes.Equal(compact.Bytes(), understood) {
 		return nil
 	}
@@ -90,7 +90,7 @@ func readList(decoder *json.Decoder) (list []any, err error) {
 	return list, err
 }
 
-// compare names the first wanted value that is not given, or is spelled otherwise.
+// compare returns an error that names the first wanted value which the given text lacks, or spells differently.
 func compare(path string, given, wanted any) error {
 	switch wanted := wanted.(type) {
 	case map[string]any:

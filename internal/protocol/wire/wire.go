@@ -31,7 +31,7 @@ func AppendBool(out []byte, value bool) []byte {
 // zero, so a decoder reads all its fields and checks once, with Finish.
 type Reader struct {
 	data []byte
-	// at is how much of it has been read. Moving an index costs less than cutting the slice.
+	// at is how much of data has been read. Moving an index costs less than cutting the slice.
 	at  int
 	err error
 }
@@ -46,7 +46,7 @@ func (r *Reader) Fail(reason string) {
 	}
 }
 
-// FailWith is Fail for a reason that callers may need to tell from others.
+// FailWith is like Fail, but wraps an error, so that callers can test for it with errors.Is.
 func (r *Reader) FailWith(reason error) {
 	if r.err == nil {
 		r.at, r.err = len(r.data), fmt.Errorf("%w: %w", ErrMalformed, reason)
@@ -59,7 +59,7 @@ func (r *Reader) Err() error { return r.err }
 // Remaining returns the number of unread bytes.
 func (r *Reader) Remaining() int { return len(r.data) - r.at }
 
-// Finish returns the first error, counting unread bytes as one.
+// Finish returns the first error. It is an error if any bytes are left unread.
 func (r *Reader) Finish() error {
 	if r.Remaining() > 0 {
 		r.Fail("trailing bytes")
