@@ -102,8 +102,8 @@ func (h *History) Scheme() chain.Scheme { return h.scheme }
 // epoch.
 func (h *History) First() *chain.Network { return h.first }
 
-// Latest returns the last epoch that a handover proves. The table of the epoch before still votes too, for up to two
-// blocks of transfers after the handover's block, and their closing blocks.
+// Latest returns the last epoch that a handover proves. The table of the epoch before still votes too, usually for one
+// or two more blocks of transfers after the handover's block.
 func (h *History) Latest() *Epoch {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -25,13 +25,14 @@ type arrival struct {
 // A submission is instructions that are taken in together.
 type submission struct {
 	encoded [][]byte
-	// session, if not nil, is told what becomes of the submission with this number.
+	// session, if not nil, is the Settle stream that the submission came on. It is told what becomes of the submission,
+	// under number.
 	session *session
 	number  uint64
 }
 
-// isPlaceholder reports whether an instruction is an empty one in a session. A client that resends a
-// submission leaves those that have been answered empty, so that the others keep their indexes.
+// isPlaceholder reports whether an instruction is only an empty placeholder. A client that resends a submission on a
+// session leaves the answered instructions empty, so that the others keep their indexes.
 func (s submission) isPlaceholder(encoded []byte) bool { return len(encoded) == 0 && s.session != nil }
 
 var (
@@ -42,7 +43,7 @@ var (
 // admit checks instructions, answers retries from the ledger, and hands the
 // rest to the pool. If it fails, the node is overloaded and has kept nothing.
 func (s *Server) admit(ctx context.Context, sent submission) ([]arrival, error) {
-	if s.hasNoRoomFor(sent.encoded) { // before the signatures, which are most of the work
+	if s.hasNoRoomFor(sent.encoded) { // This is checked before the signatures, which are most of the work.
 		return nil, errFlooding
 	}
 	faults, err := s.check(ctx, slices.DeleteFunc(slices.Clone(sent.encoded), sent.isPlaceholder))
@@ -79,7 +80,8 @@ func (s *Server) admit(ctx context.Context, sent submission) ([]arrival, error) 
 }
 
 // hasNoRoomFor reports whether the pool would turn a submission away. It doesn't count the instructions that have an
-// outcome already: a desk whose relay lags asks another for the receipts, and must get them however much is waiting there.
+// outcome already: a desk whose relay lags asks another relay for the receipts, and must get them however full that
+// relay is.
 func (s *Server) hasNoRoomFor(encoded [][]byte) bool {
 	if !s.backend.Pool.Flooding(encoded) {
 		return false
@@ -91,9 +93,10 @@ func (s *Server) hasNoRoomFor(encoded [][]byte) bool {
 	return len(fresh) == len(encoded) || s.backend.Pool.Flooding(fresh)
 }
 
-// check runs the admission check, and returns a fault or nil for each instruction. It holds one of the
-// few turns for checking only while it verifies signatures. The rest may wait for the disk, reading an
-// old block for each of a thousand retries, and would hold up every other submission.
+// check runs the admission check, and returns a fault or nil for each instruction. Only a few calls may verify
+// signatures at once, and check gives up its turn as soon as it has done that. The checks against the ledger may have
+// to read an old block for each of a thousand retries, and keeping the turn meanwhile would hold up every other
+// submission.
 func (s *Server) check(ctx context.Context, encoded [][]byte) ([]error, error) {
 	release, err := s.awaitCheckingTurn(ctx)
 	if err != nil {
@@ -105,7 +108,8 @@ func (s *Server) check(ctx context.Context, encoded [][]byte) ([]error, error) {
 	return faults, nil
 }
 
-// sortOut returns an arrival for every instruction and a watch for each good one. It takes a fault, or nil, for each that is not empty.
+// sortOut returns an arrival for every instruction of a submission, and a watch for each instruction that is not
+// rejected. faults has a fault, or nil, for each instruction that is not a placeholder.
 func (s *Server) sortOut(sent submission, faults []error) ([]arrival, []*watch) {
 	height, now := s.backend.Ledger.Final().Height, s.backend.Now().UnixMilli()
 	arrivals, watches := make([]arrival, len(sent.encoded)), make([]*watch, 0, len(faults))
@@ -116,7 +120,7 @@ func (s *Server) sortOut(sent submission, faults []error) ([]arrival, []*watch) 
 		a, fault := &arrivals[i], faults[0]
 		faults = faults[1:]
 		if a.instruction.Parse(encoded) != nil {
-			a.instruction = instruction.Instruction{} // not even its ref is fit to repeat
+			a.instruction = instruction.Instruction{} // Not even its ref is safe to repeat in the answer.
 		}
 		if fault := judgeSigningTime(&a.instruction, fault, now); fault != nil {
 			a.rejection = rejection(fault)
@@ -129,9 +133,10 @@ func (s *Server) sortOut(sent submission, faults []error) ([]arrival, []*watch) 
 	return arrivals, watches
 }
 
-// judgeSigningTime corrects the ledger's verdict on an instruction by this node's clock. It rejects one that is dated too far
-// ahead. And it lets in one that the ledger took for postdated, and over the quota, if it is on time by the clock. After a stall
-// of a minute the chain's time may be that far behind for a block or two, and a member's whole backlog would look postdated.
+// judgeSigningTime corrects the ledger's verdict on an instruction by this node's clock. It rejects an instruction that
+// is dated too far ahead of the clock. And it lets in an instruction that the ledger rejected as one postdated
+// instruction too many, if by the clock it isn't postdated. After a stall of a minute the chain's time may be a minute
+// behind for a block or two, and a member's whole backlog would look postdated.
 func judgeSigningTime(in *instruction.Instruction, fault error, now int64) error {
 	chainIsBehind := errors.Is(fault, ledger.ErrTooManyPostdated) && in.Kind != instruction.Petition && in.Stamp <= now+ledger.MaxClockAllowance
 	if fault == nil || chainIsBehind {
@@ -151,14 +156,14 @@ func countRejected(arrivals []arrival) (count int) {
 
 // recall looks for the instruction's outcome.
 func (s *Server) recall(a *arrival) bool {
-	tooOld := s.backend.Ledger.TooOld(&a.instruction) // first, so that an archive's search covers it
+	// This is asked first. If the instruction is too old by now, Recall will search an archive's index too.
+	tooOld := s.backend.Ledger.TooOld(&a.instruction)
 	a.place, a.final = s.backend.Ledger.Recall(&a.instruction)
 	a.tooOld = tooOld && !a.final
 	return a.final
 }
 
-// Submit implements the schema. A signed instruction is its own authority to
-// see its receipt.
+// Submit implements the schema. It needs no token: whoever holds a signed instruction may see its receipt.
 func (s *Server) Submit(ctx context.Context, request *v1.SubmitRequest) (*v1.SubmitResponse, error) {
 	if err := cmp.Or(checkCount("instructions", len(request.Instructions)), s.checkServing()); err != nil {
 		return nil, err

@@ -14,7 +14,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// errNotShown is the same whether or not another member has used the ref, so that it confirms no guess.
+// errNotShown is the answer both when a ref is unused and when the caller is no party to the instruction that used it.
+// So a caller can't find out which refs other members have used.
 var errNotShown = errors.New("ref: this node holds no final instruction under it that you are a party to; if it is old, ask one that keeps the archive")
 
 // GetAuthorisation implements the schema.
@@ -23,7 +24,7 @@ func (s *Server) GetAuthorisation(ctx context.Context, request *v1.GetAuthorisat
 	if err != nil {
 		return nil, err
 	}
-	// It reads a whole block, and so takes its turn with the listings.
+	// This call reads a whole block, so it waits in the same queue as the listings.
 	release, err := s.listing.take(ctx, token.Member)
 	if err != nil {
 		return nil, err

@@ -19,8 +19,8 @@ type report struct {
 	header chain.Header
 }
 
-// reportLog holds the node's latest reports. Adding one costs a copy; they are
-// hashed and encoded only for a watcher.
+// reportLog holds the node's latest reports. Adding a report costs only a copy. Headers are hashed and encoded only
+// when a caller is watching.
 type reportLog struct {
 	mutex    sync.Mutex
 	ring     [maxReports]report
@@ -29,13 +29,13 @@ type reportLog struct {
 	added    chan struct{}  // nil if nobody waits
 }
 
-// Attested records that this very block has an attestation. It does not block.
+// Attested records that this block itself has been attested, and not just a descendant. It does not block.
 func (s *Server) Attested(header chain.Header) {
 	s.reports.add(report{v1.Stage_STAGE_ATTESTED, header})
 }
 
-// Finalized records that the ledger has made a block final, after the later block
-// whose attestation made it so. It does not block.
+// Finalized records that the ledger has made a block final. It first records the attestation of the later block that
+// made this block final. It does not block.
 func (s *Server) Finalized(block chain.FinalBlock) {
 	s.Attested(block.Finality.Headers[len(block.Finality.Headers)-1])
 	s.reports.add(report{v1.Stage_STAGE_FINAL, block.Header})
@@ -44,7 +44,8 @@ func (s *Server) Finalized(block chain.FinalBlock) {
 func (l *reportLog) add(r report) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	// The proof of a final block may hold an attestation that has been replaced since.
+	// Skip an attestation if the same or a lower iteration of its height has been reported. That happens when a final
+	// block's proof holds an attested block that has been replaced since.
 	if r.stage == v1.Stage_STAGE_ATTESTED && slices.ContainsFunc(l.attested, func(h chain.Header) bool {
 		return h.Height == r.header.Height && h.Iteration <= r.header.Iteration
 	}) {
@@ -69,8 +70,8 @@ func (l *reportLog) end() uint64 {
 	return l.count
 }
 
-// since returns the reports from a position on, unless some are gone, and a
-// channel that closes when there are more.
+// since returns the reports from a position on, and a channel that closes when there are more. whole is false if some
+// of those reports have been overwritten.
 func (l *reportLog) since(position uint64) (reports []report, added <-chan struct{}, whole bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -93,7 +94,8 @@ func (l *reportLog) attests(header chain.Header) bool {
 	return slices.Contains(l.attested, header)
 }
 
-// highestAttested picks the lowest iteration among equal heights, as the fork choice does.
+// highestAttested returns the highest block that is attested and not yet final. Among equal heights it picks the lowest
+// iteration, as the fork choice does.
 func (l *reportLog) highestAttested() (chain.Header, bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -111,7 +113,8 @@ func describe(stage v1.Stage, header *chain.Header) *v1.Block {
 
 // WatchBlocks implements the schema.
 func (s *Server) WatchBlocks(ctx context.Context, _ *v1.WatchBlocksRequest, stream *connect.ServerStream[v1.WatchBlocksResponse]) error {
-	// In this order, so that the first report is not stale and none after it is missed.
+	// The order of these steps matters. Checking first keeps the first reports from being stale, and noting the log's
+	// position before reading them means that no later report is missed.
 	if err := s.checkCurrent(); err != nil {
 		return err
 	}
@@ -142,11 +145,10 @@ func (s *Server) WatchBlocks(ctx context.Context, _ *v1.WatchBlocksRequest, stre
 	}
 }
 
-// firstReports opens a stream with an attested block and then the newest final one, so
-// that even a watcher who comes late sees why that block is final. A node that has just
-// restarted knows attestations only from the final block's proof. It reports the later
-// block there only if it is sealed, because one that is merely attested may have been
-// replaced since.
+// firstReports opens a stream with an attested block and then the newest final block, so that even a watcher who comes
+// late sees why that block is final. A node that has just restarted knows attestations only from the final block's
+// proof. It reports the proof's later block only if that block is sealed, because a block that is merely attested may
+// have been replaced since.
 func (s *Server) firstReports() (reports []report) {
 	final := s.final()
 	if header, found := s.reports.highestAttested(); found && header.Height > final.Height {
@@ -157,8 +159,8 @@ func (s *Server) firstReports() (reports []report) {
 	return append(reports, report{v1.Stage_STAGE_FINAL, final.Header})
 }
 
-// A watcher remembers what one stream has been told, so that nothing is repeated when
-// its first reports overlap the log's.
+// A watcher remembers what one stream has been told, so that nothing is repeated when firstReports and the reportLog
+// have the same report.
 type watcher struct {
 	final    uint64
 	attested chain.Header

@@ -26,8 +26,8 @@ func (s *Server) caller(ctx context.Context) (access.Token, error) {
 	return token, s.authorise(token)
 }
 
-// authorise accepts only a member's current key, so replacing a stolen key
-// also ends what it could read.
+// authorise checks a token. It accepts only a member's current key, so replacing a stolen key also ends the thief's
+// right to read.
 func (s *Server) authorise(token access.Token) error {
 	if err := s.checkCurrent(); err != nil {
 		return err

@@ -74,9 +74,9 @@ func (s *Server) checkServing() error {
 	return nil
 }
 
-// checkSettling is checkServing, but also passes a node that has every final block it knows of and is
-// only making sure that there are no more. It is for Settle alone. After a stall the desks' backlog
-// takes seconds to check, and such a relay would otherwise be idle until it may vote.
+// checkSettling is like checkServing, but also passes a node that has fetched every final block it knows of, and is
+// only making sure that there are no more. It is for Settle alone. After a stall the desks' backlog takes seconds to
+// check, and this lets such a relay start on the backlog while it would otherwise be idle.
 func (s *Server) checkSettling() error {
 	if status := s.status(); status.Fetched && !status.Halted {
 		return nil

@@ -25,20 +25,20 @@ import (
 
 // feeds are the streams to all observers.
 type feeds struct {
-	// reading lets one of them at a time use the disk.
+	// reading lets only one feed at a time use the disk.
 	reading   *semaphore.Weighted
 	admitting *limiter
 	sent      atomic.Uint64
 
 	mutex sync.Mutex
 	all   feedShare
-	// byMember outlives the streams, or opening a new one would clear a debt.
+	// byMember has each member's budget. It outlives the member's streams, or opening a new stream would clear a debt.
 	byMember map[uint64]*feedShare
 }
 
 type feedShare struct {
 	streams int
-	// paidAt is when its rate will have paid for all that was sent so far.
+	// paidAt is when all the bytes that were charged to this budget will have been paid for, at the budget's rate.
 	paidAt time.Time
 }
 
@@ -50,10 +50,10 @@ type feed struct {
 	request *v1.FollowRequest
 	permit  access.Permit
 	share   *feedShare
-	// previewed lists the batches that were sent ahead of their block, which was to have the height previewedAt.
+	// previewed lists the batches that were sent before their block was final. previewedAt is that block's height.
 	previewed   map[chain.Hash]bool
 	previewedAt uint64
-	// lapsed says why the permit is no longer good, which it was until the height lapsedAt.
+	// lapsed says why the permit is no longer good, or is nil. lapsedAt is the final height at which we found that out.
 	lapsed   error
 	lapsedAt uint64
 }
@@ -80,8 +80,8 @@ func (s *Server) Follow(ctx context.Context, request *v1.FollowRequest, stream *
 	return err
 }
 
-// admitInTurn checks an observer's credential, in one of maxAdmitting slots. No member's budget pays
-// for a call that is refused, so the slots are what bounds the work on those.
+// admitInTurn checks an observer's credential, in one of maxAdmitting slots. No member's budget pays for a call that is
+// refused, so the slots are what bounds the work on refused calls.
 func (f *feed) admitInTurn() error {
 	if status := f.backend.Status(); status.Halted {
 		return connect.NewError(connect.CodeDataLoss, errors.New(status.Reason))
@@ -102,7 +102,8 @@ func (f *feed) admitInTurn() error {
 	return err
 }
 
-// admit gives the feed its share, if it returns nil.
+// admit checks the observer's credential and permit. If it returns nil, the feed has joined its member's share, and
+// must leave it later.
 func (f *feed) admit() (err error) {
 	if f.permit, err = access.OpenCredential(f.request.Credential, f.backend.Network.ID, f.backend.Self); err != nil {
 		return unauthenticated(err)
@@ -143,14 +144,16 @@ func (f *feed) await(height uint64) error {
 		if f.lapsed == nil {
 			f.lapsed, f.lapsedAt = f.checkStanding(), ledger.Final().Height
 		}
-		// The observer still gets the block that ended its permit, and so stops taking the old key too.
+		// The observer still gets the block that ended its permit. If that block replaced a key, the observer learns
+		// so, and stops accepting the old key too.
 		if f.lapsed != nil && height > f.lapsedAt {
 			return f.lapsed
 		}
 		if ledger.Final().Height >= height {
 			return nil
 		}
-		// A closing block becomes final only after the next block of transfers has been executed.
+		// A preview of the next height counts too. If we are waiting for a closing block, that becomes final only after
+		// the next block of transfers has been executed.
 		if f.previewedAt < height && (preview.Height == height || preview.Height == height+1) {
 			if err := f.sendPreview(preview); err != nil {
 				return err
@@ -219,7 +222,8 @@ func (f *feed) sendBlock(height uint64) error {
 	return f.send(last)
 }
 
-// read reads the disk, and charges the feed for the time that this took, since a little data can be slow to find.
+// read runs a function that reads the disk, and charges the feed for the time that it took, since a little data can be
+// slow to find.
 func (f *feed) read(height uint64, read func() error) error {
 	if err := f.feeds.reading.Acquire(f.ctx, 1); err != nil {
 		return err
@@ -242,15 +246,17 @@ func (f *feed) send(message *v1.FollowResponse) error {
 	return holdAndSend(f.ctx, f.stream.Send, message)
 }
 
-// pay waits until both budgets can afford some bytes. The member's comes first, so that
-// one that is over its own holds no place in the common queue meanwhile.
+// pay charges some bytes to the member's budget and to that of all observers, and waits until both can afford them. The
+// member's budget comes first, so that a member that is over its own budget doesn't use up the common budget while it
+// waits.
 func (f *feed) pay(bytes int) error {
 	time.Sleep(f.feeds.charge(f.share, bytes, feedRateOfOne))
 	time.Sleep(f.feeds.charge(&f.feeds.all, bytes, feedRate))
 	return f.ctx.Err()
 }
 
-// charge returns how long to wait. A stream has one charge at a time, so busy streams take turns.
+// charge adds some bytes to a budget's debt, and returns how long to wait before sending them. A stream waits out each
+// charge before it makes the next, so busy streams take turns.
 func (f *feeds) charge(share *feedShare, bytes int, rate time.Duration) time.Duration {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -259,7 +265,8 @@ func (f *feeds) charge(share *feedShare, bytes int, rate time.Duration) time.Dur
 	return debt - feedBurst
 }
 
-// join returns the member's share, or nil if there is no place.
+// join counts one more stream for a member, and returns the member's share. It returns nil if the member, or all
+// observers together, have as many streams as they may.
 func (f *feeds) join(member uint64) *feedShare {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -286,7 +293,7 @@ type FeedStats struct {
 	SentBytes uint64
 }
 
-// FeedStats returns them as of now.
+// FeedStats returns the figures as of now.
 func (s *Server) FeedStats() FeedStats {
 	s.feeds.mutex.Lock()
 	defer s.feeds.mutex.Unlock()

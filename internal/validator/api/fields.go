@@ -12,11 +12,13 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// Instructions travel as their canonical bytes, since those are what is signed and proven. So that an integrator
-// can read a trade without our codec, each answer has its fields beside the bytes. They are worked out from those
-// bytes, by the code that writes a receipt's file, so the two can't disagree and a new kind needs nothing here.
+// Instructions travel as their canonical bytes, since those are what is signed and proven. So that an integrator can
+// read a trade without our codec, each answer also has the decoded fields. Those are worked out from the bytes, by the
+// same code that writes a receipt's file. So the fields can't disagree with the bytes, and a new kind of instruction
+// needs no change here.
 
-// addFieldsToAnswer is addFields for calls that are not streams. For those that are, see holdAndSend.
+// addFieldsToAnswer is an interceptor that calls addFields on the answer of each call that is not a stream. For
+// streams, holdAndSend does that.
 func addFieldsToAnswer(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		response, err := next(ctx, request)
@@ -36,7 +38,8 @@ func addFields(message proto.Message) {
 		GetStatuses() []*v1.InstructionStatus
 	}:
 		for _, status := range m.GetStatuses() {
-			status.Fields = asMap(receipt.Unverified(slices.Concat(status.Receipt, status.StepReceipt))) // It has one at most.
+			// At most one of the two is set.
+			status.Fields = asMap(receipt.Unverified(slices.Concat(status.Receipt, status.StepReceipt)))
 		}
 	case *v1.SettleResponse:
 		for _, each := range m.GetFinal().GetReceipts() {

@@ -7,15 +7,17 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// A follower is a session that is owed the later steps and the ending of an open instruction.
-// That may take weeks, so it keeps nothing of the instruction but its name, and lasts as long as its session.
+// A follower is a session that is owed the later steps and the ending of an open instruction. The ending may take
+// weeks, so a follower keeps nothing of the instruction but its name. It lasts until the instruction or the session
+// ends.
 type follower struct {
 	session *session
 	slot    slot
 }
 
 // followers are all the followers, by name. They have limits of their own, so that open instructions can't use up the
-// room for watches and keep new ones out. A session that finds no room gets the newest step alone, and has to ask again.
+// room for watches, and so keep new instructions out. If there is no room for another follower, the session gets only
+// the newest step, and has to ask again.
 type followers struct {
 	byName   map[name][]follower
 	bySender map[uint64]int
@@ -31,16 +33,17 @@ func (f *followers) add(of name, next follower) {
 	if f.count >= maxFollowers || f.bySender[of.member] >= maxFollowersOfOne || len(others) >= maxFollowersOfName || slices.Contains(others, next) {
 		return
 	}
-	of.ref = strings.Clone(of.ref) // It points into a request or a block.
+	of.ref = strings.Clone(of.ref) // The ref points into a request or a block, which must not be kept in memory.
 	f.byName[of] = append(others, next)
 	f.bySender[of.member]++
 	f.count++
 }
 
-// tell adds a leaf to the matches of those who follow its instruction.
+// tell adds a leaf to the matches of each session that follows the leaf's instruction. If the leaf is an ending, it
+// drops those followers.
 func (f *followers) tell(in *instruction.Instruction, outcome instruction.Outcome, leaf int, matches map[*session][]match) {
 	of := nameOf(in)
-	// These two outcomes have the same name, but are of other instructions than the one that is open.
+	// RefUsed and Expired have the same sender and ref as the open instruction, but are outcomes of other instructions.
 	if len(f.byName[of]) == 0 || outcome == instruction.RefUsed || outcome == instruction.Expired {
 		return
 	}
@@ -64,8 +67,8 @@ func (f *followers) drop(of name, unwanted func(follower) bool) {
 	}
 }
 
-// dropEnded looks at a few names, and drops the followers whose sessions have ended. A map's
-// iteration starts at random, so in time it gets to all.
+// dropEnded looks at a few names, and drops the followers whose sessions have ended. A map's iteration starts at
+// random, so in time every name is looked at.
 func (f *followers) dropEnded() {
 	looked := 0
 	hasEnded := func(old follower) bool { return old.session.ctx.Err() != nil }

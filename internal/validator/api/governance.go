@@ -11,12 +11,14 @@ import (
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
-// GetGovernance implements the schema. It is public, as a notice of a new key has to be.
+// GetGovernance implements the schema. It needs no token, since a member that has lost its key must still be able to
+// read a notice of a new key.
 func (s *Server) GetGovernance(ctx context.Context, _ *v1.GetGovernanceRequest) (*v1.GetGovernanceResponse, error) {
 	if err := s.checkCurrent(); err != nil {
 		return nil, err
 	}
-	// The answer may have a megabyte, so it takes its turn with the listings. All who ask for it count as one member.
+	// The answer may have a megabyte, so this call waits in the same queue as the listings. All who ask for it count as
+	// one member there.
 	release, err := s.listing.take(ctx, instruction.Anyone)
 	if err != nil {
 		return nil, err

@@ -13,7 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
 )
 
-// namedRelays is how many relays a leaf suggests in its place.
+// namedRelays is how many relays a leaf suggests when it refuses a call that needs a ledger.
 const namedRelays = 4
 
 // forLeaves are the calls that need no ledger.
@@ -24,7 +24,8 @@ var forLeaves = []string{
 	tidewaterv1connect.DeskServiceListHandoversProcedure,
 }
 
-// referToRelays has a leaf refuse every other call, and say where to make it.
+// referToRelays wraps a leaf's service so that it refuses every call that is not in forLeaves, and names some relays to
+// ask instead.
 func (s *Server) referToRelays(service http.Handler) http.Handler {
 	if s.backend.Ledger != nil {
 		return service

@@ -13,27 +13,28 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// Most calls need no key, so callers can be told apart only by their addresses.
-// A fixed limit for each address would be too low for a firm behind one gateway, or
-// too high to stop anyone. So nobody is limited while there is room. When there is
-// none, the address that holds the most loses a connection to make room, or, if it
-// is the one asking, is refused.
+// Most calls need no key, so callers can be told apart only by their addresses. A fixed limit for each address would be
+// too low for a firm behind one gateway, or too high to stop anyone. So nobody is limited while there is room. When
+// there is no room, the address that holds the most loses a connection to make some. If that address is the one that is
+// asking for more, its request is refused instead.
 
 // A connection is one caller's socket.
 type connection struct {
 	net.Conn
 	address netip.Prefix
-	// checking is shared by an address's connections: see Server.awaitCheckingTurn.
+	// checking is the queue for checking signatures that all of an address's connections share: see
+	// Server.awaitCheckingTurn.
 	checking *semaphore.Weighted
-	// counted is its share of the limit on connections.
+	// counted is this connection's claim on maxConnections.
 	counted *claim
 	account account
 	closed  chan struct{}
-	// hangUp closes the socket, and leaves its place to whoever calls it.
+	// hangUp closes the socket. It doesn't release counted, which is left to the caller.
 	hangUp func() error
 }
 
-// newConnection shares what an earlier one from the same address has, if there is one.
+// newConnection wraps a socket. If the same address has another connection, the two share their queue for checking
+// signatures, and their debt for refusals.
 func newConnection(socket net.Conn, connections *limiter) *connection {
 	c := &connection{Conn: socket, address: addressOf(socket), closed: make(chan struct{})}
 	c.checking, c.account.debt = newCheckers(), new(debt)
@@ -48,7 +49,8 @@ func newConnection(socket net.Conn, connections *limiter) *connection {
 	return c
 }
 
-// addressOf counts an IPv6 network as one address, since whoever has one has 2^64.
+// addressOf returns the address by which a caller is limited. A whole IPv6 /64 network counts as one address, since
+// whoever has one IPv6 address usually has all 2^64 of them.
 func addressOf(socket net.Conn) netip.Prefix {
 	remote, _ := netip.ParseAddrPort(socket.RemoteAddr().String()) // Callers with no address count as one.
 	address := remote.Addr().Unmap()
@@ -72,7 +74,7 @@ type limiter struct {
 	holders map[netip.Prefix]holder
 }
 
-// A holder is what one address has. Its claims are oldest first, and none is empty.
+// A holder is what one address holds of a limiter's resource. Its claims are oldest first, and none is empty.
 type holder struct {
 	total  int
 	claims []*claim
@@ -92,8 +94,8 @@ func newLimiter(capacity int) *limiter {
 // claim returns an empty claim.
 func (l *limiter) claim(by *connection) *claim { return &claim{limiter: l, connection: by} }
 
-// grow adds to a claim. If there is no room, it takes some from an address that holds more than this
-// one would, and fails if there is none.
+// grow adds to a claim, and reports whether it could. If there is no room, it takes room from an address that holds
+// more than this address would. It fails if there is no such address.
 func (c *claim) grow(amount int) bool {
 	l, address := c.limiter, c.connection.address
 	l.mutex.Lock()
@@ -121,8 +123,8 @@ func (c *claim) release() {
 	c.limiter.empty(c)
 }
 
-// evictAbove takes the newest claim of the largest holder, if that holds more than the
-// given total. It closes the connection, which ends a call whatever it is waiting for.
+// evictAbove empties the newest claim of the address that holds the most, if that address holds more than the given
+// total. It closes the claim's connection, which ends a call whatever it is waiting for.
 func (l *limiter) evictAbove(total int) bool {
 	var largest holder
 	for _, other := range l.holders {
@@ -194,13 +196,15 @@ func withConnection(ctx context.Context, socket net.Conn) context.Context {
 
 func connectionOf(ctx context.Context) *connection { return ctx.Value(connectionKey{}).(*connection) }
 
-// newCheckers returns the turns for checking signatures: one for every two cores, which leaves the other half to voting.
+// newCheckers returns a semaphore for checking signatures, with one place for every two cores. That leaves the other
+// half of the cores to voting.
 func newCheckers() *semaphore.Weighted {
 	return semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1)))
 }
 
-// awaitCheckingTurn queues for checking signatures. An address's calls first queue among
-// themselves, so a thousand submissions of forgeries delay a desk no more than a few.
+// awaitCheckingTurn waits for a turn to check signatures. An address's calls first queue among themselves, and only a
+// few of them at a time join the common queue. So a thousand submissions of forgeries from one address delay a desk no
+// more than a few submissions would.
 func (s *Server) awaitCheckingTurn(ctx context.Context) (release func(), err error) {
 	own := connectionOf(ctx).checking
 	if err := own.Acquire(ctx, 1); err != nil {

@@ -17,9 +17,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
 )
 
-// Every listener of a node gets its server from newHTTPServer, and every route
-// passes through limitPages or limitCalls. So a new route is bounded in its body,
-// its time and its number without doing anything about it.
+// Every listener of a node gets its server from newHTTPServer, and every route passes through limitPages or limitCalls.
+// So a new route needs no limits of its own on the size of a request's body, on its time, or on how many requests are
+// in progress.
 
 // newHTTPServer gives each request slowCaller to arrive and as long to be answered.
 // A handler that needs more must ask for it.
@@ -34,7 +34,8 @@ func newHTTPServer(ctx context.Context, handler http.Handler) *http.Server {
 		MaxHeaderBytes:               maxHeaderBytes,
 		HTTP2:                        &http.HTTP2Config{MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: maxUnreadBytes},
 		DisableGeneralOptionsHandler: true,
-		ErrorLog:                     log.New(io.Discard, "", 0), // or any stranger's handshake could fill the log
+		// Otherwise any stranger's failed handshakes could fill the log.
+		ErrorLog: log.New(io.Discard, "", 0),
 	}
 }
 
@@ -75,7 +76,7 @@ func (s *Server) limitCalls(service http.Handler) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !s.open.TryRLock() {
-			return // Its connection is closed.
+			return // The server has stopped, and the connection is closed.
 		}
 		defer s.open.RUnlock()
 		from, inProgress := connectionOf(r.Context()), s.streams
@@ -94,7 +95,7 @@ func (s *Server) limitCalls(service http.Handler) http.Handler {
 			c.SetWriteDeadline(time.Now().Add(maxWait + 2*slowCaller))
 		}
 		writer := &promptWriter{ResponseWriter: w, control: c.ResponseController}
-		defer writer.begin() // for what net/http has yet to flush
+		defer writer.begin() // This sets a deadline for what net/http has yet to flush.
 		counted := inProgress.claim(from)
 		if !counted.grow(1) {
 			errorWriter.Write(writer, r, overloaded("too many calls in progress"))
@@ -107,16 +108,17 @@ func (s *Server) limitCalls(service http.Handler) http.Handler {
 	})
 }
 
-// A call is what a handler needs of the layer below the schema. It is also the
-// request's body, so that it can count what arrives.
+// A call is what a handler needs to know and control of its HTTP request, which the generated service code hides. It
+// also stands in for the request's body, so that it can count the bytes that arrive.
 type call struct {
 	*http.ResponseController
 	io.ReadCloser
 	// held is the call's share of maxHeldBytes.
 	held *claim
-	// manyRequests says that the caller may be silent between one request and the next.
+	// manyRequests says that the call is a stream of requests, whose caller may be silent between one request and the
+	// next.
 	manyRequests bool
-	// bytesOnly says that the caller wants no fields beside the bytes.
+	// bytesOnly says that the caller wants only canonical bytes, without the decoded fields.
 	bytesOnly bool
 	// received is the size so far of the request that is being read.
 	received int
@@ -168,7 +170,8 @@ func (w *promptWriter) Write(data []byte) (int, error) {
 	return w.ResponseWriter.Write(data)
 }
 
-// Flush ends a stream's message, after which the node may be silent for any time.
+// Flush ends a stream's message, and lifts the deadline, since the node may have nothing more to send for any length of
+// time.
 func (w *promptWriter) Flush() {
 	w.begin()
 	w.control.Flush()

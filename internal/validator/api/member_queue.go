@@ -7,8 +7,9 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// A memberQueue lets one call at a time do some slow work. Only one call of each member's is in
-// the queue, so another's waits for at most one from each, however many they make.
+// A memberQueue lets one call at a time do some slow work. A member's calls first queue among themselves, so only one
+// of them is in the common queue. A call therefore waits for at most one call from each other member, however many
+// calls those members make.
 type memberQueue struct {
 	queue    *semaphore.Weighted
 	byMember sync.Map // of *semaphore.Weighted

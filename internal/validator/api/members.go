@@ -17,7 +17,7 @@ func (s *Server) GetAdmission(ctx context.Context, request *v1.GetAdmissionReque
 	if err != nil {
 		return nil, err
 	}
-	// It may read a block, and so takes its turn with the listings.
+	// This call may read a block, so it waits in the same queue as the listings.
 	release, err := s.listing.take(ctx, token.Member)
 	if err != nil {
 		return nil, err

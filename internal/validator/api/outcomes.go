@@ -37,9 +37,8 @@ func (s *Server) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*
 	return &v1.GetStatusResponse{Statuses: statuses}, nil
 }
 
-// lookUp returns the status of a ref. It asks about
-// the stages in the order that instructions pass through them, so that one that
-// moves on meanwhile is still found.
+// lookUp returns the status of a ref. It asks about the stages in the order that instructions pass through them, so
+// that an instruction that moves on meanwhile is still found.
 func (s *Server) lookUp(of name, last *v1.InstructionStatus) (*v1.InstructionStatus, error) {
 	status := &v1.InstructionStatus{Ref: of.ref, Stage: v1.Stage_STAGE_UNKNOWN}
 	if s.waiting.has(of) {
@@ -51,8 +50,8 @@ func (s *Server) lookUp(of name, last *v1.InstructionStatus) (*v1.InstructionSta
 			status.Stage, status.Height = v1.Stage_STAGE_ATTESTED, header.Height
 		}
 	}
-	// Only a ref that is unknown so far is searched for among forgotten ones. If it is pending, that may
-	// be a new use of a forgotten ref, and the old use is not what is asked for.
+	// Only a ref that is unknown so far is searched for among forgotten ones. A pending instruction may be a new use of
+	// a forgotten ref, and then the caller is not asking about the old use.
 	place, final, searched, err := s.backend.Ledger.Search(of.member, of.ref, status.Stage == v1.Stage_STAGE_UNKNOWN)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInternal, err)
@@ -64,7 +63,8 @@ func (s *Server) lookUp(of name, last *v1.InstructionStatus) (*v1.InstructionSta
 	return s.finalStatus(of, place, last), nil
 }
 
-// finalStatus returns the status of a final leaf. A step that is still the one in last is not read again.
+// finalStatus returns the status, with its receipt, of a leaf in a final block. last is the status from the previous
+// look, if any. If that shows the same step, it is returned, which saves reading the block again.
 func (s *Server) finalStatus(of name, place replica.Place, last *v1.InstructionStatus) *v1.InstructionStatus {
 	status := &v1.InstructionStatus{Ref: of.ref, Stage: v1.Stage_STAGE_FINAL, Height: place.Height}
 	if place.Open {
@@ -99,7 +99,7 @@ func inclusion(outcomes *replica.Excerpt, index int) []byte {
 	return receipt.AppendInclusion(out, leaf, index, outcomes.Len(), path)
 }
 
-// reserve claims room for a call about so many instructions, and for its wait.
+// reserve claims memory for a call about count instructions, and, if the call will wait, a share of maxAwaited.
 func (s *Server) reserve(ctx context.Context, waitMs uint32, count int) (release func(), err error) {
 	if int64(waitMs) > maxWait.Milliseconds() {
 		return nil, invalid("wait_ms", "must be at most %d", maxWait.Milliseconds())
@@ -117,8 +117,9 @@ func (s *Server) reserve(ctx context.Context, waitMs uint32, count int) (release
 	return func() { s.awaited.Release(weight) }, nil
 }
 
-// await looks each instruction up now, after each final block, and when the
-// wait is over, until it has ended, or has had a step above stepsAfter if that is not nil.
+// await looks each of count instructions up, now and after each final block, until all are done or the wait is over. An
+// instruction is done once it has ended, been rejected or been found too old. If stepsAfter is not nil, a step above
+// that height will do too.
 func (s *Server) await(ctx context.Context, waitMs uint32, stepsAfter *uint64, count int,
 	look func(i int, last *v1.InstructionStatus) (*v1.InstructionStatus, error)) (_ []*v1.InstructionStatus, err error) {
 	statuses, last := make([]*v1.InstructionStatus, count), make([]bool, count)

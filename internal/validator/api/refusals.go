@@ -8,16 +8,16 @@ import (
 	"connectrpc.com/connect"
 )
 
-// The limiters bound what is in progress, but a refusal is over at once, and the caller can ask for the next.
-// So each refusal also puts its address in debt, which time pays off: 1 ms for each rejected instruction.
+// The limiters bound what is in progress, but a refusal is over at once, and the caller can ask for the next. So each
+// refusal also puts its address in debt, which time pays off: 1 ms for each rejected instruction.
 //
-// A desk may share its address with a flooder, so it is not the address that waits. Each connection has
-// credit for 2,048 rejections, which accepted work restores one for one. A connection that has none left
-// is not read while its address owes more than a second. So a flooder soon gets only 1,000 forgeries a
+// A desk may share its address with a flooder, so we slow single connections, and never the whole address. Each
+// connection has credit for 2,048 rejections, and each accepted instruction restores one. A connection that has no
+// credit left is not read while its address owes more than a second. So a flooder soon gets only 1,000 forgeries a
 // second checked, and the desk beside it, whose instructions are accepted, is never slowed.
 //
-// A connection keeps its place among maxConnections until its refusals are paid for, even if it has
-// closed, so that a new one is no way out.
+// A connection keeps its place among maxConnections until its refusals are paid for, even if it has closed, so a
+// flooder can't escape by reconnecting for ever.
 
 // A debt is when an address will have paid for its refusals so far.
 type debt struct {
@@ -25,18 +25,19 @@ type debt struct {
 	paidAt time.Time
 }
 
-// An account is one connection's part in its address's debt, whose mutex guards it.
+// An account is one connection's record of refusals. It is no account of the ledger. The mutex of its address's debt
+// guards it.
 type account struct {
 	debt *debt
 	// spent is how much of refusalCredit is used up.
 	spent int
-	// paidAt is when its newest refusal will be paid for.
+	// paidAt is when this connection's newest refusal will be paid for. The connection is not read until pausedUntil.
 	paidAt      time.Time
 	pausedUntil time.Time
 }
 
-// charge counts instructions that were accepted and rejected. A call that is served
-// counts as one accepted, and one that is refused as callWeight rejected.
+// charge counts instructions that were accepted and rejected. A call that is served counts as one accepted instruction,
+// and a call that is refused as callWeight rejected instructions.
 func (a *account) charge(accepted, rejected int) {
 	a.debt.mutex.Lock()
 	defer a.debt.mutex.Unlock()
@@ -68,7 +69,8 @@ func (a *account) chargeCall(served bool) {
 	}
 }
 
-// waits returns how long the connection goes unread, and how long it keeps its place.
+// waits returns for how much longer the connection is not to be read, and for how much longer it keeps its place among
+// maxConnections even if it closes.
 func (a *account) waits() (pause, unpaid time.Duration) {
 	a.debt.mutex.Lock()
 	defer a.debt.mutex.Unlock()
@@ -85,8 +87,8 @@ func (c *connection) Read(into []byte) (int, error) {
 	return c.Conn.Read(into)
 }
 
-// markServed notes the calls that succeed. Any other is a refusal, in whichever layer it
-// failed. A stream is served once it has been sent a message: see holdAndSend.
+// markServed notes the calls that succeed. Any other call counts as a refusal, in whichever layer it failed. A stream
+// is served once it has been sent a message: see holdAndSend.
 func markServed(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		response, err := next(ctx, request)

@@ -26,7 +26,8 @@ func (protoCodec) MarshalAppend(out []byte, message any) ([]byte, error) {
 	return proto.MarshalOptions{}.MarshalAppend(out, message.(proto.Message))
 }
 
-// Unmarshal relies on requests having no nested messages.
+// Unmarshal counts a request's fields, and then decodes it. It counts only the top level, and so relies on requests
+// having no nested messages.
 func (protoCodec) Unmarshal(data []byte, message any) error {
 	for rest, fields := data, 0; len(rest) > 0; fields++ {
 		_, _, size := protowire.ConsumeField(rest)

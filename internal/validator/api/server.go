@@ -1,9 +1,8 @@
-// Package api serves desks: proto/tidewater/v1 as gRPC and as JSON, over TLS.
-// docs/api.md describes it from the outside.
+// Package api serves desks: proto/tidewater/v1 as gRPC and as JSON, over TLS. docs/api.md describes it from the
+// outside.
 //
-// It owns no state that matters. Answers come from the replica, submissions go
-// to the pool, and all that the package remembers is who is waiting for what.
-// With no caller it runs no timer and reads no block.
+// It owns no state that must survive a restart. Answers come from the replica, submissions go to the pool, and all that
+// the package remembers is who is waiting for what. With no caller it runs no timer and reads no block.
 package api
 
 import (
@@ -49,20 +48,22 @@ type Status struct {
 	Voting       bool
 	StakePresent uint64
 	CatchUp      Progress
-	// Unsure means that the node may know less than it reported before it started.
+	// Unsure means that the node has not seen the chain move since it started, and so may know less than it reported
+	// before the restart.
 	Unsure bool
-	// Fetched means that it has every final block that its peers have told it of. It may
-	// still be catching up, while it makes sure that there are no newer ones.
+	// Fetched means that the node has every final block that its peers have told it of. It may still be catching up,
+	// while it makes sure that there are no newer blocks.
 	Fetched bool
-	// Halted means that it answers nothing about the chain.
-	// Stopped is set too if that is because it can't follow the chain, and no alarm.
+	// Halted means that the node answers nothing about the chain. Stopped is set too if the reason is that it can't
+	// follow the chain, and not that it has raised an alarm.
 	Halted, Stopped bool
-	// Electorate is the one that votes now. If it is nil, that is the genesis's.
+	// Electorate is the electorate that votes now. Nil means that of the genesis.
 	Electorate *chain.Network
-	// Proposal is the change that is proposed, if any, and Versions are those that this build supports.
+	// Proposal is the change that is proposed, if any. Versions are the protocol versions that this build supports.
 	Proposal *v1.Proposal
 	Versions []uint32
-	// Final is the newest block that the node has announced as final. Its ledger, if it has one, is usually there or further.
+	// Final is the newest block that the node has announced as final. Its ledger, if it has one, is usually at that
+	// block or beyond it.
 	Final chain.FinalBlock
 }
 
@@ -74,7 +75,7 @@ type Pool interface {
 	// Submit takes all of the instructions, or fails because it is overloaded.
 	// It calls replicated, if not nil, once other validators hold them.
 	Submit(encoded [][]byte, replicated func()) error
-	// Flooding reports whether Submit would turn them away.
+	// Flooding reports whether Submit would turn these instructions away for want of room.
 	Flooding(encoded [][]byte) bool
 }
 
@@ -82,7 +83,7 @@ type Pool interface {
 type Backend struct {
 	Network *chain.Network
 	Self    stake.Index
-	// ObserverOf is set on an observer, to its member.
+	// ObserverOf is, on an observer, the id of the member that runs it. It is nil on other nodes.
 	ObserverOf *uint64
 	// ServesObservers has a relay offer its feed.
 	ServesObservers bool
@@ -116,7 +117,8 @@ type Server struct {
 
 	streams, calls, bytes *limiter
 	awaited               *semaphore.Weighted
-	// open is held for reading by every call, and for good once the server has stopped.
+	// open is held for reading by every call. When the server stops, it takes the lock for writing and keeps it, which
+	// waits for the calls in progress and keeps new calls out.
 	open sync.RWMutex
 	// However many desks call, voting keeps its share of the cores: one call at
 	// a time makes a page of a listing, and at most half of the cores check signatures.
@@ -139,8 +141,8 @@ func New(backend Backend) *Server {
 	}
 }
 
-// Serve answers on the listener until ctx ends, and returns once no call is
-// using the ledger. A server without one can then serve again. Paths outside the schema go to pages.
+// Serve answers on the listener until ctx ends, and returns once no call is using the ledger. A server that has no
+// ledger can then serve again. Paths outside the schema go to pages.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, keys TLS, pages http.Handler) error {
 	defer listener.Close()
 	config, err := access.NodeTLS(keys.NetworkKey, keys.CertificateFile, keys.KeyFile)

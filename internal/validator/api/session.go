@@ -30,12 +30,13 @@ type notice struct {
 type session struct {
 	ctx context.Context
 	end context.CancelCauseFunc
-	// wake says that there are notices, and must not block.
+	// wake tells the sender that there are notices. It must not block.
 	wake func()
 
 	mutex   sync.Mutex
 	notices []notice
-	// unsentBlocks counts the notices of blocks, here or with the writer.
+	// unsentBlocks counts the notices of blocks that have yet to be sent, including those that the writer has taken
+	// from notices.
 	unsentBlocks atomic.Int32
 
 	sending  sync.Mutex
@@ -60,11 +61,11 @@ func (s *Server) Settle(ctx context.Context, stream *connect.BidiStream[v1.Settl
 	var writer sync.WaitGroup
 	writer.Go(func() {
 		desk.end(desk.write(s.backend.Ledger.Final(), woken))
-		callOf(ctx).SetReadDeadline(time.Now()) // frees the reader
+		callOf(ctx).SetReadDeadline(time.Now()) // This makes the reader's Receive return.
 	})
 	desk.end(s.read(desk, stream))
 	writer.Wait()
-	desk.takeNotices() // Its watches outlive it, and must keep no block in memory.
+	desk.takeNotices() // The session's watches outlive it and point to it, so it must keep no block in memory.
 	if err := context.Cause(desk.ctx); !errors.Is(err, io.EOF) {
 		return err
 	}
@@ -121,7 +122,7 @@ func (s *Server) receive(desk *session, request *v1.SettleRequest, acknowledgeme
 		return nil
 	}
 	if catchingUp != nil && countRejected(arrivals) > 0 {
-		return catchingUp // A rejection has no proof, and a newer block may hold the signer's key.
+		return catchingUp // A node that is catching up must not reject: a block that it lacks may hold the signer's key.
 	}
 	retries := map[uint64][]match{}
 	acknowledgement.Rejections = map[uint32]*v1.FieldError{}
@@ -155,7 +156,7 @@ func (s *Server) receive(desk *session, request *v1.SettleRequest, acknowledgeme
 	return nil
 }
 
-// notify never blocks: a desk that falls too far behind loses its session.
+// notify queues news for the session. It never blocks: a desk that falls too far behind loses its session.
 func (d *session) notify(news notice) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -201,7 +202,7 @@ func (d *session) sendNotices() (err error) {
 	notices := d.takeNotices()
 	for i := 0; i < len(notices) && err == nil; i++ {
 		err = cmp.Or(d.ctx.Err(), d.sendNotice(notices[i]))
-		notices[i] = notice{} // lets go of its block
+		notices[i] = notice{} // so that its block can be freed
 	}
 	return err
 }

@@ -7,8 +7,9 @@ import (
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
-// A Session is a Settle stream without a socket or goroutines, for the simulator. It has the same admission check, waiting
-// list and receipts as a real one, and none of the limits on connections and memory. An error from any method ends it.
+// A Session is a Settle stream without a socket or goroutines, for the simulator. It has the same admission check,
+// waiting list and receipts as a real stream, and none of the limits on connections and memory. An error from any
+// method ends it.
 type Session struct {
 	server *Server
 	desk   *session

@@ -13,7 +13,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// provenPositionsPerPage take under a megabyte. Each page reads the member's book from its start, so they are large.
+// provenPositionsPerPage is how many positions a page of a statement has, which is under a megabyte. Pages are large
+// because making each one reads the member's positions from the start.
 const provenPositionsPerPage = 16384
 
 // GetStatement implements the schema.
@@ -22,7 +23,7 @@ func (s *Server) GetStatement(ctx context.Context, request *v1.GetStatementReque
 	if err != nil {
 		return nil, err
 	}
-	// It reads a checkpoint's file, and so takes its turn with the listings.
+	// This call reads a checkpoint's file, so it waits in the same queue as the listings.
 	release, err := s.listing.take(ctx, token.Member)
 	if err != nil {
 		return nil, err

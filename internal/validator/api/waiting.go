@@ -57,8 +57,9 @@ func (l *waitingList) add(watches []*watch) bool {
 	return true
 }
 
-// remove drops watches whose instructions have been answered from the ledger, or turned away. If one is still
-// open there, its session becomes a follower, unless a block has answered the watch since it was looked up.
+// remove drops watches whose instructions have been answered from the ledger, or turned away. If the instruction is
+// still open in the ledger, the watch's session becomes a follower. If a block has answered the watch in the meantime,
+// resolve has dealt with it, and nothing is done here.
 func (l *waitingList) remove(watches []*watch) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -81,7 +82,7 @@ func (l *waitingList) join(s *session) {
 	l.sessions[s] = true
 }
 
-// leave keeps the session's watches, since their instructions are still pending.
+// leave forgets a session. It keeps the session's watches, since their instructions are still pending.
 func (l *waitingList) leave(s *session) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -94,7 +95,7 @@ func (l *waitingList) idle() bool {
 	return l.watches.count+l.followers.count == 0 && len(l.sessions) == 0
 }
 
-// resolve tells every session of a final block, and of its receipts in it.
+// resolve tells every session of a final block, with the receipts in that block that the session waits for.
 func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -102,7 +103,8 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 	var in instruction.Instruction
 	for leaf := 0; leaf < outcomes.Len() && l.watches.count+l.followers.count > 0; leaf++ {
 		body, outcome := outcomes.Leaf(leaf)
-		if !l.awaits(body) || in.ParseBody(body) != nil || in.Kind.IsProceeds() { // Proceeds have their payout's name, but are for the holder alone.
+		// A holder's proceeds have their payout's sender and ref, but only the holder may see them.
+		if !l.awaits(body) || in.ParseBody(body) != nil || in.Kind.IsProceeds() {
 			continue
 		}
 		l.followers.tell(&in, outcome, leaf, matches)
@@ -124,15 +126,16 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 	}
 }
 
-// An attempt records that an outcome's body has been compared with the watches under one sort of key.
+// An attempt records that an outcome's body has been compared with the watches under one sort of key: byTerms or
+// byExpiry.
 type attempt struct {
 	body string
 	sort int
 }
 
-// takeAnswered removes and returns the watches that an outcome answers. It leaves any whose sender may
-// not read that outcome, and notes in tried that it has. A trade can have thousands of steps in a block,
-// all with the same body, and those watches would otherwise be compared with each. The mutex is held.
+// takeAnswered removes and returns the watches that an outcome answers. It leaves any watch whose signers may not read
+// that outcome, and then notes the body in tried, so as not to compare them again. A trade can have thousands of steps
+// in a block, all with the same body, and those watches would otherwise be compared with every step. The mutex is held.
 func (l *waitingList) takeAnswered(in *instruction.Instruction, body []byte, outcome instruction.Outcome, tried map[attempt]bool) (answered []*watch) {
 	var buffer [160]byte
 	key, sort := appendKey(buffer[:0], in, body, outcome)
@@ -188,8 +191,9 @@ func (s *Server) follow(ctx context.Context, next uint64) {
 	}
 }
 
-// Qualify changes a node's status to stalled if this server has taken over stuckTime to give out a block's receipts. The engine
-// knows only that the chain moves, which is of no use to a desk that gets none. It takes no lock, since a lock may be the trouble.
+// Qualify changes a node's status to stalled if this server has taken over stuckTime to give out a block's receipts.
+// The engine knows only that the chain moves, which is of no use to a desk that gets no receipts. Qualify takes no
+// lock, since a lock may be what the server is stuck on.
 func (s *Server) Qualify(status Status) Status {
 	confirming := status.Condition == Healthy || status.Condition == Emergency || status.Condition == Repairing
 	if since := s.deliveringSince.Load(); confirming && since != nil && time.Since(*since) > stuckTime {
@@ -198,7 +202,8 @@ func (s *Server) Qualify(status Status) Status {
 	return status
 }
 
-// Resolve tells the sessions of the final blocks from next on, and returns the height after them. Serve sees to that by itself.
+// Resolve tells the sessions of the final blocks from next on, and returns the height after them. Serve calls it by
+// itself, so only the simulator needs to.
 func (s *Server) Resolve(next uint64) uint64 {
 	final := s.backend.Ledger.Final().Height
 	for ; next <= final && !s.waiting.idle(); next++ {

@@ -15,7 +15,7 @@ type watch struct {
 	slot    slot
 	since   uint64 // the final height when it came
 	open    bool   // the ledger had a step for it when it came
-	// entries are its two places in a watchIndex.
+	// entries are the watch's two places in a watchIndex: by terms, and by terms and expiry.
 	entries [2]entry
 }
 
@@ -25,8 +25,9 @@ type entry struct {
 	place int
 }
 
-// A watch is filed under its terms, and under its terms and expiry: see instruction.Answers.
-// No encoding of terms is the start of another, so a key of one sort is never one of the other.
+// A watch is filed under two keys. One is its terms, since most outcomes answer every copy with the same terms. The
+// other is its terms and expiry, since Expired answers only the copies with that expiry: see instruction.Answers. No
+// encoding of terms is the start of another, so a key of one sort never equals a key of the other.
 const byTerms, byExpiry = 0, 1
 
 // appendKey returns the key of the watches that a leaf could answer, and its sort.
@@ -58,13 +59,14 @@ func (w *watch) mayRead(executed *instruction.Instruction, body []byte) bool {
 	return watched.Parse(w.encoded) == nil && watched.MayRead(executed)
 }
 
-// A watchIndex holds the watches. It finds those that an outcome answers without looking at any others, and removes one without
-// searching for it. A list for each ref would not do: one member may have 32,768 instructions pending under one ref, with as many
-// terms or expiries. Comparing each with each one's outcome would take a billion steps, under the mutex that all callers wait for.
+// A watchIndex holds the watches. It finds those that an outcome answers without looking at any others, and removes a
+// watch without searching for it. A list for each ref would not do: one member may have 32,768 instructions pending
+// under one ref, with as many terms or expiries. Comparing each of those watches with each of their outcomes would take
+// a billion steps, under the mutex that all callers wait for.
 type watchIndex struct {
 	byKey    map[string][]*watch
 	byName   map[name]int
-	bySender map[uint64]int // only members pass the admission check
+	bySender map[uint64]int // bounded, since only members pass the admission check
 	count    int
 }
 
@@ -83,7 +85,8 @@ func (x *watchIndex) add(w *watch) {
 	x.count++
 }
 
-// remove reports whether the watch was still there. The last watch with the same key takes its place.
+// remove takes a watch out, and reports whether it was still there. In each list of watches with the same key, the last
+// watch moves into its place.
 func (x *watchIndex) remove(w *watch) bool {
 	if own := w.entries[byTerms]; own.place >= len(x.byKey[own.key]) || x.byKey[own.key][own.place] != w {
 		return false
@@ -107,8 +110,8 @@ func (x *watchIndex) remove(w *watch) bool {
 	return true
 }
 
-// since returns an index of the watches that came at a height or later. It is
-// a new one, because maps and slices keep the room that a backlog once took.
+// since returns an index of the watches that came at a height or later. It builds a new index, and doesn't delete from
+// this one, because maps and slices keep the room that a backlog once took.
 func (x *watchIndex) since(height uint64) watchIndex {
 	kept := newWatchIndex()
 	for key, group := range x.byKey {
