@@ -106,9 +106,9 @@ func (n *Network) Threshold(statement Statement) stake.Weight {
 		return stake.Both(math.MaxUint64)
 	case statement.Kind == Validate:
 		return stake.Both(stake.Quorum(uint64(n.Parameters.CommitteeSeats)))
-	// Contents and results are a matter of fact, so one honest signer is enough. This threshold is below a quorum, but
-	// more than the faulty stake.
 	case statement.Kind.NeedsLedger():
+		// Contents and results are a matter of fact, so one honest signer is enough. The threshold need only
+		// exceed the faulty stake, and need not be a quorum.
 		return n.Table.Threshold(func(total uint64) uint64 { return stake.Percent(total, n.Parameters.CheckStakePercent) })
 	case statement.Kind == Ready && n.next.Upgrade:
 		old, next := n.Table.Columns()

@@ -9,8 +9,9 @@ import (
 
 var errLacking = errors.New("this validator doesn't have it")
 
-// reply reads the disk, and so runs off the loop. Whatever goes wrong, the peer is only told to
-// look elsewhere: the store notes damage for repair, and reports a failed disk by itself.
+// reply makes the reply to a request. It reads the disk, and so runs off the loop. Whatever goes wrong, the peer is
+// only told to look elsewhere. Nothing more is needed here, since the store itself notes damage for repair, and reports
+// a failed disk.
 func (s *server) reply(request message) message {
 	body, err := s.answer(request)
 	if err != nil {
@@ -68,7 +69,8 @@ func (s *server) blocks(first uint64, count uint32) (body []byte, err error) {
 	return body, nil
 }
 
-// batches reads no more of a large block than it sends.
+// batches returns those of a block's batches that the peer asks for and doesn't hold, without signatures, until the
+// answer is full. It reads no more of a large block than it sends.
 func (s *server) batches(height uint64, first, count int, held bitmap) (body []byte, err error) {
 	wanted := func(index int) bool { return index < first+count && !held.has(index) }
 	for next := first; next < first+count && len(body) < fullAnswer; {
@@ -98,7 +100,7 @@ func (s *server) signedBatches(height uint64, first, count int) (body []byte, er
 }
 
 func (s *server) manifest(least uint64) ([]byte, error) {
-	// The offer only ever gets newer, so this is checked first.
+	// The offered checkpoint only ever gets newer. So if it is new enough now, the manifest that is read next is too.
 	if s.Replica.Offered() >= least {
 		if manifest, offered := s.Replica.Offer(); offered {
 			return manifest, nil

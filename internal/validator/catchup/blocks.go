@@ -11,13 +11,14 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
 
-// Blocks pass through three stages at once. They are listed, with their proofs, sixteen
-// to a request. Then each one's batches are fetched, by any peer that has them. Then
-// those that are whole are replayed in order, several to a sync of the disk.
+// Blocks pass through a pipeline of three stages, which all run at once. First they are listed: their headers and
+// proofs are fetched, sixteen to a request. Then each block's batches are fetched, from any peer that has them. Then
+// the blocks that have all their batches are replayed in order, with one sync of the disk for several blocks.
 const (
 	// maxHeightsAhead bounds how far listing runs ahead of the replay. It is two minutes of the chain.
 	maxHeightsAhead = 8 * maxBlocksPerAnswer
-	// maxBytesAhead bounds the batches that wait in memory or are asked for, but for the next block's.
+	// maxBytesAhead bounds the bytes of batches that wait in memory or have been asked for. The next block to be
+	// replayed is fetched whatever its size.
 	maxBytesAhead = 48 << 20
 	// A replay takes up to maxReplayBytes, about 0.2 s of work, or one block that is larger.
 	maxReplayBytes, maxReplayBlocks = 4 << 20, 32
@@ -27,7 +28,7 @@ const (
 const (
 	proofCost       = 4 * time.Millisecond
 	instructionCost = 6 * time.Microsecond
-	// answerCost is that of reading or hashing a full answer.
+	// answerCost is the cost of reading or hashing a full answer.
 	answerCost = 2 * time.Millisecond
 )
 
@@ -41,7 +42,7 @@ type blocks struct {
 type slot struct {
 	block *replica.PastBlock // nil until it is listed
 	bytes int
-	// request is for its listing, which it may share, or for its batches.
+	// request is the request for this height's listing, which may cover other heights too, or else for its batches.
 	request *request
 }
 
@@ -122,8 +123,8 @@ func (s *syncSession) requestListing(first uint64, slots []slot) {
 	}
 }
 
-// checkBlocks verifies every block's own proof. The last one's would do for safety,
-// but each is stored, and later shown in receipts.
+// checkBlocks decodes a listing, and verifies every block's own proof. The last block's proof would be enough for
+// safety, but each proof is stored, and later shown in receipts.
 func checkBlocks(network *chain.Network, body []byte, first uint64, count int) ([]replica.PastBlock, error) {
 	listed, err := decodeBlocks(body)
 	if err != nil {
@@ -143,13 +144,13 @@ func checkBlocks(network *chain.Network, body []byte, first uint64, count int) (
 	return listed, nil
 }
 
-// heldBatches returns those of a block's batches that the mempool has stored. Those that have
-// arrived since catching up began are only in its memory, and acceptListing adds them.
+// heldBatches returns those of a block's batches that the mempool has stored. Batches that have arrived since catching
+// up began are only in the mempool's memory, and acceptListing adds them.
 func (s *Service) heldBatches(digests []chain.Hash) []*mempool.Batch {
 	held := make([]*mempool.Batch, len(digests))
 	for i, digest := range digests {
 		if data, err := s.Store.Batch(digest); err == nil {
-			held[i], _ = mempool.Decode(data) // nil is missing
+			held[i], _ = mempool.Decode(data) // A batch that fails to decode stays nil, and so is fetched.
 		}
 	}
 	return held
@@ -196,7 +197,8 @@ func (s *syncSession) requestContents(each *slot) {
 	})
 }
 
-// checkBatches returns the first few of the batches with these digests, as they came and decoded.
+// checkBatches checks that an answer has the batches with these digests, in order, or as many of the first ones as fill
+// it. It returns them both as they came and decoded.
 func checkBatches(body []byte, digests []chain.Hash) (encoded [][]byte, batches []*mempool.Batch, err error) {
 	if encoded, err = decodeBatches(body); err != nil {
 		return nil, nil, err
@@ -208,8 +210,8 @@ func checkBatches(body []byte, digests []chain.Hash) (encoded [][]byte, batches 
 		}
 		batches = append(batches, batch)
 	}
-	// An answer must be complete or full. Otherwise a peer could spin a block out over a thousand slow
-	// answers.
+	// An answer must have every batch that was asked for, or be full. Otherwise a peer could spin a block out over a
+	// thousand slow answers.
 	if len(batches) < len(digests) && len(body) < fullAnswer {
 		return nil, nil, errors.New("it held back batches that had room")
 	}
@@ -245,7 +247,7 @@ func (s *syncSession) replayWhatIsWhole() {
 	}
 }
 
-// replay returns the blocks that consensus has not made final meanwhile.
+// replay executes and finalizes blocks. It returns those of them that consensus had not made final meanwhile.
 func (s *Service) replay(blocks []replica.PastBlock) (finals []chain.FinalBlock, err error) {
 	for _, block := range blocks {
 		if block.Final.Height > s.height() {

@@ -1,15 +1,14 @@
-// Package catchup fetches what a relay has missed while it was away, until it has caught up
-// with the chain. It also serves other relays that are catching up.
+// Package catchup fetches what a relay has missed while it was away, until it has caught up with the chain. It also
+// serves other relays that are catching up.
 //
-// Only proofs of finality move a returning relay, so it never chooses among forks
-// and trusts no peer. Consensus tells it how far the chain has got. It then fetches
-// from many relays at once: final blocks and their batches, after a checkpoint if that
-// is quicker or the blocks are gone. Each answer is checked as it arrives, so a peer that
-// lies is known at once. Desks' signatures are left out, since the quorum that made a
-// block final has already had them verified.
+// Only proofs of finality move a returning relay, so it never chooses among forks and trusts no peer. Consensus tells
+// it how far the chain has got. It then fetches from many relays at once: final blocks and their batches. It first
+// fetches a checkpoint, and skips the blocks before it, if that is quicker or those blocks are gone. Each answer is
+// checked as it arrives, so a peer that lies is known at once. Desks' signatures are left out, since the quorum that
+// made a block final has already had them verified.
 //
-// Whatever has been replayed or staged is on disk, so after a crash the same
-// procedure simply finds less to do.
+// Every block that has been replayed, and every piece of a checkpoint that has been fetched ("staged"), is on disk, so
+// after a crash the same procedure simply finds less to do.
 //
 // The package is a state machine, with no goroutines, clock or randomness of its own:
 //
@@ -57,28 +56,29 @@ type Config struct {
 	// MayRead reports whether a peer is served. Answers hold every member's affairs, so only relays should be.
 	// Anyone may answer, since answers are checked.
 	MayRead func(peer stake.Index) bool
-	// Archive has desks' signatures fetched for the blocks that came without them.
+	// Archive says to go back and fetch desks' signatures for the blocks that came without them.
 	Archive bool
 	// Arrived returns a batch that the mempool has in memory, checked or not, or else nil.
 	Arrived func(digest chain.Hash) *mempool.Batch
 	// Applied is called on the loop with the blocks that catching up has made final, in
 	// order. They are on disk. After a snapshot sync, the first is the checkpoint's.
 	Applied func(now time.Time, finals []chain.FinalBlock)
-	// Lacking, if not nil, is told before each pass of repairs whether the last one failed to get
-	// something. It returns further peers that may have it.
+	// Lacking, if not nil, is told before each pass of repairs whether the previous pass failed to get some block. It
+	// returns further peers that may have the block.
 	Lacking func(lacking bool) []stake.Index
 	Logger  *slog.Logger
-	// ExtraPieces is for the simulator, whose ledger stands for a larger one. A checkpoint is weighed as if it had so many more.
+	// ExtraPieces is for the simulator, whose ledger stands for a larger one. In choosing between a snapshot sync and
+	// replaying, a checkpoint counts as if it had this many more pieces.
 	ExtraPieces int
 }
 
-// Service belongs to the validator's loop.
+// Service does a ledger node's catching up, and serves that of its peers. Only the node's loop may call it.
 type Service struct {
 	Config
 	fetcher *fetcher
 	server  *server
 	repairs repairs
-	// interval is that of checkpoints.
+	// interval is the number of heights between checkpoints.
 	interval uint64
 	// session is nil while this relay is caught up.
 	session *syncSession
@@ -100,7 +100,7 @@ type syncSession struct {
 	snapshot *snapshotSync
 	// weighed is the newest checkpoint that has been considered for a snapshot sync.
 	weighed uint64
-	// snapshotTook is how long the last snapshot sync took, whether or not it succeeded.
+	// snapshotTook is how long the last snapshot sync took, whether or not it succeeded: see costOfSnapshotSync.
 	snapshotTook time.Duration
 }
 
@@ -121,7 +121,7 @@ func (s *Service) Follow(now time.Time, network *chain.Network, relays []stake.I
 	for _, each := range s.fetcher.all {
 		if !slices.Contains(relays, each.peer) {
 			s.fetcher.link(each.peer, false)
-			s.fetcher.inquire(each) // Only an archive will go on answering.
+			s.fetcher.inquire(each) // A former relay will go on answering only if it is an archive.
 		}
 	}
 	for _, added := range s.fetcher.follow(relays) {
@@ -130,8 +130,8 @@ func (s *Service) Follow(now time.Time, network *chain.Network, relays []stake.I
 	s.Tick(now)
 }
 
-// Reach says that a height is final, and has the replica brought there. It never gives
-// up, and does no harm if the replica gets there by other means meanwhile.
+// Reach says that a height is final, and starts to bring the replica to that height. Catching up never gives up, and
+// does no harm if the replica gets there by other means meanwhile.
 func (s *Service) Reach(now time.Time, height uint64) {
 	if s.session == nil && height > s.height() {
 		s.session = &syncSession{Service: s, began: now, from: s.height(), progressAt: now, blocks: newBlocks(s.height() + 1)}
@@ -149,8 +149,8 @@ func (s *Service) Reach(now time.Time, height uint64) {
 // Active reports whether the replica has yet to reach a height that is known to be final.
 func (s *Service) Active() bool { return s.session != nil }
 
-// Progressing reports whether it is active, and blocks or pieces are arriving. It is
-// false if no peer has what comes next, as when all relays are equally far behind.
+// Progressing reports whether catching up is active, and blocks or pieces are arriving. It is false if no peer has what
+// comes next, as when all relays are equally far behind.
 func (s *Service) Progressing(now time.Time) bool {
 	if s.session == nil {
 		return false
@@ -205,8 +205,9 @@ func (s *Service) start(lane job.Lane, cost time.Duration, work func() error, do
 	}})
 }
 
-// advance takes the session's next steps, or ends it if the goal is reached. It needs no timer of its own. A
-// session always has a job or a request under way, and while there is a request, inquiries keep Tick coming.
+// advance takes the session's next steps, or ends it if the goal is reached. It needs no timer of its own. A session
+// always has a job or a request under way, and while there is a request, the fetcher's timer for asking peers what they
+// hold keeps Tick coming.
 func (s *syncSession) advance(now time.Time) {
 	if !s.working {
 		s.skipTo(now, s.height()+1)
@@ -246,7 +247,8 @@ func (s *syncSession) markUnsignedFromHere() {
 	}
 }
 
-// change runs the one job that moves the replica, and reports the blocks that it made final.
+// change runs a job that replays blocks or imports a checkpoint, and reports the blocks that the job made final. Only
+// one such job runs at a time.
 func (s *syncSession) change(cost time.Duration, work func() ([]chain.FinalBlock, error), done func()) {
 	s.working = true
 	var finals []chain.FinalBlock
@@ -257,7 +259,8 @@ func (s *syncSession) change(cost time.Duration, work func() ([]chain.FinalBlock
 		s.working, s.progressAt = false, now
 		done()
 		s.Replica.StartUpkeep(s.Jobs)
-		// This comes before Applied, so that its caller finds Active false if these blocks were the last.
+		// advance comes before Applied, so that if these blocks were the last, Active is already false when Applied is
+		// called.
 		s.advance(now)
 		if len(finals) > 0 {
 			s.Applied(now, finals)

@@ -16,22 +16,24 @@ import (
 const (
 	// maxAttempts bounds the answers that are expected at once, and maxPerSource each peer's share of them.
 	maxAttempts, maxPerSource = 16, 4
-	// maxOverdueAttempts is how many more may have been given up on, and yet arrive.
+	// maxOverdueAttempts is how many more attempts may be outstanding that are overdue. We no longer count on their
+	// answers, but those may yet arrive.
 	maxOverdueAttempts = 48
 )
 
-// A request is put to one peer after another until one answers truly, or it is withdrawn.
+// A request is put to one peer after another until a peer gives a true answer, or the request is withdrawn.
 type request struct {
 	query message
-	// rank says which goes first: the lowest.
+	// rank orders the requests: the lowest is sent first.
 	rank uint64
-	// servedBy reports whether it is worth putting to a peer with these holdings.
+	// servedBy reports whether a peer with these holdings can answer the request.
 	servedBy func(holdings) bool
-	// check runs off the loop, and returns what to do on the loop with a true answer. An error is a lie.
+	// check verifies an answer, off the loop. It returns what to do on the loop with a true answer. An error means that
+	// the peer lied.
 	check func(body []byte) (accept func(now time.Time), err error)
 	cost  time.Duration // of check
 
-	// overdueAt is when it may be put to another peer.
+	// overdueAt is when the request may be put to another peer.
 	overdueAt time.Time
 	checking  int
 	ended     bool
@@ -43,10 +45,10 @@ type attempt struct {
 	request *request
 	source  *source
 	sentAt  time.Time
-	// overdueAt is when it stops counting among maxAttempts. It still takes up one of its
-	// peer's places, so a peer that is silent is soon asked nothing more.
+	// overdueAt is when the attempt stops counting towards maxAttempts. It still counts towards its peer's
+	// maxPerSource, so a peer that is silent is soon asked nothing more.
 	overdueAt time.Time
-	// doubted is set once reviewOverdue has let it become overdue.
+	// doubted is set once reviewOverdue has decided that this late request may be put to another peer.
 	doubted bool
 }
 
@@ -61,7 +63,8 @@ type fetcher struct {
 	nextID   uint64
 	// delivery is how long answers have lately taken, from anyone.
 	delivery time.Duration
-	// newestAnswered is when the newest large request that has been answered was sent, and probeAt when the next probe may be.
+	// newestAnswered is the time of sending of the newest request for a large answer that has been answered. probeAt is
+	// the earliest time for the next probe. See reviewOverdue for both.
 	newestAnswered, probeAt time.Time
 	wakeAt                  time.Time
 }
@@ -69,7 +72,8 @@ type fetcher struct {
 func newFetcher(config *Config, random *rand.Rand) *fetcher {
 	f := &fetcher{Config: config, sources: sources{config: config, random: random}}
 	f.follow(config.Network.Relays())
-	// A late answer to our previous process must not pass for a lie to this one. An inquiry's id is 0.
+	// Ids start at a random number, so that a late answer to this node's previous process doesn't match a new request,
+	// and get its honest sender banned. Id 0 is left for askHoldings.
 	f.nextID = 1 + random.Uint64()/2
 	return f
 }
@@ -119,10 +123,11 @@ func (f *fetcher) dispatch(now time.Time) {
 	}
 }
 
-// reviewOverdue decides which late requests for large answers may be put to a second peer. The fault may be this relay's
-// own, if its link or processor is slow. All its answers are then late together, and copies would make them later. So
-// such a request is repeated only if one that was sent probeGap after it has been answered, which puts the blame on its
-// peer. If no answers come at all, one request at a time is repeated as a probe, and the rest are given more time.
+// reviewOverdue decides which late requests for large answers may be put to a second peer. The fault may be this
+// relay's own, if its link or processor is slow. All its answers are then late together, and repeating requests would
+// make them later still. So such a request is repeated only if another, sent at least probeGap after it, has been
+// answered. That puts the blame on the first request's peer. If no answers come at all, one request at a time is
+// repeated as a probe, and the rest are given more time.
 func (f *fetcher) reviewOverdue(now time.Time) {
 	for _, a := range f.attempts {
 		switch {
@@ -169,7 +174,7 @@ func (f *fetcher) attempt(now time.Time, r *request, free []*source) bool {
 	r.query.id = f.nextID
 	f.nextID++
 	if !f.Peers.Send(best.peer, r.query.encode()) {
-		best.holdings = holdings{} // until it answers an inquiry
+		best.holdings = holdings{} // So it is asked nothing more until it says again what it holds.
 		return f.attempt(now, r, free)
 	}
 	r.overdueAt = now.Add(min(max(overdueFactor*f.delivery, minOverdue), maxOverdue))
@@ -183,7 +188,8 @@ func (f *fetcher) isAsked(s *source, r *request) bool {
 	return s.attempts > 0 && slices.ContainsFunc(f.attempts, func(a *attempt) bool { return a.source == s && a.request == r })
 }
 
-// conclude forgets an attempt. If it was its request's newest, another may be made at once.
+// conclude forgets an attempt. If that was the newest attempt at its request, the request may be put to another peer at
+// once.
 func (f *fetcher) conclude(a *attempt) *source {
 	f.attempts = slices.DeleteFunc(f.attempts, func(other *attempt) bool { return other == a })
 	f.setOverdue(a, time.Time{})
@@ -229,7 +235,8 @@ func (f *fetcher) check(r *request, from *source, body []byte) {
 		return nil
 	}, Done: func(now time.Time) {
 		r.checking--
-		if errors.Is(lie, chain.ErrUnknownElectorate) { // Consensus is still fetching the handovers.
+		// The answer may be true. Consensus is still fetching the handovers that would show it.
+		if errors.Is(lie, chain.ErrUnknownElectorate) {
 			from.refused(now, unavailableRest)
 		} else if lie != nil {
 			f.Peers.Ban(from.peer, "catch-up: "+lie.Error())
@@ -242,8 +249,8 @@ func (f *fetcher) check(r *request, from *source, body []byte) {
 	}})
 }
 
-// link asks a relay that has just been connected what it holds, so that this is known
-// by the time it is needed. It stops waiting for one that is gone.
+// link is told when a connection is made or breaks. It asks a relay that has just been connected what it holds, so that
+// this is known by the time it is needed. It stops waiting for the answers of a relay that is gone.
 func (f *fetcher) link(peer stake.Index, up bool) {
 	s := f.byPeer[peer]
 	switch {

@@ -15,11 +15,12 @@ type kind byte
 
 // Each request gets one reply, with its id.
 const (
-	// askHoldings is answered with no more than every answer has: the holdings.
+	// askHoldings asks what the peer can serve. Its answer has only the holdings, which every other answer carries too.
 	askHoldings kind = iota + 1
 	// askBlocks is answered with up to count final blocks and their summaries, from height on.
 	askBlocks
-	// askBatches is answered with up to count of height's batches, unsigned, from index on. It leaves out those that are held.
+	// askBatches is answered with up to count of height's batches, unsigned, from index on. It leaves out those that
+	// the request marks as held.
 	askBatches
 	// askSignedBatches is askBatches with desks' signatures.
 	askSignedBatches
@@ -39,13 +40,13 @@ const (
 
 func (k kind) isRequest() bool { return k < answered }
 
-// isLarge reports whether the answer may be full.
+// isLarge reports whether the answer to this kind of request may be as large as fullAnswer.
 func (k kind) isLarge() bool { return k == askBatches || k == askSignedBatches || k.wantsPiece() }
 
 func (k kind) wantsPiece() bool { return k == askState || k == askRefs }
 
 const (
-	// maxBlocksPerAnswer take about 50 ms to verify.
+	// maxBlocksPerAnswer bounds a listing of blocks. So many take about 50 ms to verify.
 	maxBlocksPerAnswer = 16
 	// fullAnswer is the size at which nothing more is added to an answer.
 	fullAnswer = 1 << 20
@@ -55,27 +56,28 @@ type message struct {
 	kind kind
 	id   uint64
 
-	// These are a request's. One that is patient is for a repair, and lets others go first.
+	// These fields are for requests. A patient request is for a repair, and is served after all others.
 	height       uint64
 	index, count uint32
 	patient      bool
-	// piece is the hash of the one that askState or askRefs wants, by which a peer finds it among those that it has staged.
+	// piece is the hash of the piece that askState or askRefs wants. A peer that is still fetching the same checkpoint
+	// finds the piece by that hash, among those that it has staged.
 	piece chain.Hash
 	// held has a bit for each of the block's batches that the sender of askBatches doesn't need.
 	held bitmap
 
-	// These are an answer's.
+	// These fields are for answers.
 	holdings holdings
 	body     []byte
 }
 
-// holdings are what a peer says that it can serve. They only decide whom to ask.
+// holdings are what a peer says that it can serve. They are unproven, and only decide whom to ask.
 type holdings struct {
-	oldest, newest uint64    // final blocks
-	gap            store.Gap // the largest among them, or zero
-	checkpoint     uint64    // the one that it offers, or 0
+	oldest, newest uint64    // the range of its final blocks
+	gap            store.Gap // the largest gap in that range, or zero
+	checkpoint     uint64    // the height of the checkpoint that it offers, or 0
 	staged         staging
-	// behind says that it is catching up itself, and so has no time to spare.
+	// behind says that the peer is catching up itself, and so has no time to spare.
 	behind bool
 }
 

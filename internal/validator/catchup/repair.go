@@ -14,11 +14,13 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
-// maxRepairs is how many heights are repaired at once. Each ends in a sync, which votes must not queue behind.
+// maxRepairs is how many heights are repaired at once. It is small because each repair ends in a sync of the disk, and
+// votes must not queue behind many of those.
 const maxRepairs = 4
 
-// Dozens of relays may have a history to repair just when the chain has no time to spare, and no vote waits for it. So they
-// fetch batches at these rates, in bytes a second. The chain grows by half a megabyte a second at 3,000 transfers.
+// Dozens of relays may have a history to repair just when the chain has no time to spare, and no vote waits for a
+// repair. So repairs fetch batches no faster than these rates, in bytes a second. The chain grows by half a megabyte a
+// second at 3,000 transfers.
 const (
 	// gapRate is for blocks that are missing, whose receipts desks must meanwhile get from other relays.
 	gapRate = 2 << 20
@@ -26,20 +28,21 @@ const (
 	signatureRate = 1 << 20
 )
 
-// repairs make the history whole, once the relay has caught up and nothing waits for them. They
-// fetch the blocks that were damaged or skipped by a snapshot sync and, for an archive, desks' signatures.
+// repairs fill in what the history lacks. They run only while the relay is caught up, since nothing waits for them.
+// They fetch the blocks that were damaged or skipped by a snapshot sync and, for an archive, desks' signatures.
 type repairs struct {
 	*Service
 	wakeAt time.Time
-	// The next pass over what is missing, and the next over the whole history, begin at these times.
+	// passAt is the earliest time for the next pass over what is missing. scrubAt is the earliest time to start reading
+	// the whole history for damage again.
 	passAt, scrubAt time.Time
 	looking         bool
 	// failed is set if this pass has given up on a height.
 	failed bool
-	// paidAt is when those rates will have paid for what has been fetched.
+	// paidAt is when everything that was fetched so far will have been paid for, at gapRate or signatureRate.
 	paidAt time.Time
 
-	// stretches are what is left of this pass. The last is worked on, from the top down.
+	// stretches are what is left of this pass. The last stretch is worked on first, from its highest height down.
 	stretches []*stretch
 	underWay  []*repair
 }
@@ -57,11 +60,11 @@ type stretch struct {
 type repair struct {
 	height  uint64
 	stretch *stretch
-	// request has been made at askedAt, unless it is nil.
+	// request is the repair's request that is under way, if any, and askedAt is when it was made.
 	request *request
 	askedAt time.Time
 
-	// onlySignatures is set if the block is here without them.
+	// onlySignatures is set if the store has the block, and lacks only desks' signatures.
 	onlySignatures bool
 
 	final    chain.FinalBlock
@@ -95,7 +98,7 @@ func (r *repairs) advance(now time.Time) {
 	}
 }
 
-// look reads a little more of the history for damage, and begins a pass if one is due.
+// look reads a little more of the history for damage, and begins a pass of repairs if one is due.
 func (r *repairs) look(now time.Time) {
 	scrub, idle := !now.Before(r.scrubAt), len(r.stretches)+len(r.underWay) == 0
 	var scrubbed bool
@@ -123,7 +126,7 @@ func (r *repairs) look(now time.Time) {
 }
 
 // plan lists the stretches of a pass, which are worked on from the last. So missing blocks go before missing
-// signatures, and an archive takes a block without its signatures only after it has failed to get both.
+// signatures, and an archive takes a block without its signatures only after it has failed to get the block with them.
 func (r *repairs) plan(gaps, unsigned []store.Gap) {
 	for _, gap := range unsigned {
 		r.stretches = append(r.stretches, &stretch{Gap: gap, signed: true})
@@ -160,7 +163,8 @@ func (r *repairs) beginNext(s *stretch) {
 	})
 }
 
-// inspect reports whether a height still needs repair. If it lacks only signatures, it notes what is here.
+// inspect reports whether a height still needs repair. If the block lacks only signatures, inspect copies its header
+// and outcomes from the store, so that only the batches are fetched.
 func (r *repairs) inspect(each *repair) (needed bool) {
 	if err := r.Store.Check(each.height); err != nil || !each.stretch.signed {
 		return errors.Is(err, store.ErrCorrupt)
@@ -177,7 +181,8 @@ func (r *repairs) inspect(each *repair) (needed bool) {
 	return true
 }
 
-// proceed asks for the next part that a repair lacks, or else stores it.
+// proceed asks for the next part that a repair lacks: the header, the batches or the outcomes. If it lacks nothing,
+// proceed stores the block.
 func (r *repairs) proceed(now time.Time, each *repair) {
 	switch {
 	case each.final.Block == nil:

@@ -10,39 +10,42 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 )
 
-// However many relays return at once, serving them must not delay this relay's votes. So it makes one
-// answer at a time, and no more bytes a second than its budget. A few requests wait their turn, and
-// the rest are told "busy" and go elsewhere. The turn goes to the peer that has lately had least, so
-// one that asks without pause only delays itself.
+// However many relays return at once, serving them must not delay this relay's votes. So it makes one answer at a time,
+// and no more bytes a second than its budget. A few requests wait their turn, and the rest are told "busy" and go
+// elsewhere. The next turn goes to the peer that has lately been served least, so a peer that asks without pause only
+// delays itself.
 const (
-	// All relays together serve networkRate, in bytes a second, and each at least leastRate and at most mostRate. Hundreds that return
-	// together would take whatever is offered, and a small machine that sends 12 MB a second has little time left for votes.
+	// Each relay's budget, in bytes a second, is networkRate divided by the number of relays, but at least leastRate
+	// and at most mostRate. It needs a limit because hundreds of relays that return together would take whatever is
+	// offered, and a small machine that sends 12 MB a second has little time left for votes.
 	networkRate, leastRate, mostRate = 640 << 20, 1 << 20, 16 << 20
-	// requestCost, in bytes, stands for the work of any request, however small its answer.
+	// requestCost is charged, as bytes, for the work of any request, however small its answer.
 	requestCost = 32 << 10
-	// One request may wait for each rateForEachWaiting of the rate, so 8 at 16 MiB a second. All that wait
-	// then take half a second at most.
+	// rateForEachWaiting sets the length of the queue: one request for every 2 MiB a second of the budget, so 8 at 16
+	// MiB a second. Answering all that wait then takes half a second at most.
 	rateForEachWaiting = 2 << 20
-	// fairShares is how many peers can be served at once before any is thought to have had too much.
+	// fairShares says that a peer's fair share is an eighth of the budget. A peer that takes more moves to the back of
+	// the queue.
 	fairShares = 8
-	// snapshotWeight makes a checkpoint's bytes count for more against that share. Those who
-	// need only blocks are nearly done, and once they are, they vote and help to serve.
+	// snapshotWeight makes a checkpoint's bytes count four times against a peer's fair share. That favours peers that
+	// need only blocks. They are nearly done, and once they are, they vote and help to serve.
 	snapshotWeight = 4
 )
 
 type server struct {
 	*Config
-	// rate is its budget, in bytes a second.
+	// rate is this server's budget, in bytes a second.
 	rate    int
 	waiting []queued
 	serving bool
 	// paidAt is when the budget will have paid for all answers so far.
 	paidAt time.Time
-	// usedUntil is the same for each peer's fair share of the budget.
+	// usedUntil is, for each peer, when its fair share of the budget will have paid for what it was sent.
 	usedUntil map[stake.Index]time.Time
 	wakeAt    time.Time
 
-	// inquirers have asked for our holdings. That is cheap, and outside the budget so that a busy server is still found.
+	// inquirers are the peers that have asked for our holdings, and have yet to be answered. Answering them is cheap,
+	// and is not charged to the budget, so that peers can still find a server that is busy.
 	inquirers stake.Set
 	reporting bool
 	// These two are written on the loop, and read by the jobs that make answers.
@@ -66,7 +69,7 @@ func (s *server) shareWith(relays int) {
 func (s *server) staging() staging { return *cmp.Or(s.staged.Load(), new(staging)) }
 
 func (s *server) receive(now time.Time, from stake.Index, request message) {
-	// The peer is not banned for asking: it may have heard of a change of relays before this one has, or after.
+	// The peer is not banned for asking: it may have heard of a change of relays earlier or later than this relay has.
 	if !s.MayRead(from) {
 		s.Peers.Send(from, message{kind: unavailable, id: request.id}.encode())
 		return
@@ -126,7 +129,8 @@ func (s *server) charge(now time.Time, served queued, bytes int) {
 	s.usedUntil[served.by] = now.Add(min(max(s.usedUntil[served.by].Sub(now), 0)+fairShares*price, usageMemory))
 }
 
-// report answers all inquiries at once. It takes a job because the store may be waiting for the disk.
+// report sends our holdings to all the inquirers at once. It reads them in a job, because the store may be waiting for
+// the disk.
 func (s *server) report() {
 	if s.reporting {
 		return

@@ -15,7 +15,8 @@ import (
 const (
 	// pieceCost is the time to take in one piece of a checkpoint.
 	pieceCost = 25 * time.Millisecond
-	// pieceTransfer is the time to fetch one, if as many relays want it as have it. It allows for their passing it on.
+	// pieceTransfer is the time to fetch one piece, if as many relays want the checkpoint as have it. It takes into
+	// account that the relays which are fetching pass pieces on to each other.
 	pieceTransfer = 30 * time.Millisecond
 	// snapshotOverhead is for the syncs and the extra round trip that any snapshot sync takes, however small.
 	snapshotOverhead = 150 * time.Millisecond
@@ -24,25 +25,30 @@ const (
 )
 
 // A snapshotSync takes the ledger straight to a checkpoint, without the blocks before it. Replaying takes longer the
-// longer the absence was, and needs blocks that peers may have pruned, while a checkpoint has a bounded size however
-// long it was. Its manifest is proven by a final block and lists the hash of each piece, so any peer may send any piece.
+// longer the absence was, and needs blocks that peers may have pruned, while a checkpoint's size doesn't depend on the
+// length of the absence. A checkpoint's manifest is proven by a final block and lists the hash of each piece, so any
+// peer may send any piece.
 //
-// For example, a relay returns at height 100 when 1,000 is final, and there is a checkpoint every 32 heights. The one
-// at 992 is not yet in a header, so it asks for the manifest of 960. If weigh finds that quicker than replaying 860
-// blocks, it fetches the pieces, and the blocks from 961 on meanwhile. It imports the checkpoint, and replays those.
+// For example, a relay returns at height 100 when 1,000 is final, and there is a checkpoint every 32 heights. No header
+// has the root of checkpoint 992 yet, so the relay asks for the manifest of 960. If weigh finds that quicker than
+// replaying 860 blocks, it fetches the pieces, and the blocks from 961 on meanwhile. It imports the checkpoint, and
+// replays those blocks.
 //
-// The pieces are staged on disk under their hashes, so those of an earlier attempt count too, even if it was at another checkpoint.
+// Each piece is staged, which is to save it on disk under its hash until the import. So pieces from an earlier attempt
+// can be used again, even if that attempt was at another checkpoint.
 type snapshotSync struct {
 	askedAt  time.Time
 	requests []*request
-	// forced is set if blocks have failed to arrive, whatever the peers claim to hold. takesOlder is set
-	// once the newest checkpoint has been waited for in vain, so that an older one will do.
+	// forced is set if blocks have failed to arrive, whatever the peers claim to hold. The checkpoint is then fetched
+	// even if replaying looks quicker. takesOlder is set once the newest checkpoint has been waited for in vain, so
+	// that an older checkpoint will do.
 	forced, takesOlder bool
 
 	manifest *replica.Manifest // nil until weigh has decided to go ahead
 	// wanted are the indexes of the pieces that have yet to be asked for.
 	wanted []int
-	// underWay counts the pieces that are asked for or being staged, and any search for more.
+	// underWay counts the pieces that have been asked for or are being staged, plus one while findWantedPieces is at
+	// work.
 	underWay int
 	// complete is set once all pieces' hashes are known.
 	complete bool
@@ -99,8 +105,9 @@ func (s *syncSession) nextBlockIsGone() bool {
 	return s.Replica.IsBlank() || s.fetcher.claim(offersCheckpoint(s.height()+1)) && !s.fetcher.claim(holdsBlock(s.height()+1))
 }
 
-// expectsManifest reports whether blocks should wait a moment, since a snapshot sync would make their fetching and replaying
-// useless. They need not if the peers that have the next block all lack the newest checkpoint.
+// expectsManifest reports whether to put off fetching and replaying blocks until a manifest has come, since a snapshot
+// sync would make that work useless. There is no point in waiting if some peer has the next block, and no peer offers
+// the newest checkpoint.
 func (s *syncSession) expectsManifest() bool {
 	return s.snapshot != nil && s.snapshot.manifest == nil && !s.snapshot.takesOlder &&
 		(s.fetcher.claim(offersCheckpoint(s.weighed)) || !s.fetcher.claim(holdsBlock(s.height()+1)))
@@ -130,9 +137,9 @@ func (s *syncSession) requestManifest(least uint64) {
 	}))
 }
 
-// weigh decides whether to fetch the checkpoint. It does if no peer delivers the next block, or if that is
-// quicker than replaying. A snapshot sync must still fetch the refs that were missed, which are nearly as
-// large as the instructions. So all that it saves is executing those, and verifying the blocks' proofs.
+// weigh decides whether to fetch the checkpoint. It does if no peer delivers the next block, or if a snapshot sync is
+// quicker than replaying. A snapshot sync must still fetch the refs that were missed, which are nearly as large as the
+// instructions. So all that it saves is executing the instructions, and verifying the blocks' proofs.
 func (s *syncSession) weigh(now time.Time, snapshot *snapshotSync, manifest *replica.Manifest, heldRefs uint64) {
 	s.withdrawRequests(snapshot)
 	if manifest.Height <= s.height() {
@@ -150,10 +157,10 @@ func (s *syncSession) weigh(now time.Time, snapshot *snapshotSync, manifest *rep
 	s.findWantedPieces(snapshot)
 }
 
-// costOfSnapshotSync estimates how long fetching and importing a checkpoint would take. That grows
-// with the number of relays that want it for each that has it: if 150 return together and 50 stayed, a
-// piece takes three times pieceTransfer. The estimate is never less than the last one really took.
-// Otherwise, on a slow link, each could leave the relay so far behind that another looks worthwhile.
+// costOfSnapshotSync estimates how long fetching and importing a checkpoint would take. That grows with the number of
+// relays that want it for each that has it: if 150 return together and 50 stayed, a piece takes three times
+// pieceTransfer. The estimate is never less than the last snapshot sync really took. Otherwise, on a slow link, each
+// snapshot sync could leave the relay so far behind that another looks worthwhile.
 func (s *syncSession) costOfSnapshotSync(manifest *replica.Manifest) time.Duration {
 	serving := s.fetcher.count(offersCheckpoint(manifest.Height))
 	crowd := s.fetcher.count(func(h holdings) bool { return h != holdings{} && h.newest < manifest.Height })

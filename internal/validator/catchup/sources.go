@@ -12,7 +12,7 @@ import (
 // peersPerInquiry is how many peers are asked what they hold at each inquiryInterval. That goes round 200 relays in about three seconds.
 const peersPerInquiry = 32
 
-// A source is a relay, as something to fetch from. Whether it can be reached at all is for the health view to say.
+// A source is another relay that we may fetch from. Whether it can be reached at all is kept in Config.Health.
 type source struct {
 	peer     stake.Index
 	holdings holdings
@@ -33,26 +33,28 @@ func (s *source) expected() time.Duration {
 
 func (s *source) learn(took time.Duration) { s.delivery = (s.delivery + took) / 2 }
 
-// refused leaves a source alone for a while, and counts it as slower by that much. Otherwise one that
-// refuses quickly would always be asked first.
+// refused notes that a source was busy or lacked what we asked for. It leaves the source alone for a while, and counts
+// it as slower by that much. Otherwise a source that refuses quickly would always be asked first.
 func (s *source) refused(now time.Time, rest time.Duration) {
 	s.restUntil, s.delivery = now.Add(rest), min(s.delivery+rest, answerLifetime)
 }
 
-// sources are all the other relays, in an order of this validator's own.
+// sources are all the other relays, in a random order that differs from one validator to the next.
 type sources struct {
 	config *Config
 	random *rand.Rand
 	all    []*source
 	byPeer map[stake.Index]*source
-	// guests are no relays, but have shown that they keep a history: archives that have become leaves, or retired.
-	// Anyone can claim that, so they are asked only for repairs that no relay is free for.
+	// guests are peers that are no relays, but have shown that they keep a history: the archives of validators that
+	// have become leaves, or retired. Anyone can claim that, so guests are asked only for repairs, and only when no
+	// relay is free to answer.
 	guests      []*source
 	nextInquiry int
 	inquiredAt  time.Time
 }
 
-// follow replaces the relays, and keeps what it has learnt of those that stay.
+// follow replaces the list of relays, and returns the new ones. It keeps what it has learnt of the relays that stay,
+// and keeps the others as guests.
 func (s *sources) follow(relays []stake.Index) (added []*source) {
 	before, known := s.byPeer, slices.Concat(s.all, s.guests)
 	s.all, s.byPeer, s.nextInquiry = nil, map[stake.Index]*source{}, 0
@@ -75,8 +77,8 @@ func (s *sources) follow(relays []stake.Index) (added []*source) {
 	return added
 }
 
-// welcome adds a peer as a guest, if it is not a source yet. It is called for one that has sent a
-// request, and so keeps a ledger too.
+// welcome adds a peer as a guest, if it is not a source yet. It is called for a peer that has sent us a request, which
+// shows that the peer keeps a ledger too.
 func (s *sources) welcome(peer stake.Index) {
 	if s.byPeer[peer] == nil {
 		s.byPeer[peer] = &source{peer: peer, delivery: presumedDelivery}
@@ -85,7 +87,8 @@ func (s *sources) welcome(peer stake.Index) {
 	}
 }
 
-// invite asks a few of some peers what they hold. Most are switched off for good, so it doesn't ask all at once.
+// invite asks a few of the given retired validators what they hold. Most of those are switched off for good, so it
+// doesn't ask all at once.
 func (s *sources) invite(peers []stake.Index) {
 	for _, i := range s.random.Perm(len(peers))[:min(len(peers), peersPerInquiry)] {
 		if known := s.byPeer[peers[i]]; known != nil {
@@ -111,8 +114,8 @@ func (s *sources) inquireIfDue(now time.Time) {
 	s.inquiredAt = now
 }
 
-// free returns the sources that can be asked now. One that is backed off is among them: it may
-// be all there is, and if it has failed at this work, it looks slow.
+// free returns the sources that can be asked now. That includes a source that the health view has backed off, since it
+// may be the only one. If it has failed at catching up, it looks slow, and so is asked last anyway.
 func (s *sources) free(now time.Time, among []*source) (free []*source) {
 	for _, each := range among {
 		if each.holdings != (holdings{}) && !now.Before(each.restUntil) && s.config.Health.State(each.peer, now).Reachable() {
@@ -122,7 +125,8 @@ func (s *sources) free(now time.Time, among []*source) (free []*source) {
 	return free
 }
 
-// wakeAt returns when the next inquiry is due, or a rest ends.
+// wakeAt returns when peers are next to be asked what they hold, or when a source that was left alone may be asked
+// again, whichever is first.
 func (s *sources) wakeAt(now time.Time) time.Time {
 	at := s.inquiredAt.Add(inquiryInterval)
 	for _, each := range s.all {
@@ -138,7 +142,7 @@ func (s *sources) claim(wanted func(holdings) bool) bool {
 	return slices.ContainsFunc(s.all, func(each *source) bool { return wanted(each.holdings) })
 }
 
-// count returns how many sources say so.
+// count returns how many sources say that they have something.
 func (s *sources) count(wanted func(holdings) bool) (count int) {
 	for _, each := range s.all {
 		if wanted(each.holdings) {

@@ -6,11 +6,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// A checkpoint with its refs is over a hundred megabytes, and the few relays that stayed can't send that to
-// each of many that return together. So those pass pieces on among themselves: each fetches them in an
-// order of its own, says which it has staged, and serves those like any other.
+// A checkpoint with its refs is over a hundred megabytes, and if many relays return together, the few that stayed can't
+// send that much to each. So the returning relays pass pieces on among themselves. Each fetches the pieces in a random
+// order, tells its peers which it has staged, and serves those pieces as any other relay would.
 
-// maxStagedBitmap bounds what every answer carries. It covers checkpoints of up to 8 GiB; later pieces are not passed on.
+// maxStagedBitmap bounds, in bytes, the bitmap of staged pieces that every answer carries. It covers checkpoints of up
+// to 8 GiB; later pieces are not passed on.
 const maxStagedBitmap = 1024
 
 // staging is the pieces that a relay holds of a checkpoint that it is still fetching.

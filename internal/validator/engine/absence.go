@@ -6,8 +6,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// logLink tells the operator when a peer that this validator needs goes, and when it returns. That
-// is one line each, however often it is dialled meanwhile. Leaves come and go, and nobody needs any one of them.
+// logLink tells the operator when a peer that this validator needs goes, and when it returns. It logs one line for the
+// going and one for the return, however often the peer is dialled meanwhile. Leaves come and go, and nobody needs any
+// one of them.
 func (e *Engine) logLink(other stake.Index, up bool) {
 	missed := e.missed[other]
 	switch {
@@ -20,7 +21,8 @@ func (e *Engine) logLink(other stake.Index, up bool) {
 	}
 }
 
-// needs reports whether a peer is another relay, on a relay, or an uplink, on a leaf.
+// needs reports whether this validator depends on a peer. A relay needs every other relay, and a leaf needs its
+// uplinks.
 func (e *Engine) needs(other stake.Index) bool {
 	if e.core.Relay {
 		return e.roster.IsRelay(other)

@@ -39,7 +39,7 @@ func (e *Engine) openConsensus(now time.Time) error {
 // changeCost is what checking a small change takes of a processor, for the simulator.
 const changeCost = 10 * time.Millisecond
 
-// inBackground checks a change or some handovers for consensus.
+// inBackground runs slow work for consensus as a job: the checking of a change, or of some handovers.
 func (e *Engine) inBackground(work func()) {
 	e.start(job.Job{Lane: job.Table, Cost: changeCost, Work: func() error {
 		work()
@@ -47,7 +47,7 @@ func (e *Engine) inBackground(work func()) {
 	}, Done: func(time.Time) { e.stale = true }})
 }
 
-// newestFinal finds the proof that a validator keeps in its signing record.
+// newestFinal returns the newest final block among the records of the signing record, or final if none is newer.
 func newestFinal(final chain.FinalBlock, records []consensus.Record) chain.FinalBlock {
 	for _, saved := range records {
 		if saved.Final != nil && saved.Final.Height > final.Height {
@@ -70,7 +70,8 @@ func (e *Engine) receiveConsensus(now time.Time, from stake.Index, payload []byt
 	}
 }
 
-// carryOut does what a call of consensus has asked for. Whatever others can see waits for the disk.
+// carryOut does what a call of consensus has asked for. Messages and notices leave only once every record that was
+// asked for before them is on disk: see outbox.
 func (e *Engine) carryOut(now time.Time, effects overlay.Effects) {
 	e.noteStatus(now, e.router.Status())
 	e.send(now, effects.Send)
@@ -158,7 +159,7 @@ func (e *Engine) noteStatus(now time.Time, status overlay.Status) {
 	}
 }
 
-// Presence returns the validators that this one knows to have voted at a height. A relay
+// Presence returns the validators that this validator knows to have voted at a recent height, and that height. A relay
 // takes a roll call. A leaf has only the signers of its newest certificates to go by.
 func (e *Engine) Presence() (present stake.Set, height uint64) {
 	proof := e.final.Finality

@@ -1,14 +1,14 @@
 // Package engine is a validator as one deterministic state machine.
 //
-// Messages and the time go in; messages, jobs and a deadline come out. It has no goroutines, clock or
-// randomness of its own, so package node can run it on a real machine, and the simulator on an
-// imagined one, and both run the same validator. All that is slow happens in jobs: see package job.
+// Messages and the time go in; messages, jobs and a deadline come out. It has no goroutines, clock or randomness of its
+// own, so package node can run it on a real machine, and the simulator can run the very same code on a simulated
+// machine. All that is slow happens in jobs: see package job.
 //
-// Its driver (driver.go) carries out what consensus asks for, and its outbox (outbox.go) holds a vote back until
-// it is on disk. It keeps no ledger. A relay talks to a ledger node (ledger_node.go), which is package ledgernode.
+// Its driver (driver.go) carries out what consensus asks for, and its outbox (outbox.go) holds a vote back until it is
+// on disk. It keeps no ledger. A relay talks to a ledger node (ledger_node.go), which is package ledgernode.
 //
-// When the stake table changes, a validator follows who is who (membership.go). One that has lost track
-// of the others asks for an introduction (introductions.go).
+// When the stake table changes, a validator follows who is who (membership.go). A validator that has lost track of the
+// others asks for an introduction (introductions.go).
 package engine
 
 import (
@@ -52,13 +52,14 @@ type Config struct {
 	// ReadKeys returns the validator's keys, oldest first, and at least one. It is called
 	// again, off the loop, when the chain names a key that the validator lacks.
 	ReadKeys func() ([]roster.Key, error)
-	// Self counts only if none of the keys is in the table. It is roster.Nobody, or from a MovedError.
+	// Self is the validator's index, and is used only if none of its keys is in the table. Give roster.Nobody, or the
+	// index from a MovedError.
 	Self     stake.Index
 	Versions replica.Versions
 	// Seed must be secret, and new at every start.
 	Seed [32]byte
-	// Founders are the addresses of the validators in the genesis. If they are nil, it asks for them
-	// at the addresses in Join.
+	// Founders are the addresses of the validators in the genesis. If they are nil, the validator asks for them at the
+	// addresses in Join.
 	Founders []epoch.Addresses
 	Join     []string
 	// Cores is as in overlay.Config.
@@ -81,9 +82,9 @@ type Config struct {
 // except for those that say that they are safe for concurrent use.
 type Engine struct {
 	config Config
-	// hasBeenFull keeps the warning of that to one line.
+	// hasBeenFull says that this relay has warned of having too many leaves, so that it warns only once.
 	hasBeenFull bool
-	// network is the genesis's, and checks the proofs of every epoch.
+	// network is that of the genesis. It can check the proofs of every known epoch.
 	network *chain.Network
 	membership
 	introductions introductions
@@ -97,17 +98,17 @@ type Engine struct {
 
 	// core is the status of consensus as of its last call.
 	core overlay.Status
-	// stale is set when consensus may have something new to act on.
+	// stale is set when consensus may have something new to act on, and so needs a Tick.
 	stale bool
 	// final is the newest block that is on disk as final, and has been announced.
 	final chain.FinalBlock
 	// toldFinal is the highest height that an earlier ledger node was told is final, and so may have reported to desks.
 	toldFinal uint64
-	// caughtUp is set once it has caught up with the peers in reach.
+	// caughtUp is set once the validator has caught up with the peers that it can reach.
 	caughtUp bool
-	// stopped says why it can't go on.
+	// stopped says why the validator can't go on, or is nil.
 	stopped error
-	// missed are the peers whose going has been logged.
+	// missed are the peers that have been logged as unreachable, and have not come back.
 	missed map[stake.Index]bool
 	status atomic.Pointer[Status]
 }
@@ -198,7 +199,8 @@ func (e *Engine) Deadline() time.Time {
 	return timer.FirstDeadline(e.router.Deadline(), e.introductions.askAt)
 }
 
-// settle ends every call. It lets each part act on what the others have done, until none has news.
+// settle runs at the end of every call of the engine. It lets each part act on what the others have done, until none
+// has anything new.
 func (e *Engine) settle(now time.Time) {
 	for again := true; again && !e.halted(); again = e.stale {
 		stale := e.stale
@@ -226,7 +228,8 @@ func (e *Engine) start(slow job.Job) {
 
 func (e *Engine) halted() bool { return e.stopped != nil }
 
-// stop halts a validator that can't go on. It leaves no trace on the disk.
+// stop halts a validator that can't go on. Unlike a ledger node's alarm, this leaves no file, so the next start tries
+// again.
 func (e *Engine) stop(cause error) {
 	if !e.halted() {
 		e.stopped = cause
@@ -234,7 +237,7 @@ func (e *Engine) stop(cause error) {
 	}
 }
 
-// seedFor gives each part a seed that says nothing of the others'.
+// seedFor derives a seed for one part of the engine. That seed reveals nothing about the other parts' seeds.
 func (e *Engine) seedFor(part string) [32]byte {
 	return sha256.Sum256(append([]byte(part), e.config.Seed[:]...))
 }

@@ -18,9 +18,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
 )
 
-// evidence keeps, for ever, a proof against each validator that this one has caught breaking a
-// signing rule: the first, and another if the key of that one no longer stands. A proof can't be
-// fetched again, so each has a file of its own, and damage to one leaves the others alone.
+// evidence keeps, for ever, a proof against each validator that this one has caught breaking a signing rule. It keeps
+// the first proof against a validator, and takes another only if the first may no longer convict: see stands. A proof
+// can't be fetched again, so each has a file of its own, and damage to one file leaves the others alone.
 type evidence struct {
 	files     disk.FS
 	directory string
@@ -72,7 +72,8 @@ func readProof(files disk.FS, path string) (chain.Evidence, error) {
 	return proof, nil
 }
 
-// save numbers the files, since callers page through the proofs in the order of their finding.
+// save writes a proof to a new file. The files are numbered so that a restart keeps the proofs in the order in which
+// they were found, which callers who page through them rely on.
 func (e *evidence) save(proof chain.Evidence) error {
 	earlier, err := e.files.List(e.directory)
 	if err != nil {
@@ -95,8 +96,9 @@ func (e *Engine) keepEvidence(now time.Time, proof chain.Evidence) {
 	e.start(job.Job{Lane: job.Upkeep, Cost: syncCost, Work: func() error { return e.evidence.save(proof) }})
 }
 
-// stands reports whether a proof will go on convicting. It won't if it needs a key that has been
-// replaced, or perhaps if its change was withdrawn. Such a one must not shield its signer from the next.
+// stands reports whether a proof will go on convicting. It won't if a vote in it was signed with a key that has been
+// replaced, and may not if a vote's electorate is of a change that was withdrawn. Such a proof must not keep us from
+// storing the next proof against the same signer.
 func (e *Engine) stands(proof chain.Evidence) bool {
 	history, signer := e.config.History, proof.First.Signer
 	table := history.Latest().Validators

@@ -10,39 +10,45 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
 )
 
-// Consensus learns of changes from its peers. But a newcomer has no peers yet, and those of a validator that
-// was away may all have retired, or replaced their keys. It can't tell that from a stall or a broken network.
-// So for as long as it sees no progress it also asks around for an introduction, which needs no link.
+// Consensus learns of changes from its peers. But a newcomer has no peers yet, and the peers of a validator that was
+// away may all have retired, or replaced their keys. A validator can't tell that case from a stall or a broken network.
+// So for as long as it sees no progress, it also asks around for an introduction, which needs no link.
 
 // The timers.
 const (
-	// askPause is the wait between questions while no peer has answered, or it has only just started and has not seen the chain move.
+	// askPause is the wait between rounds of questions while no peer has answered, or while the validator has only just
+	// started and has not seen the chain move.
 	askPause = 1500 * time.Millisecond
-	// stalledAskPause is longer, because in a true stall every validator asks, and each question takes a handshake.
+	// stalledAskPause is the wait between rounds during a stall. It is longer, because in a true stall every validator
+	// asks, and each question takes a handshake.
 	stalledAskPause = 6 * time.Second
-	// longAbsence is time enough for hundreds of validators to replace their keys, or to move. One whose newest
-	// block is older than that asks at once, and then after each hurriedAskPause, which is as often as a peer answers.
+	// longAbsence is time enough for hundreds of validators to replace their keys, or to move. A validator whose newest
+	// block is older than that asks at once, and then after each hurriedAskPause, which is as often as a peer will
+	// answer it.
 	longAbsence, hurriedAskPause = 5 * time.Minute, 500 * time.Millisecond
-	// freshAge is less than a change of the table takes. So a validator whose newest block is younger than that has missed none.
+	// freshAge is less than a change of the table takes. So a validator whose newest block is younger than that has
+	// missed no change.
 	freshAge = 10 * time.Second
 )
 
-// firstAsks fill the 10 s in which a validator is to be back after its start.
+// firstAsks is how many rounds of questions a validator asks after its start, if it has not seen the chain move. They
+// fill the 10 s in which it is meant to be back.
 const firstAsks = 6
 
-// hurriedAsks come before those, after a long absence. A long stall looks the same, so they must be few.
+// hurriedAsks is how many quick rounds come before those, after a long absence. A restart in a long stall looks the
+// same as a long absence, so they must be few.
 const hurriedAsks = 4
 
-// maxUnchecked is the answers to one round of questions.
+// maxUnchecked bounds the answers that wait to be checked. It is as many as one round of questions can bring.
 const maxUnchecked = 4
 
 type introductions struct {
 	random *rand.Rand
-	// askAt is zero while there is no need to ask.
+	// askAt is when the next round of questions is due. It is zero while there is no need to ask.
 	askAt time.Time
-	// asked counts the rounds of questions, and hurried those of them that were.
+	// asked counts the rounds of questions so far, and hurried the quick rounds among them: see hurriedAsks.
 	asked, hurried int
-	// unchecked counts the answers that are with a job.
+	// unchecked counts the answers that a job has yet to check.
 	unchecked int
 }
 
@@ -51,7 +57,8 @@ func (e *Engine) askIfLost(now time.Time) {
 	in, pause, age := &e.introductions, askPause, now.Sub(time.UnixMilli(int64(e.final.Time)))
 	switch {
 	case e.idle || !e.core.Connected || e.config.Founders == nil:
-	case e.core.NonceAt == 0 && in.asked-in.hurried < firstAsks && age > freshAge: // The peers that have answered may have slept as long as it has.
+	// The peers that have answered may have been away just as long.
+	case e.core.NonceAt == 0 && in.asked-in.hurried < firstAsks && age > freshAge:
 	case e.core.Stalled:
 		pause = stalledAskPause
 	default:
@@ -59,7 +66,8 @@ func (e *Engine) askIfLost(now time.Time) {
 		return
 	}
 	hurries := in.asked < hurriedAsks && age > longAbsence
-	if in.askAt.IsZero() && !e.idle && !hurries { // One that is idle has nothing else to wait for.
+	// The first round usually waits, in case peers bring news. An idle validator has no peers to wait for.
+	if in.askAt.IsZero() && !e.idle && !hurries {
 		in.askAt = now.Add(askPause)
 	}
 	if now.Before(in.askAt) {
@@ -72,16 +80,19 @@ func (e *Engine) askIfLost(now time.Time) {
 	e.askAround()
 }
 
-// askAround asks one of the relays that it knows of, which are the likeliest to be running,
-// and one of all the validators, which are the likeliest to include one that is still there.
+// askAround asks one round of questions. It asks the last unknown caller and one address of Config.Join, if there are
+// any. It also asks one relay, since relays are the likeliest to be running, and one validator drawn from the whole
+// table, in case every relay that it knows of has gone.
 func (e *Engine) askAround() {
 	in := &e.introductions
-	// That may be a stranger, who can waste the checking of one false handover: about a second at worst.
+	// The last unknown caller may be an attacker, who can make us check one false handover: about a second's work at
+	// worst.
 	e.ask(e.config.Transport.Caller())
 	if join := e.config.Join; len(join) > 0 {
 		e.ask(join[in.asked%len(join)])
 	}
-	// The relays take turns, so that none is missed if most have moved. Each validator starts at another.
+	// The relays are asked in turn, so that none is missed if most have moved. Each validator starts at a different
+	// relay.
 	relay := e.roster.Relays[(int(e.self)+in.asked)%len(e.roster.Relays)]
 	for _, other := range []stake.Index{relay, stake.Index(in.random.IntN(e.roster.Len()))} {
 		if addresses := e.roster.Addresses(other); other != e.self {
@@ -96,7 +107,8 @@ func (e *Engine) ask(address string) {
 		question.Pending = e.roster.Proposed.ID
 	}
 	key := e.roster.Shown(e.self, e.keys)
-	if int(e.self) >= e.roster.Len() { // It doesn't know which of its keys the chain has named.
+	// A newcomer doesn't know which of its keys the chain has named, so it tries one at random.
+	if int(e.self) >= e.roster.Len() {
 		key = e.keys[e.introductions.random.IntN(len(e.keys))].Network
 	}
 	if address != "" {
@@ -104,12 +116,14 @@ func (e *Engine) ask(address string) {
 	}
 }
 
-// takesAddressesFrom trusts only those that the operator named. Addresses prove nothing, and false ones would cut it off.
+// takesAddressesFrom reports whether to accept the founders' addresses from whoever answers at an address. It trusts
+// only the addresses in Config.Join, which the operator named. A list of addresses has no proof, and a false list would
+// cut this validator off.
 func (e *Engine) takesAddressesFrom(address string) bool {
 	return e.config.Founders == nil && slices.Contains(e.config.Join, address)
 }
 
-// Introduced takes the answer to a question of Transport.Ask. Anyone may have sent it, and a false one can take
+// Introduced takes the answer to a question of Transport.Ask. Anyone may have sent it, and a false answer can take
 // seconds to refute. A validator that asks in a stall has votes to repeat, so it checks answers off the loop.
 func (e *Engine) Introduced(address string, answer []byte) {
 	in := &e.introductions
@@ -125,7 +139,8 @@ func (e *Engine) Introduced(address string, answer []byte) {
 		if err != nil {
 			return nil
 		}
-		// In a stall everyone asks, and gets the proof of a block that it knows to be final.
+		// In a stall every validator asks, and gets the proof of a block that it already knows to be final. Dropping
+		// such a proof saves checking it.
 		if newest := introduction.Newest; newest != nil && (newest.Header().Height < known || newest.Header().Height == known && introduction.Change == nil) {
 			introduction.Newest = nil
 		}

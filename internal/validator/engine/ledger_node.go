@@ -10,9 +10,10 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/link"
 )
 
-// A relay has a ledger node, which is another process. Whoever runs the engine starts one while Status.Relay is set,
-// attaches the link to it, and starts another if it ends or hangs. A ledger node keeps the part that it was started for. So
-// when the validator becomes a relay or a leaf the engine closes the link, which ends any ledger node that it has.
+// A relay has a ledger node, which is another process. Whoever runs the engine starts a ledger node while Status.Relay
+// is set, attaches the link to it, and starts another if it ends or hangs. A ledger node can't change the role that it
+// was started for. So when the validator becomes a relay or a leaf the engine closes the link, which ends any ledger
+// node that it has.
 
 // A LedgerLink carries notices to the ledger node. Its methods may not block, or call the engine.
 type LedgerLink interface {
@@ -20,12 +21,12 @@ type LedgerLink interface {
 	Close()
 }
 
-// ledgerNode is a link, and what has been said on it.
+// ledgerNode is the link to a ledger node, and what has been said on that link.
 type ledgerNode struct {
 	LedgerLink
-	// following is set once it has opened its ledger. Until then it is told only who is who.
+	// following is set once the ledger node has opened its ledger. Until then it is told only who is who.
 	following bool
-	// greeted is set once the link's first notice has left, and owesPong from a Ping until its answer.
+	// greeted is set once the link's first notice has been sent. owesPong is set from a Ping until its answer.
 	greeted, owesPong bool
 
 	epoch       uint32
@@ -42,7 +43,8 @@ func (e *Engine) Attach(now time.Time, to LedgerLink) {
 	e.settle(now)
 }
 
-// Ping asks the ledger node for a sign of life, unless it has yet to answer the last time. It reports whether that is so.
+// Ping asks the ledger node for a sign of life. If the last Ping is still unanswered, it sends nothing, and returns
+// true.
 func (e *Engine) Ping() (unanswered bool) {
 	l := e.ledger
 	if l == nil || !l.greeted {
@@ -69,7 +71,7 @@ func (e *Engine) closeLedgerLink() {
 	}
 }
 
-// Hear takes the reports that have come on the link, and owns their slice.
+// Hear takes the reports that have come from the ledger node. It may modify their slice.
 func (e *Engine) Hear(now time.Time, reports ...link.Report) {
 	if e.ledger == nil || e.halted() {
 		return
@@ -133,7 +135,9 @@ func (e *Engine) tellTable(now time.Time) {
 	e.sendAfterSaves(now, table)
 }
 
-// tellStanding doesn't wait for the disk. So it is ahead of any certificate from which the ledger node could find a higher height final.
+// tellStanding sends the ledger node the validator's status, if that has changed. Unlike other notices it doesn't wait
+// for the disk. So the ledger node always hears of a final height from the validator before it gets a certificate from
+// which it could find that height final by itself.
 func (e *Engine) tellStanding(status Status) {
 	if !e.isFollowed() {
 		return
@@ -148,7 +152,7 @@ func (e *Engine) tellStanding(status Status) {
 	}
 	e.ledger.standing = standing
 	e.ledger.Send(standing)
-	if status.Condition == condition.Stalled { // The roll call usually goes with a final block, and now there are none.
+	if status.Condition == condition.Stalled { // The roll call is usually sent with each final block, and a stall has none.
 		e.tellRollCall(e.router.Presence())
 	}
 }

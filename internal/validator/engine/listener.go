@@ -9,7 +9,7 @@ import (
 
 // A Listener hears what a validator has to tell its operator. It is called on the loop, so it must be quick.
 type Listener interface {
-	// Attested says that this very block has an attestation.
+	// Attested says that this block itself has been attested, and not just a descendant.
 	Attested(chain.Header)
 	// Finalized says that a block is final, and that its proof is on disk. Heights rise, and may skip.
 	// On a relay, present is who answered the last roll call.

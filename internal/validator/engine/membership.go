@@ -17,27 +17,31 @@ type membership struct {
 	self      stake.Index
 	roster    *roster.Roster
 	handovers *roster.Handovers
-	// told is the newest final block that it has heard of from elsewhere than consensus.
+	// told is the newest final block that the validator has heard of from outside consensus, such as from an
+	// introduction.
 	told told
-	// idle is set while nobody would talk to it: before it has been added, and after it has retired.
+	// idle is set while no peer would talk to this validator: before it has been added to the table, and after it has
+	// retired.
 	idle bool
 
 	keys    []roster.Key
 	signers chain.Signers
 	draws   entitlement.Draws
-	// lacksKey is set while the table has a key for it that it doesn't hold.
+	// lacksKey is set while the table has a key for this validator that it doesn't hold. readingKeys is set while a job
+	// looks for that key.
 	lacksKey, readingKeys bool
 }
 
 type told struct {
 	height     uint64
 	electorate chain.Electorate
-	// change is the number of the one that was pending then, or 0.
+	// change is the number of the change that was proposed or running after that block, or 0.
 	change uint32
 }
 
-// A MovedError ends an engine whose validator turns out to have another index than it was opened with. That
-// happens only to one that is not in the table as far as it knew. Open another engine, with this as Config.Self.
+// A MovedError ends an engine whose validator turns out to have another index than it was opened with. That happens
+// only to a validator that didn't know that it was in the table. Open another engine, with this error's Self as
+// Config.Self.
 type MovedError struct{ Self stake.Index }
 
 func (m *MovedError) Error() string { return fmt.Sprintf("these are the keys of validator %d", m.Self) }
@@ -66,7 +70,8 @@ func (e *Engine) openMembership() (err error) {
 	return nil
 }
 
-// takeKeys never forgets one, so that an operator may destroy an old key's file a little too soon.
+// takeKeys adds keys to those that the validator holds, and reports whether any was new. It never forgets a key, so no
+// harm is done if an operator destroys an old key's file a little too soon.
 func (e *Engine) takeKeys(keys []roster.Key) (news bool) {
 	for _, key := range keys {
 		if !slices.ContainsFunc(e.keys, func(held roster.Key) bool { return held.Network.Equal(key.Network) && held.Vote == key.Vote }) {
@@ -76,13 +81,16 @@ func (e *Engine) takeKeys(keys []roster.Key) (news bool) {
 	return news
 }
 
-// drawWith asks the history for the latest table, since consensus may have a handover before the roster does.
+// drawWith returns the secret draw between this validator and a peer, which decides whether the leaf of the two is
+// entitled to the relay. It takes the latest table from the history, since consensus may have a handover before the
+// roster does.
 func (e *Engine) drawWith(peer stake.Index) entitlement.Draw {
 	epochs := roster.Epochs{Latest: e.config.History.Latest(), Proposed: e.roster.Proposed}
 	return e.draws.Between(epochs.Shown(e.self, e.keys), epochs.Key(peer))
 }
 
-// hearOf takes a block that is final, and whose pending change the history knows if there is one.
+// hearOf notes a final block that an introduction has proved. If a change was pending after that block, the history
+// must know the change already.
 func (e *Engine) hearOf(proof *chain.Finality) {
 	if proof == nil || proof.Header().Height < e.told.height {
 		return
@@ -93,7 +101,8 @@ func (e *Engine) hearOf(proof *chain.Finality) {
 	}
 }
 
-// nextRoster goes by whichever is newer, consensus or what the validator has been told.
+// nextRoster returns the roster as it should be now. It goes by whichever is newer: what consensus knows, or what
+// introductions have told the validator.
 func (e *Engine) nextRoster() *roster.Roster {
 	proposed := e.told.change
 	if e.core.Final > e.told.height {
@@ -108,9 +117,12 @@ func (e *Engine) nextRoster() *roster.Roster {
 	return e.roster.Next(max(e.final.Electorate, e.told.electorate), proposed)
 }
 
-// isNoLongerNeeded reports whether this validator has no stake in a table that has ratified a block by itself, on a sealed parent.
-// It can't wait for that block to be final, as the others do, since they hang up on it then and may never send it the seal.
-// It would take the chain for stalled, and go on taking desks' instructions that it can't pass on.
+// isNoLongerNeeded reports whether this validator may retire now. It may if it has no stake in the latest table, and
+// that table alone has ratified a block whose parent is sealed.
+//
+// The other validators wait for that block to be final before they drop the old table. This validator can't, since they
+// hang up on it at that moment, and may never send it the seal. It would then take the chain for stalled, and go on
+// accepting desks' instructions that it can't pass on.
 func (e *Engine) isNoLongerNeeded() bool {
 	latest, core := e.roster.Latest, &e.core
 	return core.Electorate == chain.Alone(latest.Number) && !chain.IsClosing(core.Ratified) && core.Sealed+1 >= core.Ratified &&
@@ -143,7 +155,7 @@ func (e *Engine) handedOver(now time.Time, next *roster.Roster) {
 		e.stop(err)
 	}
 	e.stale = true
-	e.save(now, nil) // Consensus asks for that too, but not while it is idle.
+	e.save(now, nil) // This saves the handover. Consensus asks for that too, but not while the validator is idle.
 	if err := e.config.Versions.Check(next.Latest.Version); err != nil {
 		e.afterSaves(now, func(time.Time) { e.stop(err) })
 	}
@@ -189,8 +201,9 @@ func (e *Engine) keepLinks() {
 	}
 }
 
-// lookForKeys reads the keyring again if a key is lacking. Its operator adds a key before telling the
-// chain of it, so the first look usually finds it. If not, each final block brings another.
+// lookForKeys reads the keyring again if the table names a key that the validator lacks. An operator adds a key's file
+// before telling the chain of the key, so the first look usually finds it. If not, the validator looks again after each
+// final block.
 func (e *Engine) lookForKeys() {
 	if !e.lacksKey || e.readingKeys {
 		return
@@ -200,7 +213,7 @@ func (e *Engine) lookForKeys() {
 	var err error
 	e.start(job.Job{Lane: job.Serve, Cost: syncCost, Work: func() error {
 		keys, err = e.config.ReadKeys()
-		return nil // It can go on with those that it has.
+		return nil // The validator can go on with the keys that it has.
 	}, Done: func(now time.Time) {
 		e.readingKeys = false
 		if err != nil {

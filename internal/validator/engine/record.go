@@ -11,16 +11,18 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/signing"
 )
 
-// SigningDirectory is inside the data directory. A backup must leave it out.
+// SigningDirectory holds the signing record, inside the data directory. A backup must leave it out, since an old copy
+// would lack the validator's later votes.
 const SigningDirectory = "signing"
 
 // signingRecord keeps the core's records on disk. Once the engine is open, only jobs of the Record lane use it.
 type signingRecord struct {
 	log *signing.Log
-	// tip is the height of the newest certificate saved. It must outlive the votes
-	// below it, since it is what stops the core from signing there again.
+	// tip is the height of the newest certificate that has been saved. Votes may be forgotten only below that height:
+	// the certificate is what then stops the core from signing at their heights again.
 	tip uint64
-	// final is the height of the newest final block saved. After a restart, votes up to there are not expected in the record.
+	// final is the height of the newest final block that has been saved. Votes may be forgotten only below that height
+	// too, since after a restart the core expects the record to have every vote above it.
 	final uint64
 }
 
@@ -42,7 +44,7 @@ func (s *signingRecord) save(records []consensus.Record, dispensable uint64) err
 	s.log.Forget(min(s.tip, s.final, dispensable))
 	for _, record := range records {
 		if record.Handover != nil {
-			continue // Those are kept apart, for ever.
+			continue // Handovers are kept apart from this record, for ever.
 		}
 		s.log.Append(signing.Record{Height: record.Height(), Pinned: record.Floor != nil, Data: record.Append(nil)})
 		if record.Tip != nil {

@@ -12,16 +12,18 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
-// A quorum has ratified every block that a ledger node executes. If one of them is false, then either enough stake
-// to forge is faulty, or this node is. No program can tell which, and in neither case may it go on. So it halts, and leaves a
-// file that halts it again at every start, until someone has looked into the matter and removed that file.
+// A ledger node checks every ratified block as it executes it. If it finds a ratified block false, then either enough
+// stake to forge is faulty, or this node is. No program can tell which, and in neither case may the node go on. So it
+// halts, and leaves a file that halts it again at every start, until someone has looked into the matter and removed
+// that file.
 //
-// It halts alone. Its validator goes on voting, as one without a ledger node does, and signs no more Check or Execute.
+// Only the ledger node halts. Its validator goes on voting, as any validator without a ledger node does, but signs no
+// more Check or Execute votes.
 
 // alarmCost is what saving an alarm takes of a processor, for the simulator.
 const alarmCost = 100 * time.Microsecond
 
-// AlarmFile is in the data directory.
+// AlarmFile is the name of the file, in the data directory, that holds the reason of an alarm.
 const AlarmFile = "alarm"
 
 // readAlarm returns the reason of an alarm that was raised before, or nothing.
@@ -46,7 +48,8 @@ func writeAlarm(files disk.FS, data, reason string) error {
 
 func (n *Node) halted() bool { return n.alarm != "" || n.stopped != nil }
 
-// raiseAlarm halts the node at once: not even a verdict that waits for the disk will leave.
+// raiseAlarm halts the node at once, and starts a job to save the reason. Nothing more reaches the validator, not even
+// a verdict that was only waiting for the disk.
 func (n *Node) raiseAlarm(cause error) {
 	if n.halted() {
 		return
@@ -63,9 +66,9 @@ func (n *Node) foundFalse(ratified *chain.Block, fault error) {
 	n.raiseAlarm(fmt.Errorf("ratified block %d.%d (%v): %w", ratified.Height, ratified.Iteration, ratified.Hash(), fault))
 }
 
-// checkBranch compares each ratified block with what executing its parent gave here.
-// The mempool does the same for desks' signatures, the replica for blocks that were fetched,
-// and the follower for a closing block of which only the certificate has been shown.
+// checkBranch raises the alarm if a ratified block's header disagrees with what executing its parent gave here. False
+// blocks are caught in three other places too. The mempool checks desks' signatures, the replica checks blocks that
+// were fetched, and checkClosingBlock checks a closing block of which we have only the certificate.
 func (n *Node) checkBranch() {
 	for ; n.checked < n.ratified; n.checked++ {
 		block := n.branch[n.checked]

@@ -6,7 +6,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// batchers is the mempool's view of the roster, which is replaced whenever the table changes.
+// batchers gives the mempool what it needs of the roster. It reads the node's roster at each call, since the roster is
+// replaced whenever the table changes.
 type batchers struct{ node *Node }
 
 func (b batchers) Region(relay stake.Index) string { return b.node.roster.Region(relay) }

@@ -21,10 +21,10 @@ func (n *Node) Replica() *replica.Replica { return n.replica }
 // Store returns the store of that ledger.
 func (n *Node) Store() *store.Store { return n.store }
 
-// Evidence returns the proofs that the validator keeps. It is safe for concurrent use.
+// Evidence returns the proofs of broken signing rules that the validator keeps. It is safe for concurrent use.
 func (n *Node) Evidence() []chain.Evidence { return *n.evidence.Load() }
 
-// RollCall returns the validator's last.
+// RollCall returns the last roll call that the validator reported.
 func (n *Node) RollCall() link.RollCall { return n.rollCall }
 
 // Submit is mempool.Pool.Submit.
@@ -43,6 +43,6 @@ func (n *Node) Flooding(encoded [][]byte) bool { return n.pool.Flooding(encoded)
 func (n *Node) PoolStats() mempool.Stats { return n.pool.Stats() }
 
 func (n *Node) isAnswered(in *instruction.Instruction) bool {
-	_, found, _ := n.replica.FindTerms(in) // A failing disk stops the node soon.
+	_, found, _ := n.replica.FindTerms(in) // The error can be ignored: a failing disk soon stops the node.
 	return found
 }

@@ -14,51 +14,58 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
-// maxLag is how many heights a ledger may be behind the tip and still serve desks. Beyond that they are better off elsewhere.
+// maxLag is how many heights a ledger may be behind the tip and still serve desks. Beyond that, desks are better off at
+// another relay.
 const maxLag = 6
 
 // syncBatchesCost is what making a block's batches durable takes of a processor, for the simulator.
 const syncBatchesCost = 200 * time.Microsecond
 
-// A Host answers for the blocks' contents. Its methods don't block.
+// A Host is what the follower asks about blocks' contents and results. The real one is the mempool with the executor.
+// Its methods don't block.
 type Host interface {
 	// Results returns what executing a block did, if it has been executed.
 	Results(block chain.Hash) (chain.Results, bool)
 	Holds(block *chain.Block) chain.Availability
-	// Select picks batches for a child of the branch, which isn't final yet.
+	// Select picks the batches for a new block. branch is that block's ancestors which are not final yet.
 	Select(branch []*chain.Block) []chain.Hash
 	// Full reports whether a block that the host holds has no room for another batch.
 	Full(block *chain.Block) bool
-	// Censors reports whether a child of the branch leaves out what it owes
-	// a place, and what its proposer must have had before the given time.
+	// Censors reports whether a candidate, which is a child of the branch, leaves out a batch that it owes a place.
+	// Only batches that its proposer must have had before heldBefore count.
 	Censors(candidate *chain.Block, branch []*chain.Block, heldBefore time.Time) bool
 }
 
-// The follower is the ledger's end of the link to its validator. It works out from the validator's notices which
-// blocks to execute and which are final, and answers its questions. Votes never wait for it, so it may fall behind.
+// The follower is the ledger's end of the link to its validator. It works out from the validator's notices which blocks
+// to execute and which are final, and answers the validator's questions. The validator's votes never wait for the
+// follower, so the follower may fall behind.
 type follower struct {
 	host   Host
 	forest *forest.Forest
-	// path leads to the tip. It is worked out again if moved is set.
+	// path is the blocks from the final block to the tip. It is worked out again if moved is set.
 	path  forest.Path
 	moved bool
-	// source last brought a certificate, so it should have the batches behind it.
+	// source is the peer from which the validator last got a certificate. That peer should have the certified blocks'
+	// batches, so they are fetched from it.
 	source stake.Index
-	// favourite is likely to be ratified, so it is executed ahead of its certificate if it is a child of the tip.
+	// favourite is the candidate that is likeliest to be ratified. If it is a child of the tip, it is executed without
+	// waiting for its certificate.
 	favourite *chain.Block
-	// parentOfClosing and closing are the certificates of a block of transfers and of its closing block. They are
-	// kept until checkClosingBlock has compared the second with this ledger's own results.
+	// parentOfClosing and closing are the certificates of a block of transfers and of its closing block. They are kept
+	// until checkClosingBlock has compared the closing block's hash with what this ledger's own results give.
 	parentOfClosing, closing *chain.Certificate
 
-	// checks and selectFor are the questions that have yet to be answered.
+	// These are the validator's questions that have yet to be answered. checks are the candidates to judge, and
+	// selectFor is the parent of a block for which to select batches.
 	checks    []link.Check
 	selectFor chain.Hash
 	want      link.Want
-	// news is set when an answer may have become possible.
+	// news is set when something has happened that may let follow make progress.
 	news bool
 }
 
-// startFollowing tells the validator that the ledger is open, which has it say again whatever still matters.
+// startFollowing tells the validator that the ledger is open. In answer, the validator sends again every notice that
+// still matters.
 func (n *Node) startFollowing() {
 	n.follower = follower{host: host{n.pool, n}, forest: forest.New(n.final), moved: true, news: true}
 	if wrap := n.config.WrapHost; wrap != nil {
@@ -87,7 +94,8 @@ func (n *Node) notify(now time.Time, notice link.Notice) {
 	n.news = true
 	switch notice := notice.(type) {
 	case link.Validated:
-		if notice.Block.Height <= n.forest.Final().Height || !notice.Block.HasItsContents() { // An outline would be executed as an empty block.
+		// An outline has no list of batches, and would be executed as if it were empty.
+		if notice.Block.Height <= n.forest.Final().Height || !notice.Block.HasItsContents() {
 			return
 		}
 		n.forest.Add(notice.Block)
@@ -141,7 +149,8 @@ func (n *Node) follow(now time.Time) {
 	}
 }
 
-// followTip gives the executor the branch once all its blocks are here, and until then asks for the highest that isn't.
+// followTip gives the executor the branch to the tip, once all of its blocks are here. Until then it asks the validator
+// for the highest block that is missing.
 func (n *Node) followTip(now time.Time) {
 	if !n.moved {
 		return
@@ -193,7 +202,8 @@ func (n *Node) skipTo(final chain.FinalBlock) {
 	}
 }
 
-// judge reports whether it has been able to judge a candidate.
+// judge checks a candidate, and sends the validator a verdict, at once or when the batches are on disk. It returns
+// false if it can't judge yet, as when the candidate's batches or its parent's results are missing.
 func (n *Node) judge(check link.Check) (judged bool) {
 	candidate := check.Candidate
 	results, executed := n.host.Results(candidate.Parent)
@@ -212,14 +222,15 @@ func (n *Node) judge(check link.Check) (judged bool) {
 		return true
 	}
 	n.secure(candidate)
-	// A later candidate is no likelier to win than the one in hand, which would have to be undone for it.
+	// The first fit candidate stays the favourite. A later one is no likelier to win, and executing it would mean
+	// undoing the first.
 	if n.favourite == nil || n.favourite.Parent != candidate.Parent {
 		n.favourite, n.moved = candidate, true
 	}
 	return true
 }
 
-// secure finds a candidate fit once its batches are on disk.
+// secure tells the validator that a candidate is fit, once the candidate's batches are on disk.
 func (n *Node) secure(candidate *chain.Block) {
 	fit := link.Verdict{Candidate: candidate.Hash(), Fit: true}
 	if len(candidate.Batches) == 0 {
@@ -228,15 +239,16 @@ func (n *Node) secure(candidate *chain.Block) {
 	}
 	var batches []*mempool.Batch
 	for _, digest := range candidate.Batches {
-		if batch := n.pool.Get(digest); batch != nil { // Only a host that a test has corrupted holds what isn't here.
+		if batch := n.pool.Get(digest); batch != nil { // The batch is always here, unless a test has made the host lie.
 			batches = append(batches, batch)
 		}
 	}
 	jobs{n}.Start(job.Job{Lane: job.Contents, Cost: syncBatchesCost, Work: func() error { return syncBatches(n.store, batches) }, Done: func(time.Time) { n.report(fit) }})
 }
 
-// syncBatches nearly always finds them in the store, and then writes nothing. But the store and
-// the mempool each forget batches by their own rules, and a vote must not depend on their agreeing.
+// syncBatches makes batches durable. The store nearly always has them already, and then only syncs. But the store and
+// the mempool each forget batches by their own rules, so every batch is put again: a vote must not depend on those
+// rules agreeing.
 func syncBatches(into *store.Store, batches []*mempool.Batch) error {
 	for _, batch := range batches {
 		if err := into.PutBatch(batch.Digest, batch.Signed()); err != nil {
@@ -246,9 +258,10 @@ func syncBatches(into *store.Store, batches []*mempool.Batch) error {
 	return into.Sync()
 }
 
-// checkClosingBlock catches false results from their certificate alone, since whoever has
-// enough stake to forge them can also keep the block itself from honest nodes. At most one block is
-// ratified in an iteration, and its closing block follows from it, so a ledger node can tell what the hash must be.
+// checkClosingBlock raises the alarm if a ratified closing block has false results. It goes by the block's certificate
+// alone, since whoever has enough stake to forge results can also keep the block itself from honest nodes. At most one
+// block of transfers is ratified in an iteration, and its closing block is determined by it and its results. So a
+// ledger node can work out which hash the certificate must name.
 func (n *Node) checkClosingBlock() {
 	if n.parentOfClosing == nil {
 		return

@@ -18,12 +18,14 @@ type lagging struct {
 // knownFinal is the highest height that a seal shows to be final.
 func (n *Node) knownFinal() uint64 { return max(n.forest.SealedHeight(), 1) - 1 }
 
-// lags reports whether there are final blocks that neither the follower nor catching up has in hand.
+// lags reports whether some block is known to be final that the follower hasn't finalized, and that catching up hasn't
+// been asked to reach.
 func (n *Node) lags() bool {
 	return n.knownFinal() > max(n.forest.Final().Height, n.goal)
 }
 
-// patienceEnds is when to stop waiting for the follower to get those blocks by itself, or zero if there are none.
+// patienceEnds is when to stop waiting for the follower to get the missing final blocks by itself. It is zero if none
+// is missing.
 func (n *Node) patienceEnds() time.Time {
 	if !n.lags() {
 		return time.Time{}
@@ -31,8 +33,9 @@ func (n *Node) patienceEnds() time.Time {
 	return n.movedAt.Add(n.electorate().Parameters.BlockInterval.Duration())
 }
 
-// catchUpIfStuck fetches the chain in bulk if the ledger is over a pair of heights behind, or has for a while made no headway.
-// The follower would check the signatures of blocks that are final already, which keeps a slow ledger behind.
+// catchUpIfStuck starts to fetch final blocks in bulk if the ledger is over two heights behind the tip, or has made no
+// headway for a block interval. That is faster than the follower, which would check desks' signatures even in blocks
+// that are final already, and so keep a slow ledger behind.
 func (n *Node) catchUpIfStuck(now time.Time) {
 	if !n.lags() {
 		n.movedAt = now

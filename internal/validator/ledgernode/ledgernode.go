@@ -5,8 +5,8 @@
 // describes. Its peers are the other ledger nodes, with which it exchanges batches and catches up.
 //
 // Like package engine it has no goroutines, clock or randomness of its own, and does all that is slow in jobs. It lives
-// for one link to its validator, and has one part for all that time: a relay's, or that of an archive which is no longer a relay.
-// An observer is the same node with no validator and no peers.
+// as long as one link to its validator, and keeps one role for all that time: it is either a relay's ledger node, or
+// the archive of a validator that is no longer a relay. An observer is the same node with no validator and no peers.
 //
 //	follower      which blocks to execute and which are final; answers to the validator's questions
 //	executor      moving the ledger along, one job at a time
@@ -49,7 +49,7 @@ import (
 
 // A Listener hears what a ledger node has to tell its desks and its operator. It is called on the loop, so it must be quick.
 type Listener interface {
-	// Attested says that this very block has an attestation.
+	// Attested says that this block itself has been attested, and not just a descendant.
 	Attested(chain.Header)
 	// Finalized says that a block is final, and on disk. Heights rise, and may skip.
 	Finalized(Final)
@@ -60,12 +60,13 @@ type Listener interface {
 // Final is a block that has become final.
 type Final struct {
 	chain.FinalBlock
-	// Fetched is set if it came by catching up. Such a block has no measures.
+	// Fetched is set if the block came by catching up. A relay doesn't measure such a block: its Outcomes and waits are
+	// zero.
 	Fetched  bool
 	Outcomes replica.Tally
 	// Present is who answered the validator's last roll call.
 	Present stake.Set
-	// The waits run from its batches' reaching this node until now.
+	// LongestWait and MeanWait are how long the block's batches took from reaching this node until the block was final.
 	LongestWait, MeanWait time.Duration
 }
 
@@ -75,7 +76,7 @@ type Config struct {
 	History  *epoch.History
 	Table    link.Table
 	Versions replica.Versions
-	// Observer is set for a node without weight, which gets its blocks from TakeProven.
+	// Observer is set for an observer, which has no validator and gets its blocks from TakeProven.
 	Observer bool
 	// Seed must be secret, and new at every start.
 	Seed [32]byte
@@ -83,7 +84,8 @@ type Config struct {
 	Files disk.FS
 	// Data is the directory for all that the node writes.
 	Data string
-	// Opening is the file of opening positions, without which it must start from a checkpoint.
+	// Opening is the path of the file of opening positions. If there is no such file, the node must start from a
+	// checkpoint.
 	Opening string
 	// Store says how much history to keep.
 	Store store.Options
@@ -97,7 +99,8 @@ type Config struct {
 
 	// WrapHost, if not nil, lets a test come between the follower and the blocks' contents.
 	WrapHost func(Host) Host
-	// Limits and NewVerifier, if set, let the simulator shrink the ledger and stand in for desks' signatures.
+	// Limits and NewVerifier are for the simulator. If set, they shrink the ledger's limits, and replace the check of
+	// desks' signatures.
 	Limits      ledger.Limits
 	NewVerifier func(instruction.KeySource) replica.Verifier
 	// Mistakes are nil in a sound build.
@@ -110,7 +113,7 @@ type Config struct {
 // except for those that say that they are safe for concurrent use.
 type Node struct {
 	config Config
-	// network is the genesis's, and checks the proofs of every epoch.
+	// network is that of the genesis. It can check the proofs of every known epoch.
 	network *chain.Network
 	store   *store.Store
 	replica *replica.Replica
@@ -124,22 +127,23 @@ type Node struct {
 	currency
 	pings pings
 
-	// now is the time of the last message or job, either of which can get a peer banned.
+	// now is the time of the last message or job. It is kept for channel.Ban, which is not given the time.
 	now time.Time
 	// final is the newest block that is final on disk.
 	final chain.FinalBlock
-	// alarm says why it has halted, if it has. Stopped does so if nothing is wrong with the chain.
+	// alarm says why the node has halted, if it found a block false. stopped says why it has halted for any other
+	// reason.
 	alarm   string
 	stopped error
-	// gap is the first in an archive's history, or zero.
+	// gap is the first gap in an archive's history, or zero.
 	gap      store.Gap
 	rollCall link.RollCall
 	evidence atomic.Pointer[[]chain.Evidence]
 	status   atomic.Pointer[Status]
 }
 
-// Open locks the data directory and recovers what is in it, which may take seconds.
-// So it takes a clock, and reads it when that is done. Call Tick next.
+// Open locks the data directory and recovers what is in it, which may take seconds. So it takes a clock in place of the
+// time, and reads the clock once recovery is done. Call Tick next.
 func Open(config Config, clock func() time.Time) (_ *Node, err error) {
 	n := &Node{config: config, network: config.History.First(), pings: pings{runner: config.Jobs, answer: config.Report}}
 	n.evidence.Store(new([]chain.Evidence))
@@ -172,7 +176,8 @@ func (n *Node) openLedger() (err error) {
 	case err == nil:
 		defer opening.Close()
 		settings.Opening = io.NewSectionReader(opening, 0, opening.Size())
-	case !errors.Is(err, fs.ErrNotExist) || c.Observer: // That can't start from a checkpoint.
+	// An observer needs the file, since it can't start from a checkpoint.
+	case !errors.Is(err, fs.ErrNotExist) || c.Observer:
 		return err
 	}
 	if n.replica, err = replica.Open(settings); err != nil {
@@ -186,7 +191,7 @@ func (n *Node) openLedger() (err error) {
 func (n *Node) start(now time.Time) {
 	c := &n.config
 	n.final, n.movedAt, n.executions = n.replica.Final(), now, map[chain.Hash]*execution{}
-	if n.replica.IsBlank() { // It has no results to build on, so it executes nothing until then.
+	if n.replica.IsBlank() { // With no results to build on, it executes nothing until it has a checkpoint.
 		c.Log.Warn("without the opening positions, the ledger must start from a checkpoint", "file", c.Opening)
 	} else {
 		n.setFinal(n.final, n.replica.Results())
@@ -209,7 +214,7 @@ func (n *Node) start(now time.Time) {
 	n.startFollowing()
 }
 
-// seedFor gives each part a seed that says nothing of the others'.
+// seedFor derives a seed for one part of the node. That seed reveals nothing about the other parts' seeds.
 func (n *Node) seedFor(part string) [32]byte {
 	return sha256.Sum256(append([]byte(part), n.config.Seed[:]...))
 }
@@ -218,7 +223,8 @@ func (n *Node) seedFor(part string) [32]byte {
 // whatever matters was synced before anything relied on it.
 func (n *Node) Close() error { return n.store.Close() }
 
-// Err returns why the node can't go on, unless that is an alarm. Whoever reads the store may have found that it has failed.
+// Err returns why the node can't go on, unless the reason is an alarm. It asks the store each time, since anyone who
+// reads the store may have found that the disk has failed.
 func (n *Node) Err() error {
 	if err := n.store.Err(); err != nil {
 		return fmt.Errorf("the disk has failed: %w", err)
@@ -229,7 +235,9 @@ func (n *Node) Err() error {
 // Notify takes the notices that have come from the validator.
 func (n *Node) Notify(now time.Time, notices ...link.Notice) {
 	for _, notice := range notices {
-		if notice == (link.Ping{}) { // One that has halted doesn't hang, and another would do no better.
+		// A halted node still answers pings. It doesn't hang, and if the validator replaced it, the next would halt
+		// too.
+		if notice == (link.Ping{}) {
 			n.pings.receive()
 		} else if !n.halted() {
 			n.take(now, notice)
@@ -312,8 +320,8 @@ func (n *Node) poolDeadline() time.Time {
 	return n.pool.Deadline()
 }
 
-// settle ends every call, and does whatever has become possible. It looks at the
-// state rather than at what has changed, so no order of events can skip a step.
+// settle runs at the end of every call of the node, and does whatever has become possible. It looks at the state rather
+// than at what has changed, so no order of events can skip a step.
 func (n *Node) settle(now time.Time) {
 	for again := n.relay; again && !n.halted(); again = n.news {
 		n.follow(now)
@@ -338,7 +346,8 @@ func (j jobs) Start(slow job.Job) {
 		if errors.Is(err, replica.ErrDiverged) {
 			diverged, err = err, nil
 		}
-		if slow.Lane == job.Repair { // That lane looks for gaps every second, and repairs them.
+		// The Repair lane looks for gaps every second and repairs them, so this keeps the status fresh.
+		if slow.Lane == job.Repair {
 			gap = j.firstGap()
 		}
 		return err

@@ -12,15 +12,16 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
 )
 
-// membership is what a ledger node knows of its place among the others. It has all of it from its validator, and keeps none on disk.
+// membership is what a ledger node knows of its place among the others. All of that comes from its validator, and none
+// of it is kept on disk.
 type membership struct {
 	self   stake.Index
 	key    ed25519.PrivateKey
 	roster *roster.Roster
-	// relay is false for an observer, and for an archive whose validator is no longer a relay. That archive's ledger stands still, it has
-	// no part in the mempool and serves no desk, and it gives the relays the history that they lack.
+	// relay is false for an observer, and for an archive whose validator is no longer a relay. Such an archive executes
+	// no new blocks, has no part in the mempool and serves no desk. It only gives relays the old blocks that they lack.
 	relay bool
-	// asksRetired is set while it lacks history that only a retired archive may have.
+	// asksRetired is set while this node lacks old blocks that only a retired validator's archive may have.
 	asksRetired bool
 }
 
@@ -69,8 +70,9 @@ func (n *Node) applyRoster(now time.Time) {
 	n.followElectorate(now)
 }
 
-// keepLinks has a relay dial all the others only once it has caught up. Until then it needs few of them, and those that never
-// left call it. So when hundreds return together, the links among them are made over the whole of their return.
+// keepLinks tells the transport which links to keep open. A relay dials all the other relays only once it has caught
+// up. Until then it needs few links, and the relays that never left dial it. So when hundreds return together, their
+// handshakes with each other are spread over the time that they take to catch up.
 func (n *Node) keepLinks() {
 	if n.meshed || !n.relay {
 		n.config.Transport.Keep(n.peers())
@@ -88,7 +90,8 @@ func (n *Node) followElectorate(now time.Time) {
 	n.catchUp.Follow(now, n.electorate(), n.peers())
 }
 
-// peers has nobody for a retired archive, since no relay would take its calls.
+// peers returns the ledger nodes to link to and fetch from: the relays. A retired archive has none, since no relay
+// would take its calls.
 func (n *Node) peers() []stake.Index {
 	if n.isRetired() {
 		return nil
@@ -96,15 +99,16 @@ func (n *Node) peers() []stake.Index {
 	return n.roster.Relays
 }
 
-// electorate returns the one that votes now, as far as this node knows.
+// electorate returns the electorate that votes now, as far as this node knows.
 func (n *Node) electorate() *chain.Network { return n.roster.Electorate(n.standing.Electorate) }
 
-// A validator that retires is shut out, but its ledger node may be the only archive that has some old blocks. So a retired
-// archive keeps running, and calls nobody. An archive that no peer can give a block to lets the retired in, and asks them.
+// A validator that retires is shut out, but its ledger node may be the only archive that has some old blocks. So a
+// retired archive keeps running, though it calls nobody. If an archive that is still in the table can't get a block
+// from any of its peers, it allows links with retired archives, and asks them.
 //
-// They may be the very validators that were convicted, so the link is good for one thing only: they
-// answer its questions. Each answer is checked against a proof of finality, as any relay's is.
-// Their own questions are refused, like those of anyone who is not a relay.
+// The retired may be the very validators that were convicted, so such a link is good for one thing only: they answer
+// our requests. Each answer is checked against a proof of finality, as any relay's is. Their own requests are refused,
+// like those of anyone who is not a relay.
 
 func (n *Node) isRetired() bool { return !n.roster.Admits(n.self) }
 

@@ -12,21 +12,23 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
-// An observer is a ledger node without weight. It has no validator to sign on its word, and no other ledger node is its peer.
-// Package observer stands in for both: it sends the notices Table, Standing and RollCall, and brings each block once that is final.
+// An observer is a ledger node without stake. It has no validator, and no other ledger node is its peer. Package
+// observer stands in for both the validator and the peers: it sends the notices Table, Standing and RollCall, and
+// brings each block once the block is final.
 
 // A Proven block has a true proof of finality, and desks' signatures that are right. Nothing else about it has been checked.
 type Proven struct {
 	chain.FinalBlock
 	Contents []*mempool.Batch
-	// ArrivedAt is when the first of its contents came, and Fetched is as in Final.
+	// ArrivedAt is when the first of the block's batches came. Fetched says that the block came while catching up.
 	ArrivedAt time.Time
 	Fetched   bool
-	// Done is called once the block is final here. If it is false, the alarm is raised instead.
+	// Done is called once the block is final here. If the block turns out to be false, the alarm is raised, and Done is
+	// not called.
 	Done func()
 }
 
-// TakeProven gives an observer the block after its final one.
+// TakeProven gives an observer the child of its newest final block.
 func (n *Node) TakeProven(now time.Time, block *Proven) {
 	if n.halted() {
 		return
@@ -55,8 +57,9 @@ func (n *Node) FoundFalse(now time.Time, block *chain.Block, fault error) {
 	n.settle(now)
 }
 
-// checkElectorate holds the handovers to the ledger. They show what a quorum signed, and
-// only the ledger shows that the operators' amendments were executed, and not withdrawn.
+// checkElectorate checks that a block was voted on by the electorate that the ledger says is in force. Handovers alone
+// show only what a quorum signed. Only the ledger shows that the operators' amendments were really executed, and not
+// withdrawn.
 func (n *Node) checkElectorate(block *chain.Block) error {
 	if block.Electorate != n.final.ChildElectorate() {
 		return fmt.Errorf("it was voted on by %v, and its parent names %v", block.Electorate, n.final.ChildElectorate())

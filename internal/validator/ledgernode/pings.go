@@ -7,24 +7,25 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/link"
 )
 
-// pings runs the node's jobs, and answers each link.Ping once all those that were started before it have ended.
-// So the answer shows that neither the loop nor any lane is stuck, and it costs no job of its own.
+// pings runs the node's jobs, and answers each link.Ping once all the jobs that were started before the ping have
+// ended. So the answer shows that neither the loop nor any lane is stuck, and it needs no job of its own.
 //
-// The validator takes a process that is at work for one that is merely slow, and on a slow machine chores can keep
-// it at work for ever. So while the answer waits for anything else, no new chore begins. That is usually for milliseconds.
+// The validator doesn't kill a ledger node that is late with its answer but is still working, since that may be merely
+// slow. But on a slow machine, chores (see isChore) can keep the process working for ever, and so hide a stuck lane. So
+// while the answer waits for a job that is no chore, no new chore begins. That is usually for milliseconds.
 type pings struct {
 	runner job.Runner
 	answer func(link.Report)
 	// received counts the pings. The validator sends no other until the last is answered.
 	received uint64
-	// running are the jobs that have not ended, and awaited those of them that the answer waits for.
+	// running counts the jobs that have not ended. awaited counts those of them that the answer to a ping waits for.
 	running, awaited jobCount
 	heldChores       []job.Job
 }
 
 type jobCount struct{ chores, others int }
 
-// isChore reports whether no block and no peer waits for a lane.
+// isChore reports whether a lane's jobs are background work, which no block and no peer waits for.
 func isChore(lane job.Lane) bool { return lane == job.Upkeep || lane == job.Repair }
 
 func (c *jobCount) add(lane job.Lane, jobs int) {

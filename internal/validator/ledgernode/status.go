@@ -18,15 +18,15 @@ type Status struct {
 	Condition condition.Condition
 	// Relay is false for an observer, and for an archive that only keeps its history.
 	Relay, Observer bool
-	// Unsure means that it may know less than it reported before it started.
+	// Unsure means that the node may know less than it reported before it started: see isSure.
 	Unsure bool
-	// Fetched means that it has every final block that its validator knows of.
+	// Fetched means that the node has every final block that its validator knows of.
 	Fetched bool
 	// Final is the newest block on its disk.
 	Final chain.FinalBlock
 	// Alarm says why it has halted.
 	Alarm string
-	// Validator is what its validator last said, or what stands in for that on an observer.
+	// Validator is what the node's validator last said of itself. On an observer, package observer supplies it.
 	Validator link.Standing
 	// Roster says who is who, and Electorate who votes now.
 	Roster     *roster.Roster
@@ -37,15 +37,15 @@ type Status struct {
 	seated bool
 }
 
-// currency is how a ledger node knows whether it may answer desks.
+// currency is how a ledger node knows whether it is up to date, and so may answer desks.
 type currency struct {
 	standing link.Standing
-	// heard is set by the first standing, and floor is the final height that it gave.
+	// heard is set once the validator has sent its first Standing. floor is the final height in that Standing.
 	heard bool
 	floor uint64
 	// caughtUp is set once the ledger has reached the validator's final height, until it falls behind again.
 	caughtUp bool
-	// meshed is set once it has caught up for the first time.
+	// meshed is set once the node has caught up for the first time. From then on it keeps links to all the relays.
 	meshed bool
 }
 
@@ -76,16 +76,18 @@ func (n *Node) publish() {
 
 // isSure reports whether the final height is at least any that an earlier ledger node of this validator has reported.
 //
-// A ledger node can't tell an old disk from a current one, and its peers may have old disks too. So it relies on its validator.
-// Whatever was reported before the validator started is at least two heights below the block that holds its nonce. Whatever has
-// been reported since is no higher than the floor, because no ledger node reports a height that its validator doesn't know to be final.
+// A ledger node can't tell an old disk from a current one, and its peers may have old disks too. So it relies on its
+// validator, in two steps. Any height that was reported before the validator started is at least two below the block
+// that holds the validator's nonce. Any height that an earlier ledger node has reported since then is no higher than
+// floor, because no ledger node reports a height that its validator doesn't know to be final.
 func (n *Node) isSure() bool {
 	final, validator := n.final.Height, &n.standing
 	return validator.NonceAt > 0 && final+2 >= validator.NonceAt && final >= n.floor && final <= validator.Final
 }
 
 func (n *Node) assess() Status {
-	// A newcomer serves no desk before the handover. If its change is withdrawn nobody tells it so, and its ledger goes stale.
+	// A validator that is joining the table serves no desk before the handover. If the change that adds it is
+	// withdrawn, nobody tells it so, and its ledger goes stale.
 	seated := n.config.Observer || int(n.self) < len(n.roster.Latest.Validators)
 	usable := n.heard && seated && !n.isBehind() && !n.replica.IsBlank()
 	fetched := usable && n.final.Height >= n.standing.Final
@@ -105,7 +107,8 @@ func (n *Node) assess() Status {
 	return status
 }
 
-// firstGap is zero unless this is an archive with a gap. It may wait for the disk, so it is not for the loop.
+// firstGap returns an archive's lowest gap, or zero if there is none or this is no archive. It may wait for the disk,
+// so it must not be called on the loop.
 func (n *Node) firstGap() store.Gap {
 	if n.config.Store.Archive {
 		if gaps := n.store.Gaps(); len(gaps) > 0 {

@@ -31,7 +31,8 @@ import (
 // front is all of a node that desks and operators see.
 type front struct {
 	Options
-	// data is the node's own directory, and admin its own address for administration, as the setting adminField gives it.
+	// data is the node's own directory. admin is its address for administration, and adminField names the setting that
+	// gave that address, for error messages.
 	data, admin, adminField string
 	// slack returns how much garbage may pile up, given how much memory must be scanned.
 	slack func(scanned uint64) uint64
@@ -60,7 +61,8 @@ func newFront(options Options, data, adminField, admin string) front {
 	}
 }
 
-// prepare reads the genesis, and tells a second process on one home what is wrong before it finds its ports taken.
+// prepare reads the genesis. It also tries the lock on the data directory, so that a second process on the same home is
+// told that, and not just that its ports are taken.
 func (f *front) prepare() error {
 	history, saveCache, err := genesiscache.Open(f.Home.Paths.Genesis, f.FS, f.data)
 	if err != nil {
@@ -85,7 +87,8 @@ func newLogger(settings config.Log, out io.Writer) *slog.Logger {
 	return slog.New(slog.NewTextHandler(out, options))
 }
 
-// readFounders returns nil for a validator that has no list of addresses, and asks for them.
+// readFounders reads the addresses of the validators in the genesis. It returns nil if no file of addresses is set, and
+// the validator then asks its peers for them.
 func (f *front) readFounders() (founders []epoch.Addresses, err error) {
 	path := f.Home.Paths.Addresses
 	if path == "" {
@@ -146,10 +149,10 @@ func (f *front) serve(ctx context.Context, parts ...func(context.Context) error)
 	return nil
 }
 
-// linger keeps the status and metrics of a node that has halted on show for a while.
+// linger waits for alarmTime, during which a node that has halted goes on serving its status and metrics.
 func linger(ctx context.Context) { sleep(ctx, alarmTime) }
 
-// sleep reports false if ctx has ended.
+// sleep waits for a while, and reports false if ctx has ended.
 func sleep(ctx context.Context, duration time.Duration) bool {
 	select {
 	case <-time.After(duration):
@@ -158,7 +161,7 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-// soundAlarm returns the error with which a node that has raised an alarm ends, some time later.
+// soundAlarm waits for alarmTime, and then returns the error with which a node that has raised an alarm exits.
 func (f *front) soundAlarm(ctx context.Context) error {
 	linger(ctx)
 	return fmt.Errorf("%s; once that is explained, remove %s", f.status().Reason, filepath.Join(f.data, ledgernode.AlarmFile))
@@ -215,7 +218,8 @@ func (f *front) serveAPI(ctx context.Context) error {
 	return f.api.Serve(ctx, f.apiListener, certificate, f.monitoring())
 }
 
-// serveAdmin serves the same without TLS and adds profiling, on an address that the configuration holds to loopback.
+// serveAdmin serves the same as serveAPI, without TLS, and adds profiling. The configuration allows only a loopback
+// address for it.
 func (f *front) serveAdmin(ctx context.Context) error {
 	if f.adminListener == nil {
 		return nil

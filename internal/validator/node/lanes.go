@@ -7,8 +7,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 )
 
-// lanes is the job.Runner of a real validator. A lane starts goroutines as it needs them, and keeps
-// them: a new one for each job would have to grow its stack again, which took a ledger node 2% of its time.
+// lanes is the job.Runner of a real validator. A lane starts goroutines as it needs them, and keeps them: a new
+// goroutine for each job would have to grow its stack again, which took a ledger node 2% of its time.
 type lanes struct {
 	// finish is called, on the job's goroutine, with each job whose Work has returned.
 	finish func(job.Job, error)

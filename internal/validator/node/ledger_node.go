@@ -19,8 +19,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/link/socket"
 )
 
-// relayCheckpoints is how many checkpoints a relay keeps. A peer that starts to fetch the newest then
-// has about four minutes before it is gone.
+// relayCheckpoints is how many checkpoints a relay keeps. A peer that starts to fetch the newest then has about four
+// minutes before that checkpoint is removed.
 const relayCheckpoints = 8
 
 var errStopped = errors.New("the node has stopped")
@@ -30,7 +30,7 @@ type ledgerNode struct {
 	ledgerProcess
 	wiring *Wiring
 	link   *socket.End[link.Report, link.Notice]
-	// table is the validator's first notice, and early are any that came with it.
+	// table is the validator's first notice. early are any other notices that arrived with it.
 	table link.Table
 	early []link.Notice
 }
@@ -45,8 +45,8 @@ func RunLedgerNode(ctx context.Context, options Options) error {
 	return runLedgerNode(ctx, options, new(Wiring), stream)
 }
 
-// ServeLedgerNodes runs on a ledger node's own machine. It runs one for each link that the validator
-// makes, one after another, until ctx ends or one can't go on safely. A new link ends the one before.
+// ServeLedgerNodes runs on a ledger node's own machine. It runs a fresh ledger node for each link that the validator
+// makes, until ctx ends or a ledger node can't go on safely. A new link ends the previous link's ledger node first.
 func ServeLedgerNodes(ctx context.Context, options Options) error {
 	key, err := config.ReadLinkKey(options.Home.Ledger.LinkKey)
 	if err != nil {
@@ -138,14 +138,16 @@ func (l *ledgerNode) awaitTable(ctx context.Context, stream net.Conn) error {
 	return nil
 }
 
-// listenForPeers opens the port for other ledger nodes. It comes last: while the ledger opens, the kernel would accept
-// every peer's call, and then the node would both answer those and dial the same peers, making two handshakes with each.
+// listenForPeers opens the port for other ledger nodes. It is the last step of starting up. If the port were open while
+// the ledger opens, the kernel would queue every peer's call. The node would then both answer those calls and dial the
+// same peers, making two handshakes with each.
 func (l *ledgerNode) listenForPeers() (err error) {
 	l.peerListener, err = listenOn("ledger.peer", l.Home.Ledger.Peer)
 	return err
 }
 
-// LedgerNetwork is what ledger nodes' links have in place of the chain's id, so that none can be taken for a validator's.
+// LedgerNetwork is what links between ledger nodes use in place of the chain's id, so that such a link can never be
+// taken for a link between validators.
 func LedgerNetwork(chainID chain.Hash) chain.Hash {
 	return sha256.Sum256(append([]byte("tidewater/ledger nodes"), chainID[:]...))
 }
@@ -171,15 +173,15 @@ func (l *ledgerNode) backend() api.Backend {
 	return backend
 }
 
-// followValidator passes the validator's notices to the ledger node. It ends the node when the link
-// ends, so no desk is ever answered by one that has lost its validator.
+// followValidator passes the validator's notices to the ledger node. It ends the node when the link ends, so no desk is
+// ever answered by a ledger node that has lost its validator.
 func (l *ledgerNode) followValidator(ctx context.Context) (err error) {
 	defer context.AfterFunc(ctx, l.link.Close)()
 	for notices := l.early; err == nil; notices, err = l.link.Receive() {
 		l.loop.urgently(func(now time.Time) { l.node.Notify(now, notices...) })
 	}
 	if ctx.Err() != nil || l.node.Status().Alarm != "" {
-		return nil // Whatever is ending the node says why.
+		return nil // The node is ending for another reason, which is reported elsewhere.
 	}
 	return err
 }

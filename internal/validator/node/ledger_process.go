@@ -45,8 +45,9 @@ func (l *ledgerProcess) assemble(backend api.Backend, versionOf func(stake.Index
 	l.metrics = newMetrics(l.network, l.status)
 }
 
-// follow runs the node with its source of blocks and any other parts, until ctx ends, a part or the disk fails, or some time
-// after an alarm. An alarm ends the source at once, so that a validator knows that it has no ledger node to rely on.
+// follow runs the node with its source of blocks and any other parts. It returns when ctx ends, when a part or the disk
+// fails, or alarmTime after an alarm. An alarm stops the source at once. For a relay that closes the link, so the
+// validator knows that it has no ledger node to rely on.
 func (l *ledgerProcess) follow(ctx context.Context, source func(context.Context) error, parts ...func(context.Context) error) error {
 	defer func() { l.log.Info("stopped", "final", l.node.Status().Final.Height) }()
 	l.loop.start(l.node, func() (bool, error) { return l.node.Status().Alarm != "", l.node.Err() })
@@ -54,7 +55,7 @@ func (l *ledgerProcess) follow(ctx context.Context, source func(context.Context)
 		sound, stop := context.WithCancel(ctx)
 		defer stop()
 		go func() {
-			_, _ = l.loop.wait(sound) // The part below reports it.
+			_, _ = l.loop.wait(sound) // l.watch reports the result.
 			stop()
 		}()
 		return source(sound)
@@ -69,7 +70,8 @@ func (l *ledgerProcess) watch(ctx context.Context) error {
 	return l.soundAlarm(ctx)
 }
 
-// close ignores errors: whatever matters was synced before anything relied on it.
+// close stops the node and releases its files and ports. It ignores errors: whatever matters was synced before anything
+// relied on it.
 func (l *ledgerProcess) close() {
 	l.loop.stop()
 	if l.node != nil {

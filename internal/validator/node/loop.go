@@ -31,11 +31,13 @@ type loop struct {
 	// alarm is closed once the machine has halted, and failed once failure has been set.
 	alarm, failed chan struct{}
 	failure       error
-	// begun is closed by start or stop. Jobs that the machine starts while it opens wait for that to end.
+	// begun is closed by start or stop. A job that the machine starts while it is being opened can't report its end
+	// until then.
 	begun chan struct{}
 	begin func()
 
-	// Bulk events queue for their own lock first, so a vote never has more than one of them ahead of it.
+	// Events that no vote waits for take bulk before they take mutex. So a vote, which takes only mutex, never has more
+	// than one such event ahead of it.
 	bulk  sync.Mutex
 	mutex sync.Mutex
 	// running is false before start, and after stop or a failure.
@@ -68,14 +70,15 @@ func (l *loop) stop() {
 	l.lanes.stop()
 }
 
-// urgently makes a call of the machine, and reports false if it has stopped.
+// urgently makes a call of the machine as soon as the lock is free, and reports false if the machine has stopped.
 func (l *loop) urgently(call func(now time.Time)) bool {
 	sent, ran := l.call(call)
 	sent.Flush()
 	return ran
 }
 
-// call returns what the machine sent. The caller writes that once it holds no lock, so that nobody waits for the system calls.
+// call makes a call of the machine under the lock, and returns the messages that the machine sent. The caller writes
+// them once it holds no lock, so that nobody waits for the system calls.
 func (l *loop) call(call func(now time.Time)) (sent peer.Bundle, ran bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -113,7 +116,7 @@ func (l *loop) wait(ctx context.Context) (halted bool, failure error) {
 	}
 }
 
-// inTurn is urgently for whatever no vote waits for.
+// inTurn is like urgently, but for an event that no vote waits for. It queues behind other such events first: see bulk.
 func (l *loop) inTurn(call func(now time.Time)) bool {
 	l.bulk.Lock()
 	sent, ran := l.call(call)

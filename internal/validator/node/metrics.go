@@ -30,7 +30,7 @@ type metrics struct {
 	outcomes *prometheus.CounterVec
 }
 
-// newMetrics has those that every node has.
+// newMetrics registers the metrics that every node has.
 func newMetrics(network *chain.Network, status func() api.Status) *metrics {
 	m := &metrics{registry: prometheus.NewRegistry(), network: network}
 	m.registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
@@ -77,7 +77,7 @@ func (m *metrics) watchValidator(v *validator) {
 	m.counter("ledger_node_starts_total", "Times that this validator has started a ledger node, or linked to one.", nil, v.supervisor.starts.Load)
 }
 
-// watchStanding has what a validator says of itself, and its ledger node repeats.
+// watchStanding registers the metrics of what a validator says of itself, which its ledger node shows too.
 func (m *metrics) watchStanding(f *front, self stake.Index, evidence func() []chain.Evidence) {
 	m.gauge("voting", "1 if this validator votes.", nil, func() uint64 { return oneIf(f.status().Voting) })
 	m.gauge("evidence", "Validators caught breaking a signing rule.", nil, func() uint64 { return uint64(len(evidence())) })
@@ -137,7 +137,7 @@ func (m *metrics) countFinal(final ledgernode.Final) {
 	m.outcomes.WithLabelValues("refused").Add(float64(final.Outcomes.Refused))
 	m.outcomes.WithLabelValues("step").Add(float64(final.Outcomes.Steps))
 	if chain.IsClosing(final.Height) {
-		return // It has its parent's iteration.
+		return // A closing block has its parent's iteration, so it is not counted.
 	}
 	by := "sequential_iteration"
 	if m.network.IsEmergency(final.Iteration) {

@@ -1,12 +1,12 @@
-// Package node runs validators, ledger nodes and observers on a real machine. It gives each its sockets,
-// disk, clock and threads, and connects it to the API, the console and the metrics. It decides nothing.
+// Package node runs validators, ledger nodes and observers on a real machine. It gives each its sockets, disk, clock
+// and threads, and connects it to the API, the console and the metrics. It decides nothing.
 //
 //	validator        a validator's process
 //	supervisor       its part that starts, links and restarts its ledger node
 //	ledger_process   any ledger node's process, which is one of the next two
-//	ledger_node      a validator's
-//	observer         an observer's
-//	front            what they all show to desks and operators
+//	ledger_node      the process of a validator's ledger node
+//	observer         the process of an observer
+//	front            what all of these show to desks and operators
 //	loop, lanes      how a state machine is called, and how its jobs are run
 package node
 
@@ -30,21 +30,23 @@ import (
 // Options say which node to run, and in what surroundings.
 type Options struct {
 	Home config.Home
-	// FS holds the node's data directory, and LedgerFS that of a ledger node. If that is nil, it is the same.
+	// FS holds the node's data directory, and LedgerFS that of its ledger node. If LedgerFS is nil, FS holds both.
 	FS, LedgerFS disk.FS
 	Now          func() time.Time
 	Log          io.Writer
-	// Versions are those of the protocol that the node supports. If there are none, it supports the released ones.
+	// Versions are the protocol versions that the node supports. Nil means those of replica.Released.
 	Versions replica.Versions
-	// Mistakes, if not nil, make its ledger node a bad build.
+	// Mistakes, if not nil, make the node's ledger node compute wrong results, to rehearse a bad upgrade.
 	Mistakes replica.Mistakes
-	// OwnsProcess lets the node tune the Go runtime.
+	// OwnsProcess says that the node has its process to itself, and so may tune the Go runtime and the process's
+	// priority.
 	OwnsProcess bool
 	// Shaper, if not nil, imitates a wide-area network.
 	Shaper peer.Shaper
 
-	// LedgerCommand returns a command, made by exec.CommandContext, that calls RunLedgerNode. If it is nil, or if there is
-	// a Rewire, the validator runs its ledger node inside its own process. That is for tests, and for attackers.
+	// LedgerCommand returns a command, made by exec.CommandContext, that calls RunLedgerNode. If it is nil, or if there
+	// is a Rewire, the validator runs its ledger node inside its own process. That is for tests, including those in
+	// which the validator plays an attacker.
 	LedgerCommand func(context.Context) (*exec.Cmd, error)
 	// Rewire, if not nil, is called once before the node runs.
 	Rewire func(*Wiring)
@@ -65,13 +67,13 @@ func Run(ctx context.Context, options Options) error {
 		if !isMoved {
 			return err
 		}
-		self = moved.Self // A newcomer has learnt its index, which every part is made with.
+		self = moved.Self // A newcomer has learnt its index. Every part is made with that index, so all start again.
 	}
 }
 
 // Found gives a validator that has never run its first signing record.
 func Found(home config.Home) error {
-	lock, err := store.Lock(disk.OS{}, home.Paths.Data) // That it is running is the better reason to give.
+	lock, err := store.Lock(disk.OS{}, home.Paths.Data) // If the validator is running, say so before any other reason.
 	if err != nil {
 		return err
 	}

@@ -27,9 +27,10 @@ func runObserver(ctx context.Context, options Options) error {
 		return err
 	}
 	backend := api.Backend{Self: access.ObserverNumber(n.permit.Observer), ObserverOf: &n.permit.Member, Ledger: n.node.Replica(), Pool: n.observer}
-	n.assemble(backend, func(stake.Index) uint32 { return 0 }) // It has no links to validators, only to their APIs.
+	// An observer can't tell validators' versions, since it talks only to their APIs.
+	n.assemble(backend, func(stake.Index) uint32 { return 0 })
 	n.metrics.gauge("permit_expiry_seconds", "When the observer's permit expires, in Unix time.", nil, func() uint64 {
-		permit, _ := n.currentPermit() // One that can't be read has expired.
+		permit, _ := n.currentPermit() // A permit that can't be read shows as expired.
 		return uint64(max(permit.Expiry.Unix(), 0))
 	})
 	n.log.Info("started", "version", release.Version(), "observer_of", n.permit.Member, "key", n.permit.Observer, "permit_expires", n.permit.Expiry,
@@ -61,7 +62,8 @@ func (n *observerNode) open() error {
 	return err
 }
 
-// Finalized also passes on the block's proof, which is all that an observer hears of attestations.
+// Finalized implements ledgernode.Listener. It also shows the console the attestation in the block's proof, since an
+// observer hears of attestations in no other way.
 func (n *observerNode) Finalized(final ledgernode.Final) {
 	n.finalized(final)
 	n.console.Attested(final.Finality.Latest().Statement)

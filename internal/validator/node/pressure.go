@@ -8,7 +8,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/pressure"
 )
 
-// watchPressure keeps the gauge up to date, and passes each reading on. A node that shares its process can't tell its own usage.
+// watchPressure keeps the gauge up to date, and passes each reading on. It does nothing for a node that shares its
+// process, since such a node can't measure its own usage.
 func (p *peerNode) watchPressure(ctx context.Context, each func(pressure.Reading)) error {
 	for wasShort := false; p.OwnsProcess && sleep(ctx, pressure.Interval); {
 		p.pressure.Update(pressure.OwnUsage(), p.transport.Congestion())

@@ -16,8 +16,8 @@ var usualNiceness = func() int {
 	return 20 - reported
 }()
 
-// standBack lowers the priority of the whole process, and returns what restores it. It does nothing
-// unless the process may do that, which takes root or a limit such as systemd's LimitNICE=+0.
+// standBack lowers the priority of the whole process, and returns what restores it. It does nothing unless the process
+// is allowed to raise its priority again, which takes root or a limit such as systemd's LimitNICE=+0.
 func standBack(niceness int) (restore func()) {
 	if !mayRestore() {
 		return func() {}
@@ -26,9 +26,10 @@ func standBack(niceness int) (restore func()) {
 	return sync.OnceFunc(func() { setNiceness(usualNiceness) })
 }
 
-// mayRestore tries that on a thread of its own, which ends afterwards, since it may be left with the lower priority.
+// mayRestore reports whether the process is allowed to raise its priority again, by lowering and raising that of one
+// thread. It uses a thread that ends afterwards, since the thread may be left with the lower priority.
 func mayRestore() bool {
-	runtime.LockOSThread() // This may be the main thread, which can't end. So keep the trial off it.
+	runtime.LockOSThread() // This may be the main thread, which can't end. Locking it keeps the goroutine below off it.
 	defer runtime.UnlockOSThread()
 	restored := make(chan bool)
 	go func() {
@@ -40,15 +41,16 @@ func mayRestore() bool {
 
 func restoreThread() error { return unix.Setpriority(unix.PRIO_PROCESS, 0, usualNiceness) }
 
-// startAtUsualPriority keeps a child from inheriting the priority of a process that stands back.
+// startAtUsualPriority starts a child process at the usual priority, even if standBack has lowered this process's.
 func startAtUsualPriority(command *exec.Cmd) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	_ = restoreThread() // If it may not, it was never lowered.
+	_ = restoreThread() // If this is not allowed, the priority was never lowered.
 	return command.Start()
 }
 
-// setNiceness goes through the threads until none is left to change, since one may start another meanwhile.
+// setNiceness sets the niceness of every thread. It goes through the threads until it finds no new one, since a thread
+// may start another meanwhile.
 func setNiceness(niceness int) {
 	done := map[int]bool{}
 	for found := true; found; {
@@ -57,7 +59,7 @@ func setNiceness(niceness int) {
 		for _, thread := range threads {
 			if !done[thread.PID] {
 				found, done[thread.PID] = true, true
-				_ = unix.Setpriority(unix.PRIO_PROCESS, thread.PID, niceness) // It may have ended.
+				_ = unix.Setpriority(unix.PRIO_PROCESS, thread.PID, niceness) // The thread may have ended.
 			}
 		}
 	}

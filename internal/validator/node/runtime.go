@@ -10,12 +10,14 @@ import (
 )
 
 const (
-	// The garbage that may pile up between collections. A relay handles its leaves' votes too.
-	// A ledger node makes a hundred times a leaf's, by checking signatures and serving desks.
+	// How many bytes of garbage may pile up between collections. A relay gets more than a leaf, since it handles its
+	// leaves' votes too. A ledger node gets most: by checking signatures and serving desks, it makes a hundred times a
+	// leaf's garbage.
 	leafSlack   = 2 << 20
 	relaySlack  = 8 << 20
 	ledgerSlack = 24 << 20
-	// leastSlackPercent keeps collections rare however large the positions grow.
+	// leastSlackPercent is the least garbage that is allowed, as a percentage of the live memory. It keeps collections
+	// rare however large the positions grow.
 	leastSlackPercent = 10
 )
 
@@ -31,14 +33,16 @@ func startUp(steps ...func() error) error {
 	return nil
 }
 
-// The niceness of a node that is not yet of use. Hundreds may return together, and catching up takes each ledger node
-// seconds of a core. At the usual priority they would stop the validators beside them, whose votes are all needed.
+// The niceness, or lowered priority, of a node that has started and is not yet of use. Hundreds may return together,
+// and catching up takes each ledger node seconds of a core. At the usual priority they would starve the validators on
+// the same machines, whose votes are all needed.
 const (
 	returningValidatorNiceness = 5
 	returningLedgerNiceness    = 12
 )
 
-// standBackUntil lowers the node's priority. It returns a part that restores it once the node is back, or after longestStandBack.
+// standBackUntil lowers the node's priority. It returns a function, to be run as one of the node's parts, that restores
+// the priority once isBack is true, or after longestStandBack.
 func (f *front) standBackUntil(niceness int, isBack func() bool) func(context.Context) error {
 	if !f.OwnsProcess {
 		return func(context.Context) error { return nil }
@@ -52,12 +56,12 @@ func (f *front) standBackUntil(niceness int, isBack func() bool) func(context.Co
 	}
 }
 
-// tuneGarbageCollection sets how much garbage may pile up, unless the operator has set GOGC. Go allows
-// as much again as is live. But most of what is live here is positions, which hold no pointers and
-// cost little to collect around. So we allow a fixed amount, and with a ledger twice the memory that must be
-// scanned as well. That part grows with a backlog, when there is no time to spare.
+// tuneGarbageCollection sets how much garbage may pile up, unless the operator has set GOGC. By default Go allows as
+// much garbage as there is live memory. But most of what is live here is positions, which hold no pointers and cost
+// little to collect around. So we allow a fixed amount. A node with a ledger gets twice the memory that must be scanned
+// on top of that. Such memory grows with a backlog, so collections stay rare when there is no time to spare.
 //
-// It looks just after each collection. Later on, the runtime counts garbage among what must be scanned,
+// It measures just after each collection. At any later moment, the runtime counts garbage among what must be scanned,
 // and so garbage would raise its own allowance.
 func (f *front) tuneGarbageCollection(ctx context.Context) error {
 	if !f.OwnsProcess || os.Getenv("GOGC") != "" {

@@ -12,7 +12,8 @@ import (
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
-// To a desk, a node that has halted is one whose chain doesn't move. Its reason says why.
+// apiConditions gives the condition that desks are shown. A node that has halted is shown as stalled, since its chain
+// doesn't move, and the status's reason says why.
 var apiConditions = [condition.Conditions]api.Condition{
 	condition.CatchingUp: api.CatchingUp, condition.Healthy: api.Healthy, condition.Emergency: api.Emergency,
 	condition.Repairing: api.Repairing, condition.Stalled: api.Stalled, condition.Halted: api.Stalled, condition.Retired: api.Retired,

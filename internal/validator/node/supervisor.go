@@ -19,20 +19,22 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/watchdog"
 )
 
-// linkDescriptor is where a child finds its end of the link: the first after its standard three.
+// linkDescriptor is the file descriptor at which a child finds its end of the link: the first after the standard three.
 const linkDescriptor = 3
 
-// errRoleChanged ends whatever was started for a validator that has since become a relay, or a leaf.
+// errRoleChanged ends whatever was started for the validator's old role, when a leaf becomes a relay or a relay a leaf.
 var errRoleChanged = errors.New("the validator has become a relay or a leaf")
 
-// A supervisor keeps a ledger node running for as long as its validator needs one, and replaces one that hangs.
-// Nothing that happens to the ledger node ends the validator, or holds up a vote.
+// A supervisor keeps a ledger node running for as long as its validator needs one, and replaces a ledger node that
+// hangs. Nothing that happens to the ledger node ends the validator, or holds up a vote.
 //
-// A relay's ledger node listens at the address that desks know, so the process with the vote key is then
-// out of their reach. At any other time the validator listens there itself, to refer them to the relays.
+// A relay's ledger node listens at the address that desks know, so the process with the vote key is then out of their
+// reach. On a leaf, or if the ledger node is on another machine, the validator listens at its API address itself, to
+// refer desks to the relays.
 type supervisor struct {
 	*validator
-	// relay is what the engine said last, and changed has a value when that has changed. Only the loop writes them.
+	// relay says whether the engine last called itself a relay. changed gets a value when that changes. Only the loop
+	// writes either.
 	relay   bool
 	changed chan struct{}
 	// starts counts the ledger nodes that have been started, or dialled with success.
@@ -66,7 +68,8 @@ func (s *supervisor) run(ctx context.Context) error {
 	}
 }
 
-// keepsHistory reports whether a validator that is no relay has an archive from when it was one. It may have blocks that nobody else has.
+// keepsHistory reports whether a validator that is no relay has an archive from when it was one. That archive may have
+// blocks that nobody else has.
 func (s *supervisor) keepsHistory() bool {
 	home := &s.Home
 	return home.History.Archive && s.engine.Status().Stopped == nil && (home.Ledger.IsRemote() || store.Exists(cmp.Or(s.LedgerFS, s.FS), home.Ledger.Data))
@@ -90,7 +93,8 @@ func (s *supervisor) referDesks(ctx context.Context) error {
 	return s.serveAPI(ctx)
 }
 
-// keepLedgerNode starts another whenever one ends. It waits longer each time, unless the last has run for a while.
+// keepLedgerNode starts a ledger node, and another whenever that one ends. The pause in between doubles each time,
+// unless the last ledger node ran for steadyLife.
 func (s *supervisor) keepLedgerNode(ctx context.Context, relay bool) {
 	live := s.runChild
 	if s.Home.Ledger.IsRemote() {
@@ -113,7 +117,7 @@ func (s *supervisor) keepLedgerNode(ctx context.Context, relay bool) {
 	}
 }
 
-// runChild returns once a ledger node has started and ended, and says why it did.
+// runChild starts a ledger node, waits for it to end, and returns why it ended.
 func (s *supervisor) runChild(ctx context.Context, relay bool) error {
 	ours, theirs, err := socket.Pair()
 	if err != nil {
@@ -128,7 +132,8 @@ func (s *supervisor) runChild(ctx context.Context, relay bool) error {
 	hung := make(chan error, 1)
 	go func() { hung <- s.killIfHung(alive, process) }()
 	linkErr := s.link(ctx, ours, relay)
-	// It ends by itself when its link does, unless it is stuck or is showing an alarm.
+	// A ledger node ends by itself when its link does, unless it is stuck or is showing an alarm. Give it time for the
+	// alarm, and then stop it.
 	defer time.AfterFunc(alarmTime+stopPatience, stop).Stop()
 	err = wait()
 	stop()
@@ -150,7 +155,8 @@ func (s *supervisor) killIfHung(ctx context.Context, process *os.Process) error 
 	return nil
 }
 
-// startChild takes the child's end of the link. A ledger node that runs inside this process has none of its own.
+// startChild starts a ledger node, and hands it its end of the link. If the ledger node runs inside this process, the
+// returned process is nil.
 func (s *supervisor) startChild(ctx context.Context, end *os.File) (_ *os.Process, wait func() error, err error) {
 	if s.LedgerCommand == nil || s.Rewire != nil {
 		stream, err := socket.FromFile(end)
@@ -185,7 +191,8 @@ func (s *supervisor) linkRemote(ctx context.Context, relay bool) error {
 	return s.link(ctx, stream, relay)
 }
 
-// link carries reports to the engine until the link ends. It attaches no ledger node that was started before the validator last changed its role.
+// link carries reports to the engine until the link ends. If the validator has become a relay or a leaf since this
+// ledger node was started, it closes the link at once.
 func (s *supervisor) link(ctx context.Context, stream net.Conn, relay bool) error {
 	s.starts.Add(1)
 	end := socket.ValidatorEnd(ctx, stream, s.network.ID, s.Now)

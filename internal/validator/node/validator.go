@@ -53,7 +53,8 @@ func runValidator(ctx context.Context, options Options, self stake.Index) error 
 	return nil
 }
 
-// identify finds a founder by its keys. The engine finds any other validator, once it has read the handovers.
+// identify reads the validator's keys, and looks for them in the genesis to find its index. If the validator joined
+// later, the engine finds its index, once it has read the handovers.
 func (v *validator) identify() (err error) {
 	if v.keys, err = v.readKeys(); err != nil {
 		return err
@@ -135,7 +136,8 @@ func (v *validator) watchEngine(ctx context.Context) error {
 	return stopped
 }
 
-// close ignores errors: whatever matters was synced before anything relied on it.
+// close stops the validator and releases its files and ports. It ignores errors: whatever matters was synced before
+// anything relied on it.
 func (v *validator) close() {
 	v.loop.stop()
 	if v.engine != nil {

@@ -22,7 +22,8 @@ type Wiring struct {
 	Signer  chain.Signer
 	Log     *slog.Logger
 
-	// These may be set. Tap sees the messages of both, and the rest are the ledger node's.
+	// A test may set these. Tap sees the messages of both the validator and the ledger node. The rest apply only to the
+	// ledger node.
 	Tap          peer.Tap
 	WrapHost     func(ledgernode.Host) ledgernode.Host
 	NewVerifier  func(instruction.KeySource) replica.Verifier
@@ -33,7 +34,8 @@ type Wiring struct {
 	ledgerNode atomic.Pointer[peer.Transport]
 }
 
-// Transport returns the one that carries a channel, or nil if that would be a ledger node's and there has been none.
+// Transport returns the transport that carries a channel. It is nil for a ledger node's channel if no ledger node has
+// run yet.
 func (w *Wiring) Transport(channel peer.Channel) *peer.Transport {
 	if channel == peer.Consensus {
 		return w.validator

@@ -30,8 +30,8 @@ func (b *Bundler) Send(to stake.Index, channel Channel, payload []byte) bool {
 	return accepted
 }
 
-// Release lets go of all that was sent since the last time. It makes no system call, so
-// the caller can do it under a lock, and flush the bundle once it has given that up.
+// Release lets all the messages that were sent since the last Release be written, and returns their links. It makes no
+// system call, so the caller can call it under a lock, and flush the bundle after unlocking.
 func (b *Bundler) Release() Bundle {
 	bundle := b.links
 	b.began, b.links = time.Time{}, nil
@@ -44,7 +44,8 @@ func (b *Bundler) Release() Bundle {
 // A Bundle is the links that have messages to write.
 type Bundle []*link
 
-// Flush writes to each peer on the caller's goroutine, which saves waking one for each. It never waits for a peer.
+// Flush writes to each peer on the caller's goroutine, which saves waking a goroutine for each peer. It never waits for
+// a peer.
 func (bundle Bundle) Flush() {
 	for _, l := range bundle {
 		l.flush()

@@ -9,7 +9,8 @@ import (
 const (
 	// congestionSample is how many links are looked at.
 	congestionSample = 16
-	// A link is congested if a round trip takes maxQueueing longer than its shortest did. That is well over the 40 ms for which TCP may delay an acknowledgement.
+	// A link is congested if its round trips take over maxQueueing longer than its shortest round trip. That is well
+	// over the 40 ms for which TCP may delay an acknowledgement.
 	maxQueueing = 100 * time.Millisecond
 	// A link on which nothing has been acknowledged for inUseTime is idle or cut, and says nothing about bandwidth.
 	inUseTime = 2 * time.Second
@@ -19,7 +20,7 @@ const (
 type path struct {
 	// queueing is how much longer round trips take than the shortest did.
 	queueing time.Duration
-	// losing says that it is making good a loss.
+	// losing says that the connection is sending lost packets again.
 	losing bool
 	// quietFor is the time since anything was acknowledged.
 	quietFor time.Duration
@@ -47,7 +48,7 @@ func (t *Transport) Congestion() float64 {
 	return float64(congested) / float64(max(len(paths), 1))
 }
 
-// socket is nil while the link is down.
+// socket returns the socket of the current connection, or nil while the link is down.
 func (l *link) socket() net.Conn {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -8,15 +8,16 @@ import (
 	"time"
 )
 
-// maxUnfinished bounds the memory held by all leaves' partly sent messages. Even when it is used up,
-// each leaf may still have maxTrustedLength. Otherwise a dozen faulty leaves could cut off the votes
-// of all the others. Relays are so few that the channels' own limits are enough for them.
+// maxUnfinished bounds the memory held by all leaves' partly sent messages. Even when that memory is used up, each leaf
+// may still have maxTrustedLength bytes of such messages. Otherwise a dozen faulty leaves could cut off the votes of
+// all the others. Relays are so few that the channels' own limits are enough for them.
 const maxUnfinished = 128 << 20
 
 var errTooManyUnfinished = errors.New("too many unfinished messages")
 
-// connection moves frames over one stream. One goroutine reads. Whoever sends a message usually writes it too,
-// so the other goroutine, the writer, wakes only for what has to wait: for room in the kernel, or for the Shaper.
+// connection moves frames over one stream. One goroutine reads. A second goroutine, the writer, is seldom needed, since
+// whoever sends a message usually writes it too. The writer wakes only for a message that has to wait, for room in the
+// kernel or for the Shaper's delay.
 type connection struct {
 	link    *link
 	stream  *stream
@@ -28,7 +29,7 @@ type connection struct {
 	ended   context.Context
 	close   context.CancelFunc
 
-	// writing guards the stream's sending side, and what follows.
+	// writing guards the stream's sending side, and the fields below.
 	writing sync.Mutex
 	// sending is the rest of each channel's message in progress.
 	sending     [channelCount][]byte
@@ -42,7 +43,8 @@ func newConnection(l *link, s *stream, from origin) *connection {
 	return c
 }
 
-// start uses fresh goroutines, leaving behind the large stack of the handshake.
+// start runs the connection's reader and writer. It uses fresh goroutines, so that the large stack which the handshake
+// grew can be freed.
 func (c *connection) start() {
 	c.link.transport.spawn(func() {
 		var writer sync.WaitGroup
@@ -154,7 +156,7 @@ func (c *connection) offer() {
 	}
 	defer c.writing.Unlock()
 	if len(c.stream.unsent) > 0 {
-		return // The writer has been woken for that, and goes on to the queues.
+		return // The writer has been woken for the unsent bytes, and will go on to the queues.
 	}
 	buffer := writeBuffers.Get().(*writeBuffer)
 	defer writeBuffers.Put(buffer)
@@ -170,8 +172,7 @@ func (c *connection) offer() {
 	}
 }
 
-// flush writes everything that is due, and returns the wait until more is, if
-// the Shaper holds any back.
+// flush writes everything that is due. If the Shaper is holding a message back, it returns how long until that is due.
 func (c *connection) flush() (wait time.Duration, finished bool, err error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
@@ -192,8 +193,8 @@ func (c *connection) flush() (wait time.Duration, finished bool, err error) {
 	}
 }
 
-// gather fills one write from the channels in order of priority. A retired
-// connection takes nothing new, and finishes with a goodbye.
+// gather collects the frames for one write, from the channels in order of priority. A retired connection takes no new
+// message: it finishes those in progress, and then sends a goodbye.
 func (c *connection) gather(frames []byte) (_ []byte, wait time.Duration, finished bool) {
 	l, now := c.link, time.Now()
 	l.mutex.Lock()
@@ -230,8 +231,8 @@ func (c *connection) gather(frames []byte) (_ []byte, wait time.Duration, finish
 	return frames, wait, c.retired
 }
 
-// retireIfIdle leaves the choice to the side that dialled, since only that
-// side knows why the connection exists.
+// retireIfIdle retires a connection that has had no traffic since the last call, unless its peer is to be kept. Only
+// the side that dialled does so, since only that side knows why the connection exists.
 func (c *connection) retireIfIdle() {
 	l := c.link
 	l.mutex.Lock()

@@ -16,9 +16,10 @@ import (
 
 // Peer is what a validator must know about another to talk to it.
 type Peer struct {
-	// Keys are those that it may show: two while it replaces one, and usually none once it has retired.
+	// Keys are the network keys that the peer may show: two while it is replacing its key, and usually none once it has
+	// retired.
 	Keys []genesis.Key
-	// Addresses are tried in turn. It has two while it moves.
+	// Addresses are tried in turn. A peer has two while it is moving to a new address.
 	Addresses []string
 	// Relay allows the peer a far higher rate than a leaf's.
 	Relay bool
@@ -26,12 +27,12 @@ type Peer struct {
 
 // A Directory says who is who. It changes with the stake table, and nothing in it may be modified.
 type Directory struct {
-	// Self is this validator, and Key is the one that it shows.
+	// Self is this validator, and Key is the network key that it shows.
 	Self stake.Index
 	Key  ed25519.PrivateKey
 	// Peers lists every validator, this one included, by index.
 	Peers []Peer
-	// Former are keys that validators once had. They get an introduction, and no link.
+	// Former are keys that validators once had. A caller that shows such a key can get an introduction, but no link.
 	Former map[genesis.Key]stake.Index
 }
 
@@ -46,7 +47,7 @@ func newDirectory(given Directory, version uint32) *directory {
 	d := &directory{Directory: given, indexes: make(map[genesis.Key]stake.Index, len(given.Peers))}
 	var port string
 	if own := d.peer(given.Self).Addresses; len(own) > 0 {
-		_, port, _ = net.SplitHostPort(own[0]) // Without one it leaves no card.
+		_, port, _ = net.SplitHostPort(own[0]) // Without a port, the certificate doesn't say where we listen.
 	}
 	d.certificate = certify(given.Key, version, port)
 	for index, peer := range given.Peers {
@@ -57,8 +58,9 @@ func newDirectory(given Directory, version uint32) *directory {
 	return d
 }
 
-// certify puts a key in an envelope. The handshake proves possession of the key, so no issuer, name or date matters.
-// The serial number is the newest protocol version that the validator supports, and the name is the port at which it listens.
+// certify wraps a key in a self-signed certificate, which TLS requires. The handshake proves possession of the key, so
+// no issuer, name or date matters. We use two fields for other things. The serial number is the newest protocol version
+// that the validator supports, and the name is the port at which it listens.
 func certify(key ed25519.PrivateKey, version uint32, port string) tls.Certificate {
 	template := &x509.Certificate{SerialNumber: big.NewInt(int64(max(version, 1))), Subject: pkix.Name{CommonName: port}}
 	certificate, _ := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key) // Can't fail for Ed25519.
@@ -102,7 +104,8 @@ func (t *Transport) Version(validator stake.Index) uint32 {
 	return 0
 }
 
-// review holds a link to the present directory.
+// review brings a link into line with the present directory. It closes a connection on which the peer showed a key that
+// is no longer its own, and retires a connection on which we showed an old key.
 func (l *link) review() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -18,7 +18,8 @@ const (
 	// goodbye, in place of a channel, is the last frame on a connection that is
 	// closed on purpose.
 	goodbye Channel = 0xff
-	// maxTrustedLength is the most that is allocated on a header's word alone.
+	// maxTrustedLength is the most memory that is allocated for a message before its bytes arrive, whatever length its
+	// header claims.
 	maxTrustedLength = 256 << 10
 )
 

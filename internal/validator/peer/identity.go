@@ -20,7 +20,7 @@ const linkVersion = "1"
 
 var (
 	errStranger = errors.New("peer's key is not another validator's")
-	// errOtherVersion is worth an operator's notice, which a stranger is not.
+	// errOtherVersion is logged as a warning, since an operator should know of it. A stranger's call is not.
 	errOtherVersion = errors.New("peer speaks another version of the link protocol")
 )
 
@@ -32,7 +32,8 @@ func protocolsOf(chainID [32]byte) protocols {
 	return protocols{link, link + "/introduction"}
 }
 
-// checkOffer names the version of a caller that is of this chain, and has no protocol in common with us.
+// checkOffer returns an error if a caller offers no protocol that we speak. If the caller is of this chain, the error
+// names its version.
 func (p protocols) checkOffer(offered []string) error {
 	if len(offered) == 0 || slices.Contains(offered, p.link) || slices.Contains(offered, p.introduction) {
 		return nil
@@ -43,7 +44,8 @@ func (p protocols) checkOffer(offered []string) error {
 	return errors.New("peer is on another chain")
 }
 
-// newTLS leaves it to verify to judge the other side's key.
+// newTLS returns the TLS configuration for one handshake. The function verify decides whether the other side's key is
+// acceptable.
 func newTLS(certificate tls.Certificate, verify func(protocol string, theirs genesis.Key) error, offered ...string) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
@@ -70,7 +72,8 @@ func (t *Transport) call(ctx context.Context, socket net.Conn, want stake.Index)
 	s := &stream{socket: corkedSocket{Conn: socket}, ours: known.Key}
 	s.tls = tls.Client(&s.socket, newTLS(known.certificate, func(_ string, theirs genesis.Key) error {
 		s.theirs = theirs
-		// With a key that it has replaced, the peer has slept. The handshake goes on, so that it learns who called.
+		// A peer that shows a key which it has replaced must have been away during the change. We finish the handshake,
+		// so that it learns where we are (see Caller), and hang up afterwards.
 		if owner, former := known.Former[theirs]; !known.allows(want, theirs) && (!former || owner != want) {
 			return fmt.Errorf("a key that is not validator %d's answered", want)
 		}

@@ -16,10 +16,10 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// A link needs each side to know the other's key. A newcomer doesn't, and nor does a validator that has
-// slept while the others replaced theirs. So there is a second kind of connection, an introduction: one
-// question and one answer, from whoever listens at an address. The caller doesn't check who that is,
-// because the answer must prove itself. But the caller's key must be one that the chain has named.
+// A link needs each side to know the other's key. A newcomer doesn't know the others' present keys, and nor does a
+// validator that was away while the others replaced theirs. So there is a second kind of connection, an introduction:
+// one question and one answer, from whoever listens at an address. The caller doesn't check who that is, because the
+// answer must prove itself. But the caller's key must be one that the chain has named.
 
 const (
 	maxQuestion = 64
@@ -27,15 +27,15 @@ const (
 	maxAnswer = 8 << 20
 )
 
-// An Introducer is called concurrently.
+// An Introducer gives and takes introductions. It is called concurrently.
 type Introducer interface {
 	// Introduce answers a caller's question.
 	Introduce(question []byte) (answer []byte)
-	// Introduced takes the answer to one of ours.
+	// Introduced takes the answer to a question that we put with Ask.
 	Introduced(address string, answer []byte)
 }
 
-// HandleIntroductions must be called before Run.
+// HandleIntroductions sets the introducer. It must be called before Run.
 func (t *Transport) HandleIntroductions(introducer Introducer) { t.introducer = introducer }
 
 // Ask puts a question to whichever validator of the chain listens at an address. It doesn't wait, and there may be no answer.
@@ -65,8 +65,9 @@ func (t *Transport) ask(address string, key ed25519.PrivateKey, question []byte)
 	return readSized(secured, maxAnswer)
 }
 
-// Caller returns where the last caller with an unknown key says that it listens, or nothing. If all the others have
-// moved and replaced their keys, their calls are the only trace of them. The host is the one that the call came from.
+// Caller returns the address of the last caller whose key we didn't know, and forgets it. It is empty if there has been
+// no such caller. If all the other validators have moved and replaced their keys, their calls are the only way to find
+// them. The host is where the call came from, and the port is what the caller's certificate says.
 func (t *Transport) Caller() string {
 	address, _ := t.caller.Swap("").(string)
 	return address
@@ -79,7 +80,8 @@ func (t *Transport) noteCaller(from net.Addr, shown *x509.Certificate) {
 	}
 }
 
-// giveIntroduction answers each validator once in a while, and then hangs up.
+// giveIntroduction answers a caller's question, and then hangs up. It answers each validator at most once in
+// introductionGap.
 func (t *Transport) giveIntroduction(ctx context.Context, s *stream, caller stake.Index) error {
 	defer s.close()
 	defer context.AfterFunc(ctx, s.close)()

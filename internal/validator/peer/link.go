@@ -30,25 +30,25 @@ const (
 	accepted
 )
 
-// link is everything about one peer: its queues, and at most one connection of
-// each origin, of which the current one is written to.
+// link is everything about one peer: its queues, and at most one connection of each origin. Messages are written to the
+// connection that is current.
 //
-// A validator dials only when it has no connection, so a second one means that
-// the dials crossed or that the peer has lost the first. Nobody needs to know
-// which. The higher index of the pair retires the one it dialled. The lower
-// writes on the newer, and retires the older only if both are still there
-// after settleTime, which shows that the peer never had two. Retiring loses
-// nothing, because each side reads on until the other's goodbye.
+// A validator dials only when it has no connection. So a second connection means either that both sides dialled at
+// once, or that the peer has lost the first. The same rule serves for both cases. The validator with the higher index
+// retires the connection that it dialled. The validator with the lower index writes on the newer connection. It retires
+// the older only if both are still there after settleTime, which shows that the peer never had two. Retiring a
+// connection loses no message, because each side reads on until the other's goodbye.
 type link struct {
 	transport *Transport
 	peer      stake.Index
 	relay     atomic.Bool
 	version   atomic.Uint32
 	inbound   *rate.Limiter
-	// pausedUntil outlasts a connection, so that a peer gains nothing by making another. It is nil until the first pause.
+	// pausedUntil is when to start reading from the peer again: see Pause. It outlasts a connection, so that a peer
+	// gains nothing by making another. It is nil until the first pause.
 	pausedUntil atomic.Pointer[time.Time]
-	// reporting is held, outside mutex, from a change of state until the
-	// watchers have heard of it, so that they hear in order.
+	// reporting is taken before mutex. It is held from a change of state until the watchers have heard of the change,
+	// so that they hear of changes in order.
 	reporting sync.Mutex
 
 	mutex        sync.Mutex
@@ -56,7 +56,7 @@ type link struct {
 	connections  [2]*connection // by origin
 	current      *connection
 	kept         bool
-	rank         int  // of its first dial
+	rank         int  // its place in the queue of first dials: see Keep
 	bundled      bool // while a Bundler holds messages in the queues
 	dialling     bool
 	down         bool // as last reported
@@ -64,7 +64,8 @@ type link struct {
 	nextDial     time.Time
 	bannedUntil  time.Time
 	introducedAt time.Time
-	// failedDials chooses among the peer's addresses. It belongs to whoever is dialling.
+	// failedDials counts the dials that have failed, so that each dial tries the peer's next address. Only the
+	// goroutine that is dialling uses it.
 	failedDials int
 }
 
@@ -87,7 +88,8 @@ func (l *link) setRate(relay bool) {
 	l.inbound.SetBurst(limit)
 }
 
-// push queues a message. It is the first if flush is now owed, and was not owed already for one that is held.
+// push queues a message. first says that the caller must now see that the link is flushed. It is false if a Bundler is
+// holding earlier messages for this link, and so will flush it anyway.
 func (l *link) push(channel Channel, m message) (first, accepted bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -138,7 +140,7 @@ func (l *link) connected() bool {
 	return l.current != nil
 }
 
-// ban reports whether the peer was not banned already.
+// ban closes the link until a time. It reports false, and does nothing, if the peer is banned already.
 func (l *link) ban(until time.Time) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -154,7 +156,8 @@ func (l *link) ban(until time.Time) bool {
 	return true
 }
 
-// stir wakes the writer, or starts to dial if there is none. The caller holds the mutex.
+// stir wakes the connection's writer. If there is no connection and one is needed, it starts to dial. The caller holds
+// the mutex.
 func (l *link) stir() {
 	if l.current != nil {
 		l.current.wake()
@@ -183,7 +186,8 @@ func (l *link) dialWhileNeeded() {
 		l.mutex.Lock()
 		needed, wait, line, rank := l.needsConnection(), time.Until(l.nextDial), &t.firstDials, l.rank
 		if l.backoff > 0 {
-			line, rank = &t.redials, 0 // Peers that stay away would otherwise keep the rest from ever being tried.
+			// Redials have their own queue, or peers that stay away would keep the others from ever being tried.
+			line, rank = &t.redials, 0
 		}
 		l.dialling = needed
 		l.mutex.Unlock()
@@ -238,8 +242,8 @@ func (l *link) open() (*stream, error) {
 	return t.call(ctx, socket, l.peer)
 }
 
-// backOff counts from the start of the failed attempt, so one that timed out
-// is followed by the next at once.
+// backOff sets the time of the next dial, with a wait that doubles from least to most. The wait counts from the start
+// of the failed attempt, so an attempt that timed out is followed by the next at once.
 func (l *link) backOff(began time.Time, least, most time.Duration) {
 	l.backoff = min(max(2*l.backoff, least), most)
 	if next := began.Add(l.backoff - rand.N(l.backoff/2)); next.After(l.nextDial) {
@@ -335,7 +339,7 @@ func (l *link) detach(c *connection, cause error) {
 	})
 }
 
-// fail marks the link down if it has no connection, and reports whether that is news.
+// fail marks the link down if it has no connection, and reports whether it was up until now.
 func (l *link) fail(cause error) bool {
 	if l.current != nil || l.down || l.transport.lifetime.Err() != nil {
 		return false

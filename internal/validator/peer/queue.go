@@ -7,7 +7,7 @@ const messageOverhead = 64
 
 type message struct {
 	payload []byte
-	// due is when it was sent, plus the Shaper's delay.
+	// due is when the message may be written: when it was sent, plus the Shaper's delay.
 	due time.Time
 	// held is set until a Bundler releases it.
 	held bool
@@ -19,7 +19,7 @@ type queue struct {
 	counters *counters
 	messages []message
 	bytes    int
-	// held counts the messages that are.
+	// held counts the messages that a Bundler has yet to release.
 	held int
 }
 
@@ -38,7 +38,8 @@ func (q *queue) push(m message, now time.Time) bool {
 	return true
 }
 
-// head returns when the first message that is still fresh is due, unless there is none or it is held.
+// head returns when the first fresh message is due. ok is false if there is no fresh message, or a Bundler is holding
+// it.
 func (q *queue) head(now time.Time) (due time.Time, ok bool) {
 	q.dropStale(now)
 	if len(q.messages) == 0 || q.messages[0].held {
@@ -59,12 +60,12 @@ func (q *queue) release() {
 func (q *queue) pop() []byte {
 	payload := q.messages[0].payload
 	q.bytes -= len(payload) + messageOverhead
-	if q.messages[0].held { // It went stale, because this process was paused.
+	if q.messages[0].held { // A held message is popped only if it went stale, because this process was paused.
 		q.held--
 	}
 	q.messages[0] = message{}
 	if len(q.messages) == 1 {
-		q.messages = q.messages[:0] // the usual case: reuse the place
+		q.messages = q.messages[:0] // the usual case: keep the array for the next message
 	} else {
 		q.messages = q.messages[1:]
 	}

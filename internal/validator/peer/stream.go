@@ -10,8 +10,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 )
 
-// maxWrite is about the most that goes into one system call, and so the most
-// bulk that a vote waits behind in this process.
+// maxWrite is about the most that goes into one system call, and so the most bytes of other traffic that a vote waits
+// behind in this process.
 const maxWrite = 64 << 10
 
 // writeBuffers are borrowed for one write, so an idle connection holds none.
@@ -68,8 +68,8 @@ func (s *stream) writeUnsent() (err error) {
 	return err
 }
 
-// writeWithoutWaiting gives the kernel as much as it has room for, and returns how much that was.
-// An error counts as no room: the write that follows, and waits, reports it.
+// writeWithoutWaiting gives the kernel as much as it has room for, and returns how much that was. An error counts as no
+// room. The rest then goes to a write that does wait, which reports the error.
 func writeWithoutWaiting(socket net.Conn, data []byte) (written int) {
 	tcp, ok := socket.(*net.TCPConn)
 	if !ok {
@@ -84,7 +84,7 @@ func writeWithoutWaiting(socket net.Conn, data []byte) (written int) {
 	return max(written, 0)
 }
 
-// close skips TLS's closing alert, which could block on a stuck peer.
+// close closes the socket. It skips TLS's closing alert, which could block on a stuck peer.
 func (s *stream) close() { s.socket.Close() }
 
 // corkedSocket collects what is written to it while it has a buffer.
@@ -94,7 +94,8 @@ type corkedSocket struct {
 	buffer []byte
 }
 
-// cork swaps the buffer. With none, writes go straight through.
+// cork sets the buffer that collects writes, and returns what the previous buffer collected. With a nil buffer, writes
+// go straight to the socket.
 func (s *corkedSocket) cork(buffer []byte) (collected []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

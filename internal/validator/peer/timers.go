@@ -4,8 +4,8 @@ import "time"
 
 // The timers. How long a message may wait in a queue is in the table of channels.
 const (
-	// dialTimeout covers the kernel's first retransmission, after 1 s, and
-	// starts afresh before its backoff sets in.
+	// dialTimeout is long enough for the kernel's first retransmission, after 1 s. After that the kernel would wait
+	// ever longer, so we give up and dial afresh.
 	dialTimeout = 2 * time.Second
 	minBackoff  = 50 * time.Millisecond
 	maxBackoff  = time.Second
@@ -13,20 +13,21 @@ const (
 	// longer, because a validator that starts again dials its own peers.
 	minRefusedBackoff = time.Second
 	maxRefusedBackoff = 3 * time.Second
-	// firstDialTurn is how long a dial holds up the next in line, at most. One that is slow to succeed shows that the machines are busy.
+	// firstDialTurn is the longest that a first dial keeps its place among maxFirstDials. It keeps the place while it
+	// is under way, since a slow handshake shows that the machines are busy.
 	firstDialTurn = time.Second
 	// redialTurn is how long a dial that doesn't succeed counts towards maxRedials.
 	redialTurn = 2 * time.Second
-	// settleTime is how long a connection must last to count as a success, and
-	// how long two between the same pair may overlap.
+	// settleTime is how long a connection must last to count as a success, and for how long two connections between the
+	// same two validators may overlap.
 	settleTime = 2 * time.Second
 	// acceptPause is the wait after a failed accept, usually for want of file descriptors.
 	acceptPause = 50 * time.Millisecond
-	// A dialled connection that nobody keeps is closed after between one and two
-	// of these without traffic.
+	// idleTime is how often a dialled connection is checked for traffic, if its peer is not one to Keep. It is closed
+	// after a whole idleTime with no traffic, and so between one and two idleTimes after its last message.
 	idleTime = time.Minute
-	// maxRetransmissionGap caps the kernel's wait before it sends lost data again. Left alone it would
-	// double that wait each time, and stay silent for as long again as a partition lasted.
+	// maxRetransmissionGap caps the kernel's wait before it sends lost data again. Left alone, the kernel doubles that
+	// wait each time, so after a partition of a minute it could stay silent for up to another minute.
 	maxRetransmissionGap = time.Second
 	// stuckTimeout is for kernels that have no such cap. They give up on a connection whose data
 	// has gone unacknowledged for so long, and it is dialled again.
@@ -34,7 +35,8 @@ const (
 	// handshakeTimeout is long because a paused peer's kernel still accepts the
 	// connection, and the peer answers the moment it resumes.
 	handshakeTimeout = 10 * time.Second
-	// introductionGap is how often one validator is given an introduction. A leaked key gets no more.
+	// introductionGap is the least time between two introductions for one validator. So whoever holds a leaked key
+	// can't ask more often either.
 	introductionGap = 500 * time.Millisecond
 	// warningGap is how often the log says that callers speak another version.
 	warningGap = time.Minute

@@ -1,11 +1,10 @@
 // Package peer carries messages between validators.
 //
-// Each pair of validators shares one link: a TLS 1.3 connection that either
-// side may dial, authenticated both ways by the network keys in the stake table.
-// Delivery is best effort. Sending never blocks, and a message is dropped when
-// its queue is full, when it has gone stale, or when its connection breaks, so
-// the layers above resend what matters. They also notice silence: there are no
-// heartbeats here, because on 2,000 validators they would outnumber the votes.
+// Each pair of validators shares one link: a TLS 1.3 connection that either side may dial, authenticated both ways by
+// the network keys in the stake table. Delivery is best effort. Sending never blocks, and a message is dropped when its
+// queue is full, when it has gone stale, or when its connection breaks, so the layers above resend what matters. Those
+// layers must also notice a peer that falls silent: there are no heartbeats here, because on 2,000 validators they
+// would outnumber the votes.
 package peer
 
 import (
@@ -47,7 +46,8 @@ type Tap interface {
 // Config describes a validator's place in the network.
 type Config struct {
 	ChainID [32]byte
-	// Version is the newest of the protocol that this validator supports. Its peers only show it to their operators.
+	// Version is the newest protocol version that this validator supports. Peers do nothing with it but show it to
+	// their operators.
 	Version uint32
 	// Directory applies until the first Update.
 	Directory
@@ -55,7 +55,8 @@ type Config struct {
 	Logger *slog.Logger // optional
 }
 
-// Links are what any state machine needs of a Transport, which explains the methods. None of them may block, or call that machine.
+// Links are the methods of a Transport that every state machine needs. Transport explains them. None of them may block,
+// or call the state machine.
 type Links interface {
 	Send(to stake.Index, channel Channel, payload []byte) bool
 	Keep(peers []stake.Index)
@@ -72,7 +73,7 @@ type Transport struct {
 	watchers  []func(peer stake.Index, up bool)
 	tap       Tap
 	traffic   [channelCount]counters
-	// unfinished counts the bytes of messages that leaves have begun to send.
+	// unfinished counts the bytes of the messages from leaves that have only partly arrived: see maxUnfinished.
 	unfinished atomic.Int64
 	// links are made on first use: a leaf talks to few of the 2,000.
 	links               map[stake.Index]*link
@@ -89,7 +90,7 @@ type Transport struct {
 	started  chan struct{}
 	lifetime context.Context
 	stop     context.CancelFunc
-	spawning sync.Mutex // orders spawn against the wait for workers
+	spawning sync.Mutex // keeps spawn from starting a worker while Run waits for them
 	workers  sync.WaitGroup
 	keeping  sync.Mutex // makes each Keep take effect as a whole
 }
@@ -121,9 +122,8 @@ func (t *Transport) Handle(channel Channel, handler func(from stake.Index, paylo
 	t.handlers[channel] = handler
 }
 
-// OnLink adds a watcher of links, and must be called before Run. A link is
-// up when a connection is made, and down when that breaks or a dial fails;
-// closing an idle one is not news. One peer's events arrive in order. Up may
+// OnLink adds a watcher of links, and must be called before Run. A link is up when a connection is made, and down when
+// that breaks or a dial fails; closing an idle connection is not reported. One peer's events arrive in order. Up may
 // repeat, when the peer has reconnected and so may have lost messages.
 func (t *Transport) OnLink(watcher func(peer stake.Index, up bool)) {
 	t.watchers = append(t.watchers, watcher)
@@ -156,7 +156,7 @@ func (t *Transport) Send(to stake.Index, channel Channel, payload []byte) bool {
 	return accepted
 }
 
-// enqueue returns the message's link if the caller now owes that a flush.
+// enqueue queues a message. If the caller must now flush the message's link, it returns that link.
 func (t *Transport) enqueue(to stake.Index, channel Channel, m message) (owed *link, accepted bool) {
 	if t.tap != nil {
 		m.payload = t.tap.Outgoing(to, channel, m.payload)
@@ -167,7 +167,7 @@ func (t *Transport) enqueue(to stake.Index, channel Channel, m message) (owed *l
 	return t.enqueuePastTap(to, channel, m)
 }
 
-// SendPastTap is Send for a tap's own messages.
+// SendPastTap is like Send, but the tap doesn't see the message. It is for a tap's own messages.
 func (t *Transport) SendPastTap(to stake.Index, channel Channel, payload []byte) {
 	if l, _ := t.enqueuePastTap(to, channel, message{payload: payload, due: time.Now()}); l != nil {
 		l.flush()
@@ -253,8 +253,9 @@ func (t *Transport) shape(to stake.Index) (delay time.Duration, cut bool) {
 	return t.config.Shaper.Outbound(to)
 }
 
-// accept gives each new connection the oldest of a ring of places, evicting
-// its holder, so strangers who connect and say nothing lock nobody out.
+// accept takes incoming connections. At most maxHandshakes may be in their handshake, and a new connection evicts the
+// one that came maxHandshakes before it, if that has not finished. So strangers who connect and say nothing lock nobody
+// out.
 func (t *Transport) accept(listener net.Listener) error {
 	var places [maxHandshakes]context.CancelFunc
 	for next := 0; ; next = (next + 1) % maxHandshakes {
@@ -291,7 +292,7 @@ func (t *Transport) admit(ctx context.Context, socket net.Conn) {
 		if l := t.link(caller); l != nil {
 			l.attach(stream, accepted)
 		} else {
-			stream.close() // The change that named it has just been withdrawn.
+			stream.close() // The change that named the caller has just been withdrawn.
 		}
 	}
 	if errors.Is(err, errOtherVersion) {

@@ -7,12 +7,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxUnsent keeps the backlog in our queues, where votes can overtake it,
-// rather than in the kernel's.
+// maxUnsent bounds the unsent bytes that the kernel holds for a connection. So a backlog stays in our own queues, where
+// votes can overtake it.
 const maxUnsent = 128 << 10
 
-// tune has a connection recover quickly from a partition. Since Linux 6.15 the kernel can keep trying every second.
-// It then gives up only after about 15 s without a word from the other machine, and never on a peer that is merely slow or paused.
+// tune has a connection recover quickly from a partition. Since Linux 6.15 the kernel can keep trying every second. It
+// then gives up only after about 15 s without a word from the other machine, and never gives up on a peer that is
+// merely slow or paused.
 func tune(socket net.Conn) error {
 	tcp, ok := socket.(*net.TCPConn)
 	if !ok {

@@ -7,18 +7,21 @@ import (
 	"time"
 )
 
-// maxRedials, with redialTurn, bounds the dials that a validator makes in vain to 32 a second, however many
-// of its peers are away. A dial that succeeds hands its turn on at once, so a healed partition is not held to that rate.
+// maxRedials, with redialTurn, bounds the dials that a validator makes in vain to 32 a second, however many of its
+// peers are away. A dial that succeeds frees its place at once, so links are made faster than that once a partition has
+// healed.
 const maxRedials = 64
 
-// maxFirstDials paces a relay that has just started, and needs a link to every other. If hundreds start together and
-// all dial at once, the handshakes take their machines from the validators that are voting there. They also take
-// so long that most pairs dial each other, which doubles the work. A relay that waits its turn is often called first.
+// maxFirstDials bounds the first dials that are under way at once. It paces a relay that has just started, and needs a
+// link to every other relay. If hundreds start together and all dial at once, the handshakes take processor time from
+// the validators that are voting on the same machines. The handshakes also take so long that most pairs of relays dial
+// each other, which doubles the work. A relay that waits its turn is often dialled first, and then needn't dial.
 const maxFirstDials = 8
 
-// turns lets so many dials be under way at once. The others go by rank, and equals in the order in which they came.
+// turns limits how many dials are under way at once. The others wait in order of their rank, a number that the caller
+// gives, and equal ranks in the order in which they came.
 type turns struct {
-	// longest is when a dial that has not succeeded hands its turn on.
+	// longest is how long a dial that has not succeeded keeps its turn.
 	longest time.Duration
 
 	mutex   sync.Mutex
