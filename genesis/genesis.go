@@ -53,10 +53,10 @@ type Member struct {
 	ID   uint64 `json:"id"`
 	Name string `json:"name"`
 	Key  Key    `json:"key"`
-	// BIC names it in ISO 20022 messages. It is optional, and has eleven characters.
+	// BIC names the member in ISO 20022 messages. It is optional, and has eleven characters.
 	BIC string `json:"bic,omitempty"`
-	// Weight is its share of a block when members want more than blocks hold. If it
-	// is not given it is 1, as for a member that is admitted later.
+	// Weight sets the member's share of a block when members want more than blocks hold. The default is 1, which is
+	// also the weight of any member that is admitted later.
 	Weight uint32 `json:"weight,omitempty"`
 }
 
@@ -72,7 +72,8 @@ type Roles struct {
 	// Operators admit and suspend members when OperatorThreshold of them sign.
 	Operators         []uint64 `json:"operators"`
 	OperatorThreshold uint32   `json:"operator_threshold"`
-	// RecoveryDelay is how long a member has to object before the operators can give it a new key. If it is not given it is a week.
+	// RecoveryDelay is how long a member has to object before the operators can give it a new key. The default is a
+	// week.
 	RecoveryDelay Milliseconds `json:"key_recovery_delay_ms,omitempty"`
 }
 
@@ -117,7 +118,8 @@ func Parse(data []byte) (*File, error) {
 	if err := strictjson.Unmarshal(data, file); err != nil {
 		return nil, fmt.Errorf("not a genesis file: %w", err)
 	}
-	file.Validators = slices.Clone(file.Validators) // The decoder leaves up to half as much again unused.
+	// Cloning frees the decoder's spare capacity, which can be half as much again.
+	file.Validators = slices.Clone(file.Validators)
 	return file, file.Validate()
 }
 

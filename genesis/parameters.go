@@ -19,24 +19,24 @@ type Parameters struct {
 	// CommitteeSeats is large enough that a committee has a quorum when 30% of stake
 	// is offline, even if an attacker picks that 30% from among its smallest members.
 	CommitteeSeats uint32 `json:"committee_seats"`
-	// SequentialIterations fail one after the other before emergency mode.
-	// With none, every height runs in emergency mode.
+	// SequentialIterations is how many iterations must fail, one after the other, before emergency mode begins. If it
+	// is 0, every height runs in emergency mode.
 	SequentialIterations uint32 `json:"sequential_iterations"`
 	// ParallelIterations is how many relays win a ticket to propose in emergency mode,
 	// on average: so many that the chance of all being absent is negligible.
 	ParallelIterations uint32 `json:"parallel_iterations"`
-	// IterationTimeout covers the few one-way trips from proposal to
-	// validation. It is flat: a timeout that fires early costs almost nothing,
-	// because the iteration stays open and the lowest wins.
+	// IterationTimeout is how long a sequential iteration has before the next opens. It covers the few one-way trips
+	// from proposal to validation. It doesn't grow from one iteration to the next: a timeout that fires early costs
+	// almost nothing, because the iteration stays open and the lowest wins.
 	IterationTimeout Milliseconds `json:"iteration_timeout_ms"`
 	// MaxIterationTimeout caps how far a slow network stretches every wait.
 	MaxIterationTimeout Milliseconds `json:"max_iteration_timeout_ms"`
-	// EmergencyWait is how long emergency mode runs before validators request
-	// the empty block. It is the longer wait since that block settles nothing.
+	// EmergencyWait is how long emergency mode runs before validators request the empty block. It is longer than
+	// IterationTimeout, since that block settles nothing.
 	EmergencyWait Milliseconds `json:"emergency_wait_ms"`
-	// ClockTolerance is how far ahead of a validator's clock a block's
-	// time may jump, and so how much too early an instruction can expire. It is
-	// also how long after a day's end a validator still takes a new block of that day.
+	// ClockTolerance is how far ahead of a validator's clock a block's time may jump, and so how much too early an
+	// instruction can expire. It is also how long after a day's end a validator still accepts a new block that is dated
+	// within that day.
 	ClockTolerance Milliseconds `json:"clock_tolerance_ms"`
 	// RollCall lets a sequential iteration fail early when its proposer is absent.
 	RollCall bool `json:"roll_call"`
@@ -44,34 +44,37 @@ type Parameters struct {
 	// RelayStakePercent is the share of stake whose validators carry the others' votes, and have
 	// a ledger node beside them: the largest validators, until they hold this much. See also PreferredRelays.
 	RelayStakePercent uint32 `json:"relay_stake_percent"`
-	// CheckStakePercent is the share of all stake whose ledger nodes must have checked a block before it
-	// is ratified. Whoever holds that much can forge, so a higher one is safer, but it makes each
-	// block wait for more of the slower ledger nodes. docs/security.md has the figures.
+	// CheckStakePercent is the share of all stake whose ledger nodes must have checked a block before it is ratified.
+	// Whoever holds that much stake can forge a transfer, so a higher share is safer, but it makes each block wait for
+	// more of the slower ledger nodes. docs/security.md has the figures.
 	CheckStakePercent uint32 `json:"check_stake_percent"`
-	// MinimumRelays keeps a network with a few dominant validators from
-	// depending on those few for all its traffic.
+	// MinimumRelays is the least number of relays, whatever their stake. It keeps a network with a few dominant
+	// validators from depending on those few for all its traffic.
 	MinimumRelays uint32 `json:"minimum_relays"`
-	// PreferredRelays keeps a table with a long, flat tail from having hundreds of small relays. Beyond so many, relays
-	// are added only until they hold CheckStakePercent and a third, which is what the promises need.
+	// PreferredRelays is the number of relays beyond which RelayStakePercent is no longer the aim. Further relays are
+	// then added only until all relays hold CheckStakePercent plus a third of stake, which is what the promises need.
+	// This keeps a stake table with a long, flat tail from having hundreds of small relays.
 	PreferredRelays uint32 `json:"preferred_relays"`
-	// Uplinks is the number of relays that each leaf talks to: enough that an
-	// outage cuts off less stake than the quorum can spare.
+	// Uplinks is the number of relays that each leaf talks to. A leaf is cut off if all of its uplinks fail, so the
+	// number must be high enough that an outage cuts off less stake than the quorum can spare.
 	Uplinks uint32 `json:"uplinks"`
 	// Collectors is the number of relays that are drawn to collect each round of votes, beside its block's proposer.
 	Collectors uint32 `json:"collectors"`
 
-	// MaxBlockBatches and MaxBlockBytes bound a block's contents. The default is about
-	// 42,000 transfers, which a small machine checks and executes well within an interval.
-	// Dearer instructions count for more than their size: see instruction.ExecutionCost.
-	// A full block has the next open at once, so it is no limit on the rate.
+	// MaxBlockBatches and MaxBlockBytes bound a block's contents. The default is about 42,000 transfers, which a small
+	// machine checks and executes well within an interval. Instructions that take longer to execute count for more than
+	// their size: see instruction.ExecutionCost. After a full block the next one opens at once, so these bounds don't
+	// limit the rate of transfers.
 	MaxBlockBatches uint32 `json:"max_block_batches"`
 	MaxBlockBytes   uint32 `json:"max_block_bytes"`
-	// CheckpointInterval is the number of heights between checkpoints. A relay that returns replays about
-	// that many of its own blocks, and as many of its peers'. Each relay hashes its whole ledger within half of it.
+	// CheckpointInterval is the number of heights between checkpoints. A relay that returns replays about that many
+	// blocks from its own disk, and as many from its peers. Each relay hashes its whole ledger within half of this
+	// interval.
 	CheckpointInterval uint32 `json:"checkpoint_interval"`
-	// The ledger forgets a ref once it is older than RefWindow and is not among the newest RefsKept. An instruction
-	// that was signed before what is forgotten can't be carried out. A relay that returns must fetch all the
-	// refs that are remembered before it votes, so these two bound the time of its return.
+	// The ledger forgets a ref once it is older than RefWindow and is not among the newest RefsKept. The time up to
+	// which refs are forgotten is the horizon, and an instruction that was signed before it can't be carried out. A
+	// relay that returns must fetch all the refs that are remembered before it votes, so these two parameters bound how
+	// long its return takes.
 	RefWindow Milliseconds `json:"ref_window_ms"`
 	RefsKept  uint32       `json:"refs_kept"`
 }
@@ -126,7 +129,8 @@ func (p Parameters) Validate() error {
 		{"emergency_wait_ms", uint32(p.EmergencyWait), 20, 12 * tenMinutes},
 		{"clock_tolerance_ms", uint32(p.ClockTolerance), 0, tenMinutes},
 		{"relay_stake_percent", p.RelayStakePercent, 68, 100},
-		// Over a third has an honest signer, and the relays must still reach it when a third is gone.
+		// More than a third of stake includes at least one honest signer. And the relays must still hold this much when
+		// a third of all stake is gone.
 		{"check_stake_percent", p.CheckStakePercent, 34, max(p.RelayStakePercent, 68) - 34},
 		{"minimum_relays", p.MinimumRelays, 1, 1024},
 		{"preferred_relays", p.PreferredRelays, 1, 1 << 16},

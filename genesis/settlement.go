@@ -14,8 +14,8 @@ import (
 // Settlement is a network's rules for trades that have dates, or wait. With the
 // zero value every day is a business day, and amounts must match exactly.
 type Settlement struct {
-	// DayLength, if not zero, gives a test network short days. The first starts with
-	// the chain, and has that moment's date. Otherwise days run from midnight UTC.
+	// DayLength, if not zero, gives a test network short days. The first day starts with the chain, and has that
+	// moment's date. Otherwise days run from midnight UTC.
 	DayLength Milliseconds `json:"day_ms,omitempty"`
 	// ClosedAtWeekends and Holidays, which must be in order, say which days are not business days.
 	ClosedAtWeekends bool               `json:"closed_at_weekends,omitempty"`
@@ -40,8 +40,8 @@ const (
 	maxHolidays = 4096
 )
 
-// A Tolerance is how far the two sides' amounts of a dated trade may differ, in
-// minor units: by Small if the seller's is at most Threshold, and by Large above.
+// A Tolerance is how far the two sides' amounts of a dated trade may differ, in minor units: by Small if the seller's
+// amount is at most Threshold, and by Large if it is above.
 type Tolerance struct {
 	Currency  string `json:"currency"`
 	Threshold uint64 `json:"threshold,string,omitempty"`
@@ -58,7 +58,8 @@ func (t Tolerance) Allows(sellers, buyers uint64) bool {
 	return difference <= t.Small || sellers > t.Threshold && difference <= t.Large
 }
 
-// Tolerance returns a currency's, which allows no difference if none is listed.
+// Tolerance returns a currency's tolerance. For a currency that is not listed it returns the zero Tolerance, which
+// allows no difference.
 func (s *Settlement) Tolerance(currency string) Tolerance {
 	for _, tolerance := range s.Tolerances {
 		if tolerance.Currency == currency {
@@ -89,7 +90,7 @@ func (s *Settlement) validate() error {
 	return nil
 }
 
-// append appends nothing for the zero value.
+// append appends the rules in the form that the chain id covers. It appends nothing for the zero value.
 func (s *Settlement) append(out []byte) []byte {
 	if s.DayLength == 0 && !s.ClosedAtWeekends && len(s.Holidays) == 0 && len(s.Tolerances) == 0 && s.MaxOpen|s.MaxAccounts|s.MaxPositions == 0 {
 		return out
@@ -109,7 +110,7 @@ func (s *Settlement) append(out []byte) []byte {
 
 // A Calendar relates a network's dates to its blocks' times, which are in Unix milliseconds.
 type Calendar struct {
-	// The day with the date first begins at start.
+	// first is the date of the day that begins at the time start. Other dates are counted from that one.
 	first            instruction.Date
 	start, dayLength int64
 	closedAtWeekends bool

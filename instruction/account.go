@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// MaxAccountIDLength is that of an account's identifier in ISO 20022.
+// MaxAccountIDLength is the greatest length of an account's identifier in ISO 20022.
 const MaxAccountIDLength = 35
 
 // Account is one of a member's accounts. It exists once the member has opened it.

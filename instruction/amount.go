@@ -7,16 +7,16 @@ import (
 	"strings"
 )
 
-// unusualDecimals lists ISO 4217's currencies whose minor unit is not a hundredth.
-// Those that have none, such as gold, are counted in whole units.
+// unusualDecimals lists ISO 4217's currencies whose minor unit is not a hundredth. Currencies that have no minor unit,
+// such as gold, are counted in whole units.
 var unusualDecimals = map[int][]string{
 	0: strings.Fields("BIF CLP DJF GNF ISK JPY KMF KRW PYG RWF UGX UYI VND VUV XAF XOF XPF XAG XAU XBA XBB XBC XBD XDR XPD XPT XSU XTS XUA XXX"),
 	3: strings.Fields("BHD IQD JOD KWD LYD OMR TND"),
 	4: strings.Fields("CLF UYW"),
 }
 
-// Decimals says how many decimal places an asset's minor unit stands for: 2 for
-// USD, 0 for JPY. A bond has none, since it is counted in whole units of face amount.
+// Decimals says how many decimal places an asset's minor unit stands for: 2 for USD, 0 for JPY. A bond has 0 decimal
+// places, since it is counted in whole units of face amount.
 func Decimals(asset string) int {
 	if len(asset) != currencyLength {
 		return 0
@@ -32,7 +32,7 @@ func Decimals(asset string) int {
 // FormatAmount writes minor units of a currency or a bond as people do: 49750 of USD is 497.50.
 func FormatAmount(asset string, units uint64) string { return FormatDecimal(units, Decimals(asset)) }
 
-// FormatDecimal writes a number of units, each of which stands for so many decimal places.
+// FormatDecimal writes units with a decimal point before its last decimals digits: 5 with 2 decimals is 0.05.
 func FormatDecimal(units uint64, decimals int) string {
 	digits := strconv.FormatUint(units, 10)
 	if decimals == 0 {
@@ -54,7 +54,8 @@ func ParseAmount(asset, text string) (uint64, error) {
 	return units, nil
 }
 
-// ParseDecimal is the inverse of FormatDecimal, up to MaxQuantity. It takes any number of zeros at either end.
+// ParseDecimal is the inverse of FormatDecimal, up to MaxQuantity. It accepts any number of leading zeros, and of
+// trailing zeros after the point.
 func ParseDecimal(text string, decimals int) (units uint64, valid bool) {
 	parts := decimalPattern.FindStringSubmatch(text)
 	if parts == nil || parts[1]+parts[2] == "" {

@@ -26,7 +26,8 @@ func ISINCheckDigit(body string) (byte, bool) {
 	if len(body) != isinLength-1 || !isLetter(body[0]) || !isLetter(body[1]) {
 		return 0, false
 	}
-	// Luhn's sum runs from the right over the digits, a letter counting as two.
+	// The check digit comes from Luhn's sum, which doubles every second digit, starting from the right. A letter counts
+	// as two digits: A is 10, and Z is 35.
 	sum, doubled := 0, uint8(1)
 	for i := len(body) - 1; i >= 0; i-- {
 		step := &luhnSteps[body[i]]
@@ -39,8 +40,9 @@ func ISINCheckDigit(body string) (byte, bool) {
 	return '0' + byte((10-sum%10)%10), true
 }
 
-// luhnSteps holds what each character adds to the sum, so that every validator
-// can check every ISIN without a branch that depends on it.
+// luhnSteps holds, for each character, what it adds to Luhn's sum: sum[1] if its last digit is to be doubled, and
+// sum[0] if not. flip is 1 for a single digit, after which the doubling alternates. Every ISIN of every instruction is
+// checked, and with this table the loop needs no branch that depends on whether a character is a letter or a digit.
 var luhnSteps = func() (steps [256]struct {
 	sum   [2]uint8
 	flip  uint8

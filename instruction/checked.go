@@ -6,7 +6,8 @@ import (
 	"sync"
 )
 
-// checkedPlaces is about fifteen seconds' worth of signatures, if no desk signs in groups.
+// checkedPlaces is the number of slots in checkedSignatures. At 3,000 transfers a second it is about fifteen seconds'
+// worth of signatures, if no desk signs in groups.
 const checkedPlaces = 1 << 16
 
 // A claim is the hash of a key, a signature and a message: all that decides whether the signature is right.
@@ -19,12 +20,14 @@ func claimOf(key *verifyingKey, signature, message []byte) claim {
 
 func (c *claim) place() uint32 { return binary.LittleEndian.Uint32(c[:]) % checkedPlaces }
 
-// checkedSignatures remembers the claims that were lately found right. So a signature is seldom checked twice, though its
-// group comes in several batches, or a desk sends a second copy of what this relay has in a batch already.
-// Each claim has one place, and is forgotten when a later one takes that.
+// checkedSignatures is a cache of the signatures that were lately found right, as claims. It spares a second check when
+// a group of instructions with one signature is split over several batches, or when a desk sends a second copy of an
+// instruction that this relay already has in a batch.
+//
+// A claim's hash picks its one slot in the cache. The claim is forgotten when a later claim takes that slot.
 type checkedSignatures struct {
 	mutex  sync.RWMutex
-	places *[checkedPlaces]claim // nil until there is one
+	places *[checkedPlaces]claim // nil until the first claim is added
 }
 
 func (c *checkedSignatures) has(wanted claim) bool {

@@ -9,57 +9,61 @@ import (
 
 // The kinds by which the network is governed. docs/governance.md has their rules.
 const (
-	// Amend has the member By hand in an Amendment, which proves its own authority.
+	// Amend hands in an Amendment, and is sent by the member By. The amendment's authority comes from what is inside
+	// it, such as the operators' approvals, and not from its sender.
 	Amend Kind = iota + 32
 	// Petition is Amend for a sender that is not a member: a validator, or Anyone.
 	// It is signed with its own Key, which for a validator must be its network key.
 	Petition
-	// Retract takes back the operators' amendment with this Serial, unless it has
-	// started. Serial 0 takes back the validators' own. Enough operators sign, By first.
+	// Retract withdraws the operators' pending amendment that has this Serial, unless the change that contains it has
+	// started. Serial 0 withdraws every pending replacement of a validator's keys. Enough operators sign, By first.
 	Retract
 	// Appoint gives Subject a Role, and Dismiss takes it away. Enough operators sign, By first.
 	Appoint
 	Dismiss
 	// Assign makes Subject the issuer or cash agent of Asset. Enough operators sign, By first.
 	Assign
-	// AnnounceKey gives notice that Key is to be this Version of Subject's, which has lost
-	// the one before. Enough operators sign, By first.
+	// AnnounceKey gives public notice that the member Subject has lost its key, and is to get Key as its key of this
+	// Version. Enough operators sign, By first.
 	AnnounceKey
-	// Object ends the notice of a new key for By.
+	// Object is the member By's objection to an AnnounceKey about itself. It ends the notice, so the key stays as it
+	// is.
 	Object
-	// RestoreKey does what AnnounceKey gave notice of, once the delay is over. Enough operators sign, By first.
+	// RestoreKey gives Subject the key that AnnounceKey gave notice of, once the time for objecting is over. Enough
+	// operators sign, By first.
 	RestoreKey
-	// RevokeKey is ReplaceKey that also stops all that waits on By's signature: trades, requests to cancel, payouts and amendments.
+	// RevokeKey replaces By's key as ReplaceKey does. It also stops everything that By has signed and that is still
+	// pending: trades, requests to cancel, payouts and amendments.
 	RevokeKey
 )
 
-// The outcomes that only those kinds have. All are refusals.
+// The outcomes that only the governing kinds have. All are refusals.
 const (
 	// AmendmentRefused means that the amendment lacks its authority, or can't be applied.
 	AmendmentRefused Outcome = iota + 48
 	// TooManyChanges means that there is no room for the amendment just now.
 	TooManyChanges
 	NothingToRetract
-	// NotAnnounced means that there is no such notice of a new key, or no longer.
+	// NotAnnounced means that there is no such notice of a new key, or that the notice has ended.
 	NotAnnounced
-	// TooSoon means that the member still has time to object.
+	// TooSoon refuses a RestoreKey that comes while the member still has time to object.
 	TooSoon
 )
 
-// The fields that only those kinds have. They are encoded in this order, after all others.
+// The fields that only the governing kinds have. They are encoded in this order, after all others.
 const (
 	hasVersion fields = 1 << (24 + iota)
 	hasSerial
 	hasRole
 	hasAsset
 	hasAmendment
-	// byOperators is not a field, but says who signs.
+	// byOperators is not a field. It marks the kinds that a threshold of operators must sign.
 	byOperators
 
 	hasGovernance = hasVersion | hasSerial | hasRole | hasAsset | hasAmendment
 )
 
-// MaxAmendmentSize has room for the stakes of 5,000 validators, or about 200 newcomers.
+// MaxAmendmentSize has room for the stakes of 5,000 validators, or for adding about 200 new validators.
 const MaxAmendmentSize = 60 << 10
 
 // Governance is the fields of an Instruction that only the governing kinds use.
@@ -101,7 +105,8 @@ func ParseRole(name string) (Role, error) {
 	return 0, invalid("role", "%q is neither %v nor %v", name, Issuer, CashAgent)
 }
 
-// Senders of petitions have numbers that no member can have, so that their refs are their own.
+// Senders of petitions have numbers that no member can have. A ref belongs to its sender, so a petition can never use
+// up a member's ref.
 const (
 	firstPetitioner uint64 = 18_000_000_000_000_000_000
 	// Anyone sends the petitions of those who are neither members nor validators.

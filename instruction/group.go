@@ -9,13 +9,13 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
 )
 
-// A member may sign many instructions at once, as a group. They are the leaves of a Merkle tree, and
-// it signs only the root. Each instruction then carries that one signature and its own Path to the root,
-// so it can still be submitted, checked and proven without the others. A relay that has
-// several of the group checks the signature once.
+// A member may sign many instructions at once, as a group. The instructions are the leaves of a Merkle tree, and the
+// member signs only the root. Each instruction then carries that one signature and its own Path to the root, so it can
+// still be submitted, checked and proven without the others. A relay that has several of the group's instructions
+// checks the signature once.
 //
-// Each leaf has a secret salt. Without one, a counterparty could guess at the instruction beside its
-// own, and test the guess against the first hash of its path.
+// Each leaf has a secret salt. Without one, a counterparty could guess at the instruction beside its own, and test the
+// guess against the first hash of its path.
 const (
 	groupDomain = "tidewater group 1\x00"
 	saltDomain  = "tidewater group salt 1\x00"
@@ -25,7 +25,7 @@ const (
 
 	maxPathLength = 10
 	saltSize      = 16
-	// pathHeaderSize is that of the salt and the sides.
+	// pathHeaderSize is the size of the start of a Path: the salt, and two bytes of sides.
 	pathHeaderSize = saltSize + 2
 	maxPathSize    = pathHeaderSize + maxPathLength*sha256.Size
 )
@@ -60,7 +60,8 @@ func (p Path) validate() error {
 	return invalid("signatures", "a path is malformed")
 }
 
-// root climbs a valid path that is not empty. It takes the instruction's terms and expiry.
+// root returns the root of the group that the path leads to. signed is the instruction's terms and expiry. The path
+// must be valid, and not empty.
 func (p Path) root(signed []byte) merkle.Hash {
 	var buffer [maxPathLength]merkle.Hash
 	siblings := buffer[:p.length()]
@@ -74,9 +75,9 @@ func groupLeaf[Salt string | []byte](salt Salt, signed []byte) merkle.Hash {
 	return merkle.Leaf(append(append(make([]byte, 0, 192), salt...), signed...))
 }
 
-// SignTogether is Sign for many instructions, with one signature for up to MaxGroupSize of them. They
-// are no more bound to each other than if each had been signed alone: any may settle without the rest.
-// Batches are smallest if they are submitted together, and in this order.
+// SignTogether is Sign for many instructions, with one signature for up to MaxGroupSize of them. The instructions are
+// no more bound to each other than if each had been signed alone: any may settle without the rest. They take the least
+// room in batches if they are submitted together, and in this order.
 func SignTogether(chainID [32]byte, signer Signer, instructions ...*Instruction) {
 	for group := range slices.Chunk(instructions, MaxGroupSize) {
 		if len(group) == 1 {

@@ -1,11 +1,9 @@
-// Package instruction defines what a member can ask of the ledger, how that is
-// encoded and signed, and the outcomes it can have. docs/encoding.md specifies
-// the same bytes for other languages.
+// Package instruction defines what a member can ask of the ledger, how that is encoded and signed, and the outcomes it
+// can have. docs/encoding.md specifies the same bytes for other languages.
 //
-// An instruction is named by its sender and ref. Its terms are everything but
-// its expiry and signatures: a later instruction with the same name and terms
-// is a retry, and is answered with the first one's outcome. An instruction that
-// arrives after its expiry doesn't count as the first.
+// An instruction's name is its sender and its ref. Its terms are everything but its expiry and signatures: a later
+// instruction with the same name and terms is a retry, and is answered with the first one's outcome. An instruction
+// that arrives after its expiry doesn't count as the first.
 package instruction
 
 import (
@@ -25,8 +23,8 @@ const (
 	Deliver
 	// Receive is To's side of a DVP. It waits for a Deliver with equal terms.
 	Receive
-	// Cancel withdraws By's consent to the open instruction Target. A trade that both
-	// sides have agreed to is cancelled once both have done so.
+	// Cancel withdraws By's consent to the open instruction Target. A trade that both sides have agreed to is cancelled
+	// only once both have sent a Cancel.
 	Cancel
 	// Issue creates Quantity of ISIN in To. By is the bond's issuer.
 	Issue
@@ -90,7 +88,8 @@ type Instruction struct {
 	// By is the sender of the kinds that are not sent by the member of From or To.
 	By     uint64
 	Target string
-	// TargetSender is nil if Target is By's own ref. The second signer of a DVP names the first here.
+	// TargetSender is the member who sent the instruction Target, or nil if By sent it. A DVP's ref belongs to its
+	// first signer, so the second signer names the first here.
 	TargetSender *uint64
 	Subject      uint64
 	Key          Key
@@ -99,11 +98,11 @@ type Instruction struct {
 
 	// Unsolicited lets other members deliver to the opened account bonds that its member has not signed for.
 	Unsolicited bool
-	// Record is the time, in Unix milliseconds, at which a payout counts the holders: those that the
-	// blocks before it have left. It is the start of the day after the record date, or zero for at once.
+	// Record is a payout's record time, in Unix milliseconds. The payout goes to whoever holds the bond after the last
+	// block before that time. It is the start of the day after the record date, or zero to count the holders at once.
 	Record int64
 
-	// Signatures holds the sender's first, then the others' by ascending member.
+	// Signatures holds the sender's signature first, then the others in ascending order of member.
 	Signatures []Signature
 }
 
@@ -143,10 +142,9 @@ func (in *Instruction) Concerns(member uint64) bool {
 		in.Kind.HasSubject() && in.Subject == member
 }
 
-// MayRead reports whether whoever holds this signed instruction may see the receipt
-// of an executed one with the same terms. It may unless all of its keys are older
-// than those that signed the executed one, since a key that was replaced may have
-// been stolen.
+// MayRead reports whether whoever presents this signed instruction may see the receipt of executed, which has the same
+// terms. At least one member must have signed both, and this instruction with the same version of its key or a newer
+// one. An older key is not enough, since a key that was replaced may have been stolen.
 func (in *Instruction) MayRead(executed *Instruction) bool {
 	for _, held := range in.Signatures {
 		for _, signer := range executed.Signatures {
@@ -217,7 +215,7 @@ var kinds = [...]struct {
 	Principal: {"PRINCIPAL", hasBy | hasTo | hasSecurities | hasCash},
 }
 
-// fields is empty for an unknown kind.
+// fields returns the optional fields that the kind uses. It is empty for an unknown kind.
 func (k Kind) fields() fields {
 	if int(k) >= len(kinds) {
 		return 0

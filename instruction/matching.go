@@ -9,10 +9,10 @@ import (
 // MaxClientSize bounds a client's name in bytes. It has room for ISO 20022's issuer and id, with a slash between them.
 const MaxClientSize = 71
 
-// Matching holds the optional matching terms of one side of a trade. They tell apart trades that
-// are otherwise alike, such as a custodian's for two of its clients.
+// Matching holds the optional matching terms of one side of a trade. They tell apart trades that are otherwise alike,
+// such as a custodian's for two of its clients.
 //
-// Each may be empty. Two sides don't match if both give one of them, and it differs.
+// Each term may be empty. Two sides don't match if both give the same term, with different values.
 type Matching struct {
 	// CommonRef is the reference for the trade that both sides have agreed on.
 	CommonRef string
@@ -20,10 +20,10 @@ type Matching struct {
 	FromClient, ToClient string
 }
 
-// Terms lists them in the order of their encoding.
+// Terms lists the three matching terms in the order of their encoding.
 func (m Matching) Terms() [3]string { return [3]string{m.CommonRef, m.FromClient, m.ToClient} }
 
-// append adds nothing if none is given.
+// append appends the encoding of the three terms, or nothing if all are empty.
 func (m Matching) append(b []byte) []byte {
 	if m == (Matching{}) {
 		return b

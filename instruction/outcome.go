@@ -23,8 +23,8 @@ const (
 
 	ShortOfSecurities
 	ShortOfCash
-	// Expired means that the instruction reached a block too late. Unlike the other
-	// outcomes it leaves the ref unused, and says nothing of a copy with another expiry.
+	// Expired means that the instruction reached a block too late. Unlike the other outcomes it leaves the ref unused,
+	// so a copy with the same terms and a later expiry may still settle.
 	Expired
 	RefUsed
 	Overflow
@@ -40,28 +40,31 @@ const (
 	Lapsed
 	// NotOpen answers a Hold or a Release of something that is not open, or is not its sender's to hold.
 	NotOpen
-	// AlreadyRequested answers a Cancel while an earlier one of the same side waits for the other side's.
+	// AlreadyRequested refuses a Cancel if its sender has already asked to cancel that trade, and the other side has
+	// yet to agree.
 	AlreadyRequested
 )
 
 // stepBit is set in every step and in no ending.
 const stepBit = 0x80
 
-// The steps. After any of them the instruction is open. After all but the first, it is matched or needs no matching.
+// The steps. After any of them the instruction is open. After any but Unmatched, it has been matched or needs no
+// matching.
 const (
 	// Unmatched means that one side of a trade waits for the other.
 	Unmatched Outcome = stepBit + iota
 	// AwaitingDate means that the trade is not due yet.
 	AwaitingDate
-	// OnHold means that one side or both have put it on hold.
+	// OnHold means that one side or both have put the trade on hold.
 	OnHold
-	// AwaitingSecurities and AwaitingCash mean that it is due and short, and is tried again when it can settle.
+	// AwaitingSecurities and AwaitingCash mean that the trade is due, but lacks securities or cash. It is tried again
+	// when it can settle.
 	AwaitingSecurities
 	AwaitingCash
 	// PartlySettled means that a part has settled, and the rest awaits securities.
 	PartlySettled
-	// CancellationRequested means that one side has asked to cancel the trade, which may
-	// still settle. It is a step of the trade, and of the Cancel.
+	// CancellationRequested means that one side has asked to cancel the trade, which may still settle. Both the trade
+	// and the Cancel get this step.
 	CancellationRequested
 )
 
@@ -132,8 +135,9 @@ func (o Outcome) String() string {
 	return outcomeNames[o]
 }
 
-// Answers reports whether a leaf with this instruction and outcome is the answer
-// to an encoded instruction. The terms must be the same, and for Expired the expiry too.
+// Answers reports whether a receipt for in, with this outcome, answers the encoded instruction that a desk sent. The
+// two instructions must have the same terms. For Expired they must have the same expiry too, since another copy may
+// still settle.
 func (in *Instruction) Answers(encoded []byte, outcome Outcome) bool {
 	var buffer [128]byte
 	prefix := in.AppendTerms(buffer[:0])
@@ -143,15 +147,15 @@ func (in *Instruction) Answers(encoded []byte, outcome Outcome) bool {
 	return bytes.HasPrefix(encoded, prefix)
 }
 
-// A Salt is the part of a leaf that only relays, observers and the instruction's parties
-// know. Without it, anyone who saw the leaf's hash could test guesses at the trade.
+// A Salt is a secret that is hashed into a leaf of a block's outcome tree, and that only relays, observers and the
+// instruction's parties know. Without it, anyone who saw the leaf's hash could test guesses at the trade.
 type Salt [16]byte
 
-// MaxLeafSize bounds a leaf.
+// MaxLeafSize bounds the size of a leaf of a block's outcome tree.
 const MaxLeafSize = 1 + len(Salt{}) + MaxSize + MaxProgressSize
 
-// AppendLeaf appends the content of a leaf of a block's outcome tree: the
-// outcome's byte, the salt, then the instruction's body. Progress.Append adds the rest, if there is any.
+// AppendLeaf appends the content of a leaf of a block's outcome tree: the outcome's byte, the salt, then the
+// instruction's body. If the leaf has a Progress, the caller then adds it with Progress.Append.
 func AppendLeaf(b, body []byte, outcome Outcome, salt Salt) []byte {
 	return append(append(append(b, byte(outcome)), salt[:]...), body...)
 }

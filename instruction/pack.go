@@ -8,35 +8,41 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// Packing stores the signatures of many instructions without repeating what they share. Each group's
-// signature is written once, with its tree in place of the paths. A hash is written only for a branch
-// that leads to none of these instructions, so a whole group takes 64 bytes, and about 19 for each leaf.
+// Packing stores the signatures of many instructions without repeating what they share. Each group's signature is
+// written once, with its tree in place of the paths. A hash is written only for a branch that leads to none of these
+// instructions, so a whole group takes 64 bytes, and about 19 for each leaf.
 //
-// It is only compression. Unpacking gives back each instruction with its own path, which is checked as if a desk
+// Packing is only compression. Unpacking gives back each instruction with its own path, which is checked as if a desk
 // had sent it. So however a relay packs, splits or mixes groups, it can't make anything pass that was not signed.
 //
-// The packed form is the number of signatures, and then each one's bytes and tree. A tree is written from the
-// root down, left before right, and each node starts with a varint that says what it is.
+// The packed form is the number of signatures, and then each one's bytes and tree. A tree is written from the root
+// down, left before right, and each node starts with a varint that says what it is.
 const (
 	// innerTag is followed by two subtrees.
 	innerTag = iota
-	// absentTag is followed by the hash of a subtree that is not here.
+	// absentTag is followed by the hash of a subtree that holds none of the packed instructions.
 	absentTag
-	// firstLeafTag is followed by the leaf's salt, unless it is the whole tree: that is an instruction signed alone. Each signer
-	// of each body has a slot. The tag is higher by the number of slots between the last leaf's and this one's, counting round.
+	// firstLeafTag and all higher tags mark a leaf. The leaf's salt follows, unless the leaf is the whole tree, which
+	// is how an instruction that was signed alone is written.
+	//
+	// The tag also says whose signature the leaf is. Each signer of each instruction has a slot, and the slots are
+	// numbered in order. The tag is firstLeafTag plus the number of slots that are skipped between the previous leaf's
+	// slot and this leaf's, wrapping round after the last slot.
 	firstLeafTag
 )
 
 // A packNode is a node of a group's tree, of which only some leaves may be known.
 type packNode struct {
 	children [2]*packNode
-	// tag is absentTag until a path goes through it. A leaf has firstLeafTag, and a slot.
+	// tag is absentTag until an inserted path goes through the node. A leaf has firstLeafTag, and slot is the number of
+	// its slot.
 	tag, slot int
 	// data is an absent node's hash, or a leaf's salt.
 	data string
 }
 
-// insert adds a leaf, unless that very leaf is there already.
+// insert adds the leaf that a path leads to, with its slot. It returns false, and adds nothing, if the tree already has
+// that leaf.
 func (n *packNode) insert(path Path, slot int) bool {
 	for step := path.length() - 1; step >= 0; step-- {
 		side := path.sides() >> step & 1
@@ -54,7 +60,8 @@ func (n *packNode) insert(path Path, slot int) bool {
 	return true
 }
 
-// A packer writes trees. Of so many slots, next is the one after the last leaf's.
+// A packer writes trees into packed. slots is how many slots there are in all, and next is the slot after that of the
+// last leaf written.
 type packer struct {
 	packed      []byte
 	slots, next int
@@ -72,7 +79,8 @@ func (p *packer) writeTree(n *packNode) {
 	}
 }
 
-// A groupName tells groups apart. The root is needed, since a weak key's signature fits any message.
+// A groupName tells groups apart. The signature alone would not do, since with a weak key one signature can be valid
+// for many roots.
 type groupName struct {
 	signature [ed25519.SignatureSize]byte
 	root      merkle.Hash
@@ -120,7 +128,7 @@ func Pack(encoded [][]byte) (bodies [][]byte, packed []byte) {
 	return bodies, p.packed
 }
 
-// PackedSignatures returns how many signatures some packed ones say that they are.
+// PackedSignatures returns the number of signatures with which a packed form starts. It doesn't check that they follow.
 func PackedSignatures(packed []byte) int {
 	return wire.NewReader(packed).Count(len(packed) / ed25519.SignatureSize)
 }

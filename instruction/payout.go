@@ -4,18 +4,18 @@ import "math/bits"
 
 // The kinds for accounts, cash and a bond's life.
 const (
-	// Open opens the account To, or changes whether an open one accepts what is Unsolicited.
+	// Open opens the account To, or changes an open account's setting of Unsolicited.
 	Open Kind = iota + 24
 	// Pay moves Amount of Currency from From to To.
 	Pay
-	// Coupon has a bond's issuer pay from From, to each holder of ISIN at the Record time,
-	// Amount of Currency for each Quantity that it held.
+	// Coupon pays interest on the bond ISIN, from its issuer's account From. Each holder gets Amount of Currency for
+	// every Quantity of the bond that it held at the Record time.
 	Coupon
-	// Repay is Coupon for the principal: it also destroys the bonds. The operator
-	// Subject signs too, since the ledger can't tell whether the price is the bond's.
+	// Repay is Coupon for the principal: it also destroys the bonds. The operator Subject signs too, since the ledger
+	// can't tell whether the price is the one that the bond's terms promise.
 	Repay
-	// Interest says that the Coupon of issuer By, with the same ref, paid Amount to To for
-	// holding Quantity. Only the ledger writes it, as a leaf. Nobody signs it.
+	// Interest says that the Coupon of issuer By, with the same ref, paid Amount to To for holding Quantity. Only the
+	// ledger writes it, among a block's outcomes. Nobody signs it.
 	Interest
 	// Principal is Interest for a Repay. The Quantity has left To.
 	Principal
@@ -35,9 +35,9 @@ const (
 	RecordWithinDay
 )
 
-// Paying is the step at which a Coupon or Repay has taken its cash out of From. From then on
-// nothing can stop any holder from being paid. The leaf's Progress.Moved.Amount is what was taken.
-// In the ending, Moved.Amount is what rounding left over and has gone back, and Total is what was paid.
+// Paying is the step at which a Coupon or Repay has taken its cash out of From. From then on nothing can stop any
+// holder from being paid. At this step, Progress.Moved.Amount is the cash that was taken. In the payout's ending,
+// Moved.Amount is the cash that rounding left over and that went back to From, and Total is what the holders were paid.
 const Paying Outcome = stepBit + 16
 
 // IsPayout reports whether the kind pays all the holders of a bond.
@@ -47,8 +47,8 @@ func (k Kind) IsPayout() bool { return k == Coupon || k == Repay }
 // holder, uses up no ref, and can't be submitted.
 func (k Kind) IsProceeds() bool { return k == Interest || k == Principal }
 
-// Entitlement returns what a payout pays for a holding. It rounds down, so nobody gains by
-// spreading a holding over accounts. It fails if that is over MaxQuantity.
+// Entitlement returns what a payout pays for a holding. It rounds down, so nobody gains by spreading a holding over
+// accounts. ok is false if the amount is over MaxQuantity.
 func (in *Instruction) Entitlement(held uint64) (amount uint64, ok bool) {
 	high, low := bits.Mul64(held, in.Amount)
 	if high >= in.Quantity {
@@ -58,9 +58,10 @@ func (in *Instruction) Entitlement(held uint64) (amount uint64, ok bool) {
 	return amount, amount <= MaxQuantity
 }
 
-// Proceeds returns what a payout's leaf says to one holder.
+// Proceeds returns the Interest or Principal that records what this payout paid to one holder, who held so much of the
+// bond.
 func (in *Instruction) Proceeds(holder Account, held uint64) Instruction {
-	amount, _ := in.Entitlement(held) // The ledger has checked that of the whole supply.
+	amount, _ := in.Entitlement(held) // Can't fail: the ledger has checked the amount for the bond's whole supply.
 	proceeds := Instruction{
 		Kind: Interest, Ref: in.Ref, Stamp: in.Stamp, Expiry: in.Expiry, By: in.From.Member, To: holder,
 		ISIN: in.ISIN, Quantity: held, Currency: in.Currency, Amount: amount,

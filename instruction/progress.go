@@ -23,16 +23,17 @@ const (
 
 func (s Sides) String() string { return [...]string{"neither", "from", "to", "both"}[s&BothSides] }
 
-// Progress is what a leaf says of a trade beyond its outcome. It is zero for an
+// Progress is what a leaf of a block's outcome tree says about a trade, in addition to its outcome. It is zero for an
 // instruction that is neither one-sided nor scheduled.
 type Progress struct {
-	// Moved is what this very leaf settled, and Total all that the trade has settled
-	// so far, Moved included. The cash is out of the seller's amount.
+	// Moved is what this very leaf settled, and Total all that the trade has settled so far, Moved included. If the two
+	// sides gave different amounts of cash, these figures go by the seller's.
 	Moved, Total Movement
-	// Held are the sides that have it on hold, and Cancelling the one that has asked to cancel it.
+	// Held are the sides that have the trade on hold. Cancelling is the side that has asked to cancel it.
 	Held, Cancelling Sides
-	// Netted says that it settled in a set of trades, whose leaves follow each other. Only
-	// the set's net changes were covered, and no position stood anywhere in between.
+	// Netted says that the trade settled together with others, as a set whose leaves follow each other. Each position
+	// had to cover only its net change over the whole set, so a balance worked out part of the way through the set
+	// never existed.
 	Netted bool
 }
 
@@ -67,8 +68,8 @@ func ReadProgress(r *wire.Reader) Progress {
 	return p
 }
 
-// Moved returns what a leaf of this instruction moved. Both sides of a matched trade
-// have a leaf, and the two speak of one movement.
+// Moved returns what a leaf of this instruction moved. Each side of a matched trade has its own leaf, and both report
+// the same movement, so don't add them up.
 func (in *Instruction) Moved(outcome Outcome, progress Progress) Movement {
 	if outcome == Settled && progress == (Progress{}) && !in.Kind.IsPayout() {
 		return Movement{in.Quantity, in.Amount}

@@ -9,24 +9,24 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// A Schedule says when a trade is to settle, and what becomes of it if it can't.
-// The zero Schedule has it tried once, at once.
+// A Schedule says when a trade is to settle, and what becomes of the trade if it can't. With the zero Schedule, the
+// trade is tried once, immediately.
 //
-// An instruction with any other stays open until it has an ending. Its Expiry is
-// then only the last time at which it may enter the ledger.
+// An instruction with any other Schedule stays open until it has an ending. Its Expiry is then only the last time at
+// which it may enter the ledger.
 type Schedule struct {
 	// Traded is the trade date, or zero for none. Both sides must give the same.
 	Traded Date
-	// Due is the time, in Unix milliseconds, before which it is not to settle. For a
-	// settlement date, take genesis.Calendar.Start. Both sides must give the same.
+	// Due is the time, in Unix milliseconds, before which the trade is not to settle. For a settlement date, take
+	// genesis.Calendar.Start. Both sides must give the same.
 	Due int64
-	// GiveUp, if not zero, has it lapse at that time, when that is sooner than the calendar would.
+	// GiveUp, if not zero, is the time at which the trade lapses, unless the calendar makes it lapse sooner.
 	GiveUp int64
 	// Wait has a trade that is short wait for what it lacks. Both sides must ask for that.
 	Wait bool
-	// Hold enters it on hold, until its sender releases it.
+	// Hold puts the trade on hold from the start, until its sender releases it.
 	Hold bool
-	// Partial lets it settle in parts while securities are lacking. Both sides must allow that.
+	// Partial lets the trade settle in parts while securities are lacking. Both sides must allow that.
 	Partial  bool
 	Priority Priority
 	// Matching is only for one side of a trade: see Kind.OneSided.
@@ -36,7 +36,8 @@ type Schedule struct {
 // Dated reports whether the schedule has a trade date or a time to settle.
 func (s Schedule) Dated() bool { return s.Traded != 0 || s.Due != 0 }
 
-// A Priority orders the trades that wait for one position. A trade has the higher of its two sides'.
+// A Priority orders the trades that wait for one position. A trade has the higher of the priorities that its two sides
+// gave.
 type Priority uint8
 
 // The priorities, lowest first.
@@ -100,8 +101,8 @@ func (d *Date) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// scheduled is set in the kind's byte when a schedule ends the terms, so that an
-// instruction without one spends no byte on it.
+// scheduled is a bit of an instruction's first byte, which otherwise holds the kind. It is set if the terms end with a
+// schedule. So an instruction without a schedule spends no byte on saying so.
 const scheduled = 0x80
 
 // The bits of a schedule's first byte. The priority takes the two between partialBit and matchingBit.

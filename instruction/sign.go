@@ -63,7 +63,8 @@ func (s *Signature) appendMessage(b []byte, domain string, chainID [32]byte, sub
 	return s.appendSigner(append(append(append(b, domain...), chainID[:]...), subject...))
 }
 
-// appendMessageFor appends the message that a valid signature must be of, if it covers these terms and expiry.
+// appendMessageFor appends the message against which this signature must be verified. signed is the instruction's terms
+// and expiry. If the signature is a group's, the message holds the root that its path leads to.
 func (s *Signature) appendMessageFor(b []byte, chainID [32]byte, signed []byte) []byte {
 	if s.Path == "" {
 		return s.appendMessage(b, signingDomain, chainID, signed)

@@ -9,18 +9,20 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// A slot is one signer's part of one instruction.
+// A slot stands for one signature of one instruction. An instruction with two signers has two slots.
 type slot struct {
 	signer signerName
 	body   int32
-	// signedSize is that of the instruction's terms and expiry, with which its body starts.
+	// signedSize is the size of the instruction's terms and expiry, with which its body starts.
 	signedSize int32
-	// ownKey is nil unless the instruction itself holds the key, so that the signer's name doesn't say which it is.
+	// ownKey is the signer's key if the instruction is a petition, which carries its own key. Otherwise it is nil, and
+	// the key is looked up by signer.
 	ownKey *Key
 
-	// tree counts from 1, and is 0 until a leaf has filled the slot. leaf is that one's place among the nodes.
+	// tree is the number, from 1, of the tree that has a leaf for this slot, or 0 until that leaf has been read. leaf
+	// is the index of that leaf in Packed.nodes.
 	tree, leaf int32
-	// salt is where that starts in the packed bytes, or 0 if the instruction was signed alone.
+	// salt is the offset of the leaf's salt in the packed bytes, or 0 if the instruction was signed alone.
 	salt int32
 }
 
@@ -34,7 +36,7 @@ type unpackedNode struct {
 
 const noParent = -1
 
-// A packedTree is a signature, and the place among the nodes of the root that it is of.
+// A packedTree is one signature, with the index in Packed.nodes of the root that it signs.
 type packedTree struct {
 	signature []byte
 	root      int32
@@ -45,16 +47,17 @@ type Packed struct {
 	reader *wire.Reader
 	bodies [][]byte
 	packed []byte
-	// firstSlots has the number of slots before each body, and then in all.
+	// firstSlots has the index of each body's first slot. Its last element is the total number of slots.
 	firstSlots []int
 	slots      []slot
 	nodes      []unpackedNode
 	trees      []packedTree
-	// next is the slot after the last leaf's.
+	// next is the slot after that of the last leaf read.
 	next int
 }
 
-// ReadPacked reads what Pack wrote, and validates the bodies. If parsed is not nil, it is shown each of them, and must not keep it.
+// ReadPacked reads what Pack wrote, and validates the bodies. If parsed is not nil, it is called with each parsed body,
+// and must not keep the body, whose memory is reused.
 func ReadPacked(bodies [][]byte, packed []byte, parsed func(index int, body *Instruction)) (*Packed, error) {
 	p := &Packed{reader: wire.NewReader(packed), bodies: bodies, packed: packed}
 	if err := p.makeSlots(parsed); err != nil {
@@ -85,10 +88,10 @@ func (p *Packed) Unpack() [][]byte {
 	return whole
 }
 
-// Parts returns what it was read from.
+// Parts returns the bodies and the packed signatures that were given to ReadPacked.
 func (p *Packed) Parts() (bodies [][]byte, packed []byte) { return p.bodies, p.packed }
 
-// Signatures returns the bytes of each signature. A group's is there once.
+// Signatures returns the bytes of each signature. A group's signature appears only once.
 func (p *Packed) Signatures() [][]byte {
 	signatures := make([][]byte, len(p.trees))
 	for i, tree := range p.trees {
@@ -97,10 +100,11 @@ func (p *Packed) Signatures() [][]byte {
 	return signatures
 }
 
-// toCheck yields the slots whose signatures must be checked, which is one of each tree unless its packer is cheating.
+// toCheck yields the slots whose signatures must be checked. That is usually one slot for each tree. It is more only if
+// the tree's leaves name different signers, which an honest packer's never do, or are petitions.
 //
-// The paths of all of a tree's leaves lead to the same root, since they are made here from the
-// bodies. So two leaves that name the same signer have the same key, message and signature.
+// One slot is enough because the tree's hashes were computed here from the bodies, so the paths of all its leaves lead
+// to the same root. Two leaves that name the same signer therefore have the same key, message and signature.
 func (p *Packed) toCheck(yield func(*slot) bool) {
 	checkedAs := make([]*signerName, 1+len(p.trees))
 	for i := range p.slots {
@@ -117,7 +121,7 @@ func (p *Packed) toCheck(yield func(*slot) bool) {
 	}
 }
 
-// appendMessage appends what a slot's signature must be of.
+// appendMessage appends the message against which a slot's signature must be verified.
 func (p *Packed) appendMessage(b []byte, chainID [32]byte, of *slot) []byte {
 	signer := Signature{Member: of.signer.member, KeyVersion: of.signer.keyVersion}
 	if of.salt == 0 {
@@ -134,7 +138,7 @@ func (p *Packed) makeSlots(parsed func(int, *Instruction)) error {
 			return err
 		}
 		if len(in.Signatures) == 0 {
-			return ErrMalformed // Only the ledger writes those that nobody signs.
+			return ErrMalformed // Only the ledger may write an instruction that nobody signs.
 		}
 		signedSize := int32(len(in.signedIn(body)))
 		for i := range in.Signatures {

@@ -13,7 +13,8 @@ const (
 	MaxRefLength = 35
 	// MaxQuantity bounds quantities and amounts to ISO 20022's 18 digits.
 	MaxQuantity = 999_999_999_999_999_999
-	// MaxPostdatingDays bounds how far a signing time may be ahead of the chain, so that a mistaken one doesn't take up room for ever.
+	// MaxPostdatingDays bounds how far a signing time may be ahead of the chain, since the ledger must remember a ref
+	// at least until its signing time, and a mistaken time would take up room for ever.
 	MaxPostdatingDays = 32
 	// MaxSignatures bounds how many operators can sign one instruction.
 	MaxSignatures = 16
@@ -189,7 +190,7 @@ func (k Key) Check() error {
 	return nil
 }
 
-// CheckPostdating fails if the signing time is too far after a time, which is in Unix milliseconds.
+// CheckPostdating fails if the signing time is more than MaxPostdatingDays after now, which is in Unix milliseconds.
 func (in *Instruction) CheckPostdating(now int64) error {
 	const day = 86_400_000
 	if in.Stamp-now > MaxPostdatingDays*day {

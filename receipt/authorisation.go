@@ -31,9 +31,9 @@ type Authorisation struct {
 	compact []byte
 }
 
-// JoinAuthorisation makes the compact form of an authorisation. It takes a receipt in its compact
-// form, the bytes of all its signatures, and for each signer the receipt of the admission or
-// replacement that brought in its key. That is empty for a key in the genesis file.
+// JoinAuthorisation makes the compact form of an authorisation. It takes a receipt in its compact form, the bytes of
+// all its signatures, and for each signer the receipt of the admission or replacement that brought in its key. A
+// signer's receipt is empty for a key in the genesis file.
 func JoinAuthorisation(receipt, signatures []byte, keyReceipts [][]byte) []byte {
 	out := wire.AppendBytes(wire.AppendBytes([]byte(authorisationMagic), receipt), signatures)
 	out = binary.AppendUvarint(out, uint64(len(keyReceipts)))
@@ -111,9 +111,10 @@ func (v *Verifier) verifyAuthorisation(compact []byte) (*Authorisation, error) {
 	return a, nil
 }
 
-// proveKey returns the key of exactly the version that a signer names, which must have come in by the given height. Accepting
-// another version would let whoever stole an old key, or holds a later one, sign in its place. A founder's first key is always taken
-// from the genesis file, and never from a receipt, since a table that has retired could sign a false admission for that member.
+// proveKey returns the key of exactly the version that a signer names, and checks that the ledger gave the member that
+// key at or before the given height. Accepting another version would let whoever stole an old key, or holds a later
+// key, sign in that key's place. A founder's first key is always taken from the genesis file, and never from a receipt,
+// since the validators of a retired stake table could sign a false admission for that member.
 func (v *Verifier) proveKey(signer instruction.Signature, keyReceipt []byte, height uint64) (instruction.Key, error) {
 	founders := v.network.Genesis.Members
 	at := slices.IndexFunc(founders, func(founder genesis.Member) bool { return founder.ID == signer.Member })
@@ -138,9 +139,9 @@ func (v *Verifier) proveKey(signer instruction.Signature, keyReceipt []byte, hei
 	return r.Instruction.Key, nil
 }
 
-// bringsIn reports whether an instruction that settled gave the signer's member that version of its key.
-// One receipt proves any version, without those of the versions before it. That is because a replacement
-// settles only if it is signed with the current version, and a restoration only if it names the next.
+// bringsIn reports whether an instruction that settled gave the signer's member that version of its key. One receipt
+// proves any version, without those of the versions before it. That is because a replacement settles only if it is
+// signed with the current version, and a restoration only if it names the next version.
 func bringsIn(in *instruction.Instruction, signer instruction.Signature) bool {
 	if signer.KeyVersion == 0 {
 		return in.Kind == instruction.Admit && in.Subject == signer.Member

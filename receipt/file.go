@@ -92,8 +92,8 @@ func marshalFields(fields []Field) ([]byte, error) {
 	return append(out, '}'), nil
 }
 
-// verifyFile checks the proof in a file, and then that the file says exactly
-// what the proof says: a person who reads a file that passed is never misled.
+// verifyFile verifies a receipt in its JSON form. It checks the proof in the file, and then that the file's readable
+// fields say exactly what the proof says. So a person who reads a file that passed is never misled.
 func (v *Verifier) verifyFile(data []byte) (*Receipt, error) {
 	claims, err := v.readFile(data, fileFormat)
 	if err != nil {
@@ -144,8 +144,9 @@ func checkClaims(claims map[string]string, fields []Field) error {
 	return nil
 }
 
-// readClaims is stricter than json.Unmarshal, which would let a repeated name
-// show one value to a person and another to the verifier.
+// readClaims reads a flat JSON object of strings: what a file claims, before any of it is verified. It refuses a
+// repeated name, which json.Unmarshal would accept, since that could show one value to a person and another to the
+// verifier.
 func readClaims(data []byte) (map[string]string, error) {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	if opening, _ := decoder.Token(); opening != json.Delim('{') || !json.Valid(data) {

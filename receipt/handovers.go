@@ -23,8 +23,8 @@ func HandoversBeside(genesisPath string) string {
 	return filepath.Join(filepath.Dir(genesisPath), "handovers.json")
 }
 
-// A MissingHandoverError means that a proof names a later stake table than the verifier's handovers
-// reach. It may be genuine or forged: extend the verifier, and try again.
+// A MissingHandoverError means that a proof names a later stake table than the verifier's handovers reach. The proof
+// may be genuine or forged. Give the verifier the missing handovers with Extend, and try again.
 type MissingHandoverError struct {
 	// Have is the verifier's latest epoch, and Need the one that the proof names.
 	Have, Need uint32
@@ -40,8 +40,9 @@ func (v *Verifier) Epoch() uint32 { return v.history.Latest().Number }
 // History gives the stake tables that the verifier knows.
 func (v *Verifier) History() *epoch.History { return v.history }
 
-// Extend checks the handover that follows the verifier's last, and adds it. From then on, the table
-// that it retires proves nothing about later blocks. A handover that is known already is ignored.
+// Extend checks the handover that follows the verifier's last, and adds it. From then on, the verifier refuses later
+// blocks that are signed only by the stake table which this handover retires. A handover that is known already is
+// ignored.
 func (v *Verifier) Extend(encoded []byte) error {
 	handover, err := epoch.DecodeHandover(encoded)
 	if err != nil {
@@ -100,7 +101,8 @@ func (v *Verifier) MarshalHandovers() []byte {
 	return append(text, '\n')
 }
 
-// LoadHandovers is ReadHandovers for a file, which need not exist: there is none until the table first changes.
+// LoadHandovers is ReadHandovers for a file, which need not exist: there is no such file until the stake table first
+// changes.
 func (v *Verifier) LoadHandovers(path string) error {
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -115,8 +117,9 @@ func (v *Verifier) LoadHandovers(path string) error {
 	return nil
 }
 
-// SaveHandovers writes the verifier's handovers to a file, if it has any. Other programs may share the
-// file, so it first takes in whatever they have added, and leaves alone a file that contradicts it.
+// SaveHandovers writes the verifier's handovers to a file, if it has any. Other programs may share the file, so it
+// first loads whatever handovers they have added. If the file contradicts the verifier, it fails and leaves the file
+// alone.
 func (v *Verifier) SaveHandovers(path string) error {
 	if err := v.LoadHandovers(path); err != nil || v.Epoch() == 0 {
 		return err
@@ -128,7 +131,7 @@ func (v *Verifier) SaveHandovers(path string) error {
 	return replaceFile(path, text)
 }
 
-// replaceFile leaves the old file or the new one, whenever the power fails.
+// replaceFile writes a file atomically. Whenever the power fails, the path holds either the old contents or the new.
 func replaceFile(path string, data []byte) error {
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
 	if err != nil {

@@ -32,8 +32,8 @@ func (e *Ending) AsReceipt() *Receipt {
 	return e.Receipt
 }
 
-// describeOutcome gives a step no field called outcome, so that a program which
-// reads only that field can't take a step for an ending.
+// describeOutcome returns the fields for an outcome. An ending goes in a field called outcome, and a step in one called
+// step. So a program that reads only the field outcome can't take a step for an ending.
 func describeOutcome(outcome instruction.Outcome) []Field {
 	if outcome.Ended() {
 		return []Field{{"status", "final"}, {"outcome", outcome.String()}}
@@ -41,7 +41,7 @@ func describeOutcome(outcome instruction.Outcome) []Field {
 	return []Field{{"status", "open"}, {"step", outcome.String()}}
 }
 
-// fieldList leaves out the fields that have nothing to say.
+// A fieldList builds a list of fields, leaving out those that are not in use.
 type fieldList []Field
 
 func (l *fieldList) add(used bool, name, value string) {

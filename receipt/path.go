@@ -11,10 +11,11 @@ import (
 // maxPathLength allows for a billion leaves in a tree.
 const maxPathLength = 30
 
-// A path is a leaf's way up a Merkle tree: the siblings, and on which side each lies. It doesn't hold the leaf's index and the
-// tree's size, because several such pairs give the same sides. Anyone could then alter them, and the receipt would still verify.
+// A path is a leaf's way up a Merkle tree: the siblings, and on which side each lies. It doesn't hold the leaf's index
+// or the tree's size, because different indexes and sizes can give the same sides. If it did, anyone could alter those
+// two numbers, and the receipt would still verify.
 type path struct {
-	// sides are the leaf's index in a full tree as deep as the path.
+	// sides has a bit for each sibling, from the lowest, which is set if that sibling is on the left.
 	sides    uint64
 	siblings []merkle.Hash
 }

@@ -12,14 +12,16 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
 
-// A preparingScheme checks a handover's proofs of possession on every core, and each only once. The
-// receipts of a block wait for its handover, which may hold hundreds and comes from many nodes at once.
+// A preparingScheme is a signature scheme that checks a handover's proofs of possession on every core, and remembers
+// each verdict. Speed matters because a block's receipts can't be verified until its handover has been. One handover
+// may hold hundreds of proofs, and arrive from many nodes at once.
 type preparingScheme struct {
 	chain.Scheme
 	verdicts memo[epoch.Possession, struct{}]
 }
 
-// prepare stops at the first false proof.
+// prepare checks the proofs in parallel, so that later calls of VerifyProof find their verdicts ready. It stops at the
+// first false proof.
 func (s *preparingScheme) prepare(proofs []epoch.Possession) {
 	var group errgroup.Group
 	var failed atomic.Bool
@@ -48,7 +50,8 @@ type memo[Key comparable, Value any] struct {
 	results map[Key]func() (Value, error)
 }
 
-// get starts afresh once it holds limit results.
+// get returns the result of work for a key, and calls work only if it has no result for that key. Once the memo holds
+// limit results, it forgets them all.
 func (m *memo[Key, Value]) get(key Key, limit int, work func() (Value, error)) (Value, error) {
 	m.mutex.Lock()
 	result := m.results[key]

@@ -1,11 +1,10 @@
-// Package receipt verifies, from the genesis file and the handovers of the stake table
-// since, that an instruction has an outcome which can never be undone.
-// docs/receipts.md specifies the same checks for other languages.
+// Package receipt verifies that an instruction has an outcome which can never be undone. It needs only the genesis
+// file, and a handover for each change of the stake table since. docs/receipts.md specifies the same checks for other
+// languages.
 //
-// A receipt has two parts. The finality proof shows that a block is final and
-// which Merkle root its outcomes have; it is shared by all of the block's
-// receipts and costs milliseconds to check. The inclusion ties one instruction
-// and its outcome to that root, and costs microseconds.
+// A receipt has two parts. The finality proof shows that a block is final and which Merkle root its outcomes have; it
+// is shared by all of the block's receipts and costs milliseconds to check. The inclusion ties one instruction and its
+// outcome to that root, and costs microseconds.
 //
 // Only a Verifier makes a Receipt, so to hold one is to have checked it.
 package receipt
@@ -24,9 +23,10 @@ import (
 const (
 	// MaxSize bounds a receipt in either form. A usual one has 1 to 5 KB.
 	MaxSize = 8 << 20
-	// maxStampAhead is how far an instruction's signing time may be after its block's time, in milliseconds: a
-	// day more than the ledger allows. The stolen keys of a table that has retired can sign only blocks that
-	// are dated before its handover. So from 33 days later, they can't forge the outcome of a new instruction.
+	// maxStampAhead is how far an instruction's signing time may be after its block's time, in milliseconds: a day more
+	// than the ledger allows. The check limits what a thief can do with the keys of a retired stake table. Those keys
+	// can sign only blocks that are dated before the table's handover. So they can't forge an outcome for an
+	// instruction that was first signed over 33 days after that handover.
 	maxStampAhead = (instruction.MaxPostdatingDays + 1) * 24 * 60 * 60 * 1000
 	// magic opens the compact form, and tells it from JSON.
 	magic = "tidewater receipt 1\x00"
@@ -56,14 +56,16 @@ type Receipt struct {
 	Instruction instruction.Instruction
 	Outcome     instruction.Outcome
 	Progress    instruction.Progress
-	// Order sorts a block's receipts as they were executed, but has gaps. It is made from the turns that
-	// the Merkle path takes, which the path proves. It would not prove an index.
+	// Order sorts a block's receipts in the order in which they were executed, but is not an index: it has gaps. It is
+	// made from the left and right turns of the Merkle path, because the path proves those turns, and would not prove
+	// an index.
 	Order uint32
 
 	inclusion []byte
 }
 
-// Open verifies that an inclusion is of this block. The receipt keeps it.
+// Open verifies that an inclusion belongs to this block, and returns its receipt. The receipt refers to the inclusion's
+// bytes, so the caller must not change them.
 func (b *Block) Open(inclusion []byte) (*Receipt, error) {
 	r := wire.NewReader(inclusion)
 	leaf := r.Bytes(instruction.MaxLeafSize)
@@ -85,7 +87,8 @@ func (b *Block) Open(inclusion []byte) (*Receipt, error) {
 	return &Receipt{Block: b, Instruction: in, Outcome: outcome, Progress: progress, Order: order, inclusion: inclusion}, nil
 }
 
-// Moved returns what this very outcome moved. Of a trade, that may be a part, and the cash is the seller's amount.
+// Moved returns what this very outcome moved. For a trade that may be only a part of the whole, and the cash goes by
+// the seller's amount.
 func (r *Receipt) Moved() instruction.Movement { return r.Instruction.Moved(r.Outcome, r.Progress) }
 
 // AppendInclusion appends the inclusion of the leaf at index among count.

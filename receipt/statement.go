@@ -43,8 +43,9 @@ type Statement struct {
 	proof []byte
 }
 
-// AppendStatementProof appends all that proves a list of positions: the finality of a block whose state
-// hash covers them, the rest of that hash, the member's leaf but for the list's hash, and the leaf's path.
+// AppendStatementProof appends the proof of a member's list of positions. It has four parts: the finality proof of a
+// block whose state hash covers the positions; rest, which is the hash of all else in that state; the member's leaf
+// without the list's hash, which the verifier computes; and that leaf's Merkle path.
 func AppendStatementProof(out, finality []byte, rest genesis.Hash, leaf portfolio.Leaf, index, count int, path []genesis.Hash) []byte {
 	out = append(append(wire.AppendBytes(out, finality), rest[:]...), leaf.Salt[:]...)
 	out, _ = binary.Append(out, binary.BigEndian, []uint64{leaf.Height, leaf.Time, leaf.Member}) // Can't fail.
@@ -68,7 +69,8 @@ func (v *Verifier) OpenStatement(proof, list []byte) (*Statement, error) {
 	if root, ok := way.climb(leaf.Hash()); !ok || portfolio.State(rest, root) != witness.state {
 		return nil, errors.New("positions: they are not exactly those that the chain has for this member")
 	}
-	// The leaf's height and time are its signers' word, and only those of the block are held to their table's term.
+	// The leaf's height and time are only the word of those who signed the block. VerifyBlock has checked the block's
+	// own height and time against the period in which their stake table was in force. So the leaf's must be no later.
 	if leaf.Height > witness.Height || leaf.Time > witness.Time {
 		return nil, errors.New("proof: the positions are dated after the block that proves them")
 	}
@@ -154,8 +156,8 @@ func (v *Verifier) VerifyStatement(data []byte) (*Statement, error) {
 	return s, nil
 }
 
-// sameJSON allows another layout and order of names. It also counts the tokens, since a
-// repeated name could show one value to a person and another to the verifier.
+// sameJSON reports whether two JSON texts have the same contents, whatever their layout and order of names. It also
+// counts their tokens, to catch a repeated name, which could show one value to a person and another to the verifier.
 func sameJSON(a, b []byte) bool {
 	var first, second any
 	return json.Unmarshal(a, &first) == nil && json.Unmarshal(b, &second) == nil && reflect.DeepEqual(first, second) && countTokens(a) == countTokens(b)

@@ -32,8 +32,8 @@ type proofName struct {
 	epoch uint32
 }
 
-// NewVerifier trusts the genesis file, and nothing else. Whoever accepts a file for the first
-// time should call its VerifyProofs. If the stake table has changed, give it the handovers too.
+// NewVerifier returns a Verifier that trusts the genesis file, and nothing else. Whoever accepts a genesis file for the
+// first time should call its VerifyProofs. If the stake table has changed, give the Verifier the handovers too.
 func NewVerifier(file *genesis.File) (*Verifier, error) { return NewVerifierOf(file, chain.BLS()) }
 
 // NewVerifierOf is NewVerifier for this module's simulator, whose validators sign with a stand-in for BLS.

@@ -43,7 +43,8 @@ func follow() error {
 	if err != nil {
 		return err
 	}
-	// Nothing proves that a node leaves no outcome out. Without one of your own, give the client many, and it compares them.
+	// Nothing proves that a node leaves no outcome out. If you have no node of your own, give the client many nodes,
+	// and it compares their answers.
 	own := client.Node{Address: *node, Name: *name, Own: true}
 	options := client.Options{Handovers: receipt.HandoversBeside(*genesisPath), Nodes: []client.Node{own}}
 	if options.Genesis, err = genesis.Load(*genesisPath); err != nil {

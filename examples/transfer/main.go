@@ -53,7 +53,8 @@ func run() error {
 	}
 	defer c.Close()
 
-	// Save the ref and the signing time before you send. With the same two, sending again can never settle twice.
+	// Save the ref and the signing time before you send. If you send again with the same ref and signing time, the
+	// transfer can never settle twice.
 	now := time.Now()
 	transfer := &instruction.Instruction{
 		Kind: instruction.FOP, Ref: fmt.Sprint("example-", now.UnixNano()), Stamp: now.UnixMilli(), Expiry: now.Add(10 * time.Minute).UnixMilli(),
