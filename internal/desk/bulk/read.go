@@ -84,7 +84,7 @@ type reading struct {
 	signers  []instruction.Signer
 	calendar genesis.Calendar
 	lines    []Line
-	refs     map[name]int // the line of each
+	refs     map[name]int // the line on which each ref was used
 }
 
 func (r *reading) add(number int, record []string) error {

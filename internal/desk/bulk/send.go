@@ -19,7 +19,7 @@ const (
 
 // Options say how a file is sent.
 type Options struct {
-	// InOrder holds each line back until the one before it has been answered.
+	// InOrder holds each line back until the line before it has been answered.
 	InOrder bool
 	// Life is the time from a line's signing to its expiry.
 	Life    time.Duration
@@ -30,7 +30,8 @@ type Options struct {
 	Progress func(answered int)
 }
 
-// An Answer is the first receipt that a line gets, which is a step if it stays open, or why it has none.
+// An Answer is the first receipt that a line gets, or the error that says why it got none. If the instruction stays
+// open, that receipt is a step.
 type Answer struct {
 	// Index is the line's place among those given to Send.
 	Index   int
@@ -38,10 +39,13 @@ type Answer struct {
 	Err     error
 }
 
-// Send signs and submits the lines, and passes on each answer as it comes, on
-// the caller's goroutine. If it fails, the lines without one may still settle.
+// Send signs and submits the lines, and passes on each answer as it comes, on the caller's goroutine. If it fails, the
+// lines without an answer may still settle.
 func Send(ctx context.Context, c *client.Client, lines []Line, options Options, each func(Answer) error) error {
-	var held []Answer // Their refs are used, perhaps by these very lines from another machine.
+	// held are the answers that say "ref already used", and refused their instructions. This same file may have used
+	// those refs, sent from another machine with other signing times. So the answers are held back until Reconcile has
+	// found out, and the lines whose signing times it corrects have been sent again.
+	var held []Answer
 	var refused []*instruction.Instruction
 	stamp := func(next int) error { return stampAhead(ctx, lines, next, options) }
 	err := send(ctx, c, lines, options, stamp, func(answer Answer) error {
@@ -82,7 +86,8 @@ func (o Options) window() int {
 	return maxWindow
 }
 
-// send calls prepare before it signs each line.
+// send signs and submits the lines, with at most a window of them unanswered at once, and passes on each answer. It
+// calls prepare before it signs each line.
 func send(ctx context.Context, c *client.Client, lines []Line, options Options, prepare func(next int) error, each func(Answer) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -121,7 +126,8 @@ func send(ctx context.Context, c *client.Client, lines []Line, options Options, 
 	return nil
 }
 
-// submit has a line signed together with its neighbours, unless it has to go by itself anyway.
+// submit signs and submits one line. The client signs it in a group with its neighbours, unless lines are sent in
+// order: each then travels alone, so it is signed alone.
 func submit(ctx context.Context, c *client.Client, in *instruction.Instruction, signers []instruction.Signer, options Options, done func(*receipt.Receipt, error)) error {
 	if !options.InOrder {
 		return c.SubmitForFirst(ctx, in, done, client.SignWith(signers...))
@@ -132,8 +138,8 @@ func submit(ctx context.Context, c *client.Client, in *instruction.Instruction, 
 	return c.SubmitForFirst(ctx, in, done)
 }
 
-// stampAhead gives the next few windows of lines their signing times, when the first of them is due. Doing
-// so for the whole file at once would leave the last lines of a slow one too old to be carried out.
+// stampAhead gives the next few windows of lines their signing times, just before the first of them is sent. Doing so
+// for the whole file at once would leave the last lines of a slow file too old to be carried out.
 func stampAhead(ctx context.Context, lines []Line, next int, options Options) error {
 	atOnce := 8 * options.window()
 	if next%atOnce != 0 {

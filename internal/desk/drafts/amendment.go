@@ -8,9 +8,10 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
 
-// The operators sign an amendment itself, and not the instruction that carries it, since a leaf must
-// check their signatures and sees no instruction. So each cosigner adds its approval and then sends
-// the result afresh in its own name. Whenever the draft has enough approvals, anyone can submit it.
+// The operators sign an amendment itself, and not the instruction that carries it. That is because leaf validators must
+// check the operators' signatures, and they see no instructions. So each cosigner adds its approval to the amendment,
+// and then wraps the amendment in a new instruction with itself as the sender. Once the draft has enough approvals,
+// anyone can submit it.
 
 // Amendment returns the amendment that the draft carries, or nil.
 func (d *Draft) Amendment() *epoch.Amendment {
@@ -24,7 +25,7 @@ func (d *Draft) Amendment() *epoch.Amendment {
 func (d *Draft) approve(amendment *epoch.Amendment, signer instruction.Signer) {
 	amendment.Approve(d.Epoch.Chain, signer.Member, signer.Secret)
 	d.Instruction = governance.Carry(amendment, signer, time.UnixMilli(d.Expiry))
-	d.Stamp = d.Expiry // As any draft is postdated, so that it is not too old before then.
+	d.Stamp = d.Expiry // Like any draft, it is postdated to its expiry, so that it can't become too old before it expires.
 }
 
 // Signers lists the members who have signed.

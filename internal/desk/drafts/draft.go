@@ -71,7 +71,7 @@ func (d *Draft) MarshalJSON() ([]byte, error) {
 	return json.Marshal(file)
 }
 
-// Sign adds a signature, unless it is one that would make the instruction invalid.
+// Sign adds a signature, unless that signature would make the instruction invalid.
 func (d *Draft) Sign(signer instruction.Signer) error {
 	cosigner, needed := d.Cosigner()
 	_, isOperator := d.Epoch.Operator(signer.Member)
@@ -87,7 +87,7 @@ func (d *Draft) Sign(signer instruction.Signer) error {
 	return nil
 }
 
-// Lacks says who has yet to sign, and is empty if nobody has.
+// Lacks says who has yet to sign, and is empty if the draft has all its signatures.
 func (d *Draft) Lacks() string {
 	signedBy := func(member uint64) bool {
 		return slices.ContainsFunc(d.Signatures, func(s instruction.Signature) bool { return s.Member == member })

@@ -21,9 +21,9 @@ import (
 var Names = append([]string{"ref", "stamp", "kind", "sender", "from_member", "from_account", "to_member", "to_account",
 	"isin", "quantity", "currency", "amount", "target", "subject", "key", "bic", "version", "serial", "role", "asset", "amendment", "unsolicited", "record", "target_sender"}, scheduleNames...)
 
-// Parse returns a valid, unsigned instruction. An empty field is an absent one.
-// A transfer's sender follows from its accounts. Any other kind's is the sender
-// field, or the sender argument if that field is absent.
+// Parse returns a valid, unsigned instruction. An empty field is an absent one. A transfer's sender follows from its
+// accounts. A kind that names its sender in By takes it from the field called sender, or from the sender argument if
+// that field is absent.
 func Parse(fields map[string]string, sender uint64, expiry int64) (instruction.Instruction, error) {
 	kind, err := instruction.ParseKind(fields["kind"])
 	if err != nil {
@@ -122,8 +122,8 @@ func (r *reader) role() instruction.Role {
 	return role
 }
 
-// compare checks that the fields given are exactly those that the instruction's kind
-// uses. Zero is a valid member, so an empty field must not pass for it.
+// compare checks that the fields given are exactly those that the instruction's kind uses. Zero is a valid member's
+// number, so a missing field must not be read as member 0.
 func (r *reader) compare(in *instruction.Instruction) {
 	unused := maps.Clone(r.fields)
 	for _, field := range receipt.Describe(in) {

@@ -13,10 +13,12 @@ import (
 // scheduleNames lists the fields of a schedule. The last three are only for one side of a trade.
 var scheduleNames = []string{"trade_date", "due", "give_up", "wait", "hold", "partial", "priority", "common_ref", "from_client", "to_client"}
 
-// RecordDate is a field that people write, and that ResolveDates turns into record: the time at which that date has ended.
+// RecordDate names a field in which people give a payout's record date. ResolveDates replaces it with the field record,
+// which is the time at which that date has ended.
 const RecordDate = "record_date"
 
-// SettlementDate is a field that people write, and that ResolveDates turns into due.
+// SettlementDate names a field in which people give a trade's settlement date. ResolveDates replaces it with the field
+// due, which is the time at which that date begins.
 const SettlementDate = "settlement_date"
 
 // ParseTimes reads only the fields of a schedule, and a payout's record time.
@@ -49,9 +51,9 @@ func (r *reader) targetSender() *uint64 {
 	return new(r.number("target_sender"))
 }
 
-// ResolveDates rewrites a schedule from the way that people give it to the way that terms have it. A settlement
-// date, which may be T+1 or the like, becomes the time at which that day begins. A give_up that is a date becomes
-// that day's end. And unless wait says otherwise, those two and partial ask for a short trade to wait.
+// ResolveDates rewrites a schedule from the way that people give it to the way that terms have it. A settlement date,
+// which may be T+1 or the like, becomes the time at which that day begins. A give_up that is a date becomes that day's
+// end. If the field wait is absent, it is set to true when there is a settlement date or a give_up, or partial is true.
 func ResolveDates(fields map[string]string, calendar genesis.Calendar) error {
 	r := reader{fields: fields}
 	if fields[RecordDate] != "" {

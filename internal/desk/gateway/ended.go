@@ -16,27 +16,30 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/refindex"
 )
 
-// endedTrades remembers on disk how each of the member's trades ended, so that its TxId can be refused for
-// three months. It is the index in which a validator keeps refs, whose memory is bounded however many there are.
+// endedTrades remembers on disk how each of the member's trades ended, so that a message which repeats the trade's TxId
+// can be refused for three months. It uses the kind of index in which a validator keeps refs, which needs bounded
+// memory however many entries it has.
 //
-// The journal alone says which of the index's entries count. They are synced before the record that counts them,
-// and removed only after the one that doesn't. So what a turn added without being committed is hidden at the next start.
+// The gateway's journal alone says which of the index's entries count: see endedSpan. An entry is synced before the
+// journal's record that includes it, and is removed only after a record that excludes it. So if a turn adds entries and
+// crashes before its commit, the next start ignores them.
 //
-// An error of the disk is final for the index. A lookup then finds nothing, and the turn's commit fails.
+// After an error of the disk, the index stays failed. A lookup then finds nothing, and the turn's commit fails.
 type endedTrades struct {
 	index *refindex.Index
 	*endedSpan
 }
 
-// An endedSpan is the journal's part of endedTrades.
+// An endedSpan is the part of endedTrades that is saved in the journal.
 type endedSpan struct {
 	// First and End bound the numbers of the entries that count.
 	First, End uint64
-	// Newest is the time of the last. An entry is never dated before the one ahead of it, so they are forgotten in order.
+	// Newest is the time of the last entry. No entry is dated earlier than the entry before it, so entries can be
+	// forgotten in order.
 	Newest int64
 }
 
-// Where an ending is kept in the Terms of the index's entry.
+// The index was made for refs, so a trade's ending is stored in the bytes of an entry's Terms, at these offsets.
 const (
 	outcomeOffset = iota
 	correctableOffset
@@ -62,7 +65,8 @@ func keyOf(id string) refindex.Key {
 	return refindex.Key(sum[:])
 }
 
-// find returns what is left of the newest ended trade with a TxId, or nil.
+// find returns the outcome of the newest ended trade with a TxId, as an entry with only Outcome and Correctable set. It
+// returns nil if there is no such trade.
 func (t *endedTrades) find(id string) *entry {
 	found, err := t.index.Lookup(keyOf(id), t.First, t.End)
 	if err != nil || len(found) == 0 {
@@ -101,7 +105,8 @@ func (t *endedTrades) forget(before int64) {
 	}))
 }
 
-// tidy gives back the space of what is forgotten, and takes a short step of compaction. The journal must have been saved.
+// tidy frees the disk space of forgotten trades, and takes a short step of compaction. The journal must have been saved
+// first, so that it no longer counts those trades.
 func (t *endedTrades) tidy() error { return errors.Join(t.index.Forget(t.First), t.index.Compact()) }
 
 func (t *endedTrades) close() error {
@@ -119,11 +124,13 @@ func (g *Gateway) tradeOf(id string) *entry {
 	return g.ended.find(id)
 }
 
-// storeEnded takes out of memory what the ledger has ended in this turn. Nothing needs a request any more.
+// storeEnded removes from memory the instructions that the ledger has ended in this turn. The endings of trades go to
+// the disk. Requests to hold, release or cancel are simply dropped, since nothing needs them any more.
 func (g *Gateway) storeEnded() error {
 	trades := map[string]*entry{}
 	for name, e := range g.Entries.changed {
-		// If a ref of the gateway's own was in use, a rejected try got in after all, and its receipts will need the TxId.
+		// "Ref already used" for a ref that the gateway made means that an earlier try, which a node had rejected,
+		// reached the ledger after all. The entry stays, since that try's receipts must be reported under the TxId.
 		if e == nil || !e.Outcome.Ended() || e.Outcome == instruction.RefUsed && e.Ref != "" {
 			continue
 		}

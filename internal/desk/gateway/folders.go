@@ -17,10 +17,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
-// A message is claimed by giving it a number, and once it has been acted on goes to read. A reply goes
-// from staged to the outbox, or if it is a receipt, to receipts. Each step is a rename. A power cut can
-// leave a file that was moving between two directories in both, so a message gets its number, which
-// tells that it is the same one, before it leaves the inbox.
+// A message in the inbox is claimed by renaming it with claimedPrefix and a number. Once it has been acted on, it moves
+// to the folder read. A reply is written in the folder staged, and then moves to the outbox, or to receipts if it is a
+// receipt.
+//
+// Each step is a rename. After a power cut, a file that was moving between two directories can be in both. That is why
+// a message gets its number before it leaves the inbox: the number shows that the two files are one message.
 const (
 	inboxFolder    = "inbox"
 	outboxFolder   = "outbox"
@@ -61,7 +63,7 @@ func numbered(number uint64, labels ...string) string {
 	return name[:min(len(name), longest)]
 }
 
-// splitName is the inverse of numbered. The number is 0 for a name that it did not make.
+// splitName is the inverse of numbered. The number is 0 for a name that numbered did not make.
 func splitName(name string) (number uint64, label string) {
 	digits, label, _ := strings.Cut(strings.TrimSuffix(name, filepath.Ext(name)), ".")
 	number, _ = strconv.ParseUint(digits, 10, 64)
@@ -79,7 +81,9 @@ func (f folders) prepare() (io.Closer, error) {
 	return f.fs.Lock(f.path(stateFolder, "lock"))
 }
 
-// recover finishes the last commit and the last claim, and drops the replies of a turn that had no commit.
+// recover finishes the moves of files that a crash interrupted. written and read are the journal's counts of replies
+// and of messages. Staged replies up to written are delivered, and later ones are deleted, since their turn had no
+// commit. Claimed messages up to read move to the folder read.
 func (f folders) recover(written, read uint64) error {
 	committed, abandoned, err := f.list(stagedFolder, "", written)
 	for _, name := range abandoned {
@@ -92,10 +96,11 @@ func (f folders) recover(written, read uint64) error {
 	if err := errors.Join(f.deliver(committed), f.retire(done), f.sync(inboxFolder)); err != nil || len(unread) == 0 {
 		return err
 	}
-	return f.claim(read) // The crash may have parted messages that arrived together.
+	return f.claim(read) // Finish the last claim, so that messages which arrived together are read together.
 }
 
-// list returns the names that follow a prefix in a folder, in order: those with numbers up to the last, and the rest.
+// list returns the names in a folder that start with a prefix, in order and without the prefix. Names whose numbers are
+// at most last are in upTo, and the others in rest.
 func (f folders) list(folder, prefix string, last uint64) (upTo, rest []string, _ error) {
 	names, err := f.fs.List(f.path(folder))
 	for _, name := range names {
@@ -120,8 +125,8 @@ func (f folders) sync(names ...string) error {
 	return nil
 }
 
-// claim numbers the next messages, up to a turn's worth. Taking a file before reading
-// it means that the back office can use its name again at any moment.
+// claim renames the next messages in the inbox with their numbers, until a turn's worth are claimed and unread. A file
+// is renamed before it is read, so the back office can use the same name again at any moment.
 func (f folders) claim(read uint64) error {
 	_, unread, claimedErr := f.list(inboxFolder, claimedPrefix, read)
 	names, err := f.fs.List(f.path(inboxFolder))
@@ -145,7 +150,8 @@ func (f folders) claim(read uint64) error {
 	return f.sync(inboxFolder)
 }
 
-// readClaimed reads just enough of a huge file for it to be refused.
+// readClaimed reads a claimed message. Of a file that is too large it reads only one byte over the limit, which is
+// enough for the file to be refused.
 func (f folders) readClaimed(name string) ([]byte, error) {
 	opened, err := f.fs.Open(f.path(inboxFolder, claimedPrefix+name))
 	if err != nil {
@@ -200,7 +206,7 @@ func (f folders) move(names []string, prefix, from, to string) error {
 // sharedDisk is the real disk, for files that another user writes or reads.
 type sharedDisk struct{ disk.OS }
 
-// Create leaves it to the directories' permissions to say who may read a file.
+// Create makes a file that is readable by all, so that the directories' permissions alone decide who may read it.
 func (d sharedDisk) Create(path string) (disk.File, error) {
 	created, err := d.OS.Create(path)
 	if err != nil {

@@ -1,13 +1,12 @@
-// Package gateway joins a back office to the ledger through two directories. ISO 20022 messages
-// arrive in one, and a reply appears in the other at each change of status.
+// Package gateway joins a back office to the ledger through two directories. ISO 20022 messages arrive in one, and a
+// reply appears in the other at each change of status.
 //
-// The gateway works in turns. In each it reads the receipts of the blocks that have become final,
-// and then the messages that have arrived. What it makes of them stays in memory until the turn's
-// one commit: the replies are staged, one record is added to the journal, and only then does
-// anything leave, for the outbox or for the network. So a crash leaves a turn either wholly done or
-// never begun. If it was done, the next start delivers what is still staged and sends the very same
-// terms again, which the ledger never settles twice. If not, the next start reads the same receipts
-// and messages again.
+// The gateway works in turns. In each it reads the receipts of the blocks that have become final, and then the messages
+// that have arrived. What it makes of them stays in memory until the turn's one commit: the replies are staged, one
+// record is added to the journal, and only then does anything leave, for the outbox or for the network. So a crash
+// leaves a turn either wholly done or never begun. If the turn was done, the next start delivers what is still staged
+// and sends the very same terms again, which the ledger never settles twice. If not, the next start reads the same
+// receipts and messages again.
 package gateway
 
 import (
@@ -34,7 +33,8 @@ const (
 	turnInterval = 100 * time.Millisecond
 	// turnTimeout bounds a turn's wait for the network, after which what it has done is committed.
 	turnTimeout = 10 * time.Second
-	// statementRetry is the pause after nodes have failed to give a statement, which costs them a listing each time.
+	// statementRetry is the pause after nodes have failed to give a statement. Each request makes a node list the
+	// member's positions, so it is not repeated at every turn.
 	statementRetry = 5 * time.Second
 	// instructionLife is the time to an instruction's expiry. It is long enough never to matter: the
 	// network's window on refs decides how late an instruction can get in.
@@ -46,7 +46,8 @@ const (
 const (
 	// turnSize bounds the messages that one turn takes and the replies that it writes, and so its memory.
 	turnSize = 256
-	// maxUnanswered bounds what is on its way to the ledger. Further messages wait in the inbox.
+	// maxUnanswered bounds the instructions that have been sent and have no receipt yet. Further messages wait in the
+	// inbox.
 	maxUnanswered = 4096
 )
 
@@ -89,7 +90,8 @@ type Gateway struct {
 
 	// unanswered are the entries that have no receipt yet, oldest first.
 	unanswered []*entry
-	// replies and read are this turn's files for the outbox, and its messages.
+	// replies are the files that this turn has made for the outbox. read are the names of the messages that it has
+	// acted on.
 	replies []file
 	read    []string
 	drawing drawing
@@ -165,8 +167,9 @@ func pause(ctx context.Context, length time.Duration) {
 	}
 }
 
-// turn takes one turn. It returns two kinds of failure. trouble is the network's, which a later turn may not have.
-// err is the disk's, after which what is in memory no longer matches the journal, and the gateway must stop.
+// turn takes one turn. It returns two kinds of failure. trouble is a failure of the network, which a later turn may not
+// meet. err is a failure of the disk, after which what is in memory no longer matches the journal, and the gateway must
+// stop.
 func (g *Gateway) turn(ctx context.Context) (trouble, err error) {
 	asking, cancel := context.WithTimeout(ctx, turnTimeout)
 	defer cancel()

@@ -12,13 +12,13 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
-// The journal has one line for each commit: a checksum, and what changed as JSON. Once a line
-// is synced, a seal of empty lines is synced after it, and only then is it acted on. So a bad line
-// at the very end was torn by a crash and can be dropped, and one anywhere else is damage.
+// The journal has one line for each commit: a checksum, and what changed as JSON. Once a line is synced, a seal of
+// empty lines is synced after it, and only then is the line acted on. So a bad line at the very end was torn by a crash
+// and can be dropped, and a bad line anywhere else is damage.
 const seal = "\n\n"
 
 const (
-	// slack is how far the journal may outgrow twice the state before it is written afresh.
+	// slack is in bytes. The journal is written afresh once it is larger than twice the state's size, plus slack.
 	slack = 1 << 20
 	// idleHeights is how many blocks with nothing for the member pass before the cursor alone is saved.
 	idleHeights = 64
@@ -28,12 +28,14 @@ type journal struct {
 	fs   disk.FS
 	path string
 	file disk.File
-	// whole is the size of the state when it was last written afresh, and saved its progress at the last line.
+	// whole is the size of the whole state when the journal was last written afresh. saved is the state's progress as
+	// of the journal's last line.
 	whole int64
 	saved progress
 }
 
-// openJournal writes the journal afresh, which drops a torn line and makes sure of the rest.
+// openJournal reads the state from the journal, and then writes the journal afresh. That drops any torn line, and makes
+// sure that the other lines are on the disk.
 func openJournal(fileSystem disk.FS, path string) (*journal, *state, error) {
 	data, err := disk.ReadFile(fileSystem, path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -12,7 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// introduce makes the desk for one turn.
+// introduce sets g.desk up for one turn. The desk's look-ups of members use this turn's context.
 func (g *Gateway) introduce(ctx context.Context) (trouble error) {
 	find := func(sought iso20022.Party) (iso20022.Party, error) { return g.find(ctx, sought) }
 	owner, err := find(iso20022.Party{Member: g.Signer.Member})
@@ -23,8 +23,9 @@ func (g *Gateway) introduce(ctx context.Context) (trouble error) {
 	return nil
 }
 
-// find believes only the genesis file and verified receipts, since a node that could
-// give a BIC to another member could have bonds delivered to it.
+// find completes a party: it finds the member with a BIC, or the BIC of a member. It believes only the genesis file and
+// verified receipts of admissions. If it took a node's word, the node could claim another firm's BIC for its own
+// member, and have bonds delivered there.
 func (g *Gateway) find(ctx context.Context, sought iso20022.Party) (iso20022.Party, error) {
 	if founder, err := iso20022.Founders(g.Genesis)(sought); err == nil {
 		return founder, nil
@@ -40,7 +41,8 @@ func (g *Gateway) find(ctx context.Context, sought iso20022.Party) (iso20022.Par
 		g.Admitted.set(admission.Instruction.Subject, &admission.Instruction.BIC)
 		return iso20022.Party{Member: admission.Instruction.Subject, BIC: admission.Instruction.BIC}, nil
 	case connect.CodeOf(err) == connect.CodeNotFound:
-		// Waiting would hold up every other message, and would not bring the receipt back.
+		// The receipt of the admission has been pruned. Trying again later would not bring it back, and would hold up
+		// every other message.
 		g.Log.Warn("the nodes have pruned a member's admission: add one that keeps the archive, or name the member by number", "member", sought)
 		if sought.BIC == "" {
 			return sought, nil

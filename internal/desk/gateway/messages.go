@@ -18,7 +18,7 @@ type arrival struct {
 	number      uint64
 	name, label string
 	data        []byte
-	// faults are why it can't be parsed.
+	// faults are why the message can't be parsed.
 	faults iso20022.Faults
 }
 
@@ -56,8 +56,9 @@ func (g *Gateway) parse(name string) arrival {
 	return a
 }
 
-// askAboutThePast looks up the TxIds that may have been sent before the first start, perhaps by a
-// gateway whose state is lost. It returns nil if the entries cover all the time in which a TxId counts as repeated.
+// askAboutThePast asks the network whether the arrivals' TxIds were used before this gateway's first start, perhaps by
+// a gateway whose state is lost. It returns nil, without asking, if the gateway's own entries cover the whole period in
+// which a TxId counts as repeated.
 func (g *Gateway) askAboutThePast(ctx context.Context, arrivals []arrival) (_ map[string]client.Use, trouble error) {
 	since := max(g.NewSince.UnixMilli(), g.now().Add(-remembered).UnixMilli())
 	if since >= g.Progress.Began {
@@ -76,7 +77,7 @@ func faultOf(code, sentence string) iso20022.Faults {
 	return iso20022.Faults{{Code: code, Sentence: sentence}}
 }
 
-// take changes nothing if there is trouble.
+// take acts on one message. If it returns trouble, it has changed nothing, so a later turn can take the message again.
 func (g *Gateway) take(a arrival, past map[string]client.Use) (trouble error) {
 	switch {
 	case a.faults != nil:
@@ -103,7 +104,8 @@ func (g *Gateway) takeInstruction(a arrival, past map[string]client.Use) (troubl
 	}
 	const repeats = "This message repeats the TxId of an earlier instruction. That one is unaffected, and "
 	earlier := g.tradeOf(in.Ref)
-	// The nodes would name the rejected try itself as a use of the TxId.
+	// past matters only for a TxId of which the gateway has no try that the ledger refused. Otherwise the nodes would
+	// name that very try as a use of the TxId.
 	isUnknown := earlier == nil || !earlier.Correctable && earlier.Ref == ""
 	switch {
 	case earlier != nil && earlier.Outcome != 0 && !earlier.Correctable:
@@ -115,7 +117,8 @@ func (g *Gateway) takeInstruction(a arrival, past map[string]client.Use) (troubl
 	case faults != nil:
 		g.reject(a, 0, faults)
 	case isUnknown && past != nil && !past[in.Ref].Known():
-		// A rejection would invite the back office to send it under another TxId.
+		// Nobody can say whether the TxId is new, so the message waits. A rejection would invite the back office to
+		// send the trade under another TxId, and it might then settle twice.
 		began := time.UnixMilli(g.Progress.Began).Add(time.Second).UTC().Format(time.RFC3339)
 		return fmt.Errorf("no node in reach remembers enough to show that the TxId %q is new: add an archive with --own-node, "+
 			"or if nothing from before the gateway's first start will be sent again, --new-since %s", in.Ref, began)
@@ -168,15 +171,17 @@ func (g *Gateway) enterTrade(a arrival, in instruction.Instruction, earlier *ent
 	case earlier.Correctable:
 		e.Ref = g.nextRef(id)
 	default:
-		// A node may still hold the try that it rejected, and only sharing its ref keeps both from settling. The
-		// ref must be remembered until that try is too old, even if the clock has been put back.
+		// The earlier try was rejected by a node, which may still hold it and pass it on. So the new try takes the same
+		// ref, and at most one of the two can settle. It also takes a signing time no earlier than that try's, even if
+		// the clock has been put back, so that the ledger remembers the ref until the earlier try is too old.
 		e.Ref, in.Stamp = earlier.Ref, earlier.instruction().Stamp
 	}
 	in.Ref = cmp.Or(e.Ref, id)
 	g.enter(a, id, e, in)
 }
 
-// enter fixes an instruction's terms for good. Its signing time is among them, so every later try is the same instruction.
+// enter signs an instruction and adds its entry, to be sent after the commit. That fixes its terms for good, the
+// signing time among them, so every later try is the same instruction.
 func (g *Gateway) enter(a arrival, name string, e *entry, in instruction.Instruction) {
 	in.Stamp, in.Expiry = max(in.Stamp, g.now().UnixMilli()), g.now().Add(instructionLife).UnixMilli()
 	in.Sign(g.chainID, g.Signer)

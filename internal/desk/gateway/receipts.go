@@ -43,7 +43,8 @@ func (g *Gateway) follow(ctx context.Context) (trouble error) {
 	return nil
 }
 
-// note reports whatever moves the member's bonds, whether or not it came through the gateway.
+// note handles one of the member's receipts: it writes the replies, records the postings, and updates the instruction's
+// entry. It reports whatever moves the member's bonds, whether or not the instruction came through the gateway.
 func (g *Gateway) note(r *receipt.Receipt) {
 	in, e := &r.Instruction, new(entry)
 	own, isTrade := in.Sender() == g.Signer.Member, in.Kind.IsTrade() && in.ISIN != ""
@@ -69,7 +70,8 @@ func (g *Gateway) note(r *receipt.Receipt) {
 	}
 }
 
-// underTxID returns a receipt as the back office is to hear of it, which knows a trade only by its TxId.
+// underTxID returns a copy of a receipt with the trade's TxId in place of its ref, since the back office knows a trade
+// only by its TxId.
 func (g *Gateway) underTxID(r *receipt.Receipt) *receipt.Receipt {
 	shown := *r
 	if r.Instruction.Sender() == g.Signer.Member {
@@ -78,8 +80,10 @@ func (g *Gateway) underTxID(r *receipt.Receipt) *receipt.Receipt {
 	return &shown
 }
 
-// entryOf returns the entry of one of the member's own receipts, marked as changed. For a trade that
-// came some other way it makes one. That is kept unless the ref is taken, as by a message on its way.
+// entryOf returns the entry for a receipt of an instruction that the member sent, and marks the entry as changed. If
+// the receipt is of a trade that was sent without the gateway, it makes an entry. That entry is not stored if the
+// receipt left the ref unused, or if the name belongs to an entry that has not ended, such as that of a message on its
+// way.
 func (g *Gateway) entryOf(r *receipt.Receipt, isTrade bool) *entry {
 	in := &r.Instruction
 	name := g.nameOf(in.Ref)
@@ -123,7 +127,8 @@ func (g *Gateway) keepProof(label string, kind iso20022.Kind, proof json.Marshal
 	g.replies = append(g.replies, file{name, append(encoded(json.MarshalIndent(proof, "", "  ")), '\n')})
 }
 
-// encoded takes the result of encoding a proof. The proof has been verified, so only a bug can make that fail.
+// encoded returns the text of an encoded proof, and panics on an error. The proof has been verified, so only a bug can
+// make its encoding fail.
 func encoded(text []byte, err error) []byte {
 	if err != nil {
 		panic(err)

@@ -19,12 +19,14 @@ import (
 type sending struct {
 	cancel context.CancelFunc
 	answer atomic.Pointer[answer]
-	// judgedAt is the height up to which the history must be read before a failure is believed.
+	// judgedAt is set when the client reports a failure. The gateway believes the failure only once it has read the
+	// member's history up to this height: see leadOfNodes.
 	judgedAt uint64
 }
 
-// leadOfNodes is how many more heights of the history the gateway reads before it believes a failure. The nodes that turned the
-// instruction away may have been that far ahead of it, and an earlier try, from before a crash, may be in one of those blocks.
+// leadOfNodes is how many more heights of the history the gateway reads before it believes a failure. The nodes that
+// turned the instruction away may have been that far ahead of the gateway, and an earlier try, from before a crash, may
+// be in one of those blocks.
 const leadOfNodes = 2
 
 type answer struct {
@@ -32,8 +34,9 @@ type answer struct {
 	err     error
 }
 
-// send hands the client what has been committed. Nothing orders two instructions on their
-// way, so each waits for the receipt of any earlier one that is about the same trade.
+// send hands the client the committed instructions that it has not been given yet. Two instructions that are on their
+// way at once may reach the ledger in either order. So an instruction waits for the receipt of any earlier instruction
+// about the same trade.
 func (g *Gateway) send(ctx context.Context) {
 	busy := map[string]bool{}
 	var due []*entry
@@ -91,8 +94,8 @@ func (g *Gateway) collectAnswers() {
 	})
 }
 
-// turnedAway reports a failure to the back office, or has the instruction sent again if the failure
-// may pass. It keeps the entry, since a node that holds the signed instruction may yet pass it on.
+// turnedAway reports a failure to the back office, or has the instruction sent again if the failure may be temporary.
+// It keeps the entry, since a node that holds the signed instruction may yet pass it on.
 func (g *Gateway) turnedAway(e *entry, err error) {
 	faults := explain(err)
 	if faults == nil {
@@ -106,7 +109,8 @@ func (g *Gateway) turnedAway(e *entry, err error) {
 	g.reject(arrival{Message: e.source(), label: e.Label}, e.Request, faults)
 }
 
-// explain puts a failure in ISO 20022's terms. It returns nil for one after which the instruction is to be sent again.
+// explain puts a failure in ISO 20022's terms. It returns nil for a failure after which the instruction is to be sent
+// again.
 func explain(err error) iso20022.Faults {
 	rejection, rejected := errors.AsType[*client.RejectedError](err)
 	code := "OTHR"

@@ -19,11 +19,12 @@ type state struct {
 	// Entries are the member's instructions by name: the open ones, and for a while those that were turned away at admission.
 	// A trade's name is its TxId, and a request's is its ref.
 	Entries table[string, entry] `json:",omitzero"`
-	// TxIDs has the TxId of each entry that has a Ref, under that ref.
+	// TxIDs maps a ref to its trade's TxId, for each entry whose Ref is set.
 	TxIDs table[string, string] `json:",omitzero"`
 	// Alleged are the other members' unmatched instructions of which notice has been given, by sender and ref.
 	Alleged table[string, struct{}] `json:",omitzero"`
-	// Postings are those since the last day's statement, and Queries the statements that are owed.
+	// Postings are the movements of bonds since the last day's statement. Queries are the statements that are still to
+	// be written.
 	Postings table[uint64, posting] `json:",omitzero"`
 	Queries  table[uint64, query]   `json:",omitzero"`
 	// Admitted are the BICs of members who are not founders. Nodes may prune the receipts that proved them.
@@ -45,15 +46,16 @@ type progress struct {
 	Began int64
 	// PeriodStart is the end of the last day that has had its statement, or the time of the first start.
 	PeriodStart int64
-	// Ended says which of the ended trades on disk count.
+	// Ended says which entries of the index of ended trades count.
 	Ended endedSpan
 }
 
 // An entry is one of the member's instructions.
 type entry struct {
 	Serial uint64
-	// Label is the name of the message's file, and Request says which of its requests this is.
-	// Message is nil if it came some other way, and like Signed is dropped once it has ended.
+	// Label is the name of the file that held the message, and Message its contents. Request is the index of this
+	// request within the message. Signed is the encoded instruction. Message is nil if the instruction was sent without
+	// the gateway. Message and Signed are dropped once the instruction has ended.
 	Label   string `json:",omitzero"`
 	Message []byte `json:",omitzero"`
 	Request int    `json:",omitzero"`
@@ -61,27 +63,30 @@ type entry struct {
 	// Ref is a trade's ref in the ledger, if that is not its TxId. The ledger's refusal uses up a
 	// ref, so the corrected message of a rejected trade needs another.
 	Ref string `json:",omitzero"`
-	// Outcome is the latest. It stays 0 if the admission check Rejected the instruction.
+	// Outcome is the instruction's latest outcome. It stays 0, and Rejected is set, if the admission check turned the
+	// instruction away.
 	Outcome  instruction.Outcome
 	Rejected bool `json:",omitzero"`
 	// Correctable means that the ledger rejected the trade outright, which leaves its TxId free.
 	Correctable bool `json:",omitzero"`
-	// Ended is when, in Unix milliseconds.
+	// Ended is when the instruction ended or was rejected, in Unix milliseconds. It is 0 until then.
 	Ended int64 `json:",omitzero"`
 	// Requests are the ids of the requests to hold, release or cancel a trade that are on their way or have taken effect.
 	Requests []string `json:",omitzero"`
-	// Target is the TxId that a request is about, and RequestID its id, if its message has one.
+	// Target is the TxId that a request is about, and RequestID identifies the request, if its message has a BizMsgIdr.
 	Target    string `json:",omitzero"`
 	RequestID string `json:",omitzero"`
 
-	// decoded is Signed, and sending is its way to the ledger in this process.
+	// decoded caches the decoding of Signed. sending is set once this process has given the instruction to the client.
+	// Neither is saved.
 	decoded *instruction.Instruction
 	sending *sending
 }
 
 func (e *entry) answered() bool { return e.Outcome != 0 || e.Rejected }
 
-// instruction is the zero one if the gateway did not send it, or it has ended.
+// instruction returns Signed, decoded. It is the zero Instruction if Signed is empty, as it is once the instruction has
+// ended.
 func (e *entry) instruction() *instruction.Instruction {
 	if e.decoded == nil {
 		in, _ := instruction.Decode(e.Signed)
@@ -90,7 +95,7 @@ func (e *entry) instruction() *instruction.Instruction {
 	return e.decoded
 }
 
-// source is the zero Message if there is none.
+// source returns the message that gave rise to the entry, or the zero Message if there is none.
 func (e *entry) source() *iso20022.Message {
 	message, _ := iso20022.Parse(e.Message)
 	return message
@@ -115,8 +120,9 @@ func (s *state) setEntry(name string, e *entry) {
 	s.Entries.set(name, e)
 }
 
-// noteRequest records with a request's target whether the request stands. While it does, a repeat of its message
-// is refused, since a release that is sent again must not undo a later hold. One that has failed may be sent again.
+// noteRequest records, in the entry of the trade that a request is about, whether the request stands: that is, whether
+// it is on its way or has taken effect. While it stands, a repeat of its message is refused, since a release that is
+// sent again must not undo a later hold. A request that has failed may be sent again.
 func (s *state) noteRequest(request *entry, stands bool) {
 	target := s.Entries.rows[request.Target]
 	if target == nil || request.RequestID == "" {
@@ -163,7 +169,8 @@ type table[Key cmp.Ordered, Row any] struct {
 	changed map[Key]*Row
 }
 
-// set deletes the row if it is nil. It must be called again for a row that is changed in place.
+// set stores a row, or deletes it if row is nil, and marks it as changed. A caller that changes a row in place must
+// call set again, or the change is not saved.
 func (t *table[Key, Row]) set(key Key, row *Row) {
 	if t.rows == nil {
 		t.rows, t.changed = map[Key]*Row{}, map[Key]*Row{}
@@ -187,7 +194,7 @@ func (t *table[Key, Row]) IsZero() bool { return len(t.changed) == 0 }
 // MarshalJSON writes the changes.
 func (t *table[Key, Row]) MarshalJSON() ([]byte, error) { return json.Marshal(t.changed) }
 
-// UnmarshalJSON applies them.
+// UnmarshalJSON applies the changes that MarshalJSON wrote.
 func (t *table[Key, Row]) UnmarshalJSON(data []byte) error {
 	var changes map[Key]*Row
 	err := json.Unmarshal(data, &changes)

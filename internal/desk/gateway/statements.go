@@ -12,19 +12,22 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// A posting waits for the statement of its day.
+// A posting is a movement of bonds, kept until the statement of its day has been written.
 type posting struct {
 	iso20022.Posting
-	// Receipt is that of an issue, a redemption or a repayment, until it is filed. A trade's is filed with its confirmation.
+	// Receipt is the receipt of an issue, a redemption or a repayment, until it is filed with the day's statement. It
+	// is nil for a trade, whose receipt is filed with its confirmation.
 	Receipt json.RawMessage `json:",omitzero"`
 }
 
-// A query is a statement that is owed. Positions can be proven only at a checkpoint, so it waits for the next.
+// A query is a statement that is owed. Positions can be proven only at a checkpoint, so a query waits for the next
+// checkpoint.
 type query struct {
 	// Message is nil for the statements at the end of a business day.
 	Message []byte `json:",omitzero"`
 	Label   string `json:",omitzero"`
-	// AtLeast is the newest final height when it arose.
+	// AtLeast is the newest final height when the query arose. The statement's positions must be of that height or
+	// later.
 	AtLeast uint64
 }
 
@@ -75,7 +78,8 @@ func (g *Gateway) askForStatement(ctx context.Context) {
 	})
 }
 
-// writeStatements waits until the receipts have been read up to the positions' height, so that both tell of one moment.
+// writeStatements writes the statements that are owed, once the proven positions have arrived. It waits until the
+// receipts have been read up to the positions' height, so that the postings and the positions describe the same moment.
 func (g *Gateway) writeStatements() {
 	g.noteEndOfDay()
 	result := g.drawing.result.Load()
@@ -114,7 +118,8 @@ func (g *Gateway) noteEndOfDay() {
 	}
 }
 
-// periodUntil returns the period from the last day's statement up to and including a time, which is not after the positions'.
+// periodUntil returns the period from the last day's statement up to and including the time last. That time must not be
+// later than the time of the proven positions.
 func (g *Gateway) periodUntil(last int64, id string, proven *receipt.Statement) *iso20022.Period {
 	period := &iso20022.Period{ID: id, From: g.Progress.PeriodStart, To: last, Positions: proven.Positions}
 	for _, serial := range g.Postings.keys() {
@@ -137,8 +142,9 @@ func (g *Gateway) answerQuery(owed *query, proven *receipt.Statement) {
 	g.keepProof(owed.Label, wanted.Report, proven)
 }
 
-// closeDays writes the statements of each day that had ended when the positions were taken. Those are from the next day at
-// the earliest, or from a week later if the gateway was down. So a day's balances are worked back from them, by the postings since its end.
+// closeDays writes the statements of each day that had ended when the positions were taken. The positions are from
+// after the day's end, perhaps by a week if the gateway was down. So a day's balances are worked back from the
+// positions, by undoing the postings since the day's end.
 func (g *Gateway) closeDays(proven *receipt.Statement) {
 	for day, end := g.dayToClose(); end <= int64(proven.Time); day, end = g.dayToClose() {
 		period := g.periodUntil(end-1, day.String(), proven)
@@ -166,7 +172,8 @@ func (g *Gateway) keepPostingsReceipts() {
 	}
 }
 
-// startPeriod also forgets what no message will need again.
+// startPeriod begins the period of the next day's statement. It forgets the postings from before that period, and the
+// instructions that ended over three months before it.
 func (g *Gateway) startPeriod(start int64) {
 	g.Progress.PeriodStart = start
 	for serial, p := range g.Postings.rows {

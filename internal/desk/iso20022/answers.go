@@ -7,13 +7,13 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// Reject returns the reply to a message, or to one request in it, that did not reach the ledger.
-// What has no reply of its own, such as a file that is not XML, gets a status advice for NONREF.
+// Reject returns the reply to a message, or to one request in it, that did not reach the ledger. Anything that has no
+// kind of reply of its own, such as a file that is not XML, gets a status advice for NONREF.
 func (m *Message) Reject(request int, faults Faults) Reply {
 	if m.Kind == CancellationRequest || m.Kind == ModificationRequest {
 		faults = slices.Clone(faults)
 		for i := range faults {
-			// These advices have fewer codes than an instruction's.
+			// The advices that answer requests allow fewer reason codes than the advice for an instruction does.
 			if !slices.Contains([]string{"SAFE", "LATE", "NRGN", "REFE", "INVM"}, faults[i].Code) {
 				faults[i].Code = "OTHR"
 			}
@@ -32,8 +32,8 @@ func referenceOrNone(text string) string {
 	return text
 }
 
-// Answer returns the reply to a request that has an outcome. The target's is the
-// latest of the instruction that the request is about, or 0 if none is known.
+// Answer returns the reply to a request that has an outcome. target is the latest outcome of the instruction that the
+// request is about, or 0 if none is known.
 func (m *Message) Answer(request int, outcome, target instruction.Outcome) Reply {
 	return m.adviseRequest(request, m.statusOfRequest(outcome, target))
 }
@@ -61,7 +61,8 @@ func (m *Message) statusOfRequest(outcome, target instruction.Outcome) *element 
 	return reasons("Rjctd", refusedAs(outcome))
 }
 
-// adviseRequest names a request by its header, since neither kind has a reference of its own.
+// adviseRequest returns the advice that gives a request's status. It identifies the request by the id in the message's
+// header, since neither a sese.020 nor a sese.030 has a reference of its own.
 func (m *Message) adviseRequest(request int, status *element) Reply {
 	details := m.requestDetails()[request]
 	id, target := referenceOrNone(m.ID()), referenceOrNone(targetOf(details))

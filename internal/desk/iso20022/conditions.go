@@ -76,7 +76,8 @@ func conditionsOf(body *element) (codes []string) {
 	return codes
 }
 
-// isLinked lets a link pass that has no position, since that is only a reference.
+// isLinked reports whether the instruction is to settle with, before or after another. A link whose processing position
+// (PrcgPos) is absent or INFO doesn't count, since it is only a reference.
 func isLinked(body *element) bool {
 	return slices.ContainsFunc(body.all("Lnkgs"), func(link *element) bool {
 		return link.has("PrcgPos") && link.textAt("PrcgPos/Cd") != "INFO"

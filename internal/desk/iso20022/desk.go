@@ -20,10 +20,11 @@ type Party struct {
 	BIC    string
 }
 
-// ErrNoSuchParty is a Directory's answer for a stranger.
+// ErrNoSuchParty is a Directory's answer for a party that is not a member.
 var ErrNoSuchParty = errors.New("not a member")
 
-// A Directory completes a Party that has only its BIC, or if that is empty, only its number.
+// A Directory looks a member up, and returns it with both its number and its BIC. It looks up the given Party's BIC, or
+// its number if the BIC is empty.
 type Directory func(Party) (Party, error)
 
 // Founders is the Directory of the members in a genesis file.
@@ -46,7 +47,7 @@ type Settings struct {
 	// FaceDecimals says, by ISIN, how many decimals of face amount the ledger's unit of a bond stands for.
 	// It is 0 for a bond that is not listed.
 	FaceDecimals map[string]int
-	// Headers puts a header on the messages that answer none, such as allegements.
+	// Headers puts a header on the messages that are not replies to any message, such as allegements.
 	Headers bool
 }
 
@@ -77,7 +78,8 @@ func (p Party) inHeader() *element {
 	return group("FIId/FinInstnId", cmp.Or(leaf("BICFI", p.BIC), leaf("Othr/Id", p.number())))
 }
 
-// partyNumbered names a member by number if its BIC can't be found just now, which is as true.
+// partyNumbered returns the party that is a member. If the member's BIC can't be found just now, the party has only its
+// number, which names it just as truly.
 func (d *Desk) partyNumbered(member uint64) Party {
 	if party, err := d.Find(Party{Member: member}); err == nil {
 		return party
@@ -90,8 +92,8 @@ func bicOf(party *element) string {
 	return instruction.FullBIC(party.textAt("Id/AnyBIC", "Id/BICFI", "Id/BICOrBEI", "AnyBIC"))
 }
 
-// identify returns the member that a party's element names: by BIC, or by a proprietary
-// id that is a BIC, or by one that is its number and that this depository has issued.
+// identify returns the member that a party's element names. The element may give a BIC, a proprietary id whose text is
+// a BIC, or a proprietary id that this depository has issued, which is a member's number.
 func (d *Desk) identify(party *element) (Party, error) {
 	proprietary := cmp.Or(party.at("Id/PrtryId"), party.at("PrtryId"))
 	id, issuer := proprietary.textAt("Id"), proprietary.textAt("Issr")
@@ -115,7 +117,7 @@ func (d *Desk) isOwnScheme(issuer string) bool {
 // isDepository reports whether a BIC is this network's. Any branch will do.
 func (d *Desk) isDepository(bic string) bool { return sameInstitution(bic, d.Network.BIC) }
 
-// sameInstitution reports whether a BIC is of any branch of a known one, which may be empty.
+// sameInstitution reports whether bic is of the same firm as known, whatever the branch. It is false if known is empty.
 func sameInstitution(bic, known string) bool {
 	const withoutBranch = 8
 	return known != "" && strings.HasPrefix(bic, known[:withoutBranch])

@@ -161,7 +161,7 @@ func newElement(start xml.StartElement) *element {
 	e := &element{name: start.Name.Local, namespace: start.Name.Space}
 	for _, attribute := range start.Attr {
 		if attribute.Name == (xml.Name{Local: "Ccy"}) {
-			e.currency += attribute.Value // If it is given twice, it is no currency.
+			e.currency += attribute.Value // Two Ccy attributes are joined, which makes an invalid currency.
 		}
 	}
 	return e

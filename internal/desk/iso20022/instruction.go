@@ -10,7 +10,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// TransactionID returns the TxId of a sese.023, which becomes its ref. It is empty if it can't be one.
+// TransactionID returns the TxId of a sese.023, which becomes its ref. It is empty if the TxId is missing or too long
+// for a ref.
 func (m *Message) TransactionID() string {
 	id := m.body.textAt("TxId")
 	if !isText(id, instruction.MaxRefLength) {
@@ -19,8 +20,8 @@ func (m *Message) TransactionID() string {
 	return id
 }
 
-// ReadInstruction returns the terms of a sese.023, which still need a signing time and an expiry, or
-// else every reason to reject it. An error is the Directory's: try again later.
+// ReadInstruction returns the terms of a sese.023, which still need a signing time and an expiry, or else every reason
+// to reject it. An error means that the Directory failed: try again later.
 func (d *Desk) ReadInstruction(m *Message) (instruction.Instruction, Faults, error) {
 	r := &reader{Desk: d, body: m.body}
 	r.in.Ref = m.TransactionID()
@@ -103,8 +104,8 @@ func (r *reader) readDates() {
 	}
 }
 
-// quantityOf returns the element that holds an instruction's quantity. Of an original
-// and a current face amount it is the original, in which positions are kept.
+// quantityOf returns the element that holds an instruction's quantity. If the message gives both an original and a
+// current face amount, it returns the original, since positions are kept in that.
 func quantityOf(body *element) *element {
 	choice := body.at("QtyAndAcctDtls/SttlmQty").chosen()
 	if choice != nil && choice.name == "OrgnlAndCurFace" {
@@ -136,7 +137,8 @@ func (r *reader) readSecurities() {
 	r.in.Quantity = units
 }
 
-// readPayment takes the amount of a free delivery as information, such as its value for a tax.
+// readPayment reads the currency and the amount. It ignores the amount of a free delivery, which is only information,
+// such as the bonds' value for a tax.
 func (r *reader) readPayment() {
 	amount := r.body.at("SttlmAmt/Amt")
 	switch {
@@ -185,7 +187,7 @@ func (r *reader) readHandling() {
 	case "0003":
 		schedule.Priority = instruction.High
 	}
-	// PARQ and PARC allow parts above the depository's thresholds, and this one has none.
+	// PARQ and PARC allow parts above the depository's thresholds, and this depository has no thresholds.
 	partial := parameters.textAt("PrtlSttlmInd")
 	schedule.Partial = slices.Contains([]string{"PART", "PARQ", "PARC"}, partial)
 	if !schedule.Partial && partial != "NPAR" && partial != "" {
@@ -193,7 +195,9 @@ func (r *reader) readHandling() {
 	}
 }
 
-// omitNeedlessMatching makes one instruction of a delivery that says that no other side will follow.
+// omitNeedlessMatching turns one side of a trade into a whole FOP or DVP, if the message says that no other side will
+// follow. It says so with the condition DLWM (delivery without matching), or by marking a transfer between the member's
+// own accounts as already matched.
 func (r *reader) omitNeedlessMatching() {
 	internal := r.in.From.Member == r.in.To.Member
 	alreadyMatched := internal && r.body.textAt("TradDtls/MtchgSts/Cd") == "MACH"
@@ -208,7 +212,8 @@ func (r *reader) omitNeedlessMatching() {
 	}
 }
 
-// find is identify for a reader, which keeps a failure of the Directory for the end.
+// find returns the member that a party's element names, as identify does. If the Directory fails, find keeps the error
+// in r.err, to be returned once the whole message has been read.
 func (r *reader) find(party *element) (_ Party, isMember bool) {
 	found, err := r.identify(party)
 	if err != nil && !errors.Is(err, ErrNoSuchParty) {

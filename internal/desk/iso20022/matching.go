@@ -22,8 +22,8 @@ func (r *reader) readMatching() {
 	r.in.Schedule.Matching = instruction.Matching{CommonRef: common, FromClient: r.readClient(deliverers, !r.receives), ToClient: r.readClient(receivers, r.receives)}
 }
 
-// readClient returns the client in a chain as the ledger has it: a BIC, or a proprietary id after its issuer and a slash.
-// A name is only information, since two firms would seldom spell it alike.
+// readClient returns the client in one side's chain of parties, as the ledger writes it: a BIC, or a proprietary id
+// after its issuer and a slash. A name is only information, since two firms would seldom spell it alike.
 func (r *reader) readClient(of side, isOwn bool) string {
 	client := r.body.at(of.chain + "/Pty2")
 	// The owner's own chain may leave the owner out, and start with its client.
@@ -40,13 +40,15 @@ func (r *reader) readClient(of side, isOwn bool) string {
 	return name
 }
 
-// commonReference is the one in the source, or else in the terms.
+// commonReference returns the CmonId for a reply: the one in the source message, or else the one in the instruction's
+// terms.
 func (t *trade) commonReference() *element {
 	inTerms := reference(&element{name: "CmonId", text: t.in.Schedule.Matching.CommonRef}, t.restricted)
 	return cmp.Or(commonReference.first(t.source.body.at("SttlmTpAndAddtlParams"), t.restricted), inTerms)
 }
 
-// clients are those in the source's chain. Without a source, as in an allegement, it is the one in the terms.
+// clients returns the clients in one side's chain of parties, as the source message gave them. Without a source, as in
+// an allegement, it returns the client that the instruction's terms name.
 func (t *trade) clients(of side) []*element {
 	name := pick(of == receivers, t.in.Schedule.Matching.ToClient, t.in.Schedule.Matching.FromClient)
 	if t.source.body != nil || name == "" {

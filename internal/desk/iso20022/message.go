@@ -40,8 +40,8 @@ const (
 	PostingReport      Kind = "semt.017"
 )
 
-// definitions gives the element inside each kind's Document and, if it is written, the
-// version of each variant. Variant 002 restricts 001 to what an ISO 15022 message can hold.
+// definitions gives the element inside each kind's Document and, for a kind that the gateway writes, the version of
+// each variant. Variant 002 restricts 001 to what an ISO 15022 message can hold.
 var definitions = map[Kind]struct{ root, full, restricted string }{
 	SettlementInstruction: {root: "SctiesSttlmTxInstr"},
 	CancellationRequest:   {root: "SctiesTxCxlReq"},
@@ -65,21 +65,23 @@ const (
 	maxRequests = 32
 )
 
-// definitionPattern ends a Document's namespace. Networks put prefixes of their own before it.
+// definitionPattern matches the end of a Document's namespace, such as sese.023.001.12. Networks put prefixes of their
+// own before it.
 var definitionPattern = regexp.MustCompile(`([a-z]{4}\.[0-9]{3})\.(00[12])\.[0-9]{2}$`)
 
-// repeatable are the elements that may appear more than once. Any other that does is ambiguous.
+// repeatable are the elements that may appear more than once. If any other element is repeated, the message is
+// ambiguous.
 var repeatable = strings.Fields(`Lnkgs TradId CollTxId Rptg TradTxCond OthrId UndrlygFinInstrmId QtyBrkdwn Rsn SttlmTxCond
 	AdrLine Invstr CertNb DgtlPmtSttlm SplmtryData ReqDtls RstrctnRef OthrPrcg AddtlInf AddtlQryParams`)
 
 // A Message is one that a back office has sent. The zero Message stands for none at all.
 type Message struct {
-	// Kind is empty if the file is no message that is read.
+	// Kind is empty if the file is not one of the kinds of message that are read.
 	Kind Kind
 
 	definition string
 	restricted bool
-	// header is the AppHdr, and wrapper the file's outermost element if that holds it.
+	// header is the AppHdr. wrapper is the file's outermost element, if the AppHdr is a child of it.
 	header, wrapper *element
 	body            *element
 }
@@ -199,7 +201,8 @@ func (d *Desk) related(cause *Message) *element {
 
 var plainName = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9]{0,34}$`)
 
-// wrap puts a header and a document in the same element as the message had, since ISO defines none.
+// wrap puts a reply's header and document inside one element. ISO defines no such element, so wrap uses the one that
+// the message came in, or else Envelope.
 func (m *Message) wrap(header, document *element) *element {
 	wrapper := group("Envelope", header, document)
 	if m.wrapper != nil && plainName.MatchString(m.wrapper.name) && m.wrapper.name != "Document" {

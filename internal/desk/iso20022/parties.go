@@ -38,7 +38,8 @@ func (r *reader) readParties() {
 
 func accountOf(holder *element) string { return holder.textAt("SfkpgAcct/Id", "BlckChainAdrOrWllt/Id") }
 
-// readOwnAccount lets the owner's side start with a client, but not with another member.
+// readOwnAccount returns the owner's account. first is the first party in the owner's own chain, which may be the owner
+// or its client, but not another member.
 func (r *reader) readOwnAccount(first *element) instruction.Account {
 	details := r.body.at("QtyAndAcctDtls")
 	r.checkOwner(details.at("AcctOwnr"), "SAFE")
@@ -56,7 +57,8 @@ func (r *reader) readOwnAccount(first *element) instruction.Account {
 	return instruction.Account{Member: r.Owner.Member, ID: id}
 }
 
-// checkOwner refuses another member in a place that is the owner's.
+// checkOwner reports whether a party's element names the owner. If it names another member, that is a fault with the
+// given code.
 func (r *reader) checkOwner(party *element, code string) (isOwner bool) {
 	found, isMember := r.find(party)
 	if isMember && found.Member != r.Owner.Member {
@@ -65,8 +67,9 @@ func (r *reader) checkOwner(party *element, code string) (isOwner bool) {
 	return isMember && found.Member == r.Owner.Member
 }
 
-// membersMeant returns each member that the other side's first party may stand for. At the international
-// depositories a participant goes by its account's number, so a standing account names its holder too.
+// membersMeant returns each member that the other side's first party may stand for. At the international depositories a
+// participant is known by its account's number. So an id that equals a standing account in Settings.TheirAccounts may
+// stand for that account's holder.
 func (r *reader) membersMeant(first *element) (meant []Party) {
 	names := list(first)
 	if given := first.at("Id").chosen(); r.isOwnScheme(given.textAt("Issr")) {
@@ -104,7 +107,8 @@ func (r *reader) readOtherAccount(other side) instruction.Account {
 	return instruction.Account{Member: party.Member, ID: id}
 }
 
-// checkCashAccounts refuses to take or pay the cash anywhere but where the owner expects it.
+// checkCashAccounts refuses a message that names a cash account other than the owner's safekeeping account, in which
+// the cash will in fact move. A name that Settings.CashAccounts maps to that account is accepted.
 func (r *reader) checkCashAccounts(own side, account string) {
 	for _, holder := range []*element{r.body.at("QtyAndAcctDtls"), r.body.at("CshPties/" + own.cashParty)} {
 		name := holder.textAt("CshAcct/IBAN", "CshAcct/Prtry", "CshAcct/BlckChainCshWllt/Id")
@@ -115,8 +119,8 @@ func (r *reader) checkCashAccounts(own side, account string) {
 	}
 }
 
-// checkCashParties refuses a payer, a payee or a bank from outside a side's chain, since the cash
-// moves between the two members. A party that has only a name can't be told from a client.
+// checkCashParties refuses a payer, a payee or a bank from outside a side's chain, since the cash moves between the two
+// members. A party without a BIC is accepted, since it can't be told from one of the member's clients.
 func (r *reader) checkCashParties(of side, member uint64) {
 	for _, role := range []string{of.cashParty, of.cashParty + "Agt"} {
 		party := r.body.at("CshPties/" + role)

@@ -16,8 +16,8 @@ type Request struct {
 	Faults Faults
 }
 
-// ReadRequests returns the requests in a sese.020 or a sese.030, of which there is at
-// least one. An error is the Directory's: try again later.
+// ReadRequests returns the requests in a sese.020 or a sese.030, of which there is at least one. An error means that
+// the Directory failed: try again later.
 func (d *Desk) ReadRequests(m *Message) ([]Request, error) {
 	whole := &reader{Desk: d, body: m.body}
 	whole.checkOwner(m.body.at("AcctOwnr"), "SAFE")
@@ -36,7 +36,8 @@ func (d *Desk) ReadRequests(m *Message) ([]Request, error) {
 	return requests, whole.err
 }
 
-// requestDetails returns the element of each request. A sese.030 without any has one that is absent.
+// requestDetails returns the element of each request. For a sese.030 without any request it returns one nil element, so
+// that the message still gets a rejection.
 func (m *Message) requestDetails() []*element {
 	if m.Kind == CancellationRequest {
 		return []*element{m.body}
@@ -82,7 +83,7 @@ func (m *Message) ForbidsRequests() bool {
 type Query struct {
 	// Report is HoldingsReport or PostingReport.
 	Report Kind
-	// Account is empty for all of the member's.
+	// Account is empty for all of the member's accounts.
 	Account string
 }
 

@@ -13,14 +13,15 @@ import (
 // what has the right shape is copied. A shape returns the copy, or nil.
 type shape func(e *element, restricted bool) *element
 
-// A part is a shape with a name and a number of times, as in a schema.
+// A part is a shape with an element's name, and whether that element is mandatory, as in a schema.
 type part struct {
 	name      string
 	shape     shape
 	mandatory bool
 }
 
-// maxRepeats bounds the copies of one part. A part that is not repeatable was given only once.
+// maxRepeats bounds the copies of one part. A part that may not be repeated needs no bound of its own, since Parse
+// refuses a message that repeats it.
 const maxRepeats = 16
 
 func need(name string, s shape) part { return part{name, s, true} }
@@ -94,7 +95,8 @@ var (
 
 func isText(text string, most int) bool { return text != "" && utf8.RuneCountInString(text) <= most }
 
-// text has at most so many characters in the full variant, and in the restricted one.
+// text is the shape of a text of up to most characters. In the restricted variant the limit is mostIfRestricted, and
+// the text must match ifRestricted.
 func text(most, mostIfRestricted int, ifRestricted *regexp.Regexp) shape {
 	return value(func(text string, restricted bool) bool {
 		if restricted {
@@ -110,10 +112,11 @@ func onlyInFull(s shape) shape {
 
 var decimalPattern = regexp.MustCompile(`^([0-9]+)(?:\.([0-9]*?)0*)?$`)
 
-// decimal has at most so many digits in the full variant, and in the restricted one, and so many after the point.
+// decimal is the shape of a number of up to most digits, or mostIfRestricted in the restricted variant. At most
+// fraction of the digits may follow the point.
 func decimal(most, mostIfRestricted, fraction int) shape {
 	return value(func(text string, restricted bool) bool {
-		const longest = 24 // Some validators count the zeros at either end.
+		const longest = 24 // Some XML schema validators count the zeros at either end.
 		parts := decimalPattern.FindStringSubmatch(text)
 		if parts == nil || len(parts[2]) > fraction || len(text) > longest {
 			return false

@@ -24,9 +24,10 @@ type Posting struct {
 	Amount   uint64
 	Height   uint64
 	Time     int64
-	// Body is that of the instruction.
+	// Body is the instruction's body, as AppendBody encodes it.
 	Body []byte
-	// TransactionType and CommonReference are the source's, if it gave them.
+	// TransactionType and CommonReference come from the message that gave rise to the instruction, if that message had
+	// them.
 	TransactionType, CommonReference string
 }
 
@@ -52,7 +53,7 @@ type Period struct {
 	// From and To are times in Unix milliseconds, and Postings are all that were made between them.
 	From, To int64
 	Postings []Posting
-	// Positions are the owner's at To or at some later time. Later are the postings in between.
+	// Positions are the owner's positions at To or at some later time. Later are the postings between To and that time.
 	Positions []receipt.Position
 	Later     []Posting
 }
@@ -78,15 +79,15 @@ func (p *Period) closingBalances() map[holding]int64 {
 type report struct {
 	*Desk
 	*Period
-	// query is the zero Message at the end of a day.
+	// query is the message that asked for the statement, or the zero Message for a statement at the end of a day.
 	query    *Message
 	account  string
 	closing  map[string]int64 // by ISIN
 	postings []Posting
 }
 
-// Statements answers a query with one statement for each account that it asks about. If it asks
-// about all, those are the ones with bonds or postings. The source is the zero Message at the end of a day.
+// Statements answers a query with one statement for each account that it asks about. If it asks about all accounts,
+// those with bonds or postings get a statement. The source is the zero Message at the end of a day.
 func (d *Desk) Statements(query Query, source *Message, period *Period) (replies []Reply) {
 	reports := map[string]*report{}
 	of := func(account string) *report {
@@ -115,7 +116,7 @@ func (d *Desk) Statements(query Query, source *Message, period *Period) (replies
 	return replies
 }
 
-// pages cuts a list into pages. An empty list has one.
+// pages cuts a list into pages. An empty list gives one empty page.
 func pages[T any](all []T) [][]T {
 	if len(all) == 0 {
 		return [][]T{nil}
@@ -146,14 +147,15 @@ func (r *report) holdings() (replies []Reply) {
 	return replies
 }
 
-// balance is short only between pages, in the middle of trades that settled together.
+// balance returns the element for a balance. A balance can be negative (SHOR) only where a page breaks off in the
+// middle of a set of trades that were netted.
 func (r *report) balance(name, path, isin string, quantity int64) *element {
 	return group(name, leaf("ShrtLngInd", pick(quantity < 0, "SHOR", "LONG")),
 		leaf(path+"/FaceAmt", r.faceAmount(isin, uint64(max(quantity, -quantity)))))
 }
 
-// movements works each opening balance back from the closing one. A bond whose postings
-// run over a page has an intermediary balance where they break off.
+// movements returns the pages of a statement of postings. It works each opening balance back from the closing one. A
+// bond whose postings run over a page has an intermediary balance where they break off.
 func (r *report) movements() (replies []Reply) {
 	slices.SortStableFunc(r.postings, func(a, b Posting) int { return cmp.Compare(a.ISIN, b.ISIN) })
 	running, unlisted, opened := maps.Clone(r.closing), map[string]int{}, map[string]bool{}
@@ -186,9 +188,10 @@ func (r *report) span() *element {
 	return group("StmtPrd/FrDtTmToDtTm", leaf("FrDtTm", dateTime(time.UnixMilli(r.From))), leaf("ToDtTm", dateTime(time.UnixMilli(r.To))))
 }
 
-// transaction shows an issue or a redemption as a corporate action, which has no chains of parties.
+// transaction returns the element for one posting. It shows an issue or a redemption as a corporate action, which has
+// no chains of parties.
 func (r *report) transaction(p Posting) *element {
-	in, _ := instruction.DecodeBody(p.Body) // Postings made it.
+	in, _ := instruction.DecodeBody(p.Body) // Can't fail: Postings encoded it.
 	t := &trade{Desk: r.Desk, in: &in, source: new(Message), receives: p.Quantity > 0}
 	isTrade := in.Kind.IsTrade()
 	return group("Tx", t.ownRef(), leaf("CmonId", p.CommonReference), group("TxDtls", join(

@@ -12,8 +12,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// Report returns the replies for a receipt of a trade in securities. The source is the message that gave
-// rise to it, or the zero Message. The previous outcome is 0 if this is the first.
+// Report returns the replies for a receipt of a trade in securities. The source is the message that gave rise to the
+// trade, or the zero Message. The previous outcome is 0 if this is the trade's first receipt.
 func (d *Desk) Report(r *receipt.Receipt, source *Message, previous instruction.Outcome) []Reply {
 	t := d.trade(&r.Instruction, source)
 	accepted := when(previous == 0, leaf("PrcgSts/AckdAccptd/NoSpcfdRsn", "NORE"))
@@ -53,7 +53,8 @@ func reasons(status string, faults ...Fault) *element {
 	return group(status, listed...)
 }
 
-// A trade that has entered the ledger ends as cancelled, and one that could not as rejected.
+// These give the reason for each refusal. A refused trade is reported as cancelled if it had entered the ledger, and as
+// rejected if it had not.
 var (
 	cancellations = map[instruction.Outcome]Fault{
 		instruction.Cancelled:         {"CANI", "The instruction has been cancelled as you asked."},
@@ -82,8 +83,9 @@ func IsRejection(r *receipt.Receipt, source *Message, previous instruction.Outco
 // refusalsAtEntry are outcomes that never end an open trade.
 var refusalsAtEntry = []instruction.Outcome{instruction.Expired, instruction.RefUsed, instruction.UnknownMember, instruction.UnknownAccount, instruction.TooManyOpen}
 
-// mayHaveBeenOpen judges an ending before which the reader has seen no step. That shows that there was none only
-// if the trade came from one of its messages. Any other may have entered the ledger before the reader began.
+// mayHaveBeenOpen reports whether a trade that has ended may have been open before, although the caller saw no step of
+// it. If the trade came from one of the caller's own messages, the caller would have seen any step. But any other trade
+// may have entered the ledger before the caller began to read receipts.
 func mayHaveBeenOpen(r *receipt.Receipt, source *Message) bool {
 	canWait := r.Instruction.Scheduled() || r.Instruction.Kind.OneSided()
 	return r.Progress.Total.Quantity > 0 || source.Kind == "" && canWait && !slices.Contains(refusalsAtEntry, r.Outcome)
@@ -140,7 +142,8 @@ func (t *trade) advise(r *receipt.Receipt, statuses ...*element) Reply {
 	return t.reply(StatusAdvice, join(list(id), statuses, list(details))...)
 }
 
-// stillToSettle is what an advice gives. The one that goes ahead of a last confirmation speaks of the moment before it.
+// stillToSettle returns the quantity and amount that a status advice gives: what has yet to settle. For a trade that
+// has just settled, the advice is sent ahead of the confirmation, so it gives what was left just before.
 func stillToSettle(r *receipt.Receipt) instruction.Movement {
 	if r.Outcome == instruction.Settled {
 		return r.Moved()
@@ -176,7 +179,8 @@ func (t *trade) effectiveDate(path string, r *receipt.Receipt) *element {
 	return group(path, t.moment(time.UnixMilli(int64(r.Time))))
 }
 
-// moment is a date and time. A test network's short days have their own dates, and no time of day.
+// moment returns the element for a date and time. On a test network with short days it gives only the date, since those
+// days have no meaningful time of day.
 func (d *Desk) moment(at time.Time) *element {
 	if d.Network.Settlement.DayLength != 0 {
 		return leaf("Dt", d.dateAt(at.UnixMilli()).String())

@@ -26,7 +26,8 @@ func (d *Desk) trade(in *instruction.Instruction, source *Message) *trade {
 	return t
 }
 
-// fitsRestricted leaves a digit spare, since the seller's amount may be a little more than the buyer's.
+// fitsRestricted reports whether the trade's ref, accounts and numbers fit the restricted variant. It leaves a digit
+// spare, since the trade settles at the seller's amount, which may be a little more than the buyer's.
 func (t *trade) fitsRestricted() bool {
 	return isRestrictedReference(t.in.Ref) && restrictedLine.MatchString(t.in.From.ID+t.in.To.ID) &&
 		len(strconv.FormatUint(max(t.in.Quantity, t.in.Amount), 10)) < restrictedDigits
@@ -50,7 +51,7 @@ func (t *trade) returned(path string, parts ...part) (copies []*element) {
 func join(lists ...[]*element) []*element  { return slices.Concat(lists...) }
 func list(elements ...*element) []*element { return elements }
 
-// ownRef is NONREF for what another member has sent.
+// ownRef returns the element for the owner's reference. It is NONREF for an instruction that another member sent.
 func (t *trade) ownRef() *element {
 	return leaf("AcctOwnrTxId", pick(t.in.Sender() == t.Owner.Member, t.in.Ref, noReference))
 }
@@ -80,7 +81,7 @@ func (t *trade) instrument() *element {
 	return group("FinInstrmId", join(list(leaf("ISIN", t.in.ISIN)), t.returned("FinInstrmId", otherID, description))...)
 }
 
-// quantity is a face amount, unless the source counted units.
+// quantity returns the element for a quantity. It is a face amount, unless the source message counted in units.
 func (t *trade) quantity(path string, units uint64) *element {
 	if given := quantityOf(t.source.body); given != nil && given.name != "FaceAmt" {
 		return leaf(path+"/"+given.name, strconv.FormatUint(units, 10))
@@ -88,7 +89,7 @@ func (t *trade) quantity(path string, units uint64) *element {
 	return leaf(path+"/FaceAmt", t.faceAmount(t.in.ISIN, units))
 }
 
-// amount is nil for a free delivery.
+// amount returns the element for an amount of cash, or nil for a free delivery.
 func (t *trade) amount(name string, units uint64) *element {
 	return when(t.in.Amount > 0, group(name, t.cash(units), leaf("CdtDbtInd", cashDirection(t.receives))))
 }
@@ -101,17 +102,20 @@ func (t *trade) tradeDate() *element {
 	return when(t.in.Schedule.Traded != 0, leaf("TradDt/Dt/Dt", t.in.Schedule.Traded.String()))
 }
 
-// settlementDate is the present one for an instruction that has none.
+// settlementDate returns the element for the settlement date. For an instruction that has none, it gives the date at
+// the time now.
 func (t *trade) settlementDate(now int64) *element {
 	return leaf("SttlmDt/Dt/Dt", t.dateAt(cmp.Or(t.in.Schedule.Due, now)).String())
 }
 
-// dateAt stays within the years that a message can hold, whatever time another member has chosen.
+// dateAt returns the network's date at a time. It keeps the date within the years that a message can hold, since
+// another member may have chosen the time.
 func (d *Desk) dateAt(time int64) instruction.Date {
 	return min(max(d.Network.Calendar().DateAt(time), 0), instruction.MaxDate)
 }
 
-// transactionType is mandatory, but the ledger does not know the other side's.
+// transactionType returns the type of transaction that the source message gave, or else UKWN (unknown). A reply must
+// have one, but the ledger doesn't keep it.
 func (t *trade) transactionType() *element {
 	unknown := group("SctiesTxTp/Prtry", leaf("Id", "UKWN"), leaf("Issr", memberScheme))
 	return cmp.Or(transactionType.first(t.source.body.at("SttlmParams"), t.restricted), unknown)

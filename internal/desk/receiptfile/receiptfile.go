@@ -64,7 +64,8 @@ func (w *Writer) readBack() error {
 	}
 }
 
-// nameOf leaves out the finality proof, since two nodes may prove one block with different signers.
+// nameOf returns a hash that identifies the receipt on a line, and whether the line is a receipt at all. The hash
+// leaves out the finality proof, since two nodes may prove one block with different signers.
 func nameOf(line []byte) (name [sha256.Size]byte, isReceipt bool) {
 	var fields struct {
 		Block     string `json:"block_hash"`
@@ -100,7 +101,7 @@ func Read(file io.Reader, each func(line int, data []byte) error) error {
 	}
 	first, rest, _ := bytes.Cut(head.Bytes(), []byte("\n"))
 	if _, isReceipt := nameOf(first); !isReceipt || len(bytes.TrimSpace(rest)) == 0 && head.Len() <= receipt.MaxSize {
-		// A statement may be far larger than a receipt.
+		// The file may be a statement, which can be far larger than a receipt, so read on.
 		if _, err := io.CopyN(&head, file, int64(receipt.MaxStatementSize-head.Len())); err != nil && err != io.EOF {
 			return err
 		}

@@ -14,7 +14,7 @@ import (
 // WriteCSV writes the opening positions, the movements and the closing positions, and then what failed and what waits.
 func (s *AccountStatement) WriteCSV(output io.Writer) error {
 	lines := csv.NewWriter(output)
-	write := func(fields ...string) { _ = lines.Write(fields) } // Error tells of any failure.
+	write := func(fields ...string) { _ = lines.Write(fields) } // lines.Error reports any failure below.
 	decimal := func(number uint64) string { return strconv.FormatUint(number, 10) }
 	writePositions := func(entry string, height uint64, positions []client.Position) {
 		for _, p := range positions {

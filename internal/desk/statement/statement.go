@@ -35,7 +35,7 @@ type AccountStatement struct {
 	Waiting       []Unsettled `json:"waiting"`
 	WaitingHeight uint64      `json:"waiting_height"`
 
-	// expired has the terms of those in Failed that expired.
+	// expired has the encoded terms of each instruction in Failed that expired.
 	expired map[string]bool
 }
 
@@ -107,7 +107,8 @@ func DrawBetween(ctx context.Context, c *client.Client, signer instruction.Signe
 func (s *AccountStatement) note(r *receipt.Receipt) {
 	s.Movements = append(s.Movements, MovementsOf(r, s.Member)...)
 	terms := string(r.Instruction.AppendTerms(nil))
-	if s.expired[terms] { // Only a copy had expired, and this receipt tells what became of the next.
+	// An earlier copy of this instruction expired. This receipt is of a later copy, so that failure no longer counts.
+	if s.expired[terms] {
 		delete(s.expired, terms)
 		s.Failed = slices.DeleteFunc(s.Failed, func(u Unsettled) bool { return u.terms == terms })
 	}
@@ -167,8 +168,8 @@ func MovementsOf(r *receipt.Receipt, member uint64) (moved []Movement) {
 	return moved
 }
 
-// before returns the positions that the movements started from. None can have
-// been negative: if one was, a node has lied or left something out.
+// before returns the positions that the movements started from. No position can have been negative: if one comes out
+// so, a node has lied or left something out.
 func before(after []client.Position, moved []Movement) ([]client.Position, error) {
 	held := map[client.Position]int64{} // by account and asset
 	for _, p := range after {

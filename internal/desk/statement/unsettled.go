@@ -17,15 +17,17 @@ type Unsettled struct {
 	Reason string `json:"reason"`
 	// Account is the member's own, if the instruction names one.
 	Account string `json:"account,omitempty"`
-	// Quantity is how much of the bond has not moved, or of the cash if there is no bond.
+	// Quantity is how much of Asset has not moved. Asset is the bond, or the currency for a payout or an instruction
+	// without a bond.
 	Asset        string `json:"asset,omitempty"`
 	Quantity     uint64 `json:"quantity,string"`
 	Counterparty uint64 `json:"counterparty,string"`
-	// Height and Time say when it failed. For one that waits, Time is when it will lapse.
+	// Height and Time say when the instruction failed. For one that still waits, Time is when it will lapse.
 	Height uint64    `json:"height"`
 	Time   time.Time `json:"time"`
 
-	// terms are kept only for one that expired, since a later copy may have got in.
+	// terms are the instruction's encoded terms. They are kept only if it expired, to recognise a later copy that
+	// reached the ledger in time.
 	terms string
 }
 

@@ -20,13 +20,13 @@ func InRepository(path string) string {
 	return filepath.Join(filepath.Dir(here), "../../../..", path)
 }
 
-// Example returns a message of docs/examples, with Change's changes.
+// Example returns a message of docs/examples, after applying changes as Change does.
 func Example(t testing.TB, name string, changes ...string) []byte {
 	t.Helper()
 	return Change(t, must.Get(os.ReadFile(InRepository("docs/examples/"+name))), changes...)
 }
 
-// Change replaces each pattern with the text that follows it.
+// Change edits a message. changes are pairs of a regular expression and the text that replaces it.
 func Change(t testing.TB, message []byte, changes ...string) []byte {
 	t.Helper()
 	for i := 0; i < len(changes); i += 2 {
@@ -41,7 +41,8 @@ func Change(t testing.TB, message []byte, changes ...string) []byte {
 
 var spaceBetweenTags = regexp.MustCompile(`>\s+<`)
 
-// Lacks returns the first of some patterns that a message does not match, with no space between its tags.
+// Lacks returns the first of some patterns that a message does not match, or "" if it matches all. White space between
+// the message's tags is removed first.
 func Lacks(message []byte, patterns ...string) string {
 	compact := spaceBetweenTags.ReplaceAll(message, []byte("><"))
 	for _, pattern := range patterns {
