@@ -1,8 +1,8 @@
-// Package condition says how a node and the network are doing, in a word. A validator
-// works out its own, and tells its ledger node, which shows desks the worse of the two.
+// Package condition says how a node and the network are doing, in a word. A validator works out its own condition, and
+// tells its ledger node. The ledger node shows desks the worse of that condition and its own.
 package condition
 
-// A Condition is one of those below.
+// A Condition is the state of a node, in a word.
 type Condition uint8
 
 const (

@@ -19,7 +19,8 @@ type Address struct {
 	API string
 	// Region is any name that validators close to each other share. It may be empty.
 	Region string
-	// Ledger is the host:port that ledger nodes dial. If it is empty, that is three ports above Peer.
+	// Ledger is the host:port that ledger nodes dial. If it is empty, they dial Peer's host, three ports above Peer's
+	// port.
 	Ledger string
 }
 

@@ -58,26 +58,27 @@ func (h Home) IsObserver() bool { return h.Paths.Permit != "" }
 
 // Observers says what a relay does for members' observers.
 type Observers struct {
-	// Serve is off by default, because it shows every member's instructions to any member.
+	// Serve lets observers follow this relay's feed of final blocks. It is off by default, because the feed shows every
+	// member's instructions to any member that runs an observer.
 	Serve bool `toml:"serve"`
 }
 
-// Listen holds the host:port of each listener. An empty Admin turns it off.
+// Listen holds the host:port of each listener. If Admin is empty, there is no listener for administration.
 type Listen struct {
 	Peer  string `toml:"peer"`
 	API   string `toml:"api"`
 	Admin string `toml:"admin"`
 }
 
-// Ledger configures a validator's ledger node, which it has only while it is among the largest.
+// Ledger configures a validator's ledger node, which runs only while the validator is a relay.
 type Ledger struct {
 	// Data is the ledger node's own directory.
 	Data string `toml:"data"`
 	// Peer is where other ledger nodes connect, and Admin is as in Listen. Desks connect at Listen.API.
 	Peer  string `toml:"peer"`
 	Admin string `toml:"admin"`
-	// Link is set only if the ledger node is on a machine of its own. It listens there for its validator, and
-	// each of the two proves to the other that it has the key in LinkKey.
+	// Link is set only if the ledger node is on a machine of its own. It is the address at which the ledger node
+	// listens for its validator. Each of the two proves to the other that it has the key in the file LinkKey.
 	Link    string `toml:"link"`
 	LinkKey string `toml:"link_key"`
 }
@@ -87,7 +88,7 @@ func (l Ledger) IsRemote() bool { return l.Link != "" }
 
 // Peers says how a validator finds the others if it has no list of addresses.
 type Peers struct {
-	// Join has the peer addresses of one or more validators, which it asks for the rest.
+	// Join has the peer addresses of one or more validators, which are asked for the addresses of all the others.
 	Join []string `toml:"join"`
 }
 
@@ -146,7 +147,7 @@ func Load(dir string) (Home, error) {
 			*path = filepath.Join(dir, *path)
 		}
 	}
-	// If there is no such file, whoever reads it will say so.
+	// If the key's file doesn't exist, the code that reads the key reports that later.
 	if info, err := os.Stat(home.TLS.Key); err == nil {
 		return home, checkPrivate(home.TLS.Key, info)
 	}

@@ -81,22 +81,22 @@ type keyFile struct {
 	Network string  `json:"network_secret,omitempty"`
 }
 
-// ReadValidatorKey reads a validator's key file, unless others could too.
+// ReadValidatorKey reads a validator's key file. It fails if other users have access to the file.
 func ReadValidatorKey(path string) (ValidatorKey, error) {
 	return readKey(path, parseValidatorKey)
 }
 
-// ReadMemberKey reads a member's key file, unless others could too.
+// ReadMemberKey reads a member's key file. It fails if other users have access to the file.
 func ReadMemberKey(path string) (MemberKey, error) {
 	return readKey(path, parseMemberKey)
 }
 
-// ReadObserverKey reads an observer's key file, unless others could too.
+// ReadObserverKey reads an observer's key file. It fails if other users have access to the file.
 func ReadObserverKey(path string) (ObserverKey, error) {
 	return readKey(path, parseObserverKey)
 }
 
-// ReadLinkKey reads a link's key file, unless others could too.
+// ReadLinkKey reads a link's key file. It fails if other users have access to the file.
 func ReadLinkKey(path string) (LinkKey, error) {
 	return readKey(path, func(text []byte) (LinkKey, error) {
 		seed, err := parseNetworkSeed(text, linkKind)

@@ -17,14 +17,15 @@ import (
 // with a number after it: validator.key, validator.key.2, validator.key.3. The chain says which one is in
 // use. So replacing a key only adds a file, and no crash can leave the files and the chain at odds.
 
-// ReadKeyring returns a validator's keys, oldest first. Those that its operator has destroyed are not missed.
+// ReadKeyring returns a validator's keys, oldest first. Gaps in the numbers are no error, since an operator may destroy
+// old keys.
 func ReadKeyring(path string) ([]ValidatorKey, error) {
 	numbers, err := keyNumbers(path)
 	if err != nil {
 		return nil, err
 	}
 	if len(numbers) == 0 {
-		numbers = []int{1} // Reading it says what is missing.
+		numbers = []int{1} // There is no key. Trying to read the first gives an error that names the file.
 	}
 	keys := make([]ValidatorKey, len(numbers))
 	for index, number := range numbers {
@@ -42,7 +43,8 @@ func AddValidatorKey(path string) (key ValidatorKey, file string, err error) {
 		return key, "", err
 	}
 	key, file = ValidatorKey{Vote: NewSeed(), Network: NewSeed()}, keyPath(path, slices.Max(append(numbers, 1))+1)
-	// A running node must never find half a key. Linking, unlike renaming, replaces no file.
+	// A running node must never find half a key, so the key is written under another name first. It is then linked into
+	// place, since a link, unlike a rename, never replaces an existing file.
 	draft := fmt.Sprintf("%s.%d%s", file, os.Getpid(), disk.UnfinishedSuffix)
 	if err := key.Write(draft); err != nil {
 		return key, "", err

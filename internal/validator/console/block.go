@@ -10,7 +10,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// prefixDigits is the least of a hash that finds a block, and as much as the table of blocks shows.
+// prefixDigits is the least number of a hash's hexadecimal digits by which a block can be looked up. The table of
+// blocks shows just that many.
 const prefixDigits = 8
 
 type blockPage struct {
@@ -18,10 +19,10 @@ type blockPage struct {
 	Parent   chain.Hash   `json:"parent"`
 	Time     uint64       `json:"time_ms"`
 	Proposer *stake.Index `json:"proposer,omitempty"`
-	// Epoch is the table that voted on it, together with the one before if Joint.
+	// Epoch is the epoch whose stake table voted on the block. If Joint is set, the table before it voted too.
 	Epoch uint32 `json:"epoch"`
 	Joint bool   `json:"joint"`
-	// Batches is nil if the node has only the block's outline.
+	// Batches is the number of the block's batches. It is nil if the node has only the block's outline.
 	Batches *int `json:"batches,omitempty"`
 	// Sequential are the proposers of the height's first iterations, whether or not they were needed.
 	Sequential   []stake.Index `json:"sequential"`
@@ -34,7 +35,7 @@ type certificate struct {
 	Kind    string    `json:"kind"`
 	Height  uint64    `json:"height"`
 	Signers stake.Set `json:"signers"`
-	// Held and Total are seats for a committee, and otherwise stake.
+	// Held is the signers' weight, out of Total. Both count seats for a committee's certificate, and otherwise stake.
 	Held  uint64 `json:"held,string"`
 	Total uint64 `json:"total,string"`
 }

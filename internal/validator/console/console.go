@@ -1,8 +1,8 @@
-// Package console serves the page that shows a network in a browser, and what
-// the page asks for. A desk's view uses the API instead. docs/console.md says what each figure means.
+// Package console serves the page that shows a network in a browser, and the data that the page asks for. The page's
+// view for a desk gets its data from the API instead. docs/console.md says what each figure means.
 //
-// A validator that nobody watches pays one small record for each block. All
-// else is gathered on request, and many watchers cause no more gathering than one.
+// If nobody watches, the console costs a validator only one small record for each block. Everything else is gathered on
+// request, and the result is shared by all watchers.
 //
 // page/verifier.js is built from sdk/typescript, by `npm run bundle` there.
 package console
@@ -26,8 +26,8 @@ import (
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
-// statusLife is how long one look at the node serves every watcher. It is too short for
-// a person to notice, and keeps any number of them from costing more than one.
+// statusLife is how long the node's status is cached. It is too short for a person to notice, and means that many
+// watchers cost the node no more than one does.
 const statusLife = 250 * time.Millisecond
 
 //go:embed page
@@ -39,7 +39,8 @@ type Status struct {
 	Condition string `json:"condition"`
 	Reason    string `json:"reason"`
 	Voting    bool   `json:"voting"`
-	// Current is false while the node may know less than it once reported. No block is shown then.
+	// Current is false while the node may know less than it once reported, as after a restart. The console then shows
+	// no block, so that its final height never seems to fall.
 	Current      bool     `json:"current"`
 	StakePresent uint64   `json:"stake_present,string"`
 	Presence     Presence `json:"presence"`
@@ -52,8 +53,9 @@ type Status struct {
 type Presence struct {
 	Height     uint64    `json:"height"`
 	Validators stake.Set `json:"validators"`
-	// RollCall says that the others were not heard. Without it these are only
-	// the signers of certificates, which close as soon as they have a quorum.
+	// RollCall is set if Validators comes from a roll call, so that any validator not listed really was not heard.
+	// Otherwise Validators is only the signers of certificates. That may leave out some who voted, since a certificate
+	// is closed as soon as it has a quorum.
 	RollCall bool `json:"roll_call"`
 }
 
@@ -61,10 +63,11 @@ type Presence struct {
 type Node struct {
 	Network *chain.Network
 	Self    stake.Index
-	// ObserverOf is set on an observer, to its member.
+	// ObserverOf is the member who runs this node, if it is an observer, and otherwise nil.
 	ObserverOf *uint64
 	Status     func(context.Context) (Status, error)
-	// KeepsLedger is false on a validator. Block reads a final block from the disk, if the node has it.
+	// KeepsLedger is set on a ledger node or an observer, and not on a validator. Block reads a final block from the
+	// disk, if the node has it.
 	KeepsLedger bool
 	Block       func(height uint64) (chain.FinalBlock, bool)
 	// VersionOf returns the newest protocol version that a validator says it supports, or 0.
@@ -78,7 +81,8 @@ type Console struct {
 	genesis func() ([]byte, error)
 	epochs  *epoch.History
 	table   atomic.Pointer[encodedTable]
-	// reading keeps strangers' lookups to one read of the disk at a time.
+	// reading is held while a block is read from the disk. Anyone may look a block up, so only one such read runs at a
+	// time.
 	reading sync.Mutex
 
 	looking  sync.Mutex
@@ -108,7 +112,7 @@ func (c *Console) Handler() http.Handler {
 		answerWith(response, instruction.Decimals(request.URL.Query().Get("currency")))
 	})
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		// Names and refs on the page were written by others.
+		// Names and refs on the page were written by others, so the browser is told to run no script from elsewhere.
 		response.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
 		response.Header().Set("X-Content-Type-Options", "nosniff")
 		response.Header().Set("Cache-Control", "no-store")

@@ -14,9 +14,11 @@ const (
 	// maxFinal is ten minutes of heights, at two in each 2 s interval, so that whoever comes to look after an incident still sees it.
 	maxFinal    = 600
 	maxAttested = 32
-	// maxProven is how many blocks are kept with their certificates. A leaf has no others to show.
+	// maxProven is how many blocks are kept with their certificates. A leaf can't read older blocks from its disk, so
+	// it shows only these.
 	maxProven = 64
-	// maxIndexed is a day of heights, which is as long as a relay keeps blocks by default.
+	// maxIndexed is how many blocks can be found by their hashes. It is a day of heights, which is as long as a relay
+	// keeps blocks by default.
 	maxIndexed = 86_400
 )
 
@@ -26,7 +28,8 @@ type Measures struct {
 	// Present is who answered the last roll call, and StakePresent their stake.
 	Present      stake.Set
 	StakePresent uint64
-	// The waits run from a batch reaching this node until now. They are zero for a block without instructions.
+	// LongestWait and MeanWait measure the time from when the block's batches reached this node until the block became
+	// final. They are zero for a block without instructions.
 	LongestWait, MeanWait time.Duration
 }
 
@@ -45,7 +48,7 @@ type finalBlock struct {
 	FinalAt  int64        `json:"final_at_ms"`
 	Settled  int          `json:"settled"`
 	Refused  int          `json:"refused"`
-	// SharePresent is of the table that was in force then.
+	// SharePresent is the share of stake that answered the last roll call, by the table that was in force then.
 	SharePresent float64 `json:"share_present"`
 	LongestWait  int64   `json:"longest_wait_ms"`
 	MeanWait     int64   `json:"mean_wait_ms"`
@@ -58,7 +61,8 @@ type indexEntry struct {
 	height uint64
 }
 
-// history holds the newest blocks, oldest first. Those that the node fetched in bulk are not among them.
+// history holds the newest blocks, oldest first. Blocks that the node fetched in bulk, while catching up, are not among
+// them.
 type history struct {
 	mutex    sync.Mutex
 	attested []attestedBlock

@@ -11,7 +11,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// table is the epoch in force. The page asks for it again when the overview names another.
+// table is the stake table and parameters of the epoch in force. The page asks for it again when the overview names
+// another epoch.
 type table struct {
 	Name       string             `json:"name"`
 	Epoch      uint32             `json:"epoch"`
@@ -27,7 +28,8 @@ type validator struct {
 	Convicted bool   `json:"convicted,omitempty"`
 }
 
-// An encodedTable spares encoding thousands of validators for every watcher.
+// An encodedTable caches the JSON of one epoch's table, so that thousands of validators aren't encoded again for every
+// watcher.
 type encodedTable struct {
 	of      *epoch.Epoch
 	encoded []byte
@@ -56,9 +58,9 @@ func (c *Console) serveTable(response http.ResponseWriter, _ *http.Request) {
 }
 
 type validatorPage struct {
-	// Version is the newest protocol version that its build supports, or 0 if this node hasn't heard.
+	// Version is the newest protocol version that the validator's build supports, or 0 if this node hasn't heard.
 	Version uint32 `json:"version"`
-	// RollCalls are those of the recent blocks of transfers, oldest first.
+	// RollCalls says whether the validator was present at each recent block of transfers, oldest first.
 	RollCalls []rollCall `json:"roll_calls"`
 }
 

@@ -1,8 +1,8 @@
 // Package forest keeps the blocks that are not final yet, and works out from their certificates which are.
 //
-// Rival iterations can be ratified at one height, so the blocks above the final one form a tree. A validator has
-// a forest, and skips over whatever it has missed. Its ledger node has another, and must take every block in order.
-// Nothing here checks a signature: a forest is given only what has been verified.
+// Rival iterations can be ratified at one height, so the blocks above the final one form a tree. A validator and its
+// ledger node each have a forest. The validator may skip over blocks that it has missed, but the ledger node must take
+// every block in order. Nothing here checks a signature: a forest is given only what has been verified.
 package forest
 
 import (
@@ -24,7 +24,8 @@ func (p Place) Beats(other Place) bool {
 	return p.Height > other.Height || p.Height == other.Height && p.Iteration < other.Iteration
 }
 
-// PlaceOf returns the place of a certificate's block. That of nil is the origin's.
+// PlaceOf returns the place of a certificate's block. For nil it returns the place of the origin, which is the block of
+// height 0.
 func PlaceOf(certificate *chain.Certificate) Place {
 	if certificate == nil {
 		return Place{}
@@ -32,8 +33,8 @@ func PlaceOf(certificate *chain.Certificate) Place {
 	return Place{certificate.Height, certificate.Iteration}
 }
 
-// A Forest holds blocks, and the best certificate of each kind. An older certificate proves
-// nothing that a better one doesn't, so a replayed one can be dropped before any signature check.
+// A Forest holds blocks, and the best certificate of each kind. A worse certificate proves nothing that the best
+// doesn't, so an old one that is replayed can be dropped before any signature check.
 type Forest struct {
 	final     chain.FinalBlock
 	finalHash chain.Hash
@@ -50,10 +51,11 @@ func New(final chain.FinalBlock) *Forest {
 // Final returns the newest block that SetFinal was given.
 func (f *Forest) Final() chain.FinalBlock { return f.final }
 
-// SetFinal takes a higher final block. It leaves the blocks below it to Prune.
+// SetFinal records a higher final block. It drops no blocks: call Prune for that.
 func (f *Forest) SetFinal(final chain.FinalBlock) { f.final, f.finalHash = final, final.Hash() }
 
-// Tip returns the certificate of the best block that is known to be ratified. Like the next two, it is nil at the origin.
+// Tip returns the certificate of the best block that is known to be ratified. Like Attested and Seal, it returns nil
+// until there is such a certificate.
 func (f *Forest) Tip() *chain.Certificate { return f.tip }
 
 // Attested returns the best certificate of Attest or Seal.
@@ -73,7 +75,7 @@ func (f *Forest) TipHash() chain.Hash {
 	return f.tip.Block
 }
 
-// TipBlock returns nil if the tip has yet to arrive.
+// TipBlock returns the tip's block, or nil if only its certificate has arrived.
 func (f *Forest) TipBlock() *chain.Block {
 	if f.tip == nil {
 		return f.final.Block
@@ -84,7 +86,7 @@ func (f *Forest) TipBlock() *chain.Block {
 // Add keeps a block, in place of any other copy of it.
 func (f *Forest) Add(block *chain.Block) { f.blocks[block.Hash()] = block }
 
-// Block returns one that was added and has not been pruned, or nil.
+// Block returns the block with a hash, or nil if it was never added or has been pruned.
 func (f *Forest) Block(hash chain.Hash) *chain.Block { return f.blocks[hash] }
 
 // From returns the blocks from a height up, in an order that doesn't depend on when they came.
@@ -104,8 +106,9 @@ func (f *Forest) From(height uint64) (blocks []*chain.Block) {
 	return blocks
 }
 
-// Prune drops the blocks up to a height that is final, and any that are too far below the seal for a proof to reach.
-// It keeps all others, however old. Perhaps no node has made them final yet, as after a power cut that hit them all.
+// Prune drops the blocks up to height, which must be final. It also drops blocks that are over chain.MaxFinalityHeaders
+// below the highest seal, since no proof of finality can reach down to them. It keeps all other blocks, however old,
+// because perhaps no node has made them final yet, as after a power cut that hit every node.
 func (f *Forest) Prune(height uint64) {
 	floor := max(height, max(f.SealedHeight(), chain.MaxFinalityHeaders)-chain.MaxFinalityHeaders)
 	maps.DeleteFunc(f.blocks, func(_ chain.Hash, block *chain.Block) bool { return block.Height <= floor })
@@ -122,10 +125,11 @@ func (f *Forest) Needs(statement chain.Statement) bool {
 	return statement.Kind == chain.Seal && statement.Height > f.SealedHeight()
 }
 
-// Gains says which of the best certificates another has replaced.
+// Gains says which of a forest's three best certificates were replaced by the certificate given to Certify.
 type Gains struct{ Tip, Attested, Seal bool }
 
-// Certify takes a certificate of Ratify, Attest or Seal. A seal counts as an attestation, and either shows its block ratified.
+// Certify takes a certificate of Ratify, Attest or Seal. It keeps the certificate wherever that beats the best so far.
+// A seal counts as an attestation too, and both show that their block is ratified.
 func (f *Forest) Certify(certificate *chain.Certificate) Gains {
 	gains := Gains{
 		Tip:      f.Needs(certificate.As(chain.Ratify)),
@@ -144,12 +148,14 @@ func (f *Forest) Certify(certificate *chain.Certificate) Gains {
 	return gains
 }
 
-// A Path leads up to a ratified block.
+// A Path is a chain of blocks above the final one, lowest first, that ends at a ratified block.
 type Path struct {
 	Blocks []*chain.Block
-	// Whole is set if the first block is the final one's child, or there are none between the two.
+	// Whole is set if the path reaches down to the final block: its first block is the final block's child, or it is
+	// empty because the ratified block is the final one.
 	Whole bool
-	// Missing is the block at which the path breaks off, and MissingHeight is its height, or else zero.
+	// Missing is the hash of the block that the forest lacks, just below the path, and MissingHeight is its height.
+	// Both are zero if no block is missing.
 	Missing       chain.Hash
 	MissingHeight uint64
 }
@@ -168,15 +174,17 @@ func (f *Forest) pathTo(hash chain.Hash, height uint64) (path Path) {
 	case hash == f.finalHash:
 		path.Whole = true
 	default:
-		path.Blocks = nil // It is a fork that the final block has left behind.
+		path.Blocks = nil // These blocks don't descend from the final block: they are a fork that has lost.
 	}
 	return path
 }
 
-// NextFinality proves the lowest block that it can final, which is the first of the path. The proof is nil if it can prove none.
+// NextFinality returns a proof of finality for the lowest block that it can prove final, and a path that starts with
+// that block. The proof is nil if it can prove no block.
 //
-// A proof must stay good for anyone who has the handovers. So an attestation serves only if it is of the sealed block's
-// own child, and of a table that is proven, as those up to latestEpoch are. Any other may be of a fork whose table never takes over.
+// A proof must stay valid for anyone who has the handovers. So it may use an attestation only if two things hold. The
+// attested block must be the sealed block's own child. And the table that attested it must be proven by a handover, as
+// the tables up to latestEpoch are. Any other attestation may belong to a fork whose table never takes over.
 func (f *Forest) NextFinality(latestEpoch uint32) (*chain.Finality, Path) {
 	next, proof := f.final.Height+1, chain.Finality{Seal: f.seal}
 	switch sealed := f.SealedHeight(); {

@@ -65,7 +65,8 @@ func readWeight(row *csvfile.Row) uint32 {
 	return uint32(weight)
 }
 
-// splitKey fills the parts from the row's public key.
+// splitKey cuts the row's public_key into consecutive pieces, and copies them into parts. owner names the kind of key,
+// for the error.
 func splitKey(row *csvfile.Row, owner string, parts ...[]byte) {
 	key := row.Hex("public_key")
 	if len(key) != len(slices.Concat(parts...)) {
@@ -93,21 +94,21 @@ type Charter struct {
 	Name string
 	// BIC is the depository's, and optional.
 	BIC string
-	// Start is now if it is zero.
+	// Start is when the chain starts. Zero means now.
 	Start      time.Time
 	Parameters genesis.Parameters
 	Settlement genesis.Settlement
 	// Validators, Members and Holdings are the paths of CSV files. Holdings is optional.
 	Validators, Members, Accounts, Holdings string
-	// OperatorThreshold is a majority if it is zero.
+	// OperatorThreshold is how many operators must sign together. Zero means a majority of them.
 	OperatorThreshold uint32
 	// RecoveryDelay is zero for the default.
 	RecoveryDelay time.Duration
-	// Weights take the place of those in the members' file.
+	// Weights, by member, override the weights in the members' file.
 	Weights map[uint64]uint32
 }
 
-// Found checks the charter's files, and writes the network's.
+// Found checks the charter's CSV files, and writes the network's genesis file and opening state.
 func (c Charter) Found(genesisPath, openingPath string) (_ *genesis.File, err error) {
 	if _, err := os.Stat(genesisPath); err == nil {
 		return nil, fmt.Errorf("%s already founds a network, and is never replaced", genesisPath)

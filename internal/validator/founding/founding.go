@@ -29,8 +29,7 @@ func public(seed config.Seed) genesis.Key {
 	return genesis.Key(seed.Ed25519().Public().(ed25519.PublicKey))
 }
 
-// Write saves the opening state, completes the genesis file with its hash, and
-// saves that too.
+// Write saves the opening state, puts that state's hash in the genesis file, and saves the genesis file too.
 func Write(file *genesis.File, state Opening, genesisPath, openingPath string) error {
 	if err := file.Validate(); err != nil {
 		return err

@@ -14,8 +14,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/node"
 )
 
-// Init makes a home for a validator that has never voted, and returns its entry
-// in genesis, or a nameless one for a newcomer. The files that home names are relative to the working directory.
+// Init makes a home for a validator that has never voted, and returns its entry in the genesis file. For a newcomer,
+// which is not in that file, the entry has only its keys. The files that home names are relative to the working
+// directory.
 func Init(dir string, home config.Home) (validator genesis.Validator, err error) {
 	if _, err := os.Stat(filepath.Join(dir, config.FileName)); err == nil {
 		return validator, fmt.Errorf("%s is a home already; a second empty signing record could let its validator sign twice", dir)
@@ -87,8 +88,9 @@ func readNetwork(paths config.Paths) (*genesis.File, error) {
 	return file, nil
 }
 
-// identify finds a validator by its key. Proofs of possession take too
-// long to check at every start, so this is where a validator checks them.
+// identify finds the validator in the genesis file whose key is at paths.Key. If there is none and mayJoin is set, it
+// returns a nameless entry. It also checks the genesis file's proofs of possession, which take too long to check at
+// every start.
 func identify(paths config.Paths, mayJoin bool) (none genesis.Validator, err error) {
 	key, keyErr := config.ReadValidatorKey(paths.Key)
 	file, networkErr := readNetwork(paths)

@@ -10,8 +10,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 )
 
-// Opening is the accounts and positions that a chain starts from. An account that has a
-// holding need not be among the accounts, unless it is to accept what is unsolicited.
+// Opening is the accounts and positions that a chain starts from. An account that has a holding need not be listed in
+// Accounts, unless it is to accept unsolicited bonds.
 type Opening struct {
 	Accounts []ledger.Account
 	Holdings []ledger.Holding

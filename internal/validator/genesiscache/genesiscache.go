@@ -1,10 +1,11 @@
 // Package genesiscache keeps a copy of the genesis file in a form that is quick to read.
 //
-// With 2,000 validators, parsing the JSON and decompressing the vote keys are three quarters of what a leaf does when it
-// starts. That matters when many start at once on one machine, and take the processor from those that never stopped.
+// With 2,000 validators, parsing the JSON and decompressing the vote keys are three quarters of what a leaf does when
+// it starts. That matters when many start at once on one machine, and take the processor from the validators that never
+// stopped.
 //
-// The genesis file alone decides which chain a node is on. The copy is used only if it was made from the very
-// same text. If it is missing, stale or damaged, the node parses the file and makes another.
+// The genesis file alone decides which chain a node is on. The copy is used only if it was made from the very same
+// text. If it is missing, stale or damaged, the node parses the file and makes another.
 package genesiscache
 
 import (
@@ -28,15 +29,15 @@ import (
 // FileName is the copy's name in a data directory.
 const FileName = "genesis-cache"
 
-// Open returns the history that starts with the genesis file at path. Call save once the data directory is locked.
-// It writes the copy if there was none to use.
+// Open returns the history that starts with the genesis file at path. Call save once the data directory is locked. It
+// writes the copy, unless Open found a usable one.
 func Open(path string, files disk.FS, data string) (history *epoch.History, save func() error, err error) {
 	cache := filepath.Join(data, FileName)
 	textHash, err := hashFile(path)
 	if err != nil {
 		return nil, nil, err
 	}
-	copied, _ := disk.ReadFile(files, cache) // One that can't be read doesn't decode.
+	copied, _ := disk.ReadFile(files, cache) // If it can't be read, decode fails below.
 	if history, ok := decode(copied, textHash); ok {
 		return history, func() error { return nil }, nil
 	}
@@ -81,7 +82,9 @@ func encode(textHash genesis.Hash, network *chain.Network, keys []byte) []byte {
 	return append(out, keys...)
 }
 
-// decode needs no checksum. The chain's ID is a hash of all that is in the file, and each uncompressed key is checked against its compressed form.
+// decode reads what encode wrote. It reports false if the copy is damaged, or was made from another text. It needs no
+// checksum to find damage: the chain's ID is a hash of all that is in the file, and each uncompressed key is checked
+// against its compressed form.
 func decode(copied []byte, textHash genesis.Hash) (*epoch.History, bool) {
 	var madeFrom, chainID genesis.Hash
 	var file genesis.File

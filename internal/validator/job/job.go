@@ -1,12 +1,11 @@
 // Package job is how a validator's deterministic parts get slow work done.
 //
-// A validator's parts all run on one loop, and so do its ledger node's, one call at a time,
-// and they need no locks. Votes and verdicts pass through those
-// loops too, so nothing on them may wait for the disk or take long. A part hands such
-// work to a Runner instead, and hears of the result in a later call on the loop.
+// A validator's parts all run on one loop, one call at a time, so they need no locks. A ledger node's parts run on
+// another such loop. Votes and verdicts pass through those loops too, so nothing on them may wait for the disk or take
+// long. A part hands such work to a Runner instead, and hears of the result in a later call on the loop.
 //
-// A real node runs jobs on threads. The simulator runs them on a simulated machine
-// and charges their Cost to its processors, and Manual runs them when a test says so.
+// A real node runs jobs on threads. The simulator runs them on a simulated machine and charges their Cost to its
+// processors, and Manual runs them when a test says so.
 package job
 
 import "time"
@@ -18,7 +17,7 @@ type Lane uint8
 const (
 	// Record syncs the signing record. Votes wait for it.
 	Record Lane = iota
-	// Contents stores and syncs batches. A vote that promises to hold them waits for it.
+	// Contents stores and syncs batches. A Check vote promises that the batches are on disk, so it waits for this lane.
 	Contents
 	// Ledger is the only lane that changes the replica: it executes, finalizes and restores.
 	Ledger
@@ -28,10 +27,11 @@ const (
 	Serve
 	// Upkeep is for what nobody waits for: checkpoints and compaction.
 	Upkeep
-	// Repair makes the history whole. A new archive has all of it to fetch, so it must not queue behind checkpoints.
+	// Repair fills the gaps in the stored history of blocks. A new archive has the whole history to fetch, so that work
+	// must not queue behind checkpoints in Upkeep.
 	Repair
-	// Table checks changes, handovers and introductions. A false one can take seconds to refute,
-	// and on a small machine Check has only one thread, which votes wait for.
+	// Table checks changes, handovers and introductions. A false one can take seconds to refute. So they are kept out
+	// of Check, which votes wait for, and which on a small machine has only one thread.
 	Table
 
 	// Lanes is the number of lanes.
@@ -55,7 +55,7 @@ type Job struct {
 
 // A Runner runs jobs.
 type Runner interface {
-	// Start queues a job and returns at once. Whoever calls it bounds how many it has queued.
+	// Start queues a job and returns at once. The queue has no limit, so the caller must bound how many jobs it starts.
 	// Neither Work nor Done runs before Start returns, and they may never run if the validator stops.
 	Start(Job)
 }

@@ -126,7 +126,8 @@ func AppendReport(out []byte, report Report) []byte {
 	panic("a report has no encoding")
 }
 
-// ReadReport reads what AppendReport wrote. A ledger node parses what desks send, so its validator is ready for anything here.
+// ReadReport reads what AppendReport wrote. A ledger node parses what desks send, and so could be taken over. Its
+// validator therefore treats these bytes as untrusted.
 func ReadReport(r *wire.Reader) Report {
 	switch r.Byte() {
 	case progressKind:
@@ -223,7 +224,8 @@ func readChange(r *wire.Reader) *epoch.Change {
 	return epoch.ReadChange(r)
 }
 
-// appendFinal leaves out the origin, which has no proof. It is read as an empty block of height 0.
+// appendFinal appends a final block with its proof. The origin has no proof, so for it only a false flag is written,
+// which readFinal reads as an empty block of height 0.
 func appendFinal(out []byte, final chain.FinalBlock) []byte {
 	if final.Finality == nil {
 		return wire.AppendBool(out, false)

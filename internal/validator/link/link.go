@@ -1,7 +1,7 @@
 // Package link is all that a validator and its ledger node say to each other.
 //
-// The validator orders blocks, and never looks inside one. Its ledger node holds their contents, executes them
-// and serves desks. The validator signs for both, so the vote key stays away from anything that a desk has sent.
+// The validator orders blocks, and never looks inside one. Its ledger node holds their contents, executes them and
+// serves desks. The validator signs for both, so the vote key stays away from anything that a desk has sent.
 //
 //	validator                                ledger node
 //	    | --- Validated, Certified ------------> |   follow this chain
@@ -14,9 +14,9 @@
 //	    | --- Ping ----------------------------> |   do you still work?
 //	    | <-------------- Pong ----------------- |
 //
-// Neither ever waits for the other. A validator whose ledger node is slow, stale or dead goes on voting, and
-// signs no Check or Execute. Messages arrive in order or the link is made afresh. It then starts with
-// a Progress, and each side says again whatever still matters, so neither has to remember what the other knew.
+// Neither ever waits for the other. A validator whose ledger node is slow, stale or dead goes on voting, but signs no
+// Check or Execute. Messages arrive in order, or else the link is made afresh. A new link starts with a Progress, and
+// each side says again whatever still matters, so neither has to remember what the other knew.
 package link
 
 import (
@@ -45,11 +45,12 @@ type Certified struct {
 	From        stake.Index
 }
 
-// Check asks for a Verdict on a candidate. There is none unless its parent is, or becomes, the tip.
+// Check asks for a Verdict on a candidate. No Verdict comes unless the candidate's parent is, or becomes, the tip.
 type Check struct {
 	Candidate *chain.Block
 	From      stake.Index
-	// OwedBefore, unless it is zero, makes the candidate unfit if it leaves out what was waiting by then.
+	// OwedBefore, unless it is zero, makes the candidate unfit if it censors: if it leaves out batches that were
+	// already waiting at this time.
 	OwedBefore time.Time
 }
 
@@ -69,7 +70,8 @@ type Report interface{ report() }
 type Progress struct {
 	// Fresh marks the first report on a link.
 	Fresh bool
-	// Final is on its disk, so the validator need keep no block up to there for it.
+	// Final is the newest final block on the ledger node's disk. The validator no longer needs to keep blocks up to
+	// that height for the ledger node.
 	Final chain.FinalBlock
 }
 
@@ -78,7 +80,7 @@ type Executed struct {
 	Block   chain.Hash
 	Height  uint64
 	Results chain.Results
-	// Change is the one that the results name, if the ledger node has it.
+	// Change is the change of the stake table whose hash is in Results, if the ledger node has it.
 	Change *epoch.Change
 }
 
@@ -92,18 +94,19 @@ type Verdict struct {
 type Selection struct {
 	Parent  chain.Hash
 	Batches []chain.Hash
-	// Full says that there may be more than the block has room for.
+	// Full says that more batches may be waiting than the block has room for.
 	Full bool
 }
 
-// A Want asks for a ratified block, in place of any earlier one. The zero Want asks for nothing.
+// A Want asks the validator for a ratified block that the ledger node lacks. It replaces any earlier Want. The zero
+// Want asks for nothing.
 type Want struct {
 	Block chain.Hash
 	// Ancestors is how many of the blocks below it are lacking too.
 	Ancestors uint64
 }
 
-// A Pong answers Ping, once the ledger node has finished all the jobs that it had then.
+// A Pong answers Ping, once the ledger node has finished all the jobs that it had when the Ping arrived.
 type Pong struct{}
 
 func (Validated) notice() {}

@@ -12,16 +12,20 @@ import (
 
 // These notices tell a ledger node about its surroundings, which it can't see for itself. No vote depends on them.
 
-// Table says who is who. It is the first notice on a link, and comes again whenever any of it changes.
+// Table says who the validators are, and which of them this one is. It is the first notice on a link, and comes again
+// whenever any of its contents change.
 type Table struct {
 	Self stake.Index
-	// Key is the network key that the validator shows now. Its ledger node shows the same, to its own peers and to desks.
+	// Key is the network key that the validator shows now. Its ledger node shows the same key, to its own peers and to
+	// desks.
 	Key ed25519.PrivateKey
-	// Founders are the addresses of the validators in the genesis, or nil if they are no news.
+	// Founders are the addresses of the validators in the genesis, or nil if the ledger node has been told them
+	// already.
 	Founders []epoch.Addresses
 	// Handovers are those that the link has not carried yet. The validator has checked them.
 	Handovers []*epoch.Handover
-	// Outgoing is set until the latest table has made a block final by itself.
+	// Outgoing is set while the previous stake table still matters, which is until the latest table has made a block
+	// final by itself.
 	Outgoing bool
 	// Proposed is the change that is under way, if there is one.
 	Proposed *epoch.Change
@@ -38,11 +42,12 @@ type Standing struct {
 	Final uint64
 	// NonceAt is the height of a block that was ratified after the validator started, or 0.
 	NonceAt uint64
-	// Electorate votes now.
+	// Electorate is the table, or the two tables, that vote now.
 	Electorate chain.Electorate
-	// Present is the stake that answered the last roll call, and Ready that of the proposed table which is ready for it.
+	// Present is the stake that answered the last roll call. Ready is the stake, in the proposed table, that has said
+	// that it is ready for the change.
 	Present, Ready uint64
-	// LowOnStake is set if the last roll call left little to spare.
+	// LowOnStake is set if the last roll call found under 80% of stake present.
 	LowOnStake bool
 }
 
@@ -61,7 +66,7 @@ type RollCall struct {
 	Present stake.Set
 }
 
-// Caught is the proof that a validator broke a signing rule, in place of any earlier one against it.
+// Caught is the proof that a validator broke a signing rule. It replaces any earlier proof against the same validator.
 type Caught struct{ Proof chain.Evidence }
 
 func (Table) notice()    {}

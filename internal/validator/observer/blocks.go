@@ -14,13 +14,14 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
 
-// apply hands a block with a true proof of finality to the ledger node, and returns once it is final there. Streams deliver
-// in order from the observer's own height, so it is the next block or a copy of an earlier one.
-// A quorum has signed all that can be wrong with it, so whatever is wrong is an alarm.
+// apply hands a block with a true proof of finality to the ledger node, and returns once it is final there. Streams
+// deliver blocks in order from the observer's own height, so this is either the next block or a copy of an earlier one.
+// The proof covers everything in the block. So if anything in it is wrong, a quorum has signed a false block, and the
+// observer raises its alarm.
 func (o *Observer) apply(ctx context.Context, block *wholeBlock) error {
 	o.applying.Lock()
 	defer o.applying.Unlock()
-	if ctx.Err() != nil { // The ledger node may not have finished the block before.
+	if ctx.Err() != nil { // The observer is stopping, and the ledger node may not have finished the previous block.
 		return ctx.Err()
 	}
 	if block.Height <= o.replica.Final().Height {
@@ -62,15 +63,16 @@ func (o *Observer) makeFinal(ctx context.Context, block *wholeBlock) error {
 	}
 }
 
-// raiseAlarm returns once the observer has been told to stop, so that no other block is applied meanwhile.
+// raiseAlarm tells the ledger node that a final block is false. It returns only once the observer has been told to
+// stop, so that no other block is applied meanwhile.
 func (o *Observer) raiseAlarm(ctx context.Context, block *wholeBlock, fault error) error {
 	o.config.OnLoop(func(now time.Time) { o.node.FoundFalse(now, block.Block, fault) })
 	<-ctx.Done()
 	return ctx.Err()
 }
 
-// signatureChecks has each batch checked once, on any free processor, as soon as any relay has sent it.
-// A batch's digest covers its signatures, so all copies are alike.
+// signatureChecks checks the desks' signatures in each batch once, on any free processor, as soon as any relay has sent
+// it. A batch's digest covers its signatures, so all copies are alike.
 type signatureChecks struct {
 	verifier replica.Verifier
 	running  sync.WaitGroup
@@ -79,7 +81,8 @@ type signatureChecks struct {
 }
 
 type signatureCheck struct {
-	// height is the lowest that its block can have. It has that or the next.
+	// height is the height that the stream was waiting for when the batch arrived. The batch's block has that height or
+	// the next.
 	height uint64
 	done   chan struct{}
 	fault  error
@@ -100,8 +103,9 @@ func (c *signatureChecks) start(batch *mempool.Batch, height uint64) *signatureC
 	return check
 }
 
-// verdict returns what is wrong with a batch's signatures, or nil. Call it once the block's parent is final.
-// An earlier check that failed is made again, since it may only have lacked a key that the parent brought in.
+// verdict returns what is wrong with a batch's signatures, or nil. Call it once the block's parent is final. If the
+// check that was started on arrival failed, verdict checks again, since the signer's key may have entered the ledger
+// only with the parent.
 func (c *signatureChecks) verdict(batch *mempool.Batch, height uint64) error {
 	check := c.start(batch, height)
 	<-check.done

@@ -13,12 +13,13 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// maxOutstanding bounds the instructions that have no outcome yet. It is 40 s of the whole network's.
+// maxOutstanding bounds the instructions that have no outcome yet. It is about 40 s of the whole network's traffic, at
+// 3,000 transfers a second.
 const maxOutstanding = 1 << 17
 
-// A forwarder is an api.Pool that gets instructions into blocks as any desk would: through
-// the client, with all its failover. Relays can't tell the two apart, and hold both to the same
-// limits. The receipts that relays send back only end the client's efforts. Desks never see them.
+// A forwarder is an api.Pool that gets instructions into blocks as any desk would: through the client, with all its
+// failover. Relays can't tell an observer from a desk, and hold both to the same limits. The receipts that relays send
+// back serve only to stop the client from sending again. Desks get their receipts from the observer's own ledger.
 type forwarder struct {
 	client      *client.Client
 	forwarding  sync.Mutex
@@ -36,8 +37,8 @@ func newForwarder(network *chain.Network, known *roster.Roster) (*forwarder, err
 	return &forwarder{client: c, outstanding: map[string]bool{}}, err
 }
 
-// Submit implements api.Pool. It calls replicated at once, since from here on it is the observer that
-// finds out a bad relay, and not the desk.
+// Submit implements api.Pool. It calls replicated at once, since the desk need not try another node: if a relay fails,
+// the observer's own client tries another.
 func (f *forwarder) Submit(encoded [][]byte, replicated func()) error {
 	fresh, room := f.enter(encoded)
 	if !room {
@@ -47,7 +48,7 @@ func (f *forwarder) Submit(encoded [][]byte, replicated func()) error {
 		done := func(*receipt.Receipt, error) { f.leave(one) }
 		var in instruction.Instruction
 		if in.Parse([]byte(one)) != nil || f.client.SubmitForFirst(context.Background(), &in, done) != nil {
-			f.leave(one) // It has passed the admission check, so the observer is stopping.
+			f.leave(one) // The instruction passed the admission check, so this fails only when stopping.
 		}
 	}
 	if replicated != nil {
@@ -56,7 +57,8 @@ func (f *forwarder) Submit(encoded [][]byte, replicated func()) error {
 	return nil
 }
 
-// enter returns the instructions that are not on their way already.
+// enter marks instructions as outstanding, and returns those that were not outstanding already. If there is no room for
+// them all, it marks none.
 func (f *forwarder) enter(encoded [][]byte) (fresh []string, room bool) {
 	f.forwarding.Lock()
 	defer f.forwarding.Unlock()
@@ -77,5 +79,6 @@ func (f *forwarder) leave(one string) {
 	delete(f.outstanding, one)
 }
 
-// Flooding implements api.Pool. The API's own limit for one member is enough here.
+// Flooding implements api.Pool. It never turns instructions away, since the API's own limit for each member is enough
+// here.
 func (f *forwarder) Flooding([][]byte) bool { return false }

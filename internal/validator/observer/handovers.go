@@ -17,8 +17,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
 )
 
-// fetchHandovers takes those that the observer lacks from whoever answers at an address. They prove
-// themselves, and the validator there may have a key that only they can prove to be its own.
+// fetchHandovers fetches the handovers that the observer lacks, from whoever answers at an address. It doesn't check
+// the answerer's key. Handovers carry their own proof, and the validator there may have a new key that only those
+// handovers would show to be its own.
 func (o *Observer) fetchHandovers(ctx context.Context, address string) error {
 	ctx, cancel := context.WithTimeout(ctx, handoverTime)
 	defer cancel()
@@ -52,13 +53,14 @@ func newCaller(accept func(genesis.Key) error) *http.Client {
 	}}
 }
 
-// lookForRelays asks for handovers when a relay has failed twice. It may have become a leaf or replaced its
-// key, and then says so itself. If it is gone for good, any other validator can say who has taken its place.
+// lookForRelays fetches handovers when a relay keeps failing, or shows an unknown key, in case the table has changed.
+// The relay may have become a leaf or replaced its key, and then its own handovers say so. If it is gone for good, any
+// other validator's handovers say who has taken its place.
 func (o *Observer) lookForRelays(ctx context.Context, failed *relay) error {
 	known := o.relays.roster()
 	if o.fetchHandovers(ctx, failed.api) != nil {
 		if other := known.Addresses(stake.Index(rand.IntN(known.Len())))[0].API; other != "" {
-			_ = o.fetchHandovers(ctx, other) // Another is tried next time.
+			_ = o.fetchHandovers(ctx, other) // Another validator is tried next time.
 		}
 	}
 	o.applying.Lock()
@@ -66,8 +68,9 @@ func (o *Observer) lookForRelays(ctx context.Context, failed *relay) error {
 	return o.followRoster()
 }
 
-// keepHandover saves the handovers that a block's receipts need. The first joint seal is itself one. The observer
-// can check that seal by its own ledger, so nothing makes it fetch the handover, but its desks can't do without.
+// keepHandover saves the handovers that a block's receipts need. The first seal that the old and the new table make
+// jointly completes a handover, so keepHandover builds the handover from that seal. Nothing else would fetch it yet,
+// since the observer can check a joint seal from its own ledger. But its desks need the handover to verify receipts.
 func (o *Observer) keepHandover(proof *chain.Finality) error {
 	if history, sealed := o.history, proof.Sealed(); sealed.Electorate.IsJoint() && sealed.Electorate.Epoch() > history.Latest().Number {
 		_, _ = history.Complete(*sealed, proof.Seal) // If it fails, the handover is fetched once the new table votes alone.

@@ -1,8 +1,9 @@
-// Package observer runs a ledger node without weight, so that a member need not trust a quorum.
+// Package observer runs a ledger node that has no stake and no vote, so that a member need not trust a quorum.
 //
-// The ledger node is package ledgernode's, the same as a relay's. This package takes the place of its validator and its peers. It
-// gets final blocks from a few relays' APIs, checks their certificates and every desk's signature, and hands them over one by one.
-// The ledger node checks the rest, and never uses snapshot sync, since that would be to take a quorum's word for the state.
+// The ledger node is package ledgernode's, the same as a relay's. This package takes the place of its validator and its
+// peers. It gets final blocks from a few relays' APIs, checks their certificates and every desk's signature, and hands
+// them over one by one. The ledger node checks the rest, and never uses snapshot sync, since that would be to take a
+// quorum's word for the state.
 //
 //	sources    which relays to follow, and when to give up on one
 //	stream     turning one relay's messages into whole, proven blocks
@@ -36,9 +37,10 @@ import (
 
 // Config is an observer's identity and surroundings.
 type Config struct {
-	// Ledger needs no Table, Transport or Report. The observer shares its history, directory and log.
+	// Ledger configures the ledger node. Leave out its Table, Transport and Report. The observer uses the same history,
+	// data directory and log.
 	Ledger ledgernode.Config
-	// OnLoop makes a call while nothing else calls the ledger node, and reports false if that has stopped.
+	// OnLoop makes a call while nothing else calls the ledger node, and reports false if the ledger node has stopped.
 	OnLoop func(call func(now time.Time)) bool
 
 	Key ed25519.PrivateKey
@@ -48,7 +50,7 @@ type Config struct {
 	Founders []epoch.Addresses
 }
 
-// An Observer is safe for concurrent use. It is the pool of its own API.
+// An Observer is safe for concurrent use. It is also the api.Pool to which its own API hands desks' submissions.
 type Observer struct {
 	*forwarder
 	config  Config
@@ -93,10 +95,11 @@ func Open(config Config, clock func() time.Time) (_ *Observer, err error) {
 	return o, nil
 }
 
-// LedgerNode returns the one that it feeds.
+// LedgerNode returns the ledger node that the observer feeds with blocks.
 func (o *Observer) LedgerNode() *ledgernode.Node { return o.node }
 
-// Run follows the chain until ctx ends, or the disk fails. End ctx when the ledger node halts. Nothing is passed on afterwards.
+// Run follows the chain until ctx ends, or the disk fails. End ctx when the ledger node halts. Once Run has returned,
+// no submission is passed on to relays.
 func (o *Observer) Run(ctx context.Context) error {
 	defer o.client.Close()
 	defer o.checks.running.Wait()
@@ -112,5 +115,5 @@ func (o *Observer) Run(ctx context.Context) error {
 	return nil
 }
 
-// parameters are those of the observer's final block.
+// parameters returns the network's parameters as of the observer's final block.
 func (o *Observer) parameters() *genesis.Parameters { return &o.replica.Succession().Epoch.Parameters }

@@ -8,7 +8,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
-// keepRepairing fetches the blocks that the ledger node has found damaged, since that has no peers to ask.
+// keepRepairing fetches the blocks that the ledger node has found damaged, since an observer's ledger node has no peers
+// to ask.
 func (o *Observer) keepRepairing(ctx context.Context) {
 	for turn := 0; pause(ctx, repairInterval); turn++ {
 		if gaps := o.node.Store().Gaps(); len(gaps) > 0 {
@@ -21,14 +22,17 @@ var errRepaired = errors.New("the block is repaired")
 
 // repair has a random relay fill as much of a gap as it can.
 //
-// The observer has checked these heights once, and must get back the very same blocks, not others that a quorum
-// has signed since. So it works from the top of the gap down, and takes a block only if its own child names it.
+// The observer has checked these heights once, and must get back the very same blocks, not others that a quorum has
+// signed since. So it works from the top of the gap down, and takes a block only if the stored block above it names it
+// as its parent.
 func (o *Observer) repair(ctx context.Context, gap store.Gap) {
 	source := o.relays.any()
 	for height := gap.Last; height >= gap.First && source != nil; height-- {
 		child, err := o.replica.Block(height + 1)
 		if err != nil {
-			return // The ledger has yet to come by here again, and will store the block as it does.
+			// The block above is missing too. The ledger node has yet to replay these heights, and stores them as it
+			// does.
+			return
 		}
 		s := &stream{Observer: o, relay: source, next: height, repairs: true, firstPatience: maxPatienceFactor * o.patience()}
 		err = s.run(ctx, func(block *wholeBlock) error {

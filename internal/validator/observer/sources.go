@@ -29,9 +29,11 @@ type relay struct {
 
 	inUse     bool
 	restUntil time.Time
-	// failedAt is when a stream of it last ended without a block, or zero if that is forgiven.
+	// failedAt is when a stream from this relay last ended without delivering a block. It is zero if that has not
+	// happened, or has been forgiven.
 	failedAt time.Time
-	// verdict is the last that it has given on the observer's permit, since the newest block.
+	// verdict says whether this relay last accepted or refused the observer's permit. forgive clears it, unless the
+	// relay is in use.
 	verdict verdict
 }
 
@@ -55,7 +57,8 @@ func newRelays(known *roster.Roster) *relays {
 	return r
 }
 
-// follow looks at the history again, for an observer whose final block has that electorate.
+// follow brings the list of relays up to date with the history of stake tables. final is the electorate of the
+// observer's final block.
 func (r *relays) follow(final chain.Electorate) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -65,7 +68,8 @@ func (r *relays) follow(final chain.Electorate) {
 	}
 }
 
-// list keeps what is known of the relays that stay as they were.
+// list rebuilds the list of relays from the roster. A relay whose number and address are unchanged keeps its record of
+// failures.
 func (r *relays) list() {
 	before, table := r.all, r.known.Latest.Table()
 	r.all = nil
@@ -96,9 +100,9 @@ func (r *relays) any() *relay {
 	return r.all[rand.IntN(len(r.all))]
 }
 
-// take picks a relay for the caller alone, or returns nil. It draws by stake, since faults are bounded in
-// stake and not in number. But none gets a second chance until all have had a first, so even a small relay
-// is soon found if it alone has the next block, as an archive may.
+// take picks a relay that no other stream uses, or returns nil. It draws by stake, since the faulty validators are
+// bounded in stake and not in number. But a relay that has failed gets no second chance until all the others have had a
+// first. So even a small relay is soon found if it alone has the next block, as an archive may.
 func (r *relays) take() (taken *relay, failedBefore bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -149,8 +153,8 @@ func (r *relays) noteVerdict(of *relay, given verdict) {
 	of.verdict = given
 }
 
-// refusePermit reports whether more stake has refused the permit than has accepted it. It
-// goes by those that have answered, since few relays may have chosen to serve observers at all.
+// refusePermit reports whether more stake has refused the permit than has accepted it. It counts only the relays that
+// have answered, since few relays may have chosen to serve observers at all.
 func (r *relays) refusePermit() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -181,7 +185,8 @@ func (o *Observer) followRelays(ctx context.Context) error {
 			return failure
 		}
 		o.streamEnded(source, s.next > before+1, ended)
-		// The patience doubles while no block gets through, so that even a large block on a slow link does in the end.
+		// The patience doubles while no block gets through, so that even a large block on a slow link arrives in the
+		// end.
 		if o.replica.Final().Height > before {
 			factor = 1
 		} else if errors.Is(ended, errLate) {
@@ -208,7 +213,7 @@ func (o *Observer) patience() time.Duration {
 	return o.parameters().BlockInterval.Duration() + lagMargin
 }
 
-// pause reports false if ctx has ended.
+// pause waits for a duration, or until ctx ends. It reports false if ctx has ended.
 func pause(ctx context.Context, duration time.Duration) bool {
 	select {
 	case <-time.After(duration):

@@ -19,29 +19,31 @@ import (
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
-// An observer can't tell an old disk from a current one, and a relay may be behind or may lie. So it
-// begins to answer in two steps, as a relay does.
+// An observer can't tell an old disk from a current one, and a relay may be behind or may lie. So it begins to answer
+// in two steps, as a relay does.
 //
-// It is caught up once a relay has nothing newer. It then takes submissions and gives receipts, which are
-// true however old its ledger is. But it might have been restored from last week's backup, and that relay
-// might be replaying last week's chain. So it says anything else about the ledger, such as a position, only
-// once it has a block that is dated after its own start. That does for it what a nonce does for a validator.
+// First, it is caught up once a relay has nothing newer. It then takes submissions and gives receipts, which are true
+// however old its ledger is. But it might have been restored from last week's backup, and that relay might be replaying
+// last week's chain. So the second step comes only once it has a block that is dated after its own start. Only then
+// does it say anything else about the ledger, such as a position. That block does for an observer what a nonce does for
+// a validator.
 
 // maxQuoteLength bounds how much of a relay's own words gets into the status.
 const maxQuoteLength = 300
 
 type state struct {
 	mutex sync.Mutex
-	// proven is the newest block that the ledger node has been given, and movedAt when.
+	// proven is the newest block that the ledger node has been given, and movedAt is when that block arrived.
 	proven             chain.FinalBlock
 	startedAt, movedAt time.Time
 	caughtUp           bool
-	// freshAt is the height of a block that is dated after the start, or 0.
+	// freshAt is the height of a block that is dated after the observer's start, or 0 if there is none yet.
 	freshAt uint64
-	// target and present are the word of the relay that spoke last, if heard is set.
+	// target is the final height, and present the stake that is present, according to the relay that spoke last. heard
+	// is set once any relay has spoken.
 	heard           bool
 	target, present uint64
-	// trouble is why the last stream failed. One that was merely late doesn't replace a better reason.
+	// trouble is why the last stream failed. A stream that was merely late doesn't replace a better reason.
 	trouble string
 	// alarmReported is set while trouble is a relay's word that it has raised its alarm. Only a new block replaces that.
 	alarmReported bool
@@ -64,7 +66,8 @@ func (o *Observer) noteBlock(block *wholeBlock) bool {
 	defer o.mutex.Unlock()
 	dated, wasCaughtUp := time.UnixMilli(int64(block.Time)), o.caughtUp
 	o.proven, o.movedAt, o.trouble, o.alarmReported = block.FinalBlock, time.Now(), "", false
-	// Blocks become final in pairs, so a relay that is up to two heights ahead has nothing much newer.
+	// Blocks become final two at a time, a block of transfers and its closing block. So a relay that is up to two
+	// heights ahead has nothing much newer.
 	if newest := block.relayHeight <= block.Height+2; newest {
 		o.caughtUp = true
 	} else if time.Since(dated) > staleAge {
@@ -126,7 +129,8 @@ func (o *Observer) standing() link.Standing {
 	final, parameters := o.proven, o.parameters()
 	s := link.Standing{Condition: condition.CatchingUp, Final: final.Height, NonceAt: o.freshAt, Electorate: o.history.Current().Electorate, Present: o.present}
 	switch stalled := time.Since(o.movedAt) > 2*parameters.BlockInterval.Duration()+stallMargin; {
-	case stalled && o.relays.refusePermit(): // The chain may be going on, with a block that suspends a member or replaces a key.
+	// The chain may be going on without us, and may have suspended a member or replaced a key.
+	case stalled && o.relays.refusePermit():
 		s.Reason = fmt.Sprintf("relays refuse this observer's permit, so its ledger stays at height %d, and it answers no desk%s", final.Height, o.trouble)
 	case !o.heard:
 		s.Reason = "no relay has answered yet" + o.trouble

@@ -19,10 +19,12 @@ import (
 )
 
 const (
-	// maxMessageBytes holds the longest proof, with the outcomes of a block in which each instruction gives a matched trade a step.
+	// maxMessageBytes bounds a relay's message. It has room for the longest proof of finality, and the outcomes of the
+	// worst block: one in which every instruction also causes a step of a matched trade.
 	maxMessageBytes = 64 << 20
-	// maxHeldBlocks bounds the batches that a relay has sent and no final block has named.
-	// An honest one sends the next block's, and at worst those of a rival that lost.
+	// maxHeldBlocks bounds the batches that a relay has sent and that no final block has named yet, in full blocks'
+	// worth of bytes. An honest relay sends the next block's batches, and at worst also those of a rival block that
+	// lost.
 	maxHeldBlocks = 3
 )
 
@@ -33,23 +35,23 @@ var (
 	errRotation = errors.New("it is another relay's turn")
 )
 
-// A wholeBlock is a proven block, with the batches that it names. Nothing in them has been checked.
+// A wholeBlock is a proven block, with the batches that it names. Nothing in the batches has been checked.
 type wholeBlock struct {
 	chain.FinalBlock
 	batches  []*mempool.Batch
 	outcomes []byte
 	// arrivedAt is when the first of its batches came.
 	arrivedAt time.Time
-	// relayHeight is the newest that its sender says is final.
+	// relayHeight is the newest final height, according to the relay that sent the block.
 	relayHeight uint64
 }
 
 // A stream is one relay's feed.
 //
-// A faulty relay could keep a stream busy with anything, so only proven blocks count as a sign of life.
-// The stream starts with some patience, usually a block interval plus 2 s, which runs down while the
-// observer waits. Each block gives back the time by which it moved the chain. So a relay that sends 2 s
-// blocks every 2 s keeps its stream, and one that is silent, or sends them every 3 s, is soon replaced.
+// A faulty relay could keep a stream busy with anything, so only proven blocks count as a sign of life. The stream
+// starts with some patience, usually a block interval plus 2 s, which runs down while the observer waits. Each block
+// restores as much patience as its time is later than the previous block's. So a relay that sends 2 s blocks every 2 s
+// keeps its stream, and one that is silent, or sends them every 3 s, is soon replaced.
 type stream struct {
 	*Observer
 	relay *relay
@@ -67,7 +69,7 @@ type heldBatch struct {
 	arrivedAt time.Time
 }
 
-// run passes each block to take, and returns why it ended.
+// run passes each block to take, and returns why the stream ended.
 func (s *stream) run(ctx context.Context, take func(*wholeBlock) error) error {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
@@ -98,7 +100,7 @@ func (s *stream) run(ctx context.Context, take func(*wholeBlock) error) error {
 	return cmp.Or(context.Cause(ctx), messages.Err(), errors.New("it ended the stream"))
 }
 
-// open makes a connection of its own, which ends with ctx.
+// open starts the feed, over a new connection that ends with ctx.
 func (s *stream) open(ctx context.Context) (*connect.ServerStreamForClient[v1.FollowResponse], error) {
 	permit, err := s.config.Permit()
 	if err != nil {

@@ -11,20 +11,24 @@ const (
 	// lagMargin is how much longer than a block interval a relay may take over the next block.
 	// Heights that need emergency mode take about that much longer.
 	lagMargin = 2 * time.Second
-	// maxPatienceFactor bounds how far that wait grows while no block gets through.
+	// maxPatienceFactor bounds how many times longer the wait for the next block may grow while no block gets through.
 	maxPatienceFactor = 4
-	// A stream ends after between one and two of streamLife, so that no choice of relays lasts.
+	// streamLife bounds how long one relay is followed. Each stream ends after a random time between streamLife and
+	// twice that, so an unlucky choice of relays doesn't last.
 	streamLife = time.Minute
-	// redialPause follows every stream, so that a search among relays that refuse is not a flood.
+	// redialPause is the pause after every stream, so that an observer which all relays refuse doesn't flood them with
+	// calls.
 	redialPause = 100 * time.Millisecond
-	// secondChancePause is added once every relay has failed, as in a stall or when the permit has lapsed.
+	// secondChancePause is a further pause before a relay that has failed is tried again. That happens once every relay
+	// has failed, as in a stall or when the permit has lapsed.
 	secondChancePause = 500 * time.Millisecond
-	// liarRest is how long a relay is left alone that has sent something provably false.
+	// liarRest is how long a relay is not used after it has sent something provably false.
 	liarRest = 10 * time.Minute
 
 	// stallMargin is how much longer than two block intervals there may be no new block before that is called a stall.
 	stallMargin = 2 * time.Second
-	// staleAge is how old its newest block may be before an observer that knows of newer ones says that it is catching up.
+	// staleAge is how old an observer's newest block may be, while relays say that they have newer ones, before the
+	// observer says that it is catching up.
 	staleAge = 15 * time.Second
 
 	// tellInterval is how often the ledger node is told how things stand, if no block comes.

@@ -1,8 +1,9 @@
 // Package pressure tells whether a node is short of cores or of bandwidth.
 //
-// It goes by what the kernel says of this process and its sockets, and never by how soon peers answer. So it points
-// at the machine that needs attention. Faulty peers can make it seem short of cores only by really using them up, so the
-// wait for collectors may depend on that. But many small ones together could feign congestion, so a shortage of bandwidth is only reported.
+// It goes by what the kernel says of this process and its sockets, and never by how soon peers answer. So it points at
+// the machine that needs attention. Faulty peers can make a node seem short of cores only by really using its cores up.
+// So it is safe for a validator that is short of cores to wait longer for collectors. But many small faulty peers
+// together could feign congestion, so a shortage of bandwidth is only reported, and changes no behaviour.
 package pressure
 
 import (
@@ -19,13 +20,15 @@ import (
 const (
 	// Interval is how often a Gauge should be updated.
 	Interval = 2 * time.Second
-	// newest is the weight of the last interval in a Reading, which therefore covers about 8 s.
+	// newest is the weight that the latest measurement gets in a Reading's moving averages. A Reading therefore covers
+	// about the last 8 s.
 	newest = 0.25
 
-	// A process is short of cores if, on average, more than maxWaiting of its threads are ready to run and have no core.
-	// It is also short if it uses over maxBusy of all the cores that it may.
+	// A process is short of cores if, on average, more than maxWaiting of its threads are ready to run and have no
+	// core. It is also short if it uses over maxBusy of all the cores that it may use.
 	maxWaiting, maxBusy = 1, 0.9
-	// A node is short of bandwidth if over maxCongested of its links are congested. A few may be so because of their other ends.
+	// A node is short of bandwidth if over maxCongested of its links are congested. A few links may be congested
+	// through the fault of the peers at their other ends.
 	maxCongested = 0.5
 )
 
@@ -33,7 +36,7 @@ const (
 type Reading struct {
 	// Running is how many of the process's threads had a core, and Waiting how many were waiting for one.
 	Running, Waiting float64
-	// Busy is the share of its cores that it used.
+	// Busy is the share of its allowed cores that the process used.
 	Busy float64
 	// Congested is the share of its links on which packets were queued or lost.
 	Congested float64
@@ -97,7 +100,8 @@ func (g *Gauge) Update(usage Usage, congested float64) {
 	if g.last = usage; last.At.IsZero() {
 		return
 	}
-	// The totals fall when a thread ends.
+	// share turns time spent into a share of the time since the last update. It is never negative, although the totals
+	// fall when a thread ends.
 	share := func(spent time.Duration) float64 { return max(0, float64(spent)/float64(usage.At.Sub(last.At))) }
 	reading.Running += newest * (share(usage.Ran-last.Ran) - reading.Running)
 	reading.Waiting += newest * (share(usage.Waited-last.Waited) - reading.Waiting)
@@ -106,7 +110,7 @@ func (g *Gauge) Update(usage Usage, congested float64) {
 	g.reading.Store(&reading)
 }
 
-// Reading is safe for concurrent use.
+// Reading returns the current averages. It is safe for concurrent use.
 func (g *Gauge) Reading() Reading {
 	if reading := g.reading.Load(); reading != nil {
 		return *reading

@@ -12,19 +12,22 @@ import (
 // foundersFile is in the data directory of a validator that was given no list of addresses.
 const foundersFile = "founders"
 
-// WithFounders returns the roster with the founders' addresses.
+// WithFounders returns a copy of the roster that has these addresses for the founders, who are the validators in the
+// genesis file.
 func (r *Roster) WithFounders(founders []epoch.Addresses) *Roster {
 	copied := *r
 	copied.founders = founders
 	return &copied
 }
 
-// WriteFounders saves the addresses that an introduction brought, so that the next start doesn't depend on who gave it.
+// WriteFounders saves the addresses that an introduction brought, so that the next start doesn't depend on the
+// validator that gave the introduction.
 func WriteFounders(files disk.FS, data string, founders []epoch.Addresses) error {
 	return disk.WriteFile(files, filepath.Join(data, foundersFile), record.AppendChecksum(epoch.AppendAddresses(nil, founders), 0, 0))
 }
 
-// ReadFounders returns what WriteFounders saved, or nil if that is missing or damaged. It can be asked for again.
+// ReadFounders returns what WriteFounders saved, or nil if that is missing or damaged. That is no error, since another
+// introduction can bring the addresses again.
 func ReadFounders(files disk.FS, data string) []epoch.Addresses {
 	contents, err := disk.ReadFile(files, filepath.Join(data, foundersFile))
 	if err == nil {

@@ -17,20 +17,21 @@ import (
 // HandoverDirectory is inside the data directory.
 const HandoverDirectory = "handovers"
 
-// Handovers keeps a history's handovers on disk for ever. Nothing can be verified without them, and they
-// can't be made again once everybody has lost one. So every node keeps them all, each in a file of its own.
+// Handovers keeps a history's handovers on disk for ever. Nothing can be verified without them, and a handover that
+// every node has lost can't be made again. So every node keeps them all, each in a file of its own.
 type Handovers struct {
 	files     disk.FS
 	directory string
 	history   *epoch.History
 
-	// saved is the epoch up to which they are all on disk.
+	// saved is the epoch up to which all handovers are on disk.
 	saved uint32
-	// stranded are sound, and wait for an earlier one that is damaged to be fetched again.
+	// stranded are handovers that were read intact, but can't be added to the history yet. An earlier handover is
+	// damaged, and must be fetched again first.
 	stranded []*epoch.Handover
 }
 
-// OpenHandovers extends a history with those that are on disk.
+// OpenHandovers extends a history with the handovers that are on disk.
 func OpenHandovers(files disk.FS, data string, history *epoch.History, log *slog.Logger) (*Handovers, error) {
 	h := &Handovers{files: files, directory: filepath.Join(data, HandoverDirectory), history: history}
 	if err := files.MakeDirectory(h.directory); err != nil {
@@ -74,7 +75,7 @@ func readHandover(files disk.FS, path string) (*epoch.Handover, error) {
 	return handover, nil
 }
 
-// Save writes those that the history has gained, and returns once they are on disk. Calls may not overlap.
+// Save writes the handovers that the history has gained, and returns once they are on disk. Calls may not overlap.
 func (h *Handovers) Save() error {
 	for _, next := range h.history.Handovers(h.saved, math.MaxInt) {
 		if err := disk.WriteFile(h.files, h.path(next), record.AppendChecksum(next.Append(nil), 0, 0)); err != nil {
@@ -85,7 +86,8 @@ func (h *Handovers) Save() error {
 	return nil
 }
 
-// Resume extends the history with the stranded ones that it now has the base of. It may overlap with Save.
+// Resume adds the stranded handovers to the history, as far as the history now has the epochs that they follow. It may
+// overlap with Save.
 func (h *Handovers) Resume() error {
 	for ; len(h.stranded) > 0; h.stranded = h.stranded[1:] {
 		err := h.history.Recall(h.stranded[0])

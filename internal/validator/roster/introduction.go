@@ -10,18 +10,19 @@ import (
 )
 
 const (
-	// fullIntroduction is the size at which an introduction takes no more handovers. The rest of it fits
-	// in what is left of the 8 MiB that package peer carries.
+	// fullIntroduction is the size at which an introduction takes no more handovers. Package peer carries up to 8 MiB,
+	// which leaves room for the introduction's other parts.
 	fullIntroduction = 1 << 20
 	maxHandovers     = 256
 )
 
-// A Question says what the asker of an introduction has.
+// A Question asks for an introduction, and says what the asker already has.
 type Question struct {
-	// Latest is the number of its latest epoch, and Pending the change that it knows to be proposed, if any.
+	// Latest is the number of the asker's latest epoch. Pending is the hash of the change that it knows to be proposed,
+	// if any.
 	Latest  uint32
 	Pending chain.Hash
-	// WantsAddresses is set if it lacks the founders' addresses.
+	// WantsAddresses is set if the asker lacks the founders' addresses.
 	WantsAddresses bool
 }
 
@@ -37,12 +38,14 @@ func DecodeQuestion(data []byte) (Question, error) {
 	return q, r.Finish()
 }
 
-// An Introduction brings a node up to date about who the validators are. All of it but the addresses proves itself.
+// An Introduction brings a node up to date about who the validators are. Everything in it carries its own proof, except
+// the addresses.
 type Introduction struct {
 	Handovers []*epoch.Handover
-	// Newest proves its giver's newest block final. It is nil if there is none, or if there are more handovers to come.
+	// Newest is the proof of finality of the newest final block that the answering node has. It is nil if that node has
+	// none, or if there are more handovers than fit in this introduction.
 	Newest *chain.Finality
-	// Change is the one that Newest names as pending, unless the asker has it.
+	// Change is the proposed change that Newest's results name. It is nil if there is none, or if the asker has it.
 	Change    *epoch.Change
 	Addresses []epoch.Addresses
 }

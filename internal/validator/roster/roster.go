@@ -1,9 +1,9 @@
-// Package roster says which validators a node talks to, and with which keys, while the stake table
-// changes. It also keeps the proofs and the addresses from which that follows.
+// Package roster says which validators a node talks to, and with which keys, while the stake table changes. It also
+// keeps the proofs and the addresses from which all that is worked out.
 //
 //	roster        which validators a node talks to, with which keys, and which of them keep a ledger
 //	handovers     the proofs of all past changes, on disk
-//	introduction  how a node that nobody will talk to yet learns of them
+//	introduction  how a node that nobody will talk to yet learns who the validators are
 //	founders      the addresses that the genesis lacks
 //
 // Nothing here decides a vote. A roster that is out of date costs time and no more.
@@ -38,17 +38,19 @@ type Key struct {
 	Network ed25519.PrivateKey
 }
 
-// Epochs are those that matter to a node at one moment.
+// Epochs are the epochs, up to three, whose validators a node talks to at one moment.
 //
-// Validators don't all hear of a change at once. So whoever is to join is let in as soon as the change is
-// proposed, and whoever is to leave is kept until the new table has made a block final by itself. Any two
-// validators that are within a few heights of each other then agree that they should talk.
+// Validators don't all hear of a change at once. So whoever is to join is let in as soon as the change is proposed, and
+// whoever is to leave is kept until the new table has made a block final by itself. Any two validators that are within
+// a few heights of each other then agree that they should talk.
 type Epochs struct {
-	// Latest is the last that was handed over to. The others may be nil.
+	// Latest is the newest epoch that has a handover. Outgoing is the epoch before it, until Latest's table has made a
+	// block final by itself. Proposed is the epoch that a proposed change would start. Outgoing and Proposed may be
+	// nil.
 	Outgoing, Latest, Proposed *epoch.Epoch
 }
 
-// all has the most authoritative first.
+// all returns the epochs that are not nil, the most authoritative first.
 func (e Epochs) all() []*epoch.Epoch {
 	return slices.DeleteFunc([]*epoch.Epoch{e.Latest, e.Proposed, e.Outgoing}, func(each *epoch.Epoch) bool { return each == nil })
 }
@@ -65,7 +67,7 @@ func (e Epochs) Identify(keys []Key) (stake.Index, bool) {
 	return Nobody, false
 }
 
-// find returns the secret of a row's network key, or nil.
+// find returns the secret, among keys, of the network key in a validator's entry in a table, or nil.
 func find(keys []Key, entry *epoch.Validator) ed25519.PrivateKey {
 	for _, key := range keys {
 		if genesis.Key(key.Network[ed25519.SeedSize:]) == entry.NetworkKey {
@@ -75,7 +77,8 @@ func find(keys []Key, entry *epoch.Validator) ed25519.PrivateKey {
 	return nil
 }
 
-// Shown returns the network key that a validator should show, which is the new one from the handover on.
+// Shown returns the secret network key with which this validator should identify itself. If it is replacing its keys,
+// that is the old key until the handover, and the new key from then on.
 func (e Epochs) Shown(self stake.Index, keys []Key) ed25519.PrivateKey {
 	for _, entry := range e.entries(self) {
 		if key := find(keys, entry); key != nil {
@@ -93,7 +96,7 @@ func (e Epochs) Key(validator stake.Index) genesis.Key {
 	return genesis.Key{}
 }
 
-// Lacks reports whether the latest or the proposed table has a key for a validator that is not among these.
+// Lacks reports whether the latest or the proposed table names a key for this validator whose secret is not among keys.
 func (e Epochs) Lacks(self stake.Index, keys []Key) bool {
 	e.Outgoing = nil
 	return slices.ContainsFunc(e.entries(self), func(entry *epoch.Validator) bool {
@@ -127,10 +130,11 @@ func (e Epochs) HasStake(validator stake.Index) bool {
 	return slices.ContainsFunc(e.entries(validator), func(entry *epoch.Validator) bool { return entry.Stake > 0 })
 }
 
-// A Roster is what follows from the epochs. It never changes.
+// A Roster is the relays, keys and addresses that follow from some Epochs. It never changes: Next returns a new one.
 type Roster struct {
 	Epochs
-	// Relays are those of any of its epochs. Each has a ledger node, and those get each other's batches.
+	// Relays are the validators that are relays in any of the roster's epochs. Each has a ledger node, and those ledger
+	// nodes send each other their batches.
 	Relays []stake.Index
 
 	history         *epoch.History
@@ -143,9 +147,10 @@ type Roster struct {
 type past struct {
 	// before is the number of the epoch before the latest.
 	before uint32
-	// veterans have had stake.
+	// veterans are the validators that have had stake in any epoch so far.
 	veterans stake.Set
-	// named are all the network keys that there have been, and length is that of the table.
+	// named are all the network keys that any table has ever had. length is the number of validators in the latest
+	// table.
 	named  []namedKey
 	length stake.Index
 }
@@ -155,8 +160,8 @@ type namedKey struct {
 	validator stake.Index
 }
 
-// New returns the roster of a node that knows of no final block. The genesis has
-// no addresses, so the founders' are given apart. They may be missing.
+// New returns the roster of a node that knows of no final block. The genesis has no addresses, so the founders'
+// addresses are given separately. They may be nil.
 func New(history *epoch.History, founders []epoch.Addresses) *Roster {
 	r := &Roster{history: history, founders: founders}
 	for _, validator := range history.First().Genesis.Validators {
@@ -165,8 +170,9 @@ func New(history *epoch.History, founders []epoch.Addresses) *Roster {
 	return r.Next(0, 0)
 }
 
-// Next returns the roster of a node that has seen a block of that electorate become final, and knows the change of
-// that number to be proposed, if it is above the latest epoch's. If nothing has changed, that is this very roster.
+// Next returns the roster that follows from the history as it is now. final is the electorate of the node's newest
+// final block. proposed is the number of the epoch that a proposed change would start, and is ignored unless it is
+// above the latest epoch's. If nothing has changed, Next returns this very roster.
 func (r *Roster) Next(final chain.Electorate, proposed uint32) *Roster {
 	epochs, passed := Epochs{Latest: r.history.Latest()}, r.past
 	if epochs.Latest != r.Latest {
@@ -197,7 +203,8 @@ func (r *Roster) Next(final chain.Electorate, proposed uint32) *Roster {
 	return next
 }
 
-// follow reads the handovers that the history has gained, up to an epoch. More may be coming in meanwhile.
+// follow reads the handovers that the history has gained, up to an epoch. It stops at that epoch, since another
+// goroutine may be adding more meanwhile.
 func (r *Roster) follow(latest uint32) past {
 	p, last := r.past, uint32(0)
 	p.veterans, p.named = slices.Clone(p.veterans), slices.Clip(p.named)
@@ -255,8 +262,9 @@ func (r *Roster) addRelays(electorate chain.Electorate) {
 // IsRelay reports whether a validator is among Relays.
 func (r *Roster) IsRelay(validator stake.Index) bool { return r.relays.Has(validator) }
 
-// Admits reports whether a validator gets links. One that has yet to be given stake does, so that it can be
-// running by then. One that has lost its stake does not, since that is how operators shut a validator out.
+// Admits reports whether a validator may connect. A validator that has yet to be given stake may, so that it can be
+// running by the time that it gets some. A validator that has lost its stake may not, since taking its stake is how
+// operators shut a validator out.
 func (r *Roster) Admits(validator stake.Index) bool {
 	return len(r.entries(validator)) > 0 && !r.HasRetired(validator)
 }
@@ -266,11 +274,11 @@ func (r *Roster) HasRetired(validator stake.Index) bool {
 	return r.retired.Has(validator)
 }
 
-// Retired lists those that have.
+// Retired lists the validators that have had stake, and have none now.
 func (r *Roster) Retired() []stake.Index { return slices.Collect(r.retired.All()) }
 
-// Addresses returns where a validator may be found, the likeliest first. What the chain says overrides
-// the founders' list. As in that list, the API's is a URL.
+// Addresses returns where a validator may be found, the likeliest first. What the chain says overrides the founders'
+// list. As in that list, the API's address is a URL.
 func (r *Roster) Addresses(validator stake.Index) (all []epoch.Addresses) {
 	var founded epoch.Addresses
 	if int(validator) < len(r.founders) {
@@ -299,18 +307,19 @@ const LedgerPortOffset = 3
 func PortsAbove(address string, ports int) string {
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {
-		return address // Whoever uses it says what is wrong.
+		return address // It is malformed, and whoever uses it reports that.
 	}
 	number, _ := strconv.Atoi(port)
 	return net.JoinHostPort(host, strconv.Itoa(number+ports))
 }
 
-// ledgerAddress gives every validator a place for a ledger node, so that one which grows need not publish anything.
+// ledgerAddress returns the address of a validator's ledger node: the one given, or else LedgerPortOffset ports above
+// its peer address. So a leaf that grows into a relay need not publish a new address.
 func ledgerAddress(given epoch.Addresses) string {
 	return cmp.Or(given.Ledger, PortsAbove(given.Peer, LedgerPortOffset))
 }
 
-// Len returns the number of validators in any of its epochs.
+// Len returns the number of validators in the roster's longest table.
 func (r *Roster) Len() int { return len(cmp.Or(r.Proposed, r.Latest).Validators) }
 
 // Region returns a validator's region, which is empty if nobody has said.
@@ -332,7 +341,8 @@ func (r *Roster) Near(self stake.Index) (near stake.Set) {
 	return near
 }
 
-// Electorate returns the one that votes now, given the one that consensus last named. That may be out of date.
+// Electorate returns the network of the electorate that votes now. named is the electorate that consensus last named.
+// If that is unknown, or older than the latest handover, the history's current electorate is used instead.
 func (r *Roster) Electorate(named chain.Electorate) *chain.Network {
 	if network, err := r.history.First().For(named); err == nil && named >= chain.Jointly(max(r.Latest.Number, 1)) {
 		return network
@@ -345,7 +355,7 @@ func (r *Roster) Directory(self stake.Index, keys []Key) peer.Directory {
 	return r.directory(self, r.Shown(self, keys), false, func(at epoch.Addresses) string { return at.Peer })
 }
 
-// LedgerDirectory is the same for a ledger node. It allows links to those that have retired only if asked to.
+// LedgerDirectory is the same for a ledger node. It allows links to retired validators only if withRetired is set.
 func (r *Roster) LedgerDirectory(self stake.Index, key ed25519.PrivateKey, withRetired bool) peer.Directory {
 	return r.directory(self, key, withRetired, func(at epoch.Addresses) string { return at.Ledger })
 }

@@ -6,7 +6,8 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// VitalsOf asks Linux's /proc about a process. Whatever it can't see counts as working, so no other system ever finds one hung.
+// VitalsOf reads a process's vitals from Linux's /proc. A process that it can't see counts as working, so on other
+// systems no ledger node is ever found hung.
 func VitalsOf(pid int) Vitals {
 	threads, err := procfs.AllThreads(pid)
 	if err != nil {

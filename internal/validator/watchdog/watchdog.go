@@ -1,9 +1,10 @@
 // Package watchdog tells a ledger node that hangs from one that is merely slow.
 //
-// Time alone can't do that. A starved ledger node may take a minute over one job, and replacing it would throw that work
-// away and add the opening of a ledger, just when its machine has least to spare. But a ledger node's jobs and its loop never
-// wait for a peer or a timer. So while it owes an answer, one of its threads is running, is waiting for a core, or is
-// waiting for the disk. The kernel knows which. If they all sleep, nothing is going to wake them.
+// Time alone can't do that. A starved ledger node may take a minute over one job, and replacing it would throw that
+// work away and add the opening of a ledger, just when its machine has least to spare. But a ledger node's jobs and its
+// loop never wait for a peer or a timer. So while a healthy ledger node owes an answer, one of its threads is running,
+// is waiting for a core, or is waiting for the disk. The kernel knows which. If they all sleep, nothing is going to
+// wake them.
 package watchdog
 
 import (
@@ -12,11 +13,14 @@ import (
 )
 
 const (
-	// Interval is the pause between two looks.
+	// Interval is the pause between two looks at the ledger node's vitals.
 	Interval = 500 * time.Millisecond
-	// patience counts looks and not time, so a validator that was paused with its ledger node holds none of that against it.
+	// patience is how many looks in a row must find the ledger node idle before it counts as hung. It counts looks and
+	// not time, so if a validator is paused together with its ledger node, the pause is not held against the ledger
+	// node.
 	patience = 5
-	// strike is what an idle look counts for. One that finds work takes back 1.
+	// strike is what a look that finds the ledger node idle adds to its score. A look that finds it working takes 1
+	// off.
 	strike = 4
 )
 
@@ -27,7 +31,8 @@ var ErrHung = errors.New("it hangs: it has work to do, and is neither computing 
 type State uint8
 
 const (
-	// Working means that one of them is running, is waiting for a core, or is in a call to the disk that no signal can end.
+	// Working means that one of the threads is running, is waiting for a core, or is in a call to the disk that no
+	// signal can end.
 	Working State = iota
 	// Asleep means that they all wait for a lock, a timer or a message.
 	Asleep
@@ -50,8 +55,9 @@ type Watchdog struct {
 
 // Look takes the vitals of a ledger node that still owes its answer, and returns ErrHung once it is sure.
 //
-// One look proves little either way. A working process may be caught while one thread hands over to another,
-// and one with a deadlocked job still reads what its peers send. So a look that finds work takes back a quarter of one that didn't.
+// One look proves little either way. A working process may be caught while one thread hands over to another, and a
+// process with a deadlocked job still reads what its peers send. So it keeps a score, and it takes four looks that find
+// work to cancel one look that finds none.
 func (w *Watchdog) Look(vitals Vitals) error {
 	switch {
 	case vitals.State == Working:

@@ -13,8 +13,8 @@ import (
 	"time"
 )
 
-// Between machines the validator dials, so the machine with the vote key opens no port for this. The two ends
-// share one key, and each proves that it has it. The link carries the validator's network key, so it is encrypted too.
+// Between machines the validator dials, so the machine with the vote key opens no port for this. The two ends share one
+// key, and each proves that it has that key. The link carries the validator's network key, so it is encrypted too.
 
 // handshakeTimeout is how long a caller has to prove itself.
 const handshakeTimeout = 5 * time.Second
@@ -22,12 +22,14 @@ const handshakeTimeout = 5 * time.Second
 // maxSilence is how long it takes to notice that the other machine has gone without a word.
 const maxSilence = 10 * time.Second
 
-// keepAlive notices that on an idle link, and boundSilence on a busy one.
+// keepAlive notices a vanished machine within maxSilence while the link is idle. boundSilence does the same while the
+// link is busy.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 4 * time.Second, Interval: 2 * time.Second, Count: 3}
 
 // Pair returns the two ends of a Unix socket. It has no name, so no other process can connect to it. The second is a file, to be given to a child.
 func Pair() (net.Conn, *os.File, error) {
-	syscall.ForkLock.RLock() // No other child may inherit them, or it would keep the link open.
+	// The lock keeps any other child from inheriting the two descriptors, which would keep the link open.
+	syscall.ForkLock.RLock()
 	descriptors, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
 	if err == nil {
 		syscall.CloseOnExec(descriptors[0])
@@ -62,7 +64,8 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 	return (&net.ListenConfig{KeepAliveConfig: keepAlive, Control: boundSilence}).Listen(ctx, "tcp", address)
 }
 
-// Accept sends on each connection whose caller has proved that it has the key. It closes the listener when ctx ends.
+// Accept returns a channel that delivers each connection whose caller has proved that it has the key. It closes the
+// listener when ctx ends.
 func Accept(ctx context.Context, listener net.Listener, key ed25519.PrivateKey) <-chan net.Conn {
 	context.AfterFunc(ctx, func() { listener.Close() })
 	proven, config := make(chan net.Conn), sharing(key)
@@ -71,7 +74,8 @@ func Accept(ctx context.Context, listener net.Listener, key ed25519.PrivateKey) 
 			if caller, err := listener.Accept(); err == nil {
 				go admit(ctx, tls.Server(caller, config), proven)
 			} else {
-				time.Sleep(handshakeTimeout / 50) // It is out of files, until some handshakes time out.
+				// The process is probably out of file descriptors, until some handshakes time out.
+				time.Sleep(handshakeTimeout / 50)
 			}
 		}
 	}()
@@ -91,7 +95,7 @@ func admit(ctx context.Context, caller *tls.Conn, proven chan<- net.Conn) {
 	caller.Close()
 }
 
-// sharing completes a handshake only with another holder of the key.
+// sharing returns a TLS configuration that completes a handshake only with another holder of the key.
 func sharing(key ed25519.PrivateKey) *tls.Config {
 	template := new(x509.Certificate)
 	certificate, _ := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key) // Can't fail for Ed25519.
@@ -100,7 +104,7 @@ func sharing(key ed25519.PrivateKey) *tls.Config {
 		Certificates:           []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
 		ClientAuth:             tls.RequireAnyClientCert,
 		SessionTicketsDisabled: true,
-		InsecureSkipVerify:     true, // of certificate chains: VerifyConnection checks the key instead
+		InsecureSkipVerify:     true, // skips only the check of certificate chains: VerifyConnection checks the key
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if !key.Public().(ed25519.PublicKey).Equal(state.PeerCertificates[0].PublicKey) {
 				return errors.New("the other end has another link key")

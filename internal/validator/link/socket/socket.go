@@ -26,9 +26,10 @@ const (
 	version = 1
 	// maxQueued is how many messages may wait for an end that reads nothing. That is over ten minutes' worth.
 	maxQueued = 1 << 14
-	// A frame takes no more messages once it is fullFrame bytes long.
+	// fullFrame is the size in bytes at which a frame takes no more messages.
 	fullFrame = 64 << 10
-	// A report holds at most one change, but the first notice has every handover that there has been.
+	// These bound the size of a frame in each direction. A report holds at most one change of the table. But the first
+	// notice on a link holds every handover that there has ever been, so notices need far more room.
 	maxReportFrame, maxNoticeFrame = 16 << 20, 1 << 31
 	lengthSize                     = 4
 )
@@ -52,7 +53,7 @@ type End[Out, In any] struct {
 	// ctx ends with the link, and its cause says why.
 	ctx context.Context
 	end context.CancelCauseFunc
-	// stirred has a value when the queue may have something.
+	// stirred wakes the goroutine that writes, when the queue may have messages.
 	stirred chan struct{}
 	mutex   sync.Mutex
 	queue   []Out
