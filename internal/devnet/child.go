@@ -21,37 +21,40 @@ import (
 // NextVersion is the protocol version that a validator supports after an upgrade.
 const NextVersion = chain.FirstVersion + 1
 
-// A Plot is what a misbehaving validator is to do, and what it knows of the network.
+// A Plot says how a validator is to misbehave, and what it knows of the network.
 type Plot struct {
 	// Behaviour is empty while the validator is honest.
 	Behaviour   workload.Behaviour
 	Accomplices []int
-	// Sides are those of the partition, if there is one.
+	// Sides lists the validators on each side of the partition, if there is one.
 	Sides [][]int
 }
 
 // A Corrupter makes a node follow a plot, which can change at any time, until ctx ends.
 type Corrupter func(ctx context.Context, wiring *node.Wiring, plot func() Plot)
 
-// A Rig is what a test program adds to the ordinary node.
+// A Rig holds the hooks that a test program adds to the ordinary node, so that it can misbehave, be upgraded, or
+// compute wrong results.
 type Rig struct {
 	Corrupt Corrupter
 	// Upgraded are the versions that a validator supports after an upgrade.
 	Upgraded replica.Versions
-	// Flawed returns the mistakes of a build whose flaw can change at any time.
+	// Flawed returns the mistakes that a ledger node is to make. It calls current to learn the build's flaw, which a
+	// fault can change at any time.
 	Flawed func(current func() workload.Flaw) replica.Mistakes
 }
 
-// What a validator's processes write to its parent, each on a line.
+// The news that a validator and its ledger node write to the devnet's process, one item on each line.
 const (
 	// votedNews says that the validator has sent its first vote.
 	votedNews = "voted"
-	// ledgerStartedNews is followed by the process id of a new ledger node, and ledgerEndedNews by why one ended unasked.
+	// ledgerStartedNews is followed by the process id of a new ledger node, and ledgerEndedNews by the reason why a
+	// ledger node ended without being asked to.
 	ledgerStartedNews, ledgerEndedNews = "ledger-started", "ledger-ended"
 )
 
-// RunValidator is the child's side of a Validator. It runs the ordinary node, in the
-// conditions that arrive on control, until control is closed. It writes its news to news.
+// RunValidator is what runs in a Validator's child process. It runs the ordinary node, in the conditions that arrive on
+// control, until control is closed. It writes its news for the parent to news.
 func RunValidator(ctx context.Context, dir string, control io.Reader, news io.Writer, rig Rig) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -66,7 +69,8 @@ func RunValidator(ctx context.Context, dir string, control io.Reader, news io.Wr
 	if options.FS, err = first.disk(filepath.Join(dir, notesFile)); err != nil {
 		return err
 	}
-	if first.MayMisbehave && rig.Corrupt != nil { // An attacker needs both nodes' wires, so it runs both in this process.
+	// An attacker must intercept the messages of both the validator and its ledger node, so both run in this process.
+	if first.MayMisbehave && rig.Corrupt != nil {
 		options.Rewire = func(wiring *node.Wiring) { rig.Corrupt(ctx, wiring, world.plot) }
 		if options.LedgerFS, err = first.disk(filepath.Join(dir, ledgerNotesFile)); err != nil {
 			return err
@@ -90,7 +94,8 @@ func RunLedgerNode(ctx context.Context, dir string, control io.Reader, news io.W
 	return node.RunLedgerNode(ctx, options)
 }
 
-// enter waits for the first conditions, and keeps the world up to date with the rest. It calls stop when there are no more.
+// enter waits for the first conditions on control, and returns a world that applies them, and the options for a node in
+// that world. A goroutine then applies all later conditions, and calls stop when control ends.
 func enter(dir string, control io.Reader, stop func(), rig Rig) (*world, node.Options, error) {
 	w, lines := new(world), json.NewDecoder(control)
 	options := node.Options{Shaper: w, Now: w.now, Log: os.Stderr, OwnsProcess: true}
@@ -120,7 +125,8 @@ func (c conditions) disk(notes string) (disk.FS, error) {
 	return disk.OS{}, nil
 }
 
-// ledgerCommand makes a child that lives in the same world, and whose news goes the same way.
+// ledgerCommand makes the command that starts this validator's ledger node. The ledger node is sent the same conditions
+// as the validator, and writes its news to the same pipe.
 func (w *world) ledgerCommand(ctx context.Context, dir string, news io.Writer) (*exec.Cmd, error) {
 	program, err := os.Executable()
 	if err != nil {

@@ -64,7 +64,7 @@ func (c *Cluster) obey(player *Player, w *workload.Workload, words []string) (re
 	return fmt.Sprintf("%s; %.1f%% of stake is running here", w.Describe(fault), 100*w.Share(c.those(w, true)))
 }
 
-// those lists this machine's validators that are running, or are not, largest first.
+// those lists this machine's validators, largest first: the running ones if running is true, and otherwise the others.
 func (c *Cluster) those(w *workload.Workload, running bool) []int {
 	listed := map[int]bool{}
 	for _, validator := range c.Validators {
@@ -73,7 +73,8 @@ func (c *Cluster) those(w *workload.Workload, running bool) []int {
 	return slices.DeleteFunc(w.LargestFirst(), func(validator int) bool { return !listed[validator] })
 }
 
-// sparingConsole moves the validator that a person is watching to the end.
+// sparingConsole moves the validator that a person is watching to the end of the candidates, so that it is the last to
+// be chosen for a fault.
 func (c *Cluster) sparingConsole(candidates []int) []int {
 	if watched := c.Console(); watched != nil && slices.Contains(candidates, watched.Number) {
 		candidates = append(slices.DeleteFunc(candidates, func(number int) bool { return number == watched.Number }), watched.Number)

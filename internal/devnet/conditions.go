@@ -21,12 +21,13 @@ type conditions struct {
 	Unreachable []int              `json:"unreachable,omitempty"`
 	ClockOffset workload.Millis    `json:"clock_offset,omitempty"`
 	Behaviour   workload.Behaviour `json:"behaviour,omitempty"`
-	// Accomplices and the partition's Sides are what a misbehaving validator knows.
+	// Accomplices are the validators that misbehave together, and Sides are the sides of the partition. Only a
+	// misbehaving validator uses them.
 	Accomplices []int   `json:"accomplices,omitempty"`
 	Sides       [][]int `json:"sides,omitempty"`
 	// Upgraded makes the child a build that supports NextVersion too.
 	Upgraded bool `json:"upgraded,omitempty"`
-	// Flaw says where its build computes wrong results.
+	// Flaw says in which blocks the child's build computes wrong results.
 	Flaw workload.Flaw `json:"flaw,omitzero"`
 	// MayLosePower makes the child keep track of what it has synced.
 	MayLosePower bool `json:"may_lose_power,omitempty"`
@@ -34,8 +35,9 @@ type conditions struct {
 	MayMisbehave bool `json:"may_misbehave,omitempty"`
 }
 
-// delaysFrom gives the pairs of regions (0,1), (0,2), (1,2), (0,3), … the round
-// trips in turn, and returns half of each as seen from one validator.
+// delaysFrom returns the one-way delay from one validator to each of the others. The pairs of regions (0,1), (0,2),
+// (1,2), (0,3), … take the given round trips in turn, and a delay is half of its pair's round trip. There is no delay
+// within a region.
 func delaysFrom(sender int, w *workload.Workload, roundTrips []time.Duration) []workload.Millis {
 	regions := w.Regions()
 	if len(regions) < 2 || len(roundTrips) == 0 {
@@ -90,9 +92,9 @@ func (w *world) Outbound(to stake.Index) (delay time.Duration, cut bool) {
 	return delay, current.unreachable.Has(to)
 }
 
-// now is wrong as a real machine's clock is: setting that moves the wall clock,
-// but not the monotonic one that timers use. Package time can only move both,
-// so the monotonic reading is put back by hand.
+// now returns the time by the validator's clock, which is off by ClockOffset. On a real machine, setting the clock
+// moves the wall clock, but not the monotonic clock that timers use. Time.Add moves both, so the monotonic reading is
+// put back by hand.
 func (w *world) now() time.Time {
 	offset := w.current.Load().ClockOffset.Duration()
 	wrong := time.Now().Add(offset)

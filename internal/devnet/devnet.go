@@ -32,30 +32,33 @@ type Options struct {
 	// Dir holds the network's files. If it already holds this same network,
 	// the validators carry on from their disks.
 	Dir string
-	// Workload gives the validators, the members and the opening positions. Its
-	// faults say what each validator must be ready for; Play plays them.
+	// Workload gives the validators, the members and the opening positions. Its faults are used here only to prepare
+	// each validator, as for a loss of power. Player.Play plays them.
 	Workload   *workload.Workload
 	Parameters genesis.Parameters
 	Settlement genesis.Settlement
 	// Weights are some members' shares of a block.
 	Weights map[uint64]uint32
-	// Seed derives all keys. Zero means the one that Dir has, or else a new one.
+	// Seed derives all keys. Zero means the seed that is saved in Dir, or else a new one.
 	Seed uint64
 	// KeepBlocks is how much history validators keep. Zero keeps all.
 	KeepBlocks uint64
-	// Observers is how many to run, for the members in turn. With Hosts, each machine that runs desks has that many.
+	// Observers is how many observers to run. They are given to the members in turn. With Hosts, each machine that runs
+	// desks has that many.
 	Observers int
 
 	// Hosts spreads the validators over many machines, of which this one is
 	// Hosts[Host]. Without it, all run here and listen on loopback.
 	Hosts []Host
 	Host  int
-	// RoundTrips are added between the pairs of regions, in turn, on one machine.
+	// RoundTrips are the delays to add between the pairs of regions, which take them in turn. They apply only if all
+	// validators run on one machine.
 	RoundTrips []time.Duration
 
 	// OnCrash is told of each validator or ledger node that ends without being asked to, and OnObserverCrash of each observer.
 	OnCrash, OnObserverCrash func(*Validator, error)
-	// OnFirstVote is told when a process has saved and sent its first vote, and when it was started.
+	// OnFirstVote is called when a validator's process has saved and sent its first vote. started is when that process
+	// was started.
 	OnFirstVote func(validator *Validator, started time.Time)
 }
 
@@ -72,7 +75,7 @@ type Cluster struct {
 	// Resumed says that the directory already held the network.
 	Resumed bool
 
-	// everRelays are the relays of any table that the workload asks for.
+	// everRelays are the validators that are relays under any of the stake tables that the workload leads to.
 	everRelays stake.Set
 	held       []io.Closer // the directory's lock and the reserved ports
 }
@@ -127,7 +130,8 @@ func (c *Cluster) found(options Options) error {
 	return c.markFounded(options)
 }
 
-// foreseeRelays lets a leaf that is to be promoted start with a relay's threads.
+// foreseeRelays fills everRelays. A process's threads are fixed when it starts, so a leaf that is to become a relay
+// must start with a relay's threads.
 func (c *Cluster) foreseeRelays(w *workload.Workload) error {
 	file := *c.Genesis
 	file.Validators = slices.Clone(file.Validators)

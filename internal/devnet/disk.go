@@ -17,11 +17,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
-// A validator's files only grow, so its disk at one moment is a list of open
-// files and their lengths. Only making that list needs its processes held still,
-// for about a millisecond; the copying happens while it runs on.
+// A validator's files only grow, so a snapshot of its disk needs only each file held open, and its length at that
+// moment. The validator's processes are stopped only while that list is made, for about a millisecond. The copying
+// happens while they run on.
 
-// frozenFile is a file as it was. Holding it open outlasts renames and removals.
+// frozenFile is a file with the length that it had at the snapshot. It is held open, so it can still be read if the
+// validator renames or removes it.
 type frozenFile struct {
 	*os.File
 	name   string
@@ -32,7 +33,8 @@ func (v *Validator) savedDisk(at workload.Millis) string {
 	return filepath.Join(v.home, fmt.Sprintf("data-at-%d-ms", at))
 }
 
-// countRestores adjusts, and returns, how many faults have yet to go back to a saved disk.
+// countRestores adds change to the number of faults that have yet to restore the disk saved at a time, and returns the
+// new number.
 func (v *Validator) countRestores(at workload.Millis, change int) int {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
@@ -43,8 +45,8 @@ func (v *Validator) countRestores(at workload.Millis, change int) int {
 	return v.restores[at]
 }
 
-// restoreDisk moves a saved disk into place at its last use. That is quick, and a
-// long run doesn't fill the machine with them.
+// restoreDisk replaces the validator's disk with the one saved at a time. At the saved disk's last use it is moved into
+// place, and not copied. That is quick, and keeps a long run from filling the machine with saved disks.
 func (v *Validator) restoreDisk(at workload.Millis) error {
 	if v.countRestores(at, -1) > 0 {
 		return v.replaceDisk(v.savedDisk(at))
@@ -92,7 +94,8 @@ func (v *Validator) freeze() (files []frozenFile, err error) {
 	return files, err
 }
 
-// awaitStopped waits for every thread to leave the system call that it was in.
+// awaitStopped waits, for at most a second, until every thread of a process that was sent SIGSTOP has left its system
+// call and stopped.
 func awaitStopped(pid int) {
 	const patience = time.Second
 	for start := time.Now(); time.Since(start) < patience; time.Sleep(200 * time.Microsecond) {
@@ -109,7 +112,8 @@ func awaitStopped(pid int) {
 	}
 }
 
-// eachFile visits the files in some of the home's directories, but none that vanishes meanwhile. Their names start from the home.
+// eachFile visits the files in some of the home's directories, and skips any that vanish meanwhile. The names that it
+// passes are relative to the home.
 func (v *Validator) eachFile(dirs []string, visit func(name string, length int64) error) (err error) {
 	for _, dir := range dirs {
 		err = errors.Join(err, walkFiles(os.DirFS(v.home), dir, visit))

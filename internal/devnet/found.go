@@ -90,7 +90,7 @@ func (c *Cluster) firstDayBegins(options Options) uint64 {
 	if earlier, err := genesis.Load(c.GenesisPath()); err == nil {
 		return earlier.Time
 	}
-	if len(options.Hosts) > 0 { // The machines must agree on it.
+	if len(options.Hosts) > 0 { // All machines must get the same time, so take the start of the day.
 		return uint64(time.Now().Truncate(24 * time.Hour).UnixMilli())
 	}
 	return uint64(time.Now().UnixMilli())
@@ -118,7 +118,8 @@ func (c *Cluster) writeGenesis(options Options, secrets secrets) error {
 	return nil
 }
 
-// openingOf opens every account that a workload names. Its rows may deliver any bond to any of them.
+// openingOf opens every account that a workload names. Each account accepts unsolicited bonds, since a row may deliver
+// any bond to any account.
 func openingOf(w *workload.Workload) founding.Opening {
 	accounts := w.Accounts()
 	opening := founding.Opening{Accounts: make([]ledger.Account, len(accounts)), Holdings: make([]ledger.Holding, len(w.Holdings))}
@@ -135,7 +136,7 @@ func openingOf(w *workload.Workload) founding.Opening {
 	return opening
 }
 
-// replaceKey overwrites what an interrupted founding may have left.
+// replaceKey writes a key file, in place of any that an interrupted founding may have left.
 func replaceKey(key interface{ Write(path string) error }, path string) error {
 	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.RemoveAll(path)); err != nil {
 		return err
@@ -143,8 +144,9 @@ func replaceKey(key interface{ Write(path string) error }, path string) error {
 	return key.Write(path)
 }
 
-// newGenesis leaves the start time at zero, so that machines need not agree on
-// one. The first member has every role. BICs are in ZZ, which is no country's code.
+// newGenesis makes the genesis file, except for the hash of the opening positions. It leaves the start time at zero, so
+// that machines need not agree on one. The first member has every role. The BICs have the country code ZZ, which no
+// real country has.
 func newGenesis(options Options, secrets secrets) *genesis.File {
 	file := &genesis.File{Name: "devnet", BIC: "TDWRZZ22XXX", Parameters: options.Parameters, Settlement: options.Settlement}
 	file.Validators = make([]genesis.Validator, len(options.Workload.Validators))
@@ -179,7 +181,8 @@ func (c *Cluster) newHome(site site, options Options) config.Home {
 	return home
 }
 
-// writeHome always writes the configuration, since ports may have changed.
+// writeHome writes a validator's configuration, and for a new network its key and its empty data too. The configuration
+// is written even for a resumed network, since ports may have changed.
 func (c *Cluster) writeHome(v *Validator, site site, secrets secrets, options Options) error {
 	home := c.newHome(site, options)
 	v.Admin, v.LedgerAdmin = home.Listen.Admin, home.Ledger.Admin

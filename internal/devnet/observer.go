@@ -50,7 +50,7 @@ func (c *Cluster) foundObservers(options Options, secrets secrets, program strin
 		return err
 	}
 	for number, site := range sites {
-		// Each machine's observers are other members'.
+		// Count across the machines, so that each machine's observers belong to different members.
 		turn := options.Host*options.Observers + number
 		key := config.ObserverKey{Network: secrets.derive("observer", uint64(turn))}
 		observer := &Observer{

@@ -17,7 +17,7 @@ type Host struct {
 	// Name is how the other machines reach it.
 	Name   string
 	Region string
-	// Desks says that it sends transfers instead of running validators.
+	// Desks says that the machine sends transfers instead of running validators.
 	Desks bool
 }
 
@@ -63,12 +63,14 @@ func spread(w *workload.Workload, hosts []Host) ([]int, error) {
 	return hostOf, nil
 }
 
-// All ports lie below those that systems hand to outgoing connections, or a
-// restarted validator could find its own taken.
+// All ports lie below those that systems hand to outgoing connections, since a restarted validator could otherwise find
+// its own port taken by such a connection.
 const (
-	// portsEach are those for peers, the API and administration. A ledger node has two more, for its peers and its administration.
+	// portsEach is the number of a validator's ports: for peers, the API and administration. ledgerPortsEach is the
+	// number of its ledger node's: for peers and administration.
 	portsEach, ledgerPortsEach = 3, 2
-	// With many machines, validator n starts at firstSharedPort + n*portsEach, and its ledger node at firstSharedLedgerPort + n*ledgerPortsEach.
+	// With many machines, validator n's ports start at firstSharedPort + n*portsEach, and its ledger node's at
+	// firstSharedLedgerPort + n*ledgerPortsEach.
 	firstSharedPort, firstSharedLedgerPort = 7400, 3400
 	// On one machine, ports are reserved in blocks between these two, lowest first,
 	// since some systems hand out ports from 16384 up.
@@ -120,7 +122,8 @@ func (c *Cluster) place(options Options) ([]site, error) {
 	return sites, err
 }
 
-// sharedLedgerPort goes on above the validators' own ports once there is no more room below them.
+// sharedLedgerPort returns the first port of a validator's ledger node, on a network of many machines. These ports lie
+// below the validators' own. Those that don't fit there continue above the validators' last port.
 func sharedLedgerPort(validator, validators int) int {
 	port := firstSharedLedgerPort + validator*ledgerPortsEach
 	if port+ledgerPortsEach > firstSharedPort {
@@ -148,7 +151,8 @@ func (c *Cluster) placeHere(validators int, reserve func(block int) (claim io.Cl
 	return sites, nil
 }
 
-// ReservePorts claims the ports of one more validator, which is no devnet's own, and returns the first.
+// ReservePorts claims the ports for one validator that is not part of any devnet, and returns the first port. Close
+// claim to release them.
 func ReservePorts() (first int, claim io.Closer, err error) {
 	var c Cluster
 	sites, err := c.placeHere(1, reserve)

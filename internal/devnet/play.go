@@ -19,11 +19,11 @@ import (
 type Player struct {
 	cluster *Cluster
 	zero    time.Time
-	// idle holds a channel for each validator, closed once its work is done.
+	// idle holds a channel for each validator, which is closed once all of its faults so far have been played.
 	idle map[*Validator]chan struct{}
 }
 
-// Player returns a player of faults whose times count from zero. It is for one goroutine to use.
+// Player returns a player of faults whose times count from the moment zero. It is for one goroutine to use.
 func (c *Cluster) Player(zero time.Time) *Player {
 	return &Player{cluster: c, zero: zero, idle: map[*Validator]chan struct{}{}}
 }
@@ -34,7 +34,7 @@ func (p *Player) Play(fault workload.Fault) (wait func() error) {
 	return p.start(fault.Validators, everyone, func(v *Validator) error { return v.suffer(fault, p.zero) })
 }
 
-// SaveDisks starts to keep the disks that a later restart_old_disk goes back to.
+// SaveDisks starts to save copies of the disks that a later restart_old_disk will restore.
 func (p *Player) SaveDisks(later workload.Fault) (wait func() error) {
 	return p.start(later.Validators, false, func(v *Validator) error { return v.saveDisk(*later.DiskFrom) })
 }
@@ -91,7 +91,8 @@ func (v *Validator) suffer(fault workload.Fault, zero time.Time) error {
 	return nil
 }
 
-// restart kills the validator first if it is still running.
+// restart starts the validator again, on the build or the disk that the fault asks for. It kills the validator first if
+// it is still running.
 func (v *Validator) restart(fault workload.Fault, zero time.Time) (err error) {
 	v.kill()
 	switch fault.Action {
@@ -108,7 +109,8 @@ func (v *Validator) restart(fault workload.Fault, zero time.Time) (err error) {
 	return v.start()
 }
 
-// install replaces the build. If a flaw explains an alarm, it removes the alarm's file, as the operator would.
+// install gives the validator another build. If the old build was flawed, or the new one is a mend, any alarm is
+// explained. install then removes the alarm's file, as the operator would.
 func (v *Validator) install(fault workload.Fault, zero time.Time) error {
 	explained := fault.Action == workload.Mend || v.isFlawed()
 	v.steer(func(c *conditions) {

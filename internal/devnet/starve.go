@@ -11,13 +11,13 @@ import (
 const (
 	// starveCheck is how often a starved ledger node's CPU time is read.
 	starveCheck = 10 * time.Millisecond
-	// mostSaved is the unused CPU time that it may keep for later. The kernel reports CPU time in
-	// whole ticks, so with less than two of those it would lose part of its allowance to rounding.
+	// mostSaved is the unused CPU time that a starved ledger node may keep for later. The kernel reports CPU time in
+	// whole ticks, so with less than two of those the ledger node would lose part of its CPU time to rounding.
 	mostSaved = 2 * clockTick
 )
 
-// starve holds the validator's ledger nodes, present and future, to some cores. Zero ends that.
-// A control group would do the same, but needs root.
+// starve limits the validator's ledger node, and any that replaces it, to the CPU time of so many cores. Zero lifts the
+// limit. A control group would do the same, but needs root.
 func (v *Validator) starve(cores float64) {
 	v.mutex.Lock()
 	feed := v.feed
@@ -33,7 +33,8 @@ func (v *Validator) starve(cores float64) {
 	}
 }
 
-// ration stops the ledger node whenever it has used more CPU time than it has earned.
+// ration stops the ledger node with a signal whenever it has used more CPU time than its cores allow, and lets it
+// continue once it no longer has.
 func (v *Validator) ration(ctx context.Context, cores float64) {
 	defer v.signalLedgerNode(syscall.SIGCONT)
 	ticker := time.NewTicker(starveCheck)
@@ -74,7 +75,7 @@ func (v *Validator) ledgerNodeTime() (pid int, used time.Duration) {
 	return pid, used
 }
 
-// signalLedgerNode leaves alone one that a fault has paused.
+// signalLedgerNode sends a signal to the ledger node, unless a fault has paused the validator.
 func (v *Validator) signalLedgerNode(signal syscall.Signal) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()

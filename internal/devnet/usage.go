@@ -8,16 +8,16 @@ import (
 
 // Usage is what a validator and its ledger nodes have used of their machine.
 type Usage struct {
-	// Awake adds up over all the validator's lives, and leaves out pauses.
+	// Awake is how long the validator has run, over all of its restarts, and without its pauses.
 	Awake time.Duration
-	// Share is that of both processes together, and Ledger is the ledger node's part of it.
+	// Share is what the validator and its ledger node have used together. Ledger is the ledger node's part of that.
 	Share
 	Ledger Share
 }
 
 // A Share is what some processes have used.
 type Share struct {
-	// CPU adds up over all their lives.
+	// CPU includes the time of earlier processes that have ended.
 	CPU time.Duration
 	// Queued is how long the threads that they have now have waited for a core.
 	Queued time.Duration
@@ -52,7 +52,8 @@ func (s *Share) add(other Share) {
 // clockTick is the unit of the times in /proc.
 const clockTick = 10 * time.Millisecond
 
-// shareOf returns nothing for a process that doesn't exist. Children count once they have been waited for.
+// shareOf returns what a process has used, and the CPU time of its children that have ended and been waited for. Both
+// are zero for a process that doesn't exist.
 func shareOf(pid int) (own Share, endedChildren time.Duration) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {

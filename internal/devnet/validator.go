@@ -29,8 +29,8 @@ const (
 	notesFile, ledgerNotesFile = "synced", "ledger-synced"
 )
 
-// Validator is one validator, through all the processes that it runs as. Each of those starts its own ledger nodes,
-// in its own process group, so a signal to that group hits both.
+// Validator is one validator, across all of its restarts. Each start is a new process, which starts its own ledger
+// node. The two share a process group of their own, so a signal to that group hits both.
 type Validator struct {
 	Number int
 	// Admin is the host:port of its metrics and profiles, and LedgerAdmin that of its ledger node's while it has one.
@@ -51,12 +51,13 @@ type Validator struct {
 	life       int
 	paused     bool
 	retired    bool
-	// feed ends the starving of its ledger node. It is nil if there is none.
+	// feed lifts the limit on the ledger node's CPU time. It is nil if there is no limit.
 	feed func()
-	// Time spent and CPU used, before awakeSince and by earlier processes. The CPU includes that of their ledger nodes.
+	// awake is how long the validator ran, without its pauses, before awakeSince. cpu is the CPU time of its earlier
+	// processes, with their ledger nodes, and ledgerCPU is the ledger nodes' part of that.
 	awake, cpu, ledgerCPU time.Duration
 	awakeSince            time.Time
-	restores              map[workload.Millis]int // of each saved disk, still to come
+	restores              map[workload.Millis]int // how many faults have yet to restore each saved disk
 }
 
 // process is one run of a validator.
@@ -90,10 +91,10 @@ func newValidator(number int, home string, options Options, program string) *Val
 	return v
 }
 
-// threadsFor gives each of a relay's two processes threads for twice its share of the cores, and at least two so
-// that checking signatures never holds up a vote. A leaf has little to do, and gets one or
-// two. Left alone, each would take all the cores, and idle threads looking for work would
-// cost more than the work.
+// threadsFor returns the GOMAXPROCS for a validator's processes. Each of a relay's two processes gets threads for twice
+// its share of the cores, and at least two, so that checking signatures never holds up a vote. A leaf has little to do,
+// and gets one or two. By default each process would have a thread for every core, and idle threads looking for work
+// would cost more than the work.
 func threadsFor(relay bool, validators, relays int) int {
 	cores := runtime.GOMAXPROCS(0)
 	if relay {
@@ -112,7 +113,7 @@ func (v *Validator) blame(err error) error {
 // dataDirs are the validator's and its ledger node's, within its home. To a fault they are one disk.
 var dataDirs = []string{config.Default().Paths.Data, config.Default().Ledger.Data}
 
-// Keyring is where its keys are.
+// Keyring returns the path of the validator's first key file.
 func (v *Validator) Keyring() string { return filepath.Join(v.home, config.Default().Paths.Key) }
 
 func (v *Validator) start() error {
@@ -127,7 +128,7 @@ func (v *Validator) start() error {
 	}
 	defer log.Close()
 	started := &process{Cmd: exec.Command(v.program, "devnet", "validator", v.home), ended: make(chan struct{})}
-	// Of two settings the later counts, so the user's own GOMAXPROCS wins.
+	// If a variable is set twice the later setting counts, so the user's own GOMAXPROCS wins.
 	started.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(v.threads)}, os.Environ()...)
 	started.Stderr, started.SysProcAttr = log, childAttributes()
 	if started.control, err = started.StdinPipe(); err != nil {
@@ -147,9 +148,11 @@ func (v *Validator) start() error {
 	return nil
 }
 
-// watch tells a crash from a kill by whether the process is still the current one.
+// watch reads a process's news until the process ends, and reports a crash unless it was killed on purpose. It tells
+// the two apart by whether the process is still the current one, since kill clears that.
 func (v *Validator) watch(p *process) {
-	// Waiting on the pipe costs no thread, as waiting on the process would. The ledger node holds it open too.
+	// Waiting on the pipe costs no thread, as waiting on the process would. The ledger node holds the pipe open too, so
+	// the loop ends only when both have gone.
 	for lines := bufio.NewScanner(p.news); lines.Scan(); {
 		v.hear(p, lines.Text())
 	}
@@ -178,18 +181,19 @@ func (v *Validator) hear(p *process, line string) {
 		p.ledger.Store(pid)
 	case ledgerEndedNews:
 		p.ledger.Store(0)
-		go v.ledgerEnded(detail) // A kill may be waiting for this pipe.
+		go v.ledgerEnded(detail) // That takes the lock, which kill may hold while it waits for this pipe to end.
 	}
 }
 
-// ledgerEnded counts as a crash unless the ledger node was told to compute wrong results. It is then right to halt.
+// ledgerEnded reports a ledger node that ended by itself as a crash, unless it was told to compute wrong results. Such
+// a ledger node is right to halt.
 func (v *Validator) ledgerEnded(reason string) {
 	if v.onCrash != nil && !v.isFlawed() {
 		v.onCrash(v, fmt.Errorf("the ledger node of validator %d ended by itself (%s)", v.Number, reason))
 	}
 }
 
-// bury accounts for the process, which has ended.
+// bury adds the time and the CPU time of the process, which has ended, to the totals, and marks the validator as down.
 func (v *Validator) bury() {
 	v.setPaused(true)
 	v.cpu += v.process.ProcessState.UserTime() + v.process.ProcessState.SystemTime()
@@ -201,7 +205,8 @@ func (v *Validator) kill() {
 	defer v.mutex.Unlock()
 	if v.process != nil {
 		_, ended := shareOf(v.process.Process.Pid)
-		running, _ := shareOf(v.process.ledgerNode()) // Nobody will wait for this one, and so be told its time.
+		// The validator dies with its ledger node, and so never collects that one's CPU time. Read it now.
+		running, _ := shareOf(v.process.ledgerNode())
 		v.cpu, v.ledgerCPU = v.cpu+running.CPU, v.ledgerCPU+running.CPU+ended
 		v.process.signal(syscall.SIGKILL)
 		<-v.process.ended
@@ -253,7 +258,7 @@ func (v *Validator) setPaused(paused bool) {
 	v.paused, v.awakeSince = paused, time.Now()
 }
 
-// steer changes the conditions, which outlast the process.
+// steer changes the validator's conditions, and sends them to its process. They stay in force after a restart.
 func (v *Validator) steer(change func(*conditions)) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
@@ -264,12 +269,13 @@ func (v *Validator) steer(change func(*conditions)) {
 	}
 }
 
-// sendConditions can fail only if the process has ended, which watch reports.
+// sendConditions writes the conditions to the process. That can fail only if the process has ended, which watch
+// reports.
 func (v *Validator) sendConditions() { json.NewEncoder(v.process.control).Encode(v.conditions) }
 
 // State is a validator's situation at one moment.
 type State struct {
-	// Life counts the processes that have been started.
+	// Life counts how many times the validator has been started.
 	Life int
 	// Running is false while it is down or paused.
 	Running bool

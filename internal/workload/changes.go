@@ -38,8 +38,8 @@ func (w *Workload) Tables() [][]uint64 {
 	return tables
 }
 
-// ApplyTo returns the stakes after a SetStake. One that leaves no stake, or more
-// than fits in 63 bits, is played all the same, and must change nothing.
+// ApplyTo returns the stakes after a SetStake. A change is invalid if it leaves no stake at all, or more than fits in
+// 63 bits. It is still submitted, but the network must refuse it, so ApplyTo returns the stakes unchanged.
 func (f Fault) ApplyTo(stakes []uint64) (after []uint64, valid bool) {
 	after = slices.Clone(stakes)
 	for place, validator := range f.Validators {

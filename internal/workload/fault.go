@@ -37,7 +37,8 @@ const (
 	Downgrade Action = "downgrade"
 	// Miscompute has the builds of running ledger nodes start to compute wrong results, until another build is installed.
 	Miscompute Action = "miscompute"
-	// Mend restarts with a build that repeats those results for the blocks that are already in the chain, and gets later ones right.
+	// Mend restarts with a repaired build. That build repeats Miscompute's wrong results for the blocks that are
+	// already in the chain, and gets later blocks right.
 	Mend Action = "mend"
 	// RequestVersion has the operators ask for the next protocol version.
 	RequestVersion Action = "request_version"
@@ -48,10 +49,10 @@ func (a Action) Restarts() bool {
 	return a == Restart || a.Installs() || a.LosesDisk()
 }
 
-// Installs reports whether that process is of another build.
+// Installs reports whether the action restarts validators with another build.
 func (a Action) Installs() bool { return a == Upgrade || a == Downgrade || a == Mend }
 
-// LosesDisk reports whether that process starts on an empty disk or an old one.
+// LosesDisk reports whether the action restarts validators on an empty disk or an old one.
 func (a Action) LosesDisk() bool { return a == RestartEmptyDisk || a == RestartOldDisk }
 
 // Amends reports whether the action is played by submitting an amendment.
@@ -73,7 +74,7 @@ const (
 	DropVotes Behaviour = "drop_votes"
 	// LieInRollCall reports the next proposers and collectors absent.
 	LieInRollCall Behaviour = "lie_in_roll_call"
-	// Stuff fills its blocks with tiny batches, which leave no room for desks'.
+	// Stuff fills its blocks with tiny batches, which leave no room for desks' instructions.
 	Stuff Behaviour = "stuff"
 	// Swamp drops votes, and keeps a few honest relays at a time busy with forgeries.
 	Swamp Behaviour = "swamp"
@@ -96,7 +97,7 @@ type Fault struct {
 	OneWay     bool      `json:"one_way,omitempty"`
 	Behaviour  Behaviour `json:"behaviour,omitempty"`
 	Offset     Millis    `json:"offset_ms,omitempty"`
-	// Cores is what Starve leaves to each ledger node. Zero lifts the limit.
+	// Cores is how many cores' worth of CPU time Starve leaves to each ledger node. Zero lifts the limit.
 	Cores float64 `json:"cores,omitempty"`
 	// Disagree gives each validator of Miscompute wrong results of its own. Otherwise all get the same.
 	Disagree bool `json:"disagree,omitempty"`
@@ -108,11 +109,11 @@ type Fault struct {
 	Members []uint64 `json:"members,omitempty"`
 	Rate    int      `json:"rate,omitempty"`
 	Until   Millis   `json:"until_ms,omitempty"`
-	// Waiting makes a flood of trades that stay open, which are far dearer to execute.
+	// Waiting makes a flood of trades that stay open, which are far slower to execute than plain transfers.
 	Waiting bool `json:"waiting,omitempty"`
-	// RolesFirst swaps Validators for as much stake chosen during the run:
-	// whoever is about to collect, batch or propose. With a restart or resume
-	// it means those who were last chosen.
+	// RolesFirst has the victims chosen during the run, in place of Validators but with as much stake: those who are
+	// about to collect, batch or propose. With a restart or a resume, it means the victims who were last chosen in that
+	// way.
 	RolesFirst bool `json:"roles_first,omitempty"`
 }
 
@@ -153,7 +154,7 @@ func parseFaults(text []byte, validators int) ([]Fault, error) {
 	return faults, nil
 }
 
-// distinct keeps the first of each, so that nobody is hit or counted twice.
+// distinct removes repeats from a list of validators, so that none is hit or counted twice.
 func distinct(validators []int) []int {
 	seen := map[int]bool{}
 	return slices.DeleteFunc(validators, func(validator int) bool {
@@ -163,8 +164,8 @@ func distinct(validators []int) []int {
 	})
 }
 
-// Check says why the fault cannot be played, given who is down, and brings
-// that list up to date.
+// Check says why the fault cannot be played, or returns nil. down says which validators are down before the fault, and
+// Check updates it to say which are down after.
 func (f Fault) Check(down []bool) error {
 	if f.At < 0 {
 		return errors.New("at_ms: must not be negative")
@@ -243,7 +244,7 @@ func (f Fault) checkSides(validators int) error {
 	return nil
 }
 
-// Unreachable lists the validators to which a partition loses what sender sends.
+// Unreachable lists the validators that receive nothing from sender during this partition.
 func (f Fault) Unreachable(sender int) []int {
 	own := slices.IndexFunc(f.Sides, func(side []int) bool { return slices.Contains(side, sender) })
 	switch {

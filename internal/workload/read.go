@@ -169,7 +169,8 @@ func readMillis(row *csvfile.Row, column string) Millis {
 	return Millis(math.Round(value))
 }
 
-// readUnits lets through any integer, for the ledger to judge.
+// readUnits reads a quantity or an amount. It accepts any integer, and leaves the ledger to judge it: one that is
+// negative or too large becomes OutOfRange.
 func readUnits(row *csvfile.Row, column string) uint64 {
 	text := row.Trimmed(column)
 	units, err := strconv.ParseUint(text, 10, 64)

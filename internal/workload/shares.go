@@ -44,7 +44,7 @@ func (w *Workload) Share(validators []int) float64 {
 	return float64(w.Held(validators)) / float64(w.Held(w.Everyone()))
 }
 
-// Spare returns the most stake that can be absent while the rest is a quorum.
+// Spare returns the most stake that can be absent while the remaining stake is still a quorum.
 func (w *Workload) Spare() uint64 { return (w.Held(w.Everyone()) - 1) / 3 }
 
 // Units converts a share of all stake, to a millionth, into units of stake.

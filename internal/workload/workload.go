@@ -88,14 +88,16 @@ type Terms struct {
 	Quantity uint64
 	Currency string
 	Amount   uint64
-	// Due is the time before which it is not to settle. If it is short, it waits until GiveUp. Zero is none.
+	// Due is the time before which the transfer is not to settle. If it is short of securities or cash, it waits until
+	// GiveUp. Zero means no such time.
 	Due, GiveUp Millis
 }
 
 // Scheduled reports whether the row is told to wait, for its time or for what it lacks.
 func (t *Terms) Scheduled() bool { return t.Due != 0 || t.GiveUp != 0 }
 
-// Waits reports whether the row has any time to wait in, should it be short once it is due.
+// Waits reports whether the row, if it is short when it falls due, waits for what it lacks. It does if GiveUp is later
+// than Due.
 func (t *Terms) Waits() bool { return t.GiveUp > t.Due }
 
 // MayStayOpen reports whether the row's instruction can have steps before its ending.
@@ -185,8 +187,8 @@ func (w *Workload) LastRow() Millis {
 // longestPatience is for how long after its last row a run waits for the rows that are told to wait.
 const longestPatience Millis = 10 * 60_000
 
-// LastEnding returns the time by which every row should have been tried for the last time.
-// It leaves out those that are told to wait for so long that no run stays for them.
+// LastEnding returns the time by which every row should have been tried for the last time. It ignores times that are
+// over longestPatience after the last row, since no run waits that long.
 func (w *Workload) LastEnding() Millis {
 	last := w.LastRow()
 	horizon := last + longestPatience
