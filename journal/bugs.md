@@ -227,3 +227,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A batch that came between 0.65 and 0.6 s before a height opened counted against its proposer, but was too young to be offered to it.** So a faulty relay with a member's key could have the relays of the proposer's region refuse any first candidate. We found it by reading. `TestACanvassTurnsUpAllThatIsHeldAgainstItsProposer`.
 - **Each canvass made a relay go through every replay that it held.** With a pool full of them that took 7.5 ms on one machine, so 60 faulty relays could take all of its loop's time. We found it by reading. `TestACanvassGoesThroughReplaysOnlyOnceForEachBlock`.
 - **A full relay left an honest leaf unread.** A leaf behind a one-way cut never hears that a relay is full, and keeps greeting it. It had only a stranger's quota there, and had used that up after 35 s. The simulator found it in `blackout`. `TestAFullRelayKeepsReadingALeafThatCannotHearItsAnswer`.
+- **A relay without stake went on taking desks' instructions for 8 s after its peers had hung up on it,** and a simulated transfer waited 10.2 s. It leaves when the new table has ratified a block, but overlooked that if the closing block's certificate came first. `TestARetiredRelayLeavesThoughItSkipsAHeight`.

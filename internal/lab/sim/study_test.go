@@ -145,3 +145,13 @@ func TestMemoryStaysFlatWhileLeavesRove(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// In this run, a relay without stake hears of the new table's first closing block before it hears of that block's parent.
+func TestARetiredRelayLeavesThoughItSkipsAHeight(t *testing.T) {
+	study := smallStudy(t, 32)
+	study.Parameters.EmergencyWait = 2100 // It is part of the chain's id, which decides the schedule.
+	result, err := study.Handover(2)
+	if err != nil || result.Waits.Quantile(1) >= promisedWait {
+		t.Fatalf("%v, %v", result, err)
+	}
+}

@@ -112,7 +112,7 @@ func (e *Engine) nextRoster() *roster.Roster {
 		proposed = max(proposed, peers.Electorate.Epoch())
 	}
 	if e.isNoLongerNeeded() {
-		e.told.electorate = max(e.told.electorate, e.core.Electorate)
+		e.told.electorate = max(e.told.electorate, e.core.RatifiedBy)
 	}
 	return e.roster.Next(max(e.final.Electorate, e.told.electorate), proposed)
 }
@@ -125,7 +125,8 @@ func (e *Engine) nextRoster() *roster.Roster {
 // accepting desks' instructions that it can't pass on.
 func (e *Engine) isNoLongerNeeded() bool {
 	latest, core := e.roster.Latest, &e.core
-	return core.Electorate == chain.Alone(latest.Number) && !chain.IsClosing(core.Ratified) && core.Sealed+1 >= core.Ratified &&
+	transfers := (core.Ratified - 1) | 1 // The closing block's certificate may come first.
+	return core.RatifiedBy == chain.Alone(latest.Number) && core.Sealed+1 >= transfers &&
 		int(e.self) < len(latest.Validators) && latest.Validators[e.self].Stake == 0
 }
 
