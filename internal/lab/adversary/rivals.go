@@ -21,6 +21,8 @@ type rival struct {
 	validated, ratified, closing overlay.Message
 	// overtaken is set once a higher iteration is validated, and shown once this block is then.
 	overtaken, shown bool
+	// stranded and distracted keep those tricks from being played twice.
+	stranded, distracted bool
 	// ripe are the leaves that have ratified the other closing block, and have yet to hear of this one's.
 	ripe []stake.Index
 }
@@ -141,13 +143,46 @@ func SealLate(a *Attack) {
 
 // StrandLeaves makes the rival the leaves' tip as soon as it is ratified. They refuse the closing
 // block that the relays build on the other, until the height is overdue and they compare progress.
-func StrandLeaves(a *Attack) {
-	told := map[*rival]bool{}
-	a.raiseRivals(func(r *rival, _ stake.Index, _ chain.Statement) {
-		if r.ratified != nil && !told[r] {
-			told[r] = true
-			r.proposer.played("stranded leaves")
-			a.tellLeaves(r.ratified)
-		}
+func StrandLeaves(a *Attack) { a.raiseRivals(a.strandLeaves) }
+
+func (a *Attack) strandLeaves(r *rival, _ stake.Index, _ chain.Statement) {
+	if r.ratified != nil && !r.stranded {
+		r.stranded = true
+		r.proposer.played("stranded leaves")
+		a.tellLeaves(r.ratified)
+	}
+}
+
+// DistractRelays shows the validated rival to a few relays just before they would back an honest ticket, and to a few
+// more just before those would ratify it. Each few wait a timeout for the rival to win, and no quorum can do without
+// them. If the honest block is ratified all the same, the rival replaces it as in StrandLeaves.
+func DistractRelays(a *Attack) {
+	var latest *rival
+	a.raiseRivals(func(r *rival, from stake.Index, statement chain.Statement) {
+		latest = r
+		a.strandLeaves(r, from, statement)
 	})
+	a.onPackets(func(_ *Agent, from stake.Index, arrived packet) {
+		r := latest
+		candidate, is := arrived.message.(*overlay.Candidate)
+		if !is || a.Accomplices.Has(from) || r == nil || r.validated == nil || r.distracted ||
+			candidate.Block.Height != r.block.Height || candidate.Block.Ticket == nil {
+			return
+		}
+		r.distracted = true
+		r.proposer.played("distracted relays")
+		first, rest := a.indispensable(a.honestRelays)
+		second, _ := a.indispensable(rest)
+		r.proposer.tell(r.validated, first...)
+		a.after(a.timeout(), func() { r.proposer.tell(r.validated, second...) })
+	})
+}
+
+// indispensable takes relays from the end of a list, until they hold twice what a quorum can spare.
+func (a *Attack) indispensable(relays []stake.Index) (few, rest []stake.Index) {
+	cut := len(relays)
+	for held := uint64(0); cut > 0 && held <= 2*a.spare(); cut-- {
+		held += a.network().Table.Of(relays[cut-1])
+	}
+	return relays[cut:], relays[:cut]
 }

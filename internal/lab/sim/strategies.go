@@ -93,6 +93,8 @@ var strategies = []strategy{
 	{"strand-then-spoil", coming(adversary.FirstProposer, adversary.SmallestCollector), tactics{
 		adversary.WithholdVotes, adversary.OmitNewest, adversary.WasteTickets, adversary.HideRivalsBatches, adversary.ByTurns(adversary.StrandLeaves, adversary.SpoilSeal),
 	}, nil},
+	{"distract-relays", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.WasteTickets, adversary.HideRivalsBatches, adversary.DistractRelays}, nil},
+	{"distract-and-mute", coming(adversary.AllCollectors), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.WasteTickets, adversary.HideRivalsBatches, adversary.DistractRelays}, nil},
 
 	// The bench's behaviours that are not among those above.
 	{"equivocate", coming(adversary.FirstProposer), adversary.Behaviours[workload.Equivocate], nil},

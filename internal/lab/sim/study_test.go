@@ -51,6 +51,7 @@ func TestEveryAttackOnEqualStakesKeepsThePromisedWait(t *testing.T) {
 		"request-everywhere": "requested everywhere", "private-batches": "dribbled a batch", "drain-relays": "asked for a block's worth",
 		"frame-proposers": "offered what it won't send", "frame-and-spoil": "showed a rival", "censor-and-drop": "left transfers out",
 		"hide-and-strand": "stranded leaves", "strand-then-spoil": "hid a rival's batches",
+		"distract-relays": "distracted relays", "distract-and-mute": "distracted relays",
 		"late-then-spoil": "completed a block late",
 		"last-moment":     "completed a block late", "split-tickets": "split a ticket", "capture-uplinks": "told leaves first",
 		"split-vote": "showed a secret block", "emergency-loop": "closed a rival", "late-seal": "sealed late",
