@@ -31,8 +31,8 @@ type Parameters struct {
 	IterationTimeout Milliseconds `json:"iteration_timeout_ms"`
 	// MaxIterationTimeout caps how far a slow network stretches every wait.
 	MaxIterationTimeout Milliseconds `json:"max_iteration_timeout_ms"`
-	// EmergencyWait is how long emergency mode runs before validators request the empty block. It is longer than
-	// IterationTimeout, since that block settles nothing.
+	// EmergencyWait is how long emergency mode runs, after its first timeout, before validators request the empty
+	// block. It is longer than IterationTimeout, since that block settles nothing.
 	EmergencyWait Milliseconds `json:"emergency_wait_ms"`
 	// ClockTolerance is how far ahead of a validator's clock a block's time may jump, and so how much too early an
 	// instruction can expire. It is also how long after a day's end a validator still accepts a new block that is dated

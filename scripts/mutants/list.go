@@ -553,6 +553,8 @@ var mutants = []mutant{
 		` && n.host.Censors(`, ` && false && n.host.Censors(`, []string{ledgerNode, sim}},
 	{"lost messages stretch the timeout", consensus + "/timers.go",
 		`slices.Min(t.rounds[:])`, `slices.Sorted(slices.Values(t.rounds[:]))[2]`, []string{consensus}},
+	{"faulty collectors stretch the timeout", consensus + "/timers.go",
+		` - CollectorWait(t.least())`, ``, []string{consensus}},
 	{"a relay that has skipped to a checkpoint takes a laggard's final batches for new", mempool + "/blocks.go",
 		`c.forgotten = block.Height - 1`, ``, []string{mempool}},
 	{"a restarted relay takes a laggard's final batches for new", mempool + "/inventory.go",

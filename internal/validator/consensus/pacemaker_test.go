@@ -14,10 +14,10 @@ const ms = time.Millisecond
 
 var start = time.Unix(1_000_000, 0)
 
-// newPacemaker has two sequential iterations of 600 ms and an emergency wait of a second. Its height opens after 100 ms.
+// newPacemaker has two sequential iterations of 600 ms and a second of emergency mode. Its height opens after 100 ms.
 func newPacemaker() *pacemaker {
 	parameters := genesis.DefaultParameters()
-	parameters.SequentialIterations, parameters.IterationTimeout, parameters.EmergencyWait = 2, 600, 1000
+	parameters.SequentialIterations, parameters.IterationTimeout, parameters.EmergencyWait = 2, 600, 400
 	return &pacemaker{clock: &timer.Clock{Now: start}, timers: new(newTimers(parameters)), opening: start.Add(100 * ms)}
 }
 

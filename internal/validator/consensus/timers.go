@@ -26,7 +26,7 @@ type timers struct {
 	interval time.Duration
 	// timeout is how long a sequential iteration has to be validated, and a validated block to be ratified.
 	timeout time.Duration
-	// emergencyWait is how long emergency mode runs, before any doubling.
+	// emergencyWait is how long emergency mode runs after its first timeout, before any doubling.
 	emergencyWait time.Duration
 
 	rounds    [5]time.Duration
@@ -45,9 +45,10 @@ const manyRelays = 256
 // fewer trips than validating its candidate.
 func (t *timers) proposerWait() time.Duration { return t.timeout / 2 }
 
-// ticketWait is how long after emergency mode opens a ticket of the given rank is used.
+// ticketWait is how long after emergency mode opens a ticket of the given rank is used. The
+// spread lets most winners see a lower candidate before their turn, and all of it adds to the longest wait.
 func (t *timers) ticketWait(rank float64) time.Duration {
-	return time.Duration(rank * float64(t.timeout))
+	return time.Duration(rank * float64(t.timeout/2))
 }
 
 // lowestTicketWait is how long after emergency mode's first candidate a lower one may still be on its way: one trip and some slack.
@@ -70,9 +71,12 @@ func (t *timers) maxSlip() time.Duration { return t.timeout / 4 }
 
 // requestWait is how long emergency mode runs before validators request the empty block.
 // Stretching and doubling multiply, so together they have a cap.
+//
+// The emergency wait starts a timeout late, since a faulty ticket can keep the honest ones waiting that long.
+// An attacker could otherwise have the empty block requested before any of those was validated.
 func (t *timers) requestWait() time.Duration {
 	longest := max(t.parameters.EmergencyWait.Duration(), 2*t.parameters.MaxIterationTimeout.Duration())
-	return min(t.emergencyWait<<t.doublings, longest)
+	return t.timeout + min(t.emergencyWait<<t.doublings, longest)
 }
 
 // readmissionWait is how long the chain must stand still before a validator that has just
@@ -111,10 +115,15 @@ func (t *timers) least() time.Duration {
 	return time.Duration(min(float64(t.parameters.IterationTimeout.Duration())*factor, float64(t.parameters.MaxIterationTimeout.Duration())))
 }
 
+// CollectorWait is the part of a timeout that a round's collectors have, before its votes go to the anchors too.
+func CollectorWait(timeout time.Duration) time.Duration { return timeout * 2 / 3 }
+
 func (t *timers) stretch() {
 	usual, most := t.parameters.IterationTimeout.Duration(), t.parameters.MaxIterationTimeout.Duration()
+	// Faulty collectors can add their whole wait to every round, and that says nothing of the network.
 	// Proposing and validating take up to two rounds' worth of trips.
-	t.timeout = min(max(t.least(), 2*slices.Min(t.rounds[:])), most)
+	trips := slices.Min(t.rounds[:]) - CollectorWait(t.least())
+	t.timeout = min(max(t.least(), 2*trips), most)
 	t.emergencyWait = time.Duration(float64(t.parameters.EmergencyWait.Duration()) * float64(t.timeout) / float64(usual))
 }
 

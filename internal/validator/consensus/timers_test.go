@@ -27,12 +27,24 @@ func TestOnlyFiveSlowRoundsInARowStretchTheTimeout(t *testing.T) {
 	for range 5 {
 		timers.observeRound(slow)
 	}
-	if timers.timeout != 2*slow {
+	if timers.timeout != 2*(slow-CollectorWait(usual.timeout)) {
 		t.Errorf("on a slow network the timeout is %v", timers.timeout)
 	}
 	timers.observeRound(quick)
 	if timers.timeout != usual.timeout {
 		t.Errorf("after a quick round the timeout is still %v", timers.timeout)
+	}
+}
+
+// The bound on a round is 640 ms. If such rounds stretched the timeout, an attacker could earn itself longer turns to waste.
+func TestFaultyCollectorsDoNotStretchTheTimeout(t *testing.T) {
+	timers := newTimers(genesis.DefaultParameters())
+	usual := timers.timeout
+	for range 2 * len(timers.rounds) {
+		timers.observeRound(640 * time.Millisecond)
+	}
+	if timers.timeout != usual {
+		t.Errorf("the timeout is %v", timers.timeout)
 	}
 }
 

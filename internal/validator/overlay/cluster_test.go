@@ -89,7 +89,7 @@ type disk struct {
 func newCluster(t testing.TB, adjustments ...func(*genesis.File)) *cluster {
 	pinned := func(file *genesis.File) {
 		p := &file.Parameters
-		p.BlockInterval, p.IterationTimeout, p.MaxIterationTimeout, p.EmergencyWait = 2000, 600, 10_000, 1000
+		p.BlockInterval, p.IterationTimeout, p.MaxIterationTimeout, p.EmergencyWait = 2000, 600, 10_000, 400
 		p.SequentialIterations, p.ParallelIterations, p.CommitteeSeats = 2, 14, 100
 		p.RelayStakePercent = 75
 		file.Members = []genesis.Member{{ID: operator.Member, Key: genesis.Key(operator.Secret.Public().(ed25519.PublicKey))}}

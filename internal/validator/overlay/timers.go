@@ -1,6 +1,10 @@
 package overlay
 
-import "time"
+import (
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+)
 
 // Every wait of the overlay. Most are parts of the core's iteration timeout, and so stretch
 // with it on a slow network. The figures are for the default of 600 ms.
@@ -56,7 +60,7 @@ func (r *Router) answerWait() time.Duration { return r.timeout() * 2 / 3 }
 // too. It alone doesn't stretch on a slow network. Otherwise faulty collectors could answer just in time, have
 // that taken for one, and so earn a longer wait at every height. It does stretch on a machine that is crowded.
 func (r *Router) collectorWait() time.Duration {
-	return max(r.core.LeastTimeout(), r.crowdedTimeout()) * 2 / 3
+	return consensus.CollectorWait(max(r.core.LeastTimeout(), r.crowdedTimeout()))
 }
 
 // standingTime (1.2 s) is how long a relay's question stands. One that is still waiting asks again before then, so it backs off as the repeats do.
