@@ -24,7 +24,7 @@ import (
 const maxCanvassed = 2048
 
 // announceTime is how long after an instruction came every relay is told of its batch, unless a block has ordered it by then.
-func (p *Pool) announceTime() time.Duration { return p.blockInterval() * 3 / 5 }
+func (p *Pool) announceTime() time.Duration { return p.blockInterval() / 2 }
 
 // planAnnouncement is called whenever a batch may have become one that has yet to be announced.
 func (p *Pool) planAnnouncement() {
