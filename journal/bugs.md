@@ -228,3 +228,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Each canvass made a relay go through every replay that it held.** With a pool full of them that took 7.5 ms on one machine, so 60 faulty relays could take all of its loop's time. We found it by reading. `TestACanvassGoesThroughReplaysOnlyOnceForEachBlock`.
 - **A full relay left an honest leaf unread.** A leaf behind a one-way cut never hears that a relay is full, and keeps greeting it. It had only a stranger's quota there, and had used that up after 35 s. The simulator found it in `blackout`. `TestAFullRelayKeepsReadingALeafThatCannotHearItsAnswer`.
 - **A relay without stake went on taking desks' instructions for 8 s after its peers had hung up on it,** and a simulated transfer waited 10.2 s. It leaves when the new table has ratified a block, but overlooked that if the closing block's certificate came first. `TestARetiredRelayLeavesThoughItSkipsAHeight`.
+- **A Request certificate excused the next wave's tickets from the rule against censorship,** though an attacker can get one without any wave having failed. Only a wave that ran out on the relay's own clock does that now. We found it by reading. `TestATicketIsExcusedOnlyByAWaveThatRanOutHere`.
+- **The winner of a ticket didn't repeat its own validated block,** if another collector had made that first. It looked for the proposer in the block's parent. The story `emergency-mode` shows it.

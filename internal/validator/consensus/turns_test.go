@@ -108,3 +108,15 @@ func TestALeafVotesOnAllThatItIsShown(t *testing.T) {
 	c.playValidated(t, turn{arrive: iterations{1, 30}, want: iterations{1, 30}})
 	c.playCandidates(t, turn{arrive: iterations{50, 70}, want: iterations{50, 70}})
 }
+
+func TestATicketIsExcusedOnlyByAWaveThatRanOutHere(t *testing.T) {
+	c := newTestCore(t, aRelay)
+	c.height.pacemaker.endWave(emergency)
+	ticket := &offer{Block: c.block(emergency + 50)}
+	if c.owedBefore(ticket).IsZero() {
+		t.Error("others' requests excuse it")
+	}
+	if c.height.pacemaker.failed = true; !c.owedBefore(ticket).IsZero() {
+		t.Error("a wave that failed doesn't excuse it")
+	}
+}
