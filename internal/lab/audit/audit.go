@@ -1,14 +1,11 @@
-// Package audit holds the record of a run against each promise in
-// docs/promises.md.
+// Package audit checks the record of a run against each promise in docs/promises.md.
 //
-// The bench's report prints its verdict. It is written from the documents and the
-// public packages, and shares no code with the node, so that one misunderstanding
-// can't both cause a fault and excuse it.
+// The bench's report prints the audit's verdict. The audit is written from the documents and the public packages, and
+// shares no code with the node, so that one misunderstanding can't both cause a fault and excuse it.
 //
-// A promise is broken only if the record proves it. Where the record leaves
-// room for doubt, as with a row that was never answered or a fault that took a
-// while to play, the system gets the benefit, and the verdict says how many
-// cases were left to check.
+// A promise is broken only if the record proves it. Where the record leaves room for doubt, as with a row that was
+// never answered or a fault that took a while to play, the system gets the benefit of the doubt. The verdict says how
+// many cases could be checked.
 package audit
 
 import (
@@ -18,7 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
-// maxCounterexamples is how many a verdict keeps. The rest are only counted.
+// maxCounterexamples is how many failed cases a verdict describes. Further failures are only counted.
 const maxCounterexamples = 5
 
 var promises = []struct {
@@ -82,24 +79,26 @@ const (
 // Findings are all that an audit found.
 type Findings struct {
 	Verdicts []Verdict `json:"verdicts"`
-	// Gaps are what the record lacks. They weaken every verdict of Kept.
+	// Gaps says what is missing from the record, such as the reports of some validators. Gaps weaken every verdict of
+	// Kept.
 	Gaps []string `json:"gaps,omitempty"`
 	// Late counts the rows that are late as docs/bench.md defines it.
 	Late int `json:"late"`
-	// Presence is what the faults left of the network, in order of time and up to the end of the run.
+	// Presence says how much stake was connected, in order of time and up to the end of the run.
 	Presence []Presence `json:"-"`
 }
 
-// Presence is how much stake there was, from a time until the next.
+// Presence is how much stake was connected, from the time From until that of the next Presence.
 type Presence struct {
 	From workload.Millis
 	// Percent is the stake that counts as connected.
 	Percent float64
-	// Stalled says that the schedule leaves no quorum, even with those who don't count yet.
+	// Stalled says that the scheduled faults leave no quorum, even counting validators that have come back too recently
+	// to count as connected.
 	Stalled bool
 }
 
-// A Verdict is on one promise.
+// A Verdict says whether a run kept one promise.
 type Verdict struct {
 	Name    string `json:"name"`
 	Kind    Kind   `json:"kind"`
@@ -116,7 +115,8 @@ type Tally struct {
 	Note            string   `json:"note,omitempty"`
 }
 
-// fails counts a case, and reports whether to describe it with example.
+// fails counts a case as checked, and as failed if failed is set. It reports whether the caller should describe the
+// failure by calling example, which is so for the first few.
 func (t *Tally) fails(failed bool) bool {
 	t.Checked++
 	if failed {
@@ -139,9 +139,8 @@ func (t *Tally) result() Result {
 	return NotExercised
 }
 
-// Check audits the record of a workload. Outside lists any faults that were
-// inflicted by other means than the bench. An error means that the record is
-// not of this workload, and not that a promise is broken.
+// Check audits the record of a workload. outside lists any faults that were inflicted by other means than the bench. An
+// error means that the record is not of this workload, and not that a promise is broken.
 func Check(played *workload.Workload, recorded *record.Record, outside []workload.Fault) (*Findings, error) {
 	r, err := newRun(played, recorded, outside)
 	if err != nil {

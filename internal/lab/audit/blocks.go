@@ -10,11 +10,11 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 )
 
-// reportSkew is how far out of order two reports may be noted.
+// reportSkew allows for the delay in noting a report: two reports may be recorded out of order by up to this much.
 const reportSkew millis = 500
 
-// checkOneChain compares blocks height by height. Equal hashes have equal
-// ancestors, and the parents that receipts name tie the heights together.
+// checkOneChain checks that all nodes report the same final block at each height, and that each receipt's block builds
+// on the final block below it. A block's hash covers its ancestors, so equal hashes mean equal chains.
 func (r *run) checkOneChain(t *Tally) {
 	for index := range r.record.Observations {
 		report := &r.record.Observations[index]
@@ -66,8 +66,8 @@ func (r *run) checkNeverBlurred(t *Tally) {
 				attested = report.Height
 			case report.Status != record.Final:
 				fault = "which is neither attested nor final"
-			// Only of a node that was being watched when it got there: a
-			// stream may start long after the later block was attested.
+			// Check this only if the node had reported this height as attested, and so was being watched at the time. A
+			// stream of reports that starts later may never show the later block that made this one final.
 			case report.Height == attested && surpassed[attested]-reportSkew > report.At:
 				fault = "before any node reported a later block"
 			default:
@@ -91,9 +91,10 @@ func (r *run) checkLowerIteration(t *Tally) {
 	}
 }
 
-// checkReplacements holds each attested block of the chosen iterations against
-// what followed it at its height: the node's own next report, and the final block.
-// If none became final, it is held against the first that any node reported of its iteration.
+// checkReplacements checks that an attested block is replaced only by a lower iteration. It looks at each attested
+// block whose iteration is chosen, and compares it with the same node's next report at that height, and with the final
+// block there. If no block became final there, it compares with the first block that any node reported for the same
+// height and iteration. It returns how many blocks were replaced.
 func (r *run) checkReplacements(t *Tally, chosen func(iteration uint32) bool) (replaced int) {
 	losers := map[genesis.Hash]bool{}
 	compare := func(attested, later *record.Observation) {

@@ -20,13 +20,14 @@ type slot struct {
 	asset   string
 }
 
-// position lies between least and most, which differ only once a row that was
-// never answered may have moved it. They are big so that no sum can wrap.
+// A position is known to lie between least and most. The two differ only once a row that was never answered may have
+// moved it. They are big.Ints, so that no sum can wrap.
 type position struct {
 	least, most big.Int
-	// listed is its quantity in holdings.csv, which statements leave out.
+	// listed is the position's quantity in holdings.csv. A recorded statement leaves out the positions that still have
+	// that quantity.
 	listed uint64
-	// credited is the last height at which it grew.
+	// credited is the last height at which the position grew.
 	credited uint64
 }
 
@@ -34,7 +35,7 @@ type position struct {
 type leg struct {
 	from, to *position
 	units    *big.Int
-	// shortage is the refusal if from lacks the units.
+	// shortage is the reason with which the transfer is refused if from lacks the units.
 	shortage string
 }
 
@@ -81,7 +82,7 @@ func (b books) read(statement record.AccountStatement, visit func(slot slot, p *
 	}
 }
 
-// legs are in the order in which the ledger checks them.
+// legs returns a transfer's movements, in the order in which the ledger checks them.
 func (b books) legs(terms workload.Terms) []leg {
 	if terms.Kind == workload.Pay {
 		return []leg{{b.position(terms.From, terms.Currency), b.position(terms.To, terms.Currency), whole(terms.Amount), shortOfCash}}

@@ -6,36 +6,39 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
-// This file says who is connected, as docs/bench.md defines it. It goes by the times
-// in the schedule, so neither a validator's word nor a slow bench can move them, and
-// faults that are due at the same moment leave no gap between them.
+// This file says who is connected, as docs/bench.md defines it. It goes by the times in the schedule, so neither a
+// validator's word nor a slow bench can change the answer, and faults that are due at the same moment leave no gap
+// between them.
 
 const (
-	// comebackTime is how long after a start, a resume or a heal a validator counts.
+	// comebackTime is how long after a start, a resume or a heal a validator begins to count as connected.
 	comebackTime millis = 10_000
-	// lostDiskTime is the same for one whose disk was lost or rolled back.
+	// lostDiskTime is the same for a validator whose disk was lost or rolled back.
 	lostDiskTime millis = 30_000
-	// blockOnItsWay is how far into a stall a block may come from votes cast before it.
+	// blockOnItsWay is how long after a stall begins a block may still become final, from votes that were cast before
+	// the stall.
 	blockOnItsWay millis = 2_000
 )
 
-// comeback is how far a validator has come since it was last away.
+// comeback tracks a validator's return from its last absence, to tell when it counts as connected again.
 type comeback struct {
 	// since is when it was last started or resumed.
 	since millis
-	// rebuiltBy is lostDiskTime after its last start with a lost disk.
+	// rebuiltBy is when a validator that started with a lost disk counts again: lostDiskTime after that start.
 	rebuiltBy millis
 	record    recordState
 }
 
-// recordState is that of a validator's signing record.
+// recordState says whether a validator has the signing record that it needs in order to vote.
 type recordState int
 
 const (
 	recordSound recordState = iota
-	// recordAwaited is lost, and a moving chain replaces it within comebackTime.
+	// recordAwaited means that the record is lost. If the chain is moving, the validator makes up for that within
+	// comebackTime.
 	recordAwaited
-	// recordStuck is lost, and the chain stalled before it was replaced.
+	// recordStuck means that the record is lost, and that the chain stalled before the validator could make up for it.
+	// The validator can't vote until the chain moves.
 	recordStuck
 )
 
@@ -50,8 +53,8 @@ func (c *comeback) isOver(now millis) bool {
 	return now >= max(c.since+comebackTime, c.rebuiltBy)
 }
 
-// connectedAt returns the most honest stake that counts and is in touch, after
-// bringing each comeback up to that time.
+// connectedAt returns the share of stake that is connected at a time: the largest set of honest validators that count,
+// and that no recent partition has divided. It first updates each validator's recordState to that time.
 func (w *world) connectedAt(now millis) share {
 	current := w.scheduled[len(w.scheduled)-1]
 	stalled := !isQuorum(w.reach(current, func(v *validator) bool { return v.awake() && v.record == recordSound }))
@@ -61,7 +64,8 @@ func (w *world) connectedAt(now millis) share {
 		w.stalledSince = never
 	}
 	seenMoving := w.lastNewBlock == now && (!stalled || now-w.stalledSince > blockOnItsWay) && isQuorum(w.reach(current, (*validator).awake))
-	// A quorum that is connected has no excuse for not moving the chain.
+	// The chain counts as moving if a quorum is connected, whether or not it was seen to move: a connected quorum has
+	// no excuse.
 	moved := seenMoving || !stalled && isQuorum(w.countedAt(now))
 	for number := range w.validators {
 		v := &w.validators[number]
@@ -96,7 +100,8 @@ func (w *world) countedAt(now millis) share {
 	return w.undivided(w.thoseCounted(now), w.scheduled[recent:])
 }
 
-// undivided is the most stake of these validators that no partition has kept apart.
+// undivided returns the largest share of stake, among these validators, that was on one side of every one of the
+// partitions.
 func (w *world) undivided(numbers []int, partitions []*partition) share {
 	if len(partitions) == 0 {
 		return w.shareOf(numbers)

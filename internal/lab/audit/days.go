@@ -5,8 +5,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 )
 
-// checkBackdating holds the day of each instruction's block against the day on which it was first sent. That covers
-// record times too, since each is a day's end. Only what was sent after the chain's first day had ended is a case.
+// checkBackdating checks that no instruction entered the ledger in a block that is dated on an earlier day than the
+// instruction was first sent, allowing for the clock tolerance. That covers record times too, since each is a day's
+// end. Only instructions that were sent after the chain's first day had ended count as cases.
 func (r *run) checkBackdating(t *Tally) {
 	calendar, tolerance := r.genesis.Calendar(), millis(r.record.Runs[0].Parameters.ClockTolerance)
 	dateAt := func(at millis) instruction.Date { return calendar.DateAt(r.record.Runs[0].Start + int64(at)) }
@@ -44,7 +45,8 @@ func (o *order) entry() (first *record.Place) {
 	return first
 }
 
-// blockTimes has them by height, on the workload's clock. The record keeps a whole receipt of each block that a desk sees in order.
+// blockTimes returns the time of each block, by height and on the workload's clock. The times come from receipts: the
+// record keeps a whole receipt from each block that a desk sees in order.
 func (r *run) blockTimes() map[uint64]millis {
 	times := map[uint64]millis{}
 	for _, kept := range r.receipts {

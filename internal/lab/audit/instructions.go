@@ -28,8 +28,9 @@ func (r *run) checkRetries(t *Tally) {
 	}
 }
 
-// mayBeAnOlderCopy reports whether an answer may be that of a copy which expired
-// before another was executed. Each of a desk's runs signs with one expiry.
+// mayBeAnOlderCopy reports whether an answer of "expired" may belong to an older copy of the instruction, which expired
+// before the copy with the later answer was executed. A desk signs everything in one run with the same expiry, so that
+// is possible only if the record has runs with different expiries.
 func (r *run) mayBeAnOlderCopy(answer, later *record.Answer) bool {
 	signedAgain := slices.ContainsFunc(r.record.Runs, func(machine record.Run) bool { return machine.Expiry != r.record.Runs[0].Expiry })
 	before := answer.Height < later.Height || answer.Height == later.Height && answer.Order < later.Order
@@ -43,17 +44,18 @@ func (r *run) checkRefs(t *Tally) {
 			continue
 		}
 		var earlier *order
-		// On a chain with a past, anything may have used the ref.
+		// If the chain ran before this workload, an instruction that the record doesn't know may have used the ref.
 		doubt := r.past > 0
 		for rival := o.rival; rival != o; rival = rival.rival {
 			if rival.answer == nil {
 				doubt = doubt || wellFormed(rival.Transfer)
 			} else if rival.answer.Reason == expired || rival.answer.Reason == refUsed {
-				continue // Neither uses the ref.
+				continue // Neither outcome uses up the ref.
 			} else if inChainOrder(rival, o) < 0 {
 				earlier = rival
 			} else {
-				doubt = doubt || rival.MayStayOpen() // It took the ref when it entered.
+				// It ended later, but may have taken the ref earlier, when it entered the ledger.
+				doubt = doubt || rival.MayStayOpen()
 			}
 		}
 		switch {
@@ -80,7 +82,8 @@ var (
 	currencyShape = regexp.MustCompile(`^[A-Z]{3}$`)
 )
 
-// wellFormed follows docs/ledger.md, and not the code of the admission check.
+// wellFormed reports whether the admission check should accept a row. It follows docs/ledger.md, and not the code of
+// that check.
 func wellFormed(transfer *workload.Transfer) bool {
 	inRange := func(units uint64) bool { return units >= 1 && units < 1e18 }
 	length := utf8.RuneCountInString(transfer.Ref)

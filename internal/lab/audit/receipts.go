@@ -13,8 +13,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// keptReceipt is one of those that the record holds whole. It is nil if it did
-// not verify.
+// keptReceipt is one of the receipts that the record holds whole. If it did not verify, Receipt is nil and err says
+// why.
 type keptReceipt struct {
 	*receipt.Receipt
 	row int
@@ -37,8 +37,9 @@ func (r *run) verifyReceipts() ([]keptReceipt, error) {
 	return receipts, nil
 }
 
-// readGenesis trusts the record's genesis file only if it is the workload's network. The stakes may differ
-// only on a network that was already running, and only if there are no faults, which are weighed by them.
+// readGenesis trusts the record's genesis file only if it is the workload's network. Its stakes may differ from the
+// workload's only on a network that was already running, and only if there are no faults, since the audit weighs faults
+// by the workload's stakes.
 func (r *run) readGenesis() (*genesis.File, error) {
 	if r.record.Genesis == nil {
 		return nil, errors.New("is missing: gather the records of the machines that ran desks too")

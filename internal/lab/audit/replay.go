@@ -12,17 +12,18 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 )
 
-// replay executes the receipts again in the chain's order, on a naive ledger.
-// It follows the outcomes that were given, so one wrong outcome counts once.
+// replay executes the receipts again in the chain's order, on a naive ledger. It books the outcomes that were given,
+// even wrong ones, so that one wrong outcome counts as one failure and doesn't make later ones look wrong.
 type replay struct {
 	books books
-	// doubts are valid orders without a receipt, by when they were first due.
-	// From then on each may or may not have settled.
+	// doubts are the valid orders that never got a receipt, sorted by when they were first due. From that time on, each
+	// may or may not have settled.
 	doubts []*order
-	// statements are yet to be compared, by height.
+	// statements are the closing statements that have yet to be compared with the books, sorted by height.
 	statements []record.AccountStatement
 
-	// set is the netted rows that have been booked since the last row that was not.
+	// set is the netted set that is being booked: the netted rows of one block that have followed each other without a
+	// break.
 	set []*order
 
 	outcomes, overdrafts, positions, waiting, netted Tally
@@ -111,7 +112,8 @@ func (p *replay) execute(o *order, expired bool) {
 	}
 }
 
-// possibleOutcomes has a single entry, unless positions are in doubt.
+// possibleOutcomes returns the outcomes that the ledger's rules allow for a transfer. There is just one, unless its
+// positions are in doubt.
 func possibleOutcomes(legs []leg) (outcomes []string) {
 	for _, leg := range legs {
 		if leg.mayBeShort() {
@@ -142,7 +144,8 @@ func (p *replay) compareStatements(upToHeight uint64) {
 	}
 }
 
-// checkConservation adds up the statements, with no help from the receipts.
+// checkConservation checks that the closing statements hold as much of each asset as the opening positions did. It uses
+// no receipts.
 func (r *run) checkConservation(t *Tally) {
 	closing, why := r.statementsOfOneMoment()
 	t.Note = why
@@ -166,7 +169,8 @@ func (r *run) checkConservation(t *Tally) {
 	}
 }
 
-// statementsOfOneMoment returns each member's last, or why they can't be added up.
+// statementsOfOneMoment returns each member's last statement, if together they describe one state of the ledger.
+// Otherwise it says why they can't be added up.
 func (r *run) statementsOfOneMoment() (last map[uint64]record.AccountStatement, why string) {
 	last = map[uint64]record.AccountStatement{}
 	for _, statement := range r.closingStatements() {

@@ -23,23 +23,22 @@ type run struct {
 	workload *workload.Workload
 	record   *record.Record
 	genesis  *genesis.File
-	// faults are the workload's, and then those from outside.
+	// faults are the workload's faults, followed by any that were inflicted from outside the bench.
 	faults []workload.Fault
-	// past is the height that the chain had before the load, if it had a past.
+	// past is the height that the chain had before the load began, if the network had run before. Otherwise it is 0.
 	past uint64
-	// lastEnding is the last time that the run waits for a row to be tried at.
+	// lastEnding is the time by which every row that the run waits for should have been tried for the last time.
 	lastEnding millis
 
-	// answers holds each row's, earliest first. A row has several if its desk
-	// lost power and sent it again.
+	// answers holds each row's answers, earliest first. A row has several if its desk lost power and sent it again.
 	answers [][]*record.Answer
-	// orders holds each row's. Retries share one.
+	// orders holds each row's order. Rows that are retries of each other share one order.
 	orders []*order
 	// executed holds the orders that have a receipt, in the chain's order.
 	executed []*order
-	// reports holds each validator's, in order.
+	// reports holds each validator's reports of blocks, in order of time.
 	reports [][]*record.Observation
-	// finals holds the first that was heard of the final block at each height.
+	// finals holds, for each height, the earliest report of its final block.
 	finals   map[uint64]*record.Observation
 	receipts []keptReceipt
 	timeline *timeline
@@ -52,12 +51,13 @@ type order struct {
 	row int
 	// first is when its earliest row was due.
 	first millis
-	// answer is the earliest that came with a receipt, if any did. An expired
-	// copy leaves the ref unused, so any other outcome comes before that.
+	// answer is the order's earliest answer that came with a receipt, or nil. An expired copy leaves the ref unused, so
+	// any other outcome is preferred to "expired", even if it came later.
 	answer *record.Answer
-	// steps are the receipts that came before that, from any of its rows.
+	// steps are the order's receipts that were not endings, from any of its rows.
 	steps []*record.Step
-	// rival is the next order with the same sender and ref. They form a ring.
+	// rival is the next order with the same sender and ref, but other terms. All such orders form a ring, and an order
+	// with no rival points to itself.
 	rival *order
 }
 
@@ -89,7 +89,7 @@ func newRun(played *workload.Workload, recorded *record.Record, outside []worklo
 	return r, nil
 }
 
-// validate makes sure that every number in the record names something.
+// validate makes sure that every number of a row, a validator or a fault in the record exists in the workload.
 func (r *run) validate() (err error) {
 	rows, validators := len(r.workload.Transfers), len(r.workload.Validators)
 	if len(r.record.Runs) == 0 || r.record.Runs[0].Rows != rows {
@@ -175,7 +175,8 @@ func outranks(a, b *record.Answer) bool {
 	return a.Answered < b.Answered
 }
 
-// join returns the ring's order with the newcomer's terms, adding it if there is none.
+// join returns the order in a ring of rivals that has the newcomer's terms. If there is none, it adds the newcomer to
+// the ring, and returns that.
 func join(ring, newcomer *order) *order {
 	if ring == nil {
 		newcomer.rival = newcomer

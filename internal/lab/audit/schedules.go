@@ -19,13 +19,15 @@ func (o *order) entered() millis {
 	return first
 }
 
-// isStillOpen reports whether an order has been in the ledger, and was told to wait beyond the run. The desk
-// listened for its ending until the end, so it is held not to have settled: if it did, the positions will differ.
+// isStillOpen reports whether an order has been in the ledger, and was told to wait beyond the run. The desk listened
+// for its ending until the end, so the audit takes it that the order did not settle. If it did, the check of positions
+// will fail.
 func (r *run) isStillOpen(o *order) bool {
 	return o.answer == nil && len(o.steps) > 0 && o.WaitsUntil() > r.lastEnding
 }
 
-// onWorkloadsClock converts a time in an instruction or a block. Zero stays none.
+// onWorkloadsClock converts a time in Unix milliseconds, from an instruction or a block, to the workload's clock. Zero
+// means no time, and stays zero.
 func (r *run) onWorkloadsClock(unixMilli int64) millis {
 	if unixMilli == 0 {
 		return 0
@@ -33,7 +35,8 @@ func (r *run) onWorkloadsClock(unixMilli int64) millis {
 	return millis(unixMilli - r.record.Runs[0].Start)
 }
 
-// checkDue goes by the time of the block. It also holds that to the desk's clock, since a false one would excuse anything.
+// checkDue checks that no row ended before its due time, or lapsed before its time to give up. It goes by the time of
+// the block, and also by when the desk got the receipt, since a false block time would excuse anything.
 func (r *run) checkDue(t *Tally) {
 	tolerance := millis(r.record.Runs[0].Parameters.ClockTolerance)
 	for _, o := range r.executed {
@@ -97,7 +100,8 @@ func (p *replay) checkWaited(o *order, legs []leg) {
 	}
 }
 
-// bookInSet moves a netted row's legs, which may overdraw until the set is closed.
+// bookInSet moves a netted row's legs, and adds the row to the current set. Positions may be negative until closeSet
+// checks the whole set.
 func (p *replay) bookInSet(o *order, legs []leg) {
 	if p.netted.fails(o.answer.Outcome != record.Settled || !o.Scheduled()) {
 		p.netted.example("%s, yet is said to be netted", describeAnswer(o.answer))

@@ -8,7 +8,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
-// A share is a fraction of all stake: of the table in force, and during a change the smaller of the two.
+// A share is a fraction of all stake in the table in force. During a change, it is the smaller of the fractions in the
+// old table and the new.
 type share = *big.Rat
 
 func isQuorum(s share) bool         { return s.Cmp(big.NewRat(2, 3)) > 0 }
@@ -41,13 +42,14 @@ func (w *world) hasStake(number int) bool {
 	return !slices.ContainsFunc(w.tables, func(stakes []uint64) bool { return stakes[number] == 0 })
 }
 
-// A handover is a table, and the time from which votes were its own.
+// A handover is a stake table, with the time from which it voted.
 type handover struct {
 	record.Table
 	at millis
 }
 
-// handovers dates each table by the first report of the block before its first.
+// handovers returns the record's tables with their times. A table's time is when any node first reported the block just
+// before the table's first block.
 func (r *run) handovers() (dated []handover) {
 	for _, table := range r.record.DistinctTables() {
 		at := never
@@ -83,14 +85,15 @@ func (r *run) askedFor() []handover {
 	return asked
 }
 
-// checkTables holds each table against what had been asked for by then. One change may do several requests at once.
+// checkTables checks that each table is one that the operators had asked for by then, and that it came by a joint vote.
+// One change may carry out several requests at once.
 func (r *run) checkTables(t *Tally) {
 	asked := r.askedFor()
 	previous := record.Table{Stakes: asked[0].Stakes}
 	for _, h := range r.handovers() {
 		place := slices.IndexFunc(asked, func(a handover) bool { return a.at <= h.at && slices.Equal(a.Stakes, h.Stakes) })
 		switch {
-		case h.Height <= r.past: // It was asked for before this workload.
+		case h.Height <= r.past: // The table was asked for before this workload.
 		case t.fails(place < 0):
 			t.example("the table of epoch %d, from height %d, is none that the operators had asked for", h.Epoch, h.Height)
 		case t.fails(h.Joint == previous.Joint || !h.Joint && h.Epoch != previous.Epoch):
@@ -104,13 +107,16 @@ const (
 	// changeTime is how long a change may take with 70% of both tables connected. It covers
 	// a new relay's fetching the ledger, and the wait for the other 30%.
 	changeTime millis = 45_000
-	// turnsTime is for changes of the other two tracks, or an earlier one of its own, to have their turns first.
+	// turnsTime is the extra time that a change gets if other changes may have their turns first: those of the other
+	// two tracks, or an earlier one of its own track.
 	turnsTime millis = 150_000
-	// A change that can't be ready has its turn, in which nothing moves. One of stakes has the longer.
+	// A change that can't become ready still has its turn, during which no other change moves. stakesTurn allows for
+	// such a turn of a change of stakes, and upgradeTurn for one of an upgrade.
 	stakesTurn, upgradeTurn millis = 60_000, 12_000
 )
 
-// timeFor allows for turns only if something else may have been under way.
+// timeFor returns how long the last request may take to come into force. It adds turnsTime only if another change may
+// have been under way.
 func (r *run) timeFor(asked, happened []handover) millis {
 	last, before := asked[len(asked)-1], asked[max(0, len(asked)-2)]
 	isClear := len(asked) <= 2 || slices.ContainsFunc(happened, func(h handover) bool { return h.at <= last.at && slices.Equal(h.Stakes, before.Stakes) })
@@ -120,7 +126,8 @@ func (r *run) timeFor(asked, happened []handover) millis {
 	return changeTime + turnsTime
 }
 
-// ableFor returns when 70% of the tables that vote, and of one that is asked for, was connected under load.
+// ableFor returns the spans, while rows were being sent, in which a request could go ahead: there was no partition, and
+// 70% of stake was connected both in the tables that vote and in the table that is asked for.
 func (r *run) ableFor(request handover) []span {
 	return r.timeline.spans(func(p period) bool {
 		return p.from < r.workload.LastRow() && isSeventyPercent(p.connected) && !p.partitioned && isSeventyPercent(shareIn(request.Stakes, p.counted))
@@ -135,8 +142,9 @@ func (r *run) checkChangesHappen(t *Tally) {
 	r.checkLastChangeEnds(t, asked, happened)
 }
 
-// checkChangeMoves follows a request until it is in force, or the next may have been joined to it. Other changes
-// may go first, but whichever it is, the electorate must move on.
+// checkChangeMoves checks that the electorate doesn't stand still for too long while a request waits and could go
+// ahead. Any change counts as movement, since others may go first. It follows the request until that is in force, or
+// until the next request, which may be merged with it.
 func (r *run) checkChangeMoves(t *Tally, asked []handover, place int, happened []handover) {
 	request, until := asked[place], r.workload.LastRow()
 	if place+1 < len(asked) {
@@ -159,7 +167,7 @@ func (r *run) checkChangeMoves(t *Tally, asked []handover, place int, happened [
 	}
 }
 
-// longestStill returns the longest part of a span in which no table came.
+// longestStill returns the longest part of a span in which no new table began to vote.
 func longestStill(within span, happened []handover) (longest span) {
 	times := []millis{within.from}
 	for _, h := range happened {
@@ -176,8 +184,9 @@ func longestStill(within span, happened []handover) (longest span) {
 	return longest
 }
 
-// idleTurns is for the changes that may be proposed during a span and never be ready: an
-// upgrade, or earlier stakes that have not started, of which under 70% is connected.
+// idleTurns returns the extra time to allow, during a span, for the turns of changes that may be proposed and never
+// become ready. Those are an upgrade, and an earlier request for stakes that has not started, and whose table has under
+// 70% connected.
 func (r *run) idleTurns(earlier, happened []handover, during span) (turns millis) {
 	if slices.ContainsFunc(r.faults, func(f workload.Fault) bool { return f.Action == workload.RequestVersion && f.At < during.until }) {
 		turns += upgradeTurn
@@ -193,7 +202,8 @@ func (r *run) idleTurns(earlier, happened []handover, during span) (turns millis
 	return turns
 }
 
-// checkLastChangeEnds follows up only the last request, since a later one may have been joined to any other.
+// checkLastChangeEnds checks that the last request came into force, if it had the time to. An earlier request need
+// never be in force by itself, since a later one may have been merged with it.
 func (r *run) checkLastChangeEnds(t *Tally, asked, happened []handover) {
 	last, inForce := asked[len(asked)-1], asked[0].Stakes
 	for _, h := range happened {

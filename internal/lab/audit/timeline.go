@@ -11,17 +11,17 @@ import (
 // patience is how long after the last row the bench still listens.
 const patience millis = 30_000
 
-// timeline says how much stake was connected at each moment. It works that out
-// from the faults, and not from what nodes say of the network.
+// timeline says how much stake was connected at each moment. It works that out from the faults, and not from what nodes
+// say of the network.
 //
-// A fault takes effect some time between when it is due and when the last
-// machine has played it. Meanwhile its validators count as present for the promise
-// to stall. For the promises of progress, see connected.go.
+// A fault takes effect some time between when it is due and when the last machine has played it. Meanwhile its
+// validators count as present when the promise to stall is checked. connected.go says who counts for the promises of
+// progress.
 type timeline struct {
 	periods []period
-	// lives holds every restart of every validator.
+	// lives holds a life for every restart of every validator.
 	lives []*life
-	// misbehaved holds those that were ever told to sign what they should not.
+	// misbehaved holds the validators that were ever told to sign what they should not.
 	misbehaved map[int]bool
 }
 
@@ -32,29 +32,31 @@ type period struct {
 	span
 	// connected is the honest stake that counts toward the 70%.
 	connected share
-	// counted are those who count, wherever they are.
+	// counted are the validators that count as connected, on whichever side of a partition they are.
 	counted []int
-	// voting is that, or more if validators say sooner that they vote and have caught up.
+	// voting is the share that is connected, or a larger share if validators say, before they count as connected, that
+	// they vote and have caught up.
 	voting share
-	// able adds those who have restarted on their own disks, and so need
-	// nobody's help to vote again.
+	// able is like voting, but takes no validator's word. It counts all that have restarted on their own disks, since
+	// they need nobody's help to vote again.
 	able share
 	// possible is the most stake that could sign one certificate.
 	possible share
 
 	attacked, partitioned bool
-	// stalled goes by the schedule alone, and not by how long its faults took to play.
+	// stalled says that the faults leave no quorum. It goes by the times in the schedule alone, and not by how long the
+	// faults took to play.
 	stalled bool
 }
 
-// life is one validator's, from a restart until it is next killed.
+// A life is one run of a validator, from a restart until it is next killed.
 type life struct {
 	validator int
 	span
 	lostDisk bool
-	// voted is when it first said that it votes.
+	// voted is when the validator first said that it votes.
 	voted millis
-	// waited is for how long it did not, though it could reach a quorum.
+	// waited is for how long the validator did not vote, although it could reach a quorum.
 	waited millis
 }
 

@@ -8,11 +8,11 @@ import (
 )
 
 const (
-	// spreadTime is how long it may take until a final block is so on every
-	// peer that a returning node might ask.
+	// spreadTime is how long it may take, after one node reports a block final, until every peer that a returning node
+	// might ask has it as final too.
 	spreadTime millis = 5_000
-	// returnTime is how long a validator must have been in reach of a quorum
-	// before never voting again counts against it.
+	// returnTime is how long a validator must have been in reach of a quorum before it counts as a failure that the
+	// validator has not voted again.
 	returnTime millis = 30_000
 )
 
@@ -25,7 +25,7 @@ func (r *run) checkCatchesUpFirst(t *Tally) {
 			continue
 		}
 		first, known := reports[index], life.from-spreadTime
-		// Behind a partition it can't learn what it has missed.
+		// Behind a partition the validator can't learn what it has missed.
 		if slices.ContainsFunc(partitions, span{known, first.At}.overlaps) {
 			continue
 		}
@@ -49,8 +49,8 @@ func (r *run) checkVotesAgain(t *Tally) {
 	}
 }
 
-// checkEvidence counts as cases the accused, and those whom a restart might
-// have led to sign twice.
+// checkEvidence checks that only validators that misbehaved are accused. Its cases are the accused validators, and
+// every validator that restarted, since a restart might have led it to sign twice.
 func (r *run) checkEvidence(t *Tally) {
 	accused := map[int]bool{}
 	for _, life := range r.timeline.lives {

@@ -12,7 +12,8 @@ import (
 const (
 	promisedWait   millis = 10_000
 	promisedResume millis = 5_000
-	// A backlog beyond usualBacklog gets a second for each further backlogPerSecond rows.
+	// When 70% of stake is connected again, the rows that are waiting get extra time if there are more than
+	// usualBacklog of them: a second for each further backlogPerSecond rows.
 	usualBacklog, backlogPerSecond = 180_000, 15_000
 	// answerTime is for how long a row must have had a quorum before the lack
 	// of an answer counts against the system, and not against the workload.
@@ -22,16 +23,18 @@ const (
 	heightsInFlight = 2
 )
 
-// wait is a valid row's, from when it was due until its first receipt.
+// A wait is the time that a valid row waited, from when it was due until its first receipt.
 type wait struct {
 	row int
 	span
-	// allowed is how long it may be, if it is owed at all.
+	// allowed is the length at which the wait counts as late. It is set only for a wait that is owed: see
+	// timeline.owed.
 	allowed millis
 }
 
-// waits run from when a row was due, however late it was sent. A row that is told to wait has two:
-// for its first receipt, and for its ending from when it was to wait no longer.
+// waits returns the rows' waits, which run from when a row was due, however late it was sent. A row that is told to
+// wait has two waits. One is for its first receipt. The other is for its ending, from the time at which it was to wait
+// no longer.
 func (r *run) waits() (waits []wait) {
 	for row := range r.workload.Transfers {
 		transfer := &r.workload.Transfers[row]
@@ -51,7 +54,7 @@ func (r *run) waits() (waits []wait) {
 	return waits
 }
 
-// owedWaits parts the waits that are owed by whether an attack was under way.
+// owedWaits returns the waits that are owed, in two lists: those with no attack under way, and those with one.
 func (r *run) owedWaits() (calm, attacked []wait) {
 	attacks := r.timeline.spans(func(p period) bool { return p.attacked })
 	for _, w := range r.timeline.owed(r.waits()) {
@@ -64,8 +67,9 @@ func (r *run) owedWaits() (calm, attacked []wait) {
 	return calm, attacked
 }
 
-// lateRows gives each row one wait, until any answer. The checks of the 10 s ask for more:
-// a first receipt for a row that is told to wait, and a receipt for a valid row that was rejected.
+// lateRows counts the rows that are late as docs/bench.md defines it: each row has one wait, which any answer ends. The
+// checks of the 10 s promise are stricter. They also ask for a timely first receipt for a row that is told to wait, and
+// don't accept a rejection as the answer to a valid row.
 func (r *run) lateRows() (late int) {
 	waits := make([]wait, len(r.answers))
 	for row, answers := range r.answers {
@@ -82,8 +86,8 @@ func (r *run) lateRows() (late int) {
 	return late
 }
 
-// owed returns the waits that had 70% of stake for as long as they were allowed.
-// A row that was due before such a time is owed its receipt from the start of it.
+// owed returns the waits to which the 10 s promise applies: those for which 70% of stake stayed connected for the whole
+// time allowed. If a row was due before 70% was connected, its wait is counted from when 70% was.
 func (t *timeline) owed(waits []wait) (all []wait) {
 	connected := t.spans(func(p period) bool { return isSeventyPercent(p.connected) })
 	extra := make([]millis, len(connected))
@@ -98,7 +102,8 @@ func (t *timeline) owed(waits []wait) (all []wait) {
 	return all
 }
 
-// owedIn times a wait from the first of the spans that has room for it.
+// owedIn finds the first span of being connected that holds all the time allowed for this wait, and returns the wait as
+// counted within that span. extra is each span's extra time for a backlog.
 func (w wait) owedIn(connected []span, extra []millis) (owed wait, found bool) {
 	for index, s := range connected {
 		owed = wait{w.row, span{max(w.from, s.from), w.until}, promisedWait}
@@ -155,8 +160,8 @@ func tallyWaits(t *Tally, waits []wait) {
 	t.Note = fmt.Sprintf("p99 %s, worst %s", seconds(waits[(len(waits)*99+99)/100-1].length()), seconds(waits[len(waits)-1].length()))
 }
 
-// checkKeepsConfirming looks at the times with a quorum but under 70%, when no
-// one row is owed anything: while any waits, some must be confirmed in 10 s.
+// checkKeepsConfirming looks at the times when a quorum votes, but under 70% of stake is connected. No particular row
+// is owed a receipt then. But while any row waits, some row must be confirmed within 10 s.
 func (r *run) checkKeepsConfirming(t *Tally) {
 	line := r.timeline
 	narrow := line.spans(func(p period) bool { return isQuorum(p.voting) && !isSeventyPercent(p.connected) })
@@ -198,7 +203,8 @@ func (t *timeline) stalls() []span {
 	return t.spans(func(p period) bool { return !isQuorum(p.possible) })
 }
 
-// checkStallsSafely needs no allowance for what was on its way: nobody can have
+// checkStallsSafely checks that nothing which was first sent during a stall is confirmed during it, and that the chain
+// grows by at most heightsInFlight. The first check needs no margin for votes that were on their way: nobody can have
 // voted for an instruction before it was sent.
 func (r *run) checkStallsSafely(t *Tally) {
 	for _, stall := range r.timeline.stalls() {
@@ -252,15 +258,16 @@ func (r *run) checkResumes(t *Tally) {
 	}
 }
 
-// checkAnswered counts validators that have restarted on their own disks,
-// whatever they say. Otherwise a network that never came back would be excused.
+// checkAnswered checks that every row got an answer, if there was a quorum for answerTime after the row was due.
+// Validators that have restarted on their own disks count towards that quorum, whether or not they say that they vote.
+// Otherwise a network that never came back would be excused.
 func (r *run) checkAnswered(t *Tally) {
 	line, excused := r.timeline, 0
 	quorate := line.spans(func(p period) bool { return isQuorum(p.able) })
 	for row, answers := range r.answers {
 		due := r.workload.Transfers[row].WaitsUntil()
 		if due > r.lastEnding {
-			continue // The run didn't stay for its ending. Its first receipt is owed like any other.
+			continue // The run ended before this row was to. Its first receipt is checked with the other waits.
 		}
 		if len(answers) == 0 && firstRoom(quorate, due, answerTime) == never {
 			excused++

@@ -11,16 +11,17 @@ import (
 type world struct {
 	timeline
 	validators []validator
-	// tables is the one in force, and during a change the new one too.
+	// tables holds the stakes of the table in force, and during a change those of the new table too.
 	tables [][]uint64
-	// partitions are those that may be in force: the last one played, and any
-	// being played. A whole network is a partition with no sides.
+	// partitions are the partitions that may be in force: the last one played, and any being played. An undivided
+	// network is a partition with no sides.
 	partitions []*partition
-	// scheduled are all that have fallen due, in order.
+	// scheduled are all the partitions whose time in the schedule has come, in order.
 	scheduled []*partition
-	// lastNewBlock is when a final block was last heard of for the first time.
+	// lastNewBlock is the time of the latest report of a final block that no node had reported before.
 	lastNewBlock millis
-	// stalledSince is never while those with signing records are a quorum.
+	// stalledSince is when the validators that are awake and have their signing records stopped being a quorum. It is
+	// never while they are one.
 	stalledSince millis
 }
 
@@ -28,21 +29,22 @@ type validator struct {
 	down, paused, attacker bool
 	// flawed is set while its build computes wrong results. Unlike an attack, that outlasts a restart.
 	flawed bool
-	// returning is from a restart until it votes. If its disk was lost, that
-	// stays so through further restarts.
+	// returning is set from a restart until the validator votes. lostDisk is set from a restart with a lost disk until
+	// it votes, even through further restarts.
 	returning, lostDisk bool
-	// catchingUp is from a restart until it says that it votes and has caught up. Unlike returning, that can end in a stall.
+	// catchingUp is set from a restart until the validator says that it votes and has caught up. Unlike returning, it
+	// can be cleared during a stall, since it needs no new final block.
 	catchingUp bool
-	// changing counts the faults that are being played on it.
+	// changing counts the faults that are in the middle of stopping or starting the validator.
 	changing int
 	life     *life
 	comeback
 }
 
 type partition struct {
-	// sideOf leaves out those who reach everyone.
+	// sideOf gives each validator's side. A validator that is not in it reaches everyone.
 	sideOf map[int]int
-	// ended is when the next was due.
+	// ended is when the next partition or heal was due.
 	ended millis
 }
 
@@ -108,8 +110,8 @@ func (w *world) suffer(number int, fault workload.Fault) {
 func (w *world) beginPartition(fault workload.Fault) (finish func()) {
 	next := &partition{sideOf: map[int]int{}, ended: never}
 	for side, members := range fault.Sides {
-		// Nothing is signed without a round trip, so one way is as bad as both.
-		// But it cuts only the first two sides apart.
+		// Nothing is signed without a round trip, so a one-way partition is as bad as a two-way one. But it cuts only
+		// the first two sides apart.
 		if fault.OneWay && side >= 2 {
 			break
 		}
@@ -160,15 +162,16 @@ func (w *world) pass(s span) {
 
 func (v *validator) awake() bool { return !v.down && !v.paused }
 
-// sound means surely awake, and honest.
+// sound reports whether the validator is certainly awake, and is neither an attacker nor flawed.
 func (v *validator) sound() bool { return v.awake() && v.changing == 0 && !v.attacker && !v.flawed }
 
-// clique is the most counted stake of which all reach each other directly.
+// clique returns the largest share of stake, among the counted validators, that can all reach each other directly.
 func (w *world) clique(p *partition, counted func(*validator) bool) share {
 	return w.undivided(w.those(counted), []*partition{p})
 }
 
-// reach is the most counted stake that may be in touch, even through others.
+// reach returns the largest share of stake, among the counted validators, that may be in touch, even through others.
+// One validator that is on no side of the partition links all the sides.
 func (w *world) reach(p *partition, counted func(*validator) bool) share {
 	numbers := w.those(counted)
 	for _, number := range numbers {

@@ -30,8 +30,9 @@ func (w *watcher) hasStake() bool {
 	return w.client.Verifier().History().Latest().Validators[w.number].Stake > 0
 }
 
-// playAmendments plays the faults with these actions, each once the one before has had its answer.
-// Then it gives their changes the rest of the grace, so that the record shows whether they happened.
+// playAmendments plays the faults with these actions, each after the previous one has had its answer. Then it waits for
+// their changes to finish, until report.Grace after the last row or fault, so that the record shows whether they
+// happened.
 func (r *run) playAmendments(ctx context.Context, play func(ctx context.Context, index int), actions ...workload.Action) {
 	joined, end := r.now(), r.lastRow
 	for _, fault := range r.workload.Faults {
@@ -122,7 +123,8 @@ type tableFollower struct {
 	electorate chain.Electorate
 }
 
-// followTables looks once more when it is told to stop, and so has every table that any receipt names.
+// followTables records the stake tables and saves the handovers, every followInterval. It looks once more when it is
+// told to stop, so that the record has every table that any receipt names.
 func (r *run) followTables(ctx context.Context, stopping <-chan struct{}) {
 	f := &tableFollower{run: r}
 	for stopped := false; !stopped; {
@@ -140,7 +142,8 @@ func (r *run) followTables(ctx context.Context, stopping <-chan struct{}) {
 	}
 }
 
-// catchUp gives up at the first failure. The next look starts where this one ended.
+// catchUp reads the final blocks that are new since the last call. It gives up at the first failure, and the next call
+// starts where this one ended.
 func (f *tableFollower) catchUp(ctx context.Context) {
 	ctx, stop := context.WithTimeout(ctx, queryTime)
 	defer stop()

@@ -32,13 +32,14 @@ type Options struct {
 	Devnet devnet.Options
 	// Attach, if set, is the directory of a running network to use instead.
 	Attach string
-	// StartAt is zero on the workload's clock. Many machines need it; one
-	// starts as soon as all its validators vote.
+	// StartAt is the moment of zero on the workload's clock. A run on many machines needs it. Without it, a run on one
+	// machine starts as soon as all its validators vote.
 	StartAt time.Time
 	Out     string
 	// HostileObservers is how many members' observers take all that they can from the largest relay.
 	HostileObservers int
-	// Clients is how many this machine's members are dealt out among, if more than one. Each gathers and signs its own groups.
+	// Clients is how many clients this machine's members are dealt out among, if more than one. Each client gathers and
+	// signs its own groups.
 	Clients int
 	// Progress is told what is happening.
 	Progress io.Writer
@@ -67,12 +68,12 @@ type run struct {
 	fail   context.CancelCauseFunc
 	start  time.Time
 	record *record.Writer
-	// begun is set once start and record are.
+	// begun is set once the fields start and record have been set.
 	begun atomic.Bool
 }
 
-// Run plays this machine's share of the workload, and leaves its record in Out.
-// On a machine that sends nothing, it frees the workload's rows.
+// Run plays this machine's share of the workload, and leaves its record in Out. On a machine that sends nothing, it
+// drops the workload's rows and holdings, to free their memory.
 func Run(ctx context.Context, options Options) (err error) {
 	w := options.Devnet.Workload
 	r := &run{Options: options, workload: w, rows: len(w.Transfers), lastRow: w.LastRow(), lastEnding: w.LastEnding(), display: newDisplay(options.Progress)}
@@ -82,7 +83,8 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	if r.Devnet.Dir == "" && r.Attach == "" {
-		// Not the system's temporary directory, where syncing may cost nothing.
+		// Keep the data under Out, and not in the system's temporary directory, where a sync may cost nothing and so
+		// flatter the results.
 		if r.Devnet.Dir, err = os.MkdirTemp(r.Out, "data-"); err != nil {
 			return err
 		}
@@ -156,8 +158,9 @@ func (r *run) play(ctx context.Context) {
 	recorders.Wait()
 }
 
-// linger gives restarted validators until the end of the grace to vote again. A
-// machine that cannot see the desks stays for as long as any of them may need it.
+// linger keeps the run going while restarted validators have yet to vote again, until report.Grace after the last row's
+// ending. A machine that runs no desks can't tell when the desks are done, so it stays for as long as any of them may
+// need its validators.
 func (r *run) linger(ctx context.Context) {
 	end := r.lastEnding + report.Grace
 	if r.desk == nil {
@@ -168,7 +171,7 @@ func (r *run) linger(ctx context.Context) {
 }
 
 func (r *run) keepLogs() {
-	// Many machines' records are to be carried home together.
+	// On many machines keep less of each log, since all the records must be copied to one place.
 	limit := int64(256 << 10)
 	if r.Devnet.Hosts != nil {
 		limit = 12 << 10

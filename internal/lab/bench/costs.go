@@ -16,16 +16,17 @@ import (
 )
 
 const (
-	// The time in which rows are sent is divided into at most maxRounds, and a machine takes
+	// Costs are sampled in rounds, usually between minRounds and maxRounds of them while rows are sent. A machine takes
 	// about maxSamples in all. More would make the serving of metrics a cost of its own.
 	minRounds, maxRounds = 5, 30
 	maxSamples           = 15_000
-	// A long run has more rounds, so that its memory's rise and fall can be told from a trend.
+	// longestRound bounds a round's length. So a long run has more than maxRounds, and a passing rise in memory can be
+	// told from a trend.
 	longestRound workload.Millis = 10_000
 )
 
-// sampleCosts samples every validator in each round, from the first row to the last. They
-// take turns through the first part of a round: all at once would hold up a height.
+// sampleCosts samples every validator in each round, from the first row to the last. The validators take turns through
+// the first part of a round, since sampling all at once would hold up a height.
 func (r *run) sampleCosts(ctx context.Context) {
 	const turnTime workload.Millis = 2
 	var sampling sync.WaitGroup
@@ -72,14 +73,15 @@ type meter struct {
 	own, ledger counters
 }
 
-// counters add up a process's traffic over its lives, in each of which it counts
-// from zero. What a process sent after its last sample dies with it.
+// counters add up a process's traffic across its restarts, after each of which its own metrics count from zero. What a
+// process sent after its last sample is lost when it ends.
 type counters struct {
 	life             int
 	earlier, current traffic
 }
 
-// read returns the total. A ledger node may also start again by itself, which shows only in that its counts fall.
+// read fetches the process's metrics, and returns its total traffic. A ledger node may also restart without its
+// validator, which shows only in that its counts fall.
 func (c *counters) read(ctx context.Context, validator *devnet.Validator, admin string) traffic {
 	state := validator.State()
 	if state.Life != c.life {

@@ -16,8 +16,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// receiptsKept is about how many are kept from all desks together, evenly
-// spaced. The first from each block is kept as well.
+// receiptsKept is about how many whole receipts the record keeps from all desks together, evenly spaced. The first
+// receipt from each block is kept as well.
 const receiptsKept = 200
 
 // desk sends the rows of some members, open-loop: each goes when it is due,
@@ -31,8 +31,7 @@ type desk struct {
 	orders []order
 
 	sent, answered, receipts atomic.Int64
-	// newest is the highest height of any receipt, and longest about the longest
-	// wait for one in that block.
+	// newest is the highest height of any receipt, and longest is roughly the longest wait for a receipt in that block.
 	newest  atomic.Uint64
 	longest atomic.Int64
 }
@@ -70,7 +69,8 @@ func (d *desk) send(ctx context.Context, order *order) {
 	}
 	if in.Kind == instruction.Deliver && in.ValidateUnsigned() == nil {
 		other := workload.BuyersSide(in)
-		// Whatever keeps this side from the ledger shows as a row without an ending.
+		// The buyer's side needs no answer of its own. If it fails to reach the ledger, that shows as a row without an
+		// ending.
 		defer sender.Submit(ctx, &other, func(*receipt.Ending, error) {}, append(slices.Clip(options), d.signersOf(&other))...)
 	}
 	if d.workload.Transfers[row].MayStayOpen() {
@@ -122,8 +122,8 @@ func (d *desk) note(answer record.Answer, verified *receipt.Receipt, err error) 
 	d.answered.Add(1)
 }
 
-// keepSome keeps every receipt until it has enough, however few follow, and
-// from then on a sample.
+// keepSome saves some receipts whole: the first receiptsKept/2, so that even a short run has enough, then an even
+// sample, and the first of each block.
 func (d *desk) keepSome(row int, verified *receipt.Receipt, firstOfBlock bool) {
 	count := int(d.receipts.Add(1))
 	if firstOfBlock || count <= receiptsKept/2 || count%(d.rows/receiptsKept+1) == 0 {

@@ -31,8 +31,7 @@ func timeline(faults []workload.Fault) []step {
 	return steps
 }
 
-// playFaults plays this machine's share of each fault when it is due. One that
-// cannot be played ends the run.
+// playFaults plays this machine's share of each fault when it is due. A fault that cannot be played ends the run.
 func (r *run) playFaults(ctx context.Context) {
 	var playing sync.WaitGroup
 	defer playing.Wait()
@@ -88,8 +87,8 @@ func (r *run) failIf(step step, err error) bool {
 	return err != nil
 }
 
-// runningHere keeps a record to what its own machine did. While heights come
-// irregularly, machines may differ on whom to choose.
+// runningHere returns those of the validators that this machine runs. A record must say only what its own machine did,
+// since machines may choose different victims by role while heights come irregularly.
 func (r *run) runningHere(validators []int) []int {
 	return slices.DeleteFunc(slices.Clone(validators), func(number int) bool {
 		return !slices.ContainsFunc(r.watched, func(w *watcher) bool { return w.number == number })

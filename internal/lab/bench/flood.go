@@ -18,7 +18,7 @@ import (
 const (
 	// floodCallSize is how many instructions a flooding member sends in one call.
 	floodCallSize = 256
-	// floodPause follows a refusal, however long the relay asked for.
+	// floodPause is how long a flooder waits after a refusal, however long the relay asked it to wait.
 	floodPause = 100 * time.Millisecond
 )
 
@@ -63,7 +63,8 @@ func (f *flooder) flood(ctx context.Context, fault workload.Fault) {
 	f.display.say("member %d flooded, and had %d instructions taken", f.signer.Member, f.taken.Load())
 }
 
-// floodRelay offers what was refused again, so that signing is never what limits it.
+// floodRelay sends one relay instructions until ctx ends. It offers refused instructions again, so that the time to
+// sign new ones never limits the flood.
 func (f *flooder) floodRelay(ctx context.Context, relay *client.Connection, fault workload.Fault) {
 	var request v1.SubmitRequest
 	if fault.Waiting {
@@ -92,7 +93,8 @@ func (f *flooder) overdraft(fault workload.Fault) []byte {
 	})
 }
 
-// accounts are those of its overdrafts. The first never holds anything, and is opened only for trades that wait.
+// accounts returns the two accounts between which the overdrafts try to move a bond. The first never holds anything. It
+// is opened only for a flood of trades that wait.
 func (f *flooder) accounts() [2]instruction.Account {
 	return [2]instruction.Account{{Member: f.signer.Member, ID: "flood"}, {Member: f.signer.Member, ID: "0"}}
 }

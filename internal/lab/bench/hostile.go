@@ -18,14 +18,15 @@ import (
 )
 
 const (
-	// hostileStreams is one more than a member may have, so one is always being refused.
+	// hostileStreams is how many streams each hostile observer opens. It is one more than a member may have, so one is
+	// always being refused.
 	hostileStreams = 5
 	// hostilePause stands for the round trip of a refusal, which on one machine would take no time.
 	hostilePause = 10 * time.Millisecond
 )
 
-// playHostileObservers has members with good permits fetch the whole chain from one relay over and
-// over, as fast as it lets them. One stream of each member stops reading, and so pins its buffers.
+// playHostileObservers has members with good permits fetch the whole chain from one relay over and over, as fast as it
+// lets them. One stream of each member stops reading, and so ties up the relay's buffers.
 func (d *desk) playHostileObservers(ctx context.Context) {
 	members := d.workload.Members()
 	members = members[:min(len(members), d.HostileObservers)]
@@ -52,7 +53,8 @@ func (d *desk) playHostileObservers(ctx context.Context) {
 	}
 }
 
-// gorge reads one stream up to the end of the chain, and returns its bytes.
+// gorge reads one stream up to the end of the chain, and returns how many bytes it read. If stalls is set, it reads one
+// message and then nothing for 15 s.
 func gorge(ctx context.Context, feed tidewaterv1connect.FeedServiceClient, request *v1.FollowRequest, stalls bool) (bytes int64) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()

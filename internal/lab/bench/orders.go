@@ -14,10 +14,11 @@ import (
 // validity keeps any instruction from expiring, even by a clock that is wrong.
 const validity = 24 * time.Hour
 
-// order is a row that a desk is to send. It holds no pointer, which spares the collector millions of them.
+// order is a row that a desk is to send. It holds no pointer, so the garbage collector need not scan millions of
+// orders.
 type order struct {
 	row int
-	// via is the node to start at, if the row shares its ref. Otherwise it is -1.
+	// via is the node to send the row to first, if another row has the same ref. Otherwise it is -1.
 	via   int
 	stamp int64
 }
@@ -49,8 +50,7 @@ func (d *desk) signersOf(in *instruction.Instruction) client.SubmitOption {
 	return client.SignWith(d.signers[in.Sender()])
 }
 
-// arrange puts the desk's rows in order, and gives those that share a ref
-// successive nodes.
+// arrange sorts the desk's rows by time. Rows that share a ref are sent to different nodes, one after another.
 func (d *desk) arrange() {
 	transfers := d.workload.Transfers
 	for row := range transfers {
@@ -79,8 +79,8 @@ func (d *desk) arrange() {
 	}
 }
 
-// stamp gives each row about the time at which it is due. A row that repeats a ref, of this run
-// or of an earlier one on the same network, gets that ref's signing time instead.
+// stamp gives each row a signing time, which is about the time at which the row is due. A row that repeats a ref, of
+// this run or of an earlier one on the same network, gets that ref's signing time instead.
 func (d *desk) stamp() error {
 	start := cmp.Or(d.StartAt, time.Now()).UnixMilli()
 	entries := make([]stamps.Entry, len(d.orders))

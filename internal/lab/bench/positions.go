@@ -18,12 +18,12 @@ import (
 const (
 	// statementTime is how long a desk has to read all its members' positions.
 	statementTime = 15 * time.Second
-	// statementsAtOnce bounds the burden on the nodes that serve them.
+	// statementsAtOnce is how many members' positions are read at once, which bounds the load on the nodes.
 	statementsAtOnce = 4
 )
 
-// warmUp connects to the nodes. If the chain has a past, the workload's holdings
-// are out of date, so it returns the positions that the load will start from.
+// warmUp connects to the nodes. If the network has run before, the workload's holdings are out of date, so it returns
+// the positions that the load will start from.
 func (d *desk) warmUp(ctx context.Context) ([]record.AccountStatement, error) {
 	if d.joinsLate() {
 		return nil, nil
@@ -44,7 +44,8 @@ func (d *desk) warmUp(ctx context.Context) ([]record.AccountStatement, error) {
 	return d.readPositions(ctx, true)
 }
 
-// readPositions asks only honest nodes, since a statement comes with no proof. Any one of those can be believed.
+// readPositions reads the positions of this desk's members. It asks only nodes that are never told to misbehave, since
+// the answer comes with no proof, and so it can believe any one of them.
 func (d *desk) readPositions(ctx context.Context, before bool) (statements []record.AccountStatement, err error) {
 	honest := d.network.Nodes(d.neverByzantine())
 	for i := range honest {

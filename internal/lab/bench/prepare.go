@@ -36,7 +36,8 @@ func (r *run) found() (err error) {
 	return nil
 }
 
-// crashed ends a run that has not begun. Later it is part of the results.
+// crashed handles a validator that has ended by itself. Before the run has begun, that ends the run. Afterwards it is
+// recorded as part of the results.
 func (r *run) crashed(validator *devnet.Validator, err error) {
 	const shownBytes = 2 << 10
 	err = fmt.Errorf("%w; its log ends:\n%s", err, validator.LogTail(shownBytes))
@@ -66,7 +67,7 @@ func (r *run) connect() (err error) {
 	}
 	nodes := r.network.Nodes(r.workload.Everyone())
 	if share == nil && len(r.cluster.Validators) > 0 && !r.workload.Amends() {
-		// The client is only for watching, so the one relay that it must have is enough.
+		// This machine sends nothing, so its client only watches. A client needs at least one relay, and one is enough.
 		nodes = r.network.Nodes(r.relays(r.chain)[:1])
 	}
 	if len(r.cluster.Observers) > 0 {
@@ -96,7 +97,7 @@ func (r *run) disconnect() {
 	}
 }
 
-// relays lists them all, this machine's first.
+// relays lists all of a network's relays, those on this machine first.
 func (r *run) relays(of *chain.Network) []int {
 	var here, everywhere []int
 	for _, validator := range r.cluster.Validators {
@@ -175,7 +176,8 @@ func (r *run) prepare(ctx context.Context) (err error) {
 const headStart = 100 * time.Millisecond
 
 func (r *run) begin() (err error) {
-	// Through Add, the start keeps a monotonic reading that no clock change moves.
+	// The start is computed with Add from time.Now, so it keeps a monotonic reading, and no change of the clock moves
+	// it.
 	r.start = time.Now().Add(headStart)
 	if !r.StartAt.IsZero() {
 		r.start = r.start.Add(r.StartAt.Sub(r.start))

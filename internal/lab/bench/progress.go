@@ -11,8 +11,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/report"
 )
 
-// display prints messages, and beneath them a status line. A terminal has that
-// line rewritten in place; a file gets one now and then.
+// display prints messages, and beneath them a status line. A terminal has that line rewritten in place; a file gets a
+// new status line now and then.
 type display struct {
 	mutex    sync.Mutex
 	out      io.Writer

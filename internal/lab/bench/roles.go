@@ -12,9 +12,9 @@ import (
 // heightsPerInterval counts a block of transfers and the block that closes it.
 const heightsPerInterval = 2
 
-// heightAt works out which block of transfers was the last to open by a time. Every machine
-// should come to the same answer, so it counts from a block that is long final on all of them.
-// Only a relay has that block. If none answers, it can only guess.
+// heightAt works out which block of transfers was the last to open by a time. Every machine should come to the same
+// answer, so it counts block intervals forward from a block that has long been final on all of them. Only relays keep
+// such old blocks. If no relay answers, it guesses.
 func (r *run) heightAt(ctx context.Context, at workload.Millis) uint64 {
 	const relaysToTry = 4
 	var final uint64

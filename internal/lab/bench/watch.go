@@ -19,8 +19,8 @@ import (
 const (
 	// pollInterval is how often a validator that has voted is asked whether it is ready.
 	pollInterval = 200 * time.Millisecond
-	// retryInterval is how often one is called that has not. Thousands may be starting
-	// at once, and each call costs them a TLS handshake.
+	// retryInterval is how often a validator is called that has not voted yet. Thousands may be starting at once, and
+	// each call costs them a TLS handshake.
 	retryInterval = time.Second
 	// queryTime is how long a validator has to answer one question.
 	queryTime = 3 * time.Second
@@ -30,16 +30,17 @@ const (
 	startupTime = 3 * time.Minute
 )
 
-// watcher follows one validator through the public API, through all its lives.
+// watcher follows one validator through the public API, across all its restarts.
 type watcher struct {
 	*run
 	number     int
 	state      func() devnet.State
 	connection *client.Connection
 
-	// caughtUpLife is the last life in which it said that it votes and has caught up, and votingLife the last in which it also gave a final height.
+	// A life is the number of one of the validator's starts: see devnet.State. caughtUpLife is the last life in which
+	// the validator said that it votes and has caught up. votingLife is the last in which it also gave a final height.
 	caughtUpLife, votingLife atomic.Int64
-	// excuse is why it did not, when last asked.
+	// excuse is the reason why the validator was not voting, when it was last asked.
 	excuse      atomic.Value
 	finalHeight atomic.Uint64
 }
@@ -70,8 +71,8 @@ func (r *run) readyBy() time.Time {
 	return r.StartAt
 }
 
-// awaitVoting holds the load back until every validator votes. Machines that
-// have agreed on a time can only say who was late.
+// awaitVoting holds the load back until every validator votes. On many machines the start can't be put off, since they
+// have agreed on its time, so it only reports who was late.
 func (r *run) awaitVoting(ctx context.Context) error {
 	if len(r.cluster.Validators) == 0 {
 		return nil
@@ -131,7 +132,7 @@ func (w *watcher) askIfVoting(ctx context.Context) bool {
 	return voting
 }
 
-// returning reports whether the validator runs, but has not yet voted in this life.
+// returning reports whether the validator runs, but has not yet said that it votes since it last started.
 func (w *watcher) returning() bool {
 	state := w.state()
 	return state.Running && w.votingLife.Load() < int64(state.Life) && w.hasStake()

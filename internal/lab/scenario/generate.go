@@ -48,7 +48,7 @@ type Recipe struct {
 	FixedPositions bool
 }
 
-// DefaultRecipe lacks only a stake table.
+// DefaultRecipe returns a recipe that is complete except for its stake table.
 func DefaultRecipe() Recipe {
 	return Recipe{
 		Seed: 1, Regions: 3, Members: 180, Accounts: 100_000, Bonds: 5_000, Rate: 3_000, Duration: 2 * time.Minute,
@@ -62,7 +62,7 @@ type generator struct {
 	Recipe
 	workload.Workload
 	random *rand.Rand
-	// surge is a stretch of time at BurstRate, on top of the usual bursts.
+	// surgeFrom and surgeUntil bound a stretch of time in which rows come at BurstRate, in place of the usual rate.
 	surgeFrom, surgeUntil workload.Millis
 	crowds                []crowd
 }
@@ -85,7 +85,7 @@ func Generate(recipe Recipe) (*workload.Workload, error) {
 	if count := len(g.Faults); count > 0 && g.Faults[count-1].At > workload.MillisOf(g.Duration) {
 		return nil, fmt.Errorf("duration: the scenario's last fault comes at %v", g.Faults[count-1].At.Duration())
 	}
-	// The market has a stream of its own, so that scenarios share their traffic.
+	// The market has its own stream of random numbers, so that all scenarios with one seed have the same traffic.
 	market := openMarket(g.Recipe, rand.New(rand.NewPCG(recipe.Seed, 1)))
 	g.Holdings = market.holdings
 	times := market.arrivals(g.surgeFrom, g.surgeUntil)

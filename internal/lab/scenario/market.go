@@ -20,7 +20,7 @@ const (
 
 const (
 	maxBonds = 999_999_999
-	// opening is the size of every opening position, and overdraft more than any grows to.
+	// opening is the size of every opening position, and overdraft is more than any position grows to.
 	opening   = 1_000_000_000_000
 	overdraft = 1000 * opening
 	// memory is how far back a row may look for the row that it follows up.
@@ -38,9 +38,10 @@ type market struct {
 	random      *rand.Rand
 	busyAccount *rand.Zipf
 	holdings    []workload.Holding
-	// firstHolding[rank] is where an account's holdings start: its cash, then its bonds.
+	// firstHolding[rank] is the index in holdings at which an account's holdings start: its cash, then its bonds. An
+	// account's rank is its number in order of busyness, with 0 the busiest.
 	firstHolding []int
-	// holders has the ranks of each bond's accounts, if positions are fixed.
+	// holders has, for each bond, the ranks of the accounts that hold it. It is set only with FixedPositions.
 	holders map[string][]int
 }
 
@@ -57,7 +58,7 @@ func openMarket(recipe Recipe, random *rand.Rand) *market {
 		m.firstHolding = append(m.firstHolding, len(m.holdings))
 		account := workload.Account{Member: uint64(rank % m.Members), Number: uint64(rank / m.Members)}
 		m.holdings = append(m.holdings, workload.Holding{Account: account, Asset: currencies[random.IntN(len(currencies))], Quantity: opening})
-		// Consecutive bonds, so none twice: one or two, and dozens in the busiest accounts.
+		// An account holds consecutive bonds, so none twice. Most hold one or two, and the busiest hold dozens.
 		first, count := int(busyBond.Uint64()), min(1+random.IntN(2)+400/(rank+10), m.Bonds)
 		for next := range count {
 			m.holdings = append(m.holdings, workload.Holding{Account: account, Asset: isins[(first+next)%m.Bonds], Quantity: opening})

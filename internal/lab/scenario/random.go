@@ -24,7 +24,8 @@ func (g *generator) randomFaults() error {
 	return nil
 }
 
-// soak is for finding what grows. A restart would hide a leak, so one relay is only ever paused or cut off.
+// soak is randomFaults for finding what grows over a long run. A restart would hide a leak, so one relay is spared all
+// restarts, and is only ever paused or cut off.
 func (g *generator) soak() error {
 	g.FixedPositions = true
 	if err := g.randomFaults(); err != nil {
@@ -50,7 +51,7 @@ func (g *generator) between(least, most workload.Millis) workload.Millis {
 
 func (g *generator) pick(choices []string) string { return choices[g.random.IntN(len(choices))] }
 
-// randomStall takes away too much stake, but leaves every disk intact.
+// randomStall takes away over a third of stake, but leaves every disk intact.
 func (g *generator) randomStall(from, until workload.Millis) {
 	means, share := g.pick(Outages), 0.36+0.3*g.random.Float64()
 	if means == "power" && g.random.IntN(2) == 0 {
@@ -109,5 +110,6 @@ func (g *generator) troubles() []trouble {
 	}
 }
 
-// drawnBehaviours never changes, so that a seed keeps its schedule.
+// drawnBehaviours are the behaviours that random schedules draw from. Don't change the list, or a seed would no longer
+// give the same schedule.
 var drawnBehaviours = []workload.Behaviour{workload.Equivocate, workload.Censor, workload.LieAndFlood, workload.Silent}

@@ -8,13 +8,13 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
-// These scenarios have times of their own, so that their results can be compared
-// from one version to the next. Each lengthens a run that is too short for it.
+// The scenarios in this file fix the times of their faults, and ignore FaultAt and FaultFor, so that their results can
+// be compared from one version to the next. Each lengthens a run that is too short for it.
 
 func (g *generator) lastAtLeast(duration time.Duration) { g.Duration = max(g.Duration, duration) }
 
-// massReturn takes the smallest validators, and then trades some of those for others
-// drawn at random while the share has room, so that relays return too.
+// massReturn has four fifths of the validators leave and return together. It starts from the smallest, and swaps some
+// of those for others drawn at random, as long as their stake stays within Share. So relays return too.
 func (g *generator) massReturn() error {
 	g.lastAtLeast(3 * time.Minute)
 	limit, smallest := g.Units(g.Recipe.Share), g.ranked("smallest")
@@ -41,7 +41,8 @@ func (g *generator) longAbsence() error {
 	return nil
 }
 
-// handover needs the validators that have just come back.
+// handover brings the smallest validators back, and then kills the largest, so that there is a quorum only if those
+// that have just returned vote.
 func (g *generator) handover() error {
 	g.lastAtLeast(150 * time.Second)
 	small, large := g.smallAndLarge()
@@ -69,8 +70,8 @@ func (g *generator) dark() error {
 	return nil
 }
 
-// smallAndLarge returns the smallest validators that hold the share, smallest first,
-// and the largest of the others that hold it too.
+// smallAndLarge returns two sets that each hold about Share of the stake: the smallest validators, smallest first, and
+// the largest of the others.
 func (g *generator) smallAndLarge() (small, large []int) {
 	order := g.Everyone()
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(g.Validators[a].Stake, g.Validators[b].Stake) })

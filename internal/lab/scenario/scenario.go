@@ -61,10 +61,11 @@ var Scenarios = []Scenario{
 }
 
 const (
-	// recovery is the quiet between outages: time to come back, and then the
-	// 10 s before the next that its waits are measured from.
+	// recovery is the quiet time between outages. It gives the victims time to come back, and then leaves the 10 s
+	// before the next outage from which that outage's waits are measured.
 	recovery workload.Millis = 40_000
-	// quickRecovery is no multiple of an interval, so that each outage strikes at another point of a height.
+	// quickRecovery is a shorter quiet time. It is not a multiple of the block interval, so that each outage strikes at
+	// a different point of a height.
 	quickRecovery workload.Millis = 22_450
 	// justAfter is the time that a few restarted validators need to vote again.
 	justAfter   workload.Millis = 12_000
@@ -173,8 +174,8 @@ func (g *generator) returnTogether(away []int, from, until workload.Millis) {
 	)
 }
 
-// drawWithinShare draws that many validators at random, and then trades its largest for
-// the smallest outside it until it holds no more than the share.
+// drawWithinShare draws that many validators at random. It then swaps the largest of them for the smallest that were
+// not drawn, until together they hold no more than Share.
 func (g *generator) drawWithinShare(size int) []int {
 	away := g.ranked("random")[:size]
 	largestInside := workload.Without(g.LargestFirst(), workload.Without(g.Everyone(), away))
@@ -209,7 +210,8 @@ func misbehave(behaviour workload.Behaviour) func(*generator) error {
 	}
 }
 
-// attacks leaves for last the two that earn bans, since a banned attacker can do little.
+// attacks plays seven attacks in turn, for a minute each. The two for which attackers get banned come last, since a
+// banned attacker can do little.
 func (g *generator) attacks() error {
 	at, attackers := g.FaultAt, g.victims(g.Victims, g.Recipe.Share)
 	for _, behaviour := range []workload.Behaviour{workload.Equivocate, workload.Censor, workload.LieInRollCall, workload.DropVotes, workload.Stuff, workload.Swamp, workload.LieAndFlood} {
@@ -220,7 +222,8 @@ func (g *generator) attacks() error {
 	return nil
 }
 
-// greedyMembers have no rows of their own, so every wait that is measured is another member's.
+// greedyMembers has ten extra members flood the relays. They have no rows of their own, so every wait that is measured
+// is another member's.
 func (g *generator) greedyMembers() error {
 	const members, firstMember, rate = 10, 1 << 40, 100_000
 	from, until := g.span()

@@ -6,13 +6,15 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
-// Some of the rows of a recipe's Lifecycle share, as fractions of that share. A row may be several of these.
+// Of the rows in a recipe's Lifecycle share, these fractions are payments, matched, dated and waiting. A row may be
+// several of these.
 const (
 	payShare     = 0.2
 	matchedShare = 0.5 // of those against payment
 	datedShare   = 0.5
 	waitingShare = 0.6
-	// circleShare start a circle of three trades in a bond, of which each needs the one before it.
+	// circleShare is the fraction that also start a circle: three trades in one bond, each of which needs the bonds
+	// from the one before it.
 	circleShare = 0.05
 	// longestDelay bounds the time until a row is due, and then the time for which it waits.
 	longestDelay workload.Millis = 8_000
@@ -22,8 +24,8 @@ const (
 	distantFuture workload.Millis = 24 * 60 * 60 * 1000
 )
 
-// schedule gives a share of the rows dates, patience or another kind. It comes before
-// vary, so that those too are retried, overdrawn and sold on.
+// schedule gives a share of the rows a due time, a time until which to wait, or another kind. It is called before vary,
+// so that such rows too are retried, overdrawn and sold on.
 func (m *market) schedule(row *workload.Transfer) {
 	if m.Lifecycle == 0 || m.random.Float64() >= m.Lifecycle {
 		return

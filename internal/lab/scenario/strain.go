@@ -16,7 +16,7 @@ import (
 var StarvedOrders = []string{"largest", "random"}
 
 // starve is an outage during which a tenth of all ledger nodes, from among those that remain, have a tenth of a core.
-// Nobody knows beforehand which will be the slowest, so by default it takes those that are missed most: the largest.
+// Nobody knows beforehand which will be the slowest, so by default it starves those that are missed most: the largest.
 func (g *generator) starve() error {
 	const cores = 0.1
 	if g.Victims == "roles" {
@@ -45,7 +45,8 @@ func away(fault workload.Fault) []int {
 	return fault.Validators
 }
 
-// crashLoop gives the victims lives of different lengths, so that some end while they start, and others once they vote.
+// crashLoop restarts the victims again and again, after random times, so that they are killed sometimes while they
+// start, and sometimes once they vote.
 func (g *generator) crashLoop() error {
 	const shortest, longest workload.Millis = 2_000, 6_000
 	from, until := g.span()
@@ -59,7 +60,7 @@ func (g *generator) crashLoop() error {
 // A crowd is many trades that all end at one moment.
 type crowd struct {
 	at workload.Millis
-	// lapses makes them short until that moment. Otherwise they fall due at it.
+	// lapses makes the trades short until that moment, when they lapse. Otherwise they fall due at that moment.
 	lapses bool
 }
 

@@ -7,8 +7,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
-// rollingUpgrade never has more than 30% of stake away, unless one validator holds more. Each group
-// of the good build counts as connected again before the next one stops.
+// rollingUpgrade first has 30% of stake install a build that crashes, and roll it back. Then everyone installs a good
+// build, in four groups. Each group counts as connected again before the next one stops, so no more than 30% of stake
+// is ever away, unless one validator holds more.
 func (g *generator) rollingUpgrade() error {
 	const groups, firstGroup, groupGap = 4, 42_000, 12_000
 	g.lastAtLeast(110 * time.Second)
@@ -31,7 +32,8 @@ func (g *generator) rollingUpgrade() error {
 	return nil
 }
 
-// badUpgrade has the flaw show only once the victims are back and vouch for blocks, which is when it can do most harm.
+// badUpgrade has the flaw show only once the victims are back and their ledger nodes check blocks again, which is when
+// it can do most harm.
 func (g *generator) badUpgrade() error {
 	const installed, shows, rolledBack = 5_000, 20_000, 45_000
 	g.lastAtLeast(70 * time.Second)

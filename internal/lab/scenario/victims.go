@@ -28,8 +28,8 @@ func (g *generator) victims(order string, share float64) []int {
 	return g.Take(g.ranked(order), g.Units(share))
 }
 
-// exactly returns victims that hold precisely that much stake. No table has
-// such a set by luck, so the little that is missing is moved to one of them.
+// exactly returns victims that hold precisely that much stake. No table has such a set by luck, so it changes the
+// table: the little stake that is missing moves from the largest other validator to one of the victims.
 func (g *generator) exactly(stake uint64) ([]int, error) {
 	victims := g.Take(g.ranked(g.Victims), stake)
 	others := workload.Without(g.LargestFirst(), victims)

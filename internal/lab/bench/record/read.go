@@ -108,7 +108,7 @@ func readStream[Entry any](dir, name string, entries *[]Entry) error {
 		return err
 	}
 	defer file.Close()
-	// A stream that was never closed ends in the middle. What it has is good.
+	// A stream that was never closed ends in the middle. The entries before that point are good.
 	if err := decodeStream(file, entries); err != io.EOF && err != io.ErrUnexpectedEOF {
 		return fmt.Errorf("%s: %w", name, err)
 	}

@@ -41,9 +41,9 @@ type Run struct {
 	ChainID genesis.Hash `json:"chain_id"`
 	Commit  string       `json:"commit"`
 	Cores   int          `json:"cores"`
-	// Rows is the length of the whole workload.
+	// Rows is the number of rows in the whole workload, including those that other machines send.
 	Rows int `json:"rows"`
-	// Expiry is that of every instruction sent, in Unix milliseconds.
+	// Expiry is the expiry of every instruction that this machine sent, in Unix milliseconds.
 	Expiry int64 `json:"expiry_unix_ms,omitempty"`
 	// Validators are those that this machine ran.
 	Validators []int `json:"validators"`
@@ -81,7 +81,7 @@ type Place struct {
 	// Order sorts the block's outcomes as they were executed. It has gaps.
 	Order     uint32       `json:"order,omitempty"`
 	BlockHash genesis.Hash `json:"block_hash,omitzero"`
-	// Only a row that may stay open has the rest. BlockTime is on the workload's clock.
+	// BlockTime and Netted are set only for a row that may stay open. BlockTime is on the workload's clock.
 	BlockTime workload.Millis `json:"block_ms,omitempty"`
 	// Netted says that the row settled in a set, of which only the net changes were covered.
 	Netted bool `json:"netted,omitempty"`
@@ -107,7 +107,7 @@ type Receipt struct {
 // AccountStatement is a member's positions, as read through the API.
 type AccountStatement struct {
 	Member uint64 `json:"member"`
-	// Before marks a statement from before the load, on a chain with a past.
+	// Before marks a statement from before the load, on a network that had run before.
 	Before bool   `json:"before,omitempty"`
 	Height uint64 `json:"height"`
 	// Changed holds only the positions that differ from holdings.csv.
@@ -149,7 +149,8 @@ const (
 	Played EventKind = "played"
 	// CaughtUp means that a restarted validator says that it votes, and that neither it nor its ledger node is catching up.
 	CaughtUp EventKind = "caught_up"
-	// Voting means that it also gives a final height. After a stall it can't until the chain has moved.
+	// Voting means that a restarted validator says that it votes, and also gives a final height. After a stall it can't
+	// give one until the chain has moved.
 	Voting EventKind = "voting"
 	// Voted means that a restarted validator has saved and sent its first vote.
 	Voted EventKind = "voted"
@@ -157,7 +158,7 @@ const (
 	Waiting EventKind = "waiting"
 	// Crashed means that a validator ended without being told to.
 	Crashed EventKind = "crashed"
-	// Accused means that an honest validator holds evidence against these.
+	// Accused means that an honest validator holds evidence against the event's Validators.
 	Accused EventKind = "accused"
 	// Amended means that a fault's amendment has been answered. It has a Reason if it was not accepted.
 	Amended EventKind = "amended"
@@ -167,10 +168,10 @@ const (
 type Event struct {
 	At   workload.Millis `json:"at_ms"`
 	Kind EventKind       `json:"kind"`
-	// Fault is the place in faults.json of the one that was played.
+	// Fault is the index in faults.json of the fault that was played.
 	Fault int `json:"fault,omitempty"`
-	// Validators is left out of a played fault unless they were chosen by role. Then
-	// it has those of them that this machine runs.
+	// Validators are those that the event is about. For a played fault it is empty, unless the victims were chosen by
+	// role. It then has the victims that this machine runs.
 	Validators []int `json:"validators,omitempty"`
 	// Started is, for Voted, when the process was started.
 	Started workload.Millis `json:"started_ms,omitempty"`
@@ -193,7 +194,7 @@ type Sample struct {
 	// Sent and Received are the bytes between validators, by channel.
 	Sent     map[string]int64 `json:"sent_bytes"`
 	Received map[string]int64 `json:"received_bytes"`
-	// Ledger is the part of all that which is its ledger node's. It is nil until the validator has had one.
+	// Ledger is the ledger node's part of the costs above. It is nil until the validator has had a ledger node.
 	Ledger *LedgerSample `json:"ledger,omitempty"`
 }
 

@@ -135,7 +135,7 @@ type Stream[Entry any] struct {
 	compressor *gzip.Writer
 }
 
-// Add never waits for the disk, so that recording delays nothing it measures.
+// Add queues an entry to be written. It never waits for the disk, so that recording delays nothing it measures.
 func (s *Stream[Entry]) Add(entry Entry) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -103,7 +103,7 @@ func (c *chart) plot(class, name string, points []point) {
 			pen = 'M'
 			continue
 		}
-		// The empty stroke shows a point that stands alone.
+		// "h0" is a stroke of no length, which makes a point with no neighbours visible.
 		fmt.Fprintf(&path, "%c%g %gh0", pen, c.x(point.at), c.y(point.value))
 		pen = 'L'
 	}
@@ -111,7 +111,7 @@ func (c *chart) plot(class, name string, points []point) {
 	c.Legend = append(c.Legend, line{Class: class, Name: name})
 }
 
-// highest ignores gaps and infinities.
+// highest returns the greatest value of the points, ignoring gaps and infinities.
 func highest(points []point) (value float64) {
 	for _, point := range points {
 		if point.value > value && !math.IsInf(point.value, 0) {

@@ -20,12 +20,12 @@ type Spread struct {
 	Busiest int `json:"busiest"`
 }
 
-// Costs is what a group of validators used while rows were being sent. Rates
-// are for the time that each was running, so the absent don't flatter them.
+// Costs is what a group of validators used while rows were being sent. Rates are for the time that each was running, so
+// that validators which were down don't lower the averages.
 type Costs struct {
 	Validators int    `json:"validators"`
 	Cores      Spread `json:"cores"`
-	// Waiting is how many of its threads were waiting for a core, on average.
+	// Waiting is how many of a validator's threads were waiting for a core, on average.
 	Waiting Spread `json:"threads_waiting"`
 	// RSS and Disk are each validator's highest sample.
 	RSS  Spread `json:"rss_mb"`
@@ -45,8 +45,9 @@ type usage struct {
 	sent, received     map[string]int64
 }
 
-// usages adds up the steps between samples. A step backwards is the start of
-// another record, made after its machine lost power. Part picks what to count of each sample.
+// usages returns what each validator used between two times, by adding up the differences between its samples. If a
+// validator's counts go backwards, its machine lost power and began another record, so that difference is skipped. part
+// picks what to count of each sample.
 func (r *Report) usages(from, until workload.Millis, part func(record.Sample) record.Sample) []*usage {
 	usages, previous := map[int]*usage{}, map[int]record.Sample{}
 	for _, sample := range r.record.Samples {
@@ -78,7 +79,7 @@ func addTraffic(total, before, after map[string]int64) {
 	}
 }
 
-// consensusChannel is the only one that a validator's own process uses.
+// consensusChannel is the only channel that a validator's own process uses.
 const consensusChannel = "consensus"
 
 // validatorPart leaves out of a sample what its ledger node used.
@@ -90,7 +91,7 @@ func validatorPart(both record.Sample) record.Sample {
 	return both
 }
 
-// ledgerPart leaves out the rest.
+// ledgerPart keeps only what the ledger node used, out of a sample.
 func ledgerPart(both record.Sample) record.Sample {
 	ledger := cmp.Or(both.Ledger, new(record.LedgerSample))
 	both.CPU, both.Resident, both.Disk = ledger.CPU, ledger.Resident, ledger.Disk
@@ -105,7 +106,7 @@ func channelsOf(traffic map[string]int64, ledgerNode bool) map[string]int64 {
 	return kept
 }
 
-// isRelay reports whether it was one at any time.
+// isRelay reports whether a validator was a relay at any time.
 func (r *Report) isRelay(validator int) bool {
 	return slices.ContainsFunc(r.terms, func(t term) bool { return slices.Contains(t.relays, validator) })
 }
@@ -128,7 +129,8 @@ type Span struct {
 	Costs map[string]Costs `json:"costs"`
 }
 
-// measureSpans joins faults that follow each other too closely to have samples between them.
+// measureSpans divides the run at its faults, and measures each Span. Faults that follow each other too closely to have
+// samples between them make no span of their own.
 func (r *Report) measureSpans() {
 	const shortest workload.Millis = 10_000
 	edges, liars := []workload.Millis{0}, []int{}

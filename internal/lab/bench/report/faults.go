@@ -25,8 +25,8 @@ type Fault struct {
 	During *Waits `json:"during,omitempty"`
 	// VotingAfter is, for a restart, how long its validators took to say that they vote.
 	VotingAfter *Waits `json:"voting_after,omitempty"`
-	// FirstVote is, for a restart, the time from each process's start to its first vote.
-	// Its groups are those of returnGroups that have any validator.
+	// FirstVote is, for a restart, the time from each process's start to its first vote. It has an entry for each of
+	// returnGroups in which any validator restarted.
 	FirstVote map[string]Waits `json:"first_vote,omitempty"`
 	// CaughtUp is VotingAfter for each of the same groups. A first vote can come sooner.
 	CaughtUp map[string]Waits `json:"caught_up,omitempty"`
@@ -50,13 +50,13 @@ type Stall struct {
 // Chain counts the final blocks that were reported.
 type Chain struct {
 	Heights int `json:"heights"`
-	// The next three count blocks of transfers, since a closing block shares its parent's iteration.
-	// Retried were won by a later sequential iteration, EmergencyMode by a
-	// parallel one, and EmergencyBlocks by none.
+	// The next three count only blocks of transfers, since a closing block shares its parent's iteration. Retried
+	// counts those won by a sequential iteration after the first, EmergencyMode those won by a parallel iteration, and
+	// EmergencyBlocks the empty blocks that were made when no iteration won.
 	Retried         int `json:"retried"`
 	EmergencyMode   int `json:"emergency_mode"`
 	EmergencyBlocks int `json:"emergency_blocks"`
-	// LongestGap is between the first reports of two final heights.
+	// LongestGap is the longest time between the first reports of two successive final heights.
 	LongestGap Wait `json:"longest_gap_ms"`
 }
 
@@ -190,7 +190,7 @@ func (r *Report) votingAfter(restart workload.Fault) map[int]Wait {
 	return took
 }
 
-// waitsOf gives Forever to a validator that has no wait.
+// waitsOf returns each validator's wait from took, or Forever for a validator that is not in it.
 func waitsOf(validators []int, took map[int]Wait) (waits []Wait) {
 	for _, validator := range validators {
 		wait, ended := took[validator]
@@ -206,8 +206,8 @@ const leaves, relaysWithDisk, relaysWithoutDisk = "leaves", "relays_with_disk", 
 
 var returnGroups = []string{leaves, relaysWithDisk, relaysWithoutDisk}
 
-// firstVotes counts only the processes that this restart began. One that was
-// ended before it could vote has waited for ever.
+// firstVotes returns how long each process that this restart began took to send its first vote. Processes from later
+// restarts don't count. A process that was ended before it could vote has no entry, and so counts as waiting for ever.
 func (r *Report) firstVotes(restart workload.Fault, later []played) map[int]Wait {
 	restartedAgain, took := map[int]workload.Millis{}, map[int]Wait{}
 	for _, fault := range slices.Backward(later) {

@@ -22,8 +22,8 @@ type Pace struct {
 	Waits
 }
 
-// Backlog is the stretch of a run in which the most rows were kept waiting. A wait is normal if it
-// is at most two block intervals, and there is a backlog while more rows wait than were due in that time.
+// Backlog is the stretch of a run in which the most rows were kept waiting. A wait is normal if it is at most two block
+// intervals, and there is a backlog while more rows are waiting than fell due in the last two intervals.
 type Backlog struct {
 	From workload.Millis `json:"from_ms"`
 	Gone Wait            `json:"gone_ms"`
@@ -32,7 +32,8 @@ type Backlog struct {
 	// Peak and Lowest are the rows settled a second, in the best and the worst ten seconds of the backlog.
 	Peak   float64 `json:"peak_per_s"`
 	Lowest float64 `json:"lowest_per_s"`
-	// NormalAfter is how long after Gone the last row was due that had no normal wait.
+	// NormalAfter is how long after Gone the waits were normal again: the time until the last row with a longer wait
+	// was due.
 	NormalAfter Wait `json:"normal_after_ms"`
 }
 
@@ -69,7 +70,7 @@ func (c settledCurve) at(at workload.Millis) float64 {
 	return float64(before.rows) + float64(after.rows-before.rows)*float64(at-before.at)/float64(after.at-before.at)
 }
 
-// rate is for the paceWindow after a time.
+// rate returns the rows settled a second, in the paceWindow after a time.
 func (c settledCurve) rate(from workload.Millis) float64 {
 	return math.Round((c.at(from+paceWindow) - c.at(from)) / paceWindow.Duration().Seconds())
 }
@@ -92,7 +93,7 @@ func (r *Report) measurePace() {
 	r.Summary.Backlog = r.findBacklog(curve)
 }
 
-// findBacklog returns nil unless one lasted for a paceWindow.
+// findBacklog returns the run's largest backlog, or nil if that lasted for less than a paceWindow.
 func (r *Report) findBacklog(curve settledCurve) *Backlog {
 	const step workload.Millis = 100
 	normal := workload.MillisOf(2 * r.record.Runs[0].Parameters.BlockInterval.Duration())
@@ -125,7 +126,8 @@ func (r *Report) findBacklog(curve settledCurve) *Backlog {
 	return &worst
 }
 
-// ordinaryRows returns, sorted, when they were due and when answered; and when the last was due that waited for longer than is normal.
+// ordinaryRows returns the times at which the rows without a schedule were due, and the times at which they were
+// answered, each sorted. lastSlow is when the last row was due that waited for longer than normal.
 func (r *Report) ordinaryRows(normal Wait) (due, answered []workload.Millis, lastSlow workload.Millis) {
 	for row := range r.workload.Transfers {
 		transfer, wait := &r.workload.Transfers[row], r.wait(row)

@@ -45,8 +45,8 @@ func (r *Report) writePage(path string) error {
 	return os.WriteFile(path, text.Bytes(), 0o644)
 }
 
-// bucket is a whole number of block intervals. Anything else would beat against
-// the rhythm of the blocks.
+// bucket returns how much time one point of a chart covers. It is a whole number of block intervals. Otherwise some
+// points would hold more blocks than others, and the line would show a false ripple.
 func (r *Report) bucket() workload.Millis {
 	interval := max(1, workload.Millis(r.record.Runs[0].Parameters.BlockInterval))
 	return interval * (1 + r.end/interval/maxPoints)
@@ -170,7 +170,7 @@ func (r *Report) memoryChart() *chart {
 	return c
 }
 
-// sizes follows one quantile through the rounds of samples.
+// sizes returns one quantile of the validators' memory, in megabytes, for each round of samples.
 func sizes(rounds map[workload.Millis][]int64, quantile float64) (points []point) {
 	for _, at := range slices.Sorted(maps.Keys(rounds)) {
 		sorted := slices.Sorted(slices.Values(rounds[at]))

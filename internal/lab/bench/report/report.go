@@ -11,7 +11,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
-// Grace is how long a run goes on after its last row, or the last time that one is told to wait for. Later answers don't count.
+// Grace is how long a run goes on after its last row, or after the last time until which a row is told to wait. Later
+// answers don't count.
 const Grace workload.Millis = 30_000
 
 // Summary is report.json.
@@ -28,8 +29,9 @@ type Summary struct {
 	// SettledPerSecond counts no retry, and is over the time that rows were sent.
 	SettledPerSecond float64 `json:"settled_per_s"`
 	Waits
-	// Ordinary has the waits of the rows that are tried once, at once. Scheduled has those of the
-	// others, from when each was due, but for the StillOpen, which were told to wait beyond the run.
+	// Ordinary has the waits of the rows without a schedule, which are tried once, immediately. Scheduled has the waits
+	// of the other rows, from when each was due. It leaves out the rows that StillOpen counts, which were told to wait
+	// beyond the run.
 	Ordinary  Waits  `json:"ordinary"`
 	Scheduled *Waits `json:"scheduled,omitempty"`
 	StillOpen int    `json:"still_open"`
@@ -40,7 +42,7 @@ type Summary struct {
 
 	// Audit has the verdict on each promise, which the next three sum up.
 	Audit *audit.Findings `json:"audit"`
-	// Violations counts wrong answers and reports, and Findings shows the first.
+	// Violations counts wrong answers and reports, and Findings describes the first few.
 	Violations int      `json:"violations"`
 	Findings   []string `json:"findings"`
 	// Late counts rows that waited 10 s although 70% of stake was connected.
@@ -53,7 +55,8 @@ type Summary struct {
 	CoresPerValidator float64 `json:"cores_per_validator"`
 	RSSPerValidator   float64 `json:"rss_mb_per_validator"`
 	SentPerValidator  float64 `json:"sent_bytes_per_s_per_validator"`
-	// Costs has the groups "all", "relays" and "leaves", and the two processes of relays apart: "relay_validators" and "ledger_nodes".
+	// Costs has the groups "all", "relays" and "leaves", and a group for each of a relay's two processes:
+	// "relay_validators" and "ledger_nodes".
 	Costs map[string]Costs `json:"costs"`
 	// Spans has the same costs for each stretch between two faults.
 	Spans []Span `json:"spans,omitempty"`

@@ -14,7 +14,8 @@ type term struct {
 	relays []int
 }
 
-// followTables starts each term when the block before its first was reported: the next vote was then its own.
+// followTables works out the terms and the changes from the record's tables. A term starts when the block before its
+// first block was reported, since the next vote is then the new table's.
 func (r *Report) followTables() {
 	inForce := r.workload.Stakes()
 	r.terms = []term{{0, [][]uint64{inForce}, r.record.Runs[0].Relays}}
@@ -41,7 +42,8 @@ func (r *Report) followTables() {
 	}
 }
 
-// changeWindow takes in the rows that were waiting when a change started, or could be delayed by its end.
+// changeWindow is the margin before and after a change in which rows' waits count towards it. It takes in the rows that
+// were waiting when the change started, or could be delayed by its end.
 const changeWindow workload.Millis = 4_000
 
 // Change is one change of the table, its keys or the protocol.

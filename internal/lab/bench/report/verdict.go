@@ -38,7 +38,7 @@ func (s *Summary) Err() error {
 	return nil
 }
 
-// Verdicts returns those of the audit that have a result.
+// Verdicts returns the audit's verdicts that have the given result.
 func (s *Summary) Verdicts(result audit.Result) (verdicts []audit.Verdict) {
 	for _, verdict := range s.Audit.Verdicts {
 		if verdict.Result == result {

@@ -92,7 +92,7 @@ func (r *Report) countAnswers() {
 			summary.Rejected++
 		}
 	}
-	distinct := map[record.Place]bool{} // A retry has the place of the first.
+	distinct := map[record.Place]bool{} // A retry has the same Place as the first try, so counts once.
 	for _, answer := range r.answers {
 		if answer.Outcome == record.Settled {
 			distinct[answer.Place] = true
