@@ -1,5 +1,7 @@
 # One way for votes: collectors, and anchors behind them
 
+*The sum, the count of mechanisms and the attacks' figures here have been superseded by [longest-wait](longest-wait.md). That also took out the halved wait for collectors.*
+
 **The problem.** At `62eb38a`, a vote reached a certificate by many special paths, each added to mend one attack. Four attacks still kept desks waiting for 12 to 30 s in the simulator, from two causes.
 A relay that had a certificate stopped forwarding votes and told nobody, so faulty collectors could starve the fallback collectors by showing it to a few. And a candidate was sent only once.
 On real machines, equivocation by 30% of stake raised a relay's consensus traffic 18-fold.
@@ -60,7 +62,7 @@ Hubs were no slower. The difference is within that between our own seeds, whose 
 We kept collectors because hubs cost the largest relays nearly five times the traffic in every height, and those are the relays that [fill up first](many-relays.md) when there are more of them. Hubs have the better bound, and would be worth another look on larger machines.
 
 **What is left.** In `split-brain`, 3 rows of 374,353 still waited just over 10 s, in a burst under equivocation. Its 160 attackers vote through every relay, and a relay serves any leaf that asks, so the busiest honest one received nine times its healthy traffic.
-The budget bounds that, but only by the number of leaves. A leaf should have to prove which uplinks it has drawn.
+The budget bounds that, but only by the number of leaves. A leaf should have to prove which uplinks it has drawn, and [now does](entitlement.md).
 
 ## The longest wait
 

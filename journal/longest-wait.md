@@ -1,0 +1,64 @@
+# The longest wait, checked against the code
+
+**The problem.** [Our last sum](anchors.md#the-longest-wait) came to 9.43 s, and listed extras that together passed 10 s. We wanted a sum that holds for the code as it is, with fewer extras.
+[The protocol](../docs/protocol.md#the-longest-wait) now has it. It comes to 9.8 s and the turns of two tickets, and takes in wasted tickets, faulty forwarders and relays that are a round apart.
+**It still doesn't cover every attacker,** and the protocol lists what it leaves out. Every figure here is simulated or worked out. None is from real machines.
+
+## What was false
+
+| We had said | In fact | Now |
+|---|---|---|
+| `T` is 600 ms | Faulty collectors could hold five rounds for 640 ms each, and so raise it to 1.28 s | Their 400 ms is taken off before a round counts |
+| `W` is 400 ms | It grew once a height was 2 s old, and the attacker decides that | It doesn't grow with age |
+| One honest collector makes a round take 360 ms | A faulty one has the certificate first. Relays that are shown it send no more votes, so the honest one may never get a quorum | They pass it on to the winner of the ticket. For a sequential proposer we claim only 640 ms |
+| The winner repeats another collector's validated block | It looked for the proposer in the wrong block, and so never did | Mended |
+| An honest ticket is validated before the empty block is requested | Not after a faulty ticket, if its turn was late or some relays had opened the height early | The request comes `T` later |
+| A relay backs at most one more candidate in each `T` | It backed them all once the first had had `T`. A faulty ticket that came just before an honest one cost that `T` twice | It backs them all from a fixed time, `4T/3` into emergency mode |
+| All relays open a height together | Those that the attacker favours can be a round ahead, and it needs only 7% of stake to check a censor's block | The sum has 0.64 s for that |
+
+The third is false only against an attacker whose messages are much quicker than honest ones. We wrote that attack, and on 500 validators it gained nothing, with the new rule or without (p99 3.90 s, six seeds each). So we kept the rule for the bound's sake, and not the attack.
+
+## What made room in the sum
+
+- **A censor gets no free block** (`9d25252`). A batch used to count against a proposer only once a block had left it out. Now it counts from `T` before the height opens. For that a batcher announces its batches to every relay, and a proposer canvasses every relay. This took a censor's whole pair of heights out of the sum.
+- **A ticket answers only for what was announced.** Its winner has no time to canvass, and in an outage dead forwarders kept batches from it, so honest candidates were refused.
+- **Batches are announced after 1 s,** and not 1.2 s.
+- **Tickets take turns over `T/2`,** and not `T`. A few more candidates are sent. With those who have roles frozen, a relay's CPU went from 0.161 to 0.162 core, and the p99 from 3.63 to 3.65 s (one run each, with the change to `T` too).
+
+## What we didn't do
+
+Most of what the sum leaves out comes from one fact. With 30% of stake, an attacker can get a block validated, or even ratified, with only 12% of stake in honest relays knowing of it. It can then show that block when it does most harm.
+
+| Option | Gains, by arithmetic | Why not |
+|---|---|---|
+| Relays never wait for a validated block to win | `T` or more in a height | A slow height would have up to 15 rounds of Ratify. That is the brief's vote flood |
+| Anchors pass a validated block on to everyone at once | about 0.5 s in a height | One more rule, and the sum with a rival would still be near 11 s |
+| Votes go straight to the anchors in emergency mode | 0.2 s in each slow round | The anchors would receive [nearly five times](anchors.md#on-real-machines) their usual traffic |
+| A default `emergency_wait_ms` of 2,100, in place of the later request | the same as that | It would do nothing for a genesis that exists, or that sets less than `T` |
+
+We found no set of these that brings every combination under 10 s. A longer emergency wait might have made failed waves dearer. In eight seeds each of eight strategies on 300 validators, the worst wait was 8.91 s with 1.5 s of it, and 7.85 s with 2.1 s.
+
+## Fewer appeals
+
+One slow round used to send every open round's votes to the anchors, and to halve `W` for the rest of the pair. An equivocator's two candidates can't be validated, so each of its turns set that off.
+Now each round waits its own `W`, and votes on a candidate make no appeal. A ticket's block also has collectors of its own, since its winner had to collect all six rounds alone when the public ones were frozen.
+
+## Mechanisms and timers
+
+They are counted [as before](anchors.md#mechanisms-and-timers).
+
+| | `62eb38a` | Last count | Now |
+|---|---|---|---|
+| Mechanisms that carry votes and certificates | 8 | 9 | 10 |
+| Other mechanisms | 21 | 22 | 28 |
+| Timers | 29 | 33 | 39 |
+
+So there are 38 mechanisms for 29. **The design has grown again,** where the aim was that it should shrink.
+
+- **For votes:** the halved wait went. Stand-ins for the anchors of a flat table came, and so did passing a certificate on to a ticket's winner.
+- **Others that came:** timeouts grow with the number of relays; entitlement and guests; quotas; full relays; announcing batches; the canvass.
+- **Timers that came:** `favouriteTime` and `canvassTime`, and four that make up the wait of a crowded machine: `roundWork`, `collectingWork`, `crowdedTimeout` and the overlay's `timeout`. The mempool's `announceTime` is new too, and outside this count.
+
+## Under attack
+
+The aim is 64 seeds of each strategy on 2,000 validators, with no wait over 8 s. **We missed both.** Just before `54a1f14` we made 18 runs, and one took 8.41 s.
