@@ -44,7 +44,7 @@ func (p *process) supervise() {
 	}
 	child := p.newProcess()
 	p.child, child.parent = child, p
-	p.world.standBack(child.program, cores.Nice12)
+	p.world.standBack(child.program, cores.Nice15, cores.Nice5)
 	child.program.Limit(p.ledgerCores)
 	p.post(true, func(now time.Time) {
 		if !child.dead && p.engine.Status().Relay == relay {

@@ -106,7 +106,7 @@ func runLedgerNode(ctx context.Context, options Options, wiring *Wiring, stream 
 }
 
 func (l *ledgerNode) run(ctx context.Context, stream net.Conn) error {
-	comeForward := l.standBackUntil(returningLedgerNiceness, func() bool { return !l.node.Status().Unsure })
+	comeForward := l.standBackUntil(ledgerNiceness, func() bool { return !l.node.Status().Unsure })
 	awaitTable := func() error { return l.awaitTable(ctx, stream) }
 	if err := startUp(l.prepare, awaitTable, l.listenForAdmin, l.open, l.listenForPeers); err != nil {
 		return err

@@ -16,14 +16,16 @@ var usualNiceness = func() int {
 	return 20 - reported
 }()
 
-// standBack lowers the priority of the whole process, and returns what restores it. It does nothing unless the process
-// is allowed to raise its priority again, which takes root or a limit such as systemd's LimitNICE=+0.
-func standBack(niceness int) (restore func()) {
-	if !mayRestore() {
-		return func() {}
+// standBack gives the whole process the priority of one that is returning, and returns what gives it that of one that is back.
+// It has the second from the start unless it is allowed to raise its priority, which takes root or a limit such as systemd's LimitNICE=+0.
+func standBack(levels niceness) (restore func()) {
+	restore = sync.OnceFunc(func() { setNiceness(usualNiceness + levels.back) })
+	if mayRestore() {
+		setNiceness(usualNiceness + levels.returning)
+	} else {
+		restore()
 	}
-	setNiceness(usualNiceness + niceness)
-	return sync.OnceFunc(func() { setNiceness(usualNiceness) })
+	return restore
 }
 
 // mayRestore reports whether the process is allowed to raise its priority again, by lowering and raising that of one

@@ -19,15 +19,15 @@ func TestTimersHaveMoreSlackThanTheKernelGives(t *testing.T) {
 
 // A process that may not raise its priority again must keep it.
 func TestAProcessThatStandsBackGetsItsPriorityBackAndPassesNoneOn(t *testing.T) {
-	niceness := func() int { return 20 - must.Get(unix.Getpriority(unix.PRIO_PROCESS, os.Getpid())) }
+	current := func() int { return 20 - must.Get(unix.Getpriority(unix.PRIO_PROCESS, os.Getpid())) }
 	want := usualNiceness
 	if mayRestore() {
 		want = min(usualNiceness+1, 19)
 	}
-	restore := standBack(1)
+	restore := standBack(niceness{returning: 1})
 	defer restore()
-	if niceness() != want {
-		t.Errorf("its niceness is %d, and not %d", niceness(), want)
+	if current() != want {
+		t.Errorf("its niceness is %d, and not %d", current(), want)
 	}
 	child := exec.Command("sleep", "60")
 	must.Succeed(t, startAtUsualPriority(child))
@@ -36,7 +36,7 @@ func TestAProcessThatStandsBackGetsItsPriorityBackAndPassesNoneOn(t *testing.T) 
 	}
 	must.Succeed(t, child.Process.Kill())
 	_ = child.Wait() // It reports the kill.
-	if restore(); niceness() != usualNiceness {
-		t.Errorf("afterwards it is %d", niceness())
+	if restore(); current() != usualNiceness {
+		t.Errorf("afterwards it is %d", current())
 	}
 }

@@ -33,21 +33,24 @@ func startUp(steps ...func() error) error {
 	return nil
 }
 
-// The niceness, or lowered priority, of a node that has started and is not yet of use. Hundreds may return together,
-// and catching up takes each ledger node seconds of a core. At the usual priority they would starve the validators on
-// the same machines, whose votes are all needed.
-const (
-	returningValidatorNiceness = 5
-	returningLedgerNiceness    = 12
-)
+// A niceness says how far a process lowers its priority: while it is returning, and once it is back.
+type niceness struct{ returning, back int }
 
-// standBackUntil lowers the node's priority. It returns a function, to be run as one of the node's parts, that restores
+// Where cores are short, the kernel gives each of these four about a third of what it gives the one before:
+//
+//   - A validator that votes. It needs little time, but in an outage every round waits for it.
+//   - A ledger node that has caught up. It has far more work, and a round needs only some of the ledger nodes.
+//   - A validator that is returning. Hundreds may start together, and none can vote until the others have made a block.
+//   - A ledger node that is catching up, which takes seconds of a core.
+var validatorNiceness, ledgerNiceness = niceness{returning: 10}, niceness{returning: 15, back: 5}
+
+// standBackUntil lowers the node's priority. It returns a function, to be run as one of the node's parts, that raises
 // the priority once isBack is true, or after longestStandBack.
-func (f *front) standBackUntil(niceness int, isBack func() bool) func(context.Context) error {
+func (f *front) standBackUntil(levels niceness, isBack func() bool) func(context.Context) error {
 	if !f.OwnsProcess {
 		return func(context.Context) error { return nil }
 	}
-	restore, began := standBack(niceness), time.Now()
+	restore, began := standBack(levels), time.Now()
 	return func(ctx context.Context) error {
 		defer restore()
 		for !isBack() && time.Since(began) < longestStandBack && sleep(ctx, standBackPoll) {

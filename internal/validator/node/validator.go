@@ -37,7 +37,7 @@ type validator struct {
 func runValidator(ctx context.Context, options Options, self stake.Index) error {
 	v := &validator{peerNode: newPeerNode(newFront(options, options.Home.Paths.Data, "listen.admin", options.Home.Listen.Admin)), self: self}
 	defer v.close()
-	comeForward := v.standBackUntil(returningValidatorNiceness, func() bool { return v.engine.Status().Voting })
+	comeForward := v.standBackUntil(validatorNiceness, func() bool { return v.engine.Status().Voting })
 	if err := startUp(v.prepare, v.identify, v.listenForAdmin, v.openEngine, v.listenForPeers); err != nil {
 		return err
 	}
