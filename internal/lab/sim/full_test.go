@@ -101,3 +101,30 @@ func TestAFullRelayKeepsReadingALeafThatCannotHearItsAnswer(t *testing.T) {
 	w.run(2 * time.Minute)
 	expectTransfer(t, w, promisedWait)
 }
+
+func TestLeavesThatStartTogetherSpreadTheirCallsToTheLargestRelays(t *testing.T) {
+	w, _ := steepWorld(t, 2)
+	w.warmUp()
+	leaves := w.machines[largeRelays+smallRelays:]
+	countCalls := func() (toLargest, all int) {
+		for _, m := range leaves {
+			for _, l := range m.process.used {
+				if !l.kept {
+					continue
+				}
+				if all++; l.peer < largeRelays {
+					toLargest++
+				}
+			}
+		}
+		return toLargest, all
+	}
+	restart := w.drop(stake.SetOf(w.network.Table.Largest()[largeRelays+smallRelays:]...), true)
+	restart()
+	w.run(150 * time.Millisecond)
+	atOnce, _ := countCalls()
+	w.run(time.Second)
+	if later, all := countCalls(); 2*atOnce > later || all < len(leaves)*int(w.network.Parameters.Uplinks) {
+		t.Errorf("the largest relays had %d calls at once and %d in the end, of %d in all", atOnce, later, all)
+	}
+}

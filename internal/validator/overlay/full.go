@@ -42,7 +42,7 @@ func (r *Router) receiveFull(from stake.Index) bool {
 	}
 	l.uplinks = slices.DeleteFunc(slices.Clone(l.uplinks), func(uplink stake.Index) bool { return uplink == from })
 	l.full = append(l.full, from)
-	r.fillUplinks()
+	r.planUplinks()
 	return true
 }
 

@@ -102,3 +102,8 @@ func (r *Router) keepAliveWait() time.Duration { return 2 * r.interval() }
 
 // subscriptionTime (10 s) is how long a relay serves a leaf that it no longer hears from.
 func (r *Router) subscriptionTime() time.Duration { return 5 * max(r.interval(), r.resendInterval()) }
+
+// callingTime (up to 4 s) is what so many leaves spread their calls to one relay over. A hundred handshakes a second take a seventh of a slow core.
+func (r *Router) callingTime(leaves int) time.Duration {
+	return min(time.Duration(leaves)*10*time.Millisecond, 2*r.interval())
+}
