@@ -55,6 +55,8 @@ type fetch struct {
 	room int
 	// missed is how many batches were missing at the last try.
 	tries, missed int
+	// repeats are the requests that it may make beyond the relay's ration: see requests.go.
+	repeats int
 	// askAt is when to try again. Answers put that off, but not beyond endsAt.
 	askedAt, askAt, endsAt time.Time
 }
@@ -136,7 +138,7 @@ func (p *Pool) ask(f *fetch) {
 	if len(missing) == 0 || len(p.others) == 0 {
 		return // They are being checked, but may yet be dropped for an unknown key.
 	}
-	due := p.takeTurns(missing)
+	due := p.takeTurns(f, missing)
 	if len(due) == 0 {
 		return
 	}
@@ -227,6 +229,7 @@ func (p *Pool) noteFetched(from stake.Index, b *Batch) (height uint64, wanted bo
 		height, wanted = max(height, f.block.Height), true
 		if from == source {
 			f.answered.Add(from)
+			f.repeats += repeatsPerAnswer
 		}
 		p.postpone(f, from, b)
 	}

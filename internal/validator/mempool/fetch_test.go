@@ -332,6 +332,25 @@ func TestManyCandidatesShareTheirRequestsWhileAnswersAreLate(t *testing.T) {
 	}
 }
 
+func TestListingWhatNobodyHasDoesNotSlowAFetchFromFaultyHubs(t *testing.T) {
+	w := newStalledWorld(t, 20)
+	n, proposer, liars := w.relays[0], w.relays[1], w.relays[14:]
+	w.lose = func(from, to stake.Index, payload []byte) bool {
+		if from >= liars[0].index {
+			return kind(payload[0]) == kindBatch && to != proposer.index
+		}
+		return withoutInventories(from, to, payload)
+	}
+	private := w.plantMany(48, 1, liars[0], proposer)
+	listing := message{kind: kindInventory, digests: []chain.Hash{{1}, {2}, {3}, {4}, {5}, {6}, {7}, {8}}}.encode()
+	w.every(25*ms, 5*second, func() { liars[0].sendTo(listing, w.relays[:14]...) })
+	w.run(2 * second)
+	for _, relay := range w.relays[:14] {
+		relay.fetch(w.blockOf(1, private...), proposer)
+	}
+	w.until(900*ms, "they are fetched", func() bool { return n.has(private...) })
+}
+
 // After a power cut, every relay lists the backlog and a dozen candidates name it, while the slowest relays can hardly read.
 func TestARelayThatIsSlowToReadAsksForFewCopiesOfABacklog(t *testing.T) {
 	w := newStalledWorld(t, 40)

@@ -14,11 +14,14 @@ import (
 // answers are read late, and every candidate and every inventory that names a batch would fetch another copy of it. That adds
 // to the overload, which then outlasts its cause.
 //
-// So repeats are rationed. The ration covers the batches of a block that faulty hubs withhold. Once it is spent, a batch is
-// requested only every maxRequestGap. A faulty peer can waste it, by listing what nobody has, which is why that gap is short.
+// So repeats are rationed. Once the ration is spent, a batch is requested only every maxRequestGap. One faulty peer can waste
+// it, by listing what nobody has. So a block's fetch also earns repeats of its own, with each answer that it reads.
+// Those cover what faulty hubs withhold, and a relay that reads nothing earns none.
 const (
 	// repeatRate is in batches a second, and repeatBurst is how many can be saved up.
 	repeatRate, repeatBurst = 64, 192
+	// repeatsPerAnswer allows for two tries at hubs of which half are faulty, and leaves some to spare.
+	repeatsPerAnswer = 2
 	// maxRemembered requests are those of several full blocks.
 	maxRemembered = 16 * maxDigests
 )
@@ -54,14 +57,23 @@ func (p *Pool) mayRepeat(last time.Time) bool {
 }
 
 // takeTurns returns those of a block's missing batches that may be requested now. Candidates that name the same batch share its turns.
-func (p *Pool) takeTurns(missing []chain.Hash) (due []chain.Hash) {
+func (p *Pool) takeTurns(f *fetch, missing []chain.Hash) (due []chain.Hash) {
 	for _, digest := range missing {
-		if last := p.requests.of[digest].fetchedAt; p.now.Sub(last) >= minFetchWait+2*p.lag() && p.mayRepeat(last) {
+		if last := p.requests.of[digest].fetchedAt; p.now.Sub(last) >= minFetchWait+2*p.lag() && (p.mayRepeat(last) || f.spendRepeat()) {
 			p.requests.update(digest, func(r *requested) { r.fetchedAt = p.now })
 			due = append(due, digest)
 		}
 	}
 	return due
+}
+
+// spendRepeat reports whether the fetch had earned one.
+func (f *fetch) spendRepeat() bool {
+	if f.repeats == 0 {
+		return false
+	}
+	f.repeats--
+	return true
 }
 
 // mayRequestListed says whether to request a batch from a relay that lists it. Liars could list it first and withhold it, every
