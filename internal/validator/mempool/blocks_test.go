@@ -317,6 +317,27 @@ func TestStuffingABlockExcusesOnlyLeavingOutAFlood(t *testing.T) {
 	}
 }
 
+// A faulty forwarder can get its own copy of a batch to a relay first, and bury it in replays.
+func TestACopyThatCameFirstExcusesNoStuffedBlock(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	judge, liar := w.relays[0], w.relays[1]
+	transfer := w.makeUp(1, sound)
+	payload, _ := w.batchOf(liar, slices.Repeat(w.transfers[:1], 100)...)
+	liar.sendTo(payload, judge)
+	stuffing := w.plantMany(1100, 1, liar, judge)[:1024]
+	w.run(second)
+	payload, victim := w.batchOf(w.relays[2], transfer)
+	w.relays[2].sendTo(payload, judge)
+	w.run(3 * second)
+	if !judge.pool.Censors(w.blockOf(1, stuffing...), nil, w.now) {
+		t.Error("a stuffed block may leave the transfer out")
+	}
+	selected := judge.pool.Select(nil)
+	if !slices.Contains(selected, victim) || judge.pool.Censors(w.blockOf(1, selected...), nil, w.now) {
+		t.Error("an honest proposer leaves it out, or is taken for a censor")
+	}
+}
+
 // Liars give each relay batches of its own, to have it take every honest proposer for a censor.
 func TestBatchesShownToOneRelayEachGetNoHonestProposerRefused(t *testing.T) {
 	t.Parallel()
