@@ -187,6 +187,29 @@ The simulator sends a machine's packets strictly in order, where a real kernel s
 
 **Small networks hide these too.** `hide-lists` cost 6.2 s on 400 validators. So `make test` guards the repairs with tests of their own, and not with these strategies.
 
+## Attacks on fetching, shares and requests
+
+Someone who had written none of the code read the documents and the code, but not this journal, and wrote these against `37ebf64`. All the figures are simulated, with 30% of stake attacking.
+
+| Strategy | What it does | Worst before | Repair |
+|---|---|---|---|
+| `bury-transfers` | A faulty forwarder passes on a copy of a transfer among replays. The honest batch then counts as replays too, and a stuffed block owes it no place | 35.4 s on 2,000 validators, in one run | What a block owes no longer depends on which copy came first |
+| `starve-fetches` | Every honest candidate names batches that only its proposer has, while one relay uses up everyone's ration of repeated requests | 11.4 s on 500, in four runs | Each answer earns its fetch two repeats |
+| `skip-first-wave` | Gets a Request certificate with no failure, takes a few relays to the second wave, and wins there with an empty ticket. That earns the next certificate | 11.2 s on 500, in one run | Only a wave that ran out on the relay's own clock excuses a ticket |
+| `veto-blocks` | Keeps such a certificate secret, and shows it just as an honest candidate is being validated | 8.1 s on 500, in four runs | None |
+
+### What is still open
+
+**A censor can use up a member's share with three transfers.** A batch counts as 6 KiB at least, and a share is about 13 KB. So a faulty proposer copies three of each member's waiting transfers into batches of one, and fills
+the block's other places with junk. In a test of one mempool, with 180 members and the default limits, a block with 540 of 5,940 waiting transfers was not refused. That takes no member's key,
+and lasts for as long as the attacker is the first proposer.
+
+| Option | Why not |
+|---|---|
+| Count what a block gave a member in bytes | Ten members could then have about 850 batches of one transfer owed a place. With the desks' own, an honest block would have no room for them all, and would be refused |
+| Count only the batches that came before the one left out | A faulty member chooses that order for each relay, and so could have honest proposers refused |
+| Count bytes, and let a proposer that is short of places pack what it owes into new batches | This should work. We have not built it |
+
 ## Guesses that failed
 
 - **The three old attacks are dead.** A roll is signed, so a false one can only leave validators out, which opens an iteration early. Uplinks are drawn in secret,

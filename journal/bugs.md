@@ -230,3 +230,5 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A relay without stake went on taking desks' instructions for 8 s after its peers had hung up on it,** and a simulated transfer waited 10.2 s. It leaves when the new table has ratified a block, but overlooked that if the closing block's certificate came first. `TestARetiredRelayLeavesThoughItSkipsAHeight`.
 - **A Request certificate excused the next wave's tickets from the rule against censorship,** though an attacker can get one without any wave having failed. Only a wave that ran out on the relay's own clock does that now. We found it by reading. `TestATicketIsExcusedOnlyByAWaveThatRanOutHere`.
 - **The winner of a ticket didn't repeat its own validated block,** if another collector had made that first. It looked for the proposer in the block's parent. The story `emergency-mode` shows it.
+- **A censor could keep a transfer out of every block that it made,** for 35 s in the simulator. A faulty forwarder passed on a copy that was buried in replays, and relays then took the honest batch for replays too. [An attack](attacks.md#attacks-on-fetching-shares-and-requests) found it. `TestACopyThatCameFirstExcusesNoStuffedBlock`.
+- **One faulty relay could use up every relay's ration of repeated requests,** and honest candidates then took over 2 s to check. A simulated transfer waited 11.4 s. `TestListingWhatNobodyHasDoesNotSlowAFetchFromFaultyHubs`.

@@ -82,6 +82,3 @@ the same result there. A forged reminder and the syncing of refs before a checkp
 
 One more had come to survive by the next review: a relay that batches a whole backlog again. Its test no longer had any batch that three blocks passed over.
 `TestWhatOnlyWaitsItsTurnInABacklogIsNotBatchedAgain` plants such a backlog.
-
-So had taking another block's Check certificate. The test's block had a wrong committee certificate too, so it was refused whatever its Check.
-`TestACommitteeCountsOnlyWithTheLedgerNodesCertificate` now also shows that the same block is ratified with the right one.

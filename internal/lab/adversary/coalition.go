@@ -11,6 +11,8 @@
 //	routing, shadow           dropping, delaying and steering votes and certificates
 //	proposals, batches        what to do with a turn to propose
 //	availability, tallies     blocks whose contents few have; the bound and the budget for votes
+//	starvation                slow fetches, and transfers that no block owes a place
+//	requests                  ending a wave that has not failed
 //	secret, rivals            two blocks at one height, within the signing rules
 //	equivocate, ambush        two blocks at one height, against them
 //	exhaustion, flood, lies   keeping honest relays busy, and wrong signatures

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/forest"
@@ -184,8 +185,8 @@ func (c *Coalition) falseHint(place forest.Place, epoch uint32) overlay.Message 
 
 // The first bytes of the messages of packages that keep their formats to themselves.
 const (
-	batchItself, batchRequest, batchBundle, batchCanvass, batchOffer = 1, 3, 5, 7, 8
-	catchUpAskBatches, catchUpAnswer                                 = 3, 9
+	batchItself, batchInventory, batchRequest, batchBundle, batchCanvass, batchOffer = 1, 2, 3, 5, 7, 8
+	catchUpAskBatches, catchUpAnswer                                                 = 3, 9
 	// An answer's header is followed by five numbers, which say what its sender holds.
 	catchUpHeaderSize, catchUpHoldings = 9, 5
 )
@@ -222,6 +223,17 @@ func (p packet) instructions() [][]byte {
 	return slices.Clone(batch.Bodies)
 }
 
+// batcher returns who made the first batch, or no validator's index if that is garbled.
+func (p packet) batcher() stake.Index {
+	batch, err := mempool.Decode(p.batches()[0])
+	if err != nil {
+		return stake.MaxValidators
+	}
+	return batch.Batcher
+}
+
+func digestOfFirst(p packet) chain.Hash { return sha256.Sum256(mempool.Unsigned(p.batches()[0])) }
+
 // batchOf returns the payload of a new batch that the agent's own engine knows nothing of.
 func (a *Agent) batchOf(instructions ...[]byte) []byte {
 	return append([]byte{batchItself}, mempool.Encode(a.self, a.random.Uint64(), instructions)...)
@@ -245,6 +257,10 @@ func (p packet) canvassesAt() (final uint64, is bool) {
 
 func offerOf(final uint64, digests []chain.Hash) []byte {
 	return chain.AppendHashes(binary.AppendUvarint([]byte{batchOffer, 0}, final), digests)
+}
+
+func inventoryOf(final uint64, digests []chain.Hash) []byte {
+	return chain.AppendHashes(binary.AppendUvarint([]byte{batchInventory, 0}, final), digests)
 }
 
 // requestForHistory asks, in a few bytes, for a whole final block's batches.

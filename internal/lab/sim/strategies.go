@@ -96,6 +96,17 @@ var strategies = []strategy{
 	{"distract-relays", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.WasteTickets, adversary.HideRivalsBatches, adversary.DistractRelays}, nil},
 	{"distract-and-mute", coming(adversary.AllCollectors), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.WasteTickets, adversary.HideRivalsBatches, adversary.DistractRelays}, nil},
 
+	// With requests that no failure has earned.
+	{"skip-first-wave", first(largest), tactics{adversary.WithholdVotes, adversary.SkipTheFirstWave}, nil},
+	{"veto-blocks", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.VetoHonestBlocks}, nil},
+	{"veto-and-mute", coming(adversary.AllCollectors), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.VetoHonestBlocks}, nil},
+	{"veto-and-frame", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.FrameProposers, adversary.VetoHonestBlocks}, nil},
+
+	// On the way of the batches.
+	{"starve-fetches", first(smallestRelays), tactics{adversary.WithholdVotes, adversary.KeepPrivateBatches, adversary.WasteRequests}, nil},
+	{"starve-closing", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.RotateCheckers, adversary.WasteRequests}, nil},
+	{buryTransfers, coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.BuryTransfers}, nil},
+
 	// The bench's behaviours that are not among those above.
 	{"equivocate", coming(adversary.FirstProposer), adversary.Behaviours[workload.Equivocate], nil},
 	{"lie-and-flood", first(smallestRelays), adversary.Behaviours[workload.LieAndFlood], nil},

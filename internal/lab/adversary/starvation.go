@@ -1,0 +1,106 @@
+package adversary
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+)
+
+// Tactics against the way that batches travel, and against the shares of a block. They take no member's key.
+
+// WasteRequests has one attacker keep listing batches that nobody has. Asking for those uses up each relay's ration of repeated
+// requests. Unless a fetch has repeats of its own, whatever a faulty relay withholds is then asked for again only once a second.
+func WasteRequests(a *Attack) {
+	const gap, listed = 25 * time.Millisecond, 8
+	madeUp := make([]chain.Hash, listed)
+	for i := range madeUp {
+		madeUp[i] = chain.Hash{0xfe, byte(i)}
+	}
+	a.every(gap, func() {
+		if a.tip != nil && len(a.relays) > 0 {
+			a.relays[0].played("wasted the ration of requests")
+			a.relays[0].validator.Send(peer.Batch, inventoryOf(a.tip.Height-min(a.tip.Height, 2), madeUp), a.honestRelays...)
+		}
+	})
+}
+
+// KeepPrivateBatches gives each honest relay batches that no other has, so every honest candidate names some that all the
+// others must fetch. A relay gets new ones when it has named the last, or is about to forget them.
+func KeepPrivateBatches(a *Attack) {
+	const each, plantsLast = 48, 20 * time.Second
+	hoard, plantedAt, named := a.hoard(), map[stake.Index]time.Time{}, map[chain.Hash]bool{}
+	a.every(a.timeout()/3, func() {
+		for _, relay := range a.honestRelays {
+			if a.world.Now().Sub(plantedAt[relay]) >= plantsLast && !hoard.isEmpty() && len(a.relays) > 0 {
+				plantedAt[relay] = a.world.Now()
+				agent := pick(a.random, a.relays...)
+				for range each {
+					agent.plant([]stake.Index{relay}, hoard.oldest())
+				}
+			}
+		}
+	})
+	a.onPackets(func(_ *Agent, from stake.Index, arrived packet) {
+		if candidate, is := arrived.message.(*overlay.Candidate); is && !named[candidate.Block.Hash()] {
+			named[candidate.Block.Hash()] = true
+			delete(plantedAt, from)
+		}
+	})
+	serveNoBatches(a)
+}
+
+// A burial is the attackers' hold on one desk's transfer.
+type burial struct {
+	// victim is its batch's first instruction, or nil until there is one.
+	victim []byte
+	// forwarders counts the attackers that each batch was given to, and others has the honest batches without the victim.
+	forwarders map[chain.Hash]int
+	others     map[chain.Hash]bool
+}
+
+// BuryTransfers keeps one transfer out of all the attackers' blocks. When enough of them are its batch's forwarders, they pass on a
+// copy instead, in a batch that is mostly replays. A relay that gets the copy first takes the honest batch for replays
+// too. Neither is then within a fair share, so a block that is stuffed with junk owes neither a place.
+func BuryTransfers(a *Attack) {
+	const replays, enoughForwarders = 32, 3
+	hoard, adopt := a.hoard(), a.sponsor()
+	b := burial{forwarders: map[chain.Hash]int{}, others: map[chain.Hash]bool{}}
+	a.onPackets(func(agent *Agent, from stake.Index, arrived packet) {
+		if !arrived.isBatch() || a.Accomplices.Has(arrived.batcher()) {
+			return
+		}
+		digest, contents := digestOfFirst(arrived), arrived.instructions()
+		if b.victim == nil && arrived.isBundle() && arrived.batcher() == from {
+			if b.forwarders[digest]++; b.forwarders[digest] == enoughForwarders {
+				b.victim = contents[0]
+				agent.played("front-ran a batch")
+				agent.plant(a.honestRelays, slices.Concat(contents, slices.Repeat([][]byte{hoard.oldest()}, replays))...)
+			}
+		}
+		b.others[digest] = !slices.ContainsFunc(contents, func(one []byte) bool { return bytes.Equal(one, b.victim) })
+	})
+	a.onNewBlocks(func(block *chain.Block) {
+		if proposer, known := a.proposerOf(block); known && !a.Accomplices.Has(proposer) {
+			b.victim = nil
+		}
+	})
+	a.backsCensors, a.full = true, new(false)
+	a.selects = func(agent *Agent, _ ledgernode.Host, _ []*chain.Block, waiting []chain.Hash) []chain.Hash {
+		digests := slices.DeleteFunc(slices.Clone(waiting), func(digest chain.Hash) bool { return !b.others[digest] })
+		for b.victim != nil && len(digests) < int(a.network().Parameters.MaxBlockBatches) {
+			digests = append(digests, agent.plant(a.network().Relays(), hoard.oldest()))
+		}
+		return digests
+	}
+	a.onCandidate(func(_ *Agent, candidate *overlay.Candidate) *overlay.Candidate {
+		adopt(candidate.Block)
+		return candidate
+	})
+	serveNoBatches(a)
+}
