@@ -232,3 +232,4 @@ What tests and reviews have found, and the test that keeps each one away.
 - **The winner of a ticket didn't repeat its own validated block,** if another collector had made that first. It looked for the proposer in the block's parent. The story `emergency-mode` shows it.
 - **A censor could keep a transfer out of every block that it made,** for 35 s in the simulator. A faulty forwarder passed on a copy that was buried in replays, and relays then took the honest batch for replays too. [An attack](attacks.md#attacks-on-fetching-shares-and-requests) found it. `TestACopyThatCameFirstExcusesNoStuffedBlock`.
 - **One faulty relay could use up every relay's ration of repeated requests,** and honest candidates then took over 2 s to check. A simulated transfer waited 11.4 s. `TestListingWhatNobodyHasDoesNotSlowAFetchFromFaultyHubs`.
+- **A ledger node on one shared core never said that it was short of cores,** though desks waited for 27 s. It had one thread, so no more than one could wait, and it got too little of the core to seem busy. Waiting now counts as wanting the core. `TestAProcessWithOneThreadCanBeShortOfCores`.

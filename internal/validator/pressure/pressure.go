@@ -25,8 +25,9 @@ const (
 	newest = 0.25
 
 	// A process is short of cores if, on average, more than maxWaiting of its threads are ready to run and have no
-	// core. It is also short if it uses over maxBusy of all the cores that it may use.
-	maxWaiting, maxBusy = 1, 0.9
+	// core. It is also short if it wants over maxWanted of all the cores that it may use. Time spent waiting counts as
+	// wanted: a process with one thread never has more than one waiting, and uses little of a core that it has to share.
+	maxWaiting, maxWanted = 1, 0.9
 	// A node is short of bandwidth if over maxCongested of its links are congested. A few links may be congested
 	// through the fault of the peers at their other ends.
 	maxCongested = 0.5
@@ -36,14 +37,14 @@ const (
 type Reading struct {
 	// Running is how many of the process's threads had a core, and Waiting how many were waiting for one.
 	Running, Waiting float64
-	// Busy is the share of its allowed cores that the process used.
-	Busy float64
+	// Wanted is the share of its allowed cores that the process used or was waiting for.
+	Wanted float64
 	// Congested is the share of its links on which packets were queued or lost.
 	Congested float64
 }
 
 // ShortOfCores reports whether more cores would make the node faster.
-func (r Reading) ShortOfCores() bool { return r.Waiting > maxWaiting || r.Busy > maxBusy }
+func (r Reading) ShortOfCores() bool { return r.Waiting > maxWaiting || r.Wanted > maxWanted }
 
 // ShortOfBandwidth reports whether its own connection to the network is the likely bottleneck.
 func (r Reading) ShortOfBandwidth() bool { return r.Congested > maxCongested }
@@ -60,7 +61,7 @@ func (r Reading) Slowdown() float64 {
 func (r Reading) Shortage() string {
 	var lacks []string
 	if r.ShortOfCores() {
-		lacks = append(lacks, fmt.Sprintf("short of cores: it uses %.0f%% of those that it may, and on average %.1f of its threads wait for one", 100*r.Busy, r.Waiting))
+		lacks = append(lacks, fmt.Sprintf("short of cores: on average %.2f of its threads have one, and %.2f are waiting for one", r.Running, r.Waiting))
 	}
 	if r.ShortOfBandwidth() {
 		lacks = append(lacks, fmt.Sprintf("short of bandwidth: packets are queued or lost on %.0f%% of its links", 100*r.Congested))
@@ -105,7 +106,7 @@ func (g *Gauge) Update(usage Usage, congested float64) {
 	share := func(spent time.Duration) float64 { return max(0, float64(spent)/float64(usage.At.Sub(last.At))) }
 	reading.Running += newest * (share(usage.Ran-last.Ran) - reading.Running)
 	reading.Waiting += newest * (share(usage.Waited-last.Waited) - reading.Waiting)
-	reading.Busy += newest * (share(usage.Ran-last.Ran)/float64(usage.CoresAllowed) - reading.Busy)
+	reading.Wanted = (reading.Running + reading.Waiting) / float64(usage.CoresAllowed)
 	reading.Congested += newest * (congested - reading.Congested)
 	g.reading.Store(&reading)
 }

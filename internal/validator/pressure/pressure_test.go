@@ -53,12 +53,23 @@ func TestALastingShortageIsNamedAndThenForgotten(t *testing.T) {
 	}
 }
 
+func TestAProcessWithOneThreadCanBeShortOfCores(t *testing.T) {
+	m := newMachine()
+	m.usage.CoresAllowed = 1
+	if reading := m.pass(30*time.Second, 0.1, 0.5, 0); reading.ShortOfCores() {
+		t.Errorf("with time to spare: %+v", reading)
+	}
+	if reading := m.pass(30*time.Second, 0.24, 0.75, 0); !reading.ShortOfCores() {
+		t.Errorf("always running or waiting to: %+v", reading)
+	}
+}
+
 func TestABurstOrAThreadThatEndsIsNoShortage(t *testing.T) {
 	m := newMachine()
 	if reading := m.pass(Interval, 2, 1.5, 1); reading.Shortage() != "" || reading.Slowdown() > 2 {
 		t.Errorf("after a burst: %+v", reading)
 	}
-	if reading := m.pass(Interval, -100, -100, 0); reading.Waiting < 0 || reading.Busy < 0 {
+	if reading := m.pass(Interval, -100, -100, 0); reading.Waiting < 0 || reading.Running < 0 {
 		t.Errorf("after the totals fell: %+v", reading)
 	}
 }
