@@ -68,6 +68,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [starts](starts.md) | Cheaper starts that yield to their neighbours, links that outlast a slow peer, and fetching nothing twice |
 | [backlog](backlog.md) | Small blocks one after another, and where the time goes after a stall |
 | [overload](overload.md) | Turning work away before it is checked, and timeouts that made a slow network slower |
+| [hardware](hardware.md) | The measurements behind the rule for a relay's cores and bandwidth, and when a node says that it is short |
 | [clocks](clocks.md) | Why slow clocks in an outage hold dated trades back, and why we let them |
 | [backdating](backdating.md) | Why a block may not be dated yesterday, and why that is its only lower bound |
 | [floods](floods.md) | Sharing blocks among members, and censors that stuff them |

@@ -33,6 +33,8 @@ The window is now 5 s. On small machines, 3 s held blocks to a fifth of their si
 
 ## Timeouts that made work
 
+*Since `53d29a7` only the overlay's waits stretch, and by less: see [below](#only-the-overlay-waits-longer).*
+
 With the window in place, the same 200 validators settled 33,000 of 180,000 rows, which was no better. Even at 800 a second the median wait was 15 s. The validators, which touch no transfer, took 60% of the cores.
 A round that is merely slow looks like one whose collectors have failed. So every relay turned to 67 anchors, emergency mode opened, and that work kept the next round slow.
 
@@ -58,10 +60,30 @@ so a crowded network comes to rest at about 1.3 threads and three times the usua
     tidelab workload --out W --validators 200 --stake equal --accounts 200000 --bonds 50000 --duration 60s
     taskset -c 0-7 tidelab bench --workload W --out R
 
+## Only the overlay waits longer
+
+An attack and a burst together took the stretched timeout to 7.8 s, which one faulty proposer could then waste. But the work that slowness makes is the overlay's: appeals and repeats.
+So now only its waits stretch, and only to the time that this machine would itself need to collect a round. [The protocol](../docs/protocol.md#crowded-machines) has the rule.
+A crowded network can therefore still run out of time for a proposer: in the runs below, about one height in ten went to emergency mode.
+
+These are the 200 validators on 8 cores again, with a million accounts, on a machine whose other cores were busy. The desks share the 8 cores, and a run ends 30 s after its last row.
+
+| Offered in a minute | Build | Settled | Best and worst 10 s, each second |
+|---|---|---|---|
+| 48,000 | `9236104` | 47,000: all were answered, in 3.5 s at worst | |
+| 180,000 | `62eb38a`, on the same day | 43,000 | |
+| 180,000 | `c379a59` | 55,000 | 1,500 and 110 |
+| 180,000 | `9236104` | 124,000 | 2,600 and 560 |
+| 180,000 | `e8a4897` | 135,000 | 3,150 and 650 |
+
+So more load no longer gives less, but the rate is far from even. In the run that settled 55,000 a relay's validator sent 43 KB/s, against 9 in the other two, so it had probably fallen to appealing again. We don't know of a change between those builds that would prevent that.
+
+The other case that used to fail is three outages of 30%, with equal stakes on few cores. `62eb38a` took 30 s with 120 validators on 14 cores. `c379a59` took 3.3 s at worst with 86 on 10, in one run.
+
 ## Twice the load, for a minute
 
-We wanted at least 80% of the peak throughout, and normal waits within 20 s of the backlog's end. **This run met the second and missed the first.**
-It had 48 validators of equal stake on 4 cores, with the desks on two others, and offered 12,000 rows a second where about 5,500 can be carried.
+We wanted at least 80% of the peak throughout, and normal waits within 20 s of the backlog's end. **We meet the second and miss the first: the worst 10 s settle about 70% of what the best do.**
+The first run, at `9b37551`, had 48 validators of equal stake on 4 cores, with the desks on two others, and offered 12,000 rows a second where about 5,500 can be carried.
 
     tidelab workload --out W --validators 48 --stake equal --accounts 200000 --bonds 50000 --rate 1000 \
       --scenario overload --burst-rate 12000 --fault-at 5s --fault-for 60s --duration 165s
@@ -70,12 +92,55 @@ The backlog grew to 391,000 rows and lasted 138 s. Every row was answered, the l
 The best 10 s settled 6,900 a second and the worst 4,300, which is 62%. Two shorter runs gave 70% and 75%.
 
 It is no collapse: the rate was the same while the backlog drained as while it grew, no height took over 2.2 s, and a ledger node received 141 bytes for each row, so next to nothing came twice.
-Other work shared those cores, and we have not told its effect apart from that of checkpoints and of the growing ledger.
+Other work shared those cores. So we ran it again at `a8744cc`, on a virtual machine that ran only this and a twin with `--fixed-positions`, whose ledger doesn't grow. It can carry about 6,000 a second, and was offered 13,000.
+
+    taskset -c 0-3 tidewater devnet --workload W --data net &
+    taskset -c 4-7 tidelab bench --workload W --out R --attach net
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Best and worst 10 s, each second | 6,750 and 4,600 | 6,800 and 2,800 | 7,400 and 5,250 |
+| **The worst as a share of the best** | **68%** | **41%** | **71%** |
+| The same for the twin | 67% | 40% | 73% |
+| Longest wait, s | 79 | 105 | 68 |
+| Seconds that the machine's cores waited for its host | 0.3 | 49 | 0.2 |
+
+In all of them every row was answered, waits were normal the moment that the backlog was gone, and the audit found nothing broken but the 10 s promise.
+
+The growing ledger is not the cause, since the twin did the same. Nor is idling: in a run on the shared machine, the four cores were busy without a break. Run 2 shows how much the host matters.
+The rest is probably that blocks vary from 4,000 to 28,000 rows, and that all relays save checkpoints and compact their indexes at about the same time. We have not told those two apart.
+
+**A steadier window did not help.** Each relay's measure of its own speed swings by a factor of two, so we averaged it over 4 s of work, and not 0.5 s. That gave 60% and 52%, and the third run, on a busy host, was cut off. We dropped it.
+
+## Deadlines in an outage
+
+In the scenario `deadlines`, 20,000 trades fall due just as 30% of stake freezes, and later 20,000 lapse as it freezes again. `62eb38a` took 26 s on 122 small VMs. We have run it only on one machine, which is far easier, and no row was late.
+
+    tidelab workload --out W --validators 200 --accounts 1000000 --bonds 50000 --scenario deadlines --duration 90s --seed N
+    taskset -c 0-7 tidelab bench --workload W --out R --clients 3
+
+| Worst wait at `e8a4897`, s | Seed 1 | Seed 2 |
+|---|---|---|
+| Trades that fall due, from then | 3.1 | 3.3 |
+| Trades that lapse, from then | 3.2 | 3.2 |
+| Ordinary rows, 3,000 a second | 3.5 | 3.5 |
+
+## 2,000 equal stakes
+
+This table has 1,407 relays, all linked to each other. With 1,000 equal stakes the simulated network was already 100% busy at its first height, because 704 relays appealed to 334 anchors.
+So on such a table [a few drawn relays stand in for the anchors](../docs/protocol.md#flat-stake-tables). The price is that the bound on a round doesn't hold there against an attacker.
+
+    tidelab workload --out W --validators 2000 --stake equal --rate 200 --duration 20s
+    tidelab sim play --workload W --slowness 1
+
+That simulates 122 two-core VMs, with 11 or 12 ledger nodes on each, and takes 20 minutes and 16 GB. At `9236104` it did not collapse, and every row was answered. But relays were still dialling each other for the first 15 s, and
+1,240 rows of 4,000 were late, by up to 3.8 s. A row that was due after that still waited 5.3 s.
 
 ## What is left: too little bandwidth
 
 The window measures processors, and not the network. We put all traffic between 12 ledger nodes through one link of 25 Mbit/s, which could carry about 2,200 transfers a second, and offered 3,000.
 They settled about 700 a second. Batches went stale in the queues, and up to half of those that arrived were second copies. Once the limit was lifted, the backlog drained at over 5,000 a second.
+It can be far worse. With 15 Mbit/s for 12 ledger nodes and their desks together, 152 rows of 60,000 had an answer after 20 s.
 
 We tried refusing submissions while a relay's own batch had gone a second without witnesses. That gained nothing, probably because three quick links are enough to witness a batch, and we took it out.
 A node does [report congestion](../docs/operating.md#hardware), but nothing acts on that, since many small faulty relays could feign it.
