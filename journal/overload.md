@@ -130,11 +130,17 @@ In the scenario `deadlines`, 20,000 trades fall due just as 30% of stake freezes
 This table has 1,407 relays, all linked to each other. With 1,000 equal stakes the simulated network was already 100% busy at its first height, because 704 relays appealed to 334 anchors.
 So on such a table [a few drawn relays stand in for the anchors](../docs/protocol.md#flat-stake-tables). The price is that the bound on a round doesn't hold there against an attacker.
 
-    tidelab workload --out W --validators 2000 --stake equal --rate 200 --duration 20s
+    tidelab workload --out W --validators 2000 --stake equal --rate R --duration 20s
     tidelab sim play --workload W --slowness 1
 
-That simulates 122 two-core VMs, with 11 or 12 ledger nodes on each, and takes 20 minutes and 16 GB. At `9236104` it did not collapse, and every row was answered. But relays were still dialling each other for the first 15 s, and
-1,240 rows of 4,000 were late, by up to 3.8 s. A row that was due after that still waited 5.3 s.
+That simulates 122 two-core VMs on a good day, with 11 or 12 ledger nodes on each. A run takes 12 to 20 minutes and about 18 GB. Relays go on dialling each other for 25 s after they all vote, so in later runs we added to every row's `at_ms`.
+
+| Simulated, one run each | The first row | p99 and worst wait, s | Late | The median computer, at the end |
+|---|---|---|---|---|
+| 200 a second for 20 s, `9236104` | at once | 13.5, 13.8 | 1,240 of 4,000 | 47% busy |
+| **1,000 a second** for 24 s, `e8a4897` | after 15 s | 5.0, 5.3 | none | 38% busy |
+
+Neither collapsed, and every row was answered. Once the dialling was over, the worst wait was 4.0 s. We played no fault on this table.
 
 ## What is left: too little bandwidth
 
