@@ -72,6 +72,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [clocks](clocks.md) | Why slow clocks in an outage hold dated trades back, and why we let them |
 | [backdating](backdating.md) | Why a block may not be dated yesterday, and why that is its only lower bound |
 | [floods](floods.md) | Sharing blocks among members, and censors that stuff them |
+| [padding](padding.md) | Why a full block can still be a censor's, and why an honest proposer repacks |
 | [simulator](simulator.md) | What 100,000 seeds showed |
 | [one-simulator](one-simulator.md) | Liars meet the whole engine, and each attack is written once |
 | [machines](machines.md) | The simulator charges for work: what was measured, what was fitted, and what it still misses |

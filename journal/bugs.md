@@ -83,7 +83,7 @@ What tests and reviews have found, and the test that keeps each one away.
 - **Replay and the background repair could write the same damaged block at once,** through one temporary file, and the second rename stopped the node. `TestCorruptChainDataIsFetchedAgain` met it in about one run in five. `TestOneBlockMayBeRepairedTwiceAtOnce`.
 - **A relay that came up below its store's height, after damage, could call an honest block forged.** The mempool took the store's height to mean that every earlier key was known, but keys come from the ledger. The simulator of whole validators found it. `TestManySeedsOfWholeValidatorsBreakNoPromise`.
 - **Under a flood, relays let twice the intended backlog pile up, and refused honest proposers as censors.** Batches that waited for their check counted for nothing, and a proposer was blamed for those that it had not yet got round to. `TestCensors`, `TestWhatABlockNamesIsCheckedFirstAndAFloodLast`.
-- **Faulty proposers could keep desks waiting for as many heights as they held in a row**, by stuffing their blocks: a full block was never taken for a censor's. A block now owes each member its share, full or not. `TestStuffingABlockExcusesOnlyLeavingOutAFlood`.
+- **Faulty proposers could keep desks waiting for as many heights as they held in a row**, by stuffing their blocks: a full block was never taken for a censor's. A block now owes each member its share, full or not. `TestOnlyFreshStuffingExcusesLeavingOutAFlood`.
 - **Transfers whose batcher was killed halfway through sending missed two blocks.** The desk's second relay had the batch, so it did nothing, and the proposers did not. It now lists the batch to them. `TestABatchWhoseBatcherDiedWhileSendingMakesTheNextBlock`.
 - **Forgers with 40% of stake could seal false results and keep the block to themselves,** and honest relays then only reported a stall. A closing block follows from its parent, so a relay now knows from the certificate alone. `TestALedgerNodeRaisesTheAlarmOnAFalseClosingBlockThatItIsNeverShown`.
 - **A relay attested blocks while its ledger was still stale,** as soon as its nonce was in a block. That was safe, but against the rule that a node catches up before it votes, and it made returns look quicker than they were. Story `return-nonce`.

@@ -32,8 +32,8 @@ type corruptHost struct {
 	agent *Agent
 }
 
-func (h corruptHost) Select(branch []*chain.Block) []chain.Hash {
-	waiting := h.Host.Select(branch)
+func (h corruptHost) Select(now time.Time, branch []*chain.Block) []chain.Hash {
+	waiting := h.Host.Select(now, branch)
 	h.agent.during(func(attack *Attack) {
 		if attack.selects != nil {
 			waiting = attack.selects(h.agent, h.Host, branch, waiting)

@@ -28,7 +28,7 @@ type Host interface {
 	Results(block chain.Hash) (chain.Results, bool)
 	Holds(block *chain.Block) chain.Availability
 	// Select picks the batches for a new block. branch is that block's ancestors which are not final yet.
-	Select(branch []*chain.Block) []chain.Hash
+	Select(now time.Time, branch []*chain.Block) []chain.Hash
 	// Full reports whether a block that the host holds has no room for another batch.
 	Full(block *chain.Block) bool
 	// Censors reports whether a candidate, which is a child of the branch, leaves out a batch that it owes a place.
@@ -142,7 +142,7 @@ func (n *Node) follow(now time.Time) {
 	n.checks = slices.DeleteFunc(n.checks, func(check link.Check) bool { return check.Candidate.Height <= n.tipHeight() || n.judge(check) })
 	n.followTip(now) // A candidate may have become the favourite.
 	if _, executed := n.executions[n.selectFor]; executed && n.path.Whole && n.selectFor == n.forest.TipHash() && !n.pool.AwaitsOffers() {
-		batches := n.host.Select(n.path.Blocks)
+		batches := n.host.Select(now, n.path.Blocks)
 		next := &chain.Block{Header: chain.Header{Electorate: n.forest.TipBlock().Next}, Batches: batches}
 		n.report(link.Selection{Parent: n.selectFor, Batches: batches, Full: n.host.Full(next)})
 		n.selectFor = chain.Hash{}

@@ -68,7 +68,7 @@ func TestAJumpDropsTheUncheckedBatches(t *testing.T) {
 	n.do(func() { n.pool.Final(w.now, w.blockOf(8)) })
 	n.catchingUp = false
 	w.run(second)
-	if offered := n.pool.Select(nil); len(offered) > 0 || n.pool.held.totalWaiting != 0 {
+	if offered := n.pool.Select(w.now, nil); len(offered) > 0 || n.pool.held.totalWaiting != 0 {
 		t.Fatalf("it would propose %d batches that may be final", len(offered))
 	}
 }

@@ -47,7 +47,7 @@ func TestABatchIsNotHeldUntilItHasBeenChecked(t *testing.T) {
 	block := w.blockOf(1, w.plant(w.relays[1], 1000, sound, n))
 	n.do(func() { n.pool.Ratified(w.now, []*chain.Block{block}) })
 	w.run(second)
-	if n.pool.Holds(block) != chain.Missing || n.has(block.Batches...) || len(n.pool.Select(nil)) > 0 || n.changes > 0 {
+	if n.pool.Holds(block) != chain.Missing || n.has(block.Batches...) || len(n.pool.Select(w.now, nil)) > 0 || n.changes > 0 {
 		t.Fatal("it took the batch on trust")
 	}
 	w.until(2*second, "it says that the block is held", func() bool { return n.changes == 1 && n.pool.Holds(block) == chain.Held })
@@ -212,7 +212,7 @@ func TestAnOrderedBatchIsNotProposedAgainUnlessItsBlockIsReplaced(t *testing.T) 
 		branch []*chain.Block
 		want   int
 	}{{[]*chain.Block{block}, 0}, {[]*chain.Block{rival}, 1}, {[]*chain.Block{block, child}, 0}, {[]*chain.Block{w.blockOf(2)}, 0}} {
-		if got := len(n.pool.Select(c.branch)); got != c.want {
+		if got := len(n.pool.Select(w.now, c.branch)); got != c.want {
 			t.Errorf("step %d: it proposes %d batches", i, got)
 		}
 	}
@@ -228,7 +228,7 @@ func TestAnOrderedBatchIsNotProposedAgainUnlessItsBlockIsReplaced(t *testing.T) 
 	n.fetch(again, w.relays[1])
 	w.relays[1].sendTo(payload, n)
 	w.until(second, "a block that names it again can be had", func() bool { return n.pool.Holds(again) == chain.Held })
-	if len(n.pool.Select(nil)) > 0 {
+	if len(n.pool.Select(w.now, nil)) > 0 {
 		t.Error("it proposes a final batch")
 	}
 }
@@ -241,7 +241,7 @@ func TestACheckpointDropsWhatItMayHaveCoveredButNoSubmission(t *testing.T) {
 	w.run(second)
 	n.do(func() { n.finalize(w.blockOf(100)) })
 	w.run(second)
-	if selected := n.pool.Select(nil); n.has(theirs) || len(selected) != 1 {
+	if selected := n.pool.Select(w.now, nil); n.has(theirs) || len(selected) != 1 {
 		t.Errorf("it proposes %d batches", len(selected))
 	}
 }
@@ -278,7 +278,7 @@ func TestCensors(t *testing.T) {
 	expect(true, "a lower iteration has replaced the block that had it")
 }
 
-func TestStuffingABlockExcusesOnlyLeavingOutAFlood(t *testing.T) {
+func TestOnlyFreshStuffingExcusesLeavingOutAFlood(t *testing.T) {
 	for _, name := range []string{"large", "tiny", "replayed"} {
 		w := newStalledWorld(t, 3)
 		judge, liar := w.relays[0], w.relays[1]
@@ -311,8 +311,11 @@ func TestStuffingABlockExcusesOnlyLeavingOutAFlood(t *testing.T) {
 		if judge.pool.Holds(full) != chain.Held || !judge.pool.Full(full) || !judge.pool.Censors(full, nil, w.now) {
 			t.Errorf("a block of %s batches may leave desks out", name)
 		}
-		if judge.pool.Censors(fair, nil, w.now) || !judge.has(flood) {
-			t.Errorf("a block of %s batches must take a flood", name)
+		if isPadded := name != "large"; judge.pool.Censors(fair, nil, w.now) != isPadded || !judge.has(flood) {
+			t.Errorf("whether a block of %s batches must take a flood is not %v", name, isPadded)
+		}
+		if judge.pool.Censors(w.blockOf(1, judge.pool.Select(w.now, nil)...), nil, w.now) {
+			t.Errorf("among %s batches, an honest proposer is taken for a censor", name)
 		}
 	}
 }
@@ -332,7 +335,7 @@ func TestACopyThatCameFirstExcusesNoStuffedBlock(t *testing.T) {
 	if !judge.pool.Censors(w.blockOf(1, stuffing...), nil, w.now) {
 		t.Error("a stuffed block may leave the transfer out")
 	}
-	selected := judge.pool.Select(nil)
+	selected := judge.pool.Select(w.now, nil)
 	if !slices.Contains(selected, victim) || judge.pool.Censors(w.blockOf(1, selected...), nil, w.now) {
 		t.Error("an honest proposer leaves it out, or is taken for a censor")
 	}

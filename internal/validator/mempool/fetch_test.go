@@ -212,7 +212,7 @@ func TestARestartedRelayHoldsAndServesWhatItStored(t *testing.T) {
 	w.run(second)
 	n.finalize(w.blockOf(1, digests[0]))
 	n.boot()
-	if !slices.Equal(n.pool.Select(nil), digests[1:]) {
+	if !slices.Equal(n.pool.Select(w.now, nil), digests[1:]) {
 		t.Error("it doesn't propose what was pending")
 	}
 	asker.fetch(w.blockOf(1, digests...), n)
@@ -225,7 +225,7 @@ func TestAFinalBatchThatALaggardListsIsNotProposedAgainAfterARestart(t *testing.
 	w.lose = func(stake.Index, stake.Index, []byte) bool { return true }
 	w.submit(laggard)
 	w.run(second)
-	late := laggard.pool.Select(nil)
+	late := laggard.pool.Select(w.now, nil)
 	n.finalize(w.blockOf(1, late...)) // before the batch arrives
 	w.lose = nil
 	for _, restart := range []bool{false, true} {
@@ -234,7 +234,7 @@ func TestAFinalBatchThatALaggardListsIsNotProposedAgainAfterARestart(t *testing.
 			n.boot()
 		}
 		w.run(5 * second)
-		if len(late) != 1 || len(n.pool.Select(nil)) > 0 {
+		if len(late) != 1 || len(n.pool.Select(w.now, nil)) > 0 {
 			t.Fatalf("it would be proposed again; restarted: %t", restart)
 		}
 	}
@@ -249,12 +249,12 @@ func TestABatchThatALaggardListsIsNotProposedIfACheckpointMayHaveCoveredIt(t *te
 	n.finalize(w.blockOf(3))
 	w.lose = nil
 	w.run(5 * second)
-	if len(laggard.pool.Select(nil)) != 1 || len(n.pool.Select(nil)) > 0 {
+	if len(laggard.pool.Select(w.now, nil)) != 1 || len(n.pool.Select(w.now, nil)) > 0 {
 		t.Error("it would be proposed again")
 	}
 	laggard.finalize(w.blockOf(1))
 	laggard.finalize(w.blockOf(2))
-	w.until(5*second, "it is taken from a sender that has caught up", func() bool { return len(n.pool.Select(nil)) == 1 })
+	w.until(5*second, "it is taken from a sender that has caught up", func() bool { return len(n.pool.Select(w.now, nil)) == 1 })
 }
 
 // A few bytes ask for a whole batch, and may do so again and again.

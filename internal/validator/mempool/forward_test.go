@@ -242,7 +242,7 @@ func TestACanvassTurnsUpAllThatIsHeldAgainstItsProposer(t *testing.T) {
 	}
 	w.canvass(0, opening)
 	w.run(second)
-	if neighbour.pool.Censors(w.blockOf(1, proposer.pool.Select(nil)...), nil, opening.Add(-600*ms)) {
+	if neighbour.pool.Censors(w.blockOf(1, proposer.pool.Select(w.now, nil)...), nil, opening.Add(-600*ms)) {
 		t.Error("its candidate is refused")
 	}
 }

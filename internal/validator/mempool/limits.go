@@ -90,3 +90,6 @@ func (p *Pool) limitsIn(electorate chain.Electorate) limits {
 
 // cost is the part of a block that a batch uses up, by its load or by its place in the list.
 func (l limits) cost(b *Batch) int { return max(b.Load, l.block/l.blockBatches) }
+
+// capacity is the most load that a block can have, by either of its limits.
+func (l limits) capacity() float64 { return float64(min(l.block, l.blockBatches*MaxSize)) }

@@ -349,11 +349,11 @@ func TestAFullBlockHasAsManyBatchesAsItMay(t *testing.T) {
 	w := newStalledWorld(t, 2, func(f *genesis.File) { f.Parameters.MaxBlockBatches = 5 })
 	var planted []chain.Hash
 	for range 8 {
-		planted = append(planted, w.plant(w.relays[1], 1, sound, w.relays[0]))
+		planted = append(planted, w.plant(w.relays[1], 500, sound, w.relays[0])) // Smaller ones would be repacked.
 	}
 	w.run(second)
 	p := w.relays[0].pool
-	if selected := p.Select(nil); !slices.Equal(selected, planted[:5]) || !p.Full(w.blockOf(1, selected...)) {
+	if selected := p.Select(w.now, nil); !slices.Equal(selected, planted[:5]) || !p.Full(w.blockOf(1, selected...)) {
 		t.Errorf("it chose %d batches", len(selected))
 	}
 }

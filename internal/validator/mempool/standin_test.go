@@ -80,7 +80,7 @@ func (w *world) propose() {
 		w.after(ms, w.propose)
 		return
 	}
-	block := w.blockOf(w.height+1, proposer.pool.Select(w.branch)...)
+	block := w.blockOf(w.height+1, proposer.pool.Select(w.now, w.branch)...)
 	if proposer.pool.Holds(block) != chain.Held {
 		w.Fatalf("relay %d proposed what it can't vote for", proposer.index)
 	}

@@ -1,0 +1,163 @@
+package mempool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+// Anyone can fill a block without giving desks much, and needs no member's key for it: a replay takes up bytes, and a
+// copy of one waiting transfer takes up a whole place in the list. So being full excuses a block for leaving
+// transfers out only if the block is not padded, which means that fresh instructions make up a good part of it.
+//
+// An honest proposer may be sent the same padding, or may simply have thousands of small batches after a stall. It then
+// repacks: it copies the waiting instructions into full batches of its own. Say that 6,000 transfers wait in 3,000
+// batches. A block of 1,024 of those batches would be refused, but seven repacked batches hold every transfer.
+const (
+	// freshPart of a block, in fresh instructions, is what a proposer repacks for. With the default limits that is
+	// 14,000 transfers. Other relays hold it to leniency times as much.
+	freshPart = 1.0 / 3
+	// packedPart is enough too, if the instructions' Merkle paths are counted. A member can make those paths several
+	// times longer than the instructions, and then no repacking would reach freshPart.
+	packedPart = 2.0 / 3
+)
+
+// A selection is the batches of one block, with what they give each account.
+type selection struct {
+	pool  *Pool
+	taken map[*heldBatch]bool
+	lines map[account]int
+	// served has every instruction in those batches.
+	served map[key]bool
+	// load is that of the batches, and fresh that of the instructions in them which are not replays. packed is the part
+	// of load that the fresh instructions take up.
+	load, fresh, packed int
+}
+
+func (p *Pool) newSelection() *selection {
+	return &selection{pool: p, taken: map[*heldBatch]bool{}, lines: map[account]int{}, served: map[key]bool{}}
+}
+
+func (s *selection) add(h *heldBatch) {
+	charges := s.pool.chargesBeside(h, s.served)
+	join(s.lines, charges)
+	for _, c := range charges {
+		if !c.replays {
+			s.fresh, s.packed = s.fresh+c.bytes, s.packed+c.cost*h.Load/s.pool.limits.cost(h.Batch)
+		}
+	}
+	for _, k := range h.keys {
+		s.served[k] = true
+	}
+	s.taken[h], s.load = true, s.load+h.Load
+}
+
+// hasRoomFor reports whether the block can take so many more batches, with this load between them.
+func (s *selection) hasRoomFor(batches, load int) bool {
+	return len(s.taken)+batches <= s.pool.limits.blockBatches && s.load+load <= s.pool.limits.block
+}
+
+// hasNews reports whether a batch would add a fresh instruction.
+func (s *selection) hasNews(h *heldBatch) bool { return s.pool.hasNews(h, s.served) }
+
+// isPadded reports whether the block falls short of some fraction of freshPart, and of packedPart too.
+func (s *selection) isPadded(fraction float64) bool {
+	capacity := s.pool.limits.capacity()
+	return float64(s.fresh) < fraction*freshPart*capacity && float64(s.packed) < packedPart*capacity
+}
+
+// Select returns the batches for a block on top of a ratified branch, oldest first. It may make some of them itself.
+func (p *Pool) Select(now time.Time, branch []*chain.Block) (digests []chain.Hash) {
+	p.now = now
+	p.follow(branch)
+	if len(branch) > 0 {
+		if network, err := p.config.Network.For(branch[len(branch)-1].ChildElectorate()); err == nil {
+			p.limits = newLimits(network) // Follow may be yet to come.
+		}
+	}
+	waiting, load := p.held.pending(), 0
+	for _, h := range waiting {
+		load += h.Load
+	}
+	if load > p.limits.block || len(waiting) > p.limits.blockBatches {
+		chosen := p.ration(waiting)
+		waiting = slices.DeleteFunc(p.held.pending(), func(h *heldBatch) bool { return !chosen.taken[h] })
+	}
+	for _, h := range waiting {
+		digests = append(digests, h.Digest)
+	}
+	return digests
+}
+
+// ration chooses among more batches than fit. First it takes all that are within their members' fair shares, since
+// other relays hold it to that. The rest of the room goes by rank, to the batches as they are or else repacked.
+func (p *Pool) ration(waiting []*heldBatch) *selection {
+	chosen, byRank := p.selectFairShares(waiting), p.shares.byRank(waiting)
+	chosen.fill(byRank)
+	if !chosen.isPadded(1) || !slices.ContainsFunc(waiting, chosen.hasNews) {
+		return chosen
+	}
+	chosen = p.selectFairShares(slices.DeleteFunc(waiting, func(h *heldBatch) bool { return !p.hasNews(h, nil) }))
+	chosen.repack(byRank)
+	chosen.fill(byRank)
+	return chosen
+}
+
+func (p *Pool) selectFairShares(waiting []*heldBatch) *selection {
+	s := p.newSelection()
+	for _, h := range waiting {
+		if p.shares.rank(p.chargesBeside(h, s.served), s.lines) <= p.fairRank() && s.hasRoomFor(1, h.Load) {
+			s.add(h)
+		}
+	}
+	return s
+}
+
+// fill takes batches in turn, until one doesn't fit.
+func (s *selection) fill(batches []*heldBatch) {
+	for _, h := range batches {
+		if s.taken[h] {
+			continue
+		}
+		if !s.hasRoomFor(1, h.Load) {
+			return
+		}
+		s.add(h)
+	}
+}
+
+// repack puts these batches' fresh instructions in new batches, which it takes, and sends to the other relays.
+func (s *selection) repack(from []*heldBatch) {
+	var batches []*Batch
+	load := 0
+	for news := s.newsToRepack(from); len(news) > 0; {
+		count := Fitting(news)
+		batch := s.pool.makeBatch(news[:count])
+		if load += batch.Load; !s.hasRoomFor(len(batches)+1, load) {
+			break
+		}
+		batches, news = append(batches, batch), news[count:]
+	}
+	for _, h := range s.pool.publish(batches, s.pool.now) {
+		s.add(h)
+	}
+}
+
+// newsToRepack returns fresh instructions that the block lacks, from one batch after another, until they make up freshPart.
+func (s *selection) newsToRepack(from []*heldBatch) (news [][]byte) {
+	wanted, listed := int(freshPart*s.pool.limits.capacity())-s.fresh, map[key]bool{}
+	for _, h := range from {
+		if wanted <= 0 || !s.hasNews(h) {
+			continue
+		}
+		whole, _ := h.Whole() // Can't fail: its signatures have been checked.
+		for index, encoded := range whole {
+			if k := h.keys[index]; !listed[k] && !s.served[k] && !s.pool.isSpent(h, index) {
+				listed[k], news, wanted = true, append(news, encoded), wanted-instruction.Load(encoded)
+			}
+		}
+	}
+	return news
+}
