@@ -202,6 +202,33 @@ func TestFirstDialsThatMustWaitGoInTheOrderGiven(t *testing.T) {
 	})
 }
 
+// uncut lets every dial go ahead, and counts them.
+type uncut struct{ dials atomic.Int64 }
+
+func (u *uncut) Outbound(stake.Index) (time.Duration, bool) {
+	u.dials.Add(1)
+	return 0, false
+}
+
+func TestAFirstDialThatFailsHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var absent []stake.Index
+		for peer := range stake.Index(5 * maxFirstDials) {
+			absent = append(absent, 1+peer)
+		}
+		shaper, key := new(uncut), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+		transport := New(Config{Directory: Directory{Key: key, Peers: make([]Peer, 1+len(absent))}, Shaper: shaper})
+		close(transport.started)
+		transport.Keep(absent)
+		synctest.Wait()
+		if dials := shaper.dials.Load(); dials != int64(len(absent)) {
+			t.Errorf("it made %d of %d dials at once", dials, len(absent))
+		}
+		transport.stop()
+		transport.workers.Wait()
+	})
+}
+
 func TestDialsInVainAreBoundedHoweverManyPeersAreAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const away, seconds = 1000, 60

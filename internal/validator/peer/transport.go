@@ -105,7 +105,7 @@ func New(config Config) *Transport {
 		protocols:       protocolsOf(config.ChainID),
 		links:           map[stake.Index]*link{},
 		firstDials:      turns{free: maxFirstDials, longest: firstDialTurn},
-		redials:         turns{free: maxRedials, longest: redialTurn},
+		redials:         turns{free: maxRedials, longest: redialTurn, chargesFailures: true},
 		introductions:   rate.NewLimiter(maxAnswer, maxAnswer),
 		versionWarnings: rate.Sometimes{Interval: warningGap},
 		started:         make(chan struct{}),

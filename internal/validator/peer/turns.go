@@ -23,6 +23,9 @@ const maxFirstDials = 8
 type turns struct {
 	// longest is how long a dial that has not succeeded keeps its turn.
 	longest time.Duration
+	// chargesFailures makes a dial that fails at once keep its turn for that long too. First dials don't, or
+	// after a power cut every 8 peers that are still down would put off the links to all the rest by a second.
+	chargesFailures bool
 
 	mutex   sync.Mutex
 	free    int
@@ -68,7 +71,7 @@ func (l *link) dialInTurn(line *turns, rank int) {
 	}
 	endTurn := sync.OnceFunc(line.handOn)
 	time.AfterFunc(line.longest, endTurn)
-	if l.connected() || l.dial() { // The peer may have called meanwhile.
+	if l.connected() || l.dial() || !line.chargesFailures { // The peer may have called meanwhile.
 		endTurn()
 	}
 }
