@@ -16,8 +16,6 @@ import (
 const (
 	// outflowBurst may leave at once. It takes a line of 1 Gbit/s 67 ms.
 	outflowBurst = 8 << 20
-	// relaysAtFullRate is how many relays can be answered at the full rate. With 200 it is a tenth of that.
-	relaysAtFullRate = 20
 	// outflowTick is how soon to go on when the rate has been reached.
 	outflowTick = 5 * time.Millisecond
 	// maxParcels bounds what waits on one relay's account.
@@ -65,7 +63,7 @@ func (p *Pool) sendParcels() {
 		r := slices.MinFunc(o.waiting, func(a, b *requester) int { return cmp.Compare(a.virtualTime, b.virtualTime) })
 		next := r.parcels[0]
 		if p.now.Sub(next.queuedAt) < requestLifetime {
-			if !o.limiter.AllowN(p.now, p.price(next)) {
+			if !o.limiter.AllowN(p.now, next.size) {
 				o.resumeAt = p.now.Add(outflowTick)
 				return
 			}
@@ -80,15 +78,6 @@ func (p *Pool) sendParcels() {
 			r.parcels, o.waiting = nil, slices.DeleteFunc(o.waiting, func(other *requester) bool { return other == r })
 		}
 	}
-}
-
-// price is what a parcel counts for against the rate. The more relays there are, the dearer is an answer. When hundreds
-// return together they all lack the open block's batches, and the few that have them must not spend all their time on that.
-func (p *Pool) price(next parcel) int {
-	if next.batch == nil {
-		return next.size
-	}
-	return min(next.size*max(len(p.others)/relaysAtFullRate, 1), outflowBurst)
 }
 
 // stakeShare is a relay's part of all stake, and a little more, since one that is about to join has none yet.
