@@ -138,6 +138,13 @@ func CrowdNonces(a *Attack) {
 	a.repeatTo(a.network().Relays(), a.leaves, a.network().Parameters.BlockInterval.Duration(), bareNonce(chain.Nonce{1}))
 }
 
+// PoseAsStrangers has every leaf greet every relay with a nonce, in the name of a later epoch. A relay hears that even from a leaf that it doesn't serve.
+func PoseAsStrangers(a *Attack) {
+	question := &overlay.Sync{Returning: true, Leaf: true, Nonce: chain.Nonce{1}}
+	question.Epoch = a.network().Electorate.Epoch() + 1
+	a.repeatTo(a.honestRelays, a.leaves, a.network().Parameters.BlockInterval.Duration(), question)
+}
+
 // Pester earns no ban either. Each relay asks the same few, a hundred times a second, for all that has happened.
 func Pester(a *Attack) {
 	a.repeatTo(a.victimGroups()[0], a.relays, 10*time.Millisecond, greeting(chain.Nonce{}))

@@ -50,6 +50,7 @@ var strategies = []strategy{
 	{"drain-relays", first(smallestRelays), tactics{adversary.WithholdVotes, adversary.DrainRelays}, nil},
 	{"keep-asking", first(smallestRelays), tactics{adversary.WithholdVotes, adversary.KeepAsking}, nil},
 	{"crowd-relays", first(smallestFirst), tactics{adversary.WithholdVotes, adversary.CrowdRelays}, nil},
+	{"pose-as-strangers", first(smallestFirst), tactics{adversary.WithholdVotes, adversary.PoseAsStrangers}, nil},
 
 	// With outages that move: pursuit.go.
 	{"follow-proposers", nil, nil, follow(adversary.AllProposers)},
