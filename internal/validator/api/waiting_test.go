@@ -129,6 +129,7 @@ func TestANodeThatCannotDeliverReceiptsDoesNotClaimHealth(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 	}
+	await(api.Healthy) // A server that has yet to start would have nothing to deliver for the block below.
 	func() {
 		defer server.Jam()()
 		d.finalize()
