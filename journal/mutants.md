@@ -82,3 +82,6 @@ the same result there. A forged reminder and the syncing of refs before a checkp
 
 One more had come to survive by the next review: a relay that batches a whole backlog again. Its test no longer had any batch that three blocks passed over.
 `TestWhatOnlyWaitsItsTurnInABacklogIsNotBatchedAgain` plants such a backlog.
+
+Fetching missed blocks one at a time survived too, since its test watched only the validator's final height, which no longer needs them. Keeping what is batched again
+apart from what is new had no test, and now has `TestWhatIsBatchedAgainSharesNoBatchWithWhatIsNew`.

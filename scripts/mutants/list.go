@@ -536,7 +536,7 @@ var mutants = []mutant{
 	{"a leaf may fetch the ledger", ledgerNode + "/ledgernode.go",
 		`return n.roster.IsRelay(other) }`, `return n.roster.Admits(other) }`, []string{node}},
 	{"a server queues requests without bound", catchup + "/server.go",
-		`len(s.waiting) > maxWaiting`, `false`, []string{catchup}},
+		`len(s.waiting) > maxWaiting`, `len(s.waiting) > maxWaiting && false`, []string{catchup}},
 	{"refs are deleted that an older checkpoint needs", replica + "/checkpoint.go",
 		`min(r.firstRefKept(), c.commitment.refs.first)`, `c.commitment.refs.first`, []string{replica}},
 	{"refs are not synced before a checkpoint", store + "/checkpoints.go",

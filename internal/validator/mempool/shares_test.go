@@ -182,6 +182,20 @@ func TestAnInstructionBuriedInReplaysIsBatchedAgain(t *testing.T) {
 	w.expectWithin(4*second, []*transfer{victim}, inBlock)
 }
 
+func TestWhatIsBatchedAgainSharesNoBatchWithWhatIsNew(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	n, liar := w.relays[0], w.relays[1]
+	again, fresh := w.makeUp(1, sound), w.makeUp(1, sound)
+	payload, _ := w.batchOf(liar, again, w.makeUp(2, forged))
+	n.do(func() { n.pool.Receive(w.now, liar.index, payload) })
+	n.submit(again)
+	n.submit(fresh)
+	w.run(second)
+	if batches := n.pool.Select(w.now, nil); !n.holds(again) || !n.holds(fresh) || len(batches) != 2 {
+		t.Errorf("it has made %d batches", len(batches))
+	}
+}
+
 // A relay hurries to check a batch that has one of its own desks' instructions, and a flooder can be such a desk.
 func TestAFloodIsNotCheckedFirstForBeingSubmittedToo(t *testing.T) {
 	t.Parallel()

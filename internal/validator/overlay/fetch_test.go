@@ -23,6 +23,10 @@ func TestARelayThatWasCutOffFetchesTheBlocksThatItMissedTogether(t *testing.T) {
 	if !c.runUntil(c.now.Add(500*time.Millisecond), func() bool { return relay.Status().Final >= 15 }) {
 		t.Errorf("after two round trips its final height is %d", relay.Status().Final)
 	}
+	// The validator needs only the newest, but its ledger node must be told of them all.
+	if !c.runUntil(c.now.Add(300*time.Millisecond), func() bool { return relay.core.Block(c.final[5].Hash()) != nil }) {
+		t.Error("a round trip later it still lacks the first block that it missed")
+	}
 }
 
 // A faulty proposer can choose which few relays have the whole of its block.
