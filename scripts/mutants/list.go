@@ -560,7 +560,7 @@ var mutants = []mutant{
 	{"a trickle holds up a block that the chain waits for", mempool + "/fetch.go",
 		`f.askAt.Add(time.Duration(b.Size)*time.Second/modestRate)`, `next`, []string{mempool}},
 	{"a crowd's requests fill a relay's line", mempool + "/outflow.go",
-		`!o.limiter.AllowN(p.now, p.price(next))`, `false`, []string{mempool}},
+		`!o.limiter.AllowN(p.now, next.size)`, `false`, []string{mempool}},
 	{"relays vote for a censor's block", ledgerNode + "/follower.go",
 		` && n.host.Censors(`, ` && false && n.host.Censors(`, []string{ledgerNode, sim}},
 	{"lost messages stretch the timeout", consensus + "/timers.go",
