@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/release"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
+	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/link"
@@ -106,7 +107,8 @@ func runLedgerNode(ctx context.Context, options Options, wiring *Wiring, stream 
 }
 
 func (l *ledgerNode) run(ctx context.Context, stream net.Conn) error {
-	comeForward := l.standBackUntil(ledgerNiceness, func() bool { return !l.node.Status().Unsure })
+	// It doesn't wait to be sure of its height. That takes a new block, which after a power cut needs its Check.
+	comeForward := l.standBackUntil(ledgerNiceness, func() bool { return l.node.Status().Condition != condition.CatchingUp })
 	awaitTable := func() error { return l.awaitTable(ctx, stream) }
 	if err := startUp(l.prepare, awaitTable, l.listenForAdmin, l.open, l.listenForPeers); err != nil {
 		return err
