@@ -64,7 +64,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [faults](faults.md) | Trials on real processes, and what they broke |
 | [bad-upgrade](bad-upgrade.md) | Builds that compute wrong results, a deadlock between two of them, and the ways back |
 | [busy-relays](busy-relays.md) | Why slow relays made each other slower, and what still limits a backlog |
-| [many-relays](many-relays.md) | Why 443 relays collapsed on small machines, and why their return is still too slow |
+| [many-relays](many-relays.md) | Mass returns and power cuts on small machines: fewer relays, paced calls, priorities, and starved ledger nodes |
 | [starts](starts.md) | Cheaper starts that yield to their neighbours, links that outlast a slow peer, and fetching nothing twice |
 | [backlog](backlog.md) | Small blocks one after another, and where the time goes after a stall |
 | [overload](overload.md) | Turning work away before it is checked, and timeouts that made a slow network slower |

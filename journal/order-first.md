@@ -25,7 +25,7 @@ Its third drop is probably no fault of the design, because it lacks [the repair 
 We kept order first because it has slack where the other has a cliff. The simpler design is well only while nearly all relays keep up. With order first, starving a random tenth of the ledger nodes to a tenth of a core, while 30% of stake was away,
 left the p99 where it was: 3.53 s against 3.56. The simpler design would have needed those ledger nodes for every quorum, though we did not run it so. A ledger that crashes or computes wrongly also no longer takes its validator's vote with it.
 
-The slack has an end. When we starved the *largest* tenth instead, those left held under 37%, every block waited for a starved node, and the p99 was 21.7 s.
+The slack has an end. When we starved the *largest* tenth instead, those left held under 37%, every block waited for a starved node, and the p99 was 21.7 s. [No share of stake avoids that](many-relays.md#starving-the-largest-ledger-nodes).
 
 ## The shares of stake
 
