@@ -133,7 +133,7 @@ So on such a table [a few drawn relays stand in for the anchors](../docs/protoco
     tidelab workload --out W --validators 2000 --stake equal --rate R --duration 20s
     tidelab sim play --workload W --slowness 1
 
-That simulates 122 two-core VMs on a good day, with 11 or 12 ledger nodes on each. A run takes 12 to 20 minutes and about 18 GB. Relays go on dialling each other for 25 s after they all vote, so in later runs we added to every row's `at_ms`.
+That simulates 122 two-core VMs on a good day, with 11 or 12 ledger nodes on each. A run takes 12 to 20 minutes and 16 GB or more. Relays go on dialling each other for about 25 s after they all vote, so in later runs we added to every row's `at_ms`.
 
 | Simulated, one run each | The first row | p99 and worst wait, s | Late | The median computer, at the end |
 |---|---|---|---|---|
@@ -141,6 +141,9 @@ That simulates 122 two-core VMs on a good day, with 11 or 12 ledger nodes on eac
 | **1,000 a second** for 24 s, `e8a4897` | after 15 s | 5.0, 5.3 | none | 38% busy |
 
 Neither collapsed, and every row was answered. Once the dialling was over, the worst wait was 4.0 s. We played no fault on this table.
+
+**We have not shown 3,000 a second.** We stopped that run for lack of memory after 10 s of load, when 8,000 rows of 30,000 had an answer and the backlog was growing. Its start had also been slower:
+25 s in, with no load yet, the computers were still 85% busy and the chain was at height 9. So the time that such a network needs after a start varies, and can be longer than 25 s.
 
 ## What is left: too little bandwidth
 
