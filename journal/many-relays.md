@@ -1,9 +1,9 @@
 # When hundreds return together
 
 **The problem.** The workload `tail-stampede` has a steep stake table with a long, flat tail. The largest relay holds 8.9% of stake, the largest 100 hold 67%, and it takes 343 more to reach the relays' 75%. The workload kills 1,600 validators,
-and later starts them all at once, in a burst. `blackout` and `blackouts` cut the power of everything, and bring back only 70%. On 122 two-core machines all three broke the promise of 10 s.
+and later starts them all at once, in a burst. `blackout` and `blackouts` cut the power of everything, and bring back only 70%. On small machines all three have broken the promise of 10 s.
 
-**Where it stands.** Nothing since `9b37551` has run on real machines. [In the simulator](#the-workloads-in-the-simulator) most of these workloads now have no late row, but with little to spare, and **returns are still slower than our targets.**
+**Where it stands.** Nothing since `9b37551` has run on real machines. [In the simulator](#the-workloads-in-the-simulator) the first two now have no late row. **`blackouts` still has some, and returns are slower than our targets.**
 
 ## What is dear
 
@@ -74,18 +74,19 @@ After a power cut of 900 validators, a backlog was down to 25,000 rows in 9 s wi
 **The price is paid by ledger nodes on the busiest machines,** which fall several heights behind in a backlog, and are slow to return. Check has slack for a few of those.
 
 We also found that a ledger node kept its lowest priority until it was sure of its height, which takes a new block with its nonce. After a power cut, that very block needs its Check. It now comes forward once it has caught up.
+Before that, the second backlog of `blackouts` had hardly begun to shrink 20 s after the restart. Afterwards four-fifths of it was gone by then.
 
 ### A refused dial held up the rest
 
 A first dial kept one of the eight turns for a second even if it was refused at once. So when 30% of stake stayed away after a power cut, links to the relays that were there took 10 s.
-Meanwhile most batches came twice, on request and late through their forwarders. In `blackouts`, nothing of a backlog of 140,000 rows had a receipt 11 s after the first restart. With the repair it was gone after 15 s.
+Meanwhile most batches came twice, on request and late through their forwarders. In `blackouts`, next to nothing of a backlog of 140,000 rows had a receipt 12 s after the first restart. With the repair it was gone after about 14 s.
 A machine that is switched off refuses nothing, so a dial to it still holds its turn for a second.
 
 We first blamed the forwarders' lists of recent batches, and had a relay ignore those while batches queued for their checks. It then asked for the same batches in other ways, and got as many copies: 750 MB in all against 760. We took that out.
 
 ## The workloads, in the simulator
 
-These are whole workloads on 2,000 validators, played as the repairs came in, and not all on one commit. Our targets are no late row, a vote within 6 s of a start, and a ledger node that has caught up within 10 s.
+These are on 2,000 validators. We played them as the repairs came in, and not all on one commit. Our targets are no late row, a vote within 6 s of a start, and a ledger node that has caught up within 10 s.
 
 | Workload | Repairs above that it had | Late rows | p99 | Worst | The last vote | The last ledger node |
 |---|---|---|---|---|---|---|
@@ -94,8 +95,14 @@ These are whole workloads on 2,000 validators, played as the repairs came in, an
 | `tail-stampede`, until 135 s | None | **Some** | | 11.7 s | **Over 15 s** | **Over 25 s** |
 | `tail-stampede` | Calls and priorities | 0 | 4.67 s | 6.70 s | **9.0 s** | **Over 35 s** |
 | `sleepers` | Calls and priorities | 0 | 3.83 s | 5.08 s | **6.5 s** | **23 s** |
+| `blackout` | Calls, priorities and dials | 0 | 40.0 s, with the stall | 43.9 s | 6.0 s | **17 s** |
+| `blackouts`, until 92 s of 150 | All | **Some** | | 25.8 s, with the stall | | |
+| A short stampede, on machines that are a third slower (slowness 2) | All | 0 | 7.68 s | 8.17 s | **Over 15 s** | **Over 18 s** |
 
-Half of the validators vote within 4.5 s in every one of those returns. The last to vote or to catch up that we traced were all on slow machines that were nearly always busy, where they have the lowest priorities.
+In `blackout` the backlog was gone about 5 s before it was due. In `blackouts` the first was gone 6 s early, but **the second, after a power cut during a change of keys, was not gone 20 s after the restart,** when it was due.
+Each pair of heights took about 3 s, and some gave few receipts, while the median machine was under half busy and the slowest were full. We have not found a cure. The run then took 13 GB, and we did not play the third power cut.
+
+Half of the validators vote within 4.5 s of a start, except on the slower machines, where the last group to return took 9 s. The last to vote or to catch up that we traced were all on slow machines that were nearly always busy, where they have the lowest priorities.
 
 ## Starving the largest ledger nodes
 
