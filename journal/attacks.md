@@ -191,24 +191,41 @@ The simulator sends a machine's packets strictly in order, where a real kernel s
 
 Someone who had written none of the code read the documents and the code, but not this journal, and wrote these against `37ebf64`. All the figures are simulated, with 30% of stake attacking.
 
-| Strategy | What it does | Worst before | Repair |
-|---|---|---|---|
-| `bury-transfers` | A faulty forwarder passes on a copy of a transfer among replays. The honest batch then counts as replays too, and a stuffed block owes it no place | 35.4 s on 2,000 validators, in one run | What a block owes no longer depends on which copy came first |
-| `starve-fetches` | Every honest candidate names batches that only its proposer has, while one relay uses up everyone's ration of repeated requests | 11.4 s on 500, in four runs | Each answer earns its fetch two repeats |
-| `skip-first-wave` | Gets a Request certificate with no failure, takes a few relays to the second wave, and wins there with an empty ticket. That earns the next certificate | 11.2 s on 500, in one run | Only a wave that ran out on the relay's own clock excuses a ticket |
-| `veto-blocks` | Keeps such a certificate secret, and shows it just as an honest candidate is being validated | 8.1 s on 500, in four runs | None |
+A figure is the worst wait in seconds, followed by the number of validators and of runs.
+
+| Strategy | What it does | Before | Repair | After |
+|---|---|---|---|---|
+| `bury-transfers` | A faulty forwarder passes on a copy of a transfer among replays. The honest batch then counts as replays too, and a stuffed block owes it no place | 35.4 (2,000; 1), 26.8 (500; 1) | What a block owes no longer depends on which copy came first | 8.3 (500; 5), before the next repair |
+| `pad-shares` | The same, while desks' own tiny batches use up their members' shares | 26.4 (500; 1) | [Padding excuses nothing](padding.md) | 4.6 (500; 3) |
+| `starve-fetches` | Every honest candidate names batches that only its proposer has, while one relay uses up everyone's ration of repeated requests | 11.4 (500; 4) | Each answer earns its fetch two repeats | 5.6 (500; 1) |
+| `skip-first-wave` | Gets a Request certificate with no failure, takes a few relays to the second wave, and wins there with an empty ticket. That earns the next certificate | 11.2 (500; 1), 10.8 (1,000; 1) | Only a wave that ran out on the relay's own clock excuses a ticket | 5.8 (500; 4) |
+| `veto-blocks` | Keeps such a certificate secret, and shows it just as an honest candidate is being validated | 8.1 (500; 4), 6.6 (2,000; 1) | None aimed at it | 6.8 (500; 4), 6.6 (2,000; 1) |
+| `outlast-canvass` | [See below](#what-is-still-open) | **11.6** (300; 4) | None | |
+
+The first two and the last meet blocks with room for 64 batches, or 200 on 2,000 validators. Runs of `bury-transfers` and `starve-fetches` on 2,000 validators after their repairs were cut off before they ended, so they give no figure.
+
+These stayed under 8 s:
+
+| Strategy | What it does | Worst |
+|---|---|---|
+| `veto-and-mute` | `veto-blocks`, by all the collectors | 6.9 (500; 4) |
+| `veto-and-frame` | `veto-blocks` and `frame-proposers` | 6.8 (500; 4) |
+| `starve-closing` | Ratifies a block whose batches few have, and uses up the ration of requests | 6.4 (300; 4), 5.7 (2,000; 1) |
+| Not kept | `starve-fetches`, `frame-proposers` and `missing-batch` together | 5.2 (300; 1) |
+| Not kept | Hides a batch that is within its share behind more than an offer has room for, with two members' keys, before padding excused nothing | 4.6 (100 and 300; 8) |
+| `pose-as-strangers` | Every faulty leaf greets every relay in the name of a later epoch | 2.7 (500; 1) |
+
+With 33% of stake, two runs each of `equivocate`, `spoil-seal`, `veto-blocks`, `skip-first-wave` and `bury-transfers` on 200 validators broke no promise of safety. The last waited 13.4 s, before padding excused nothing.
+
+We only read, and did not attack, the links' quotas, guests, full relays, stand-ins and the watchdog. We found nothing there beyond the limits that [the protocol](../docs/protocol.md#6-routing) states.
 
 ### What is still open
 
-**A censor can use up a member's share with three transfers.** A batch counts as 6 KiB at least, and a share is about 13 KB. So a faulty proposer copies three of each member's waiting transfers into batches of one, and fills
-the block's other places with junk. In a test of one mempool, with 180 members and the default limits, a block with 540 of 5,940 waiting transfers was not refused. That takes no member's key,
-and lasts for as long as the attacker is the first proposer.
-
-| Option | Why not |
-|---|---|
-| Count what a block gave a member in bytes | Ten members could then have about 850 batches of one transfer owed a place. With the desks' own, an honest block would have no room for them all, and would be refused |
-| Count only the batches that came before the one left out | A faulty member chooses that order for each relay, and so could have honest proposers refused |
-| Count bytes, and let a proposer that is short of places pack what it owes into new batches | This should work. We have not built it |
+- **One member's key can get a whole wave of honest candidates refused** (`outlast-canvass`). Each relay is given more private transfers, one to a batch, than its offer has room for. An honest block is then under a quarter fresh, so it owes them all a place.
+  The height ends empty, and a faulty ticket takes the next one, where it owes nothing. Seeds 1 to 4 gave 11.6, 9.7, 7.3 and 9.1 s. We have not tried it with room for 1,024 batches. It is not yet among the simulator's strategies, whose test it fails, with 11.5 s on 40 equal stakes.
+- **A censor that fills a quarter of each block with real transfers** can still [hold a member to three](padding.md#what-is-left).
+- **An attacker can make one height empty after each that a ticket has won** (`veto-blocks`).
+- **A stranger that names another epoch is answered as a leaf would be,** and its nonce is listed. Under `pose-as-strangers` a relay sent 4.3 MB in a pair of heights.
 
 ## Guesses that failed
 
