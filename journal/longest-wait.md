@@ -50,15 +50,57 @@ They are counted [as before](anchors.md#mechanisms-and-timers).
 | | `62eb38a` | Last count | Now |
 |---|---|---|---|
 | Mechanisms that carry votes and certificates | 8 | 9 | 10 |
-| Other mechanisms | 21 | 22 | 28 |
-| Timers | 29 | 33 | 39 |
+| Other mechanisms | 21 | 22 | 30 |
+| Timers | 29 | 33 | 40 |
 
-So there are 38 mechanisms for 29. **The design has grown again,** where the aim was that it should shrink.
+So there are 40 mechanisms for 29. **The design has grown again,** where the aim was that it should shrink.
 
 - **For votes:** the halved wait went. Stand-ins for the anchors of a flat table came, and so did passing a certificate on to a ticket's winner.
-- **Others that came:** timeouts grow with the number of relays; entitlement and guests; quotas; full relays; announcing batches; the canvass.
-- **Timers that came:** `favouriteTime` and `canvassTime`, and four that make up the wait of a crowded machine: `roundWork`, `collectingWork`, `crowdedTimeout` and the overlay's `timeout`. The mempool's `announceTime` is new too, and outside this count.
+- **Others that came:** timeouts grow with the number of relays; entitlement and guests; quotas; full relays; announcing batches; the canvass; repacking a padded block; leaves spreading out their calls to a large relay.
+- **Timers that came:** `favouriteTime`, `canvassTime`, one for spreading out those calls, and four that make up the wait of a crowded machine: `roundWork`, `collectingWork`, `crowdedTimeout` and the overlay's `timeout`. The mempool's `announceTime` is new too, and outside this count.
 
 ## Under attack
 
-The aim is 64 seeds of each strategy on 2,000 validators, with no wait over 8 s. **We missed both.** Just before `54a1f14` we made 18 runs, and one took 8.41 s.
+The aim is 64 seeds of each strategy on 2,000 validators, with no wait over 8 s. **We missed both.** We made 137 runs, each with `tidelab sim attacks --strategy NAME --seed N --seeds 1`. None gave a wrong answer or kept a desk waiting for 10 s.
+
+| Code | Runs | Strategies | Over 8 s | The worst of the rest |
+|---|---|---|---|---|
+| `52ad5d4` | 16 | 16 | | 7.32 s, `hide-and-strand` |
+| A trial on top of that, with an `emergency_wait_ms` of 2,100 | 9 | 9 | 9.69 s, `dribble-batches`, seed 2 | 6.54 s, `hide-and-strand` |
+| `54a1f14`, before it was rebased | 18 | 18 | 8.41 s, `late-then-spoil`, seed 109 | 6.43 s, `distract-and-mute` |
+| `4166a23`, with all the changes above | 61 | all but `stuff-blocks`, which we stopped after 19 minutes and 8 GB | 8.58 s, `dribble-batches`, seed 246 | 7.22 s, `strand-then-spoil` |
+| `cea64a6`, with later changes to the mempool | 33 | 16, mostly the worst | | 7.13 s, `strand-then-spoil` |
+
+- **`dribble-batches`** keeps a ratified block's batches from most relays, which the sum doesn't cover. We did not trace it. At `cea64a6`, where a fetch earns its own repeats, seed 246 gives 5.26 s. One run doesn't show that it is mended.
+- **In `late-then-spoil`,** one transfer went to a relay just as that turned faulty, and the study's desks try another only after 2 s. The next longest wait in that run was 6.32 s.
+
+At `4166a23` we also made 64 runs each of ten strategies on 150 validators. Six of the 640 were over 8 s: four of `flicker`, up to 9.06 s, and two of `follow-candidates`, of which **seed 10 took 11.08 s.**
+We traced four of the six. In three, one transfer was sent to three or four relays in turn, each just as it was cut off, since the study's desks and the attacker both act every 2 s. In the fourth that happened once. The chain was moving all the while.
+The real client tries another relay sooner, but these runs don't use it.
+
+## Roles, equivocation and forced emergency mode
+
+These are `tidelab sim play` at `4166a23`, with 2,000 validators on 122 two-core computers. The seed sets the computers' speeds.
+
+**Freezing those with roles** should cost no more than 0.5 s over any other drop of 30%. The workload is `--scenario outage --means pause --fault-at 16s`, with each choice of `--victims`. Seed 1 ran for 50 s, and the others for 36 s.
+
+| p99 and worst wait, in seconds | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| `roles` | 3.64, **5.43** | 3.63, 3.88 | 3.56, 3.82 |
+| `largest` | 3.39, 3.76 | 3.37, 3.65 | 3.44, 4.27 |
+| `random` | 3.25, 4.24 | 3.60, 3.93 | 4.33, 4.68 |
+| `region` | 3.17, 4.76 | | |
+
+The p99 is within 0.5 s in every pair. **The worst wait is not, with seed 1,** by 0.7 to 1.7 s. That row was sent just before the freeze, and missed a block. The worst rows of `random` and `region` were sent then too.
+
+**The busiest honest validator** should stay within three times its healthy traffic and CPU, and does. These are for consensus alone, in each second.
+
+| | KB out | KB in | Packets in | Cores |
+|---|---|---|---|---|
+| `split-brain`'s table, healthy for 20 s | 290 | 246 | 376 | 0.144 |
+| Then a minute in which its 160 attackers equivocate, with its burst | 330 | 407 | 555 | 0.214 |
+| The usual table, healthy for 16 s | 258 | 244 | 415 | 0.132 |
+| A minute with `sequential_iterations` at 0, so that every height is in emergency mode | 267 | 353 | 441 | 0.163 |
+
+The highest ratio is 1.7, for what comes in under equivocation. That run took `split-brain`'s rows from 50 s on, without its other faults, and its worst wait was 4.35 s.
+An equivocator there doesn't aim at the anchors. Attacks that make every round go to them cost them more, and [the budget](../docs/protocol.md#the-budget) is the only bound on that.
