@@ -222,7 +222,7 @@ We only read, and did not attack, the links' quotas, guests, full relays, stand-
 ### What is still open
 
 - **One member's key can get a whole wave of honest candidates refused** (`outlast-canvass`). Each relay is given more private transfers, one to a batch, than its offer has room for. An honest block is then under a quarter fresh, so it owes them all a place.
-  The height ends empty, and a faulty ticket takes the next one, where it owes nothing. Seeds 1 to 4 gave 11.6, 9.7, 7.3 and 9.1 s. We have not tried it with room for 1,024 batches. It is not yet among the simulator's strategies, whose test it fails, with 11.5 s on 40 equal stakes.
+  The height ends empty, and a faulty ticket takes the next one, where it owes nothing. Seeds 1 to 4 gave 11.6, 9.7, 7.3 and 9.1 s. We have not tried it with room for 1,024 batches. It is in commit `701fdc7` and no longer among the simulator's strategies, whose test it fails with 11.5 s on 40 equal stakes.
 - **A censor that fills a quarter of each block with real transfers** can still [hold a member to three](padding.md#what-is-left).
 - **An attacker can make one height empty after each that a ticket has won** (`veto-blocks`).
 - **A stranger that names another epoch is answered as a leaf would be,** and its nonce is listed. Under `pose-as-strangers` a relay sent 4.3 MB in a pair of heights.

@@ -38,6 +38,8 @@ Most of what the sum leaves out comes from one fact. With 30% of stake, an attac
 
 We found no set of these that brings every combination under 10 s. A longer emergency wait might have made failed waves dearer. In eight seeds each of eight strategies on 300 validators, the worst wait was 8.91 s with 1.5 s of it, and 7.85 s with 2.1 s.
 
+One doubt remains. `TestABlockThatIsSlowToExecuteIsNotFollowedByAnEmptyOne` passes with its own chain id, but failed with four of ten others that we tried. So a closing block that is slow to execute can probably still cost one empty block.
+
 ## Fewer appeals
 
 One slow round used to send every open round's votes to the anchors, and to halve `W` for the rest of the pair. An equivocator's two candidates can't be validated, so each of its turns set that off.

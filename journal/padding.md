@@ -37,3 +37,17 @@ It then sends up to 2 MB more, through the usual forwarders, and every relay che
 
 An attacker that has a member's key can fill a quarter of each block with real transfers of its own, and a burst or a backlog does that for one without a key. It can then still hold a member to 3 transfers a block, for as long as it
 makes every block. We know of no small cure.
+
+**The cure also opened a smaller hole.** An independent attack gave each relay more private transfers, one to a batch, than its answer to a canvass can list. An honest proposer then lacks some, its block is under a quarter fresh, and
+it is refused. The wave fails, and an empty ticket takes the next height. That takes a member's key, and kept a transfer waiting for 11.6 s in the simulator, with 300 validators and room for 64 batches in a block.
+The attack is `outlast-canvass` in commit `701fdc7`. It is not in the tests, which it fails.
+
+We kept the cure. The attack that it stops needs no key, and its worst wait fell from 26.4 to 4.6 s (`pad-shares`, 500 validators). And an attacker with a key could already do worse, in the way above. These would close the new hole, and were not built:
+
+| Way | Why not |
+|---|---|
+| Hold only the oldest 1,024 waiting batches against a candidate | A censor without a key could fill those places with copies, and leave out everything younger. |
+| Let an offer list up to a third of a block | The proposer would have to fetch and check 14,000 tiny batches in half a second. |
+| Excuse padded blocks late in a height | There is no moment that is after every honest candidate's turn and still before the empty block is requested. |
+
+The root of both holes is that a relay can make any number of batches, and that a block doesn't prove who made each. Rationing a block's places among signed batchers is what we would try next.
