@@ -11,14 +11,15 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
-// Relays refuse a candidate that leaves out what they hold (censorship.go), so it matters who holds what. An attacker could
-// cheat on that in two ways, and each has an answer that passes through no third relay.
+// A relay refuses a candidate that leaves out batches which the relay holds (censorship.go), so it matters who holds
+// what. An attacker could cheat on that in two ways. Each has a defence whose messages pass through no third relay.
 //
-// Faulty forwarders could keep an honest batch from a few relays, which would then check a censor's block. So a
-// batcher announces its waiting batches to every relay itself, a fixed time after their first instruction came.
+// Faulty forwarders could keep an honest batch from a few relays, which would then accept a censor's block. So a
+// batcher itself announces its waiting batches to every relay, a fixed time after their first instruction came.
 //
-// A faulty batcher could show a batch to a few relays alone, which would then refuse an honest block. So a
-// proposer canvasses every relay just before its turn: it lists what it has, and they offer what else they hold.
+// A faulty batcher could show a batch to only a few relays, which would then refuse an honest proposer's block. So
+// just before its turn a proposer canvasses every relay: the proposer lists the batches that it has, and each relay
+// offers the other batches that it holds.
 
 // maxCanvassed bounds the batches that a canvass lists. It is two blocks' worth.
 const maxCanvassed = 2048
@@ -26,7 +27,8 @@ const maxCanvassed = 2048
 // announceTime is how long after an instruction came every relay is told of its batch, unless a block has ordered it by then.
 func (p *Pool) announceTime() time.Duration { return p.blockInterval() / 2 }
 
-// planAnnouncement is called whenever a batch may have become one that has yet to be announced.
+// planAnnouncement sets the timer for the earliest announcement that a pending batch needs. It is called whenever a
+// batch's stage or announceBy may have changed.
 func (p *Pool) planAnnouncement() {
 	p.inventory.announceAt = time.Time{}
 	for _, h := range p.held.inOrder {
@@ -36,7 +38,8 @@ func (p *Pool) planAnnouncement() {
 	}
 }
 
-// announce lists the batches that are due, and with them any that forwarders have had time to deliver.
+// announce sends every relay the digests of the batches whose announceBy has passed. It adds the batches that are not
+// yet due but that forwarders have had time to deliver.
 func (p *Pool) announce() {
 	var digests []chain.Hash
 	for _, h := range p.held.pending() {
@@ -59,7 +62,8 @@ func (p *Pool) tellAll(m message) {
 	}
 }
 
-// receiveAnnouncement requests what it lacks even if another relay has just been asked, since an announcement is not repeated.
+// receiveAnnouncement requests the announced batches that this relay lacks. It does so even if another relay has just
+// been asked for them, since an announcement is not repeated.
 func (p *Pool) receiveAnnouncement(from stake.Index, m message) {
 	p.noteTold(m.digests...)
 	p.requestListed(from, m, anyDigest)
@@ -75,15 +79,17 @@ func (p *Pool) noteTold(digests ...chain.Hash) {
 
 func anyDigest(chain.Hash) bool { return true }
 
-// A canvass is the last that this relay made. It takes three round trips: one for the offers, one to fetch each
-// batch from whoever offered it first, and one to fetch from all the others what those have withheld.
+// A canvass is the state of this relay's latest canvass. That takes three round trips: one to get the offers, one to
+// fetch each batch from whoever offered it first, and one to fetch any batch that was withheld from all the other
+// relays that offered it.
 type canvass struct {
 	askAgainAt, endsAt time.Time
 	// offers has what each relay has offered, until the canvass ends.
 	offers map[stake.Index][]chain.Hash
 }
 
-// Canvass asks every relay for the batches that it would hold against a candidate of this one's.
+// Canvass is called before this relay proposes. It asks every relay for the batches that this relay lacks, and that
+// its candidate could be refused for leaving out.
 func (p *Pool) Canvass(now time.Time) {
 	p.now = now
 	roundTrip := longestRoundTrip + p.lag()
@@ -99,7 +105,8 @@ func (p *Pool) Canvass(now time.Time) {
 	p.tellAll(m)
 }
 
-// A fingerprint is a quarter the size of a digest. The salt keeps a batcher from making two batches that share one.
+// fingerprint shortens a digest to a quarter of its size. The salt keeps a batcher from making two batches with the
+// same fingerprint.
 func fingerprint(salt uint64, digest chain.Hash) uint64 {
 	sum := sha256.Sum256(binary.BigEndian.AppendUint64(digest[:], salt))
 	return binary.BigEndian.Uint64(sum[:])
@@ -111,7 +118,8 @@ func (p *Pool) offerAge() time.Duration {
 	return p.config.Network.Parameters.IterationTimeout.Duration() / 6
 }
 
-// receiveCanvass says nothing if it has nothing to offer.
+// receiveCanvass offers the proposer the waiting batches that its canvass doesn't list, up to a block's worth. It
+// sends no answer if there are none.
 func (p *Pool) receiveCanvass(from stake.Index, m message) {
 	asker := p.requester(from)
 	if p.now.Sub(asker.canvassedAt) < replicationTime || !p.isRecent(m.final) {
@@ -140,11 +148,13 @@ func (p *Pool) receiveOffer(from stake.Index, m message) {
 	p.requestListed(from, m, func(digest chain.Hash) bool { return p.now.Sub(p.requests.of[digest].madeAt) >= minFetchWait })
 }
 
-// AwaitsOffers reports whether Select should wait for batches that a canvass has turned up. That holds up
-// only a height that opens too soon for the canvass to finish, as after a full block.
+// AwaitsOffers reports whether the caller should put off Select, because relays have offered batches that are still
+// being fetched. This delays a proposal only if its height opens too soon for the canvass to finish, as after a full
+// block.
 func (p *Pool) AwaitsOffers() bool { return len(p.canvass.offers) > 0 }
 
-// askAgainForOffers asks every relay for what it has offered, and another has withheld.
+// askAgainForOffers requests each offered batch that is still missing from every relay that offered it, since the
+// first that was asked may be withholding it. If all have arrived and been checked, the canvass ends.
 func (p *Pool) askAgainForOffers() {
 	p.canvass.askAgainAt = time.Time{}
 	isComplete := true
@@ -164,7 +174,8 @@ func (p *Pool) isUnchecked(digest chain.Hash) bool {
 	return h == nil || h.stage == checking
 }
 
-// endCanvass passes on what was offered. Most relays may lack it, and they are about to be asked to check it.
+// endCanvass broadcasts the batches that the canvass brought in, and lets the proposal go ahead. Most relays may lack
+// those batches, and are about to be asked to check a candidate that names them.
 func (p *Pool) endCanvass() {
 	var batches []*Batch
 	for _, h := range p.held.pending() {

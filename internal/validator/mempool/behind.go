@@ -7,14 +7,14 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
-// A relay that is catching up can't vote on the batches that arrive meanwhile. Nearly all of them are final
-// before it is level, and a final block has a quorum's word for its signatures. Checking them would cost several
-// times as much as replaying them, and the slower the relay, the more of them there would be.
+// A relay that is catching up can't vote on the batches that arrive meanwhile. Nearly all of them are final before
+// the relay has caught up, and a final block has a quorum's word for its signatures. Checking those batches would
+// cost several times as much as replaying them, and the slower the relay, the more of them there would be.
 //
-// So while catching up makes progress, the pool asks for no batch and checks none. Those that are sent to it wait,
-// within the usual quotas. Catching up borrows them, to save fetching them again, and they are dropped once they
-// are final. The rest are checked when the relay is level, or as soon as catching up is stuck. An unchecked batch
-// never counts as held, so no vote rests on one.
+// So while catching up makes progress, the pool requests no batch and checks none. Batches that are sent to it wait
+// unchecked, within the usual quotas. The code that catches up reads them through Arrived, to save fetching them
+// again, and they are dropped once they are final. Any that remain are checked when the relay has caught up, or as
+// soon as catching up is stuck. An unchecked batch never counts as held, so no vote rests on such a batch.
 
 // putsOffChecks reports whether the waiting batches should go on waiting, and if so plans to look again.
 func (p *Pool) putsOffChecks() bool {
@@ -34,7 +34,8 @@ func (p *Pool) Arrived(digest chain.Hash) *Batch {
 	return nil
 }
 
-// dropUnchecked forgets the waiting batches that have become final. After a jump, any of them may have.
+// dropUnchecked forgets the unchecked batches that have become final. If the relay has jumped to a checkpoint, it
+// forgets all that wait for a check, since a skipped block may have named any of them.
 func (p *Pool) dropUnchecked(jumped bool) {
 	p.intake.waiting = slices.DeleteFunc(p.intake.waiting, func(a *arrival) bool {
 		if !jumped && !p.chain.retired[a.Digest] {

@@ -12,26 +12,28 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
-// A relay that lacks a few of a block's batches asks whoever showed it the block.
+// A relay that lacks a few of a block's batches asks the relay that showed it the block.
 //
-// If it lacks many, all the other relays may lack them too: they may have just come back together, or
-// a faulty batcher may have sent them to the proposer alone. No proposer could send 200 copies of a
-// whole block in time. So each batch has a hub, a relay that its digest and the block's hash pick. The hub asks whoever
-// showed the block, and everyone else asks the hub, which answers as soon as it has the batch.
+// If it lacks many, all the other relays may lack them too: they may have just come back together, or a faulty
+// batcher may have sent the batches to the proposer alone. No proposer could send 200 copies of a whole block in
+// time. So each batch has a hub, a relay that is picked by the batch's digest and the block's hash. The hub asks
+// whoever showed it the block, and everyone else asks the hub, which answers as soon as it has the batch.
 //
-// A hub can fail, so the second try goes to another. Later tries go to the relays that are likeliest
-// to have the batch, and every third one to whoever showed a candidate.
+// A hub can fail, so the second try goes to another hub. Later tries go to the relays that are likeliest to have the
+// batch. While the block has no Check certificate, every third try goes to whoever showed it.
 //
-// A block that has its Check certificate may be ratified, and then the chain waits until most relays have it. Four
-// in five of that certificate's signers may be faulty, and so may whoever showed it. So its batches are sought among
-// many signers at once, and nothing that they do puts off the next try for long.
+// A block that has its Check certificate may be ratified, and then the chain waits until most relays have its
+// batches. Four in five of that certificate's signers may be faulty, and so may whoever showed the block. So many
+// signers are asked at once, and no answer of theirs can put off the next try for long.
 const (
-	// fewBatches or fewer are asked for directly.
+	// fewBatches is the most missing batches for which a relay skips the hubs at first, and asks whoever showed the
+	// block.
 	fewBatches = 4
 	// hubTries is how many tries go to hubs.
 	hubTries = 2
-	// fallbackCount is how many other relays one try goes to. A try for many batches of a checked block is
-	// shared out among signerCount, which are all faulty once in 30 tries at worst.
+	// fallbackCount is how many relays a try goes to when it doesn't go to hubs. If the block has its Check
+	// certificate and many batches are missing, the try is shared out among signerCount of the signers. At worst, all
+	// of those are faulty once in 30 tries.
 	fallbackCount, signerCount = 4, 16
 	// modestRate, in bytes a second, is that of a link that takes a second for a full block.
 	modestRate = 6 << 20
@@ -47,15 +49,18 @@ type fetch struct {
 	hash  chain.Hash
 	// from showed the block, and so should have its batches. It may be nobody.
 	from stake.Index
-	// wanted is what was missing at the last try and has not come since, and who was asked for it.
+	// wanted has the batches that were missing at the last try and have not come since, each with the relay that was
+	// asked.
 	wanted map[chain.Hash]stake.Index
-	// answered have sent a batch that they were asked for, and failed have let a try go by without.
+	// answered is the relays that have sent a batch which they were asked for. failed is the relays that were asked
+	// for a batch and had not sent it by the next try.
 	answered, failed stake.Set
 	// room is how many more bytes may come before the block is known to be too large.
 	room int
-	// missed is how many batches were missing at the last try.
+	// tries counts the tries so far. missed is how many batches were missing at the last try.
 	tries, missed int
-	// repeats are the requests that it may make beyond the relay's ration: see requests.go.
+	// repeats is how many repeated requests this fetch has earned, beyond the relay's own limit on those: see
+	// requests.go.
 	repeats int
 	// askAt is when to try again. Answers put that off, but not beyond endsAt.
 	askedAt, askAt, endsAt time.Time
@@ -92,14 +97,15 @@ func (p *Pool) Fetch(now time.Time, block *chain.Block, from stake.Index) {
 	}
 }
 
-// lag is how long to wait for what may be on its way. It is zero unless this relay is short of processor time. Then it reads
-// a block before the batches that came ahead of it, and its neighbours are probably as slow to pass them on or to answer.
+// lag is the extra time to wait before requesting a batch that may be on its way. It is zero unless this relay is
+// short of processor time. Such a relay reads a block before the batches that arrived ahead of the block, and its
+// neighbours are probably just as slow to pass batches on or to answer.
 func (p *Pool) lag() time.Duration {
 	return min(2*max(p.turnaround-quickTurnaround, 0), maxFetchWait/2)
 }
 
-// makeRoomToFetch gives up on the candidate that has been tried most often, whose batches are the
-// likeliest never to have existed. A ratified block's do exist.
+// makeRoomToFetch drops one fetch if there are too many. It drops the candidate that has been tried most often, whose
+// batches are the likeliest never to have existed. It never drops a ratified block, whose batches do exist.
 func (p *Pool) makeRoomToFetch() {
 	if len(p.fetches) < maxFetches+len(p.chain.ratified) {
 		return
@@ -162,7 +168,8 @@ func (p *Pool) ask(f *fetch) {
 	f.tries++
 }
 
-// takeStock returns the batches that are missing, which from now on are taken from anyone, whatever their quota.
+// takeStock returns a block's missing batches, and marks them as wanted. A wanted batch is accepted from any relay,
+// even a relay whose quota is full.
 func (p *Pool) takeStock(f *fetch) []chain.Hash {
 	missing := slices.DeleteFunc(slices.Clone(f.block.Batches), func(digest chain.Hash) bool { return p.held.byDigest[digest] != nil })
 	f.wanted, f.room = make(map[chain.Hash]stake.Index, len(missing)), p.limitsIn(f.block.Electorate).block-p.knownLoad(f.block)
@@ -188,8 +195,9 @@ func (p *Pool) source(f *fetch, digest chain.Hash, missing int) stake.Index {
 	return nobody
 }
 
-// fallbacks returns some relays that have not failed this fetch. The best are those that have answered,
-// and the next best those that checked the block, some of which are honest and hold it. Its committee saw only the header.
+// fallbacks draws relays to ask, among those that have not failed this fetch. It prefers relays that have answered,
+// and then the signers of the block's Check certificate, some of which are honest and hold the batches. The block's
+// committee is no help, since it saw only the header.
 func (p *Pool) fallbacks(f *fetch, missing int) []stake.Index {
 	likely, count := []stake.Set{f.answered}, fallbackCount
 	if f.block.Check != nil {
@@ -211,13 +219,15 @@ func (p *Pool) isWorthAsking(f *fetch, relay stake.Index) bool {
 	return relay != p.config.Self && !f.failed.Has(relay) && p.isUsable(relay)
 }
 
-// hub draws by capped stake, and from the block's hash too. Otherwise a faulty batcher could search for digests whose hubs are all its accomplices.
+// hub returns a batch's hub for one try. The draw is by capped stake, and depends on the block's hash as well as the
+// digest. Otherwise a faulty batcher could search for digests whose hubs are all its accomplices.
 func (p *Pool) hub(f *fetch, digest chain.Hash, try int) stake.Index {
 	network := p.config.Network
 	return network.Duties().Draw(sha256.Sum256(slices.Concat(f.hash[:], digest[:], []byte{byte(try)})), network.Relays())
 }
 
-// noteFetched reports whether a block is waiting for a batch that has come, and the height of the highest such.
+// noteFetched tells each fetch that wants a batch that it has come. It reports whether any did, and returns the
+// height of the highest block among them.
 func (p *Pool) noteFetched(from stake.Index, b *Batch) (height uint64, wanted bool) {
 	for _, f := range p.fetches {
 		source, asked := f.wanted[b.Digest]
@@ -236,12 +246,14 @@ func (p *Pool) noteFetched(from stake.Index, b *Batch) (height uint64, wanted bo
 	return height, wanted
 }
 
-// postpone puts off the next try for an answer. While those keep coming, this relay is probably just slow to
-// read them, and asking others would only double the traffic. A relay that has already missed a try postpones nothing.
+// postpone puts off a fetch's next try because a batch has just come. While answers keep coming, this relay is
+// probably just slow to read them, and asking others would only double the traffic. An answer from a relay that has
+// already failed a try postpones nothing.
 //
-// Faulty relays could use that to hold up a block, by sending five of a thousand tiny batches a second. So a try has only a
-// little longer than it would need at the best pace so far, which the honest hubs set. Those may lack the batches of a
-// block that is checked already, so for that an answer earns only the time that its bytes would take.
+// Faulty relays could use that to hold up a block, by sending five of a thousand tiny batches each second. So a try
+// may last only half as long again as it would take at the best pace seen so far, which the honest hubs set. Honest
+// hubs may lack the batches of a block that already has its Check certificate. For such a block, an answer postpones
+// the try only by the time that its bytes take at modestRate.
 func (p *Pool) postpone(f *fetch, from stake.Index, b *Batch) {
 	if taken := p.now.Sub(f.askedAt); taken >= minFetchWait/2 {
 		whole := taken * time.Duration(f.missed) / time.Duration(f.missed-len(f.wanted))

@@ -11,16 +11,17 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 )
 
-// A batcher that sent every batch to every relay would send more, the more relays there are. So it splits them into about a
-// dozen groups, each within one region, and sends a cut's batches in one signed bundle to a forwarder in each group. The forwarder
-// passes the bundle on at once, without checking the instructions. That hop stays in the region, so it adds next to no
-// time, and a region that fails takes only its own forwarders with it.
+// A batcher that sent every batch to every relay would send more, the more relays there are. So it splits the relays
+// into about a dozen groups, each within one region, and sends a cut's batches in one signed bundle to a forwarder in
+// each group. The forwarder passes the bundle on at once, without checking the instructions. That hop stays in the
+// region, so it adds next to no time, and a region that fails takes only its own forwarders with it.
 //
-// Relays take turns as forwarders, a block at a time, so each sends about as much as it receives.
+// Relays take turns as forwarders, a block at a time, so each relay sends about as much as it receives.
 //
-// Nothing is sent twice for fear that a forwarder has failed. One that doesn't acknowledge is replaced at the next cut, by one
-// that has just answered a ping. And a forwarder lists the other batches that it has had lately. The groups are drawn afresh
-// for each cut, so a relay that was left out soon hears of what it lacks, from a neighbour that has it.
+// No bundle is sent twice just in case a forwarder has failed. Instead, a forwarder that doesn't acknowledge is
+// replaced at the next cut, by a relay that has just answered a ping. And with each bundle a forwarder lists the
+// other batches that it has had lately. The groups are drawn afresh for each cut, so a relay that missed a batch soon
+// hears of it from a neighbour that has it.
 const (
 	// fanout is about how many forwarders a batcher has.
 	fanout = 12
@@ -28,7 +29,8 @@ const (
 	minGroup = 3
 	// maxBundleSize bounds the batches in one bundle, and leaves room in a message for the rest.
 	maxBundleSize = 3 * MaxSize / 2
-	// smallCut is about 30 transfers, in bytes.
+	// smallCut is the size in bytes, about 30 transfers, up to which a cut may skip the forwarders: see
+	// needsForwarders.
 	smallCut = 4 << 10
 	// maxRecent bounds the batches that a forwarder lists.
 	maxRecent = 64
@@ -51,7 +53,8 @@ type region struct {
 // groupSize is what groups come to, give or take a half.
 func (p *Pool) groupSize() int { return (len(p.others) + fanout - 1) / fanout }
 
-// drawRegions returns none if batches are sent directly. Regions that are too small for a group count as one.
+// drawRegions sorts the other relays by region, and shuffles each region. Regions that are too small for a group are
+// merged into one. It returns nil if there are so few relays that batches are sent directly.
 func (p *Pool) drawRegions() (regions []*region) {
 	size := p.groupSize()
 	if size < minGroup {
@@ -84,8 +87,9 @@ func (p *Pool) shuffle(relays []stake.Index) {
 	p.random.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
 }
 
-// onDuty returns a region's forwarders, and as many that are next in turn. If no relay
-// there is usable, the fault may be this one's own, and it takes them as they come.
+// onDuty returns a region's present forwarders, and up to as many relays that are next in turn. Excused relays come
+// last. If too few relays there seem usable, the fault may be this relay's own, so it takes the first in order,
+// whatever their health.
 func (p *Pool) onDuty(r *region) (forwarders, next []stake.Index) {
 	var usable []stake.Index
 	for _, excused := range []bool{false, true} {
@@ -101,8 +105,8 @@ func (p *Pool) onDuty(r *region) (forwarders, next []stake.Index) {
 	return usable[:r.groups], usable[r.groups:]
 }
 
-// excuse makes a relay a forwarder of last resort for a while. One that is coming back is short of
-// time and of links, and its whole group would have to fetch every batch from the largest relays.
+// excuse puts a relay last in line to be a forwarder, for excuseTime. A relay that is coming back is short of time
+// and of links. If it failed to forward, its whole group would have to fetch every batch from the largest relays.
 func (p *Pool) excuse(relay stake.Index) {
 	if p.excusedUntil == nil {
 		p.excusedUntil = map[stake.Index]time.Time{}
@@ -110,7 +114,8 @@ func (p *Pool) excuse(relay stake.Index) {
 	p.excusedUntil[relay] = p.now.Add(excuseTime)
 }
 
-// changeForwarders is called once for each block of transfers.
+// changeForwarders moves each region on to the forwarders that are next in turn. It is called once for each block of
+// transfers.
 func (p *Pool) changeForwarders() {
 	for _, r := range p.regions {
 		forwarders, _ := p.onDuty(r)
@@ -119,8 +124,9 @@ func (p *Pool) changeForwarders() {
 	}
 }
 
-// needsForwarders is false for a small cut while a third of the relays are making batches. Each relay then sends about
-// as many packets whether they are its own or another's, and a cut that is sent directly needs no announcement.
+// needsForwarders reports whether a cut should go through forwarders. A small cut goes directly while at least a
+// third of the relays are making batches. Forwarding would then save no packets, since each relay would pass on about
+// as many for others as it saved, and a cut that is sent directly needs no announcement.
 func (p *Pool) needsForwarders(batches []*Batch) bool {
 	size := 0
 	for _, batch := range batches {
@@ -138,7 +144,8 @@ func (p *Pool) sendDirectly(batches []*Batch, to []stake.Index) {
 	}
 }
 
-// broadcast sends a cut's batches to all the other relays, and to the first ones in one hop. It reports whether it relied on forwarders.
+// broadcast sends a cut's batches to all the other relays. Those in first get them without a forwarder between. It
+// reports whether it relied on forwarders.
 func (p *Pool) broadcast(batches []*Batch, first []stake.Index) (forwarded bool) {
 	direct, served := slices.Clone(first), stake.SetOf(first...)
 	if !p.needsForwarders(batches) {
@@ -195,7 +202,8 @@ func (p *Pool) sign(batches []*Batch) bundle {
 	return b
 }
 
-// statement is what a batcher signs. Receivers hold it to account for its batches, so a forwarder must not be able to make any up.
+// statement returns the bytes that a batcher signs for a bundle. Receivers charge a bundle's batches to the batcher,
+// and ban it for a bad batch, so a forwarder must not be able to forge a bundle.
 func (p *Pool) statement(height uint64, batches []*Batch) []byte {
 	out := binary.BigEndian.AppendUint64(append([]byte("tidewater/bundle\x00"), p.config.Network.ID[:]...), height)
 	for _, batch := range batches {
@@ -231,14 +239,16 @@ func (p *Pool) receiveBundle(from stake.Index, m message) {
 	p.requestListed(from, m, func(digest chain.Hash) bool { return p.requests.of[digest].madeAt.IsZero() })
 }
 
-// isGenuine blames nobody for a wrong signature, since its sender may know of a key that this relay doesn't yet.
-// An old bundle is not genuine: its batches may have become final and been forgotten, and would count against their batcher.
+// isGenuine reports whether a bundle is recent, and signed by another relay that is not banned. Nobody is banned for
+// a wrong signature, since the sender may know of a key that this relay doesn't yet. An old bundle is refused because
+// its batches may have become final and been forgotten, and would then count against their batcher again.
 func (p *Pool) isGenuine(b bundle, batches []*Batch) bool {
 	return p.mesh.Has(b.batcher) && b.batcher != p.config.Self && p.config.Health.State(b.batcher, p.now) != health.Banned &&
 		p.isRecent(b.height) && p.config.Roster.Verify(b.batcher, p.statement(b.height, batches), b.signature)
 }
 
-// passOn counts what it sends against the batcher, as if that had requested it.
+// passOn sends a bundle to the group that its batcher named. The bytes count against the batcher's rate limits, as if
+// the batcher had requested them.
 func (p *Pool) passOn(b bundle) {
 	group := slices.DeleteFunc(slices.Collect(b.group.All()), func(relay stake.Index) bool { return !p.mesh.Has(relay) || relay == p.config.Self })
 	b.group = nil

@@ -25,17 +25,19 @@ const (
 	witnesses = 3
 	// maxRequests bounds the batches that are requested on account of one inventory.
 	maxRequests = 128
-	// maxLag is how many heights behind an inventory's sender may be. If it is further,
-	// its pending batches are probably final ones that this relay no longer remembers.
+	// maxLag is how many heights behind an inventory's sender may be. If the sender is further behind, its pending
+	// batches are probably final ones that this relay no longer remembers.
 	maxLag = 16
-	// maxLead is how many heights ahead it may be. A relay that is further behind than that isn't voting.
+	// maxLead is how many heights ahead an inventory's sender may be. If this relay is further behind than that, it
+	// isn't voting.
 	maxLead = 4
 )
 
 type inventory struct {
-	// epoch is what stamps count from.
+	// epoch is when the pool started. The stamps in its messages are microseconds since then.
 	epoch time.Time
-	// sendAt is zero while there is nothing to list, and announceAt while there is nothing to announce.
+	// sendAt is when the next inventory is due, and announceAt the next announcement. Either is zero if none is
+	// needed.
 	sendAt, announceAt time.Time
 }
 
@@ -84,8 +86,8 @@ func (p *Pool) drawListeners() (to []stake.Index) {
 	return to
 }
 
-// drawRelays draws up to count of the other relays that are fit, by capped stake, since an attacker can have
-// most of the small ones. If none is fit, the fault may be this relay's own, and it draws from all.
+// drawRelays draws up to count of the other relays for which fit is true. It draws by capped stake, since an attacker
+// can own most of the small relays. If no relay is fit, the fault may be this relay's own, and it draws from all.
 func (p *Pool) drawRelays(count int, fit func(stake.Index) bool) (drawn []stake.Index) {
 	type draw struct {
 		relay stake.Index
@@ -126,8 +128,9 @@ func (p *Pool) isRecent(height uint64) bool {
 	return height+maxLag >= p.chain.final && height >= p.chain.forgotten
 }
 
-// takesListed reports whether to request what a relay at that final height lists. One that is far behind may list batches
-// that became final long ago. One that is far ahead lists what will be final before this relay has caught up.
+// takesListed reports whether to request the batches that a relay lists, given that relay's final height. A relay
+// that is far behind may list batches that became final long ago. A relay that is far ahead lists batches that will
+// be final before this relay has caught up.
 func (p *Pool) takesListed(from stake.Index, height uint64) bool {
 	level := p.isRecent(height) && height <= p.chain.final+maxLead
 	return level && !p.config.CatchingUp(p.now) && (p.hasRoomIn(quota{from, false}) || p.hasRoomIn(quota{from, true}))

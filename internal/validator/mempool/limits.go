@@ -29,14 +29,14 @@ const (
 	// forwardTime is how much later than here a batch may reach another relay of the region, through another forwarder.
 	// After that, a forwarder lists it for recentTime, in which a relay gets at least one bundle from a busy network.
 	forwardTime, recentTime = 150 * time.Millisecond, 600 * time.Millisecond
-	// excuseTime is how long a relay has to settle in, after it has connected or been found behind.
+	// excuseTime is how long a relay is spared from forwarding, after it has connected or been found behind.
 	excuseTime = 30 * time.Second
-	// standbyPingInterval is how lately the relays that are next in turn as forwarders must have been heard from.
+	// standbyPingInterval is how long a relay that is next in turn as a forwarder may be silent before it is pinged.
 	standbyPingInterval = time.Second
 	// minRequestGap spaces out the requests for a batch that many relays list at once.
 	// It is far below a round trip, so one that lists a batch and withholds it delays nobody.
 	minRequestGap = 20 * time.Millisecond
-	// maxRequestGap is what that grows to once the ration of repeats is spent.
+	// maxRequestGap is the time between requests for one batch once the limit on repeats is used up: see requests.go.
 	maxRequestGap = time.Second
 	// replicationTime is ample for a batch to reach the proposer. One that came later than
 	// this before a block's time was not passed over by that block.
@@ -60,15 +60,16 @@ const (
 	stallTime = 30 * time.Second
 )
 
-// limits are the bounds that follow from the parameters. All but the first are in bytes of load: see Batch.Load.
+// limits are the bounds that follow from the parameters. blockBatches is the most batches in a block. The others are
+// in bytes of load (see Batch.Load), and block is the most load in a block.
 type limits struct {
 	blockBatches, block int
 	// minWindow and maxWindow bound what honest relays together let wait for a block: see admission.go.
 	minWindow, maxWindow int
-	// intake is what a relay takes from others unasked. It is well above the window, which
+	// intake bounds the waiting batches that a relay takes from others unasked. It is well above the window, which
 	// relays overshoot when a flood begins everywhere at once.
 	intake int
-	// reserve is what a relay takes from each other one, however much it holds.
+	// reserve is the room that each quota always has, even when the intake is used up.
 	reserve int
 }
 
@@ -79,8 +80,9 @@ func newLimits(network *chain.Network) limits {
 	return l
 }
 
-// limitsIn returns those of an electorate. Every relay must judge a block alike, even just as the parameters change.
-// One that lacks the handovers can't vote yet, and must not take a block that it once ratified for too large.
+// limitsIn returns the limits under a block's electorate, so that every relay judges the block alike, even just as
+// the parameters change. A relay that lacks that electorate's handovers gets the widest limits. It can't vote yet
+// anyway, and must not decide that a block which it once ratified is too large.
 func (p *Pool) limitsIn(electorate chain.Electorate) limits {
 	if network, err := p.config.Network.For(electorate); err == nil {
 		return newLimits(network)

@@ -10,20 +10,22 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// Each relay may ask for a block's worth of batches at once, and have much more than that passed on. If 150 faulty ones did so
-// together, a gigabyte would wait in memory, and on the line that the validator's votes leave by. So all that a relay
-// sends at others' asking goes at no more than servingRate. While it has to wait, it is shared out by the askers' stake.
+// Each relay may ask this one for a block's worth of batches at once, and to forward much more than that. If 150
+// faulty relays did so together, a gigabyte would wait in memory, and on the network link that the validator's votes
+// leave by. So all that a relay sends at others' asking goes at no more than servingRate. When more is asked for,
+// that rate is shared out by the askers' stake.
 const (
 	// outflowBurst may leave at once. It takes a line of 1 Gbit/s 67 ms.
 	outflowBurst = 8 << 20
 	// outflowTick is how soon to go on when the rate has been reached.
 	outflowTick = 5 * time.Millisecond
-	// maxParcels bounds what waits on one relay's account.
+	// maxParcels bounds the parcels that wait to be sent for one requester.
 	maxParcels = 2 * maxEarlyRequests
 )
 
-// outflow is a weighted fair queue. Each account has a virtual time, which advances by the bytes sent for it over its stake.
-// The one that is furthest behind goes next, and one that was idle starts from the time of the last that was served.
+// outflow is a weighted fair queue. Each requester has a virtual time, which advances by the bytes sent for it
+// divided by its stake. The requester with the lowest virtual time goes next. A requester that was idle starts from
+// clock, the virtual time of the last that was served.
 type outflow struct {
 	limiter *rate.Limiter
 	waiting []*requester
@@ -32,7 +34,8 @@ type outflow struct {
 	resumeAt time.Time
 }
 
-// A parcel is a payload for a peer, or else a batch, which is copied into one only as it leaves.
+// A parcel is a message that waits in the outflow. It has a payload, or else a batch, which is copied into a payload
+// only as it leaves.
 type parcel struct {
 	to       stake.Index
 	payload  []byte
@@ -41,7 +44,7 @@ type parcel struct {
 	queuedAt time.Time
 }
 
-// sendFor sends a parcel on a relay's account, now or when its turn comes.
+// sendFor queues a parcel that r asked for, and sends it now or when r's turn comes.
 func (p *Pool) sendFor(r *requester, added parcel) {
 	o := &p.outflow
 	if len(r.parcels) >= maxParcels {
@@ -56,7 +59,8 @@ func (p *Pool) sendFor(r *requester, added parcel) {
 	}
 }
 
-// sendParcels drops those that have waited so long that their askers have gone elsewhere.
+// sendParcels sends waiting parcels in turn, until the rate is reached. It drops any that has waited so long that its
+// requester has asked elsewhere.
 func (p *Pool) sendParcels() {
 	o := &p.outflow
 	for o.resumeAt = (time.Time{}); len(o.waiting) > 0; {

@@ -116,7 +116,7 @@ type Pool struct {
 	mesh    stake.Set
 	// excusedUntil is when each relay that has been away or behind is a forwarder again.
 	excusedUntil map[stake.Index]time.Time
-	// now is the time of the event in hand, or else of the last.
+	// now is the time of the event that is being handled, or else of the last event.
 	now time.Time
 
 	submissions submissions
@@ -133,11 +133,12 @@ type Pool struct {
 	outflow     outflow
 
 	checking, executing speedometer
-	// turnaround is how long it has lately taken to hear that a batch is written, which is next to no work.
+	// turnaround is a moving average of the time from queueing a batch's write to hearing that it is done. The write
+	// is next to no work, so a long turnaround shows that the relay is short of processor time: see lag.
 	turnaround time.Duration
 }
 
-// New reads back the batches that the store kept.
+// New makes a pool, and loads the pending batches that the store kept.
 func New(config Config, now time.Time) *Pool {
 	p := &Pool{
 		config: config, now: now,
@@ -159,8 +160,9 @@ func New(config Config, now time.Time) *Pool {
 	return p
 }
 
-// Follow says which electorate is in force, and who gets batches: its relays, and those that are about
-// to be or just were. A relay that is new here may have missed the batches that are waiting.
+// Follow tells the pool which electorate is in force, and which relays get batches: that electorate's relays, and any
+// that are about to be relays or just were. A relay that is new to the list is sent an inventory, since it may have
+// missed the batches that are waiting.
 func (p *Pool) Follow(now time.Time, network *chain.Network, relays []stake.Index) {
 	before := p.mesh
 	p.now, p.config.Network, p.limits, p.mesh = now, network, newLimits(network), stake.SetOf(relays...)
@@ -209,7 +211,8 @@ func (p *Pool) Receive(now time.Time, from stake.Index, payload []byte) {
 	}
 }
 
-// Link takes news of a connection. A peer that has reconnected may have missed batches.
+// Link tells the pool that a connection is up or down. A relay that has reconnected may have missed batches, so it is
+// sent an inventory, and is spared from forwarding for a while.
 func (p *Pool) Link(now time.Time, peer stake.Index, up bool) {
 	p.now = now
 	if up && p.mesh.Has(peer) {

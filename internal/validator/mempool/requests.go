@@ -10,19 +10,20 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// A relay can't tell a lost answer from one that it has yet to read, so it asks again. On an overloaded machine all
-// answers are read late, and every candidate and every inventory that names a batch would fetch another copy of it. That adds
-// to the overload, which then outlasts its cause.
+// A relay can't tell a lost answer from an answer that it has yet to read, so it asks again. On an overloaded machine
+// all answers are read late, and every candidate and every inventory that names a batch would fetch another copy of
+// it. That adds to the overload, which then outlasts its cause.
 //
-// So repeats are rationed. Once the ration is spent, a batch is requested only every maxRequestGap. One faulty peer can waste
-// it, by listing what nobody has. So a block's fetch also earns repeats of its own, with each answer that it reads.
-// Those cover what faulty hubs withhold, and a relay that reads nothing earns none.
+// So repeated requests share one rate limit, the ration. Once the ration is spent, a batch is requested only every
+// maxRequestGap. One faulty peer can waste the ration, by listing batches that nobody has. So a block's fetch also
+// earns repeats of its own, for each answer that it reads. The earned repeats cover what faulty hubs withhold, and an
+// overloaded relay that reads no answers earns none.
 const (
 	// repeatRate is in batches a second, and repeatBurst is how many can be saved up.
 	repeatRate, repeatBurst = 64, 192
 	// repeatsPerAnswer allows for two tries at hubs of which half are faulty, and leaves some to spare.
 	repeatsPerAnswer = 2
-	// maxRemembered requests are those of several full blocks.
+	// maxRemembered bounds the batches whose requests are remembered. It is several full blocks' worth.
 	maxRemembered = 16 * maxDigests
 )
 
@@ -33,8 +34,8 @@ type requests struct {
 
 // requested is what is remembered of the requests for one batch.
 type requested struct {
-	// madeAt is when it was last requested, and fetchedAt when that was last for a block. They are
-	// apart so that a liar who keeps listing a batch can't use up a fetch's turns.
+	// madeAt is when the batch was last requested for any reason, and fetchedAt when a block's fetch last requested
+	// it. They are kept apart so that a liar who keeps listing a batch can't keep a fetch from asking for it.
 	madeAt, fetchedAt time.Time
 }
 
@@ -51,12 +52,14 @@ func (r requests) update(digest chain.Hash, change func(*requested)) {
 	r.of[digest] = known
 }
 
-// mayRepeat draws on the ration, unless the last request was long ago or there was none.
+// mayRepeat reports whether a batch that was last requested at that time may be requested again. That uses up one of
+// the ration's repeats, unless the last request was maxRequestGap ago or more, or there was none.
 func (p *Pool) mayRepeat(last time.Time) bool {
 	return p.now.Sub(last) >= maxRequestGap || p.requests.repeats.AllowN(p.now, 1)
 }
 
-// takeTurns returns those of a block's missing batches that may be requested now. Candidates that name the same batch share its turns.
+// takeTurns returns those of a block's missing batches that may be requested now, and records the time. If several
+// candidates name the same batch, a request for one candidate makes the others wait too.
 func (p *Pool) takeTurns(f *fetch, missing []chain.Hash) (due []chain.Hash) {
 	for _, digest := range missing {
 		if last := p.requests.of[digest].fetchedAt; p.now.Sub(last) >= minFetchWait+2*p.lag() && (p.mayRepeat(last) || f.spendRepeat()) {
@@ -67,7 +70,7 @@ func (p *Pool) takeTurns(f *fetch, missing []chain.Hash) (due []chain.Hash) {
 	return due
 }
 
-// spendRepeat reports whether the fetch had earned one.
+// spendRepeat uses up one of the repeats that the fetch has earned. It returns false if there is none.
 func (f *fetch) spendRepeat() bool {
 	if f.repeats == 0 {
 		return false
@@ -76,8 +79,9 @@ func (f *fetch) spendRepeat() bool {
 	return true
 }
 
-// mayRequestListed says whether to request a batch from a relay that lists it. Liars could list it first and withhold it, every
-// time. So a relay is also asked out of turn, with a chance that is its share of stake.
+// mayRequestListed reports whether to request a batch from a relay that lists it. Liars could list the batch first
+// and withhold it, every time. So even when the ration is spent, a relay is asked with a chance equal to its share of
+// stake.
 func (p *Pool) mayRequestListed(from stake.Index, digest chain.Hash) bool {
 	last, table := p.requests.of[digest].madeAt, p.config.Network.Table
 	if p.now.Sub(last) < minRequestGap+2*p.lag() {

@@ -16,11 +16,13 @@ import (
 // repacks: it copies the waiting instructions into full batches of its own. Say that 6,000 transfers wait in 3,000
 // batches. A block of 1,024 of those batches would be refused, but seven repacked batches hold every transfer.
 const (
-	// freshPart of a block, in fresh instructions, is what a proposer repacks for. With the default limits that is
-	// 14,000 transfers. Other relays hold it to leniency times as much.
+	// freshPart is the fraction of a block's capacity that a proposer tries to fill with fresh instructions, by
+	// repacking if need be. With the default limits that is 14,000 transfers. Other relays insist on leniency times
+	// as much.
 	freshPart = 1.0 / 3
-	// packedPart is enough too, if the instructions' Merkle paths are counted. A member can make those paths several
-	// times longer than the instructions, and then no repacking would reach freshPart.
+	// packedPart is a second way for a block not to count as padded: its fresh instructions fill this fraction when
+	// their Merkle paths are counted. A member can make those paths several times longer than the instructions, and
+	// then no repacking would reach freshPart.
 	packedPart = 2.0 / 3
 )
 
@@ -31,8 +33,8 @@ type selection struct {
 	lines map[account]int
 	// served has every instruction in those batches.
 	served map[key]bool
-	// load is that of the batches, and fresh that of the instructions in them which are not replays. packed is the part
-	// of load that the fresh instructions take up.
+	// load is the batches' total load. fresh is the load of the instructions that are not replays, each measured
+	// alone. packed is the part of load that those fresh instructions take up.
 	load, fresh, packed int
 }
 
@@ -62,7 +64,8 @@ func (s *selection) hasRoomFor(batches, load int) bool {
 // hasNews reports whether a batch would add a fresh instruction.
 func (s *selection) hasNews(h *heldBatch) bool { return s.pool.hasNews(h, s.served) }
 
-// isPadded reports whether the block falls short of some fraction of freshPart, and of packedPart too.
+// isPadded reports whether the block has too few fresh instructions: less than fraction times freshPart of its
+// capacity, and also less than packedPart when they are measured as packed.
 func (s *selection) isPadded(fraction float64) bool {
 	capacity := s.pool.limits.capacity()
 	return float64(s.fresh) < fraction*freshPart*capacity && float64(s.packed) < packedPart*capacity
@@ -91,8 +94,9 @@ func (p *Pool) Select(now time.Time, branch []*chain.Block) (digests []chain.Has
 	return digests
 }
 
-// ration chooses among more batches than fit. First it takes all that are within their members' fair shares, since
-// other relays hold it to that. The rest of the room goes by rank, to the batches as they are or else repacked.
+// ration chooses a block's batches when more are waiting than fit. First it takes all that are within their members'
+// fair shares, since other relays refuse a block that doesn't. It fills the remaining room by rank (see shares.go).
+// If that block would be padded and leave fresh instructions out, it starts again and repacks.
 func (p *Pool) ration(waiting []*heldBatch) *selection {
 	chosen, byRank := p.selectFairShares(waiting), p.shares.byRank(waiting)
 	chosen.fill(byRank)

@@ -11,13 +11,14 @@ import (
 )
 
 const (
-	// A few bytes ask for a whole batch, so answers are limited. servingRate, in bytes a second, is
-	// shared out evenly among the other relays, though each gets minServingRate at least. After a
-	// quiet spell one may have a whole block at once. Whoever is turned away asks others.
+	// A request of a few bytes asks for a whole batch, so answers are limited. servingRate, in bytes a second, is
+	// shared out evenly among the other relays, though each gets minServingRate at least. A relay that has asked for
+	// nothing lately may have a whole block at once. A relay that gets no answer asks others.
 	servingRate    = 64 << 20
 	minServingRate = 512 << 10
-	// Passing on a batcher's bundles has the same rate. A forwarder does a long time's work in its short turn,
-	// and forwardingBurst covers a turn for a batcher that takes 2,500 transfers a second, among 440 relays.
+	// forwardingBurst is how many bytes a relay will forward for one batcher at once. Over time, forwarding is held
+	// to the same rate as answers. But a forwarder does a long time's work in its short turn, and this covers a turn
+	// for a batcher that takes 2,500 transfers a second, among 440 relays.
 	forwardingBurst = 32 << 20
 	// maxEarlyRequests bounds one peer's requests for batches that have not arrived here.
 	maxEarlyRequests = 1024
@@ -34,11 +35,11 @@ type requester struct {
 	// parcels wait for their turn in the outflow, which goes by virtualTime.
 	parcels     []parcel
 	virtualTime float64
-	// earlyRequests is what it asked for that had not arrived, and when.
+	// earlyRequests has the batches that the relay asked for before they were held here, and when it asked.
 	earlyRequests map[chain.Hash]time.Time
 	// lookingUp says that the disk is being read for it.
 	lookingUp bool
-	// canvassedAt is when a canvass of its was last answered.
+	// canvassedAt is when a canvass from the relay was last answered.
 	canvassedAt time.Time
 }
 

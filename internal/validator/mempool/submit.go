@@ -11,10 +11,10 @@ type submission struct {
 	encoded []byte
 	key     key
 	cost    int
-	// batch is the one that is expected to take it into a block, and may be another relay's.
+	// batch is the batch that is expected to carry the instruction into a block. It may be another relay's.
 	batch *heldBatch
-	// letDown says that another relay's batch has failed it once, so from now on it relies only on this
-	// relay's.
+	// letDown says that this relay once gave up on a batch that had the instruction. From then on it relies only on
+	// its own batches for this instruction.
 	letDown  bool
 	isQueued bool
 	waiters  []*waiter
@@ -30,11 +30,11 @@ type waiter struct {
 type submissions struct {
 	outstanding      map[key]*submission
 	outstandingBytes int
-	// queue is those that wait for the next cut, oldest first, and queued their load. It may
-	// still list some that have turned up in another relay's batch.
+	// queue is the submissions that wait for the next cut, oldest first, and queued is their load. The queue may
+	// still list some that have since turned up in another relay's batch.
 	queue  []*submission
 	queued lines
-	// part was drawn at drawnAt: see room.
+	// part is the random fraction that room.part describes, and drawnAt is when it was drawn.
 	part    float64
 	drawnAt time.Time
 }
@@ -52,7 +52,7 @@ func (p *Pool) Submit(now time.Time, encoded [][]byte, replicated func()) error 
 	if p.Flooding(encoded) {
 		return ErrOverloaded
 	}
-	w := &waiter{remaining: 1, replicated: replicated} // The one is this call's, and is released below.
+	w := &waiter{remaining: 1, replicated: replicated} // The count starts at 1 until the loop below has ended.
 	for _, one := range encoded {
 		s := p.enter(one)
 		if replicated != nil && (s.batch == nil || !s.batch.replicated) {
@@ -152,7 +152,7 @@ func (p *Pool) reviewSubmissions(h *heldBatch) {
 
 func anyMember(uint64) bool { return true }
 
-// giveUpOn puts back in line the submissions of some members that were relying on a batch.
+// giveUpOn queues again the submissions that were relying on a batch, for the members for which isLetDown is true.
 func (p *Pool) giveUpOn(h *heldBatch, isLetDown func(member uint64) bool) {
 	for s := range p.submissionsIn(h) {
 		if s.batch == h && isLetDown(instruction.SenderOf(s.encoded)) {
