@@ -6,17 +6,17 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
-// The ledger knows no time but that of its blocks, and a proposer chooses it. A time that is ahead would
-// make trades settle early and expire every instruction. One that is behind would let a sale that was
-// made after a record date count as made before it, and pay the coupon to the wrong holder.
+// The ledger knows no time but that of its blocks, and a block's proposer chooses that time. A time that is ahead
+// would make trades settle early and expire every instruction. A time that is behind would let a sale that was made
+// after a record date count as made before it, and pay the coupon to the wrong holder.
 //
-// So a time has two bounds. It may not be ahead of a validator's clock, and it may not be of a day that had
-// ended when the validator first saw the block. Both allow for the clock tolerance. The ledger takes
-// record times only at a day's end, so the second bound covers those too.
+// So a block's time has two bounds. It may not be ahead of a validator's clock, and it may not be in a day that had
+// ended when the validator first saw the block. Both bounds allow for the clock tolerance. The ledger takes record
+// times only at a day's end, so the second bound protects record times too.
 //
-// The lower bound is the day, and not the clock itself, because a block that is merely slow to arrive
-// looks just like one that is backdated. A network on which every block takes 3 s to reach the leaves
-// would refuse them all. As it is, it loses the last block of each day, and the next one gets through.
+// The lower bound is the day, and not the clock itself, because a block that is merely slow to arrive looks just like
+// a backdated block. With the clock as the bound, a network on which every block takes 3 s to reach the leaves would
+// refuse them all. With the day, that network loses only the last block of each day.
 
 // isMisdated reports whether this validator's clock forbids it to vote for a block.
 func (c *Core) isMisdated(offer *offer) bool {
@@ -31,11 +31,12 @@ func (c *Core) latestTolerated() uint64 {
 	return uint64(max(0, c.clock.Now.Add(c.network.Parameters.ClockTolerance.Duration()).UnixMilli()))
 }
 
-// isEarly reports whether a block has to wait before it is ratified.
+// isEarly reports whether this validator must wait before it ratifies a block, because the block's time is ahead.
 //
-// A block may always add one interval to its parent's time, for the sake of slow clocks. Validators with fast clocks open
-// every height at once, so they could add an interval several times a second. So a time that is ahead of this validator's
-// clock gets its vote no sooner than an interval after the last block of transfers was ratified, and gains nothing on the true time.
+// A block's time may always be one block interval after its parent's, so that validators with slow clocks accept it.
+// But validators with fast clocks open every height at once, so they could add an interval several times a second. So
+// a block that is dated ahead of this validator's clock gets its vote no sooner than an interval after the last block
+// of transfers was ratified. The chain's time then runs no faster than the true time.
 func (c *Core) isEarly(block *chain.Block) bool {
 	tolerated := c.latestTolerated()
 	if chain.IsClosing(block.Height) || block.Time <= max(c.forest.TipBlock().Time, tolerated) {
@@ -45,8 +46,9 @@ func (c *Core) isEarly(block *chain.Block) bool {
 	return !c.clock.Due(c.height.transfersRatifiedAt.Add(c.timers.interval))
 }
 
-// isBackdated reports whether a block's day had ended before the block came, so that it may hold what was sent since.
-// A block without a proposer holds nothing, and is never refused: that is how a height ends whatever the clocks say.
+// isBackdated reports whether a block is dated in a day that had ended before the block arrived. Such a block may
+// hold instructions that were sent after that day. A block without a proposer holds no instructions, and is never
+// refused, so a height can always end whatever the clocks say.
 func (c *Core) isBackdated(offer *offer) bool {
 	tolerated := offer.arrivedAt.Add(-c.network.Parameters.ClockTolerance.Duration())
 	return c.network.ValidationFor(&offer.Header).Kind == chain.Validate && int64(offer.Time) < c.startOfDay(tolerated)
@@ -75,15 +77,20 @@ func (c *Core) blockTime(iteration uint32, full bool) uint64 {
 	return uint64(max(dated, overdue))
 }
 
-// nextOnGrid is the latest time that validators accept however slow their clocks are.
+// nextOnGrid is the tip's time plus one block interval. It is the latest time that validators accept however slow
+// their clocks are.
 func (c *Core) nextOnGrid() uint64 {
 	return c.forest.TipBlock().Time + uint64(c.network.Parameters.BlockInterval)
 }
 
-// yieldsToSlowClocks reports whether a candidate forgoes the jump. Validators with slow clocks refuse a jump, so while
-// the quorum needs one of them, only empty blocks could win. So there is no jump in the odd iterations of emergency
-// mode, nor just after an emergency block. But a stall brings both about whatever the clocks say, and what
-// was sent during it would be dated from before it. So in a stall, and at the height after one, every candidate jumps.
+// yieldsToSlowClocks reports whether a candidate that is late should keep its time within one interval of its
+// parent's, and not jump towards the clock. Validators with slow clocks refuse a jump, so while the quorum needs such
+// a validator, only empty blocks could win. So there is no jump in the odd iterations of emergency mode, nor just
+// after an emergency block.
+//
+// A stall also leads to emergency mode and emergency blocks, whatever the clocks say. Without a jump, instructions
+// that were sent during the stall would be dated from before it. So in a stall, and at the height after a stall,
+// every candidate jumps.
 func (c *Core) yieldsToSlowClocks(iteration uint32) bool {
 	if c.height.afterStall || c.mayHaveStalled(c.height) {
 		return false
@@ -91,7 +98,8 @@ func (c *Core) yieldsToSlowClocks(iteration uint32) bool {
 	return c.network.IsEmergency(c.forest.TipBlock().Iteration) || !c.network.IsSequential(iteration) && iteration%2 == 1
 }
 
-// mayHaveStalled reports whether a height has lasted longer than it can with a quorum, or began unseen and so may have.
+// mayHaveStalled reports whether a height has lasted longer than it can with a quorum. It is also true if this
+// validator didn't see the height begin, and so can't tell.
 func (c *Core) mayHaveStalled(h *height) bool {
 	return h.beganUnseen || c.clock.Now.Sub(h.enteredAt) > c.timers.interval+c.timers.stallTime()
 }

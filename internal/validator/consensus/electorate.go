@@ -8,32 +8,35 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// electorates are those that matter just now. Outside a change of the table there is only one.
+// electorates are the electorates that matter just now, which are called active. Outside a change of the table there
+// is only one.
 //
-// A change needs no pause because they overlap. The relays of a proposed table join the others
-// before it has any say, and those of a retired one stay until its last block is sealed.
+// A change needs no pause because the electorates overlap. The relays of a proposed table join the other relays
+// before that table has any say, and the relays of a retired table stay until its last block is sealed.
 type electorates struct {
 	names electorateNames
-	// latest is the newest table that a handover proves, and active has it along with the others.
+	// latest is the newest table that a handover proves. active is every electorate that matters now, latest
+	// included.
 	latest *chain.Network
 	active []*chain.Network
-	// relays are those of any of them. They are replaced, never modified.
+	// relays are the relays of all active electorates. The slice is replaced, never modified.
 	relays   []stake.Index
 	relaySet stake.Set
 	// validators is the length of the longest table.
 	validators int
 }
 
-// electorateNames says what the electorates were worked out from. The last two are on their way out.
+// electorateNames are the inputs from which the active electorates were last worked out. attempt is the electorate of
+// the height above the tip. tip and final voted on the tip and on the final block, and may be about to retire.
 type electorateNames struct {
 	latest, attempt, proposed, tip, final chain.Electorate
 	// seated is set if the attempt's electorate is known.
 	seated bool
 }
 
-// followElectorate has the attempt go by the electorate that the tip names. It may differ between
-// rival tips, since only one of them may have started a change. While it is unknown, or has long retired,
-// the latest table stands in for it in choosing peers, and nothing is signed.
+// followElectorate makes the open height use the electorate that the tip names, and updates the active electorates.
+// Rival tips may name different electorates, since only one of them may have started a change. While the tip's choice
+// is unknown here, or has long retired, the latest table stands in for it in choosing peers, and nothing is signed.
 func (c *Core) followElectorate() {
 	if electorate := c.childElectorate(); electorate != c.height.electorate {
 		c.height.restart(electorate)
@@ -54,7 +57,8 @@ func (c *Core) followElectorate() {
 	}
 }
 
-// childElectorate is a guess at a closing block whose header has yet to arrive.
+// childElectorate returns the electorate of the height above the tip. Until the tip's header arrives it guesses the
+// tip's own electorate. That can be wrong only if the tip is a closing block.
 func (c *Core) childElectorate() chain.Electorate {
 	if tip := c.forest.TipBlock(); tip != nil {
 		return tip.ChildElectorate()

@@ -9,13 +9,15 @@ import (
 const (
 	// recentHeights is how many final blocks a relay keeps in memory, for peers that lag.
 	recentHeights = 32
-	// maxLedgerLag is how many it keeps for a ledger node that has fallen behind or stopped. It can
-	// afford to forget older ones, since other ledger nodes have checked hundreds of their descendants.
+	// maxLedgerLag is how many final blocks a relay keeps for its ledger node, if that has fallen behind or stopped.
+	// The relay can afford to forget older blocks, since other ledger nodes have checked hundreds of their
+	// descendants.
 	maxLedgerLag = 1024
 )
 
-// finalize reports the blocks that are attested, and then those that are irrevocable and have an
-// attested descendant. It skips over any that it has missed, since it has nothing to apply them to.
+// finalize reports the blocks that are attested, and then those that are final: irrevocable, with an attested
+// descendant. It skips any final blocks that this validator has missed, since a validator has no ledger to apply them
+// to.
 func (c *Core) finalize() {
 	c.reportAttested()
 	before := c.forest.Final().Height
@@ -31,15 +33,16 @@ func (c *Core) finalize() {
 		c.effects.Final = append(c.effects.Final, final)
 		c.forest.SetFinal(final)
 	}
-	// A validator has no chain on disk, and its final height must not fall when it restarts.
+	// A validator keeps no chain on disk, so it saves its newest final block. Its final height must not fall when it
+	// restarts.
 	if final := c.forest.Final(); final.Height > before {
 		c.save(Record{Final: &final})
 		c.prune()
 	}
 }
 
-// learnFinal takes a final block from the ledger node, which is ahead if this validator has lost its record.
-// It checks the proof, so a ledger node that has gone wrong can't lead its validator astray.
+// learnFinal takes a final block from the ledger node, which is ahead if this validator has lost its record. The
+// block's proof is checked, so a ledger node that has gone wrong can't lead its validator astray.
 func (c *Core) learnFinal(final chain.FinalBlock) {
 	if final.Height <= c.forest.Final().Height || final.Verify(c.network) != nil {
 		return

@@ -19,20 +19,23 @@ type height struct {
 
 	// unsealedAt is when the tip was first seen attested without a seal.
 	unsealedAt time.Time
-	// request ended the last wave. givenUp is set once it is time to end this one, and requested once this validator has signed for that.
+	// request is the Request certificate that ended the last wave, or nil. givenUp is set once it is time to end the
+	// present wave, and requested once this validator has signed Request for it.
 	request            *chain.Certificate
 	givenUp, requested bool
 
 	candidates, validated offers
 	// ratifying spaces out the turns that validated blocks get.
 	ratifying turns
-	// vouched are the statements signed here for blocks without a proposer. The closing height starts a
-	// new list, so a vote that was lost and forgotten long before its block won is signed again.
+	// vouched are the Check and Execute statements that were signed at this height for blocks without a proposer. The
+	// closing height starts a new list. So an Execute vote that was sent and lost long before its block's parent won
+	// is signed again.
 	vouched []chain.Statement
 
-	// proposedBelow is above the iterations in which this validator has proposed, or let its turn pass.
+	// proposedBelow is one more than the last iteration in which this validator proposed, or 0. It proposes in no
+	// lower iteration.
 	proposedBelow uint32
-	// ticket is its own for this wave, once it has been drawn.
+	// ticket is this validator's ticket for this wave, or nil until it has been drawn.
 	ticket   *chain.Ticket
 	attested chain.Hash
 }
@@ -43,7 +46,7 @@ type inheritance struct {
 	lastSlot time.Time
 	// transfersRatifiedAt is when the last block of transfers was seen ratified, or else when this height was entered.
 	transfersRatifiedAt time.Time
-	// afterFailure is set if a whole wave ran out there, on this validator's own clock.
+	// afterFailure is set if a whole wave ran out in the last height of transfers, on this validator's own clock.
 	afterFailure bool
 	// beganUnseen is set if this validator has just started, or skipped to this height.
 	// afterStall is set if the chain may have stalled since the last height of transfers began.
@@ -76,7 +79,7 @@ func (h *height) endWave(request *chain.Certificate) {
 func (c *Core) moveToTip() {
 	tip, left := c.forest.Tip(), c.height
 	if tip.Height < left.number {
-		if !chain.IsClosing(left.number) { // What was built on the old tip is dead. But see mayRatify.
+		if !chain.IsClosing(left.number) { // What was built on the old tip is dead, so turns start afresh. At a closing height they don't: see mayRatify.
 			left.ratifying = turns{}
 		}
 		return
@@ -113,7 +116,7 @@ func (c *Core) nextSlot() time.Time {
 	now, h := c.clock.Now, c.height
 	slot := h.enteredAt.Add(c.timers.interval)
 	if tip := c.forest.TipBlock(); tip != nil {
-		// Going through now keeps its monotonic reading, if it has one.
+		// Adding to now keeps now's monotonic clock reading, if it has one.
 		slot = timer.Earlier(slot, now.Add(time.UnixMilli(int64(tip.Time)).Add(c.timers.interval).Sub(now)))
 	}
 	if !h.lastSlot.IsZero() {
@@ -122,11 +125,12 @@ func (c *Core) nextSlot() time.Time {
 	return timer.Later(h.enteredAt, slot)
 }
 
-// keepPace runs the pacemaker.
+// keepPace runs the pacemaker, and signs Request when the wave has failed.
 //
-// While the tip awaits a seal that may never come, desks need the seal of a later block. A proposer could spoil that one
-// in the same way, and an attacker can be the first proposer for many heights in a row. So no iteration opens, and
-// the height goes to the emergency block, which has no rival. If the seal turns up after all, the height opens as usual.
+// There is one exception. If the tip may never get its seal, desks need the seal of a later block. A proposer could
+// spoil that block's seal in the same way, and an attacker can be the first proposer for many heights in a row. So no
+// iteration opens, and the height goes to the emergency block, which has no rival. If the tip's seal turns up after
+// all, the height opens as usual.
 func (c *Core) keepPace() {
 	h, p := c.height, &c.height.pacemaker
 	if chain.IsClosing(h.number) {
@@ -146,16 +150,17 @@ func (c *Core) keepPace() {
 	}
 }
 
-// awaitsSeal reports whether the tip has no seal, and may never get one. That can happen above
-// iteration 0: if a lower iteration was ratified too, the Seal rule bars those who ratified its
-// closing block. It is false on an emergency block, or slow seals could make every block empty.
+// awaitsSeal reports whether the tip has no seal, and may never get one. That can happen above iteration 0: if a
+// lower iteration was ratified too, validators that ratified its closing block may not seal this one. It is always
+// false if the tip's iteration is an emergency block's, or slow seals could make every block empty.
 func (c *Core) awaitsSeal() bool {
 	tip := forest.PlaceOf(c.forest.Tip())
 	return tip.Iteration > 0 && !c.network.IsEmergency(tip.Iteration) && tip.Height > c.forest.SealedHeight()
 }
 
-// isSealSpoilt reports whether to give up on the tip's seal. Validators send Seal along with Attest if they may, so an
-// attestation without a seal is the sign. While there is neither, the network is only slow, and an empty block would slow it further.
+// isSealSpoilt reports whether to give up on the tip's seal. Validators send Seal along with Attest if the rules
+// allow, so the sign is an Attest certificate that no Seal certificate follows within sealWait. While there is
+// neither certificate, the network is only slow, and an empty block would slow it further.
 func (c *Core) isSealSpoilt() bool {
 	h := c.height
 	if c.forest.Needs(c.forest.Tip().As(chain.Attest)) {
@@ -167,8 +172,9 @@ func (c *Core) isSealSpoilt() bool {
 	return c.clock.Due(h.unsealedAt.Add(c.timers.sealWait()))
 }
 
-// isHopeless spares the timeout of an iteration whose candidate is unfit, or whose proposer is absent.
-// A leaf can't tell, and needn't: it votes on whatever its uplinks show it.
+// isHopeless reports whether a sequential iteration may be given up before its timeout, because its candidate was
+// refused or its proposer seems absent. It is false on a leaf, which can't tell, and needn't: a leaf votes on
+// whatever its uplinks show it.
 func (c *Core) isHopeless(iteration uint32) bool {
 	h := c.height
 	if c.hints.Preselected() || !c.network.Parameters.RollCall {

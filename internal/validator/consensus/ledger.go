@@ -13,14 +13,16 @@ import (
 // Only Check, Execute, Ready and candidates depend on it. No other vote ever waits for it.
 type ledgerNode struct {
 	linked bool
-	// final is on its disk, and executed is the highest block that it has executed.
+	// final is the height of the last final block on the ledger node's disk. executed is the highest height that it
+	// has executed.
 	final, executed uint64
-	// executions are those of the last few heights.
+	// executions are the ledger node's results for the blocks of the last few heights.
 	executions map[chain.Hash]link.Executed
 	want       link.Want
-	// canvassedFor is the last turn to propose that it was told of in advance.
+	// canvassedFor is the last turn to propose for which the ledger node was told to canvass.
 	canvassedFor forest.Place
-	// asked is the parent for which a Selection is awaited, and selection the answer until it is used.
+	// asked is the parent block for which the ledger node has been asked to select batches. selection is its answer,
+	// until that is used.
 	asked     chain.Hash
 	selection *link.Selection
 }
@@ -53,10 +55,12 @@ func (c *Core) Hear(report link.Report) {
 	}
 }
 
-// keptExecutions is how many heights of results are kept, for a change that they name. A seal may be that far behind.
+// keptExecutions is how many heights of results are kept. The proposed change is looked up in them once a seal names
+// it, and the seal may be that many heights behind.
 const keptExecutions = 4
 
-// link starts afresh with a ledger node, which may know nothing above its final block.
+// link starts afresh with a ledger node that has just connected. That node may know nothing above its final block, so
+// it is sent the newest certificates and the later blocks.
 func (c *Core) link() {
 	c.ledger = ledgerNode{linked: true, final: c.ledger.final, executions: map[chain.Hash]link.Executed{}}
 	for _, certificate := range []*chain.Certificate{c.forest.Seal(), c.forest.Attested(), c.forest.Tip()} {
@@ -100,7 +104,7 @@ func (l *ledgerNode) results(block chain.Hash) (chain.Results, bool) {
 	return execution.Results, executed
 }
 
-// change returns the one that has a hash, if the results of a recent block name it.
+// change returns the change with this hash, if the results of a recent block have it, or else nil.
 func (l *ledgerNode) change(hash chain.Hash) *epoch.Change {
 	for _, execution := range l.executions {
 		if execution.Results.Change == hash && execution.Change != nil {

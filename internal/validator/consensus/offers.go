@@ -8,8 +8,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// maxPerIteration bounds what an equivocating proposer can make us keep. A
-// block that gets ratified all the same is fetched by its hash.
+// maxPerIteration bounds the blocks that are kept for one iteration, since a faulty proposer can sign any number. If
+// a block that was not kept gets ratified, it is fetched by its hash.
 const maxPerIteration = 2
 
 // An offer is a block of the current height: a candidate, or one that is validated.
@@ -19,15 +19,18 @@ type offer struct {
 	from stake.Index
 	// whole is set unless only its outline is here.
 	whole bool
-	// arrivedAt is when the block was first seen here, so all that it names is older.
+	// arrivedAt is when the block was first seen here. Every instruction in the block was sent before then.
 	arrivedAt time.Time
 
-	// chosen is set once it has had its turn to be voted on, and asked once the ledger node has been told so.
+	// chosen is set once it is the block's turn to be voted on: see turns.go. asked is set once the ledger node has
+	// been told so.
 	chosen, asked bool
 	// votedAt is when this validator voted to validate it, or to ratify it.
 	votedAt time.Time
 
-	// These are a candidate's. It is fit or refused once that is known, and checked once Check has been signed.
+	// These fields are only for a candidate. proposal is its proposer's signature. fit is set once the ledger node
+	// has accepted it, refused once this validator or its ledger node has rejected it, and checked once Check has
+	// been signed.
 	proposal              chain.Vote
 	fit, refused, checked bool
 }

@@ -14,17 +14,18 @@ import (
 type Record struct {
 	// Signed is a statement that the validator has put its name to.
 	Signed *chain.Statement
-	// Tip is the certificate of the tip at the time of a vote. The Lock rule may bind the validator to
-	// that block, and if it could not show the block to others after a restart, they might deadlock.
+	// Tip is the certificate of the tip at the time of a vote. The Lock rule may bind the validator to that block. If
+	// the validator could not show the block to others after a restart, the network might deadlock.
 	Tip *chain.Certificate
-	// Block is one that the validator ratified, whole if it has the lists. Others may come to depend on this copy.
+	// Block is a block that the validator voted to ratify, with its lists if the validator has them. Others may come
+	// to depend on this copy.
 	Block *chain.Block
 	// Final is the newest block that the validator has reported final.
 	Final *chain.FinalBlock
 	// Handover proves a new stake table. All must be kept for ever, and be in the next run's History.
 	Handover *epoch.Handover
-	// Floor is the height from which the record is complete. The newest counts,
-	// and must be kept for ever.
+	// Floor is the height from which the signing record is complete. Only the newest Floor counts, and it must be
+	// kept for ever.
 	Floor *uint64
 	// Override marks a Floor that an operator has vouched for.
 	Override bool
@@ -37,8 +38,8 @@ func FirstRecord() Record { return Record{Floor: new(uint64)} }
 // gaps, once. Its stake then counts within the faulty third.
 func OverrideRecord() Record { return Record{Floor: new(uint64), Override: true} }
 
-// Height lets the driver forget a record, other than a Floor or a Handover, once it has saved
-// a higher Tip and Dispensable is higher too.
+// Height returns the height that a record is about. The caller may delete the record once it has saved a Tip above
+// that height, and Dispensable is above it too. That never applies to a Floor or a Handover.
 func (r Record) Height() uint64 {
 	switch {
 	case r.Signed != nil:
@@ -133,7 +134,7 @@ func (c *Core) restore(config Config) {
 			c.AdoptBlock(c.self, record.Block)
 		}
 	}
-	c.unreported = nil // That is old news.
+	c.unreported = nil // Restored blocks are not reported as attested again.
 	c.followElectorate()
 }
 

@@ -19,8 +19,9 @@ type signingRules struct {
 	savedTip *chain.Certificate
 }
 
-// IsRecorded reports whether a rule constrains the kind. Validate, Check, Request, Execute and Ready
-// promise nothing about the future, so they needn't wait for the disk.
+// IsRecorded reports whether votes of this kind go into the signing record, which they do if a signing rule
+// constrains them. Validate, Check, Request, Execute and Ready promise nothing about the future, so they needn't wait
+// for the disk.
 func IsRecorded(kind chain.Kind) bool { return kind == chain.Propose || kind.ShowsRatified() }
 
 func (r *signingRules) permits(statement chain.Statement) bool {
@@ -63,7 +64,8 @@ func (c *Core) signerFor(electorate chain.Electorate) chain.Signer {
 	return signer
 }
 
-// sign is the only use of the vote key, but for tickets.
+// sign signs a statement if maySign allows, and queues the records that must be saved first. Apart from drawTicket,
+// it is the only use of the vote key.
 func (c *Core) sign(statement chain.Statement) (vote chain.Vote, signed bool) {
 	if !c.maySign(statement) {
 		return vote, false

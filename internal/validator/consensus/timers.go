@@ -15,11 +15,10 @@ const (
 	freshReadyHeights = 3
 )
 
-// timers holds every wait of the core. They stretch on a network that is slower than
-// the genesis expects, which would otherwise make nothing but emergency blocks. The
-// measure is the time from ratifying a block to seeing it ratified, and only the shortest
-// of the last few counts. A slow network makes every round slow. Lost messages make only
-// some slow, and longer waits would just delay their repair.
+// timers holds every wait of the core. The waits stretch on a network that is slower than the genesis expects, which
+// would otherwise make nothing but emergency blocks. The network's speed is measured in rounds: the time from this
+// validator's Ratify vote to the block's certificate. Only the shortest of the last few rounds counts. A slow network
+// makes every round slow. Lost messages make only some rounds slow, and longer waits would just delay their repair.
 type timers struct {
 	parameters genesis.Parameters
 	// interval is the time from one block of transfers to the next.
@@ -32,21 +31,23 @@ type timers struct {
 	rounds    [5]time.Duration
 	observed  int
 	doublings int
-	// relays is how many there are. Beyond manyRelays every wait grows with them.
+	// relays is how many relays there are. Beyond manyRelays, the timeout grows in proportion.
 	relays int
 }
 
-// manyRelays is how many the genesis's timeouts allow for. A round costs its collector a few packets for each relay, so
-// with twice as many it takes a small machine twice as long. If the timeouts didn't allow for that, every
-// round would go to the anchors too, which would slow the largest relays, and so the next round.
+// manyRelays is how many relays the genesis's timeouts allow for. A round of votes costs its collector a few packets
+// for each relay, so with twice as many relays it takes a small machine twice as long. If the timeouts didn't allow
+// for that, every round's votes would go to the anchors too, which would slow the largest relays, and so the next
+// round.
 const manyRelays = 256
 
 // proposerWait is how long a relay waits to hear from a proposer, which takes
 // fewer trips than validating its candidate.
 func (t *timers) proposerWait() time.Duration { return t.timeout / 2 }
 
-// ticketWait is how long after emergency mode opens a ticket of the given rank is used. The
-// spread lets most winners see a lower candidate before their turn, and all of it adds to the longest wait.
+// ticketWait is how long after emergency mode opens the winner of a ticket proposes. rank runs from 0 for the lowest
+// winning ticket to 1 for the highest. Spreading the winners out lets most of them see a lower candidate before their
+// turn, but the whole spread adds to the longest wait.
 func (t *timers) ticketWait(rank float64) time.Duration {
 	return time.Duration(rank * float64(t.timeout/2))
 }
@@ -54,8 +55,9 @@ func (t *timers) ticketWait(rank float64) time.Duration {
 // lowestTicketWait is how long after emergency mode's first candidate a lower one may still be on its way: one trip and some slack.
 func (t *timers) lowestTicketWait() time.Duration { return t.timeout / 6 }
 
-// favouriteTime is how long into emergency mode the lowest candidate is the only one that is backed. It doesn't
-// count from when that one came, or a faulty ticket that came just before an honest one would cost a whole timeout more.
+// favouriteTime is how long, from the opening of emergency mode, only the lowest candidate is backed. If it counted
+// from that candidate's arrival, a faulty candidate that came just before an honest one would cost a whole timeout
+// more.
 func (t *timers) favouriteTime() time.Duration { return t.timeout * 4 / 3 }
 
 // canvassTime is how long a proposer needs to ask every relay what it lacks, and to fetch that: three round trips and some slack.
@@ -65,15 +67,15 @@ func (t *timers) canvassTime() time.Duration { return t.timeout * 5 / 6 }
 // short, since the two are gathered together, and each Seal vote travels just ahead of its Attest.
 func (t *timers) sealWait() time.Duration { return t.timeout / 6 }
 
-// maxSlip is how much later than an interval after the last a block of transfers may be due.
-// It lets a validator that runs early find the grid again within a few heights.
+// maxSlip bounds the gap between two blocks of transfers: the second is due at most a block interval plus maxSlip
+// after the first. The slack lets a validator that runs early get back to the common timetable within a few heights.
 func (t *timers) maxSlip() time.Duration { return t.timeout / 4 }
 
-// requestWait is how long emergency mode runs before validators request the empty block.
-// Stretching and doubling multiply, so together they have a cap.
+// requestWait is how long emergency mode runs before validators request the empty block. A slow network stretches the
+// emergency wait and emergency blocks double it, so the product has a cap.
 //
-// The emergency wait starts a timeout late, since a faulty ticket can keep the honest ones waiting that long.
-// An attacker could otherwise have the empty block requested before any of those was validated.
+// One timeout is added, since a faulty ticket can keep the honest winners waiting that long. An attacker could
+// otherwise have the empty block requested before any honest candidate was validated.
 func (t *timers) requestWait() time.Duration {
 	longest := max(t.parameters.EmergencyWait.Duration(), 2*t.parameters.MaxIterationTimeout.Duration())
 	return t.timeout + min(t.emergencyWait<<t.doublings, longest)
@@ -84,10 +86,12 @@ func (t *timers) requestWait() time.Duration {
 func (t *timers) readmissionWait() time.Duration { return t.interval + t.timeout }
 
 // stragglerWait is how long after checking a change a relay refuses to start it without its stragglers. By default
-// that is 26 s. A relay may take 30 s to fetch the ledger, and a desk's 10 s cover the rest.
+// that is 26 s. A new relay may take 30 s to fetch the ledger, and the remaining 4 s fit within the 10 s that a desk
+// may have to wait.
 func (t *timers) stragglerWait() time.Duration { return 13 * t.interval }
 
-// stragglerWaitToPropose allows for relays that checked the change later than the proposer did.
+// stragglerWaitToPropose is how long a proposer waits for stragglers. It is a little longer than stragglerWait, to
+// allow for relays that checked the change later than the proposer did.
 func (t *timers) stragglerWaitToPropose() time.Duration { return t.stragglerWait() + t.interval/2 }
 
 // stallTime is how long a height takes when every one of its iterations fails.

@@ -8,12 +8,13 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
-// The signing rules would let a validator vote on every block of a height. But each block costs the whole
-// network a round of votes, and two that are both ratified can spoil a seal. So blocks take turns: the best one
-// has a timeout to itself, and only if it fails are others voted on. Relays decide whose turn it is.
+// The signing rules would let a validator vote on every block of a height. But each block costs the whole network a
+// round of votes, and two blocks that are both ratified can spoil a seal. So blocks take turns: the best block has a
+// timeout to itself, and only if it fails are others voted on. Relays decide whose turn it is.
 //
-// Leaves vote on all that they are shown. No block is ratified without honest relays, and a leaf that held
-// back could be made to by a faulty uplink that showed it a block kept from the others.
+// Leaves take no turns, and vote on all that they are shown. That does no harm, since no block is ratified without
+// honest relays. And if leaves did take turns, a faulty uplink could make a leaf hold back its vote, by showing it a
+// block that was kept from everyone else.
 
 // turns remembers the validated blocks of one height that have been chosen.
 type turns struct {
@@ -28,8 +29,9 @@ func (t *turns) take(iteration uint32, now time.Time) {
 	t.lowest, t.lastAt = min(t.lowest, iteration), now
 }
 
-// chooseCandidates backs the candidates whose turn it is. That is one of each sequential iteration. In emergency
-// mode it is the lowest, once any lower one would have arrived, and after favouriteTime it is all the others.
+// chooseCandidates backs the candidates whose turn it is. To back a candidate is to show it to its committee and vote
+// on it. One candidate of each sequential iteration is backed. In emergency mode the lowest is backed, once any lower
+// candidate would have arrived, and after favouriteTime so are all the others.
 func (c *Core) chooseCandidates() {
 	h := c.height
 	for _, candidate := range h.candidates {
@@ -58,7 +60,7 @@ func (c *Core) mayBack(candidate *offer) bool {
 	switch {
 	case candidate.Iteration >= h.pacemaker.open || c.isRatifying():
 		return false
-	case c.hasFavouriteTicket(): // That goes for a sequential candidate too, which is late.
+	case c.hasFavouriteTicket(): // A sequential candidate that arrives this late waits too.
 		return c.clock.Due(h.pacemaker.openedAt.Add(c.timers.favouriteTime()))
 	case candidate.Ticket == nil:
 		return true
@@ -97,9 +99,11 @@ func (c *Core) chooseValidated() {
 	}
 }
 
-// mayRatify lets the first block have its turn at once, and so a lower iteration or an emergency block. Any other waits until the last has led nowhere.
+// mayRatify reports whether a validated block may have its turn now. The first block of a height may, and so may a
+// lower iteration or an emergency block. Any other block waits until the last that was chosen has had its timeout.
 //
-// The closing block of a lower iteration waits too. Whoever ratifies it can never seal the higher one's, which is probably about to be ratified.
+// The closing block of a lower iteration waits too. A validator that ratifies it can never seal the higher
+// iteration's closing block, which is probably about to be ratified.
 func (c *Core) mayRatify(block *offer) bool {
 	overtakes := block.Iteration < c.height.ratifying.lowest || c.network.IsEmergency(block.Iteration)
 	return overtakes && !chain.IsClosing(block.Height) || !c.isRatifying()
