@@ -16,13 +16,16 @@ const (
 	bulkInAll   = 4 << 20
 )
 
-// allowances keep peers' questions, however many, from taking all of a validator's time. Each says how far
-// it has been drawn on. Syncs and blocks have one each, or a peer that repeats its Sync in a stall would get no blocks.
+// allowances are rate limits on answering peers, so that their questions, however many, can't take all of a
+// validator's time. Each limit is kept as a time. Every answer moves that time forward by its cost, and answers stop
+// when it reaches the present. Syncs and block requests have separate limits, or a peer that repeats its Sync in a
+// stall would get no blocks. bulk is for large answers to each peer, and allBulk for those to all peers together.
 type allowances struct {
 	syncs, blocks, bulk map[stake.Index]time.Time
 	allBulk             time.Time
-	// served have had bulk since the last change was proposed or done. The others don't wait for allBulk,
-	// or a crowd that kept asking could keep honest leaves from a change, and then start it without them.
+	// served is the peers that have had a large answer since the last change was proposed or done. Other peers don't
+	// wait for allBulk. Otherwise a crowd that kept asking could keep honest leaves from fetching a change, and then
+	// start the change without them.
 	served stake.Set
 }
 
@@ -30,7 +33,8 @@ func newAllowances() allowances {
 	return allowances{syncs: map[stake.Index]time.Time{}, blocks: map[stake.Index]time.Time{}, bulk: map[stake.Index]time.Time{}}
 }
 
-// mayAnswer draws on an allowance. Another relay may ask more often than a leaf, since it may have a run of blocks to fetch.
+// mayAnswer reports whether a peer's rate limit allows one more answer, and if so counts it. A relay may ask four
+// times as often as a leaf, since it may have a run of blocks to fetch.
 func (r *Router) mayAnswer(allowance map[stake.Index]time.Time, peer stake.Index) bool {
 	gap := r.answerGap()
 	if r.core.IsRelay(peer) {
@@ -53,7 +57,8 @@ func (r *Router) maySendBulk(to stake.Index) bool {
 	return !a.bulk[to].After(r.clock.Now) && (!a.served.Has(to) || !a.allBulk.After(r.clock.Now))
 }
 
-// sendBulk may overdraw, so that even the largest message gets through.
+// sendBulk sends a large message, and counts its size against the rate limits. It may exceed them, so that even the
+// largest message gets through.
 func (r *Router) sendBulk(message Message, to stake.Index) {
 	a, size := &r.allowances, time.Duration(len(message.Append(nil)))
 	a.bulk[to], a.allBulk = r.draw(a.bulk[to], size*time.Second/bulkPerPeer), r.draw(a.allBulk, size*time.Second/bulkInAll)

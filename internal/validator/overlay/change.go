@@ -10,14 +10,14 @@ import (
 
 // changes is what a validator keeps for following changes of the stake table.
 //
-// Ready votes travel as any others do. But how many there are matters even when they are too few,
-// so collectors report their sum as a Roll. Relays pass that on to their leaves once in an interval.
+// Ready votes travel as any other votes do. But their number matters even when they are too few for a certificate, so
+// collectors report their sum in a Roll message. Relays pass the sum on to their leaves once in a block interval.
 type changes struct {
 	// readyAt is when each peer's last sum of Ready votes was verified.
 	readyAt map[stake.Index]time.Time
-	// readyShown is the last that went to the leaves.
+	// readyShown is the last sum that was sent to this relay's leaves.
 	readyShown *chain.Certificate
-	// stage is the latest epoch and the proposed change, as they last were.
+	// stage is the latest epoch and the proposed change, as followStage last saw them.
 	stage stage
 }
 
@@ -26,8 +26,9 @@ type stage struct {
 	proposed chain.Hash
 }
 
-// followStage renews what each peer gets once: a change or handovers that don't have to wait, and an accusation,
-// since the last may rest on a key that has been replaced or withdrawn.
+// followStage resets two limits whenever the latest epoch or the proposed change differs from last time. Each peer
+// may again fetch the change or the handovers once without waiting for the shared bandwidth limit. And each validator
+// may be accused again, because the earlier evidence may name a key that is no longer in the table.
 func (r *Router) followStage() {
 	now := stage{r.core.Latest().Electorate, r.core.Proposed()}
 	if now == r.changes.stage {
@@ -39,10 +40,12 @@ func (r *Router) followStage() {
 	}
 }
 
-// Successor returns nil for as long as the electorates give the validator the role that this router was built for. After
-// that this router routes nothing more, and the driver must put the one that is returned in its place, and call its Tick.
+// Successor returns a new router if the validator has changed from a leaf to a relay or back, and otherwise nil.
+// After such a change this router routes nothing more. The caller must put the new router in its place, and call Tick
+// on it.
 //
-// The two share the core, so the validator keeps its signing record and its right to sign, and misses no vote.
+// The two routers share the core, so the validator keeps its signing record and its right to sign, and misses no
+// vote.
 func (r *Router) Successor() *Router {
 	if r.fitsRole() {
 		return nil
@@ -54,8 +57,9 @@ func (r *Router) Successor() *Router {
 
 func (r *Router) fitsRole() bool { return r.core.IsRelay(r.self) == (r.relay != nil) }
 
-// reportReady has a collector report the sum of some Ready votes, and again if more have come since.
-// On a fast chain it can't wait, since a proposer needs the sum within three heights.
+// reportReady has a collector tell every relay the sum of a tally's Ready votes, and again whenever more have come.
+// It usually waits rollWait for late votes. On a fast chain it doesn't wait, since a proposer can use the sum only
+// within three heights.
 func (r *Router) reportReady(t *tally) {
 	if t.Signers().Len() <= t.reported || !r.core.Knows(t.statement) {
 		return
@@ -73,7 +77,7 @@ func (r *Router) reportReady(t *tally) {
 		return
 	}
 	votes, expelled := r.addUp(t)
-	if expelled { // Otherwise one wrong vote would spoil the round.
+	if expelled { // Add up again without the liar, or one wrong vote would spoil the round.
 		votes, _ = r.addUp(t)
 		t.reported = t.Signers().Len()
 	}
@@ -83,7 +87,8 @@ func (r *Router) reportReady(t *tally) {
 	}
 }
 
-// receiveReady verifies a sum only if it is news, and seldom for any one sender.
+// receiveReady takes a sum of Ready votes. It verifies the sum only if that is news, and at most once in
+// lazyBundleWait for each sender.
 func (r *Router) receiveReady(from stake.Index, votes *chain.Certificate) error {
 	if r.clock.Now.Sub(r.changes.readyAt[from]) < r.lazyBundleWait() || !r.core.NeedsReady(votes) {
 		return nil
@@ -96,7 +101,8 @@ func (r *Router) receiveReady(from stake.Index, votes *chain.Certificate) error 
 	return nil
 }
 
-// showReady tells the leaves of the last round of Ready votes as the next begins, when they have nothing else to check.
+// showReady sends the leaves the sum of the last round of Ready votes. It does so just after a closing block's seal,
+// as the next round begins, when leaves have nothing else to check.
 func (r *Router) showReady() {
 	votes, attempt := r.core.Ready(), r.core.Attempt()
 	if votes != nil && votes != r.changes.readyShown && votes.Height+1 < attempt.Height && r.core.Progress().Sealed+1 == attempt.Height &&

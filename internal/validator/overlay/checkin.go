@@ -7,12 +7,12 @@ import (
 )
 
 // Waiting out a timeout for an absent proposer would delay two heights in five during an outage. So a sequential
-// proposer checks in with every relay, if it may sign and its ledger node keeps up, and one that doesn't is skipped.
-// It does so twice: when the block of transfers before its own is validated, and again just before its height opens, if there is time.
-// So an outage costs a timeout only if it strikes in those last moments.
+// proposer checks in with every relay, if it may sign and its ledger node keeps up. A proposer that doesn't check in
+// is skipped. It checks in twice: when the block of transfers before its own is validated, and again just before its
+// height opens, if there is time. So an outage costs a timeout only if it strikes in those last moments.
 //
-// All that a relay does on such news is to open the next iteration early. It never refuses
-// a block for it, and never requests an empty one sooner.
+// To skip a proposer, a relay only opens the next iteration early. It never refuses a block for a missing check-in,
+// and never requests an empty block sooner.
 
 // hints is what the router tells its core.
 type hints struct{ *Router }
@@ -20,7 +20,8 @@ type hints struct{ *Router }
 // Preselected implements consensus.Hints.
 func (h hints) Preselected() bool { return h.relay == nil }
 
-// SkipProposer goes by the first check-in if the height opened too soon for the second.
+// SkipProposer reports whether an iteration's proposer has failed to check in, has lost its link or is banned. The
+// first check-in is enough if the height opened too soon for the second.
 func (h hints) SkipProposer(height uint64, iteration uint32) bool {
 	proposer, attempt := h.network().Proposer(height, iteration), h.core.Attempt()
 	if proposer == h.self {

@@ -9,16 +9,19 @@ import (
 )
 
 const (
-	// A relay asks so many of those that have signed for a block, and so many of all relays. Four in five of a Check
-	// certificate's stake may be faulty, and then one try in fifty reaches nobody who has the block and will send it.
+	// A relay that seeks a block asks askSigners of the relays that signed for it, and askAnyone drawn from all
+	// relays. Four-fifths of a Check certificate's stake may be faulty, and then one try in fifty reaches nobody who
+	// has the block and will send it.
 	askSigners, askAnyone = 12, 8
-	// A block names only its parent, so a relay that was cut off would need a round trip for each that it missed. It is
-	// sent up to maxAncestors more with the one that it asks for, or as many as bring the answer to maxAncestryBytes.
+	// A block names only its parent, so a relay that was cut off would need a round trip for each block that it
+	// missed. So the block that it asks for comes with up to maxAncestors of its ancestors, or as many as bring the
+	// answer to maxAncestryBytes.
 	maxAncestors     = 15
 	maxAncestryBytes = 64 << 10
 )
 
-// A want is a block that a certificate or a ratified child has named, or the change that a header has.
+// A want is the search for a missing block or change, by its hash. A certificate or a ratified child named the block,
+// or a header named the change.
 type want struct {
 	block    chain.Hash
 	attempts int
@@ -51,8 +54,9 @@ func (r *Router) requestBlocks() {
 	}
 }
 
-// holders returns whom to ask for a block. A relay draws them in secret. If it went by any public order, a
-// faulty proposer could show the whole of its block only to those that come last, and stall the closing height.
+// holders returns whom to ask for a block. A leaf asks its uplinks, and a relay draws other relays in secret. If
+// relays were asked in a public order, a faulty proposer could show the whole of its block only to those that come
+// last, and stall the closing height.
 func (r *Router) holders(block chain.Hash) []stake.Index {
 	if r.leaf != nil {
 		return r.leaf.uplinks

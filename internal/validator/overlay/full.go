@@ -7,26 +7,31 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 )
 
-// Leaves draw their uplinks by stake, since an attacker could hold all the small relays. So on a steep table a few relays are
-// drawn by 450 leaves each, and by 800 in an outage. Every quorum needs those very relays, and on two cores their own votes
-// would be seconds late.
+// Leaves draw their uplinks by stake, since an attacker could own all the small relays. So when stakes are very
+// uneven a few relays are drawn by 450 leaves each, and by 800 in an outage. Every quorum needs those very relays,
+// and on two cores their own votes would be seconds late.
 //
-// So a relay whose machine is too small for the table takes only as many leaves as its cores can serve, and tells the others
-// that it is full. They draw again, and end up at smaller relays. If those fail a leaf, it goes back to the relays that were
-// full, and insists: at once if nobody else answers it, and otherwise in a long stall.
+// So a relay whose machine is too small for the table takes only as many leaves as its cores can serve, and tells
+// other leaves that it is full. Those leaves draw again, and end up at smaller relays. If the smaller relays fail a
+// leaf, it goes back to the relays that were full, and insists on being served: at once if nobody else answers it,
+// and otherwise in a long stall.
 //
-// The bound on a round of votes is for machines that keep up with their messages. Those never turn a leaf away.
+// The bound on a round of votes holds for machines that keep up with their messages, and such machines never turn a
+// leaf away.
 
 const (
-	// leavesPerCore take about a quarter of a slow core when nothing fails, and twice that in a height that is overdue.
+	// leavesPerCore is how many leaves a relay serves for each core. They take about a quarter of a slow core when
+	// nothing fails, and twice that in a height that is overdue.
 	leavesPerCore = 64
-	// insistAfter is the number of resends after which a leaf doubts uplinks that do answer. That is about 10 s. A height
-	// that is merely slow is over sooner, and would be made far slower by all the leaves' coming back.
+	// insistAfter is the number of resends, about 10 s, after which a leaf insists at full relays although its
+	// uplinks do answer. A height that is merely slow is over sooner, and would be made far slower if all the leaves
+	// came back.
 	insistAfter = 2 * roveEvery
 )
 
-// isFull is never true on a machine that could serve the usual leaves of the table's busiest relay. Faulty leaves can take
-// every place, so a limit that held there too would let them send the honest ones to faulty relays.
+// isFull reports whether this relay serves as many leaves as its cores allow. It is never true on a machine that
+// could serve the usual leaves of the table's busiest relay. Faulty leaves can take every place, so if large machines
+// had a limit too, faulty leaves could push the honest leaves to faulty relays.
 func (r *Router) isFull() bool {
 	room := leavesPerCore * r.config.Cores
 	return room > 0 && len(r.relay.subscribers) >= room && room < r.core.Latest().MostLeaves()
@@ -34,7 +39,7 @@ func (r *Router) isFull() bool {
 
 func (r *Router) hasRoomFor(leaf stake.Index) bool { return !r.isFull() || r.relay.served.Has(leaf) }
 
-// receiveFull replaces the uplink that has sent it, and reports whether it was one.
+// receiveFull replaces an uplink that has said that it is full. It reports whether the sender was an uplink.
 func (r *Router) receiveFull(from stake.Index) bool {
 	l := r.leaf
 	if l == nil || !slices.Contains(l.uplinks, from) {
@@ -46,14 +51,16 @@ func (r *Router) receiveFull(from stake.Index) bool {
 	return true
 }
 
-// insistIfAlone is for a leaf that has just given up on some uplinks.
+// insistIfAlone goes back to one relay that was full, if no uplink is responsive. It is called when a leaf has just
+// given up on some uplinks.
 func (r *Router) insistIfAlone() {
 	if !slices.ContainsFunc(r.leaf.uplinks, func(uplink stake.Index) bool { return r.state(uplink) == health.Responsive }) {
 		r.insist(1)
 	}
 }
 
-// insist goes back to so many of the relays that were full, as far as the leaf has links to spare.
+// insist takes up to count of the relays that were full as uplinks, and asks them to serve this leaf regardless. It
+// stays within mostUplinks.
 func (r *Router) insist(count int) {
 	l, request := r.leaf, r.sync(false)
 	request.Insists = true

@@ -13,13 +13,14 @@ const maxHandovers = 64
 
 // handovers is how a validator that has slept through changes of the table catches up with them.
 //
-// Anyone may send it a handover, and a false one can take a second to refute. So it checks one peer's at a
-// time, off the thread that votes. Of those that come meanwhile it keeps the largest sender's, and a peer that
-// has sent a false one gets no second try. Liars can then delay it only once each, and only if they are large.
+// Anyone may send the validator a handover, and a false one can take a second to refute. So it checks one peer's
+// message at a time, off the thread that votes. Of the messages that come meanwhile, it keeps the one whose sender
+// has most stake. A peer that has sent a false handover gets no second try. So each liar can delay the validator only
+// once, and only if it has more stake than the honest senders.
 type handovers struct {
 	history    *epoch.History
 	background func(work func())
-	// checking is with the background, and waiting is next. Either may be nil.
+	// checking is the offer that is being checked in the background, and waiting is the next. Either may be nil.
 	checking, waiting *offer
 	liars             stake.Set
 }
@@ -47,8 +48,8 @@ func (r *Router) sendHandovers(to stake.Index, after uint32) {
 	r.sendBulk(message, to)
 }
 
-// receiveHandovers takes them only while this validator has reason to think itself behind.
-// One that keeps up makes its own, from the joint seal.
+// receiveHandovers queues a peer's handovers for checking. It takes them only while this validator may be behind: it
+// has just started, or its height is overdue. A validator that keeps up makes its own handovers, from the joint seal.
 func (r *Router) receiveHandovers(from stake.Index, list []*epoch.Handover) (news bool) {
 	h := &r.handovers
 	if _, returning := r.core.Nonce(); !returning && r.resends.count == 0 || h.liars.Has(from) || h.checking != nil && h.checking.from == from {

@@ -12,35 +12,36 @@ import (
 const (
 	// maxBundles is how many of its own lists of nonces a relay watches the chain for.
 	maxBundles = 4
-	// maxBundled bounds the validators in one list, since each of them is sent all of it.
-	// The others have other uplinks, or wait for the next block.
+	// maxBundled bounds the validators in one list of nonces, since each of them is sent the whole list. A validator
+	// that doesn't fit has other uplinks, or waits for the next block.
 	maxBundled = 256
 	// nonceLifetime is the number of heights for which proposers keep offering a digest.
 	nonceLifetime = 2
 )
 
-// nonces gets the nonces of validators that have just started into a block, which lets
-// them vote again (see consensus/admission.go).
+// nonces gets the nonces of validators that have just started into a block, which lets those validators vote again
+// (see consensus/admission.go).
 //
-// A leaf gives its nonce to its uplinks. Once in each block interval, a relay lists those
-// that are waiting, its own among them, and sends the list's digest to the other relays.
-// Proposers put the digests into their blocks. So 1,600 validators that return together
-// add one hash for each relay to a block, and no backlog of transfers can hold them up.
+// A leaf gives its nonce to its uplinks. Once in each block interval, a relay lists the nonces that are waiting, its
+// own among them, and sends the list's digest to the other relays. Proposers put the digests into their blocks. So
+// 1,600 validators that return together add one hash for each relay to a block, and no backlog of transfers can hold
+// them up.
 //
-// A faulty proposer could leave the digests out, and so keep validators from voting. So a relay
-// refuses the second block in a row that lacks its own digest. A relay that is itself returning can't
-// vote, and so can't refuse. When its digest is left out, it gives its nonce to the other relays, as a
-// leaf would.
+// A faulty proposer could leave the digests out, and so keep validators from voting. So a relay refuses the second
+// block in a row that lacks its own digest. A relay that has just restarted may not vote yet, so it can't refuse. If
+// its digest is left out, it sends its nonce to the other relays, which put the nonce in their own lists and can
+// refuse on its behalf.
 type nonces struct {
 	// waiting has the nonces that others have given this relay.
 	waiting map[stake.Index]chain.Nonce
 	// readmittedAt is the last height at which each validator was readmitted here.
 	readmittedAt map[stake.Index]uint64
 	bundles      []bundle
-	// digests has the last that each relay sent.
+	// digests has the last digest of nonces that each relay sent.
 	digests map[stake.Index]Nonces
-	// ratified is of the newest block of transfers, which is searched for this relay's bundles when it
-	// is here. The tip moves on within one round of votes, and a block can take as long to fetch.
+	// ratified is the certificate of the newest block of transfers. searched is set once that block has been searched
+	// for this relay's digests. The certificate is kept because the tip moves on within one round of votes, and the
+	// block can take as long to fetch.
 	ratified *chain.Certificate
 	searched bool
 }
@@ -62,7 +63,8 @@ func (r *Router) announceNonces() {
 	if !attempt.Validated && !r.clock.Due(attempt.Opening.Add(-r.checkInLead())) {
 		return
 	}
-	// Those that were served last go last, or faulty leaves could ask again and again, and crowd the others out.
+	// Validators that were readmitted here most recently go last. Otherwise faulty leaves could ask again and again,
+	// and crowd the others out.
 	owners := slices.SortedFunc(maps.Keys(s.waiting), func(a, b stake.Index) int {
 		return cmp.Or(cmp.Compare(s.readmittedAt[a], s.readmittedAt[b]), r.largestFirst(a, b))
 	})
@@ -76,8 +78,9 @@ func (r *Router) announceNonces() {
 	r.send(new(s.digests[r.self]), r.possibleProposers()...)
 }
 
-// possibleProposers returns whom a digest goes to. When 1,600 leaves return, every relay has one, and to tell all the
-// others would take a packet for each pair. So the first goes to the proposer alone, if that has checked in.
+// possibleProposers returns the relays to send a digest of nonces to. When 1,600 leaves return, every relay has a
+// digest, and sending each to all would take a packet for each pair of relays. So a relay's first digest goes only to
+// the likely proposer, if that has checked in. Later digests go to every relay.
 func (r *Router) possibleProposers() []stake.Index {
 	proposer := r.likelyProposer()
 	if len(r.relay.bundles) == 1 && r.relay.checkIns[proposer]+1 >= r.core.Attempt().Height && r.state(proposer).Reachable() {
@@ -97,7 +100,8 @@ func (h hints) Nonces() (digests []chain.Hash) {
 	return digests
 }
 
-// OmitsNonces goes by this relay's own digests only. It knows that it sent those to the proposer.
+// OmitsNonces reports whether a candidate has none of this relay's digests, although this is at least the second that
+// has been waiting. Other relays' digests don't count, since this relay can't know that the proposer was sent those.
 func (h hints) OmitsNonces(candidate *chain.Block) bool {
 	s := h.relay
 	return h.network().IsRelay(h.self) && len(s.bundles) > 1 && s.digests[h.self].Height == candidate.Height &&
@@ -128,7 +132,8 @@ func (r *Router) proveNonces() (news bool) {
 	return r.readmit(included, &chain.NonceProof{Nonces: included.nonces, Block: block, Certificate: s.ratified})
 }
 
-// askOthersForReadmission is for a relay whose digest a block has left out, though it was sent in good time.
+// askOthersForReadmission runs when a block has left out this relay's digest. If its own nonce is still waiting, and
+// this was not its first digest, it sends the nonce to every relay.
 func (r *Router) askOthersForReadmission() {
 	if nonce, waits := r.core.Nonce(); waits && len(r.relay.bundles) > 1 {
 		request := r.sync(false)

@@ -9,12 +9,14 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// Leaves often start together, and on a steep stake table 450 of them then draw the same relay. If they all called it at once, the
-// handshakes would put its votes a second or two behind. Until those leaves vote, every quorum needs that relay.
+// Leaves often start together, and when stakes are very uneven 450 of them then draw the same relay. If they all
+// called that relay at once, the handshakes would put its votes a second or two behind. Until those leaves vote,
+// every quorum needs that relay.
 //
-// So a leaf calls such a relay at a random moment, within a time that grows with the leaves that the relay can expect. It does the
-// same after a relay has turned it away, since all the others that were turned away are about to call the next largest.
-// An uplink that is lost is replaced at once, and a leaf that has none doesn't wait either.
+// So a leaf calls such a relay at a random moment, within a time that grows with the number of leaves that the relay
+// can expect. The leaf does the same after a relay has turned it away, since all the other leaves that were turned
+// away are about to call the next largest relay. An uplink that is lost is replaced at once, and a leaf that has no
+// uplink doesn't wait either.
 
 // A plannedCall is an uplink that a leaf has drawn, and when it will call it.
 type plannedCall struct {
@@ -40,7 +42,8 @@ func (r *Router) planUplinks() {
 	r.callPlanned()
 }
 
-// callingWait is zero for most relays, which expect no more leaves than one core serves.
+// callingWait returns how long this leaf waits before it calls a relay. That is zero for most relays, which expect no
+// more leaves than one core serves.
 func (r *Router) callingWait(relay stake.Index) time.Duration {
 	crowd := r.core.Latest().LeavesOf(relay) - leavesPerCore
 	if crowd <= 0 {

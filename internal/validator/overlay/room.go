@@ -13,13 +13,14 @@ import (
 // Two rules bound what peers can make a validator take in. A relay serves only the leaves that are
 // entitled to it, and a few guests. And every peer has a quota, beyond which its link goes unread.
 
-// maxGuests is how many leaves a relay serves that are not entitled to it. They are for the rare leaf whose relays are all
-// down, since with just under a third of stake away a quorum may need that one too. Faulty leaves can take all these
-// places, but the promise against them is for 70% of stake, and that can spare such a leaf.
+// maxGuests is how many leaves a relay serves that are not entitled to it. These places are for the rare leaf whose
+// own relays are all down, since with just under a third of stake away a quorum may need that leaf too. Faulty leaves
+// can take all the places. But against attackers the promise holds only while 70% of stake is honest and connected,
+// and a quorum can then do without such a leaf.
 const maxGuests = 4
 
-// Each quota is well above what an honest peer sends in the long run. At once, it has room for
-// all that can pile up in a link during a partition, which breaks the link after 15 s.
+// Each quota is well above what an honest peer sends in the long run. AtOnce has room for all that can pile up in a
+// link during a partition, which breaks the link after 15 s.
 var (
 	relayQuota = quota.Quota{AtOnce: 768, PerHeight: 24, PerTimeout: 12}
 	leafQuota  = quota.Quota{AtOnce: 384, PerHeight: 8, PerTimeout: 12}
@@ -40,8 +41,8 @@ func (r *Router) Charge(from stake.Index, size int) time.Duration {
 	return r.quotas.Charge(from, size, allowed, quota.Moment{Now: r.clock.Now, Height: r.core.Attempt().Height, Timeout: timeout})
 }
 
-// mayInsist reports whether a leaf could have this relay serve it, full or not. Such a leaf gets a leaf's quota even if it has
-// been turned away, since one that hears nothing doesn't know that it has.
+// mayInsist reports whether a leaf is entitled to this relay, and so could insist on being served even if the relay
+// is full. Such a leaf gets leafQuota even if it has been turned away, since it may not have heard the refusal.
 func (r *Router) mayInsist(leaf stake.Index) bool {
 	return r.core.IsValidator(leaf) && r.isEntitled(r.core.Latest(), r.self, leaf)
 }
@@ -56,8 +57,9 @@ func termsOf(network *chain.Network) entitlement.Terms {
 	return entitlement.Terms{Duties: network.Duties(), Relays: len(network.Relays()), Each: 2 * (int(network.Parameters.Uplinks) + spareUplinks)}
 }
 
-// admit serves a leaf from now on, if it may. It goes on doing so when a change ends the leaf's entitlement, until the leaf has moved on.
-// A relay that takes itself for a leaf has yet to hear of the change that promotes it.
+// admit serves a leaf from now on, if the leaf is entitled to this relay or there is room for a guest. If a change
+// ends the leaf's entitlement, it is still served until it has moved on. Another relay is served too if it takes
+// itself for a leaf, since it has yet to hear of the change that promotes it.
 func (r *Router) admit(leaf stake.Index) {
 	s := r.relay
 	switch {

@@ -13,11 +13,12 @@ import (
 )
 
 const (
-	// maxTalliesPerPeer bounds what one peer can make a relay remember. Beyond
-	// it, the peer's oldest contribution gives way, and nobody else's.
+	// maxTalliesPerPeer bounds the tallies that one peer has votes in. Beyond it, the peer's votes are withdrawn from
+	// its oldest tally. No other peer's votes are touched.
 	maxTalliesPerPeer = 96
-	// Beyond manyTallies, a leaf opens a tally only for what the relay knows to be real. But another of its uplinks
-	// may have shown it a block first, so its last few votes for anything else are set aside until the relay knows more.
+	// Once a relay has manyTallies, a leaf's vote opens a new tally only for a statement that the relay knows to be
+	// real. But another of the leaf's uplinks may have shown it a block first. So its last maxSetAside votes for
+	// unknown statements are set aside until the relay knows more.
 	manyTallies, maxSetAside = 1024, 3
 )
 
@@ -31,9 +32,10 @@ type tally struct {
 	quorumAt time.Time
 	// certificate is nil until the votes have been added up and verified.
 	certificate *chain.Certificate
-	// published and rolled keep it and a roll from being sent twice.
+	// published is set once the certificate has been sent out, and rolled once the roll has been dealt with.
 	published, rolled bool
-	// reported is the number of Ready votes that were last added up, in the height reportedIn, and reportAt is when to do so again.
+	// reported is how many Ready votes there were when they were last added up, and reportedIn is the open height
+	// then. reportAt is when to add them up again.
 	reported   int
 	reportedIn uint64
 	reportAt   time.Time
@@ -44,7 +46,8 @@ type tally struct {
 
 func (t *tally) votes(ballots []Ballot) *Votes { return &Votes{t.statement, ballots, t.header} }
 
-// weigh waits until a Validate statement is known to be real. Otherwise each made-up iteration would cost a committee to draw.
+// weigh has a tally start weighing its votes. For a Validate statement it waits until the statement is known to be
+// real. Otherwise each made-up iteration would cost the drawing of a committee.
 func (r *Router) weigh(t *tally) {
 	if t.statement.Kind != chain.Validate || r.core.Knows(t.statement) {
 		t.Weigh()
@@ -73,7 +76,8 @@ func (r *Router) receiveVotes(from stake.Index, votes *Votes) (quorum bool, err 
 	return r.count(from, votes), nil
 }
 
-// hasItsHeader reports whether votes come with their block's header exactly if a collector may be unable to build it.
+// hasItsHeader reports whether votes have the right header or rightly have none. Execute votes, and Check votes for
+// an emergency block, must bring their block's header, since a collector may be unable to build it.
 func (r *Router) hasItsHeader(votes *Votes) bool {
 	statement := votes.Statement
 	if statement.Kind == chain.Execute || statement.Kind == chain.Check && r.network().IsEmergency(statement.Iteration) {
@@ -101,7 +105,8 @@ func (r *Router) count(from stake.Index, votes *Votes) (quorum bool) {
 	return t.HasQuorum() && !hadQuorum
 }
 
-// isTimely allows for a sender that is one height ahead, and so may be vouching for the height after.
+// isTimely reports whether a statement's height and wave are near enough to count its votes. It allows two heights
+// ahead, since the sender may be one height ahead, and may sign Execute for the height after its own.
 func (r *Router) isTimely(statement chain.Statement) bool {
 	attempt := r.core.Attempt()
 	if statement.Height > attempt.Height+2 || statement.Height+keptHeights < attempt.Height {
@@ -123,7 +128,8 @@ func (r *Router) countLeafVote(leaf stake.Index, vote *Votes) (quorum bool) {
 	return false
 }
 
-// countSetAside is for when this relay has taken up something new.
+// countSetAside tries again to count the votes that were set aside. It is called when this relay has backed a
+// candidate, chosen a block or voted, since their statements may now be known.
 func (r *Router) countSetAside() {
 	s := r.relay
 	for _, leaf := range slices.Sorted(maps.Keys(s.setAside)) {
@@ -137,7 +143,8 @@ func (r *Router) countSetAside() {
 	}
 }
 
-// addBallot reports whether the sender's part has taken the ballot.
+// addBallot adds a ballot to its sender's part of a tally, and reports whether it was new there. It also looks for
+// evidence against the signer, and remembers the sender's own vote for a Reminder.
 func (r *Router) addBallot(t *tally, from stake.Index, ballot Ballot) bool {
 	if !t.Add(from, ballot) {
 		return false
@@ -171,7 +178,8 @@ func (r *Router) tallyOf(statement chain.Statement) *tally {
 	return t
 }
 
-// giveOtherResults reports whether two different statements are ledger nodes' for one closing block's place.
+// giveOtherResults reports whether two statements, which must differ, are Execute statements for the same height and
+// iteration. Ledger nodes then disagree about that closing block.
 func giveOtherResults(a, b chain.Statement) bool {
 	return a.Kind == chain.Execute && b.Kind == chain.Execute && a.Electorate == b.Electorate && a.Height == b.Height && a.Iteration == b.Iteration
 }

@@ -13,18 +13,20 @@ import (
 // checked one after the other. Its collector also needs collectingWork for each relay's packet.
 const roundWork, collectingWork = 20 * time.Millisecond, 100 * time.Microsecond
 
-// forgeryRest is how long a relay checks nothing of its leaves' after one has cost it a failed
-// check. It is two pairings' time, which leaves half of the relay for its own votes.
+// forgeryRest is how long a relay checks no leaf's signature after a leaf has cost it a failed check. It is two
+// pairings' time, which leaves half of the relay's time for its own votes.
 const forgeryRest = 4 * time.Millisecond
 
 // timeout is what the waits below are parts of.
 func (r *Router) timeout() time.Duration { return max(r.core.Timeout(), r.crowdedTimeout()) }
 
-// crowdedTimeout gives the collectors as long as this machine would need for their work just now. With 200 relays, that
-// matters once it runs ten times slower than it would by itself. An appeal costs about 30 times the packets of a round, so
-// validators that took each other's slowness for faults would have time for nothing else.
+// crowdedTimeout is a timeout that gives the collectors as long as this machine would need for their work just now,
+// while it shares its cores with other work. With 200 relays, that matters once the machine runs ten times slower
+// than it would by itself. An appeal to the anchors costs about 30 times the packets of a round, so validators that
+// took each other's slowness for faults would have time for nothing else.
 //
-// Only the overlay's waits stretch like this. The core's don't, or a faulty proposer could use them up.
+// Only the overlay's waits stretch like this. The core's waits don't, or a faulty proposer could use up the extra
+// time.
 func (r *Router) crowdedTimeout() time.Duration {
 	round := float64(roundWork+collectingWork*time.Duration(len(r.network().Relays()))) * r.slowdown
 	return time.Duration(min(round*3/2, float64(r.network().Parameters.MaxIterationTimeout.Duration())))
@@ -41,29 +43,33 @@ func (r *Router) bundleGap(sent int) time.Duration {
 	return r.timeout() * 2 / 15 << min(sent/3, 1)
 }
 
-// leafTripTime (160 ms) is how long after a relay's own vote its leaves' may come, by the bound on a round.
-// Those leave by lastBundleWait (200 ms) after it, whatever the gap.
+// leafTripTime (160 ms) is how long after a relay's own vote its leaves' votes may come, for the bound on a round to
+// hold. Votes that come in that time are sent on within lastBundleWait (200 ms) of the relay's own, whatever
+// bundleGap says.
 func (r *Router) leafTripTime() time.Duration   { return r.timeout() * 4 / 15 }
 func (r *Router) lastBundleWait() time.Duration { return r.timeout() / 3 }
 
-// lazyBundleWait (150 ms) is for votes that no desk is waiting for. Among them are Ready votes, which count for little more than an interval.
+// lazyBundleWait (150 ms) is how long a relay gathers its leaves' votes when no desk is waiting for them. It is at
+// most a quarter of a block interval, since Ready votes go stale in little more than an interval.
 func (r *Router) lazyBundleWait() time.Duration { return min(r.timeout(), r.interval()) / 4 }
 
-// standbyWait (400 ms) is for leaves' attestations of a proposed block, which no receipt needs. Unless much stake
-// is away, the relays' own votes have made the certificate by then, and the leaves' are never checked or sent.
+// standbyWait (400 ms) is how long a relay holds back its leaves' attestations of a proposed block, which no receipt
+// needs. Unless much stake is away, the relays' own votes have made the certificate by then, and the leaves' votes
+// are never checked or sent.
 func (r *Router) standbyWait() time.Duration { return r.answerWait() }
 
 // answerWait (400 ms) is how long those upstream have to answer a vote: two round trips and some slack.
 func (r *Router) answerWait() time.Duration { return r.timeout() * 2 / 3 }
 
-// collectorWait (400 ms) is how long the collectors have, before votes go to the anchors
-// too. It alone doesn't stretch on a slow network. Otherwise faulty collectors could answer just in time, have
-// that taken for one, and so earn a longer wait at every height. It does stretch on a machine that is crowded.
+// collectorWait (400 ms) is how long the collectors have, before votes go to the anchors too. Unlike the other waits,
+// it doesn't stretch on a slow network. Otherwise faulty collectors could answer just in time, have that taken for a
+// slow network, and so earn a longer wait at every height. It does stretch with crowdedTimeout.
 func (r *Router) collectorWait() time.Duration {
 	return consensus.CollectorWait(max(r.core.LeastTimeout(), r.crowdedTimeout()))
 }
 
-// standingTime (1.2 s) is how long a relay's question stands. One that is still waiting asks again before then, so it backs off as the repeats do.
+// standingTime (1.2 s) is how long a standing question lasts: see anchors.go. A relay that is still waiting asks
+// again before then. It asks less often as a stall goes on, so this time grows by backOff too.
 func (r *Router) standingTime() time.Duration { return r.backOff(2 * r.timeout()) }
 
 // firstAnswerWait (900 ms) is for an uplink that may have to be connected first.
@@ -94,16 +100,19 @@ func (r *Router) backOff(wait time.Duration) time.Duration {
 	return time.Duration(float64(wait) * min(max(float64(age)/float64(2*r.resendInterval()), 1), most))
 }
 
-// answerGap (900 ms) is the least time between a relay's full answers to one peer. No honest one asks more often for long.
+// answerGap (900 ms) is the least time between a relay's full answers to one peer. No honest peer asks more often for
+// long.
 func (r *Router) answerGap() time.Duration { return r.resendInterval() * 9 / 10 }
 
-// keepAliveWait (4 s) is the longest that a leaf stays quiet. One that isn't voting must still be served.
+// keepAliveWait (4 s) is the longest that a leaf stays quiet. Even a leaf that isn't voting must speak, or its
+// uplinks would stop serving it.
 func (r *Router) keepAliveWait() time.Duration { return 2 * r.interval() }
 
 // subscriptionTime (10 s) is how long a relay serves a leaf that it no longer hears from.
 func (r *Router) subscriptionTime() time.Duration { return 5 * max(r.interval(), r.resendInterval()) }
 
-// callingTime (up to 4 s) is what so many leaves spread their calls to one relay over. A hundred handshakes a second take a seventh of a slow core.
+// callingTime (up to 4 s) is the time over which that many leaves spread their calls to one relay. A hundred
+// handshakes a second take a seventh of a slow core.
 func (r *Router) callingTime(leaves int) time.Duration {
 	return min(time.Duration(leaves)*10*time.Millisecond, 2*r.interval())
 }

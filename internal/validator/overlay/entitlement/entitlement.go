@@ -26,7 +26,7 @@ import (
 // A Draw is a random number that two validators share, and that no other can work out.
 type Draw uint64
 
-// Draws works out a validator's, and remembers them, since each takes about 60 µs. The zero value is ready.
+// Draws works out one validator's draws, and remembers them, since each takes about 60 µs. The zero value is ready.
 type Draws struct{ known map[[2]genesis.Key]Draw }
 
 // Between returns the draw of two network keys. It is the same whichever of the two is the secret one.
@@ -43,7 +43,8 @@ func (d *Draws) Between(own ed25519.PrivateKey, other genesis.Key) Draw {
 	return draw
 }
 
-// agree returns the worst draw for a key of small order, which has the same secret with everyone.
+// agree works out the draw of two keys by Diffie-Hellman. A key of small order, which has the same secret with
+// everyone, gets the highest draw, which entitles it to the fewest relays.
 func agree(own ed25519.PrivateKey, other genesis.Key) Draw {
 	public, _ := x25519.EdPublicKeyToX25519(other[:]) // What is not a point fails below.
 	secret, err := x25519.X25519(x25519.EdPrivateKeyToX25519(voi.PrivateKey(own)), public)
@@ -54,9 +55,9 @@ func agree(own ed25519.PrivateKey, other genesis.Key) Draw {
 	return Draw(binary.BigEndian.Uint64(hash[:]))
 }
 
-// Terms are what a stake table makes of the draws.
+// Terms are the facts of a stake table that turn a draw into an entitlement.
 type Terms struct {
-	// Duties has each of the relays' weights, and Relays is their number.
+	// Duties has each relay's duty, which is its weight in being drawn. Relays is the number of relays.
 	Duties *stake.Table
 	Relays int
 	// Each is how many relays a leaf is entitled to, on average.
@@ -81,8 +82,9 @@ func (t Terms) Entitle(relay stake.Index, draw func() Draw) bool {
 	return point < duty
 }
 
-// Choose picks one of the relays that a leaf is entitled to, if there is any. Over all leaves, each relay is picked in
-// proportion to its duty. The draws have seen to that among those that are not open to all, so those count alike here.
+// Choose picks one of the relays that a leaf is entitled to, if there is any. Over all leaves, each relay is picked
+// in proportion to its duty. A relay that is not open to all leaves is already open to a share of them in proportion
+// to its duty, so all such relays get the same weight here.
 func (t Terms) Choose(seed stake.Seed, relays []stake.Index, isEntitled func(relay stake.Index) bool) (chosen stake.Index, found bool) {
 	if len(relays) > 0 && t.openFrom() == 0 {
 		return t.Duties.Draw(seed, relays), true

@@ -21,7 +21,8 @@ const (
 	deafTimeouts = 10
 )
 
-// A Quota is counted in messages. A large one counts once more for each messageSize.
+// A Quota is a bucket's size, AtOnce, and what it regains with each height and each timeout. All are counted in
+// messages. A large message counts once more for each messageSize.
 type Quota struct{ AtOnce, PerHeight, PerTimeout float64 }
 
 // A Moment is how far time and the chain have got. Timeout is the unit of Quota.PerTimeout.
@@ -35,8 +36,9 @@ type Moment struct {
 type Buckets struct {
 	byPeer  map[stake.Index]bucket
 	heardAt time.Time
-	// deafFor is how long the last silence of all peers lasted. What they sent meanwhile comes all at once, so
-	// every bucket is deeper by that much for as long again, which is until deepUntil.
+	// deafFor is how long the last silence of all peers lasted. What the peers sent meanwhile comes all at once, so
+	// every bucket is deeper by what it would have regained in that time. That lasts for as long as the silence did,
+	// until deepUntil.
 	deafFor   time.Duration
 	deepUntil time.Time
 }
@@ -57,7 +59,8 @@ func (b *Buckets) Charge(peer stake.Index, size int, quota Quota, moment Moment)
 	cost := 1 + float64(size)/messageSize
 	used := max(0, last.used-earned) + cost
 	b.byPeer[peer] = bucket{used, moment.Now, moment.Height}
-	// A bucket that has become shallower leaves no debt to be waited out: no message waits for more than the last one cost.
+	// The wait is capped at what this message cost. So a bucket that has just become shallower leaves no large debt
+	// to be waited out.
 	return time.Duration(min(max(0, used-depth), cost) / perSecond * float64(time.Second))
 }
 

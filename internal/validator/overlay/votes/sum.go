@@ -43,11 +43,11 @@ func (t *Tally) distinct() (parts []*part) {
 	return parts
 }
 
-// findLiars traces a wrong sum to its senders.
+// findLiars traces a wrong sum to the peers that sent wrong signatures.
 //
-// A sum also fails when its signers have picked keys that cancel out, which is no fault of
-// the relay that carried their votes. Without any one of them the rest no longer cancel, so
-// two more checks tell the cases apart, however many votes the suspect has sent.
+// A sum also fails when its signers have picked keys that cancel out, which is no fault of the relay that carried
+// their votes. Such keys no longer cancel once any one is taken away. So a suspect's first ballot and its other
+// ballots are checked separately, and those two checks tell the cases apart, however many votes the suspect has sent.
 func (t *Tally) findLiars(parts []*part) (liars []stake.Index) {
 	valid := func(parts ...*part) bool { _, valid := t.sumOf(parts); return valid }
 	for _, suspect := range bisect(parts, func(parts []*part) bool { return valid(parts...) }) {

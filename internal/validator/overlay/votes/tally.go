@@ -46,7 +46,7 @@ type part struct {
 	source  stake.Index
 	signers stake.Set
 	ballots []Ballot
-	// recent are the signers whose ballots it has repeated since the last DropStaleCopies.
+	// recent are the signers whose ballots the source has refreshed since the last DropStaleCopies.
 	recent stake.Set
 }
 
@@ -55,8 +55,8 @@ func NewTally(statement chain.Statement, network *chain.Network) *Tally {
 	return &Tally{statement: statement, network: network, bySource: map[stake.Index]*part{}}
 }
 
-// Weigh starts weighing the votes. Until then there is no quorum. It is a step of
-// its own because a Validate statement costs a committee to draw, and may be made up.
+// Weigh starts weighing the votes. Until it is called, HasQuorum is false. It is a step of its own because weighing a
+// Validate statement means drawing a committee, which is costly, and the statement may be made up.
 func (t *Tally) Weigh() {
 	t.scale, t.threshold = t.network.Scale(t.statement), t.network.Threshold(t.statement)
 	t.weight = stake.Weigh(t.scale, t.signers)
@@ -145,8 +145,9 @@ func (t *Tally) Refresh(source, signer stake.Index) {
 	}
 }
 
-// DropStaleCopies is for a long stall, in which leaves move from relay to relay. It drops the ballots that
-// their sender has not refreshed since the last call and another has, so the tally keeps all of its signers.
+// DropStaleCopies saves memory in a long stall, in which leaves move from relay to relay. It drops a peer's copy of a
+// ballot if that peer has not refreshed it since the last call, and another peer has. So the tally keeps all of its
+// signers.
 func (t *Tally) DropStaleCopies() {
 	var recent stake.Set
 	for _, part := range t.parts {
