@@ -17,9 +17,9 @@ import (
 // askAgainPause is how often a desk asks an archive that is repairing its history.
 const askAgainPause = time.Second
 
-// audit asks every relay for every confirmed receipt again. An archive must give them all, if need be
-// once it has repaired what it found damaged. Any other may say that it has pruned one. Then
-// it checks every receipt that was ever given against the naive ledger.
+// audit asks every relay for every confirmed receipt again. An archive must give them all, if need be after repairing
+// its history. Any other relay may say that it has pruned a receipt. Then audit checks every receipt that was ever
+// given against the naive ledger, which is a second, simple implementation of the ledger's rules.
 func (w *world) audit() {
 	needed := w.judge.highest
 	owed := map[*machine][]*order{}
@@ -57,7 +57,7 @@ func (w *world) checkProofsAgain() {
 	}
 }
 
-// checkPositions compares a relay's with the naive ledger's. It may be a few empty heights behind.
+// checkPositions compares a relay's positions with the naive ledger's. The relay may be a few empty heights behind.
 func (w *world) checkPositions(m *machine) {
 	if m.ledgerNode == nil {
 		return // It has just found damage, and is starting again.
@@ -71,7 +71,8 @@ func (w *world) checkPositions(m *machine) {
 	}
 }
 
-// askAgain strikes off what a relay answers for, and returns why it hasn't answered for the rest.
+// askAgain asks a relay for the receipts that it still owes, and removes those that it gives from owed. It returns
+// why the relay hasn't given the others.
 func (w *world) askAgain(m *machine, needed uint64, owed map[*machine][]*order) (complaint error) {
 	p := m.desksNode()
 	if len(owed[m]) == 0 {
@@ -112,8 +113,8 @@ func (w *world) askFor(p *process, o *order) error {
 	return err
 }
 
-// stageOf tells apart the endings that another may follow: an instruction that has expired is
-// answered by any later copy of its terms.
+// stageOf sorts endings into two stages: Expired, and all others, which it returns as Settled. An instruction may
+// have one ending of each stage, since a later copy of its terms can still be carried out after it has expired.
 func stageOf(outcome instruction.Outcome) instruction.Outcome {
 	if outcome == instruction.Expired {
 		return outcome
@@ -121,7 +122,8 @@ func stageOf(outcome instruction.Outcome) instruction.Outcome {
 	return instruction.Settled
 }
 
-// checkAnswers allows an instruction one ending of each stage, and the steps that the naive ledger gives it.
+// checkAnswers requires that every receipt for an order is what the naive ledger gives, and that the order has at
+// most one ending of each stage: see stageOf.
 func (w *world) checkAnswers(o *order) {
 	for _, given := range o.answers {
 		if given.Height >= uint64(len(w.judge.leaves)) {

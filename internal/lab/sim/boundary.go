@@ -15,11 +15,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
 )
 
-// sleepTime is enough for four or five changes.
+// sleepTime is how long sleep keeps a validator down. It is enough for four or five changes of the table.
 const sleepTime = 40 * time.Second
 
-// strikeAtTheBoundary waits for the first vote of a joint electorate, or of a new table, or for a joint seal.
-// A random moment would seldom fall in the few milliseconds when only some validators have heard.
+// strikeAtTheBoundary is a fault that strikes just after the first Ratify or Seal vote of a new electorate, joint or
+// alone. A fault at a random moment would seldom fall in the few milliseconds when only some validators have heard of
+// the change.
 func strikeAtTheBoundary(w *world) func() {
 	strike, end, armed := pick(w.random, cutPowerToAll, cutPowerToAll, cutPowerToOne, killAll, partition, loseDisk), nothing, true
 	if w.Liars {
@@ -79,7 +80,8 @@ func (j *judge) learn(p *process) {
 // maxHandovers is more than any run has.
 const maxHandovers = 1000
 
-// handedOver also takes away the addresses that validators have moved from.
+// handedOver updates the machines' indexes and roles for a new epoch. It also takes away the addresses that
+// validators have moved from.
 func (j *judge) handedOver(latest *epoch.Epoch) {
 	network := j.history.Current()
 	j.note("HANDOVER to epoch %d, version %d, with the relays %v", latest.Number, latest.Version, network.Relays())
@@ -103,7 +105,8 @@ func (j *judge) handedOver(latest *epoch.Epoch) {
 	}
 }
 
-// electorate prefers the judge's own knowledge, which lacks only changes that have yet to be handed over.
+// electorate returns the electorate with this name from the judge's own history. That lacks a change that has yet to
+// be handed over, so it falls back on the process's history.
 func (j *judge) electorate(p *process, name chain.Electorate) *chain.Network {
 	j.learn(p)
 	network, err := j.network.For(name)
@@ -136,7 +139,9 @@ func (j *judge) isOutdated(p *process, err error) bool {
 	return unsupported && !p.upgraded && j.history.Latest().Version > chain.FirstVersion
 }
 
-// isAway reports whether a validator is short of where it should be, once the chain has passed a height and no change is left.
+// isAway reports whether a validator has yet to recover. It is asked when the faults are over, and reached is the
+// final height at which they ended. A validator with stake must vote and be past that height, and a relay must serve
+// desks too. A validator without stake must do neither.
 func (m *machine) isAway(reached uint64) bool {
 	if m.process == nil {
 		return true
@@ -158,7 +163,7 @@ func (m *machine) isAway(reached uint64) bool {
 	return !status.Voting || status.Unsure || status.Condition == condition.CatchingUp || status.Final <= reached || m.relay && !serving || serving && !mayServe
 }
 
-// machineOf returns nil for a newcomer that has yet to be handed over to.
+// machineOf returns the machine of a validator, or nil for a newcomer whose handover has yet to be made.
 func (w *world) machineOf(index stake.Index) *machine {
 	if at := slices.IndexFunc(w.machines, func(m *machine) bool { return m.index == index }); at >= 0 {
 		return w.machines[at]

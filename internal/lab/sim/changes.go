@@ -88,7 +88,8 @@ func (o *operators) keepActing() {
 	})
 }
 
-// settle upgrades every build, and withdraws the one change that can never be ready. It reports whether nothing is left to do.
+// settle brings the operators' work to an end. It upgrades every build, and withdraws any change that names the
+// phantom, since that can never be ready. It reports whether nothing is left to do.
 func (o *operators) settle() bool {
 	pending := &o.judge.ledger.Amendments
 	for _, amendment := range pending.Waiting {
@@ -106,7 +107,8 @@ func (o *operators) settle() bool {
 
 func (o *operators) epoch() *epoch.Epoch { return o.judge.ledger.Amendments.Epoch }
 
-// mayChangeStakes allows one such amendment at a time, since two tables that are each survivable may not be together.
+// mayChangeStakes reports whether no amendment other than a key rotation is pending. Stakes change one amendment at a
+// time, since two amendments that are each survivable may not be survivable together.
 func (o *operators) mayChangeStakes() bool {
 	pending := &o.judge.ledger.Amendments
 	return pending.Next == nil && int64(o.judge.final[uint64(len(o.judge.leaves)-1)].Time) > o.stakesUntil &&
@@ -127,7 +129,9 @@ func (o *operators) holders() []*machine {
 	return holders
 }
 
-// isSurvivable holds a table to the same as drawExposures does the first.
+// isSurvivable reports whether a table keeps the faults within what the system promises to survive, as drawExposures
+// does for the first table. Archives that lose no data must hold a third of stake, and include the anchor. Machines
+// that may lose their signing records, or lack the opening positions, must hold under a third.
 func (o *operators) isSurvivable(holders []*machine, stakes []uint64) bool {
 	table, err := stake.NewTable(stakes)
 	if err != nil {
@@ -233,7 +237,8 @@ func (o *operators) rotateAll() {
 	}
 }
 
-// rotate puts the new key in the validator's home first, as its operator's command does.
+// rotate has a validator ask for new keys. It puts the new key in the validator's home directory first, as its
+// operator's command does.
 func (o *operators) rotate(validator stake.Index) {
 	m, row := o.holders()[validator], &o.epoch().Validators[validator]
 	present := m.keys[slices.IndexFunc(m.keys, func(key roster.Key) bool { return key.Vote == row.VoteKey })]

@@ -56,7 +56,8 @@ func (c *computer) pass(tunnel *cores.Queue, size int, then func()) {
 	}
 }
 
-// spend has one of the process's threads work on something, and then goes on as after does.
+// spend has one of the process's threads do some work, and charges it to an activity. It then calls then, unless the
+// process has died, and once it isn't paused.
 func (p *process) spend(thread worker, activity costs.Activity, work time.Duration, then func()) {
 	p.bill.Time[activity] += work
 	thread.Run(work, func() { p.whenAwake(then) })

@@ -32,13 +32,13 @@ const maxPending = 200
 type desks struct {
 	*world
 	source *ledgertest.Source
-	// opening counts the times that they have opened or closed. They issue while it is odd.
+	// opening counts the times that the desks have opened or closed. They issue new instructions while it is odd.
 	opening int
 	// signed has the body of everything that was properly signed.
 	signed map[string]bool
 
 	pending, confirmed []*order
-	// denied are those that an archive has said were never carried out.
+	// denied are the orders that an archive has said were never carried out.
 	denied      []*order
 	tooOld      int
 	receipts    int
@@ -55,7 +55,7 @@ type order struct {
 	ownKey ed25519.PrivateKey
 	// issuedAfter was the highest final height when it was issued.
 	issuedAfter uint64
-	// askedOf are the processes that will send its receipt.
+	// askedOf are the ledger nodes that took the order, and will send its receipt.
 	askedOf  []*process
 	answered bool
 	// answers are the receipts that any relay has given for it.
@@ -69,7 +69,8 @@ type answer struct {
 
 func (o *order) String() string { return fmt.Sprintf("%v %q of member %d", o.Kind, o.Ref, o.Sender()) }
 
-// isTransfer tells the instructions whose wait is promised. Operators' may lose their authority on the way, and get no outcome.
+// isTransfer reports whether the promise of a short wait covers the order. It doesn't cover operators' instructions
+// and amendments, which may lose their authority on the way and get no outcome.
 func (o *order) isTransfer() bool { return !o.Kind.ByOperators() && o.Amendment == "" }
 
 func newDesks(w *world) desks {
@@ -201,7 +202,7 @@ func (d *desks) fetch(p *process, o *order) bool {
 	}
 	switch err := d.verify(p, o, place); {
 	case err != nil && place.Height <= o.issuedAfter:
-		o.signedAt = d.now // It repeats an old one. The search for an archive is no part of the promised wait.
+		o.signedAt = d.now // The order repeats an old one, whose receipt this relay can't give. Searching for an archive is no part of the promised wait.
 	case err == nil && !o.answered:
 		d.confirmed = append(d.confirmed, o)
 		d.finish(o)
@@ -229,7 +230,8 @@ func (d *desks) verify(p *process, o *order, place replica.Place) error {
 	return nil
 }
 
-// noteWait is called when an order is answered, or a new key makes its signature worthless.
+// noteWait records an order's wait if it is the longest so far. It is called when the order is answered, or a new key
+// makes its signature worthless.
 func (d *desks) noteWait(o *order) {
 	if wait := d.now + deskTrip - o.signedAt; !o.answered && o.isTransfer() && wait > d.longestWait {
 		d.longestWait, d.slowest = wait, o

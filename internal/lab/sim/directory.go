@@ -11,8 +11,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
-// As in package peer, a process knows its peers only by what its own directory says: it dials
-// their addresses, and takes whoever shows a key for the validator that it has that key for.
+// As in package peer, a process knows its peers only from its own directory. It dials the addresses that are listed
+// there, and tells who a peer is by looking up the key that the peer shows.
 
 // Update implements engine.Transport.
 func (p *process) Update(directory peer.Directory) {
@@ -28,7 +28,8 @@ func (p *process) Update(directory peer.Directory) {
 	}
 }
 
-// recognise finds who has a key. It looks first where the key is likely to be, which spares it a search of thousands.
+// recognise returns the validator that the directory lists with a key. It tries the likely validator first, which
+// spares it a search of thousands.
 func (p *process) recognise(key genesis.Key, likely stake.Index) (stake.Index, bool) {
 	hasKey := func(listed peer.Peer) bool { return slices.Contains(listed.Keys, key) }
 	if int(likely) < len(p.directory.Peers) && hasKey(p.directory.Peers[likely]) {
@@ -47,7 +48,8 @@ func (p *process) locate(l *link) *machine {
 	return p.world.machineAt(addresses[l.failedDials%len(addresses)], l.peer)
 }
 
-// machineAt goes by the host alone, since a machine's two processes have different ports.
+// machineAt returns the machine that listens at an address, or nil. It goes by the host alone, since a machine's two
+// processes have different ports.
 func (w *world) machineAt(address string, likely stake.Index) *machine {
 	host := address[:strings.IndexByte(address, ':')+1]
 	listens := func(m *machine) bool {
@@ -62,7 +64,8 @@ func (w *world) machineAt(address string, likely stake.Index) *machine {
 	return nil
 }
 
-// connect makes a link, if each side takes the other for a validator and p finds the one that it wants.
+// connect joins two processes, if each finds the other's key in its directory and remote is the validator that p
+// wants.
 func (p *process) connect(remote *process, wanted stake.Index) {
 	theirs, knowsThem := p.recognise(publicOf(remote.directory.Key), wanted)
 	ours, knowsUs := remote.recognise(publicOf(p.directory.Key), p.index)

@@ -35,7 +35,7 @@ type drive struct {
 	pool    *pooled.Pool
 	latency time.Duration
 	syncs   int
-	// room is how many more bytes it takes while it is filling up.
+	// room is how many more bytes can be written while filling is set.
 	room    int
 	filling bool
 	// doomed is set when the power will be cut after some more writes, in the middle of a job.
@@ -142,8 +142,9 @@ func (m *machine) cutPower() {
 	m.disk.doomed = false
 }
 
-// damage flips a bit of one of the files, or while the validator is down may cut it short or remove it.
-// Every directory is as likely to be hit, however many files it has, and so is its newest file as all the others.
+// damage flips a bit in one of the files, or while the validator is down may cut the file short or remove it. Every
+// directory is equally likely to be hit, however many files it has. Within the directory, the newest file is hit at
+// least half of the time.
 func (m *machine) damage(paths []string) {
 	if len(paths) == 0 || m.disk.doomed {
 		return

@@ -16,7 +16,8 @@ type Effort struct {
 // Packets are some packets, and the bytes in them.
 type Packets struct{ Count, Bytes int }
 
-// Peaks are the most of each part of an Effort that any honest validator had in one pair of heights.
+// Peaks are the highest figures of Effort that any honest leaf, and any honest relay, had in one pair of heights. A
+// pair is a block of transfers and its closing block.
 type Peaks struct{ Leaf, Relay Effort }
 
 func (p *Packets) add(bytes int) { p.Count, p.Bytes = p.Count+1, p.Bytes+bytes }
@@ -35,7 +36,8 @@ func (e Effort) String() string {
 	return fmt.Sprintf("out %d packets %d KB, in %d packets %d KB, %d checks", e.Sent.Count, e.Sent.Bytes/1000, e.Received.Count, e.Received.Bytes/1000, e.Checks)
 }
 
-// watchPeaks keeps its result up to date from now on. A pair of heights ends when its closing block could be ratified.
+// watchPeaks returns Peaks that it keeps up to date from now on. A pair of heights ends when its closing block has
+// the votes to be ratified.
 func (w *world) watchPeaks() *Peaks {
 	peaks, pair := new(Peaks), w.judge.ratified/2
 	var look func()

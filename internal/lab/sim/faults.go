@@ -26,7 +26,7 @@ func nothing() {}
 
 func (w *world) anyMachine() *machine { return pick(w.random, w.machines...) }
 
-// exposedMachine returns nil if no machine may be treated so badly.
+// exposedMachine draws a machine whose exposure is at least the one given, or returns nil if there is none.
 func (w *world) exposedMachine(least exposure) *machine {
 	exposed := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.exposure < least })
 	if len(exposed) == 0 {
@@ -93,7 +93,8 @@ func cutPowerToAll(w *world) func() {
 	return w.onAll((*machine).holdWithoutPower)
 }
 
-// cutPowerInAJob reaches what no other fault does: a job's work is otherwise all done or not begun.
+// cutPowerInAJob cuts a machine's power after a few more writes, in the middle of a job. No other fault can do that,
+// since a simulated job's work is otherwise all done or not begun.
 func cutPowerInAJob(w *world) func() {
 	m, changes := w.anyMachine(), w.random.IntN(60)
 	w.note("FAULT %v will lose power after %d more changes to its disk", m, changes)
@@ -128,7 +129,7 @@ func (p *process) pause() (resume func()) {
 	return p.resume
 }
 
-// anyLedgerNode returns nil if the machine that it draws has none.
+// anyLedgerNode draws a relay and returns its ledger node, or nil if none is running there.
 func (w *world) anyLedgerNode() *process { return pick(w.random, w.relays...).ledgerNode }
 
 func killLedgerNode(w *world) func() {
@@ -148,7 +149,8 @@ func pauseLedgerNode(w *world) func() {
 	return p.pause()
 }
 
-// deadlockLedgerNode ends only if no job has run into it. Otherwise it takes another ledger node.
+// deadlockLedgerNode stops one of a ledger node's lanes from starting jobs. The fault's end frees the lane only if no
+// job is waiting in it. Otherwise the ledger node has to be killed and started again.
 func deadlockLedgerNode(w *world) func() {
 	p := w.anyLedgerNode()
 	if p == nil {
@@ -224,7 +226,8 @@ func slowDisk(w *world) func() {
 
 func setClockWrong(w *world) func() { return w.anyMachine().setClockWrong() }
 
-// setClockWrong and its end restart the process, whose own clock never jumps.
+// setClockWrong sets a machine's clock off by up to a minute. Setting it and putting it right both restart the
+// process, so that no running process sees its clock jump.
 func (m *machine) setClockWrong() (end func()) {
 	skew := m.world.upTo(2*time.Minute) - time.Minute
 	m.world.note("FAULT %v restarts with a clock that is off by %v", m, skew)
@@ -316,7 +319,8 @@ func burst(w *world) func() {
 // by heights that are ratified and not final, and they are all sealed at once in the end.
 type withheld struct {
 	active int
-	// marks are those of the latest Seal votes, and packets the latest messages with one.
+	// marks are the first bytes of the latest Seal votes' signatures. packets are the latest messages that were kept
+	// back for holding such bytes.
 	marks   [][]byte
 	packets []withheldPacket
 }
@@ -344,7 +348,8 @@ func (h *withheld) takes(from *process, to stake.Index, sent message) bool {
 	return true
 }
 
-// withholdSeals delivers the last of them in the end, to whichever process runs by then.
+// withholdSeals keeps back every message with a Seal vote. When the fault ends, it delivers the latest of those
+// messages to whichever processes run by then.
 func withholdSeals(w *world) func() {
 	w.note("FAULT seals are withheld")
 	w.withheld.active++

@@ -12,8 +12,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
-// miscompute gives some of the spare stake a build that computes wrong results, all the same ones. That is
-// under a third of stake, so nobody else may notice. It ends as the documents say: the old build, and no alarm's file.
+// miscompute gives some of the spare machines (see isSpare) a build that computes wrong results, the same on all of
+// them. They hold under a third of stake, so the other validators must be unaffected. The fault ends as the documents
+// tell operators to end it: the old build goes back, and the alarm's file is removed.
 func miscompute(w *world) func() {
 	flaw := workload.Flaw{From: dawn.Add(w.now + 2*w.network.Parameters.ClockTolerance.Duration())} // No block is dated that late yet.
 	return w.onAll(func(m *machine) func() {

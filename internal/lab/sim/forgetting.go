@@ -11,7 +11,8 @@ func isAbout(rejection error, field string) bool {
 	return ok && named.Field == field
 }
 
-// giveUpOn ends the wait for an order that is too old. Its stamp was drawn to be so, or has aged in a fault.
+// giveUpOn ends the wait for an order that is too old. Its signing time was drawn to be too old, or became so during
+// a fault.
 func (d *desks) giveUpOn(o *order) {
 	if !o.answered {
 		d.tooOld++
@@ -20,8 +21,9 @@ func (d *desks) giveUpOn(o *order) {
 	}
 }
 
-// checkOnce goes through the whole chain, and relies on nothing that either ledger remembers. No terms may
-// have two endings if one is settled, and an archive may have denied only terms that have none.
+// checkOnce checks that no instruction was carried out twice. It goes through the whole chain, and relies on nothing
+// that the real or the naive ledger remembers. No terms may have two endings if one is settled, and an archive may
+// have denied only terms that have no ending.
 func (w *world) checkOnce() {
 	endings := map[string][]instruction.Outcome{}
 	for height, leaves := range w.judge.leaves {

@@ -9,26 +9,28 @@ import (
 )
 
 // This is the part of the judge that looks for forks. It sees every vote that is free to leave an honest validator,
-// and takes it that the faulty sign everything. So it knows of each certificate that anyone could put
-// together, and catches a fork that was possible even if nobody saw it.
+// and assumes that faulty validators sign everything. So it knows of each certificate that anyone could put together,
+// and catches a fork that was possible even if nobody saw it.
 
 type forks struct {
 	// faulty is the liars, and those whose signing record was rolled back.
 	faulty stake.Set
 	// irrevocable is the block of each height that could be sealed, or has a descendant that could.
 	irrevocable map[uint64]*chain.Block
-	// ratified and attestable are the highest heights at which a block could be so.
+	// ratified is the highest height at which a block has the votes to be ratified, and attestable the same for being
+	// attested.
 	ratified, attestable uint64
 	// rivalTransitions counts the heights with two ratified blocks that name different electorates.
 	rivalTransitions int
 }
 
-// A poll is a statement that somebody has signed.
+// A poll is a statement that somebody has signed, with the votes for it.
 type poll struct {
 	statement chain.Statement
 	signers   stake.Set
-	// backers are the signers and the faulty. The judge weighs them by its own arithmetic, so that it
-	// notices if the code forgets one of two tables. Outside a change, both are the same.
+	// backers are the signers and all faulty validators. The judge weighs them by its own arithmetic, in the old
+	// table and in the next, so that it notices if the validator's code forgets either table. Outside a change, the
+	// two tables are the same.
 	backers   stake.Set
 	old, next column
 	quorum    bool
@@ -80,7 +82,8 @@ func (j *judge) hasQuorum(statement chain.Statement) bool {
 	return slices.ContainsFunc(j.polls[statement.Height], func(poll *poll) bool { return poll.statement == statement && poll.quorum })
 }
 
-// checkVote holds an honest validator to the rules that need no second vote of its own to break.
+// checkVote checks what can be checked of an honest validator's vote without comparing it with that validator's other
+// votes.
 func (j *judge) checkVote(p *process, statement chain.Statement) {
 	if statement.Height <= p.forgotThrough {
 		j.fail("%v signed %v, and has forgotten what it signed up to height %d", p, statement, p.forgotThrough)

@@ -49,8 +49,9 @@ func (s Study) Handover(seed uint64) (Measurement, error) {
 	return result, err
 }
 
-// planHandover returns the first table and one for each step. In each, validators drawn at random give
-// all that they have to some of the smallest. So about half of the relays leave, and as many leaves take their places.
+// planHandover returns the first stake table and one more for each step. In each step, validators drawn at random
+// give all their stake to some of the smallest. So about half of the relays leave, and as many leaves take their
+// places.
 func (w *world) planHandover() [][]uint64 {
 	tables := [][]uint64{w.Stakes}
 	takers := smallestFirst(w)[:len(w.Stakes)/2]
@@ -121,8 +122,9 @@ func sum(stakes []uint64) (total uint64) {
 	return total
 }
 
-// changeTable asks for a change unless one is under way. Honest validators swap their stakes, so the adversary has
-// the same share of every table. If it may also keep some of them away, they only replace their keys, for the same reason.
+// changeTable asks for a change unless one is under way. Honest validators swap their stakes, so that the adversary
+// has the same share of every table. If the adversary may also keep honest validators away, a swap could alter the
+// stake that is away, so they only replace their keys.
 func (s *saboteur) changeTable() {
 	if !s.operators.mayChangeStakes() || len(s.judge.ledger.Amendments.Waiting) > 0 || !s.desks.allAnswered() {
 		return
@@ -140,7 +142,8 @@ func (s *saboteur) changeTable() {
 	s.operators.askForStakes(stakes)
 }
 
-// falseReady is the one strategy that needs a change of its own, and all of the attack's length to play out.
+// falseReady is the one strategy that asks for a change of the table by itself. It needs the attack's whole length to
+// play out.
 const falseReady = "false-ready"
 
 // promoteSlowly has the operators move a fifth of all stake from honest relays to honest leaves, which take as long

@@ -22,17 +22,20 @@ import (
 // The pause before a ledger node that has ended is started again is between these.
 const shortestRestartPause, longestRestartPause = 100 * time.Millisecond, time.Second
 
-// supervision is a validator's side of that.
+// supervision is what a validator's process keeps for supervising its ledger node.
 type supervision struct {
-	// child is its ledger node, from before that has opened its ledger.
+	// child is its ledger node. It is set even before that has opened its ledger.
 	child *process
-	// looked is set once it has seen whether it needs one, while wasRelay was as it is. Resting is set during the pause.
+	// looked is set once the validator has decided whether it needs a ledger node, and wasRelay is whether it was a
+	// relay then. resting is set during the pause before a restart.
 	looked, wasRelay, resting bool
-	// fit are the candidates that its ledger nodes have found so. It is nil until one has reported anything.
+	// fit are the candidates that its ledger nodes have found fit. It is nil until a ledger node has reported
+	// anything.
 	fit map[chain.Hash]bool
 }
 
-// supervise follows each of a validator's events.
+// supervise starts a ledger node if the validator needs one and has none. It runs after each of the validator's
+// events.
 func (p *process) supervise() {
 	relay := p.engine.Status().Relay
 	if p.child != nil || p.resting || p.looked && relay == p.wasRelay {
@@ -57,7 +60,7 @@ func (p *process) supervise() {
 	})
 }
 
-// killIfHung looks at a ledger node again and again, until that has ended.
+// killIfHung runs the watchdog on a ledger node until that node has ended, and kills it if it hangs.
 func (p *process) killIfHung(end *validatorEnd, dog watchdog.Watchdog) {
 	look := func(time.Time) {
 		switch {
@@ -75,8 +78,8 @@ func (p *process) killIfHung(end *validatorEnd, dog watchdog.Watchdog) {
 	p.after(watchdog.Interval, func() { p.post(true, look) })
 }
 
-// vitals are what a kernel would say of the ledger node. A real link has a thread of
-// its own, and so doesn't hold a ping back behind the validator's packets as this one may.
+// vitals returns what a kernel would say of the ledger node. A message that still waits in the link counts as work. A
+// real link has a thread of its own, but here a ping can be held up behind the validator's packets.
 func (e *validatorEnd) vitals() watchdog.Vitals {
 	switch child := e.child; {
 	case child.paused:
@@ -87,7 +90,7 @@ func (e *validatorEnd) vitals() watchdog.Vitals {
 	return watchdog.Vitals{State: watchdog.Asleep}
 }
 
-// foundHung holds that no ledger node is killed for being slow.
+// foundHung fails the run if a ledger node is killed as hung although it is neither paused nor deadlocked.
 func (j *judge) foundHung(p *process) {
 	if !p.paused && !slices.ContainsFunc(p.lanes[:], func(l lane) bool { return l.stuck }) {
 		j.fail("%v is taken for hung, and is not", p)
@@ -170,7 +173,7 @@ func (e *validatorEnd) deliver(notices []messages.Notice) {
 	}
 }
 
-// openLedger takes the validator's first notices, of which the very first is the table.
+// openLedger starts a ledger node with its validator's first notices. The very first notice is the stake table.
 func (p *process) openLedger(notices []messages.Notice) {
 	w, around, reports := p.world, p.surroundings(), new(socket[messages.Report])
 	config := ledgernode.Config{
@@ -198,7 +201,8 @@ func (p *process) openLedger(notices []messages.Notice) {
 	p.post(true, func(now time.Time) { p.ledger.Notify(now, notices[1:]...) })
 }
 
-// report sends to the validator, which reads all that a ledger node had written before it learns that it has ended.
+// report sends a ledger node's report to its validator. The validator reads all that a ledger node had written before
+// it learns that the node has ended.
 func (p *process) report(on *socket[messages.Report], report messages.Report) {
 	parent := p.parent
 	p.world.judge.reported(p, report)

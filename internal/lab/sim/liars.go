@@ -21,17 +21,18 @@ import (
 // framing is what TLS and the frame add to a message.
 const framing = 30
 
-// liars is the world as package adversary sees it. One coalition has them all, so what one hears all know at once.
+// liars is the world as package adversary sees it. All the liars are in one coalition, so what one hears all know at
+// once.
 type liars struct {
 	world *world
 	// coalition is nil in a run that is to have no liars.
 	coalition *adversary.Coalition
 	attacks   []*adversary.Attack
-	// informed is the history of one of them, which unlike the judge's has the change that is proposed.
+	// informed is one liar's history. Unlike the judge's, it has the change that is proposed.
 	informed *epoch.History
 	// twins are second machines with a liar's keys, which no fault touches.
 	twins []*machine
-	// tricks counts those that they have played, by name.
+	// tricks counts the tricks that the liars have played, by name.
 	tricks map[string]int
 }
 
@@ -90,7 +91,7 @@ func (l *liars) addTwin(m *machine) {
 	w.after(w.upTo(3*time.Second), m.twin.startUnlessHeld)
 }
 
-// reform ends every attack. The liars' engines carry on, and are still not held to anything.
+// reform ends every attack. The liars' engines carry on, and the judge still counts them as faulty.
 func (l *liars) reform() {
 	for _, attack := range l.attacks {
 		attack.End()

@@ -28,8 +28,9 @@ const (
 // entryRelays is how many relays the desks use at a time.
 const entryRelays = 8
 
-// A load is a steady trickle of transfers, whose waits measure consensus and nothing else. So it goes to honest relays
-// only, and a transfer counts as confirmed one trip after half of those that are connected have it final.
+// A load is a steady trickle of transfers, whose waits measure consensus and nothing else. So the transfers go to
+// honest relays only. A transfer counts as confirmed one loadTrip after half of the connected honest relays have it
+// final.
 type load struct {
 	*world
 	every        time.Duration
@@ -65,13 +66,13 @@ func (l *load) newTransfer() *transfer {
 	return t
 }
 
-// plottersTransfer is for attackers who have a member's key. Nobody waits for it.
+// plottersTransfer returns a signed transfer for attackers who have a member's key. Nobody waits for it.
 func (l *load) plottersTransfer() []byte {
 	l.plotted++
 	return l.signedTransfer(fmt.Sprint("plotted ", l.plotted), 0).encoded
 }
 
-// signedTransfer is from one founder to the next, in turn.
+// signedTransfer returns a transfer from one founding member to the next. turn picks the member.
 func (l *load) signedTransfer(ref string, turn int) (o order) {
 	account := func(turn int) instruction.Account {
 		return instruction.Account{Member: ledgertest.Members[turn%ledgertest.Founders], ID: ledgertest.Accounts[0]}

@@ -22,7 +22,7 @@ type Measurement struct {
 	Peaks            Peaks
 	// Tricks counts what attackers did, by name.
 	Tricks map[string]int
-	// Bans counts the times that an honest validator found one of them out.
+	// Bans counts the times that an honest validator banned an attacker.
 	Bans int
 }
 
@@ -40,7 +40,7 @@ func (m Measurement) String() string {
 // transfer to holding its receipt.
 type Waits []time.Duration
 
-// Quantile returns the wait that this fraction of them didn't exceed.
+// Quantile returns the wait that this fraction of the waits didn't exceed.
 func (w Waits) Quantile(fraction float64) time.Duration {
 	return w[min(len(w)-1, int(fraction*float64(len(w))))]
 }
@@ -59,7 +59,7 @@ type Summary struct {
 	Bytes, MostBytes int
 }
 
-// Summarize needs at least one result.
+// Summarize puts the results of many runs together. It needs at least one.
 func Summarize(results []Measurement) Summary {
 	worst := slices.MaxFunc(results, func(a, b Measurement) int { return cmp.Compare(a.Waits.Quantile(1), b.Waits.Quantile(1)) })
 	summary := Summary{Runs: len(results), WorstSeed: worst.Seed}

@@ -8,11 +8,11 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// maxFailures is how many failed seeds are enough to go on with.
+// maxFailures is how many seeds may fail before Each starts no more.
 const maxFailures = 10
 
-// Each runs so many seeds from the first on, on all the cores that Go is given.
-// It returns their results in order, or the errors of those that failed.
+// Each runs count seeds, from first on, on all the cores that Go is given. It returns their results in order, or the
+// errors of those that failed.
 func Each[Result any](first uint64, count int, run func(seed uint64) (Result, error)) ([]Result, error) {
 	results, failures := make([]Result, count), make([]error, count)
 	var failed atomic.Int32

@@ -117,7 +117,8 @@ func (s *stream) respond(response *v1.SettleResponse) {
 	})
 }
 
-// A front is a ledger node's API: the production server, and threads that charge for its work. It is made for the first desk that calls.
+// A front is a ledger node's API: the production server, and threads that charge for its work. It is made when the
+// first desk calls.
 type front struct {
 	*process
 	server  *api.Server

@@ -28,7 +28,8 @@ func setStakes(w *world, fault workload.Fault) {
 	w.play.amend(amendment, operator)
 }
 
-// rotateKeys gives a validator new keys, whether or not it is running. One whose last new keys are not in force yet keeps those.
+// rotateKeys gives a validator new keys, whether or not it is running. It does nothing if the validator's last new
+// keys are not in force yet.
 func (m *machine) rotateKeys(workload.Fault) {
 	w := m.world
 	row, present := w.history.Latest().Validators[m.index], m.keys[len(m.keys)-1]
@@ -66,7 +67,7 @@ func (p *playing) amend(amendment *epoch.Amendment, sender instruction.Signer) {
 	}
 }
 
-// listHandovers gives a desk all that any validator has.
+// listHandovers answers a desk with the handovers after an epoch, from all that any validator has made.
 func (p *playing) listHandovers(after uint32) *v1.ListHandoversResponse {
 	response := new(v1.ListHandoversResponse)
 	for _, handover := range p.world.history.Handovers(after, maxHandovers) {

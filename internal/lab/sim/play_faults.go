@@ -78,7 +78,7 @@ func (m *machine) starve(fault workload.Fault) {
 	}
 }
 
-// restartWith keeps the machine's own disk if it is given none.
+// restartWith restarts a machine with another disk, or with its own if other is nil.
 func (m *machine) restartWith(other *disk.Memory) {
 	m.kill()
 	if other != nil {

@@ -45,7 +45,8 @@ func (p *playing) returns() (all []Return) {
 	return all
 }
 
-// waitFor returns how long a validator took to reach a state, or Never if the run ended first.
+// waitFor returns how long a validator took to reach a state, or Never if the run ended first. counts is false if the
+// validator was stopped again before that, or nothing was sampled.
 func (p *playing) waitFor(isBack func(state string) bool, validator int, from time.Duration) (wait time.Duration, counts bool) {
 	first := int(from/sampleEvery) + 1
 	for number := first; number < len(p.samples); number++ {

@@ -22,8 +22,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// Two hundred ledgers of a million accounts would not fit in memory. So the rows are folded onto a small ledger, which every relay
-// really executes, while the costs are those of the large one. A row keeps its members, its ref and its size in bytes.
+// Two hundred ledgers of a million accounts would not fit in memory. So the rows are folded: their accounts and bonds
+// are replaced by a few. Every relay really executes that small ledger, but is charged the costs of the large one. A
+// row keeps its members, its ref and its size in bytes.
 const (
 	// foldedBonds take the place of all bonds.
 	foldedBonds = 4
@@ -34,12 +35,12 @@ const (
 // rows are the workload's transfers, and what has become of each.
 type rows struct {
 	*playing
-	// assets has what stands for each asset that anyone holds.
+	// assets maps each asset of the workload to the asset that replaces it.
 	assets   map[string]string
 	signers  map[uint64]instruction.Signer
 	verifier sharedVerifier
 	clients  [regions]*client.Client
-	// fates are by row. byRef has the latest that was sent with a sender and ref.
+	// fates has each row's fate. byRef has that of the latest row that was sent with a given sender and ref.
 	fates          []fate
 	byRef          map[refName]*fate
 	sent, answered int
@@ -94,7 +95,7 @@ func (r *rows) found(played *workload.Workload, file *genesis.File) (_ []byte, e
 	return opening.Bytes(), err
 }
 
-// foldAssets leaves currencies as they are.
+// foldAssets maps every bond to one of the first foldedBonds, and every currency to itself.
 func foldAssets(holdings []workload.Holding) map[string]string {
 	var bonds []string
 	assets := map[string]string{}
@@ -112,7 +113,8 @@ func foldAssets(holdings []workload.Holding) map[string]string {
 	return assets
 }
 
-// fold gives each side the lowest account with as many digits, or the next if the two would otherwise become one.
+// fold replaces each of a transfer's account numbers by the lowest number with as many digits, so that 4711 becomes
+// 1000. If two different accounts would become the same, the receiver's is one higher.
 func (r *rows) fold(transfer workload.Transfer) workload.Transfer {
 	distinct := transfer.From != transfer.To
 	for _, number := range []*uint64{&transfer.From.Number, &transfer.To.Number} {
@@ -169,7 +171,8 @@ func (r *rows) keepSending(order []int, clientOf map[uint64]*client.Client) {
 	}
 }
 
-// send gives a row that repeats a ref the same stamp, and starts it at another relay.
+// send submits a row. A row that repeats an earlier row's ref gets the same signing time, and starts at another
+// relay.
 func (r *rows) send(row int, desk *client.Client) {
 	transfer, f, zero := r.fold(r.Workload.Transfers[row]), &r.fates[row], dawn.Add(r.zero)
 	name := refName{transfer.From.Member, transfer.Ref}

@@ -9,11 +9,13 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
 )
 
-// shortestStretch leaves out the moments between faults that belong together.
+// shortestStretch is the shortest Stretch that is reported. It leaves out the moments between faults that belong
+// together.
 const shortestStretch = 5 * time.Second
 
-// A Stretch is the time from one fault to the next. Each figure is the most that any honest validator had
-// in a second of it, on average. They are of consensus alone, and leave out the ledger nodes.
+// A Stretch is the time from one fault to the next. Each figure is an average for a second of that time, and is that
+// of the honest validator for which it is highest. The figures are of consensus alone, and leave out the ledger
+// nodes.
 type Stretch struct {
 	From, Until    time.Duration
 	Sent, Received Packets

@@ -28,7 +28,7 @@ type survey struct {
 	height      uint64
 	heightBegan time.Duration
 	bills       []costs.Bill
-	// peaks are the leaves' and then the relays'.
+	// peaks are the highest counts in one height: the leaves' at index 0, and the relays' at 1.
 	peaks [2][costs.Counts]Peak
 }
 
@@ -43,7 +43,7 @@ type milestone struct {
 	at      time.Duration
 	step    string
 	machine *machine
-	// statement is zero for a step of the row's own.
+	// statement is what was voted on. It is zero for a step that concerns only the row, such as a relay taking it.
 	statement chain.Statement
 }
 
@@ -51,14 +51,16 @@ type sample struct {
 	bill  costs.Bill
 	busy  time.Duration
 	state string
-	// effort and worked are its validator's alone, without its ledger node's. The second is since that last started.
+	// effort and worked are the validator's alone, without its ledger node's. worked is its processor time since it
+	// last started.
 	effort Effort
 	worked time.Duration
 }
 
 const (
 	stateDown, statePaused = "down", "paused"
-	// A validator votes in any of these three. A relay is in the last only once its ledger node has caught up.
+	// A validator votes in any of these three states. A relay reaches stateVoting only once its ledger node has
+	// caught up.
 	stateOpening, stateFetching, stateVoting = "opening its ledger", "fetching its ledger", "voting"
 )
 
@@ -79,7 +81,8 @@ func (s surveyedSigner) Sign(message []byte) bls.Signature {
 	return s.Signer.Sign(message)
 }
 
-// noteVote makes a milestone of the first vote for a candidate, which is its proposer's, and of each vote that completes a quorum.
+// noteVote records a milestone for the first Validate vote on a candidate, which is its proposer's, and for each vote
+// that completes a quorum.
 func (p *playing) noteVote(m *machine, statement chain.Statement) {
 	w := p.world
 	if statement.Height > p.height {
@@ -153,7 +156,8 @@ func (m *machine) state() string {
 	return stateVoting
 }
 
-// stepsOf divides a row's wait at its own milestones and, once it has been replicated, at the chain's.
+// stepsOf divides a row's wait into steps. They end when a relay takes the row, when it is replicated, at each of the
+// chain's milestones after that, and at its receipt.
 func (p *playing) stepsOf(row int) (steps []Step) {
 	f, from := p.rows.fates[row], p.zero+p.Workload.Transfers[row].WaitsUntil().Duration()
 	until := cmp.Or(f.answeredAt, p.world.now)

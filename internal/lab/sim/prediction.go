@@ -17,17 +17,20 @@ import (
 const (
 	// Never is the wait of a row that had no answer.
 	Never = time.Duration(math.MaxInt64)
-	// explainedRows are the slowest, each from another part of the run. Their explainedSteps are the longest.
+	// A Prediction explains the wait of explainedRows rows: the slowest, each from another part of the run. For each
+	// it prints the explainedSteps longest steps.
 	explainedRows, explainedSteps = 3, 4
 )
 
 // A Prediction is what a Play has measured.
 type Prediction struct {
-	// Rows were sent. Late ones waited 10 s with 70% of stake connected, by the schedule of faults.
+	// Rows counts the rows that were sent, and Unanswered those that got no answer. Late counts those that waited 10
+	// s while 70% of stake was connected, going by the schedule of faults.
 	Rows, Unanswered, Late int
-	// The waits are over all rows, but for any that had no answer and under 10 s of waiting when the run was cut short.
+	// These waits are over all rows, except any that had no answer and had waited under 10 s when the run was cut
+	// short.
 	Median, P99, Worst time.Duration
-	// Relay and Leaf are means over the time that each was running, from the first row to the last.
+	// Relay and Leaf are the mean loads of a relay and of a leaf while running, from the first row to the last.
 	Relay, Leaf Load
 	// Busy is the share of their cores' time that the computers worked meanwhile: the least, the median and the most.
 	Busy [3]float64
@@ -40,13 +43,15 @@ type Prediction struct {
 	Returns               []Return
 }
 
-// A Load is the cores that a validator takes for each activity, and its counts for each second.
+// A Load is the cores that a validator takes for each activity, and how many of each counted thing it does in a
+// second.
 type Load struct {
 	Cores [costs.Activities]float64
 	Rates [costs.Counts]float64
 }
 
-// A Peak is a count in a height, which lasts from the first vote in it to the first in the next.
+// A Peak is the highest count that any validator had in one height. A height lasts from its first vote to the next
+// height's first.
 type Peak struct {
 	Number int
 	Node   string
@@ -83,7 +88,7 @@ func (l Load) Total() (cores float64) {
 	return cores
 }
 
-// describe names so many of the largest activities.
+// describe gives the total, and the shares of the largest activities, up to most of them.
 func (l Load) describe(most int) string {
 	var activities []costs.Activity
 	for activity := range costs.Activities {

@@ -10,10 +10,11 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// Outages that move. The adversary's budget is the honest stake that it may keep away at any one moment.
+// This file has outages that move from one victim to the next. The adversary's budget is the honest stake that it may
+// keep away at any one moment.
 
 const (
-	// reactionTime is what it takes to hear of a candidate, and to cut someone off for it.
+	// reactionTime is how long the adversary takes to hear of a candidate, and to cut someone off for it.
 	reactionTime = 100 * time.Millisecond
 	// downTime is how long a validator that it restarts is away.
 	downTime = time.Second
@@ -22,7 +23,8 @@ const (
 // A saboteur keeps honest validators away during an attack. It sees what the judge sees.
 type saboteur struct {
 	*world
-	// members are the adversary's own, and budget is the stake that it may hold and doesn't.
+	// members are the adversary's own validators. budget is the rest of its share of stake, which it may use to keep
+	// honest validators away.
 	members stake.Set
 	budget  uint64
 	endsAt  time.Duration
@@ -53,7 +55,7 @@ func (s *saboteur) cutOff(victims stake.Set) {
 	}
 }
 
-// affordable takes validators in order while they fit within the budget, and no others.
+// affordable takes validators from order while they fit within the budget. Unlike choose, it adds none at random.
 func (s *saboteur) affordable(order []stake.Index) stake.Set {
 	wanted, chosen := stake.SetOf(order...), stake.Set{}
 	for validator := range s.choose(order, s.budget).All() {
@@ -148,8 +150,8 @@ func flicker(s *saboteur) {
 	s.every(s.network.Parameters.BlockInterval.Duration(), func() { s.cutOff(s.choose(nil, s.budget)) })
 }
 
-// restartInTurn restarts those with roles and as many others as it may. It strikes again as soon as
-// they all vote, since a validator that is still waiting for its nonce counts as away.
+// restartInTurn restarts the next proposers and collectors, and as many others as the budget allows. It strikes again
+// only once they all vote, since a validator that is still waiting for its nonce counts as away.
 func restartInTurn(s *saboteur) {
 	isAway := func(m *machine) bool {
 		return m.process == nil || !m.process.engine.Status().Voting
@@ -162,8 +164,8 @@ func restartInTurn(s *saboteur) {
 	})
 }
 
-// restartByTheClock doesn't look whether the last victims vote. Like the bench, it counts them
-// as back ten seconds after their start.
+// restartByTheClock restarts honest validators at fixed times, without looking whether the last victims vote again.
+// Like the bench, it counts them as back ten seconds after their start.
 func restartByTheClock(s *saboteur) {
 	s.every(downTime+promisedWait, func() {
 		honest := slices.DeleteFunc(s.shuffled(), s.members.Has)
@@ -171,7 +173,8 @@ func restartByTheClock(s *saboteur) {
 	})
 }
 
-// handOver has the smallest leaves lose their disks. When the bench would count them as back, it takes as much other stake away.
+// handOver has the smallest leaves lose their disks. After 30 s, when the bench would count them as back, it cuts off
+// honest relays with as much stake.
 func handOver(s *saboteur) {
 	const allowed = 30 * time.Second
 	isKept := func(validator stake.Index) bool {
@@ -187,9 +190,10 @@ func handOver(s *saboteur) {
 
 func (s *saboteur) restart(victims stake.Set) { s.after(downTime, s.drop(victims, false)) }
 
-// swapAfterCandidates keeps a few relays away while the candidates of emergency mode go out, and then swaps them for
-// a few others. From then on the same 70% is connected. If a candidate is sent only once, and so is a relay's vote
-// for it, no committee can reach its quorum. The emergency block wins, which doubles the emergency wait.
+// swapAfterCandidates keeps a few relays away while the candidates of emergency mode go out, and then lets them back
+// and cuts off a few others. From then on the same 70% is connected. If a candidate were sent only once, and so were
+// a relay's vote for it, no committee could reach its quorum. The emergency block would win, which doubles the
+// emergency wait.
 func swapAfterCandidates(s *saboteur) {
 	const lag = 300 * time.Millisecond
 	var height uint64
@@ -219,7 +223,7 @@ func swapAfterCandidates(s *saboteur) {
 	})
 }
 
-// twentieth returns the smallest relays that hold that much of all stake, leaving some out.
+// twentieth returns the smallest relays that together hold a twentieth of all stake, skipping those in without.
 func (s *saboteur) twentieth(without []stake.Index) (few []stake.Index) {
 	var held uint64
 	for _, relay := range smallestRelays(s.world) {

@@ -34,7 +34,7 @@ type Rejoining struct {
 	Returning int
 	// Validated and Ratified count the rival blocks of the stalled height whose certificates any of them was sent.
 	Validated, Ratified int
-	// MetRatified counts those who were sent certificates of Ratify for so many rivals: none, one, two and so on.
+	// MetRatified[n] counts the returning validators that were sent Ratify certificates for n of the rivals.
 	MetRatified [regions + 1]int
 	// Winner is the iteration that is final at that height, and Lowest the lowest that was ratified.
 	Winner, Lowest uint32
@@ -53,7 +53,8 @@ type contest struct {
 	*world
 	height uint64
 	held   []heldVotes
-	// returning are the validators that crash. The maps say which of them were sent a certificate for each block.
+	// returning are the validators that crash. validated and ratified say, for each block, which of those validators
+	// were sent a certificate of that kind.
 	returning           stake.Set
 	validated, ratified map[chain.Statement]stake.Set
 }
@@ -101,7 +102,7 @@ func (s Study) Rejoin(seed uint64) (Rejoining, error) {
 	return c.result(w.now - healedAt), nil
 }
 
-// drawReturning draws again until the others have no quorum.
+// drawReturning draws the validators that will crash, again and again until those that remain have no quorum.
 func (c *contest) drawReturning() {
 	for table := c.network.Table; 3*table.Sum(c.returning) < table.Total(); {
 		c.returning = stake.SetOf(c.shuffled()[:(table.Len()*rejoiningPercent+99)/100]...)

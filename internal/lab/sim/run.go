@@ -20,9 +20,10 @@ const (
 	maxTrouble = 60 * time.Second
 	// recoverWithin is generous, because after long trouble every timeout has been stretched to its limit.
 	recoverWithin = 90 * time.Second
-	// amendedWithin lets each of the ledger's three lanes have a turn that comes to nothing, and then one that does.
+	// amendedWithin is long enough for each of the three tracks of amendments to have a turn that comes to nothing,
+	// and then a turn that succeeds.
 	amendedWithin = 3 * time.Minute
-	// settleTime lets those timeouts shrink again before an outage is measured.
+	// settleTime lets stretched timeouts shrink again before an outage is measured.
 	settleTime = 12 * time.Second
 	// outageTime is how long desks go on sending once the stake has dropped out.
 	outageTime = 8 * time.Second
@@ -35,8 +36,8 @@ const outageChance = 0.2
 
 // Options say what kind of run it is, and how much it tells.
 type Options struct {
-	// Stakes, if not nil, is the stake table, of any size. The network then has the default parameters. Otherwise each
-	// seed draws four to seven validators, and parameters with edges that a short run reaches.
+	// Stakes, if not nil, is the stake table, of any size. The network then has the default parameters. Otherwise
+	// each seed draws four to seven validators, and limits so small that a short run reaches them.
 	Stakes []uint64
 	// Parameters, if not nil, take the place of the default ones for those stakes.
 	Parameters *genesis.Parameters
@@ -48,7 +49,8 @@ type Options struct {
 	Changes bool
 	// Schedules has desks send payouts, and trades that have dates or wait, on a calendar whose days are a second long.
 	Schedules bool
-	// Forgetful gives the ledger a window of seconds, and has desks send stamps from both sides of it.
+	// Forgetful makes the ledger remember refs for only seconds, and has desks send signing times from both inside
+	// and outside that window.
 	Forgetful bool
 	// Trace, if not nil, is told what happens, and with Messages every message.
 	Trace    io.Writer
@@ -59,18 +61,21 @@ type Options struct {
 type Result struct {
 	// Recovery is the time from the end of the last fault until every validator voted and had caught up.
 	Recovery time.Duration
-	// Resumption is the same for the honest, with liars still at work or the spare stake away. It is 0 without Liars.
+	// Resumption is the same for the honest validators, while liars are still at work or the spare stake (see
+	// isSpare) is away. It is 0 without Liars.
 	Resumption time.Duration
-	// Tricks counts what liars did, by name, and Twins those that had a second machine.
+	// Tricks counts what liars did, by name. Twins counts the liars that had a second machine.
 	Tricks map[string]int
 	Twins  int
 	// PartedTables counts the partitions between two tables, and RivalTransitions the heights with ratified rivals that name different electorates.
 	PartedTables, RivalTransitions int
 	// OutageWait is the longest that a desk waited with up to 30% of stake away, or 0 if the run had no such outage.
 	OutageWait time.Duration
-	// Heights were made final, and Receipts verified. At most Unsealed heights in a row went without a seal.
+	// Heights counts the final heights, and Receipts the receipts that were verified. Unsealed is the most heights in
+	// a row that went without a seal.
 	Heights, Receipts, Unsealed int
-	// Handovers were made, which made RoleChanges between leaf and relay. One validator slept through SleptThrough of them.
+	// Handovers counts the changes of the table, and RoleChanges the moves between leaf and relay. SleptThrough is
+	// how many changes one validator slept through.
 	Handovers, RoleChanges, SleptThrough int
 	// TooOld counts the instructions that a relay called too old, and Denied those that an archive said were never carried out.
 	TooOld, Denied int

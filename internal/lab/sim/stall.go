@@ -17,12 +17,12 @@ const (
 	stallSettleTime = time.Minute
 	// stallTransferEvery keeps a long stall's backlog within a few blocks.
 	stallTransferEvery = 10 * time.Second
-	// flat is the growth in memory that counts as none.
+	// flat is the factor by which memory may grow and still count as not growing.
 	flat = 1.1
 )
 
-// onTheBrink returns a world in which the victims hold exactly a third of all
-// stake, less so many units. It adjusts two of the study's stakes for that.
+// onTheBrink returns a world and its victims, who hold exactly a third of all stake minus less units. It adjusts two
+// of the study's stakes for that.
 func (s Study) onTheBrink(seed, less uint64) (*world, stake.Set, error) {
 	w, err := s.world(seed)
 	if err != nil {
@@ -66,9 +66,8 @@ type Stall struct {
 	ResumedIn time.Duration
 }
 
-// Stall drops exactly a third of all stake for a minute and then for so long
-// again, and checks that nothing is attested, that memory stays flat, and that the
-// chain resumes by itself.
+// Stall drops exactly a third of all stake, for a minute plus length. It checks that nothing is attested, that memory
+// stays flat, and that the chain resumes by itself.
 func (s Study) Stall(seed uint64, length time.Duration) (stall Stall, err error) {
 	w, victims, err := s.onTheBrink(seed, 0)
 	if err != nil {
@@ -113,7 +112,8 @@ func (w *world) footprint() (bytes int) {
 	return bytes
 }
 
-// reachable doesn't follow interfaces, which in a core lead to its host and keys.
+// reachable returns the bytes that can be reached from a value and are not in seen. It doesn't follow interfaces,
+// which in a core lead to its host and keys.
 func reachable(value reflect.Value, seen map[uintptr]bool) (bytes int) {
 	switch value.Kind() {
 	case reflect.Pointer:

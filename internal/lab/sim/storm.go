@@ -15,12 +15,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
 )
 
-// This file is what a run with Liars adds to the others: larger networks with stranger parameters, the
-// faults that matter most to consensus, and a time when no more than a quorum has been healed.
+// This file has what a run with Liars adds to other runs: larger networks with stranger parameters, the faults that
+// matter most to consensus, and a time when only just a quorum has been healed.
 
 const (
 	fewestValidators, mostValidators = 4, 40
-	// mostChangingValidators is for runs with changes, whose tables are drawn among a few.
+	// mostChangingValidators bounds the network in runs that change the table or use real BLS signatures.
 	mostChangingValidators = 10
 	// resumeWithin is generous, since some runs have parameters that no one would
 	// choose: a single proposer a wave, say, with a third of stake gone.
@@ -32,7 +32,7 @@ const (
 // stormFaults reorder messages, or strike many validators at once.
 var stormFaults = []fault{holdUpMessages, holdGrudge, holdGrudge, partition, killSome, pauseSome, setClocksWrong}
 
-// drawStormStakes makes small networks the more likely: they are cheap, and one fault weighs more.
+// drawStormStakes draws a stake table. Small networks are the more likely: they are cheap, and one fault weighs more.
 func (w *world) drawStormStakes() []uint64 {
 	most := mostValidators
 	if w.Changes || w.realVotes {
@@ -66,11 +66,13 @@ func (w *world) drawStormParameters(p *genesis.Parameters) {
 	p.CheckStakePercent = min(p.CheckStakePercent, p.RelayStakePercent-34)
 }
 
-// isSpare is true of machines that hold under a third of every table. Only they lie, or lose their
-// signing records: the documents count stake without its record as offline, and stake with an old one as faulty.
+// isSpare reports whether a machine is among those that together hold under a third of every table. Only spare
+// machines lie, or lose their signing records. The documents count stake without its record as offline, and stake
+// with an old record as faulty.
 func (m *machine) isSpare() bool { return m.exposure == losesRecord }
 
-// castLiars gives none, half or all of the spare validators a twin or a conduct.
+// castLiars makes none, half or all of the spare validators liars. Each gets a twin, or else a random
+// adversary.Conduct.
 func (w *world) castLiars() {
 	var plot adversary.Plot
 	share := pick(w.random, 0, 0.5, 1, 1)
@@ -90,8 +92,8 @@ func (w *world) castLiars() {
 	}
 }
 
-// resumeWithAQuorum takes the spare stake away, or all of it but the liars, or none. All the
-// honest that are left must vote again, and answer new instructions. It returns how long that took.
+// resumeWithAQuorum takes down all the spare validators, or all of them but the liars, or none. All the honest
+// validators that are left must vote again, and answer new instructions. It returns how long that took.
 func (w *world) resumeWithAQuorum() time.Duration {
 	liarsStay := w.chance(0.6)
 	everyoneStays := liarsStay && w.chance(0.5)
@@ -126,14 +128,15 @@ func (w *world) resumeWithAQuorum() time.Duration {
 
 // delays reorder messages, which a healthy link never does.
 type delays struct {
-	// Every message takes extra, and has these chances of being held up, or of arriving twice.
+	// extra is added to every message's delay. lateness is the chance that a message is held up, and duplication that
+	// it arrives twice.
 	extra                 time.Duration
 	lateness, duplication float64
 	grudge                grudge
 }
 
-// A grudge holds up every message about some statements, for some groups of
-// machines. Delays at random seldom do that, since everything travels many ways.
+// A grudge holds up every message about some statements, for some groups of machines. Random delays seldom do that,
+// since each vote and certificate travels by many paths.
 type grudge struct {
 	salt, groups uint64
 	share        float64
@@ -202,7 +205,8 @@ func pauseSome(w *world) func() { return w.onSome("is paused", (*machine).pause)
 
 func setClocksWrong(w *world) func() { return w.onSome("gets a wrong clock", (*machine).setClockWrong) }
 
-// partTables parts those who gain by the change in hand from those who don't, so that each side may have one table's quorum.
+// partTables partitions the validators that gain stake by the proposed change from those that don't, so that each
+// side may have one table's quorum.
 func partTables(w *world) func() {
 	pending := &w.judge.ledger.Amendments
 	if pending.Next == nil {

@@ -12,7 +12,7 @@ type tactics = []adversary.Tactic
 
 // strategies are the attacks of the attack study. journal/attacks.md says what each has cost.
 var strategies = []strategy{
-	// On the way of the votes.
+	// Attacks on the path that votes take.
 	{"drop-votes", first(smallestRelays), tactics{adversary.WithholdVotes}, nil},
 	{"drop-votes-largest", first(largest), tactics{adversary.WithholdVotes}, nil},
 	{"false-roll", coming(adversary.FirstProposer, adversary.SmallestCollector), tactics{adversary.WithholdVotes, adversary.LieInRolls, adversary.LieInHints, adversary.Backdate}, nil},
@@ -20,7 +20,7 @@ var strategies = []strategy{
 	{"slow-collectors", coming(adversary.AllCollectors), tactics{adversary.WithholdVotes, adversary.CollectSlowly}, nil},
 	{"capture-uplinks", coming(adversary.AllCollectors), tactics{adversary.OutrunUplinks}, nil},
 
-	// As proposers.
+	// Attacks as proposers.
 	{"never-propose", coming(adversary.AllProposers), tactics{adversary.WithholdVotes, adversary.ProposeNothing}, nil},
 	{"empty-blocks", coming(adversary.AllProposers), tactics{adversary.WithholdVotes, adversary.ProposeEmpty}, nil},
 	{"missing-batch", coming(adversary.AllProposers), tactics{adversary.WithholdVotes, adversary.NameMissingBatch}, nil},
@@ -33,7 +33,7 @@ var strategies = []strategy{
 	{stuffBlocks, coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.Stuff, adversary.Postdate}, nil},
 	{"rare-batch", coming(adversary.FirstProposer, adversary.SmallestCollector), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.Postdate, adversary.NameRareBatch}, nil},
 
-	// With two blocks at a height.
+	// Attacks with two blocks at a height.
 	{"ambush", coming(adversary.FirstProposer), tactics{adversary.ShowSecretLate}, nil},
 	{"split-vote", coming(adversary.FirstProposer), tactics{adversary.ShowSecretEarly}, nil},
 	{"spoil-seal", coming(adversary.FirstProposer, adversary.SmallestCollector), tactics{adversary.WithholdVotes, adversary.SpoilSeal}, nil},
@@ -41,7 +41,7 @@ var strategies = []strategy{
 	{"late-seal", coming(adversary.AllProposers, adversary.SmallestCollector), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.SpoilSeal, adversary.SealLate}, nil},
 	{"strand-leaves", coming(adversary.FirstProposer, adversary.SmallestCollector), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.Postdate, adversary.StrandLeaves}, nil},
 
-	// On honest relays' processors.
+	// Attacks on honest relays' processors.
 	{"forged-quorums", first(smallestRelays), tactics{adversary.WithholdVotes, adversary.ForgeQuorums}, nil},
 	{"forged-certificates", first(smallestFirst), tactics{adversary.WithholdVotes, adversary.ForgeCertificates}, nil},
 	{"forged-candidates", first(smallestFirst), tactics{adversary.WithholdVotes, adversary.ForgeCandidates}, nil},
@@ -52,7 +52,7 @@ var strategies = []strategy{
 	{"crowd-relays", first(smallestFirst), tactics{adversary.WithholdVotes, adversary.CrowdRelays}, nil},
 	{"pose-as-strangers", first(smallestFirst), tactics{adversary.WithholdVotes, adversary.PoseAsStrangers}, nil},
 
-	// With outages that move: pursuit.go.
+	// Outages that move: see pursuit.go.
 	{"follow-proposers", nil, nil, follow(adversary.AllProposers)},
 	{"follow-roles", nil, nil, follow(adversary.AllProposers, adversary.AllCollectors, cheapestSeats)},
 	{"follow-tickets", nil, nil, followTickets},
@@ -62,15 +62,15 @@ var strategies = []strategy{
 	{"keep-nonces-out", half(coming(adversary.FirstProposer)), tactics{adversary.WithholdVotes, adversary.OmitNonces, adversary.OmitNewest}, restartByTheClock},
 	{"crowd-nonces", half(first(largestLeaves)), tactics{adversary.WithholdVotes, adversary.CrowdNonces}, handOver},
 
-	// On a change of the table.
+	// Attacks on a change of the table.
 	{falseReady, coming(adversary.FirstProposer), tactics{adversary.StartAtOnce, adversary.DesertTheChange}, promoteSlowly},
 
-	// On certificates and candidates that are sent only once.
+	// Attacks on certificates and candidates that are sent only once.
 	{"favour-ratify-late", coming(adversary.AllCollectors, adversary.AllProposers), tactics{adversary.WithholdVotes, adversary.FavourFew, adversary.OmitNewest, adversary.ProposeAtLastMoment}, nil},
 	{"shadow-chain", shadowRecruits, tactics{adversary.WithholdVotes, adversary.ShadowChain}, nil},
 	{"swap-after-candidates", nil, nil, swapAfterCandidates},
 
-	// On ordering apart from checking.
+	// Attacks on the split between validators, which order blocks, and ledger nodes, which check them.
 	{"hide-lists", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.HideLists}, nil},
 	{"dribble-batches", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.DribbleBatches}, nil},
 	{"rotate-checkers", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.RotateCheckers}, nil},
@@ -79,12 +79,12 @@ var strategies = []strategy{
 
 	{"late-then-spoil", coming(adversary.FirstProposer, adversary.SmallestCollector), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.ByTurns(adversary.ProposeAtLastMoment, adversary.ProposeAtLastMoment, adversary.SpoilSeal)}, nil},
 
-	// On the bound on a round of votes, and on the budget.
+	// Attacks on the time bound of a round of votes, and on what a relay may be made to spend.
 	{"crowd-tallies", coming(adversary.AllCollectors), tactics{adversary.WithholdVotes, adversary.CrowdTallies, adversary.TellLeavesFirst}, nil},
 	{"silence-collectors", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.SilenceCollectors, adversary.OmitNewest, adversary.ProposeAtLastMoment}, nil},
 	{"request-everywhere", first(smallestFirst), tactics{adversary.WithholdVotes, adversary.RequestEverywhere}, nil},
 
-	// On the longest wait: docs/protocol.md adds it up.
+	// Attacks that aim for the longest wait, which docs/protocol.md adds up.
 	{"frame-proposers", first(smallestRelays), tactics{adversary.WithholdVotes, adversary.FrameProposers}, nil},
 	{"censor-and-drop", coming(adversary.AllProposers), tactics{adversary.WithholdVotes, adversary.DropBundles, adversary.OmitNewest, adversary.ProposeAtLastMoment}, nil},
 	{"frame-and-spoil", coming(adversary.FirstProposer, adversary.SmallestCollector), tactics{adversary.WithholdVotes, adversary.FrameProposers, adversary.WasteTickets, adversary.SpoilSeal}, nil},
@@ -97,13 +97,13 @@ var strategies = []strategy{
 	{"distract-relays", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.WasteTickets, adversary.HideRivalsBatches, adversary.DistractRelays}, nil},
 	{"distract-and-mute", coming(adversary.AllCollectors), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.WasteTickets, adversary.HideRivalsBatches, adversary.DistractRelays}, nil},
 
-	// With requests that no failure has earned.
+	// Attacks that request the emergency block although no iteration has failed.
 	{"skip-first-wave", first(largest), tactics{adversary.WithholdVotes, adversary.SkipTheFirstWave}, nil},
 	{"veto-blocks", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.VetoHonestBlocks}, nil},
 	{"veto-and-mute", coming(adversary.AllCollectors), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.VetoHonestBlocks}, nil},
 	{"veto-and-frame", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.OmitNewest, adversary.FrameProposers, adversary.VetoHonestBlocks}, nil},
 
-	// On the way of the batches.
+	// Attacks on the path that batches take.
 	{"starve-fetches", first(smallestRelays), tactics{adversary.WithholdVotes, adversary.KeepPrivateBatches, adversary.WasteRequests}, nil},
 	{"starve-closing", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.RotateCheckers, adversary.WasteRequests}, nil},
 	{buryTransfers, coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.BuryTransfers}, nil},
@@ -130,7 +130,8 @@ func smallestFirst(w *world) []stake.Index { return reversed(largest(w)) }
 
 func smallestRelays(w *world) []stake.Index { return reversed(largest(w)[:len(w.network.Relays())]) }
 
-// largestLeaves leaves a quorum in need of the smallest ones, and then takes relays.
+// largestLeaves ranks the leaves from the largest, and then the relays from the smallest. It omits the smallest
+// leaves, which hold a twentieth of all stake, so that a quorum will need those.
 func largestLeaves(w *world) []stake.Index {
 	table := w.network.Table
 	leaves := largest(w)[len(w.network.Relays()):]
@@ -140,13 +141,14 @@ func largestLeaves(w *world) []stake.Index {
 	return slices.Concat(leaves, smallestRelays(w))
 }
 
-// coming takes the holders of some roles by how soon they are needed, so that the
-// adversary has them all for as many heights in a row as it can afford.
+// coming recruits the holders of some roles, in the order in which they are needed. The adversary then has all of
+// those roles for as many heights in a row as it can afford.
 func coming(roles ...adversary.Role) recruiter {
 	return first(func(w *world) []stake.Index { return append(inTurn(roles...)(w), smallestRelays(w)...) })
 }
 
-// shadowRecruits are the first pair's collectors, and then each pair's first proposer and smallest collector.
+// shadowRecruits recruits the next block's collectors, and then the first proposer and smallest collector of each
+// block of transfers in turn.
 func shadowRecruits(w *world, amount uint64) stake.Set {
 	next := w.judge.nextHeight()
 	ranked := adversary.AllCollectors(w.network, next)

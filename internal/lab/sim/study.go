@@ -14,10 +14,10 @@ import (
 const (
 	// warmUp lets a new chain admit its validators and find its rhythm.
 	warmUp = 6 * time.Second
-	// Transfers count from before a fault until after it.
+	// A study measures the transfers that are submitted from this long before a fault until this long after it.
 	before = 10 * time.Second
 	after  = 30 * time.Second
-	// patience is how long the last of them are waited for.
+	// patience is how long a study waits for the last of those transfers.
 	patience = 10 * time.Minute
 )
 
@@ -34,11 +34,11 @@ type Study struct {
 	// Trace, if not nil, is told what happens, and with Messages every message.
 	Trace    io.Writer
 	Messages bool
-	// prepare, if not nil, lets a test at each world before it starts.
+	// prepare, if not nil, lets a test change each world before it starts.
 	prepare func(*world)
 }
 
-// world has no machine that is slow, or has a wrong clock.
+// world makes a study's world, in which no machine is slow or has a wrong clock.
 func (s Study) world(seed uint64) (*world, error) {
 	w, err := newWorld(Options{Stakes: s.Stakes, Parameters: &s.Parameters, Changes: s.Changes, Trace: s.Trace, Messages: s.Messages}, seed)
 	if err != nil {
@@ -134,7 +134,7 @@ func (s Study) Outage(seed uint64) (Measurement, error) {
 	return w.measure(kind, w.now-before, w.now+after)
 }
 
-// warmUp is longer where the first height waits for a long timeout.
+// warmUp is how long the chain runs before a study begins. It is longer if the block interval or the timeout is long.
 func (s Study) warmUp() time.Duration {
 	return max(warmUp, 2*(s.Parameters.BlockInterval+s.Parameters.IterationTimeout).Duration())
 }

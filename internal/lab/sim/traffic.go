@@ -25,7 +25,7 @@ func (s Study) Traffic(seed uint64) (Traffic, error) {
 	return w.traffic(before + after), w.failure
 }
 
-// traffic runs for so long, and measures those that are running.
+// traffic runs the world for length, and measures the validators that are running at the end.
 func (w *world) traffic(length time.Duration) Traffic {
 	for _, m := range w.machines {
 		m.consensusBytes.sent, m.consensusBytes.received = 0, 0

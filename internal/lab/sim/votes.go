@@ -11,12 +11,12 @@ import (
 	messages "github.com/tidewater-clearing/tidewater/internal/validator/link"
 )
 
-// markSize is how much of a signature tells it from all others.
+// markSize is the length of a mark: the first bytes of a signature, which are enough to tell it from all others.
 const markSize = 8
 
-// A voteWatch watches a process's vote keys, and sees to it that no vote leaves before all that it
-// promises is on disk. It knows no message's format: it looks for the signature's own bytes,
-// and for those of any sum that it has gone into, in everything that the process sends or reports.
+// A voteWatch watches a process's vote keys, and checks that no vote leaves before all that the vote promises is on
+// disk. It knows no message's format. It searches everything that the process sends or reports for the vote's marks:
+// the first bytes of its signature, and of any sum that the signature has gone into.
 type voteWatch struct {
 	*process
 	unsaved []*signedVote
@@ -110,7 +110,8 @@ func (v *voteWatch) checkLeaving(payload []byte) {
 	}
 }
 
-// checkRecord counts a certificate in the signing record as having left, since after a crash it would.
+// checkRecord checks that no certificate with this validator's Ratify vote is in the signing record before all that
+// the vote promises is on disk. After a crash, such a certificate would leave the process.
 func (v *voteWatch) checkRecord() {
 	for _, vote := range v.unsaved {
 		isSaved := func(mark []byte) bool { return v.disk.keeps(mark, true) }
@@ -135,8 +136,8 @@ func (v *voteWatch) releaseSaved() {
 	})
 }
 
-// releaseSurvivors is for a process that has died. The next one may let out whatever reached its
-// signing record, in a certificate that was saved with it.
+// releaseSurvivors tells the judge of the votes of a dead process that had reached its signing record. The next
+// process may let those votes out, in a certificate that was saved with them.
 func (v *voteWatch) releaseSurvivors() {
 	for _, vote := range v.unsaved {
 		if v.isRecorded(vote.statement) {
@@ -162,7 +163,7 @@ func (v *voteWatch) lacks(vote *signedVote) string {
 	return ""
 }
 
-// checkVouching lets a validator sign for a ledger node only on the word of its own.
+// checkVouching checks that a validator signs Check or Execute only on the word of its own ledger node.
 func (v *voteWatch) checkVouching(statement chain.Statement) {
 	switch {
 	case v.faulty:
@@ -173,8 +174,9 @@ func (v *voteWatch) checkVouching(statement chain.Statement) {
 	}
 }
 
-// reported holds a ledger node to what its verdict says, as it is given. Damage to its chain
-// data excuses it, since it can't know. A pooled disk is too large to search for batches.
+// reported checks a ledger node's verdict as it is given: a candidate that it finds fit must have all its batches on
+// disk. A node whose chain data was damaged is excused, since it can't know. A pooled disk is not checked, since it
+// is too large to search for batches.
 func (j *judge) reported(p *process, report messages.Report) {
 	if p.parent.fit == nil {
 		p.parent.fit = map[chain.Hash]bool{}

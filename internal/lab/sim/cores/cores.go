@@ -46,7 +46,7 @@ type Computer struct {
 	slowness float64
 
 	running []*Thread
-	// counts has how many of them there are of each priority.
+	// counts has how many running threads there are of each priority.
 	counts [priorities]int
 	// progress is how much work a thread of each priority would have done by updatedAt, had it always been running.
 	progress  [priorities]float64
@@ -58,7 +58,7 @@ type Computer struct {
 	ringing bool
 }
 
-// NewComputer returns one whose cores take slowness seconds for a second of work.
+// NewComputer returns a computer whose cores take slowness seconds for a second of work.
 func NewComputer(clock Clock, cores int, slowness float64) *Computer {
 	c := &Computer{clock: clock, cores: cores, slowness: slowness}
 	c.ring = c.finishWhatIsDue
@@ -71,11 +71,11 @@ func (c *Computer) Busy() time.Duration {
 	return c.busy / time.Duration(c.cores)
 }
 
-// Slowness is as it was given.
+// Slowness returns the slowness that NewComputer was given.
 func (c *Computer) Slowness() float64 { return c.slowness }
 
-// stretches has how long a nanosecond of a running thread's work takes just now, for each priority.
-// No thread can use more than a core, and what it leaves goes to the lower priorities.
+// stretches returns, for each priority, how long a nanosecond of a running thread's work takes just now. No thread
+// can use more than a core, and what it leaves goes to the lower priorities.
 func (c *Computer) stretches() (stretches [priorities]float64) {
 	cores, weight := float64(c.cores), 0.0
 	for priority, count := range c.counts {
@@ -92,7 +92,7 @@ func (c *Computer) stretches() (stretches [priorities]float64) {
 	return stretches
 }
 
-// update must come before any change in who is running.
+// update brings progress and busy up to the present. It must come before any change in which threads are running.
 func (c *Computer) update() {
 	passed := c.clock.Now() - c.updatedAt
 	c.updatedAt += passed
@@ -163,7 +163,7 @@ func (c *Computer) finishWhatIsDue() {
 type Program struct {
 	computer *Computer
 	priority Priority
-	// free counts those of its slots that no thread has.
+	// slots is how many threads the program may run at once, and free is how many of those slots no thread has.
 	slots, free int
 	waiting     []*Thread
 	killed      bool
@@ -171,7 +171,8 @@ type Program struct {
 	asked time.Duration
 	// ran is how long its threads have had a core, and waited how long they have had a slot but no core.
 	ran, waited time.Duration
-	// limit is how many cores it may use, or zero for any number. The work that it has begun uses that up until paidAt.
+	// limit is how many cores the program may use, or zero for any number. paidAt is when the limit will have allowed
+	// for all the work begun so far. No more work begins before then.
 	limit  float64
 	paidAt time.Duration
 }
@@ -200,7 +201,8 @@ func (p *Program) drawOnLimit(work time.Duration) {
 	}
 }
 
-// Usage is what the kernel would say of it. Work that is under way counts once its slice has ended.
+// Usage returns how long the program's threads have had a core, and how long they have waited for one, as a kernel
+// would say. Work that is under way counts once its slice has ended.
 func (p *Program) Usage() (ran, waited time.Duration) { return p.ran, p.waited }
 
 // Start returns a program that runs at most so many threads at once.
@@ -225,7 +227,7 @@ func (p *Program) Kill() {
 	c.setAlarm()
 }
 
-// SetPriority applies at once, to work that is under way too.
+// SetPriority changes the program's priority at once, for work that is under way too.
 func (p *Program) SetPriority(priority Priority) {
 	c, before := p.computer, p.priority
 	if priority == before {
@@ -265,11 +267,11 @@ type Thread struct {
 	stopping bool
 }
 
-// NewThread returns one that has no work.
+// NewThread returns a thread that has no work.
 func (p *Program) NewThread() *Thread { return &Thread{program: p} }
 
-// Run spends processor time, and then makes a call, though never before it has returned. If that call runs more
-// work, the thread keeps its slot for the rest of its slice. It must have no other work.
+// Run spends processor time on the thread, and then calls then, though never before Run has returned. If then runs
+// more work, the thread keeps its slot for the rest of its slice. The thread must have no other work.
 func (t *Thread) Run(work time.Duration, then func()) {
 	t.left, t.then = work, then
 	t.program.asked += work
@@ -314,7 +316,7 @@ type task struct {
 	then func()
 }
 
-// NewQueue returns an empty one.
+// NewQueue returns an empty queue.
 func (p *Program) NewQueue() *Queue {
 	q := &Queue{thread: p.NewThread()}
 	q.finish = q.finishFirst

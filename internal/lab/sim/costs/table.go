@@ -30,22 +30,24 @@ type Table struct {
 	Sign, Pairing time.Duration
 	// Key is for each key that a certificate's check adds or takes away, and Add for each signature that goes into a sum.
 	Key, Add time.Duration
-	// Votes that are checked together take Weighing, and Vote for each.
+	// Votes that are checked together take Weighing once, and Vote for each vote.
 	Weighing, Vote time.Duration
 
-	// Desks' signatures that are checked together take Equation, and Signature for each.
+	// Desks' signatures that are checked together take Equation once, and Signature for each signature.
 	Equation, Signature time.Duration
 	// PathKilobyte is for hashing the paths that lead from instructions to their groups' roots.
 	PathKilobyte time.Duration
-	// Instruction is the rest of the work on one that a desk submits. Unpacking is for each one in another
-	// relay's batch: parsing it, hashing it into its groups and looking for its ref. BatchKilobyte is for the mempool's books.
+	// Instruction is the rest of the work on an instruction that a desk submits. Unpacking is for each instruction in
+	// another relay's batch: parsing it, hashing it into its groups and looking for its ref. BatchKilobyte is for the
+	// mempool's bookkeeping.
 	Instruction, Unpacking, BatchKilobyte time.Duration
-	// Submission is the API's work for one of a desk's messages, and Receipt for each that it sends.
+	// Submission is the API's work for one of a desk's messages, and Receipt for each receipt that it sends.
 	Submission, Receipt time.Duration
 
-	// Sync is the processor's part of one, and DiskKilobyte that of writing.
+	// Sync is the processor's part of syncing a file, and DiskKilobyte its part of writing a kilobyte.
 	Sync, DiskKilobyte time.Duration
-	// A process takes Start to start, and Row for each validator in the table. A relay takes Position for each in its ledger.
+	// Starting a process takes Start, plus Row for each validator in the table. A ledger node also takes Position for
+	// each position in its ledger.
 	Start, Row, Position time.Duration
 }
 

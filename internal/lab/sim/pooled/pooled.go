@@ -13,10 +13,11 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
-// A number is written twice over, so that damage can't turn it into another write's.
+// numberSize is the bytes that a write's number takes in a file. The number is written twice over, so that damage
+// can't turn it into another write's.
 const numberSize = 8
 
-// rubbish is what a number that a power cut has damaged stands for.
+// rubbish is the contents that a write reads as if a power cut has damaged its number.
 const rubbish = "damaged by a power cut"
 
 // A Pool holds all that has ever been written. It is not safe for concurrent use.
@@ -38,7 +39,7 @@ func (p *Pool) numberOf(data []byte) uint32 {
 	return number
 }
 
-// File returns one whose contents are in the pool, and whose numbers are in the given file.
+// File returns a file whose contents are in the pool. The given file holds only the numbers of its writes.
 func (p *Pool) File(numbers disk.File) disk.File { return &file{File: numbers, pool: p} }
 
 type file struct {
