@@ -10,11 +10,11 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
-// A Validator is all that an agent needs of the one whose wires it sits on.
+// A Validator is all that an agent needs of the validator whose messages it intercepts.
 type Validator interface {
-	// Send goes round the agent. It must not block, nor call the coalition.
+	// Send sends a message without passing it through the agent. It must not block, nor call the coalition.
 	Send(channel peer.Channel, payload []byte, to ...stake.Index)
-	// Sign uses the validator's key in an electorate. Without one it may return anything.
+	// Sign uses the validator's key in an electorate. If it has no key there, it may return anything.
 	Sign(electorate *chain.Network, message []byte) bls.Signature
 	// Played is told of each trick, so that a test can show that the attack took place.
 	Played(trick string)
@@ -93,7 +93,8 @@ func (a *Agent) played(trick string) { a.validator.Played(trick) }
 
 func (a *Agent) isRelay() bool { return a.network().IsRelay(a.self) }
 
-// sign returns nonsense for a statement of an electorate that the coalition doesn't know.
+// sign signs a statement with the validator's key. It returns nonsense if the coalition doesn't know the statement's
+// electorate.
 func (a *Agent) sign(statement chain.Statement) bls.Signature {
 	electorate, err := a.network().For(statement.Electorate)
 	if err != nil {
@@ -102,7 +103,8 @@ func (a *Agent) sign(statement chain.Statement) bls.Signature {
 	return a.validator.Sign(electorate, electorate.Message(statement))
 }
 
-// wrongSignature is a real point of the curve, which only a pairing shows up.
+// wrongSignature returns a signature of the wrong message. It is a real point of the curve, so a victim needs a
+// pairing to find that it is wrong.
 func (a *Agent) wrongSignature() bls.Signature {
 	return a.validator.Sign(a.network(), []byte("nothing"))
 }
@@ -114,7 +116,7 @@ func (a *Agent) tell(message overlay.Message, to ...stake.Index) {
 
 func (a *Agent) tellRelays(message overlay.Message) { a.tell(message, a.network().Relays()...) }
 
-// tellSome picks at least one validator, and perhaps all.
+// tellSome sends a message to validators picked at random: at least one, and perhaps all.
 func (a *Agent) tellSome(message overlay.Message) {
 	everyone := a.network().Table.Largest()
 	a.random.Shuffle(len(everyone), func(i, j int) { everyone[i], everyone[j] = everyone[j], everyone[i] })

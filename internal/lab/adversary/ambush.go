@@ -10,11 +10,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
-// A partition gives equivocators one try at iteration 0, since the first block that
-// they hide strands a side. So patient ones behave until one of them is to propose it.
-// Then they hold back all that could end that height otherwise, or build on it, until
-// each side has sealed its twin. Neither side has a quorum without them and an
-// iteration never closes, so it doesn't matter how slow a side is.
+// In a partition, equivocators fork the chain by proposing twins: two blocks of one iteration, one for each side.
+// They get only one try at iteration 0, since the first block that they hide from a side leaves that side stuck. So
+// patient equivocators behave until one of them is the proposer of iteration 0. Then they hold back every message
+// that could end that height in another way, or build on it, until each side has sealed its twin. This is an ambush.
+// Neither side has a quorum without the equivocators, and an iteration never closes, so it doesn't matter how slow a
+// side is.
 
 const (
 	// settlingHeights pass before an ambush, for the partition to reach every validator.
@@ -39,10 +40,10 @@ type letter struct {
 	payload string
 }
 
-// An ambush lasts as long as a partition.
+// An ambush is one equivocator's state in that attack. It lasts as long as a partition.
 type ambush struct {
 	stage stage
-	// earliest is the first height that will do, and height the one that is held.
+	// earliest is the first height at which the ambush may spring. height is the height at which it has sprung.
 	earliest, height uint64
 	ratified, sealed []chain.Hash
 	repeated, held   []letter
@@ -76,8 +77,8 @@ func (e *equivocator) springOn(message overlay.Message) {
 	}
 }
 
-// spring signals to the accomplices, ahead of the twins on every link. The signal
-// is a vote of a kind that no honest validator sends.
+// spring starts the ambush at a height, and signals that to the accomplices, ahead of the twins on every link. The
+// signal is a Propose vote, which no honest validator sends as a vote.
 func (e *equivocator) spring(height uint64) {
 	if e.ambush.stage == forked || height <= e.ambush.height {
 		return
@@ -87,8 +88,8 @@ func (e *equivocator) spring(height uint64) {
 	e.played("sprang an ambush")
 }
 
-// giveUpIfOvertaken lies in wait again if honest validators build on a higher iteration of the
-// height that is held. That was ratified before the ambush sprang, so the twins came too late.
+// giveUpIfOvertaken goes back to lying in wait if honest validators build on a higher iteration of the ambushed
+// height. That iteration was ratified before the ambush sprang, so the twins came too late.
 func (s *ambush) giveUpIfOvertaken(message overlay.Message) {
 	about, _ := blockIn(message)
 	if s.stage == holding && about.Kind == chain.Ratify && about.Height == s.height+1 && about.ParentIteration > 0 {
@@ -101,8 +102,9 @@ func signalled(message overlay.Message) (height uint64, is bool) {
 	return statement.Height, len(ballots) > 0 && statement.Kind == chain.Propose
 }
 
-// holdsBack keeps for later a message that goes beyond the twins. Neither is sealed
-// before both are ratified: a side that is catching up would be shown that seal.
+// holdsBack reports whether a message must wait until the ambush is over, and if so keeps it. That goes for anything
+// about a higher iteration or a later height. The equivocator's own Attest and Seal votes for a twin also wait until
+// both twins are ratified, since a side that is catching up would be shown the other's seal.
 func (e *equivocator) holdsBack(to stake.Index, message overlay.Message) bool {
 	about, _ := blockIn(message)
 	s := &e.ambush
@@ -119,7 +121,8 @@ func (e *equivocator) hasOwnBallot(message overlay.Message) bool {
 	return slices.ContainsFunc(ballots, func(ballot overlay.Ballot) bool { return ballot.Signer == e.self })
 }
 
-// hidesHistory is true while only one twin is sealed, since that seal proves its parent final.
+// hidesHistory reports whether to answer nobody who is catching up. That is so while only one twin is sealed, since
+// that seal proves its parent final.
 func (s *ambush) hidesHistory() bool {
 	return len(s.sealed) == 1
 }

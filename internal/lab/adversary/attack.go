@@ -12,7 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
-// What the adversary allows for a message to arrive.
+// shortestTrip and longestTrip are the least and the most time that the adversary allows for a message to arrive.
 const shortestTrip, longestTrip = 40 * time.Millisecond, 90 * time.Millisecond
 
 // A Plot is what attackers know beyond what they hear.
@@ -21,9 +21,9 @@ type Plot struct {
 	Accomplices stake.Set
 	// NextHeight is the first height of transfers that had yet to be proposed at the start. Only ShadowChain needs it.
 	NextHeight uint64
-	// Sides, if not nil, returns those of the partition that there is just now.
+	// Sides, if not nil, returns the sides of the partition that there is just now.
 	Sides func() [][]int
-	// NewTransfer returns one that a member who is in the plot has signed. Only FrameProposers needs it.
+	// NewTransfer returns a new transfer, signed by a member who is in the plot. Only FrameProposers needs it.
 	NewTransfer func() []byte
 	// Patient equivocators use a partition for an ambush.
 	Patient bool
@@ -39,12 +39,13 @@ type Attack struct {
 	*Coalition
 	Plot
 	ended bool
-	// agents are also either relays or leaves. Those and honestRelays go by falling stake, at the start.
+	// agents are all the attackers, and relays and leaves are the same by role. These lists and honestRelays are in
+	// order of falling stake, as it was at the start.
 	agents, relays, leaves []*Agent
 	honestRelays           []stake.Index
 
-	// A filter returns the payload that is to go out in place of a packet's, or nil. A listener
-	// reports whether a packet is to reach the engine. Neither may modify one.
+	// A filter returns the payload that is to go out in place of a packet's, or nil. A listener reports whether a
+	// packet is to reach the engine. Neither may modify the packet.
 	filters   []func(agent *Agent, to stake.Index, sent packet) (instead []byte)
 	listeners []func(agent *Agent, from stake.Index, arrived packet) (keep bool)
 	// Each of onProposing returns the candidate that is to go to every relay in place of an agent's own, or nil.
@@ -133,7 +134,7 @@ func (a *Attack) onVotes(hear func(agent *Agent, from stake.Index, statement cha
 	})
 }
 
-// onCandidate has a say in what becomes of each candidate that an agent's engine proposes.
+// onCandidate adds a hook that may replace or withhold each candidate that an agent's engine proposes.
 func (a *Attack) onCandidate(decide func(agent *Agent, candidate *overlay.Candidate) (instead *overlay.Candidate)) {
 	if a.onProposing = append(a.onProposing, decide); len(a.onProposing) > 1 {
 		return
@@ -152,7 +153,8 @@ func (a *Attack) onCandidate(decide func(agent *Agent, candidate *overlay.Candid
 	})
 }
 
-// ByTurns has its tactics deal with the attackers' candidates in turn, one height of transfers each. In all else they all apply throughout.
+// ByTurns makes its tactics take turns over the attackers' candidates, one height of transfers each. Whatever else
+// the tactics do applies all the time.
 func ByTurns(tactics ...Tactic) Tactic {
 	return func(a *Attack) {
 		for turn, install := range tactics {
@@ -170,7 +172,8 @@ func ByTurns(tactics ...Tactic) Tactic {
 	}
 }
 
-// replace reports whether the tactics have taken a candidate out of its engine's hands.
+// replace runs the hooks on an engine's candidate, and sends any replacement to the relays. It reports whether the
+// original is to be withheld.
 func (a *Attack) replace(agent *Agent, original *overlay.Candidate) bool {
 	candidate := original
 	for _, decide := range a.onProposing {
@@ -184,7 +187,8 @@ func (a *Attack) replace(agent *Agent, original *overlay.Candidate) bool {
 	return candidate != original
 }
 
-// publish sends out what an agent has collected. Its own engine must follow too, so an accomplice tells it.
+// publish sends out a certificate or block that an agent has collected. The agent's own engine must learn of it too,
+// so an accomplice sends it there.
 func (a *Attack) publish(agent *Agent, message overlay.Message, to ...stake.Index) {
 	agent.tell(message, to...)
 	if other := slices.IndexFunc(a.relays, func(other *Agent) bool { return other != agent }); other >= 0 {
@@ -192,7 +196,8 @@ func (a *Attack) publish(agent *Agent, message overlay.Message, to ...stake.Inde
 	}
 }
 
-// tellLeaves reaches only those that have one of the attack's relays for an uplink, since a relay can't dial a leaf.
+// tellLeaves sends a message to the leaves that have one of the attack's relays for an uplink. It can reach no
+// others, since a relay can't dial a leaf.
 func (a *Attack) tellLeaves(message overlay.Message) {
 	leavesOf := map[*Agent][]stake.Index{}
 	for _, leaf := range slices.Sorted(maps.Keys(a.uplinkOf)) {

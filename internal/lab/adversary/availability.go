@@ -10,10 +10,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
-// Tactics against ordering apart from checking. With the attackers' votes, a block is ratified when only a few honest
-// relays have its contents. Without them it is closed only when most do, and a closing height has no timeout.
+// These tactics exploit that validators order a block while only some ledger nodes check it. With the attackers'
+// votes, a block is ratified when only a few honest relays have its contents. If the attackers then stop voting, its
+// closing block needs most relays to have those contents, and a closing height has no timeout.
 
-// sponsor has the attackers vote for the blocks of their own that it is told of, until those are ratified.
+// sponsor returns a function that marks a block as the attackers' own. They vote for such a block, and collect its
+// votes, until it is ratified.
 func (a *Attack) sponsor() (adopt func(*chain.Block)) {
 	own := map[chain.Hash]bool{}
 	a.onVotes(func(agent *Agent, _ stake.Index, statement chain.Statement, ballots []overlay.Ballot) {
@@ -28,8 +30,9 @@ func (a *Attack) sponsor() (adopt func(*chain.Block)) {
 	return func(block *chain.Block) { own[block.Hash()] = true }
 }
 
-// HideLists shows the whole of a block only to as few relays as make a quorum with the attackers and the leaves.
-// The others get its outline. The few are the last that a relay would ask, if it went by the height's public order.
+// HideLists shows the whole of a block to only as few relays as make a quorum with the attackers and the leaves. The
+// other relays get its outline. The few are those that a relay would ask last, if it went by the height's public
+// order.
 func HideLists(a *Attack) {
 	adopt := a.sponsor()
 	a.onCandidate(func(agent *Agent, candidate *overlay.Candidate) *overlay.Candidate {
@@ -66,8 +69,8 @@ func (a *Attack) rareBatches(agent *Agent, count int, instruction []byte, to []s
 	return batches, digests
 }
 
-// DribbleBatches names many batches that only the block's checkers have. Whenever the other relays
-// are about to ask elsewhere, another attacker sends them one, and so looks like a good source.
+// DribbleBatches names many batches that only the block's checkers have. Whenever the other relays are about to ask
+// elsewhere, another attacker sends them one of the batches, and so looks like a good source.
 func DribbleBatches(a *Attack) {
 	const count, gap = 48, 150 * time.Millisecond
 	var left [][]byte
@@ -80,14 +83,16 @@ func DribbleBatches(a *Attack) {
 	})
 }
 
-// RotateCheckers leaves out all that it may, and has other honest relays check each block. The rest lack its batches when it is ratified.
+// RotateCheckers leaves out as many transfers as it may, and has a different few honest relays check each block. The
+// other relays lack the block's batches when it is ratified.
 func RotateCheckers(a *Attack) {
 	const count = 8
 	OmitNewest(a)
 	a.nameRareBatches(count, func([][]byte) {})
 }
 
-// nameRareBatches adds so many to each of the attackers' blocks, and gives them to as few honest relays as can check it. Those take turns.
+// nameRareBatches adds count batches to each of the attackers' blocks, and gives them to only as few honest relays as
+// the Check certificate needs. The honest relays take turns at that.
 func (a *Attack) nameRareBatches(count int, named func(batches [][]byte)) {
 	hoard, adopt, turn := a.hoard(), a.sponsor(), slices.Clone(a.honestRelays)
 	a.onCandidate(func(agent *Agent, candidate *overlay.Candidate) *overlay.Candidate {
@@ -97,7 +102,7 @@ func (a *Attack) nameRareBatches(count int, named func(batches [][]byte)) {
 		checkers := a.checkersAmong(turn)
 		turn = slices.Concat(turn[len(checkers):], checkers)
 		batches, digests := a.rareBatches(agent, count, hoard.oldest(), checkers)
-		// Those of blocks that have failed pile up, and a block with too many would get its proposer banned.
+		// The batches of blocks that have failed pile up, and a block with too many would get its proposer banned.
 		room := min(len(candidate.Block.Batches), int(a.network().Parameters.MaxBlockBatches)-count)
 		candidate = agent.revise(candidate, func(block *chain.Block) { block.Batches = slices.Concat(block.Batches[:max(0, room)], digests) })
 		adopt(candidate.Block)
@@ -108,8 +113,9 @@ func (a *Attack) nameRareBatches(count int, named func(batches [][]byte)) {
 	serveNoBatches(a)
 }
 
-// SlowEveryStep makes each of the attackers' heights as long as it can be while their block still wins. The block names
-// rare batches, and no desk's unless relays would refuse it. It comes late, and so do the attackers' votes for it.
+// SlowEveryStep makes each of the attackers' heights as long as it can be while their block still wins. The block
+// names batches that few relays have, and only as many of the desks' batches as relays insist on. It comes late, and
+// so do the attackers' votes for it.
 func SlowEveryStep(a *Attack) {
 	const count = 8
 	turn, hoard := slices.Clone(a.honestRelays), a.hoard()
@@ -137,8 +143,9 @@ func SlowEveryStep(a *Attack) {
 	serveNoBatches(a)
 }
 
-// PlantPrivateBatches gives each honest relay batches that no other has. Whoever proposes names
-// its own. The attackers then send the others one of those whenever they are about to ask elsewhere.
+// PlantPrivateBatches gives each honest relay batches that no other relay has. An honest proposer then names its
+// private batches in its block. The attackers send the other relays one of those batches whenever they are about to
+// ask elsewhere.
 func PlantPrivateBatches(a *Attack) {
 	const each, gap, plantsLast = 32, 150 * time.Millisecond, 30 * time.Second
 	hoard, planted, unsent := a.hoard(), map[stake.Index]time.Time{}, map[chain.Hash][]byte{}

@@ -14,19 +14,21 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
-// Tactics with batches. Attackers have no member's key, so they fill theirs with what they have overheard.
+// These tactics use batches. Attackers have no member's key, so they fill their batches with instructions that they
+// have overheard.
 
 const (
 	// maxHoard bounds the instructions that an attack keeps.
 	maxHoard = 1 << 16
-	// replayedBatches full ones are sent each second by all attackers together: some 80,000 instructions.
+	// replayedBatches is how many full batches all attackers together send each second: some 80,000 instructions.
 	replayedBatches = 100
 )
 
 // A hoard is members' instructions, soundly signed, that attackers have seen in batches.
 type hoard struct{ instructions [][]byte }
 
-// hoard starts to keep the instructions in honest relays' batches. The accomplices' may be replays.
+// hoard starts to keep the instructions in honest relays' batches. It skips the accomplices' batches, which may be
+// replays.
 func (a *Attack) hoard() *hoard { return a.hoardExcept(a.Accomplices) }
 
 func (a *Attack) hoardExcept(senders stake.Set) *hoard {
@@ -43,7 +45,7 @@ func (h *hoard) isEmpty() bool { return len(h.instructions) == 0 }
 
 func (h *hoard) oldest() []byte { return h.instructions[0] }
 
-// draw returns enough to fill a batch.
+// draw returns enough instructions to fill a batch.
 func (h *hoard) draw(random *rand.Rand) (drawn [][]byte) {
 	for size := 0; size < mempool.MaxSize*15/16; {
 		one := pick(random, h.instructions...)
@@ -73,8 +75,8 @@ func serveNoBatches(a *Attack) {
 // dropSubmissions tells desks that their instructions are on their way, and forgets them.
 func dropSubmissions(a *Attack) { a.dropsSubmissions = true }
 
-// Stuff fills a block's list with batches of one replayed instruction each, so that it has no room
-// for the desks'. It doesn't call the block full, which would have the next open at once.
+// Stuff fills a block's list with batches of one replayed instruction each, so that it has no room for the desks'
+// batches. It doesn't call the block full, since the next height would then open at once.
 func Stuff(a *Attack) {
 	hoard := a.hoard()
 	a.full = new(false)
@@ -117,8 +119,9 @@ func (a *Attack) checkersAmong(ranked []stake.Index) []stake.Index {
 	return ranked
 }
 
-// NameRareBatch gives a batch to as few honest relays as can check a block with the attackers' help.
-// The block is ratified at once. The others must find the batch before they can execute it, and so close it.
+// NameRareBatch names a batch that it gives to only as few honest relays as can check the block with the attackers'
+// help. The block is ratified at once. The other relays must find the batch before they can execute the block, and so
+// sign for its closing block.
 func NameRareBatch(a *Attack) {
 	hoard, adopt := a.hoard(), a.sponsor()
 	a.onCandidate(func(agent *Agent, candidate *overlay.Candidate) *overlay.Candidate {

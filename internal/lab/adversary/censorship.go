@@ -10,13 +10,15 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
-// Tactics against the rule that a candidate must take all that has been waiting, and ones to combine with those on rival blocks.
+// These tactics attack the rule that a candidate must take all that has been waiting. Some are meant to be combined
+// with the tactics in rivals.go.
 
 // DropBundles has the attackers, as forwarders, acknowledge bundles and pass none on.
 func DropBundles(a *Attack) { serveNoBatches(a) }
 
-// FrameProposers has relays refuse honest candidates, by showing each of them transfers that no other has. When a proposer
-// canvasses, every attacker offers it all of those ahead of the honest relays, and sends none. It takes a member's key.
+// FrameProposers makes relays refuse honest candidates, by showing each relay a transfer that no other relay has.
+// When a proposer canvasses, every attacker offers it all of those batches ahead of the honest relays, and then sends
+// none. This needs a member's key.
 func FrameProposers(a *Attack) {
 	const remembered = 128
 	var planted []chain.Hash
@@ -50,8 +52,9 @@ func WasteTickets(a *Attack) {
 	})
 }
 
-// HideRivalsBatches adds batches to a rival that only its witnesses have, and shows the other relays a twin that
-// can't be checked, so that they wait out the timeout. It must come before the tactic that raises the rival.
+// HideRivalsBatches adds batches to a rival (see rivals.go) that only the rival's witnesses have. It shows the other
+// relays a second candidate that can't be checked, so that they wait out the timeout. It must be listed before the
+// tactic that raises the rival.
 func HideRivalsBatches(a *Attack) {
 	const count = 8
 	hoard := a.hoard()

@@ -57,12 +57,13 @@ type Coalition struct {
 	// keyholders has one agent for each validator that has attacked.
 	keyholders []*Agent
 
-	// tip is the highest certificate that it has heard of a ratified block, or nil.
+	// tip is the highest certificate of a ratified block that the coalition has heard of, or nil.
 	tip *chain.Certificate
 	// blocks has every block, candidate and header that it has heard of or made up.
 	blocks map[chain.Hash]*chain.Block
 	pools  map[chain.Statement]*pool
-	// uplinkOf has, for each leaf that has come to one of its relays, the last that the leaf spoke to.
+	// uplinkOf has, for each leaf that uses any of the coalition's relays, the last of those relays that the leaf
+	// spoke to.
 	uplinkOf map[stake.Index]*Agent
 	secrets  []*secret
 	// lastDecoded spares decoding a broadcast again for each recipient.
@@ -108,7 +109,8 @@ func (c *Coalition) learnBlock(message overlay.Message) {
 	}
 }
 
-// A pool is the votes for one statement that the coalition has overheard, and its own stake.
+// A pool is the votes for one statement that the coalition has overheard. Its signers and weight include the
+// coalition's own.
 type pool struct {
 	signers     stake.Set
 	signatures  []bls.Signature
@@ -116,7 +118,8 @@ type pool struct {
 	certificate *chain.Certificate
 }
 
-// pool adds votes to the coalition's. It returns a certificate once, as soon as they make a quorum with its own.
+// pool adds overheard votes to a statement's pool. It returns a certificate once, as soon as they make a quorum with
+// the coalition's own votes, and otherwise nil.
 func (c *Coalition) pool(statement chain.Statement, ballots []overlay.Ballot) *chain.Certificate {
 	network, held := c.network(), c.pools[statement]
 	if held != nil && held.certificate != nil || !network.Votable(statement) {
@@ -181,7 +184,8 @@ func (c *Coalition) ownSigners(statement chain.Statement) (signers stake.Set) {
 	return signers
 }
 
-// addUp adds the coalition's own votes to some others. The certificate names only its own.
+// addUp signs a statement with all the coalition's keys, and adds those signatures to others. The certificate lists
+// only the coalition's signers, so the caller must add any others.
 func (c *Coalition) addUp(statement chain.Statement, others []bls.Signature) *chain.Certificate {
 	signers := c.ownSigners(statement)
 	for _, agent := range c.keyholders {

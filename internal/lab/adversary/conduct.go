@@ -16,18 +16,21 @@ import (
 // maxOverheard bounds the messages that a liar keeps for replaying.
 const maxOverheard = 256
 
-// A Conduct is a mixture of misbehaviour that has no plan. Seeds draw them, to meet what no strategy thought of.
+// A Conduct is a random mixture of misbehaviour, with no plan. The simulator's seeds draw conducts, to try what no
+// strategy thought of.
 type Conduct struct {
 	// Censors proposes empty blocks, and Mute checks in and proposes nothing.
 	Censors, Mute bool
-	// KeepsSecrets attacks the seal with a secret block, and Early says when it shows that.
+	// KeepsSecrets attacks the seal with a secret block (see secret.go). Early shows that block early rather than
+	// late.
 	KeepsSecrets, Early bool
 	// Equivocates keeps no signing rule: it proposes three blocks at once, votes
 	// for everything that it hears of, and shows certificates to only a few.
 	Equivocates bool
 	// Forges spoils signatures, batches and history.
 	Forges bool
-	// Each message has these chances of being withheld from a recipient, of being followed by a lie, and of being garbled.
+	// Withholds is the chance that a message is withheld from a recipient, Lies that it is followed by a lie, and
+	// Garbles that it is garbled.
 	Withholds, Lies, Garbles float64
 }
 
@@ -163,7 +166,7 @@ func voteForEverything(a *Attack) {
 	}
 }
 
-// liar returns a function that makes up false advice, a vote for nothing, or repeats an old message.
+// liar returns a function that makes up a message: false advice, a vote for no block, or a repeat of an old message.
 // None of them shows that its sender is faulty.
 func (a *Attack) liar() func(*Agent) overlay.Message {
 	heard := a.gatherRumours()

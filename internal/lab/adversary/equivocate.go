@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
-// everyCamp is that of accomplices, and of blocks that can't be hidden.
+// everyCamp is the camp (see Equivocate) of accomplices, and of blocks that can't be hidden from either camp.
 const everyCamp = -1
 
 // maxBacked bounds the blocks that an equivocator remembers. Forgetting only repeats some votes.
@@ -66,8 +66,9 @@ func (p Plot) campOf(validator stake.Index) int {
 	return int(validator) % 2
 }
 
-// campOfBlock follows from the statement alone, so accomplices agree without talking. They
-// can't tell from it who won a ticket, and a closing block shows whatever its parent did.
+// campOfBlock returns the camp that may see a block. It depends on the statement alone, so accomplices agree without
+// talking. A block with a ticket belongs to every camp, since the statement doesn't say who won the ticket. So does a
+// closing block, which reveals its parent anyway.
 func (e *equivocator) campOfBlock(about chain.Statement) int {
 	if chain.IsClosing(about.Height) || !e.network().IsSequential(about.Iteration) {
 		return everyCamp
@@ -93,7 +94,7 @@ func (e *equivocator) show(message overlay.Message, to ...stake.Index) {
 	e.tell(message, slices.DeleteFunc(slices.Clone(to), func(validator stake.Index) bool { return !e.mayShow(validator, message) })...)
 }
 
-// mayShow is asked about every message that leaves.
+// mayShow reports whether a message may go to a validator. It is called for every message that leaves.
 func (e *equivocator) mayShow(to stake.Index, message overlay.Message) bool {
 	if e.waits() {
 		e.springOn(message)
@@ -167,7 +168,8 @@ func (e *equivocator) certify(message overlay.Message) {
 	}
 }
 
-// back signs every step at once. Half of the relays also get a vote for a block that doesn't exist.
+// back signs every kind of vote for a block at once. Half of the relays also get a vote for a block that doesn't
+// exist.
 func (e *equivocator) back(about chain.Statement) {
 	if len(e.backed) >= maxBacked {
 		clear(e.backed)
@@ -189,8 +191,8 @@ func (e *equivocator) back(about chain.Statement) {
 	e.played("signed conflicting votes")
 }
 
-// proposeTwins gives the other camp a block with other contents. An ambush
-// isn't risked on that: a committee may take it for censorship.
+// proposeTwins sends a candidate to its camp, and a twin with one batch fewer to the other camp. In an ambush the
+// twin keeps all the batches and differs only in its time, since relays might refuse it for censorship.
 func (e *equivocator) proposeTwins(candidate *overlay.Candidate) {
 	twin := e.revise(candidate, func(twin *chain.Block) {
 		if !e.attack.allowsAmbush() {

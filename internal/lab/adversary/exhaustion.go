@@ -12,11 +12,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
-// Tactics that keep honest relays busy. While the attackers withhold their votes, a quorum can
-// spare very little honest stake, so it is enough to slow a few relays at a time. A ban
-// protects only the relay that imposed it, and so the attackers move from one few to the next.
+// These tactics keep honest relays busy. While the attackers withhold their votes, a quorum can spare very little
+// honest stake, so it is enough to slow a few relays at a time. A ban protects only the relay that imposed it, and so
+// the attackers move from one group of victims to the next.
 
-// turnLength is how long they stay with their victims. They go by the clock, and so agree without talking.
+// turnLength is how long the attackers stay with one group of victims. They go by the clock, and so agree without
+// talking.
 const turnLength = 2 * time.Second
 
 // victimGroups divides the honest relays so that each group holds more than a quorum can spare. The last may overlap the first.
@@ -48,7 +49,8 @@ func (a *Attack) inTurns(liars []*Agent, forgery func(liar *Agent, tip chain.Sta
 	a.after(now.Truncate(turnLength).Add(turnLength).Sub(now), func() { a.every(turnLength, strike) })
 }
 
-// madeUpResults is a statement about a closing block that doesn't exist. It would take no quorum to certify it.
+// madeUpResults returns an Execute statement for a closing block that doesn't exist. An Execute certificate needs
+// less stake than a quorum.
 func (a *Attack) madeUpResults(tip chain.Statement) chain.Statement {
 	closing := &chain.Block{Header: chain.Header{Height: (tip.Height + 2) &^ 1, Electorate: tip.Electorate, Next: tip.Electorate}}
 	a.blocks[closing.Hash()] = closing
@@ -68,7 +70,8 @@ func ForgeQuorums(a *Attack) {
 	})
 }
 
-// ForgeCertificates has each of the attackers' many leaves cost the victims one pairing.
+// ForgeCertificates has each of the attackers' many leaves send the victims a forged certificate, which costs a
+// pairing to refute.
 func ForgeCertificates(a *Attack) {
 	everyone := stake.SetOf(a.network().Table.Largest()...)
 	a.inTurns(a.leaves, func(liar *Agent, tip chain.Statement) overlay.Message {
@@ -78,7 +81,7 @@ func ForgeCertificates(a *Attack) {
 	})
 }
 
-// ForgeCandidates does the same with a candidate that its proposer never signed.
+// ForgeCandidates has each of the attackers' leaves send the victims a candidate that its proposer never signed.
 func ForgeCandidates(a *Attack) {
 	a.inTurns(a.leaves, func(_ *Agent, tip chain.Statement) overlay.Message {
 		header := chain.Header{Height: (tip.Height + 1) | 1, Contents: chain.ContentsHash(nil), Electorate: tip.Electorate, Next: tip.Electorate}
@@ -97,8 +100,8 @@ func (a *Attack) onNewBlocks(hear func(*chain.Block)) {
 	})
 }
 
-// ForgeVotes has leaves send every honest relay a wrong signature for the block in hand, a quarter
-// of them at each height. Honest leaves' votes wait while the relays look for those.
+// ForgeVotes has leaves send every honest relay a wrong signature for the block that is being ratified. A quarter of
+// the leaves do so at each height. Honest leaves' votes wait while the relays look for the wrong signatures.
 func ForgeVotes(a *Attack) {
 	const turns = 4
 	a.onNewBlocks(func(block *chain.Block) {
@@ -145,16 +148,19 @@ func PoseAsStrangers(a *Attack) {
 	a.repeatTo(a.honestRelays, a.leaves, a.network().Parameters.BlockInterval.Duration(), question)
 }
 
-// Pester earns no ban either. Each relay asks the same few, a hundred times a second, for all that has happened.
+// Pester has each of the attackers' relays ask the same few victims, a hundred times a second, for all that has
+// happened. That earns no ban.
 func Pester(a *Attack) {
 	a.repeatTo(a.victimGroups()[0], a.relays, 10*time.Millisecond, greeting(chain.Nonce{}))
 }
 
-// KeepAsking has each relay keep a question standing with every honest one, which then sends it all that it learns.
+// KeepAsking has each of the attackers' relays keep a standing question with every honest relay, which then sends it
+// all that it learns.
 func KeepAsking(a *Attack) { a.repeatTo(a.honestRelays, a.relays, a.timeout(), standingQuestion()) }
 
-// DrainRelays has every relay ask the same few for a whole block's worth of one large batch. A few bytes then cost each victim
-// hundreds of megabytes on the line that its votes leave by. The attackers move on before their allowances there are missed.
+// DrainRelays has each of the attackers' relays ask the same few victims for one large batch, enough times to make a
+// block's worth. A few bytes then cost each victim hundreds of megabytes on the network link that its votes leave by.
+// Each turn the attackers move on to other victims, where their rate limits are not used up.
 func DrainRelays(a *Attack) {
 	hoard, groups, turn := a.hoard(), a.victimGroups(), 0
 	a.listeners = append(a.listeners, func(_ *Agent, _ stake.Index, arrived packet) bool {

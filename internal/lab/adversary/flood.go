@@ -11,16 +11,15 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
-// Flooders share their victims' machines in most tests, so their rate is bounded:
-// it should measure the victims' defences, not the scheduler. An honest leaf sends
-// some 10 messages a second.
+// Flooders share their victims' machines in most tests, so their rate is bounded: a test should measure the victims'
+// defences, not the scheduler. An honest leaf sends some 10 messages a second.
 const (
 	floodTick = 100 * time.Millisecond
-	// The messages in each tick, from one flooder and from all together.
+	// maxBurst bounds the messages in each tick from one flooder, and maxJointBurst those from all together.
 	maxBurst, maxJointBurst = 100, 1000
 )
 
-// flood sends one relay at a time what an honest peer might have sent once.
+// flood sends one relay at a time many messages, of kinds that an honest peer might have sent once.
 func flood(a *Attack) {
 	var lastBatch []byte
 	a.onPackets(func(_ *Agent, _ stake.Index, arrived packet) {

@@ -14,8 +14,8 @@ import (
 // ledger nodes, so it works once the forgers hold the share of stake that Check and Execute need. That
 // is over a third, and every honest ledger node must then raise the alarm.
 
-// forgeTransfer has each forger propose, once, a desk's transfer under a new ref. That would move the assets again,
-// with the signature of the old one. Only accomplices are sent it. Honest relays get it if they ask.
+// forgeTransfer has each forger propose, once, a desk's transfer under a new ref, with the old transfer's signature.
+// That would move the assets a second time. Only accomplices are sent the batch. Honest relays get it if they ask.
 func forgeTransfer(a *Attack) {
 	hoard, done := a.hoardExcept(nil), map[*Agent]bool{} // Every desk may have chosen an accomplice for its relay.
 	a.backsForgers = true
@@ -39,12 +39,14 @@ var falseState = chain.Hash{0xfa, 0x15, 0xe0}
 // A forgery is an attempt to close a block with false results.
 type forgery struct {
 	*Attack
-	// marked is the block whose results are to be false, and closings are the closing blocks that have been given such.
+	// marked is the block whose results are to be false. closings are the closing blocks that have been given false
+	// results.
 	marked   *chain.Block
 	closings map[chain.Hash]bool
 }
 
-// forgeResults signs for false results of any empty block that an accomplice proposes. So forgers agree without talking.
+// forgeResults has the forgers propose empty blocks, and sign for false results of any empty block that an accomplice
+// proposes. That rule lets them agree without talking.
 func forgeResults(a *Attack) {
 	f := &forgery{Attack: a, closings: map[chain.Hash]bool{}}
 	ProposeEmpty(a)
@@ -73,8 +75,9 @@ func (f *forgery) falsify(agent *Agent, block chain.Hash, results chain.Results)
 	return results
 }
 
-// intercept does a relay's work for a false closing block, and keeps that from the engine. The engine's
-// own ledger disagrees with the block, so it would halt on seeing it ratified, and leave the job half done.
+// intercept does a relay's work for a false closing block, and keeps the messages about it from the engine. The
+// engine's own ledger disagrees with the block, so the engine would halt on seeing it ratified, and leave the attack
+// half done.
 func (f *forgery) intercept(agent *Agent, from stake.Index, arrived packet) (keep bool) {
 	if statement, ballots := votesIn(arrived.message); len(ballots) > 0 && f.decides(statement) {
 		f.joinIn(agent, from, statement, ballots)
@@ -95,8 +98,8 @@ func (f *forgery) decides(statement chain.Statement) bool {
 	return statement.Kind != chain.Execute && f.closings[statement.Block]
 }
 
-// joinIn makes every accomplice a collector. Each joins in any vote that a leaf has cast,
-// so it doesn't matter which of them the leaves happen to have as uplinks.
+// joinIn makes every accomplice a collector. Each accomplice joins in any vote that a leaf has cast, so it doesn't
+// matter which of them the leaves happen to have as uplinks.
 func (f *forgery) joinIn(agent *Agent, from stake.Index, statement chain.Statement, ballots []overlay.Ballot) {
 	network := f.network()
 	if !network.IsRelay(from) {

@@ -12,13 +12,13 @@ import (
 
 // hostLies are an attack's false answers to what a validator asks its ledger node about blocks' contents. Any may be nil.
 type hostLies struct {
-	// selects is given what an honest proposer would name.
+	// selects returns the batches to propose. waiting is what an honest proposer would name.
 	selects func(agent *Agent, honest ledgernode.Host, branch []*chain.Block, waiting []chain.Hash) []chain.Hash
-	// results is given what executing a block really did.
+	// results returns the results to claim for a block. truth is what executing it really did.
 	results func(agent *Agent, block chain.Hash, truth chain.Results) chain.Results
 	// inspects is told of each block that an agent's engine considers.
 	inspects func(agent *Agent, block *chain.Block)
-	// full decides how soon the next height opens.
+	// full, if not nil, is the answer to whether a block is full. After a full block the next height opens at once.
 	full *bool
 	// backsCensors votes for blocks that leave transfers out, and backsForgers for those with wrong signatures.
 	backsCensors, backsForgers bool

@@ -8,8 +8,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// The sorts of wrong signature. The first that a peer notices gets the liar banned, so each
-// peer gets only one sort, and some get none: those are left to be flooded.
+// The sorts of wrong signature. The first wrong signature that a peer notices gets the liar banned, so each peer is
+// sent only one sort. Half of the peers are sent none, so that they can still be flooded.
 const (
 	inVotes = iota
 	inCertificates
@@ -55,7 +55,8 @@ func (c *Coalition) spoilSignature(encoded []byte) []byte {
 	return c.alter(encoded, max(0, len(encoded)-ed25519.SignatureSize))
 }
 
-// forgeHistory alters most answers to validators that are catching up. Some are true, or nobody would get as far as asking for blocks.
+// forgeHistory alters three in four of the answers to validators that are catching up. Some answers must be true, or
+// nobody would get as far as asking for blocks.
 func forgeHistory(a *Attack) {
 	answers := 0
 	a.filters = append(a.filters, func(agent *Agent, _ stake.Index, sent packet) []byte {

@@ -19,7 +19,8 @@ import (
 
 // This file builds and takes apart what goes over the wire.
 
-// A packet is a payload, and on the consensus channel its message. That is nil if an accomplice has garbled it.
+// A packet is a payload on a channel. On the consensus channel, message is its decoded form, or nil if an accomplice
+// has garbled it.
 type packet struct {
 	channel peer.Channel
 	payload []byte
@@ -65,7 +66,8 @@ func carriesVotes(message overlay.Message) bool {
 	return len(ballots) > 0
 }
 
-// votes come with their block's header where honest ones would. A relay would ban the sender otherwise.
+// votes returns a message of votes. It has their block's header wherever an honest message would, since a relay would
+// otherwise ban the sender.
 func (c *Coalition) votes(statement chain.Statement, ballots ...overlay.Ballot) overlay.Message {
 	votes := &overlay.Votes{Statement: statement, Ballots: ballots}
 	hasNoProposer := chain.IsClosing(statement.Height) || c.network().IsEmergency(statement.Iteration)
@@ -169,7 +171,7 @@ func bareNonce(nonce chain.Nonce) overlay.Message {
 	return &overlay.Sync{Progress: consensus.Progress{Tip: forest.Place{Height: math.MaxUint32}}, Nonce: nonce, Reply: true}
 }
 
-// falseHint returns one of the messages that nobody signs, with nonsense in it.
+// falseHint returns a message of a kind that nobody signs, with nonsense in it.
 func (c *Coalition) falseHint(place forest.Place, epoch uint32) overlay.Message {
 	switch c.random.IntN(3) {
 	case 0:
@@ -183,7 +185,7 @@ func (c *Coalition) falseHint(place forest.Place, epoch uint32) overlay.Message 
 	}
 }
 
-// The first bytes of the messages of packages that keep their formats to themselves.
+// These are the first bytes of the mempool's and catch-up's messages, whose packages don't export their formats.
 const (
 	batchItself, batchInventory, batchRequest, batchBundle, batchCanvass, batchOffer = 1, 2, 3, 5, 7, 8
 	catchUpAskBatches, catchUpAnswer                                                 = 3, 9

@@ -20,19 +20,20 @@ func (a *Attack) changeBlocks(change func(block *chain.Block)) {
 	})
 }
 
-// ProposeNothing checks in, and leaves it at that.
+// ProposeNothing has a proposer check in, and then propose nothing.
 func ProposeNothing(a *Attack) {
 	a.onCandidate(func(*Agent, *overlay.Candidate) *overlay.Candidate { return nil })
 }
 
-// ProposeEmpty proposes blocks without transfers, and backs any others that are.
+// ProposeEmpty proposes blocks without transfers, and backs other blocks that leave transfers out.
 func ProposeEmpty(a *Attack) {
 	a.backsCensors = true
 	a.selects = func(*Agent, ledgernode.Host, []*chain.Block, []chain.Hash) []chain.Hash { return nil }
 }
 
-// OmitNewest names as few of the oldest batches as honest relays will tolerate. They would refuse an empty
-// block at once, and an honest proposer would take its place. After an emergency block it tries one all the same.
+// OmitNewest proposes only the oldest batches, as few as honest relays will tolerate. They would refuse an empty
+// block at once, and an honest proposer would take its place. After an emergency block it proposes an empty block all
+// the same.
 func OmitNewest(a *Attack) {
 	a.backsCensors = true
 	var parent *chain.Block
@@ -48,7 +49,8 @@ func OmitNewest(a *Attack) {
 		if len(branch) > 0 {
 			parent = branch[len(branch)-1]
 		}
-		// Relays excuse what came in the timeout before that. The margin is for those that heard of things sooner.
+		// Relays excuse a candidate for batches that came in the timeout before the opening. The margin is for relays
+		// that got a batch sooner than the attackers did.
 		heldBefore := openedAt.Add(min(0, longestTrip-a.timeout()))
 		var ticket *chain.Ticket // Relays excuse more in a block that has one.
 		if parent != nil && a.network().Proposer(parent.Height+1, 0) != agent.self {
@@ -79,7 +81,8 @@ func Postdate(a *Attack) {
 	})
 }
 
-// Backdate calls every block full, which dates it an interval back. The next then opens too soon for a check-in.
+// Backdate calls every block full, which dates it an interval back. The next height then opens too soon for its
+// proposer to check in.
 func Backdate(a *Attack) { a.full = new(true) }
 
 func addMissingBatch(block *chain.Block) {
@@ -89,8 +92,9 @@ func addMissingBatch(block *chain.Block) {
 // NameMissingBatch proposes what can be neither checked nor refused, which uses up the whole timeout.
 func NameMissingBatch(a *Attack) { a.changeBlocks(addMissingBatch) }
 
-// ProposeAtLastMoment uses up the sequential iterations with batches that nobody has. As emergency
-// mode opens it sends the one that its first block lacks. That block, which is as old as the height, then wins.
+// ProposeAtLastMoment uses up the sequential iterations with blocks that name batches which nobody has. Just as
+// emergency mode opens, it sends the batch that its first block lacks. That block then wins, though it holds no
+// transfer from after the height opened.
 func ProposeAtLastMoment(a *Attack) {
 	hoard := a.hoard()
 	a.onCandidate(func(agent *Agent, candidate *overlay.Candidate) *overlay.Candidate {
@@ -113,8 +117,8 @@ func ProposeAtLastMoment(a *Attack) {
 	})
 }
 
-// SplitTickets uses up the sequential iterations with missing batches, and shows its candidates of emergency
-// mode to only every other relay. Those back a candidate that can't be validated, if it is the lowest.
+// SplitTickets uses up the sequential iterations with missing batches, and shows its candidates of emergency mode to
+// only every second relay. If such a candidate is the lowest, those relays back it, though it can't be validated.
 func SplitTickets(a *Attack) {
 	a.onCandidate(func(agent *Agent, candidate *overlay.Candidate) *overlay.Candidate {
 		if candidate.Block.Ticket == nil {

@@ -9,18 +9,20 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
-// Tactics with a Request certificate that no failure has earned.
+// These tactics get a Request certificate although no iteration has failed.
 //
-// Validators request the emergency block when a closing block above iteration 0 is attested and not sealed. With their
-// own votes the attackers have the attestation before anyone has the seal. They show it to the leaves and to most relays,
-// whose requests make a quorum only with the attackers'. So the attackers alone can end the next height's first wave, when they like.
+// Validators request the emergency block when a closing block above iteration 0 is attested and not sealed. With
+// their own votes, the attackers have the Attest certificate before anyone has the seal. They show it to the leaves
+// and to most relays, the dupes, who then sign Request. Those votes make a quorum only with the attackers' votes. So
+// the attackers alone can end the next height's first wave, when they like.
 
 // A veto is what the attackers have for ending one height's first wave.
 type veto struct {
 	height uint64
 	// dupes are the honest relays that are made to request.
 	dupes []stake.Index
-	// request is nil until it has its quorum, and emergency until a dupe has vouched for that block.
+	// request is the Request certificate, or nil until it has its quorum. emergency is the emergency block, or nil
+	// until it has the votes for its Check certificate.
 	request   *chain.Certificate
 	emergency *chain.Block
 	used      bool
@@ -29,7 +31,8 @@ type veto struct {
 // dupesLead is how much sooner than the other relays the dupes hear of each step.
 const dupesLead = 160 * time.Millisecond
 
-// obtainVetoes returns where the latest is kept. It calls ready once that one is whole.
+// obtainVetoes gathers a veto whenever it can, and returns a pointer to the latest. It calls ready each time that a
+// veto has both its request and its emergency block.
 func (a *Attack) obtainVetoes(ready func(*Agent, *veto)) *veto {
 	v := new(veto)
 	a.onVotes(func(agent *Agent, _ stake.Index, statement chain.Statement, ballots []overlay.Ballot) {
@@ -55,7 +58,9 @@ func (a *Attack) obtainVetoes(ready func(*Agent, *veto)) *veto {
 	return v
 }
 
-// runAhead takes the dupes and the leaves through the last rounds of a ticket's pair of heights, ahead of the other relays.
+// runAhead shows the dupes and the leaves each certificate before the other relays. It does so from the Ratify vote
+// on a block with a ticket until the Attest vote on its closing block. The Attest certificate is not shown to the
+// other relays at all.
 func (a *Attack) runAhead(agent *Agent, v *veto, statement chain.Statement, ballots []overlay.Ballot) {
 	isClosing := chain.IsClosing(statement.Height)
 	if statement.Kind != chain.Ratify && (!isClosing || statement.Kind == chain.Seal) {
@@ -83,7 +88,8 @@ func (a *Attack) runAhead(agent *Agent, v *veto, statement chain.Statement, ball
 	}
 }
 
-// dupes returns the honest relays but those that would tell everyone, in the rest of a statement's pair of heights or of the next request.
+// dupes returns the honest relays that won't pass a certificate on to everyone. It leaves out the anchors, the
+// ticket's winner, and the collectors for this pair of heights and for the next height's Request.
 func (a *Attack) dupes(about chain.Statement, next uint64) []stake.Index {
 	network := a.network()
 	tellers := stake.SetOf(slices.Concat(network.Anchors(), network.CollectorsOf(chain.RequestFor(about.Electorate, next, network.EmergencyIteration(0))))...)
@@ -98,7 +104,7 @@ func (a *Attack) dupes(about chain.Statement, next uint64) []stake.Index {
 	return slices.DeleteFunc(slices.Clone(a.honestRelays), tellers.Has)
 }
 
-// fewOf returns as few of some relays as make a quorum with the attackers and most of the leaves.
+// fewOf returns as few of the given relays as make a quorum with the attackers and most of the leaves.
 func (a *Attack) fewOf(relays []stake.Index) []stake.Index {
 	table := a.network().Table
 	held := table.Total() - table.Sum(stake.SetOf(a.honestRelays...))
@@ -111,8 +117,9 @@ func (a *Attack) fewOf(relays []stake.Index) []stake.Index {
 	return relays
 }
 
-// SkipTheFirstWave has a few dupes alone go on to the second wave, and shows them an empty block with a ticket for that.
-// No candidate of the first wave can be checked without them. The empty block is above iteration 0, so the trick can be played again at once.
+// SkipTheFirstWave has only a few dupes go on to the second wave, and shows them an empty block with a ticket of that
+// wave. No candidate of the first wave can be checked without those dupes. The empty block is above iteration 0, so
+// the trick can be played again at once.
 func SkipTheFirstWave(a *Attack) {
 	dupesOf := map[chain.Hash][]stake.Index{}
 	a.obtainVetoes(func(_ *Agent, v *veto) {
@@ -141,14 +148,14 @@ func SkipTheFirstWave(a *Attack) {
 			}
 		}
 	})
-	// It begins with a ticket of the first wave, since a proposer hears all the votes on its block.
+	// The trick begins with a ticket of the first wave, since a proposer hears all the votes on its block.
 	a.onCandidate(func(_ *Agent, own *overlay.Candidate) *overlay.Candidate {
 		if candidate, proposer := a.withTicket(own.Block, 0); candidate != nil && own.Block.Ticket == nil {
 			proposer.tellRelays(candidate)
 		}
 		return nil
 	})
-	// The attackers' own engines would tell whoever asked.
+	// The attackers' own engines must not see the Request certificate, or they would give it to whoever asked.
 	a.listeners = append(a.listeners, func(_ *Agent, _ stake.Index, arrived packet) bool {
 		certificate := certificateIn(arrived.message)
 		return certificate == nil || certificate.Kind != chain.Request
@@ -179,8 +186,9 @@ func VetoHonestBlocks(a *Attack) {
 	})
 }
 
-// jumpTheQueue offers a block's contents again with the attackers' lowest ticket. That comes ahead of every honest one, and
-// so is the favourite. It names one more batch, which is sent just before the others would be backed, if it is to win.
+// jumpTheQueue proposes a block's contents again with the attackers' lowest ticket. That candidate arrives ahead of
+// every honest one, and so is the only one that relays back at first. It names one more batch, which nobody has. If
+// wins says so, that batch is sent just before other candidates would be backed.
 func (a *Attack) jumpTheQueue(block *chain.Block, hoard *hoard, wins func() bool) {
 	if hoard.isEmpty() {
 		return

@@ -8,22 +8,24 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
-// A rival is a block of iteration 0 that the attackers get ratified in secret, while
-// everyone else ratifies a higher iteration. Their own stake, the leaves and a few relays,
-// the witnesses, make a quorum. Those are shown the candidate at once, and the validated
-// block only when they have just ratified the higher one, too late for the news to spread.
-// The attackers are left with a better tip than anyone's, to show to whom they like.
+// A rival is a block of iteration 0 that the attackers get ratified in secret, while everyone else ratifies a higher
+// iteration. Its quorum is the attackers, the leaves and a few honest relays, called the witnesses. The witnesses and
+// the leaves are shown the candidate at once. They are shown the validated block only when they have just ratified
+// the higher iteration, too late for the news to spread. The attackers are left with a better tip than anyone's, to
+// show to whom they like.
 type rival struct {
 	proposer  *Agent
 	block     *chain.Block
 	witnesses []stake.Index
 	// validated is the block with its certificates, ratified its certificate of Ratify, and closing its closing block.
 	validated, ratified, closing overlay.Message
-	// overtaken is set once a higher iteration is validated, and shown once this block is then.
+	// overtaken is set once someone has voted to ratify a higher iteration. shown is set once the validated rival has
+	// then been shown.
 	overtaken, shown bool
-	// stranded and distracted keep those tricks from being played twice.
+	// stranded and distracted are set once StrandLeaves and DistractRelays have used this rival.
 	stranded, distracted bool
-	// ripe are the leaves that have ratified the other closing block, and have yet to hear of this one's.
+	// ripe are the leaves that have ratified the higher iteration's closing block, and have yet to hear of the
+	// rival's.
 	ripe []stake.Index
 }
 
@@ -51,8 +53,8 @@ func (a *Attack) witnesses(block *chain.Block) (witnesses []stake.Index) {
 	return witnesses
 }
 
-// raiseRivals makes a rival at each height where an attacker proposes first.
-// It passes on all votes that it hears from that height or the next.
+// raiseRivals makes a rival at each height where an attacker proposes first. It calls use for all the votes that it
+// hears from that height or the next.
 func (a *Attack) raiseRivals(use func(r *rival, from stake.Index, statement chain.Statement)) {
 	rivals := map[uint64]*rival{}
 	a.onCandidate(func(agent *Agent, candidate *overlay.Candidate) *overlay.Candidate {
@@ -98,9 +100,9 @@ func (a *Attack) nurse(r *rival, statement chain.Statement, ballots []overlay.Ba
 	}
 }
 
-// SpoilSeal waits until a leaf has ratified the closing block of the higher iteration, and
-// then has it ratify the rival's too. The Seal rule now keeps it from sealing the first, and
-// the second is never ratified. Nothing becomes final until a height passes without a rival.
+// SpoilSeal waits until a leaf has ratified the closing block of the higher iteration, and then has it ratify the
+// rival's closing block too. The Seal rule now keeps the leaf from sealing the higher iteration's, and the rival's
+// never gets a quorum. Nothing becomes final until a height passes without a rival.
 func SpoilSeal(a *Attack) {
 	a.raiseRivals(func(r *rival, from stake.Index, statement chain.Statement) {
 		if statement.Kind == chain.Ratify && chain.IsClosing(statement.Height) && statement.Iteration > 0 && a.uplinkOf[from] != nil {
@@ -119,8 +121,8 @@ func SpoilSeal(a *Attack) {
 	})
 }
 
-// SealLate completes a spoilt seal with the attackers' own votes, once the relays have requested the
-// emergency block for want of it. They then no longer know why that block came.
+// SealLate completes a spoilt seal with the attackers' own votes, once the relays have requested the emergency block
+// for want of that seal. When the emergency block comes, the relays then no longer see the reason for it.
 func SealLate(a *Attack) {
 	seals := map[uint64]*chain.Certificate{}
 	a.onVotes(func(agent *Agent, from stake.Index, statement chain.Statement, ballots []overlay.Ballot) {
@@ -141,8 +143,8 @@ func SealLate(a *Attack) {
 	})
 }
 
-// StrandLeaves makes the rival the leaves' tip as soon as it is ratified. They refuse the closing
-// block that the relays build on the other, until the height is overdue and they compare progress.
+// StrandLeaves makes the rival the leaves' tip as soon as it is ratified. The leaves then refuse the closing block
+// that the relays build on the higher iteration, until the height is overdue and they compare progress.
 func StrandLeaves(a *Attack) { a.raiseRivals(a.strandLeaves) }
 
 func (a *Attack) strandLeaves(r *rival, _ stake.Index, _ chain.Statement) {
@@ -154,8 +156,8 @@ func (a *Attack) strandLeaves(r *rival, _ stake.Index, _ chain.Statement) {
 }
 
 // DistractRelays shows the validated rival to a few relays just before they would back an honest ticket, and to a few
-// more just before those would ratify it. Each few wait a timeout for the rival to win, and no quorum can do without
-// them. If the honest block is ratified all the same, the rival replaces it as in StrandLeaves.
+// more just before those would ratify the honest block. Each group waits a timeout for the rival to win, and no
+// quorum can do without it. If the honest block is ratified all the same, the rival replaces it as in StrandLeaves.
 func DistractRelays(a *Attack) {
 	var latest *rival
 	a.raiseRivals(func(r *rival, from stake.Index, statement chain.Statement) {

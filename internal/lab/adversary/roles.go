@@ -21,12 +21,12 @@ func Holders(network *chain.Network, height uint64, roles ...Role) (holders []st
 	return holders
 }
 
-// FirstProposer is that of iteration 0.
+// FirstProposer is the proposer of iteration 0.
 func FirstProposer(network *chain.Network, height uint64) []stake.Index {
 	return []stake.Index{network.Proposer(height, 0)}
 }
 
-// AllProposers are those of the sequential iterations.
+// AllProposers are the proposers of the sequential iterations.
 func AllProposers(network *chain.Network, height uint64) (proposers []stake.Index) {
 	for iteration := range network.Parameters.SequentialIterations {
 		proposers = append(proposers, network.Proposer(height, iteration))
@@ -39,7 +39,7 @@ func AllCollectors(network *chain.Network, height uint64) []stake.Index {
 	return slices.Concat(FirstProposer(network, height), publicCollectors(network, height))
 }
 
-// collectorsOf are those among them that get the votes for one statement.
+// collectorsOf returns who gets the votes for one statement about a height's first block.
 func collectorsOf(network *chain.Network, statement chain.Statement) []stake.Index {
 	return slices.Concat(FirstProposer(network, (statement.Height-1)|1), network.CollectorsOf(statement))
 }
@@ -54,8 +54,9 @@ func CollectorsInOrder(network *chain.Network, height uint64) []stake.Index {
 	return slices.Clone(network.Collectors(height))
 }
 
-// SmallestCollector is the cheapest way to overhear the relays' votes on honest proposers' blocks,
-// in the two rounds that tactics need: a pair's first, which has its Requests, and its last.
+// SmallestCollector returns the smallest collector of two rounds of votes: the Request at a height of transfers, and
+// the Seal of its closing block. Owning those two is the cheapest way to overhear the votes that tactics need, when
+// the proposer is honest.
 func SmallestCollector(network *chain.Network, height uint64) []stake.Index {
 	byStake := func(a, b stake.Index) int { return cmp.Compare(network.Table.Of(a), network.Table.Of(b)) }
 	first, last := chain.Statement{Kind: chain.Request, Height: height}, chain.Statement{Kind: chain.Seal, Height: height + 1}

@@ -15,7 +15,8 @@ import (
 // quorum needs nearly all honest stake. In all else their relays look healthy, and keep their leaves.
 func WithholdVotes(a *Attack) { a.dropVotes(func(chain.Statement) bool { return true }) }
 
-// dropVotes lets a leaf's votes reach the engine, which would otherwise stop serving that leaf.
+// dropVotes drops the attackers' outgoing votes for some statements, and the relays' votes that come in. A leaf's
+// votes still reach the engine, which would otherwise stop serving that leaf.
 func (a *Attack) dropVotes(about func(chain.Statement) bool) {
 	drops := func(message overlay.Message) bool {
 		statement, ballots := votesIn(message)
@@ -27,8 +28,8 @@ func (a *Attack) dropVotes(about func(chain.Statement) bool) {
 	})
 }
 
-// LieInRolls has collectors report a bare quorum as present, without the next height's proposers
-// and collectors. That is ready before any honest roll, which waits for late votes.
+// LieInRolls has collectors report a bare quorum as present, without the next height's proposers and collectors. This
+// false roll is ready before any honest roll, which waits for late votes.
 func LieInRolls(a *Attack) {
 	a.mute("hid a roll", func(_ *Agent, _ stake.Index, message overlay.Message) bool { return rollIn(message) != nil })
 	a.onVotes(func(agent *Agent, _ stake.Index, statement chain.Statement, ballots []overlay.Ballot) {
@@ -62,7 +63,7 @@ func (a *Attack) slandered(height uint64) (absent stake.Set) {
 	return absent
 }
 
-// endsPair reports whether a statement is the last that desks wait for.
+// endsPair reports whether a statement attests or seals a closing block, which is the last step that desks wait for.
 func endsPair(statement chain.Statement) bool {
 	return chain.IsClosing(statement.Height) && statement.Kind.Attests()
 }
@@ -93,14 +94,14 @@ func LieInHints(a *Attack) {
 	})
 }
 
-// CollectSlowly applies where the attackers are all of a round's collectors. It hands out each
-// certificate just before the relays would turn to the anchors. They may take the slow
-// rounds for a slow network and stretch their timeout, which would let it be slower still.
+// CollectSlowly applies where the attackers are all of a round's collectors. It hands out each certificate just
+// before the relays would turn to the anchors. The relays may take the slow rounds for a slow network and stretch
+// their timeout, which would let the attackers be slower still.
 func CollectSlowly(a *Attack) { a.collectSlowly(func(chain.Statement) bool { return false }) }
 
-// FavourFew is CollectSlowly, except that only a few relays are shown that a block of transfers is ratified.
-// They hold just more stake than a quorum can spare. If they then stop sending their votes and tell no other
-// relay, the anchors never get a quorum, and the rest wait until they happen to hear of the certificate.
+// FavourFew is CollectSlowly, except that only a few relays are shown that a block of transfers is ratified. Those
+// few hold just more stake than a quorum can spare. If they then stop sending their votes and tell no other relay,
+// the anchors never get a quorum, and the other relays wait until they happen to hear of the certificate.
 func FavourFew(a *Attack) {
 	a.collectSlowly(func(statement chain.Statement) bool {
 		return statement.Kind == chain.Ratify && !chain.IsClosing(statement.Height)
@@ -143,9 +144,9 @@ func (a *Attack) favoured(height uint64) (few []stake.Index) {
 	return few
 }
 
-// OutrunUplinks works faultlessly while the attackers are all of a round's collectors, except
-// that only leaves are told of the seal. Their honest uplinks deliver it late, and are replaced,
-// while the attackers stay. At other heights it drops the votes of the leaves that it has won.
+// OutrunUplinks tries to capture leaves. While the attackers are all of a round's collectors they work faultlessly,
+// except that they tell only leaves of the seal. The leaves' honest uplinks then deliver the seal late and are
+// replaced, while the attackers stay. At other heights the attackers drop the votes of the leaves that they have won.
 func OutrunUplinks(a *Attack) {
 	a.dropVotes(func(statement chain.Statement) bool { return endsPair(statement) || !a.collects(statement) })
 	a.onVotes(func(agent *Agent, _ stake.Index, statement chain.Statement, ballots []overlay.Ballot) {

@@ -10,13 +10,15 @@ import (
 
 // A secret is a block for an attack on the seal. The attackers never vote in the open, so every quorum needs almost
 // all honest stake. A faulty proposer shows its candidate to just enough of the committee for the attackers to
-// validate it in secret. While a higher iteration is being ratified, they show their own to the leaves, who pass
-// nothing on. Those ratify it too, and so can't seal the higher one. If it is shown early, they ratify it first.
+// validate it in secret. While a higher iteration is being ratified, the attackers show their block to the leaves,
+// who pass nothing on. The leaves ratify that block too, and so can't seal the higher iteration. If the secret is
+// shown early, they ratify it first.
 type secret struct {
 	candidate *chain.Block
 	// validated is the block with its certificates, once it has them.
 	validated overlay.Message
-	// rivalled is set once it is time to show it.
+	// rivalled is set once a higher iteration has got far enough for the secret to be shown, and shown once it has
+	// been.
 	rivalled, shown bool
 }
 
@@ -83,7 +85,8 @@ func (a *Attack) confidants(block *chain.Block) (shown []stake.Index) {
 	return shown
 }
 
-// show tells a quarter of the leaves, who hold far more than the quorum can spare and are quickly told.
+// show sends the secret block to the largest quarter of the leaves. They hold far more stake than a quorum can spare,
+// and are few enough to be told quickly.
 func (s *secret) show(relay *Agent) {
 	s.shown = true
 	relay.played("showed a secret block")

@@ -12,11 +12,11 @@ import (
 // ShadowPairs is for how many pairs of heights ShadowChain plans ahead.
 const ShadowPairs = 12
 
-// ShadowChain keeps a chain going that most relays never hear of. The attackers, the leaves and a few
-// honest relays, the followers, make a quorum. If a relay that is no collector tells no other relay of a
-// certificate, the attackers can keep those few moving on time, and keep back every seal. All other relays, every
-// honest collector among them, are left at an old height, and nothing becomes final anywhere. It breaks no
-// signing rule, so it leaves no evidence.
+// ShadowChain keeps a chain going that most relays never hear of. The attackers, the leaves and a few honest relays,
+// the followers, make a quorum. If a relay that is not a collector never passes a certificate to other relays, the
+// attackers can keep the followers moving on time, and keep back every seal. All other relays, every honest collector
+// among them, are left at an old height, and nothing becomes final anywhere. The attack breaks no signing rule, so it
+// leaves no evidence.
 func ShadowChain(a *Attack) {
 	followers := a.followers(a.NextHeight)
 	var leftBehind stake.Set
@@ -45,8 +45,8 @@ func ShadowChain(a *Attack) {
 	})
 }
 
-// followers returns honest relays that make a quorum with the attackers and the leaves. None is an anchor.
-// Those that will be collectors come last, and the sooner that is the later they come.
+// followers returns honest relays that make a quorum with the attackers and the leaves. None is an anchor. Relays
+// that will be collectors are taken last, and those whose turn is soonest last of all.
 func (a *Attack) followers(from uint64) (followers stake.Set) {
 	network, urgency := a.network(), map[stake.Index]int{}
 	table := network.Table

@@ -14,8 +14,9 @@ import (
 
 // Tactics against the way that batches travel, and against the shares of a block. They take no member's key.
 
-// WasteRequests has one attacker keep listing batches that nobody has. Asking for those uses up each relay's ration of repeated
-// requests. Unless a fetch has repeats of its own, whatever a faulty relay withholds is then asked for again only once a second.
+// WasteRequests has one attacker keep listing batches that nobody has. Asking for those batches uses up each relay's
+// limit on repeated requests (see mempool/requests.go). Unless a fetch has earned repeats of its own, whatever a
+// faulty relay withholds is then asked for again only once a second.
 func WasteRequests(a *Attack) {
 	const gap, listed = 25 * time.Millisecond, 8
 	madeUp := make([]chain.Hash, listed)
@@ -30,8 +31,9 @@ func WasteRequests(a *Attack) {
 	})
 }
 
-// KeepPrivateBatches gives each honest relay batches that no other has, so every honest candidate names some that all the
-// others must fetch. A relay gets new ones when it has named the last, or is about to forget them.
+// KeepPrivateBatches gives each honest relay batches that no other relay has, so every honest candidate names some
+// batches that all the others must fetch. A relay gets new batches once it has proposed, or is about to forget the
+// old ones.
 func KeepPrivateBatches(a *Attack) {
 	const each, plantsLast = 48, 20 * time.Second
 	hoard, plantedAt, named := a.hoard(), map[stake.Index]time.Time{}, map[chain.Hash]bool{}
@@ -55,18 +57,20 @@ func KeepPrivateBatches(a *Attack) {
 	serveNoBatches(a)
 }
 
-// A burial is the attackers' hold on one desk's transfer.
+// A burial is the state of BuryTransfers, which keeps one desk's transfer out of blocks.
 type burial struct {
-	// victim is its batch's first instruction, or nil until there is one.
+	// victim is that transfer, or nil until one is chosen. It is the first instruction of its batch.
 	victim []byte
-	// forwarders counts the attackers that each batch was given to, and others has the honest batches without the victim.
+	// forwarders counts, for each batch, the attackers that were asked to forward it. others has the honest batches
+	// that don't hold the victim.
 	forwarders map[chain.Hash]int
 	others     map[chain.Hash]bool
 }
 
-// BuryTransfers keeps one transfer out of all the attackers' blocks. When enough of them are its batch's forwarders, they pass on a
-// copy instead, in a batch that is mostly replays. A relay that gets the copy first takes the honest batch for replays
-// too. Neither is then within a fair share, so a block that is stuffed with junk owes neither a place.
+// BuryTransfers keeps one transfer out of all the attackers' blocks. When enough attackers are forwarders of the
+// transfer's batch, they pass on a copy instead, in a batch that is mostly replays. A relay that gets the copy first
+// takes the honest batch for replays too. Neither batch is then within a fair share, so a block that is stuffed with
+// junk may leave both out.
 func BuryTransfers(a *Attack) {
 	const replays, enoughForwarders = 32, 3
 	hoard, adopt := a.hoard(), a.sponsor()

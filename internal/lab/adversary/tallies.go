@@ -10,10 +10,11 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
-// Tactics against the bound on a round of votes, and against the budget.
+// These tactics attack the time bound of a round of votes, and the bound on a validator's traffic and work.
 
-// CrowdTallies has every honest relay count votes for a thousand blocks that don't exist, at every height.
-// A relay that then makes room by dropping votes for what it doesn't know yet loses those of leaves that heard first.
+// CrowdTallies has every honest relay count votes for a thousand blocks that don't exist, at every height. If a relay
+// made room by dropping votes for blocks that it doesn't know yet, it would lose the votes of leaves that heard of a
+// block before it did.
 func CrowdTallies(a *Attack) {
 	const each, senders = 90, 12
 	var height uint64
@@ -48,8 +49,9 @@ func TellLeavesFirst(a *Attack) {
 	})
 }
 
-// SilenceCollectors needs only one of a height's collectors. With their own votes the attackers have each certificate
-// first, and show it to the honest collectors alone. Those then have nothing to make, and so may tell nobody.
+// SilenceCollectors needs only one of a height's collectors to be an attacker. With their own votes the attackers
+// have each certificate first, and show it to the honest collectors alone. Those collectors then have no certificate
+// to make, and so might tell nobody.
 func SilenceCollectors(a *Attack) {
 	a.onVotes(func(agent *Agent, _ stake.Index, statement chain.Statement, ballots []overlay.Ballot) {
 		collected := a.collect(statement, ballots)

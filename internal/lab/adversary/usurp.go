@@ -11,7 +11,7 @@ import (
 
 // Tactics against a change of the table.
 
-// rumours is what an attack has heard of the change in hand. Either may be nil.
+// rumours is what an attack has heard of the proposed change. Either field may be nil.
 type rumours struct {
 	change *epoch.Change
 	// ready is the statement of the latest Ready votes.
@@ -36,8 +36,9 @@ func (a *Attack) gatherRumours() *rumours {
 	return heard
 }
 
-// falsifyTransition has a candidate do the opposite of its rival, so that the two lead to different electorates.
-// Leaving a transition out is allowed. For one that is not due, the coalition can only sign by itself.
+// falsifyTransition reverses what a candidate does about a change, so that it and the original lead to different
+// electorates. It removes a transition, which is allowed, or adds one that is not due. An added transition's
+// certificate has only the coalition's signatures.
 func (c *Coalition) falsifyTransition(block *chain.Block, heard *rumours) {
 	switch parent := c.blocks[block.Parent]; {
 	case block.Transition != nil:

@@ -31,11 +31,11 @@ type host struct {
 	plot      func() devnet.Plot
 	coalition *adversary.Coalition
 	agent     *adversary.Agent
-	// tricks counts them by name. The coalition's lock guards it.
+	// tricks counts the tricks that have been played, by name. The coalition's lock guards it.
 	tricks map[string]uint64
 
 	mutex sync.Mutex
-	// attack carries out followed. It is nil while the validator is honest.
+	// followed is the plot that attack carries out. attack is nil while the validator is honest.
 	attack   *adversary.Attack
 	followed devnet.Plot
 }
@@ -63,7 +63,8 @@ func (h *host) keepLooking() {
 	})
 }
 
-// followPlot starts afresh when the behaviour or the accomplices change. An attack outlasts a partition.
+// followPlot starts a new attack when the behaviour or the accomplices change. A change of partition alone doesn't
+// restart it.
 func (h *host) followPlot() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
