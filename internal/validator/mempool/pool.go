@@ -22,9 +22,11 @@
 //	announce   making sure that relays and the proposer hold the same batches
 //	requests   asking for a batch, and rationing the repeats
 //	blocks     answering consensus about a block's contents
+//	selection  choosing a block's batches, and repacking small ones
 //	censorship refusing a candidate that leaves desks waiting
 //	fetch      asking for the batches that a block names
 //	serve      answering such requests
+//	outflow    limiting what is sent at other relays' asking
 package mempool
 
 import (
