@@ -85,3 +85,6 @@ One more had come to survive by the next review: a relay that batches a whole ba
 
 Fetching missed blocks one at a time survived too, since its test watched only the validator's final height, which no longer needs them. Keeping what is batched again
 apart from what is new had no test, and now has `TestWhatIsBatchedAgainSharesNoBatchWithWhatIsNew`.
+
+Taking another block's Check certificate survived as well. The test's block had a wrong committee certificate too, so it was refused whatever its Check.
+`TestACommitteeCountsOnlyWithTheLedgerNodesCertificate` now also shows that the same block is ratified with the right one.

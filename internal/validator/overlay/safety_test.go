@@ -171,6 +171,7 @@ func TestARelayWhoseLedgerNodeLagsChecksNothingOnTrust(t *testing.T) {
 
 func TestACommitteeCountsOnlyWithTheLedgerNodesCertificate(t *testing.T) {
 	for name, spoil := range map[string]func(*cluster, *chain.Block){
+		"right":           func(*cluster, *chain.Block) {},
 		"none":            func(_ *cluster, block *chain.Block) { block.Check = nil },
 		"a third's":       func(c *cluster, block *chain.Block) { block.Check = c.Certify(block.Check.Statement, relayD) },
 		"the committee's": func(_ *cluster, block *chain.Block) { block.Check = block.Validation },
@@ -186,11 +187,16 @@ func TestACommitteeCountsOnlyWithTheLedgerNodesCertificate(t *testing.T) {
 			c.faulty = stake.SetOf(relayD)
 			c.mustPlay("start", "await all attested 4.0 within=20s\ndrop propose")
 			block := c.ticketedBlock(relayD, 0)
+			c.validate(block)
 			spoil(c, block)
 			for _, to := range c.validators {
 				to.carryOut(to.router.Receive(c.now, relayD, &Validated{block}))
 			}
-			c.mustPlay("it is shown", "run 1s\nrefute all signs ratify 5.*")
+			verdict := "refute all"
+			if name == "right" {
+				verdict = "expect abcef"
+			}
+			c.mustPlay("it is shown", "run 1s\n"+verdict+" signs ratify 5.*")
 		})
 	}
 }
