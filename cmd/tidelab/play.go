@@ -29,7 +29,8 @@ func newPlayCommand() *cobra.Command {
 		Example: "  tidelab sim play --workload outage\n  tidelab sim play --workload outage --cost Signature=0 --cost Equation=0",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			debug.SetGCPercent(50) // At full size 4 GB are live, and the collector has other cores to itself.
+			// At full size 4 GB are live, so collect garbage early. The collector has other cores to itself.
+			debug.SetGCPercent(50)
 			for _, assignment := range changedCosts {
 				if err := play.Costs.Set(assignment); err != nil {
 					return err

@@ -82,7 +82,8 @@ func reportChanges(out io.Writer, results []sim.Result) {
 	}
 }
 
-// reportSpread takes a time for each seed, which is zero for one that didn't measure it.
+// reportSpread prints the median, p99 and worst of some times. times has one for each seed from first on, which is zero
+// if that seed's run didn't measure it.
 func reportSpread(out io.Writer, what string, first uint64, times []time.Duration) {
 	worst := first + uint64(slices.Index(times, slices.Max(times)))
 	waits := sim.Waits(slices.DeleteFunc(slices.Sorted(slices.Values(times)), func(took time.Duration) bool { return took == 0 }))

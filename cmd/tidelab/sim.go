@@ -18,7 +18,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim"
 )
 
-// seedRange is the flags that choose which runs to make, and how much to tell.
+// seedRange is the flags that choose which runs to make, and how much to print.
 type seedRange struct {
 	count    int
 	first    uint64
@@ -33,7 +33,7 @@ func (s *seedRange) addFlags(command *cobra.Command, count int) {
 	flags.BoolVar(&s.messages, "messages", false, "trace every message too")
 }
 
-// trace returns where to tell what happens, which is nowhere unless one seed is replayed.
+// trace returns the writer for a run's trace. It is nil, for no trace, unless a single seed is replayed with --seed.
 func (s *seedRange) trace(command *cobra.Command) (io.Writer, error) {
 	if s.count < 1 {
 		return nil, errors.New("--seeds must be at least 1")
@@ -48,7 +48,7 @@ func (s *seedRange) trace(command *cobra.Command) (io.Writer, error) {
 func newSimCommand() *cobra.Command {
 	command := newSeedsCommand()
 	command.PersistentPreRun = func(*cobra.Command, []string) {
-		signal.Reset()          // An interrupt has nothing to wait for.
+		signal.Reset()          // Let an interrupt end the program at once: there is nothing to clean up.
 		debug.SetGCPercent(200) // Nearly all that a run allocates is soon garbage.
 	}
 	command.AddCommand(
@@ -61,7 +61,8 @@ func newSimCommand() *cobra.Command {
 	return command
 }
 
-// studyCommand completes a command that measures a network which flags describe.
+// studyCommand adds to a command the flags that describe a simulated network and its seeds, and has it call run with
+// them. count is the default number of seeds.
 func studyCommand(command *cobra.Command, count int, run func(sim.Study, seedRange) error) *cobra.Command {
 	var seeds seedRange
 	var parameters string

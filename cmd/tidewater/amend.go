@@ -29,7 +29,8 @@ type proposal struct {
 	draft string
 }
 
-// command returns a command that signs the terms, once its flags have filled them in.
+// command returns a command that signs and proposes an amendment. It calls terms, after the flags have been parsed, to
+// get what the amendment says.
 func (p *proposal) command(help cobra.Command, terms func(command *cobra.Command, arguments []string) (epoch.Terms, error)) *cobra.Command {
 	help.RunE = func(command *cobra.Command, arguments []string) error {
 		made, err := terms(command, arguments)
@@ -66,7 +67,7 @@ func (p *proposal) propose(command *cobra.Command, amendment *epoch.Amendment) e
 	return p.send(command, &draft.Instruction)
 }
 
-// loadEpoch returns the latest that the file of handovers proves.
+// loadEpoch returns the latest epoch that the file of handovers proves.
 func (d *desk) loadEpoch() (*epoch.Epoch, error) {
 	file, err := d.loadGenesis()
 	if err != nil {
@@ -94,7 +95,8 @@ func (d *desk) signDraft(in instruction.Instruction, signers []instruction.Signe
 	return draft, draft.ValidateUnsigned()
 }
 
-// inPlainWords puts what an amendment does in the place of its bytes.
+// inPlainWords returns a receipt's fields, with the bytes of any amendment replaced by its serial and a description of
+// what it does.
 func inPlainWords(fields []receipt.Field, in *instruction.Instruction, base *epoch.Epoch) (plain []receipt.Field) {
 	amendment, err := epoch.DecodeAmendment([]byte(in.Amendment))
 	for _, field := range fields {

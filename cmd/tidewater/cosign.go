@@ -91,7 +91,9 @@ func (d *cosigning) cosign(command *cobra.Command, path string) (*drafts.Draft, 
 	return draft, saveJSON(path, draft)
 }
 
-// noteStamp refuses a second signing time for a ref. The sender could pass it off as a retry, and have both settle.
+// noteStamp notes a draft's signing time in the book of stamps. Unless --anew is given, it refuses a draft whose ref
+// this member has signed before with another signing time. The sender could pass such a draft off as a retry, and have
+// both settle.
 func (d *cosigning) noteStamp(command *cobra.Command, draft *drafts.Draft, signer instruction.Signer) error {
 	stamper, in := d.stamper(d.key, draft.Epoch.Chain, nil, signer), &draft.Instruction
 	if d.anew {

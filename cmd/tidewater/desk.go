@@ -80,10 +80,11 @@ func (d *desk) loadGenesis() (*genesis.File, error) {
 	return file, nil
 }
 
-// usesAddresses reports whether the nodes are those of a file, beside any of the desk's own.
+// usesAddresses reports whether the list of nodes comes from a file of addresses. Any nodes given with --own-node are
+// then added to that list.
 func (d *desk) usesAddresses() bool { return d.addresses != "" || len(d.nodes)+len(d.ownNodes) == 0 }
 
-// givenNodes returns those that the command line names.
+// givenNodes returns the nodes that the command line names.
 func (d *desk) givenNodes() (nodes []client.Node) {
 	for _, address := range d.ownNodes {
 		node := client.Node{Address: address, Own: true}

@@ -72,7 +72,7 @@ func addHomeFlags(flags *pflag.FlagSet, home *config.Home) {
 	flags.BoolVar(&home.Observers.Serve, "serve-observers", false, "as a relay, send the chain to members' observers, which then see every instruction")
 }
 
-// initHome returns whose home it has made.
+// initHome makes a validator's or an observer's home, and returns in words whose it is.
 func initHome(dir string, home config.Home) (string, error) {
 	if home.IsObserver() {
 		permit, err := founding.InitObserver(dir, home)

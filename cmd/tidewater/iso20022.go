@@ -122,7 +122,8 @@ func readAtMost(path string, size int64) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(file, size))
 }
 
-// check can ignore the errors of reading, since the founders' Directory has none.
+// check returns the terms that a message asks for, and its faults. It ignores the errors from reading the message,
+// since those come only from the Directory, and the founders' Directory never fails.
 func (c *messageCheck) check(data []byte) (terms []receipt.Field, _ iso20022.Faults) {
 	message, faults := iso20022.Parse(data)
 	switch {

@@ -56,7 +56,8 @@ for the next: up to 48 s with the default parameters. With --latest it takes the
 	return command
 }
 
-// prove has no time limit unless one is given, since the wait depends on the network's parameters.
+// prove fetches a proven statement of positions, saves it at path, and prints it. It waits without limit unless
+// --timeout is given, since the time until the next checkpoint depends on the network's parameters.
 func (d *memberDesk) prove(command *cobra.Command, c *client.Client, signer instruction.Signer, path string, latest bool) error {
 	ctx, cancel := context.WithTimeout(command.Context(), d.timeout)
 	defer cancel()

@@ -45,7 +45,7 @@ func printReceipt(output io.Writer, r *receipt.Receipt, asJSON bool) error {
 	return printFields(output, r.Fields())
 }
 
-// saveJSON does nothing without a path.
+// saveJSON writes a value to a file as indented JSON. It does nothing if the path is empty.
 func saveJSON(path string, value any) error {
 	if path == "" {
 		return nil

@@ -80,7 +80,9 @@ func (r *replacement) replace(command *cobra.Command) error {
 	})
 }
 
-// followUp prints no receipt, since the command has printed the one that was asked for.
+// followUp submits the amendment that replaces an operator's key in the stake table too, after the member has replaced
+// its key on the ledger, and waits until that is in force. It prints no receipt, since the command has already printed
+// the receipt that was asked for.
 func followUp(ctx context.Context, command *cobra.Command, c *client.Client, amendment *epoch.Amendment, sender instruction.Signer) error {
 	command.PrintErrf("Member %d is an operator, so its key in the table is being replaced too.\n", sender.Member)
 	r, err := governance.Submit(ctx, c, amendment, sender)

@@ -21,8 +21,8 @@ With none of the flags for dates and waiting, it is tried once, as soon as it ca
 date it settles on that day, and if it is short it waits until it can. The command then shows each
 step and waits for the ending, unless --no-wait or --timeout is given. Interrupting it cancels nothing.`
 
-// addSchedule declares the flags of a trade that may stay open. They are all absolute, so
-// that the same command has the same terms whenever it is run.
+// addSchedule declares the flags of a trade that may stay open. None of them is relative to the present time, so that
+// the same command has the same terms whenever it is run.
 func (s *submission) addSchedule(command *cobra.Command) {
 	s.schedule = map[string]string{}
 	command.Long += scheduleHelp

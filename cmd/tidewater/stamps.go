@@ -38,7 +38,8 @@ func (b *stampBook) stamper(keyPath string, chainID genesis.Hash, c *client.Clie
 	return stamps.Stamper{Book: stamps.In(directory, chainID), Client: c, Signers: signers, NewSince: b.newSince}
 }
 
-// A signing is a draft that has been signed once, to find its faults before anything is noted or sent.
+// A signing is a draft that awaits its signing time. It has already been signed once, to find its faults before
+// anything is noted in the book or sent.
 type signing struct {
 	draft   *drafts.Draft
 	stamper stamps.Stamper
@@ -50,8 +51,9 @@ func (s *signing) finish(ctx context.Context, c *client.Client) error {
 	return s.signAfter(s.stamper.Stamp(ctx, &s.draft.Instruction))
 }
 
-// consult calls use with the stamper, which it connects only if the book is not enough. The
-// advice is for a machine that is off the network.
+// consult calls use with the stamper. It connects the stamper to the network only if the book of stamps lacks the
+// instruction's ref. If asking the network fails, advice is added to the error, to tell the user of an offline machine
+// what to do.
 func (d *desk) consult(command *cobra.Command, stamper stamps.Stamper, in *instruction.Instruction, advice string, use func(context.Context, stamps.Stamper) error) error {
 	mustAsk, err := stamper.MustAsk(in)
 	if err != nil {
@@ -77,7 +79,9 @@ func (s *signing) signAfter(err error) error {
 	return err
 }
 
-// transfer never says that a ref is used by other terms when only the signing time differs: the desk would send them again under a new ref.
+// transfer sends an instruction, and returns its first receipt. The answer may be "ref already used" only because the
+// same instruction was sent before with another signing time. transfer then sends it again with that time, and gets the
+// original receipt. Otherwise the desk would think that its instruction had failed, and send it again under a new ref.
 func (d *delivery) transfer(ctx context.Context, c *client.Client, in *instruction.Instruction) (*receipt.Receipt, error) {
 	r, err := c.Instruct(ctx, in)
 	if err != nil || r.Outcome != instruction.RefUsed || d.signing == nil {
@@ -90,7 +94,8 @@ func (d *delivery) transfer(ctx context.Context, c *client.Client, in *instructi
 	return c.Instruct(ctx, in)
 }
 
-// latestStamp is the expiry, unless that is further ahead than the ledger allows.
+// latestStamp returns the signing time to which a draft is postdated. That is its expiry, unless the expiry is further
+// ahead than the ledger allows a signing time to be.
 func latestStamp(expiry int64) int64 {
 	const month = 31 * 24 * time.Hour
 	return min(expiry, time.Now().Add(month).UnixMilli())
@@ -109,7 +114,8 @@ func adviseOnStamp(err error, in *instruction.Instruction) error {
 	if errors.Is(err, client.ErrTooOld) {
 		return fmt.Errorf("%w. It was first signed at %s; run this again with --own-node ARCHIVE", err, formatTime(in.Stamp))
 	}
-	// If other terms have used the ref, the message goes on to say so, and sending these as well may not be meant.
+	// Give this advice only if the ref was never used. If other terms have used it, the rejection ends differently, and
+	// the user may not mean to send these terms as well.
 	if rejection, rejected := errors.AsType[*client.RejectedError](err); rejected && rejection.Field == "stamp" && strings.HasSuffix(rejection.Problem, "never was") {
 		return fmt.Errorf("%w. If you trust that, and want it carried out now, add --stamp %s", err, time.Now().UTC().Format(time.RFC3339))
 	}

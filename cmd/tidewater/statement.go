@@ -63,7 +63,7 @@ func (r *statementRequest) export(ctx context.Context, command *cobra.Command, c
 		return err
 	}
 	if !command.Flags().Changed("timeout") {
-		ctx = command.Context() // A day's blocks take minutes.
+		ctx = command.Context() // No time limit: reading a day's blocks takes minutes.
 	}
 	drawn, err := r.draw(ctx, c, signer)
 	if err != nil {

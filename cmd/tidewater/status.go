@@ -93,7 +93,8 @@ func (q *statusQuery) showInstruction(ctx context.Context, c *client.Client, ref
 
 func (q *statusQuery) showNetwork(ctx context.Context, c *client.Client, output io.Writer) error {
 	ask := c.Network
-	if nodes := q.givenNodes(); len(nodes) == 1 { // The client would pass over a node that is catching up.
+	// Ask that very node. The client would pass it over if it were catching up.
+	if nodes := q.givenNodes(); len(nodes) == 1 {
 		ask = c.Connect(nodes[0]).Status
 	}
 	network, err := ask(ctx)

@@ -16,7 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// How long an instruction lives, unless --expires-in says otherwise.
+// The time from an instruction's signing to its expiry, unless --expires-in says otherwise.
 const (
 	settlesAtOnce  = 10 * time.Minute
 	waitsForOthers = 24 * time.Hour
@@ -160,7 +160,8 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 	return s.send(command, &draft.Instruction)
 }
 
-// write postdates the instruction, so that it is not too old at any time before its expiry.
+// write saves the instruction as a draft, or with --sign-only prints it, and doesn't send it. It postdates the
+// instruction, so that it is not too old at any time before its expiry.
 func (s *submission) write(command *cobra.Command, draft *drafts.Draft) error {
 	if err := s.signing.signAfter(s.postdate(command, &draft.Instruction)); err != nil {
 		return err

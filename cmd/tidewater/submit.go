@@ -63,7 +63,7 @@ type fileSubmission struct {
 	options  bulk.Options
 
 	tally tally
-	// allReceipts is set if they go into one file.
+	// allReceipts is set if all the receipts go into one file.
 	allReceipts *receiptfile.Writer
 }
 

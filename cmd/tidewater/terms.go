@@ -32,7 +32,8 @@ func requireSecurities(command *cobra.Command, in *instruction.Instruction) {
 func addCash(command *cobra.Command, in *instruction.Instruction) {
 	command.Flags().StringVar(&in.Currency, "currency", "", "the currency's three-letter `CODE`")
 	amount := command.Flags().String("amount", "", "how much of it, as a `NUMBER` such as 497.50")
-	// What the amount means depends on the currency, which may come after it.
+	// The amount is parsed only once all flags are read, since its decimals depend on the currency, whose flag may come
+	// later.
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
 		if in.Currency != "" && *amount != "" {
 			in.Amount, err = instruction.ParseAmount(in.Currency, *amount)

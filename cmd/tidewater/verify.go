@@ -103,7 +103,7 @@ func (v *verification) report(output io.Writer, name string, fields []receipt.Fi
 	return printVerdict(output, name, fields, fault, v.json)
 }
 
-// explain says what to do about a proof that may well be genuine.
+// explain says what to do about a proof that can't be checked for lack of a handover. Such a proof may well be genuine.
 func (v *verification) explain(missing *receipt.MissingHandoverError) error {
 	state := fmt.Sprintf("%s is too short: it reaches only epoch %d", v.handoversPath(), missing.Have)
 	if missing.Have == 0 {

@@ -53,7 +53,7 @@ func SetParameters(parameters *genesis.Parameters, settings []string) error {
 	return parameters.Validate()
 }
 
-// ChangeParameters sets those that a JSON object names, as in a genesis file.
+// ChangeParameters sets the parameters that a JSON object names, as in a genesis file.
 func ChangeParameters(parameters *genesis.Parameters, object string) error {
 	decoder := json.NewDecoder(strings.NewReader(object))
 	decoder.DisallowUnknownFields()

@@ -17,7 +17,7 @@ import (
 // maxWords bounds how many different values Row.Word remembers.
 const maxWords = 1 << 20
 
-// Row is the line being read. The first bad field ends the reading.
+// Row is the line being read. A bad field makes Read stop at this line.
 type Row struct {
 	columns []string
 	places  []int
@@ -26,8 +26,8 @@ type Row struct {
 	err     error
 }
 
-// Read calls visit for each line after the header, which must name the columns.
-// One that is listed with a question mark after its name may be left out, and then reads as empty.
+// Read calls visit for each line after the header, which must name the columns. A column that is listed with a question
+// mark after its name may be left out, and then reads as empty.
 func Read(source io.Reader, columns []string, visit func(*Row)) error {
 	reader := csv.NewReader(source)
 	reader.ReuseRecord = true
@@ -65,7 +65,8 @@ func Collect[Value any](source io.Reader, columns []string, convert func(*Row) V
 	var values []Value
 	err := Read(source, columns, func(row *Row) {
 		if len(values) == cap(values) {
-			values = slices.Grow(values, len(values)) // Append's own steps are smaller, and would copy millions of rows five times.
+			// Double the capacity. append grows it in smaller steps, and would copy millions of rows five times.
+			values = slices.Grow(values, len(values))
 		}
 		values = append(values, convert(row))
 	})
@@ -99,7 +100,7 @@ func locate(columns, header []string) ([]int, error) {
 	return places, nil
 }
 
-// field is empty where a line ends early.
+// field returns a column's text. It is empty if the line ends early, or the file lacks the column.
 func (r *Row) field(column string) string {
 	if place := r.places[slices.Index(r.columns, column)]; place >= 0 && place < len(r.fields) {
 		return r.fields[place]

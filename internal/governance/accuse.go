@@ -11,8 +11,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// Accuse returns the amendment that takes a validator's stake. The two votes are
-// given in hexadecimal, or else it is the first pair from any relay that holds up.
+// Accuse returns the amendment that takes a validator's stake, on the evidence of two of its votes. votes holds them in
+// hexadecimal. If it is empty, Accuse asks the relays for evidence, and uses the first pair of votes that verifies.
 func Accuse(ctx context.Context, c *client.Client, validator uint32, votes string) (*epoch.Amendment, error) {
 	given, err := hex.DecodeString(votes)
 	if err := errors.Join(err, c.FetchHandovers(ctx)); err != nil {

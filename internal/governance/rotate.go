@@ -25,7 +25,7 @@ type Rotation struct {
 }
 
 // Rotate signs a rotation for the validator whose keyring is at a path. Addresses that are left empty stay as they are.
-// New keys are safe in the keyring before anything names them, so it can be interrupted at any point.
+// New keys are on disk in the keyring before any amendment names them, so a rotation can be interrupted at any point.
 func Rotate(s *State, keyring string, newKeys bool, to epoch.Addresses) (*Rotation, error) {
 	validator, present, err := identify(s.Base(), keyring)
 	if err != nil {
@@ -52,7 +52,7 @@ func Rotate(s *State, keyring string, newKeys bool, to epoch.Addresses) (*Rotati
 	return rotation, nil
 }
 
-// identify finds the key of a keyring that an epoch's table has.
+// identify finds the key in a keyring that is in an epoch's table, and the validator that it belongs to.
 func identify(table *epoch.Epoch, keyring string) (stake.Index, config.ValidatorKey, error) {
 	keys, err := config.ReadKeyring(keyring)
 	for _, key := range keys {

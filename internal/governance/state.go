@@ -18,17 +18,21 @@ import (
 )
 
 const (
-	// pollInterval is the least time between looks at a change, and the first between tries of an amendment that
-	// found no room. A change takes several blocks, so looking more often would show nothing sooner.
+	// pollInterval is the least time between two looks at the state of a change. It is also the first wait before an
+	// amendment that found no room is tried again. A change takes several blocks, so looking more often would show
+	// nothing sooner.
 	pollInterval = time.Second
-	// A look fetches all that waits, and whoever waits is looking. So each waitingPerInterval amendments add
-	// an interval, and what one operator fetches in a second stays the same however long the queue is.
+	// waitingPerInterval slows polling down when the queue of amendments is long. Each look fetches every waiting
+	// amendment, and the sender of each is polling too. So the wait between looks grows by a pollInterval for every
+	// waitingPerInterval amendments, and what one operator fetches in a second stays the same however long the queue
+	// is.
 	waitingPerInterval = 32
 	// longestRetry is where the mean time between tries stops doubling. Each try takes up room in a block.
 	longestRetry = 8 * time.Second
 )
 
-// State is who governs, and what is under way. Handovers prove Epoch. The rest is the word of credible nodes.
+// State is who governs, and what is under way. Epoch is proven by handovers. The other fields are the word of credible
+// nodes.
 type State struct {
 	Height uint64
 	Epoch  *epoch.Epoch
@@ -36,13 +40,13 @@ type State struct {
 	Change  *epoch.Change
 	Next    *epoch.Epoch
 	Started bool
-	// Waiting includes the amendments of a change until it starts.
+	// Waiting are the pending amendments. Those of a proposed change stay in it until that change starts.
 	Waiting             []*epoch.Amendment
 	Issuers, CashAgents []uint64
 	Notices             []*v1.KeyNotice
 }
 
-// Read asks credible nodes.
+// Read returns the state as credible nodes give it.
 func Read(ctx context.Context, c *client.Client) (*State, error) { return read(ctx, c, c.Governance) }
 
 func read(ctx context.Context, c *client.Client, ask func(context.Context) (*v1.GetGovernanceResponse, error)) (*State, error) {
@@ -106,8 +110,8 @@ func Contains(amendments []*epoch.Amendment, wanted *epoch.Amendment) bool {
 	})
 }
 
-// ReadUntil reads the state again and again until it is as wanted. It outlasts nodes that fail.
-// It polls one node, and troubles credible ones only to confirm what that says.
+// ReadUntil reads the state again and again until it is as wanted. It keeps trying when nodes fail. It polls a single
+// node, and asks credible nodes only to confirm that the wanted state has come.
 func ReadUntil(ctx context.Context, c *client.Client, wanted func(*State) bool) (*State, error) {
 	for {
 		s, err := read(ctx, c, c.GlanceAtGovernance)
@@ -133,7 +137,8 @@ func ReadUntil(ctx context.Context, c *client.Client, wanted func(*State) bool) 
 // ErrDropped means that an amendment was accepted, but will never take effect.
 var ErrDropped = errors.New("the amendment was retracted, or another change has made it impossible")
 
-// Await waits until an amendment that has been accepted is in force, and returns the epoch that a handover proves it made.
+// Await waits until an amendment that has been accepted is in force, and returns the number of the epoch that it came
+// into force with, as a handover proves.
 func Await(ctx context.Context, c *client.Client, amendment *epoch.Amendment) (uint32, error) {
 	s, err := ReadUntil(ctx, c, func(s *State) bool { return !Contains(s.UnderWay(), amendment) })
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// New returns an amendment that has yet to be signed. Its serial is the time.
+// New returns an amendment that has yet to be signed. Its serial is the present time, in Unix milliseconds.
 func New(terms epoch.Terms) *epoch.Amendment {
 	return &epoch.Amendment{Terms: terms, Serial: uint64(time.Now().UnixMilli())}
 }
@@ -33,8 +33,9 @@ func Anyone() instruction.Signer {
 	return instruction.Signer{Member: instruction.Anyone, Secret: config.NewSeed().Ed25519()}
 }
 
-// Carry returns the unsigned instruction by which a sender hands in an amendment. Its ref is random:
-// the serial is what keeps an amendment from being made twice, and a ref that could be guessed could be taken.
+// Carry returns the unsigned instruction by which a sender hands in an amendment. Its ref is random, since someone else
+// could use up a ref that could be guessed. No fixed ref is needed: the serial is what keeps an amendment from being
+// made twice.
 func Carry(amendment *epoch.Amendment, sender instruction.Signer, expiry time.Time) instruction.Instruction {
 	in := instruction.Instruction{Kind: instruction.Amend, By: sender.Member, Ref: rand.Text(), Stamp: time.Now().UnixMilli(), Expiry: expiry.UnixMilli()}
 	in.Amendment = string(amendment.Append(nil))
@@ -44,7 +45,8 @@ func Carry(amendment *epoch.Amendment, sender instruction.Signer, expiry time.Ti
 	return in
 }
 
-// tryLife is how long one try may take to reach a block. After a longer stall it is made again.
+// tryLife is how long one try may take to reach a block. After a longer stall the try expires, and Submit makes
+// another.
 const tryLife = 10 * time.Minute
 
 // Submit hands in an amendment, as often as it takes to find room. Its receipt says whether it was accepted, not that it is in force.
@@ -55,7 +57,8 @@ func Submit(ctx context.Context, c *client.Client, amendment *epoch.Amendment, s
 		if err != nil || r.Outcome != instruction.TooManyChanges && r.Outcome != instruction.Expired {
 			return r, err
 		}
-		// All who found no room learnt it from the same block, and must not come back in the same one.
+		// Wait for a random time. All the senders who found no room learnt that from the same block, and must not all
+		// come back in the same block again.
 		if err := pause(ctx, interval/2+mathrand.N(interval)); err != nil {
 			return r, nil
 		}

@@ -42,7 +42,8 @@ type Row struct {
 type Progress struct {
 	Number  uint32 `json:"number"`
 	Started bool   `json:"started"`
-	// ReadyPercent is of the new table, at one node's last count. It is nil if that node had none.
+	// ReadyPercent is the share of the new table's stake that is ready for the change, by one node's last count. It is
+	// nil if that node had no count.
 	ReadyPercent *float64 `json:"ready_percent"`
 	Needs        string   `json:"needs"`
 }
@@ -63,7 +64,7 @@ type Notice struct {
 	Until   int64  `json:"until_ms"`
 }
 
-// Summarize also asks a node how much stake is ready, if a change is proposed.
+// Summarize returns the Summary of a state. If a change is proposed, it asks a node how much stake is ready.
 func Summarize(ctx context.Context, c *client.Client, s *State) Summary {
 	summary := Summary{
 		Height: s.Height, Epoch: s.Epoch.Number, Version: s.Epoch.Version, Parameters: s.Epoch.Parameters, Threshold: s.Epoch.Threshold,
@@ -107,7 +108,7 @@ func (s *State) progress(ctx context.Context, c *client.Client) *Progress {
 	if s.Next.Upgrade {
 		progress.Needs = fmt.Sprintf("%d%%, and height %d", chain.UpgradePercent, s.Next.EarliestHeight)
 	}
-	network, _ := c.Network(ctx) // The rest is worth showing without it.
+	network, _ := c.Network(ctx) // If this fails, the rest is still worth showing.
 	if counted := network.GetProposal(); counted.GetEpoch() == s.Change.Number && counted.StakeTotal > 0 {
 		progress.ReadyPercent = new(100 * float64(counted.StakeReady) / float64(counted.StakeTotal))
 	}

@@ -19,8 +19,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 )
 
-// A Book is the path of a file with a line for each ref: the sender, the signing time, and the ref
-// in quotes. If a ref has several, the last one counts. Several processes may share a book.
+// A Book is the path of a file with a line for each ref: the sender, the signing time, and the ref in quotes. If a ref
+// has several lines, the last one counts. Several processes may share a book.
 type Book string
 
 // In returns a network's book in a directory.
@@ -42,8 +42,9 @@ type Entry struct {
 	Chosen bool
 }
 
-// Assign replaces each entry's signing time with the one that its ref has had before, and notes the others.
-// Of entries that share a ref, the first decides. The book is on disk when it returns.
+// Assign gives each entry whose ref is in the book the book's signing time, unless the entry is Chosen. It notes the
+// other entries' own signing times in the book. If several entries share a ref, the first decides. The book is on disk
+// when it returns.
 func (b Book) Assign(entries []Entry) error {
 	return b.consult(entries, func(file *os.File, known map[Name]int64) error {
 		out := bufio.NewWriter(file)
@@ -75,7 +76,7 @@ func (b Book) missing(entries []Entry) (missing []*Entry, _ error) {
 
 const unknown = -1
 
-// consult calls use with the locked file, and with what it says of the entries' refs.
+// consult calls use with the locked file, and with the book's signing time for each entry's ref, or unknown.
 func (b Book) consult(entries []Entry, use func(file *os.File, known map[Name]int64) error) error {
 	file, err := os.OpenFile(string(b), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {

@@ -16,20 +16,22 @@ var ErrMayBeUsed = errors.New("no node that can be believed remembers enough to 
 
 // A Stamper gives unsigned instructions their signing times.
 //
-// That the book lacks a ref shows nothing: it may have been lost or set back, and another machine
-// has its own. So a ref gets a fresh signing time only once the network has shown that it is new.
+// A ref that is not in the book may still have been used: the book may have been lost or restored from a backup, and
+// another machine has a book of its own. So a ref gets a fresh signing time only once the network has shown that it is
+// new.
 type Stamper struct {
 	Book Book
-	// Client is asked about the refs that the book lacks, if their sender's key is among Signers.
-	// If it is not, the sender has yet to sign, and asks then.
+	// Client is asked about the refs that the book lacks, if their sender's key is among Signers. If the sender's key
+	// is not, the sender has yet to sign, and will ask when it does.
 	Client  *client.Client
 	Signers []instruction.Signer
-	// NewSince is the desk's word that no such ref was sent before this time, so that nodes
-	// needn't remember further back. Unlike a bare "it is new", that stays true if the command is run again.
+	// NewSince is the desk's word that none of these refs was sent before this time, so that nodes needn't remember
+	// further back. It is a time, and not a bare "the ref is new", so that it stays true if the command is run again.
 	NewSince time.Time
 }
 
-// Stamp gives each instruction that has no signing time the one that its ref had before, or else the present.
+// Stamp sets the signing time of each instruction that has none: to the time that its ref had before, or for a new ref
+// to the present.
 func (s Stamper) Stamp(ctx context.Context, all ...*instruction.Instruction) error {
 	now := time.Now().UnixMilli()
 	return s.assign(ctx, all, func(use client.Use) int64 { return min(now, use.NewUntil.UnixMilli()) })
@@ -57,7 +59,8 @@ func (s Stamper) assign(ctx context.Context, all []*instruction.Instruction, fre
 	return nil
 }
 
-// Earlier returns the signing time that a signed instruction's ref has had before. If the ref is new, it notes the instruction's own and returns that.
+// Earlier returns the signing time that a signed instruction's ref has had before. If the ref is new, it notes the
+// instruction's own signing time in the book, and returns that.
 func (s Stamper) Earlier(ctx context.Context, in instruction.Instruction) (int64, error) {
 	own := in.Stamp
 	in.Stamp = 0
@@ -102,8 +105,9 @@ func (s Stamper) signsFor(member uint64) bool {
 	return slices.ContainsFunc(s.Signers, func(signer instruction.Signer) bool { return signer.Member == member })
 }
 
-// Reconcile is for instructions that were refused because their ref was used. If that was by the very same
-// instruction with another signing time, it gives them that signing time, so that sending them again gets its receipt. It returns their indexes.
+// Reconcile is for instructions that were refused because their ref was used. The ref may have been used by the very
+// same instruction with another signing time. Reconcile then gives the refused instruction that signing time, so that
+// sending it again gets the original receipt. It returns the indexes of the instructions that it changed.
 func (s Stamper) Reconcile(ctx context.Context, refused ...*instruction.Instruction) (changed []int, _ error) {
 	names := make([]Name, len(refused))
 	for i, in := range refused {
