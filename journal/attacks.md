@@ -200,7 +200,7 @@ A figure is the worst wait in seconds, followed by the number of validators and 
 | `starve-fetches` | Every honest candidate names batches that only its proposer has, while one relay uses up everyone's ration of repeated requests | 11.4 (500; 4) | Each answer earns its fetch two repeats | 5.6 (500; 1) |
 | `skip-first-wave` | Gets a Request certificate with no failure, takes a few relays to the second wave, and wins there with an empty ticket. That earns the next certificate | 11.2 (500; 1), 10.8 (1,000; 1) | Only a wave that ran out on the relay's own clock excuses a ticket | 5.8 (500; 4) |
 | `veto-blocks` | Keeps such a certificate secret, and shows it just as an honest candidate is being validated | 8.1 (500; 4), 6.6 (2,000; 1) | None aimed at it | 6.8 (500; 4), 6.6 (2,000; 1) |
-| `outlast-canvass` | [See below](#what-is-still-open) | **11.6** (300; 4) | None | |
+| `outlast-canvass` | Gives each relay more private batches than its offer can list, so that every honest candidate is refused. It takes a member's key | **11.6** (300; 4) | [Tickets may pad](padding.md#who-is-held-to-it) | 6.5 (300; 4) |
 
 The first two and the last meet blocks with room for 64 batches, or 200 on 2,000 validators. Runs of `bury-transfers` and `starve-fetches` on 2,000 validators after their repairs were cut off before they ended, so they give no figure.
 
@@ -221,9 +221,7 @@ We only read, and did not attack, the links' quotas, guests, full relays, stand-
 
 ### What is still open
 
-- **One member's key can get a whole wave of honest candidates refused** (`outlast-canvass`). Each relay is given more private transfers, one to a batch, than its offer has room for. An honest block is then under a quarter fresh, so it owes them all a place.
-  The height ends empty, and a faulty ticket takes the next one, where it owes nothing. Seeds 1 to 4 gave 11.6, 9.7, 7.3 and 9.1 s. We have not tried it with room for 1,024 batches. It is in commit `701fdc7` and no longer among the simulator's strategies, whose test it fails with 11.5 s on 40 equal stakes.
-- **A censor that fills a quarter of each block with real transfers** can still [hold a member to three](padding.md#what-is-left).
+- **A censor that wins tickets, or fills a quarter of each block with real transfers,** can still [hold a member to three](padding.md#what-is-left).
 - **An attacker can make one height empty after each that a ticket has won** (`veto-blocks`).
 - **A stranger that names another epoch is answered as a leaf would be,** and its nonce is listed. Under `pose-as-strangers` a relay sent 4.3 MB in a pair of heights.
 

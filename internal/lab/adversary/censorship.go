@@ -42,6 +42,26 @@ func FrameProposers(a *Attack) {
 	serveNoBatches(a)
 }
 
+// OutlastCanvass has relays refuse honest candidates even after a canvass. It gives each relay more transfers
+// of its own, one to a batch, than an offer has room for. They are too few to fill a block, so every candidate owes them all a place.
+// It takes a member's key.
+func OutlastCanvass(a *Attack) {
+	const period, offers = 2 * time.Second, 2
+	if len(a.relays) == 0 {
+		return
+	}
+	a.every(period, func() {
+		for _, relay := range a.honestRelays {
+			agent := pick(a.random, a.relays...)
+			agent.played("outlasted the canvass")
+			for range offers * a.network().Parameters.MaxBlockBatches {
+				agent.plant([]stake.Index{relay}, a.NewTransfer())
+			}
+		}
+	})
+	serveNoBatches(a)
+}
+
 // WasteTickets uses up the turns of the attackers' tickets, with a batch that nobody has.
 func WasteTickets(a *Attack) {
 	a.onCandidate(func(agent *Agent, candidate *overlay.Candidate) *overlay.Candidate {

@@ -162,6 +162,31 @@ func SkipTheFirstWave(a *Attack) {
 	})
 }
 
+// SeizeExcusedHeights proposes an empty block with a ticket, ahead of the honest ones, after each
+// emergency block. Tickets owe nothing there if the last height's candidates all failed.
+func SeizeExcusedHeights(a *Attack) {
+	adopt := a.sponsor()
+	a.backsCensors = true
+	a.onNewBlocks(func(parent *chain.Block) {
+		if !chain.IsClosing(parent.Height) || !a.network().IsEmergency(parent.Iteration) {
+			return
+		}
+		seized := false
+		a.onPackets(func(_ *Agent, _ stake.Index, arrived packet) {
+			first, is := arrived.message.(*overlay.Candidate)
+			if seized || !is || first.Block.Height != parent.Height+1 {
+				return
+			}
+			seized = true
+			if candidate, proposer := a.withTicket(&chain.Block{Header: first.Block.Header}, 0); candidate != nil {
+				adopt(candidate.Block)
+				proposer.played("seized an excused height")
+				proposer.tellRelays(candidate)
+			}
+		})
+	})
+}
+
 // VetoHonestBlocks replaces the first honest candidate of a height with the emergency block, whenever it has a veto.
 // Until then it wastes the attackers' turns. At other heights they win with a ticket, which earns the next veto.
 func VetoHonestBlocks(a *Attack) {

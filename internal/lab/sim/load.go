@@ -39,6 +39,8 @@ type load struct {
 	// confirmed is the height that half of the relays have reached.
 	confirmed uint64
 	plotted   int
+	// plotters is how many of the first founders send no transfer that is waited for.
+	plotters int
 }
 
 type transfer struct {
@@ -61,7 +63,7 @@ func (l *load) keepSubmitting() {
 }
 
 func (l *load) newTransfer() *transfer {
-	t := &transfer{order: l.signedTransfer(fmt.Sprint("transfer ", len(l.all)), len(l.all)), submittedAt: l.now}
+	t := &transfer{order: l.signedTransfer(fmt.Sprint("transfer ", len(l.all)), l.plotters+len(l.all)%(ledgertest.Founders-l.plotters)), submittedAt: l.now}
 	l.all, l.waiting = append(l.all, t), append(l.waiting, t)
 	return t
 }

@@ -107,6 +107,7 @@ var strategies = []strategy{
 	{"starve-fetches", first(smallestRelays), tactics{adversary.WithholdVotes, adversary.KeepPrivateBatches, adversary.WasteRequests}, nil},
 	{"starve-closing", coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.RotateCheckers, adversary.WasteRequests}, nil},
 	{buryTransfers, coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.BuryTransfers}, nil},
+	{outlastCanvass, first(smallestRelays), tactics{adversary.WithholdVotes, adversary.ProposeNothing, adversary.OutlastCanvass, adversary.SeizeExcusedHeights}, nil},
 	{padShares, coming(adversary.FirstProposer), tactics{adversary.WithholdVotes, adversary.BuryTransfers}, nil},
 
 	// The bench's behaviours that are not among those above.

@@ -9,8 +9,8 @@ import (
 )
 
 // Anyone can fill a block without giving desks much, and needs no member's key for it: a replay takes up bytes, and a
-// copy of one waiting transfer takes up a whole place in the list. So being full excuses a block for leaving
-// transfers out only if the block is not padded, which means that fresh instructions make up a good part of it.
+// copy of one waiting transfer takes up a whole place in the list. So being full excuses a height's first proposer for
+// leaving transfers out only if its block is not padded, which means that fresh instructions make up a good part of it.
 //
 // An honest proposer may be sent the same padding, or may simply have thousands of small batches after a stall. It then
 // repacks: it copies the waiting instructions into full batches of its own. Say that 6,000 transfers wait in 3,000
@@ -22,8 +22,8 @@ const (
 	freshPart = 1.0 / 3
 	// packedPart is a second way for a block not to count as padded: its fresh instructions fill this fraction when
 	// their Merkle paths are counted. A member can make those paths several times longer than the instructions, and
-	// then no repacking would reach freshPart.
-	packedPart = 2.0 / 3
+	// then no repacking would reach freshPart. Other relays insist on leniency times as much, which is two-thirds.
+	packedPart = 8.0 / 9
 )
 
 // A selection is the batches of one block, with what they give each account.
@@ -68,7 +68,7 @@ func (s *selection) hasNews(h *heldBatch) bool { return s.pool.hasNews(h, s.serv
 // capacity, and also less than packedPart when they are measured as packed.
 func (s *selection) isPadded(fraction float64) bool {
 	capacity := s.pool.limits.capacity()
-	return float64(s.fresh) < fraction*freshPart*capacity && float64(s.packed) < packedPart*capacity
+	return float64(s.fresh) < fraction*freshPart*capacity && float64(s.packed) < fraction*packedPart*capacity
 }
 
 // Select returns the batches for a block on top of a ratified branch, oldest first. It may make some of them itself.
