@@ -3,6 +3,48 @@
 [The promises](../docs/promises.md) are checked by the audit and by a second checker, on records of what clients sent and got back while validators failed.
 This page keeps the results, newest first, with every run that missed.
 
+## With backlogs and attackers together
+
+Someone who had written none of the system listed the promises afresh, and played five new schedules on new stake tables at `5ac29ca`.
+**No run gave a wrong answer, and no node's final height fell. Outages, stalls, lost disks and equivocation made no row late. Attackers that fill blocks did, and so did a small `max_block_batches`.**
+
+All ran on 18 cores of one machine, with their data in memory, where a sync costs nothing. Each had 150 s of 3,000 rows a second, bursts of 12,000, and `--lifecycle 0.3`.
+The seed is that of both the workload and the bench. Late rows are the report's count, and the worst wait that was owed 10 s is the second checker's.
+
+| Schedule | Validators, relays | Stakes | Seed | Late rows | Worst, s | Note |
+|---|---|---|---|---|---|---|
+| `brink` | 160, 49 | Four of 6%, three classes below them, and twenty of one unit | 8801 | 0 | 8.57 | Through two observers, with days of 30 s. It confirmed with a third less one unit away, and stalled at a third |
+| `amnesia` | 200, 56 | Each 97.2% of the one before, and 9.2 × 10^18 in all | 8805 | 0 | 6.44 | With `--keep-blocks 64` |
+| `flicker` | 110, 35 | One of 21%, one of 9%, and the rest lognormal | 8804 | 0 | 5.93 | All 41 equivocators were accused, and nobody else |
+| `logjam` | 150, 38 | Lognormal, up to 9% | 8802 | **10,264** | **16.09** | Late only under attack |
+| `logjam`, with `max_block_batches=32` | the same | | 8802 | **209,366** | **57.34** | Late before any attack, too |
+| `siege` | 120, 50 | Fifty equal ones, and seventy of about a quarter of that | 8803 | **636,737** | **no answer** | **275,188 rows were never answered.** Other work took up to a third of the cores |
+| `siege`, with the cores to itself | the same | | 8803 | **276,021** | **90.41** | Played only to find the cause. Every row was answered |
+
+**The misses.** None is repaired.
+
+- In `logjam`, the backlog of the 26 s stall was cleared in time. The late rows came while 30% played `stuff` and then `censor`, after the honest 30% that had been paused was back.
+  The honest validators then used 9.4 cores, against 5.6 before the attack, and the attackers used 7.5. About one core was idle.
+- In `siege`, rows were late from the first burst on, under `replay`, and went on being late under the flood of 6,000 a second and under `stuff`. With the cores to itself, it settled 475 rows a second in one 10 s in which 7,052 were offered.
+  The honest validators used 9 to 10 cores, the attackers 7 to 9, and none was idle. The busiest honest relay sent up to 20 MB/s. Ledger nodes that restarted took up to 63 s to catch up.
+- So both were short of cores. An honest relay had about a third of a core or less, where [the hardware rule](../docs/operating.md#hardware) asks for 0.8, and 1.9 in a burst. And a flood is outside the assumption **Timely**.
+  That may explain the misses, but we have not shown that more cores would prevent them.
+- With 32 batches to a block, the stall's backlog took until 70 s to clear, against 44 s with 1,024. That is not only for want of cores. The simulator, at `b0fd0b3`, played the first 66 s on computers that were 3% busy, and 79,182 rows were late.
+  From 55 to 60 s it answered 850 rows a second, with 85,000 waiting and blocks back to back. With 256 and with 1,024 batches, no row was late by 62 s.
+
+Two trials at `b0fd0b3` came first, at 300 rows a second, on five cores that were crowded with other work. Both missed, and neither gave a wrong answer.
+`logjam` with 32 batches on 24 validators had 48,101 late rows and a worst wait of 67.0 s (seed 8791). `brink` on 26 had 14,803 and 22.0 s (seed 8792). In them, 2 of 14 and 3 of 9 restarts took too long to vote.
+In the simulator, the first 66 s of the first made no row late, with 32 batches or with 1,024.
+
+**Beyond the two checkers,** two short scripts judged the seven runs, and found nothing wrong.
+
+- A row that was sent after any other had its receipt is in a later block, unless its ref was used twice. No node called a height attested after it had called it final.
+- Every validator ended within eight heights of the tip, but for the four that `brink` retires. Two of those had been paused through that change, and their ledger nodes then warned that no peer delivers a block that their history lacks.
+- Relays refused about 2,800 private calls with no token, an altered one, or one for another node, and answered none. In 113 tries, no member saw another's ref.
+- In about 14,000 polls of single transfers, none had an outcome or a receipt before it was final, and none went back from final.
+
+**Not shown.** No attested block was replaced in the seven runs, not even in `flicker`. One was in each of the two trials, by a lower iteration. The exact replay was skipped in the first `siege`, since rows went unanswered.
+
 ## With ledger nodes as processes of their own
 
 Someone who had written none of the system played nine schedules at `dfae353`, each once, on new stake tables. They ran on one machine of 32 cores, at load averages of 22 to 64.

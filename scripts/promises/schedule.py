@@ -18,6 +18,11 @@ times the workload's rate, so 12,000 a second for the usual 3,000. Leaving the b
   turncoats  30% of both tables attacks during each of four changes, at first from astride a partition of the rest.
   skewed     The clocks of 30% are wrong by seconds and later by minutes, while another 30% is away during a change.
   unrest     Changes follow each other from 40 s to about 70 s, with no fault and no burst: for a real power cut at 55 s.
+  brink      The most stake that leaves a quorum fails, and then one validator more. Changes are asked for in the stalls.
+  logjam     Stalls pile up batches, which 70% must clear while the rest is away or fills blocks. Also for a small max_block_batches.
+  siege      30% attacks throughout and members flood, while a few honest validators fail, so that the attackers are needed.
+  flicker    30% equivocates while the rest is cut and paused for a second or two at a time, so that blocks have rivals.
+  amnesia    Nine tenths of the stake loses its disks, 30% at a time, while stakes change. Then everything loses power.
   random-N   Hand-overs, stalls and attacks, drawn from the seed N.
   churn-N    The same, with a change of stakes or keys under way as each outage starts.
 """
@@ -410,6 +415,76 @@ def unrest(table):
     return [first, rotation, second, last], []
 
 
+def brink(table):
+    """One small validator makes the difference between a quorum and none. Each stall ends with no more than 70%."""
+    tables, of_all = Tables(table), slice(None)
+    first, givers, heirs = tables.swap(30, 20, table.by_size[1::2])
+    # Just under a third: rounding down then gives the most whole units that leave a quorum.
+    most = tables.pick(Fraction(100 * (table.total - 1), 3 * table.total), table.by_size, among=slice(1))
+    last_straw = [validator for validator in table.by_size if validator not in most][-1:]
+    staying_away = tables.pick(30, most, among=of_all)
+    returning = [validator for validator in most if validator not in staying_away]
+    faults = [at(5, "kill", most, power_loss=True), at(23, "pause", last_straw), first, at(41, "resume", last_straw), at(41, "restart", returning)]
+    faults += three_disks(68, staying_away, 3)
+    second, _, _ = tables.swap(104, 25, tables.by_size(), retire=True)
+    frozen = tables.pick(30, givers + heirs + tables.by_size(), among=slice(-2, None), but=staying_away)
+    more = tables.pick(15, tables.by_size(), among=slice(-2, None), but=frozen)
+    faults += [at(98, "pause", frozen), second, at(104 + UNTIL_JOINT, "kill", more, power_loss=True), at(120, "restart", more), at(146, "resume", frozen)]
+    return faults, [(3, 8), (36, 44), (66, 72), (96, 101), (128, 134)]
+
+
+def logjam(table):
+    """Relays go on making batches in a stall, and each side of a cut makes its own, so far more wait than a block can name."""
+    first, second, third = table.stripes()
+    spare = table.others(first + second + third)
+    faults = [at(8, "partition", sides=[first + spare, second, third]), at(34, "kill", first, power_loss=True), at(34, "heal")]
+    faults += [at(58, "restart", first), at(68, "byzantine", second, behaviour="stuff"), at(80, "pause", third), at(98, "resume", third)]
+    faults += [at(122, "byzantine", second, behaviour="censor"), at(146, "restart", second)]
+    return faults, [(26, 34), (72, 77), (94, 100), (126, 132)]
+
+
+def siege(table):
+    """While honest stake is away, the attackers decide whether the chain moves. They are still there when the backlog is owed."""
+    first, attackers, third = table.stripes()
+    few, others = table.pick(8, first), table.pick(8, third)
+    turns = {4: "replay", 30: "stuff", 62: "censor", 92: "lie_in_roll_call", 112: "drop_votes"}
+    faults = [at(start, "byzantine", attackers, behaviour=behaviour) for start, behaviour in turns.items()]
+    faults += [at(16, "flood", members=[170, 171, 172], rate=6000, until_ms=46_000)]
+    faults += [at(76, "flood", members=[173, 174], rate=2000, until_ms=100_000, waiting=True)]
+    faults += [at(48, "kill", few, power_loss=True), at(56, "restart", few)]
+    faults += [cut(114, others, table.others(others)), at(126, "heal"), at(149, "restart", attackers)]
+    return faults, [(8, 13), (36, 41), (64, 70), (122, 128)]
+
+
+def flicker(table):
+    """No fault lasts for much over a block interval, so many fall between a block's certificates."""
+    draw, liars = random.Random("flicker"), table.stripes()[2]
+    faults, start = [at(3, "byzantine", liars, behaviour="equivocate")], 6
+    while start < 112:
+        group = table.pick(draw.choice([10, 25, 35]), draw.sample(table.by_size, len(table.by_size)), but=liars)
+        end, sides = start + draw.uniform(0.4, 2.5), draw.sample([group, table.others(group + liars)], 2)
+        if draw.random() < 0.3:
+            faults += [at(start, "pause", group), at(end, "resume", group)]
+        else:
+            faults += [cut(start, *sides, one_way=draw.random() < 0.5), at(end, "heal")]
+        start = end + draw.uniform(0.1, 1.5)
+    return faults + [at(140, "restart", liars)], [(50, 55), (124, 130)]
+
+
+def amnesia(table):
+    """70% counts until the power fails. The chain that returns is one that few disks have seen from its start."""
+    tables, of_all = Tables(table), slice(None)
+    first, _, _ = tables.swap(12, 15, table.by_size[2::3])
+    second, _, _ = tables.swap(52, 15, tables.by_size()[1::3])
+    faults, groups = [first, second], []
+    for turn, start in enumerate((6, 44, 82)):
+        group = tables.pick(30, table.by_size[turn::3] + table.by_size, among=of_all, but=sum(groups, []))
+        faults += [at(start, "kill", group, power_loss=True), at(start + 8, "restart_empty_disk", group[0::2]), old_disk(start + 8, group[1::2], start - 3)]
+        groups.append(group)
+    faults += [at(121, "kill", sorted(table.stake), power_loss=True), at(125, "restart", table.others(groups[0])), at(149, "restart", groups[0])]
+    return faults, [(12, 18), (42, 48), (88, 94), (118, 124)]
+
+
 def churn(table, seed):
     """Each outage prefers those whom the change concerns, and starts at a drawn moment of it."""
     draw, tables, faults, bursts, start = random.Random(seed), Tables(table), [], [], 10
@@ -466,6 +541,7 @@ def main():
     schedules = {"baton": baton, "stalls": stalls, "crossfire": crossfire, "mute": mute, "stale": stale}
     schedules |= {"succession": succession, "succession-drop": succession_drop, "sleepers": sleepers, "blackouts": blackouts}
     schedules |= {"boomerang": boomerang, "turncoats": turncoats, "skewed": skewed, "unrest": unrest}
+    schedules |= {"brink": brink, "logjam": logjam, "siege": siege, "flicker": flicker, "amnesia": amnesia}
     seeded = {"random": drawn, "churn": churn}
     if len(sys.argv) < 3 or sys.argv[3:] not in ([], ["--no-bursts"]) or not (sys.argv[1] in schedules or sys.argv[1].partition("-")[0] in seeded):
         sys.exit(__doc__)
