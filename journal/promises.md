@@ -17,6 +17,7 @@ The seed is that of both the workload and the bench. Late rows are the report's 
 | `amnesia` | 200, 56 | Each 97.2% of the one before, and 9.2 × 10^18 in all | 8805 | 0 | 6.44 | With `--keep-blocks 64` |
 | `flicker` | 110, 35 | One of 21%, one of 9%, and the rest lognormal | 8804 | 0 | 5.93 | All 41 equivocators were accused, and nobody else |
 | `logjam` | 150, 38 | Lognormal, up to 9% | 8802 | **10,264** | **16.09** | Late only under attack |
+| `logjam`, at `928cd7d` | the same | | 8802 | **4,395** | **15.44** | Played again because the rule on padding had changed. The others have not run on that code |
 | `logjam`, with `max_block_batches=32` | the same | | 8802 | **209,366** | **57.34** | Late before any attack, too |
 | `siege` | 120, 50 | Fifty equal ones, and seventy of about a quarter of that | 8803 | **636,737** | **no answer** | **275,188 rows were never answered.** Other work took up to a third of the cores |
 | `siege`, with the cores to itself | the same | | 8803 | **276,021** | **90.41** | Played only to find the cause. Every row was answered |
@@ -36,14 +37,14 @@ Two trials at `b0fd0b3` came first, at 300 rows a second, on five cores that wer
 `logjam` with 32 batches on 24 validators had 48,101 late rows and a worst wait of 67.0 s (seed 8791). `brink` on 26 had 14,803 and 22.0 s (seed 8792). In them, 2 of 14 and 3 of 9 restarts took too long to vote.
 In the simulator, the first 66 s of the first made no row late, with 32 batches or with 1,024.
 
-**Beyond the two checkers,** two short scripts judged the seven runs, and found nothing wrong.
+**Beyond the two checkers,** two short scripts judged the eight runs, and found nothing wrong.
 
 - A row that was sent after any other had its receipt is in a later block, unless its ref was used twice. No node called a height attested after it had called it final.
 - Every validator ended within eight heights of the tip, but for the four that `brink` retires. Two of those had been paused through that change, and their ledger nodes then warned that no peer delivers a block that their history lacks.
-- Relays refused about 2,800 private calls with no token, an altered one, or one for another node, and answered none. In 113 tries, no member saw another's ref.
-- In about 14,000 polls of single transfers, none had an outcome or a receipt before it was final, and none went back from final.
+- Relays refused about 3,200 private calls with no token, an altered one, or one for another node, and answered none. In 129 tries, no member saw another's ref.
+- In about 16,000 polls of single transfers, none had an outcome or a receipt before it was final, and none went back from final.
 
-**Not shown.** No attested block was replaced in the seven runs, not even in `flicker`. One was in each of the two trials, by a lower iteration. The exact replay was skipped in the first `siege`, since rows went unanswered.
+**Not shown.** Only three attested blocks were replaced, each by a lower iteration: one in `logjam` at `928cd7d`, and one in each trial. None was in `flicker`. The exact replay was skipped in the first `siege`, since rows went unanswered.
 
 ## With ledger nodes as processes of their own
 
