@@ -45,6 +45,8 @@ which would be about 270 of them. More relays are [what small machines bear wors
 - **A small certificate is easy to lose.** At `3c6530a`, `tidelab sim --changes --seed 2410023` stops for good. Of four relays, two are faulty (31% of stake) and one has a hung ledger node. The fourth (31%) proposes a block, checks it with the liars' help,
   and loses its disk 0.2 s after it is ratified. No honest node has the contents any more. The old design was safe from this, since two-thirds of stake held every block before it was ordered. We see no cure that keeps the split:
   with 30% away, ledger nodes with only 45% are left to ask. Nor can the block be skipped, since its checkers may have executed it and given receipts. We left the simulator's faults as they are, so such a seed still fails.
+  At `03c97ce`, `--changes --seed 6204075` does so with no liar. One relay has 45% of stake, and so checks two blocks alone while the other's ledger node hangs. It then loses its disk. That was the only failure in 20,000 new seeds
+  (`--seed 6100000 --seeds 15000`, and `--changes --seed 6200000 --seeds 5000`).
 - **Two builds can each hold 37%,** and certify different results: see [bad-upgrade](bad-upgrade.md).
 - **Leaves check a block's time now,** which let fast clocks run the chain ahead until we [mended that](clocks.md#what-we-had-wrong).
 - **A ledger node that hung was not replaced.** Its validator went on voting, so if too many hung the chain stalled though 70% of validators ran. A validator now [replaces it](hung-ledger-nodes.md).
