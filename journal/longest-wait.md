@@ -76,6 +76,9 @@ The aim is 64 seeds of each strategy on 2,000 validators, with no wait over 8 s.
 - **`dribble-batches`** keeps a ratified block's batches from most relays, which the sum doesn't cover. We did not trace it. At `cea64a6`, where a fetch earns its own repeats, seed 246 gives 5.26 s. One run doesn't show that it is mended.
 - **In `late-then-spoil`,** one transfer went to a relay just as that turned faulty, and the study's desks try another only after 2 s. The next longest wait in that run was 6.32 s.
 
+At `03c97ce` we made 110 more runs, of 64 strategies, with the seeds 7001 and 7002. **One passed 8 s:** `follow-roles` took 8.56 s with seed 7002, and we did not trace it. The next took 7.50 s.
+We stopped about 20 others unfinished for lack of time, among them both of `frame-and-spoil` and of `veto-and-frame`. `starve-fetches` and the four strategies that need small blocks were not played at this size.
+
 At `4166a23` we also made 64 runs each of ten strategies on 150 validators. Six of the 640 were over 8 s: four of `flicker`, up to 9.06 s, and two of `follow-candidates`, of which **seed 10 took 11.08 s.**
 We traced four of the six. In three, one transfer was sent to three or four relays in turn, each just as it was cut off, since the study's desks and the attacker both act every 2 s. In the fourth that happened once. The chain was moving all the while.
 The real client tries another relay sooner, but these runs don't use it.
