@@ -169,10 +169,7 @@ func (p *Pool) askAgainForOffers() {
 	}
 }
 
-func (p *Pool) isUnchecked(digest chain.Hash) bool {
-	h := p.held.byDigest[digest]
-	return h == nil || h.stage == checking
-}
+func (p *Pool) isUnchecked(digest chain.Hash) bool { return p.held.checked(digest) == nil }
 
 // endCanvass broadcasts the batches that the canvass brought in, and lets the proposal go ahead. Most relays may lack
 // those batches, and are about to be asked to check a candidate that names them.

@@ -42,8 +42,10 @@ func (p *Pool) newSelection() *selection {
 	return &selection{pool: p, taken: map[*heldBatch]bool{}, lines: map[account]int{}, served: map[key]bool{}}
 }
 
-func (s *selection) add(h *heldBatch) {
-	charges := s.pool.chargesBeside(h, s.served)
+func (s *selection) add(h *heldBatch) { s.addCharged(h, s.pool.chargesBeside(h, s.served)) }
+
+// addCharged is add for a caller that has already worked out the batch's charges beside what is served.
+func (s *selection) addCharged(h *heldBatch, charges []charge) {
 	join(s.lines, charges)
 	for _, c := range charges {
 		if !c.replays {
@@ -112,8 +114,8 @@ func (p *Pool) ration(waiting []*heldBatch) *selection {
 func (p *Pool) selectFairShares(waiting []*heldBatch) *selection {
 	s := p.newSelection()
 	for _, h := range waiting {
-		if p.shares.rank(p.chargesBeside(h, s.served), s.lines) <= p.fairRank() && s.hasRoomFor(1, h.Load) {
-			s.add(h)
+		if charges := p.chargesBeside(h, s.served); p.shares.rank(charges, s.lines) <= p.fairRank() && s.hasRoomFor(1, h.Load) {
+			s.addCharged(h, charges)
 		}
 	}
 	return s
