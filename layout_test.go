@@ -46,7 +46,7 @@ var layers = [][]string{
 	{"internal/validator/ledger", "internal/validator/overlay/health", "internal/validator/overlay/votes", "internal/validator/overlay/entitlement", "internal/validator/overlay/quota"},
 	{"internal/lab/scenario"},
 	{"internal/workload", "internal/csvfile", "internal/stamps"},
-	{"internal/protocol", "internal/must", "internal/release"},
+	{"internal/protocol", "internal/must", "internal/openbug", "internal/release"},
 }
 
 // imports maps each package to what it imports under any build tag, tests aside.

@@ -97,3 +97,5 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [integrators](integrators.md) | Fields beside the bytes, BLS without cgo, and OpenAPI |
 | [salts](salts.md) | Keeping a published hash from confirming a guess at a trade |
 | [console](console.md) | The console and the TypeScript client |
+
+## Bugs
