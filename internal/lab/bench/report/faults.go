@@ -128,8 +128,8 @@ func (r *Report) summarizeFaults() {
 			Window: r.waitsBetween(fault.At-windowBefore, fault.At+windowAfter),
 		}
 		if fault.Action.Restarts() {
-			fault.Validators = r.withStake(fault.Validators, fault.At)
 			ready := r.votingAfter(fault.Fault)
+			fault.Validators = r.owingAVote(fault.Fault, ready)
 			summary.VotingAfter = new(Summarize(waitsOf(fault.Validators, ready)))
 			summary.CaughtUp = r.byReturnGroup(fault.Fault, ready)
 			summary.FirstVote = r.byReturnGroup(fault.Fault, r.firstVotes(fault.Fault, r.played[index+1:]))
@@ -141,6 +141,16 @@ func (r *Report) summarizeFaults() {
 	}
 	r.summarizeStalls()
 	r.Summary.Crashed, r.Summary.Accused = r.named(record.Crashed), r.named(record.Accused)
+}
+
+// owingAVote returns those of a restart's validators whose return is timed. That leaves out any that had no stake, and
+// any that lost it before they had voted again.
+func (r *Report) owingAVote(restart workload.Fault, voted map[int]Wait) []int {
+	remaining := r.withStake(restart.Validators, math.MaxInt64)
+	return slices.DeleteFunc(r.withStake(restart.Validators, restart.At), func(validator int) bool {
+		_, hasVoted := voted[validator]
+		return !hasVoted && !slices.Contains(remaining, validator)
+	})
 }
 
 // nextAfter returns the time of the first of these faults that comes later, or the end of time.

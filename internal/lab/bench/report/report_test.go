@@ -193,3 +193,18 @@ func TestARelaysTwoProcessesAreCountedApartAndTogether(t *testing.T) {
 		}
 	}
 }
+
+func TestAValidatorThatRetiresWhileItRestartsOwesNoVote(t *testing.T) {
+	for retired, unknown := range map[bool]int{true: 0, false: 1} {
+		run, next := soundRun(), []uint64{1, 1, 2}
+		if retired {
+			next[0] = 0
+		}
+		run.play(fault(1, workload.Restart, 0, 1))
+		run.Events = append(run.Events, record.Event{At: 2000, Kind: record.Voting, Validators: []int{1}})
+		run.Record.Tables = []record.Table{{Height: 4, Epoch: 1, Stakes: next}}
+		if got := run.report(t).Summary.Faults[0].VotingAfter; got.Unknown != unknown {
+			t.Errorf("retired: %t, and the waits are %+v", retired, got)
+		}
+	}
+}
