@@ -99,3 +99,10 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [console](console.md) | The console and the TypeScript client |
 
 ## Bugs
+
+One file for each: how it showed, its cause, the fix, what that cost, and the test. [bugs](bugs.md) has earlier ones, in a line each.
+
+| Bug | | |
+|---|---|---|
+| [21](bug-21-report-awaits-a-retired-validator.md) | the bench's report waited for a retired validator | mended |
+| [22](bug-22-returning-nodes-starved.md) | returning nodes lowered their priority, and other work starved them | mended |

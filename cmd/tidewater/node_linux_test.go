@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bufio"
 	"io"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -18,11 +20,11 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/must"
 )
 
-// loneValidator founds a network of one validator, and returns its home too.
-func loneValidator(t *testing.T) (home string, cluster *devnet.Cluster) {
+// firstValidatorOf founds a network of equal validators, and returns the first one's home too. It starts none.
+func firstValidatorOf(t *testing.T, validators int) (home string, cluster *devnet.Cluster) {
 	parameters := genesis.DefaultParameters()
 	parameters.BlockInterval = 500
-	cluster, err := devnet.Found(devnet.Options{Dir: t.TempDir(), Workload: must.Get(devnetWorkload("", cli.StakeFlags{Validators: 1, Shape: "equal"})), Parameters: parameters})
+	cluster, err := devnet.Found(devnet.Options{Dir: t.TempDir(), Workload: must.Get(devnetWorkload("", cli.StakeFlags{Validators: validators, Shape: "equal"})), Parameters: parameters})
 	must.Succeed(t, err)
 	t.Cleanup(cluster.Close)
 	return filepath.Join(cluster.Dir, "validators", "0"), cluster
@@ -43,7 +45,7 @@ func awaitChild(t *testing.T, parent, last int) (child int) {
 
 func TestOneCommandRunsBothProcessesAndRestartsALedgerNodeThatDies(t *testing.T) {
 	t.Parallel()
-	home, cluster := loneValidator(t)
+	home, cluster := firstValidatorOf(t, 1)
 	validator := exec.CommandContext(t.Context(), string(clitest.Self), "node", "--home", home)
 	log := must.Get(validator.StderrPipe())
 	must.Succeed(t, validator.Start())
@@ -60,5 +62,27 @@ func TestOneCommandRunsBothProcessesAndRestartsALedgerNodeThatDies(t *testing.T)
 	_ = validator.Wait()
 	if strings.Count(lines, "msg=started") != 3 || !strings.Contains(lines, "signal: killed") {
 		t.Errorf("one validator and two ledger nodes logged:\n%s", lines)
+	}
+}
+
+// The validator is one of four, so it can neither vote nor catch up, and the chain waits for it.
+func TestANodeThatTheChainWaitsForHasThePriorityOfOneThatIsBack(t *testing.T) {
+	t.Parallel()
+	home, _ := firstValidatorOf(t, 4)
+	validator := exec.CommandContext(t.Context(), string(clitest.Self), "node", "--home", home)
+	log := bufio.NewScanner(must.Get(validator.StderrPipe()))
+	must.Succeed(t, validator.Start())
+	defer validator.Wait()
+	defer validator.Process.Kill()
+	for started := 0; started < 2 && log.Scan(); {
+		started += strings.Count(log.Text(), "msg=started")
+	}
+	niceness := func(pid int) int { return must.Get(must.Get(procfs.NewProc(pid)).Stat()).Nice }
+	usual := niceness(os.Getpid())
+	if got := niceness(validator.Process.Pid); got != usual {
+		t.Errorf("the validator's niceness is %d, and not %d", got, usual)
+	}
+	if got, want := niceness(awaitChild(t, validator.Process.Pid, 0)), min(usual+5, 19); got != want {
+		t.Errorf("its ledger node's niceness is %d, and not %d", got, want)
 	}
 }

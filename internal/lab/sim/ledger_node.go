@@ -47,7 +47,9 @@ func (p *process) supervise() {
 	}
 	child := p.newProcess()
 	p.child, child.parent = child, p
-	p.world.standBack(child.program, cores.Nice15, cores.Nice5)
+	if p.world.play != nil { // Only there do processes share a computer with those of other validators.
+		child.program.SetPriority(cores.Nice5)
+	}
 	child.program.Limit(p.ledgerCores)
 	p.post(true, func(now time.Time) {
 		if !child.dead && p.engine.Status().Relay == relay {

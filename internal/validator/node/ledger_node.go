@@ -13,7 +13,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/release"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
-	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/link"
@@ -107,15 +106,16 @@ func runLedgerNode(ctx context.Context, options Options, wiring *Wiring, stream 
 }
 
 func (l *ledgerNode) run(ctx context.Context, stream net.Conn) error {
-	// It doesn't wait to be sure of its height. That takes a new block, which after a power cut needs its Check.
-	comeForward := l.standBackUntil(ledgerNiceness, func() bool { return l.node.Status().Condition != condition.CatchingUp })
+	if l.OwnsProcess {
+		lowerPriority(ledgerNiceness)
+	}
 	awaitTable := func() error { return l.awaitTable(ctx, stream) }
 	if err := startUp(l.prepare, awaitTable, l.listenForAdmin, l.open, l.listenForPeers); err != nil {
 		return err
 	}
 	l.assemble(l.backend(), l.transport.Version)
 	l.metrics.watchLedgerNode(l)
-	status, parts := l.node.Status(), []func(context.Context) error{l.servePeers, l.reportPressure, comeForward}
+	status, parts := l.node.Status(), []func(context.Context) error{l.servePeers, l.reportPressure}
 	if status.Relay {
 		if err := l.listenForDesks(); err != nil {
 			return err

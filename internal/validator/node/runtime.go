@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
-	"time"
 )
 
 const (
@@ -33,31 +32,12 @@ func startUp(steps ...func() error) error {
 	return nil
 }
 
-// A niceness says how far a process lowers its priority: while it is returning, and once it is back.
-type niceness struct{ returning, back int }
-
-// Where cores are short, the kernel gives each of these four about a third of what it gives the one before:
+// ledgerNiceness is how far a ledger node lowers its priority. Where cores are short, the kernel then gives it a third of
+// what it gives a validator. A validator needs little time, but in an outage every round waits for it.
 //
-//   - A validator that votes. It needs little time, but in an outage every round waits for it.
-//   - A ledger node that has caught up. It has far more work, and a round needs only some of the ledger nodes.
-//   - A validator that is returning. Hundreds may start together, and none can vote until the others have made a block.
-//   - A ledger node that is catching up, which takes seconds of a core.
-var validatorNiceness, ledgerNiceness = niceness{returning: 10}, niceness{returning: 15, back: 5}
-
-// standBackUntil lowers the node's priority. It returns a function, to be run as one of the node's parts, that raises
-// the priority once isBack is true, or after longestStandBack.
-func (f *front) standBackUntil(levels niceness, isBack func() bool) func(context.Context) error {
-	if !f.OwnsProcess {
-		return func(context.Context) error { return nil }
-	}
-	restore, began := standBack(levels), time.Now()
-	return func(ctx context.Context) error {
-		defer restore()
-		for !isBack() && time.Since(began) < longestStandBack && sleep(ctx, standBackPoll) {
-		}
-		return nil
-	}
-}
+// No process goes lower, not even while it catches up: it can't tell whether the chain is waiting for it, and any other
+// work on the machine would starve it.
+const ledgerNiceness = 5
 
 // tuneGarbageCollection sets how much garbage may pile up, unless the operator has set GOGC. By default Go allows as
 // much garbage as there is live memory. But most of what is live here is positions, which hold no pointers and cost

@@ -175,7 +175,7 @@ func (s *supervisor) startChild(ctx context.Context, end *os.File) (_ *os.Proces
 	}
 	command.ExtraFiles, command.SysProcAttr = []*os.File{end}, childAttributes()
 	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, stopPatience
-	err = startAtUsualPriority(command)
+	err = command.Start()
 	return command.Process, command.Wait, err
 }
 

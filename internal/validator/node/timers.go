@@ -4,9 +4,6 @@ import "time"
 
 // Every timer of the package.
 const (
-	// longestStandBack is the longest that a returning node runs at a lowered priority. standBackPoll is how often it
-	// checks whether it has caught up, and may take its usual priority again.
-	longestStandBack, standBackPoll = time.Minute, 100 * time.Millisecond
 	// alarmTime is how long a node that has halted goes on serving its status and metrics
 	// before it exits, so that monitoring which looks every 15 s is sure to see why.
 	alarmTime = 30 * time.Second

@@ -37,7 +37,6 @@ type validator struct {
 func runValidator(ctx context.Context, options Options, self stake.Index) error {
 	v := &validator{peerNode: newPeerNode(newFront(options, options.Home.Paths.Data, "listen.admin", options.Home.Listen.Admin)), self: self}
 	defer v.close()
-	comeForward := v.standBackUntil(validatorNiceness, func() bool { return v.engine.Status().Voting })
 	if err := startUp(v.prepare, v.identify, v.listenForAdmin, v.openEngine, v.listenForPeers); err != nil {
 		return err
 	}
@@ -46,7 +45,7 @@ func runValidator(ctx context.Context, options Options, self stake.Index) error 
 	v.log.Info("started", "version", release.Version(), "validator", v.self, "relay", status.Relay, "chain", v.network.ID, "epoch", v.history.Latest().Number,
 		"final", status.Final, "api", v.Home.Listen.API)
 	v.loop.start(v.engine, v.review)
-	if err := v.serve(ctx, v.servePeers, v.watchEngine, v.serveAdmin, v.supervisor.run, v.adaptToPressure, comeForward); err != nil {
+	if err := v.serve(ctx, v.servePeers, v.watchEngine, v.serveAdmin, v.supervisor.run, v.adaptToPressure); err != nil {
 		return err
 	}
 	v.log.Info("stopped", "final", v.engine.Status().Final)

@@ -25,13 +25,11 @@ type Priority int
 const (
 	Usual Priority = iota
 	Nice5
-	Nice10
-	Nice15
 	priorities
 )
 
 // weights are Linux's.
-var weights = [priorities]float64{1024, 335, 110, 36}
+var weights = [priorities]float64{1024, 335}
 
 // A Clock is simulated time.
 type Clock interface {
