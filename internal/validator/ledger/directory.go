@@ -249,7 +249,7 @@ func (d *decoder) identifiers(into *directory) {
 	}
 	unsolicited := make([]byte, len(starts))
 	for group := range unsolicited {
-		unsolicited[group] = d.take(1)[0]
+		unsolicited[group] = d.borrow(1)[0]
 	}
 	if used := count % groupSize; d.err == nil && used > 0 && unsolicited[count/groupSize]>>used != 0 {
 		d.fail("an account that is not open takes bonds")
@@ -266,7 +266,7 @@ func (d *decoder) identifierAfter(length int) []byte {
 	if len(d.window) > 0 && int(d.window[0]) <= length {
 		for own := 1; own < len(d.window) && int(d.window[0])+own <= instruction.MaxAccountIDLength; own++ {
 			if d.window[own] >= lastCharacter {
-				return d.take(1 + own)
+				return d.borrow(1 + own)
 			}
 		}
 	}

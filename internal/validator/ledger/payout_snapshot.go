@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"bytes"
-
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
@@ -43,7 +41,7 @@ func (d *decoder) payouts(state *registry, books []*book) *payouts {
 
 func (d *decoder) payout(state *registry, books []*book) *payout {
 	p := new(payout)
-	body := bytes.Clone(d.take(d.count(instruction.MaxSize)))
+	body := d.take(d.count(instruction.MaxSize))
 	malformed := p.terms.ParseBody(body) != nil || !p.terms.Kind.IsPayout()
 	member, known := state.members.index(p.terms.From.Member)
 	if malformed || !known {

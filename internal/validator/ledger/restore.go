@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -90,7 +91,12 @@ func (d *decoder) want(size int) {
 	}
 }
 
-func (d *decoder) take(size int) []byte {
+// take returns a copy of the next bytes.
+func (d *decoder) take(size int) []byte { return bytes.Clone(d.borrow(size)) }
+
+// borrow returns the next bytes in the decoder's own buffer, which any further read may overwrite. It is only for
+// what a snapshot has millions of.
+func (d *decoder) borrow(size int) []byte {
 	d.want(size)
 	if len(d.window) < size {
 		d.fail("too short")
