@@ -105,5 +105,6 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | Bug | | |
 |---|---|---|
 | [5](bug-5-wrong-key-in-a-checkpoint.md) | a sound checkpoint was restored with a wrong key | mended |
+| [6](bug-6-vouched-batches.md) | a batch that was vouched for was gone after a restart | mended |
 | [21](bug-21-report-awaits-a-retired-validator.md) | the bench's report waited for a retired validator | mended |
 | [22](bug-22-returning-nodes-starved.md) | returning nodes lowered their priority, and other work starved them | mended |

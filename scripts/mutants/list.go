@@ -139,8 +139,8 @@ var mutants = []mutant{
 		`c.rules.remember(*record.Signed)`, ``, []string{overlay, sim}},
 	{"votes are sent before they are saved", engine + "/driver.go",
 		`if len(effects.Save) > 0 {`, `if e.send(now, effects.SendAfterSave); len(effects.Save) > 0 {`, []string{sim}},
-	{"a block's contents are not synced before Check", ledgerNode + "/follower.go",
-		`return into.Sync()`, `return nil`, []string{sim}},
+	{"a block's contents are not synced before Check", store + "/batches.go",
+		`return s.Sync()`, `return nil`, []string{sim}},
 	{"a leaf's final height falls at a restart", consensus + "/finality.go",
 		"c.save(Record{Final: &final})\n\t\tc.prune()", `c.prune()`, []string{overlay, sim}},
 

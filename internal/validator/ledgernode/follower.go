@@ -11,7 +11,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 	"github.com/tidewater-clearing/tidewater/internal/validator/link"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
-	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
 // maxLag is how many heights a ledger may be behind the tip and still serve desks. Beyond that, desks are better off at
@@ -237,25 +236,13 @@ func (n *Node) secure(candidate *chain.Block) {
 		n.report(fit)
 		return
 	}
-	var batches []*mempool.Batch
+	batches := map[chain.Hash][]byte{}
 	for _, digest := range candidate.Batches {
 		if batch := n.pool.Get(digest); batch != nil { // The batch is always here, unless a test has made the host lie.
-			batches = append(batches, batch)
+			batches[digest] = batch.Signed()
 		}
 	}
-	jobs{n}.Start(job.Job{Lane: job.Contents, Cost: syncBatchesCost, Work: func() error { return syncBatches(n.store, batches) }, Done: func(time.Time) { n.report(fit) }})
-}
-
-// syncBatches makes batches durable. The store nearly always has them already, and then only syncs. But the store and
-// the mempool each forget batches by their own rules, so every batch is put again: a vote must not depend on those
-// rules agreeing.
-func syncBatches(into *store.Store, batches []*mempool.Batch) error {
-	for _, batch := range batches {
-		if err := into.PutBatch(batch.Digest, batch.Signed()); err != nil {
-			return err
-		}
-	}
-	return into.Sync()
+	jobs{n}.Start(job.Job{Lane: job.Contents, Cost: syncBatchesCost, Work: func() error { return n.store.Vouch(candidate.Height, batches) }, Done: func(time.Time) { n.report(fit) }})
 }
 
 // checkClosingBlock raises the alarm if a ratified closing block has false results. It goes by the block's certificate

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
+	"maps"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -43,11 +45,72 @@ func (s *Store) putBatch(digest chain.Hash, data []byte) (due disk.File, err err
 	return nil, nil
 }
 
+// Vouch makes the batches of a candidate for a height durable. Batch finds each of them, just as it is given here, until
+// that height is final: across restarts, and however many other batches come.
+//
+// The store nearly always has the batches already, and then writes only a list of their places. But a copy that it has
+// may be damaged, or lack desks' signatures, so each is read back first.
+func (s *Store) Vouch(height uint64, batches map[chain.Hash][]byte) error {
+	if err := s.rollIfFull(); err != nil {
+		return err
+	}
+	if err := s.writeVouched(height, batches, s.findCopies(batches)); err != nil {
+		return err
+	}
+	return s.Sync()
+}
+
+// findCopies returns the places of those of the batches that the store can read, byte for byte.
+func (s *Store) findCopies(batches map[chain.Hash][]byte) map[chain.Hash]location {
+	reader := s.newReader()
+	defer reader.close()
+	copies := map[chain.Hash]location{}
+	for _, digest := range inOrder(batches) {
+		if batch, held := s.lookUp(digest); held {
+			if stored, err := reader.batch(batch.location, digest); err == nil && bytes.Equal(stored, batches[digest]) {
+				copies[digest] = batch.location
+			}
+		}
+	}
+	return copies
+}
+
+func (s *Store) writeVouched(height uint64, batches map[chain.Hash][]byte, copies map[chain.Hash]location) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.Err(); err != nil {
+		return err
+	}
+	t, vouched := s.tail, map[chain.Hash]heldBatch{}
+	for _, digest := range inOrder(batches) {
+		if batch, held := t.held[digest]; !held || batch.location != copies[digest] {
+			if _, err := t.writeBatch(digest, batches[digest]); err != nil {
+				return s.fail(err)
+			}
+		}
+		batch := t.held[digest]
+		batch.vouchedAt = max(batch.vouchedAt, height)
+		t.held[digest], vouched[digest] = batch, batch
+	}
+	_, err := t.write(kindVouched, encodeHeld(vouched))
+	return s.fail(err)
+}
+
+// inOrder returns the digests of some batches, sorted, so that the simulator's disks are the same in every run.
+func inOrder(batches map[chain.Hash][]byte) []chain.Hash {
+	return slices.SortedFunc(maps.Keys(batches), func(a, b chain.Hash) int { return bytes.Compare(a[:], b[:]) })
+}
+
+func (s *Store) lookUp(digest chain.Hash) (batch heldBatch, held bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	batch, held = s.tail.held[digest]
+	return batch, held
+}
+
 // Batch returns a batch by its digest. It finds only a batch that is in no final block yet, or in a recent one.
 func (s *Store) Batch(digest chain.Hash) ([]byte, error) {
-	s.mutex.Lock()
-	batch, held := s.tail.held[digest]
-	s.mutex.Unlock()
+	batch, held := s.lookUp(digest)
 	if !held {
 		return nil, ErrNotFound
 	}
@@ -58,16 +121,22 @@ func (s *Store) Batch(digest chain.Hash) ([]byte, error) {
 		// Forget the damaged copy, so that the batch is written afresh when it comes again.
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		delete(s.tail.held, digest)
+		if s.tail.held[digest].location == batch.location {
+			delete(s.tail.held, digest)
+		}
 	}
 	return data, err
 }
 
-// PendingBatches returns the batches that are in no final block, oldest first.
+// PendingBatches returns the batches that are in no final block, or have been vouched for at a height that is not final
+// yet, oldest first.
 func (s *Store) PendingBatches() []chain.Hash {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.DeleteFunc(oldestFirst(s.tail.held), func(digest chain.Hash) bool { return s.tail.held[digest].final })
+	return slices.DeleteFunc(oldestFirst(s.tail.held), func(digest chain.Hash) bool {
+		batch := s.tail.held[digest]
+		return batch.final && !batch.isOwed(s.tail.height())
+	})
 }
 
 // A segmentReader reads the log as it was when the reader was made. It opens

@@ -28,6 +28,9 @@ const (
 	kindRepaired
 	kindPiece
 	kindGaps
+
+	// kindVouched is a record of the log: the held batches that a Check vote depends on, encoded as in kindHeld.
+	kindVouched
 )
 
 // A location is where a record begins.
@@ -91,7 +94,12 @@ type heldBatch struct {
 	location
 	since uint64 // the final height when it was written, or that of the last block to name it
 	final bool
+	// vouchedAt is the height of the highest block for which Vouch was given the batch, or 0.
+	vouchedAt uint64
 }
+
+// isOwed reports whether a block above the final height may need the batch, with this store as the only place to get it.
+func (b heldBatch) isOwed(final uint64) bool { return b.vouchedAt > final }
 
 func encodeHeld(held map[chain.Hash]heldBatch) []byte {
 	out := binary.AppendUvarint(nil, uint64(len(held)))
@@ -99,6 +107,7 @@ func encodeHeld(held map[chain.Hash]heldBatch) []byte {
 		batch := held[digest]
 		out = batch.appendTo(append(out, digest[:]...))
 		out = wire.AppendBool(binary.AppendUvarint(out, batch.since), batch.final)
+		out = binary.AppendUvarint(out, batch.vouchedAt)
 	}
 	return out
 }
@@ -108,7 +117,7 @@ func decodeHeld(data []byte) (map[chain.Hash]heldBatch, error) {
 	held := map[chain.Hash]heldBatch{}
 	for range r.Count(math.MaxInt) {
 		digest := chain.ReadHash(r)
-		held[digest] = heldBatch{readLocation(r), r.Uvarint(), r.Bool()}
+		held[digest] = heldBatch{readLocation(r), r.Uvarint(), r.Bool(), r.Uvarint()}
 	}
 	return held, finish(r)
 }

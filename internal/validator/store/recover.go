@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -128,12 +129,25 @@ func (t *tail) replay(offset int64, kind byte, payload []byte) (err error) {
 		t.whole = t.first != 0
 	case kind == kindBatch && len(payload) >= len(chain.Hash{}):
 		t.noteBatch(chain.Hash(payload), location{t.segment, offset})
+	case kind == kindVouched:
+		err = t.replayVouched(payload)
 	case kind == kindBlock:
 		err = t.replayBlock(offset, payload)
 	default:
 		err = fmt.Errorf("%w: a record of kind %d at offset %d", ErrUnusable, kind, offset)
 	}
 	return err
+}
+
+func (t *tail) replayVouched(payload []byte) error {
+	vouched, err := decodeHeld(payload)
+	maps.DeleteFunc(vouched, func(_ chain.Hash, batch heldBatch) bool { return t.isDamaged(batch.location) })
+	maps.Copy(t.held, vouched)
+	return err
+}
+
+func (t *tail) isDamaged(at location) bool {
+	return at.segment == t.segment && slices.Contains(t.damaged, at.offset)
 }
 
 func (t *tail) replayBlock(offset int64, payload []byte) error {
@@ -145,8 +159,7 @@ func (t *tail) replayBlock(offset int64, payload []byte) error {
 	if block.Height <= t.height() {
 		return fmt.Errorf("%w: height %d follows height %d", ErrUnusable, block.Height, t.height())
 	}
-	isDamaged := func(at location) bool { return at.segment == t.segment && slices.Contains(t.damaged, at.offset) }
-	if slices.ContainsFunc(block.locations, isDamaged) {
+	if slices.ContainsFunc(block.locations, t.isDamaged) {
 		return nil // One of the block's batches is damaged, so the block counts as lost.
 	}
 	for t.height()+1 < block.Height {

@@ -20,7 +20,7 @@ const (
 	pendingHeights = 512
 	// finalHeights is for how many heights a batch can still be found by its digest once a final block has named it.
 	finalHeights = 32
-	// maxHeldBatches bounds the batches that can be found by digest.
+	// maxHeldBatches bounds the batches that can be found by digest, beside those that have been vouched for.
 	maxHeldBatches = 1 << 16
 )
 
@@ -32,6 +32,7 @@ type tail struct {
 	limit   int64
 	blocks  []int64 // the offset of each height from first on
 	held    map[chain.Hash]heldBatch
+	spared  int // how many batches the last eviction passed over, because they had been vouched for
 
 	// These are set by scanSegment. whole says that the header and the list of held batches were sound,
 	// and damaged has the offsets of the records that were not.
@@ -55,10 +56,12 @@ func (t *tail) write(kind byte, parts ...[]byte) (location, error) {
 // putBatch writes a batch, unless the store can already find it by its digest. It returns where the batch is.
 func (t *tail) putBatch(digest chain.Hash, data []byte) (location, error) {
 	if batch, held := t.held[digest]; held {
-		batch.since = t.height()
-		t.held[digest] = batch
 		return batch.location, nil
 	}
+	return t.writeBatch(digest, data)
+}
+
+func (t *tail) writeBatch(digest chain.Hash, data []byte) (location, error) {
 	at, err := t.write(kindBatch, digest[:], data)
 	if err == nil {
 		t.noteBatch(digest, at)
@@ -80,12 +83,19 @@ func (t *tail) writeBlock(block WholeBlock) (stored storedBlock, offset int64, e
 }
 
 func (t *tail) noteBatch(digest chain.Hash, at location) {
-	if len(t.held) >= maxHeldBatches {
-		for _, old := range oldestFirst(t.held)[:maxHeldBatches/4] {
-			delete(t.held, old)
-		}
+	if len(t.held) >= maxHeldBatches+t.spared {
+		t.evict()
 	}
-	t.held[digest] = heldBatch{location: at, since: t.height()}
+	t.held[digest] = heldBatch{location: at, since: t.height(), vouchedAt: t.held[digest].vouchedAt}
+}
+
+// evict forgets the oldest batches that no vote depends on.
+func (t *tail) evict() {
+	loose := slices.DeleteFunc(oldestFirst(t.held), func(digest chain.Hash) bool { return t.held[digest].isOwed(t.height()) })
+	t.spared = len(t.held) - len(loose)
+	for _, old := range loose[:min(len(loose), maxHeldBatches/4)] {
+		delete(t.held, old)
+	}
 }
 
 func oldestFirst(held map[chain.Hash]heldBatch) []chain.Hash {
@@ -98,7 +108,10 @@ func oldestFirst(held map[chain.Hash]heldBatch) []chain.Hash {
 func (t *tail) noteBlock(block storedBlock, offset int64) {
 	t.blocks = append(t.blocks, offset)
 	for i, digest := range block.Batches {
-		t.held[digest] = heldBatch{location: block.locations[i], since: block.Height, final: true}
+		// A copy that is held stays: it may have come after the block's, with the signatures that the block's lacks.
+		batch := t.held[digest]
+		batch.location, batch.since, batch.final = cmp.Or(batch.location, block.locations[i]), block.Height, true
+		t.held[digest] = batch
 	}
 	if block.Height%finalHeights == 0 {
 		t.expire(block.Height)
@@ -107,7 +120,7 @@ func (t *tail) noteBlock(block storedBlock, offset int64) {
 
 func (t *tail) expire(height uint64) {
 	maps.DeleteFunc(t.held, func(_ chain.Hash, batch heldBatch) bool {
-		return batch.since+pendingHeights < height || batch.final && batch.since+finalHeights < height
+		return !batch.isOwed(height) && (batch.since+pendingHeights < height || batch.final && batch.since+finalHeights < height)
 	})
 }
 
