@@ -24,5 +24,6 @@ docs/bench.md describes workloads and their results.`,
 	children := &cobra.Command{Use: "devnet", Hidden: true}
 	children.AddCommand(cli.NewChildCommands(devnet.Rig{Corrupt: live.Corrupt, Upgraded: next.Versions(), Flawed: next.Flawed})...)
 	root.AddCommand(children)
+	cli.ReadExactly(root)
 	cli.Run(root)
 }

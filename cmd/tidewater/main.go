@@ -25,5 +25,6 @@ To try it, run "tidewater devnet", or follow docs/tutorial.md.`,
 		newUpgradeCommand(), newRetractCommand(), newSetOperatorsCommand(), newAppointCommand(), newDismissCommand(), newAssignCommand())
 	cli.AddGroup(root, "Found a network and run a node:", newGenesisCommand(), newInitCommand(), newNodeCommand(), newLedgerNodeCommand(), newOverrideRecordCommand())
 	cli.AddGroup(root, "Try it:", newDevnetCommand(), newVersionCommand())
+	cli.ReadExactly(root)
 	return root
 }

@@ -81,7 +81,7 @@ func newSetStakeCommand() *cobra.Command {
 
 func readStakes(file string, settings []string) (stakes []epoch.Stake, err error) {
 	if file != "" {
-		stakes, err = csvfile.CollectFile(file, []string{"validator", "stake"}, func(row *csvfile.Row) epoch.Stake {
+		stakes, err = csvfile.CollectFile(file, []string{"validator", "stake", csvfile.NoOthers}, func(row *csvfile.Row) epoch.Stake {
 			if row.Uint("validator") >= stake.MaxValidators {
 				row.Fail("validator", "is no validator's number")
 			}

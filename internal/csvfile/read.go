@@ -17,6 +17,10 @@ import (
 // maxWords bounds how many different values Row.Word remembers.
 const maxWords = 1 << 20
 
+// NoOthers, as the last of the columns, refuses a file with any unknown column. That could be an optional one that is
+// misspelt, or could take the rest of a number that is written with a comma.
+const NoOthers = "!"
+
 // Row is the line being read. A bad field makes Read stop at this line.
 type Row struct {
 	columns []string
@@ -27,7 +31,8 @@ type Row struct {
 }
 
 // Read calls visit for each line after the header, which must name the columns. A column that is listed with a question
-// mark after its name may be left out, and then reads as empty.
+// mark after its name may be left out, and then reads as empty. A line with more values than the header is refused,
+// since 25,000 would be read as 25.
 func Read(source io.Reader, columns []string, visit func(*Row)) error {
 	reader := csv.NewReader(source)
 	reader.ReuseRecord = true
@@ -36,12 +41,8 @@ func Read(source io.Reader, columns []string, visit func(*Row)) error {
 	if err != nil {
 		return fmt.Errorf("line 1: expected the header %s: %w", strings.Join(columns, ","), err)
 	}
-	row := Row{words: map[string]string{}}
-	for _, column := range columns {
-		row.columns = append(row.columns, strings.TrimSuffix(column, "?"))
-	}
-	row.places, err = locate(columns, header)
-	if err != nil {
+	row, width := Row{words: map[string]string{}}, len(header)
+	if err := row.locate(columns, header); err != nil {
 		return err
 	}
 	for {
@@ -52,7 +53,11 @@ func Read(source io.Reader, columns []string, visit func(*Row)) error {
 		if err != nil {
 			return err
 		}
-		visit(&row)
+		if len(row.fields) > width && strings.TrimSpace(strings.Join(row.fields[width:], "")) != "" {
+			row.err = fmt.Errorf("it has %d fields, and the header %d; write numbers without commas", len(row.fields), width)
+		} else {
+			visit(&row)
+		}
 		if row.err != nil {
 			line, _ := reader.FieldPos(0)
 			return fmt.Errorf("line %d: %w", line, row.err)
@@ -87,17 +92,30 @@ func CollectFile[Value any](path string, columns []string, convert func(*Row) Va
 	return values, nil
 }
 
-func locate(columns, header []string) ([]int, error) {
+// locate finds the columns in the header.
+func (r *Row) locate(columns, header []string) error {
 	const byteOrderMark = "\ufeff"
-	places := make([]int, len(columns))
-	for index, column := range columns {
-		column, optional := strings.CutSuffix(column, "?")
-		places[index] = slices.IndexFunc(header, func(name string) bool { return strings.Trim(name, " "+byteOrderMark) == column })
-		if places[index] < 0 && !optional {
-			return nil, fmt.Errorf("line 1: the header lacks the column %s", column)
-		}
+	for index, name := range header {
+		header[index] = strings.Trim(name, " "+byteOrderMark)
 	}
-	return places, nil
+	for _, column := range columns {
+		if column == NoOthers {
+			if other := slices.IndexFunc(header, func(name string) bool { return !slices.Contains(r.columns, name) }); other >= 0 {
+				return fmt.Errorf("line 1: the column %q is none of %s", header[other], strings.Join(r.columns, ","))
+			}
+			break
+		}
+		column, optional := strings.CutSuffix(column, "?")
+		place := slices.Index(header, column)
+		if place < 0 && !optional {
+			return fmt.Errorf("line 1: the header lacks the column %s", column)
+		}
+		if place >= 0 && slices.Contains(header[place+1:], column) {
+			return fmt.Errorf("line 1: the header has the column %s twice", column)
+		}
+		r.columns, r.places = append(r.columns, column), append(r.places, place)
+	}
+	return nil
 }
 
 // field returns a column's text. It is empty if the line ends early, or the file lacks the column.

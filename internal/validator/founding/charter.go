@@ -24,7 +24,7 @@ func PublicKey(validator genesis.Validator) string {
 
 // readValidators reads a file with the columns name,stake,public_key.
 func readValidators(path string) ([]genesis.Validator, error) {
-	return csvfile.CollectFile(path, []string{"name", "stake", "public_key"}, func(row *csvfile.Row) genesis.Validator {
+	return csvfile.CollectFile(path, []string{"name", "stake", "public_key", csvfile.NoOthers}, func(row *csvfile.Row) genesis.Validator {
 		validator := genesis.Validator{Name: row.Word("name"), Stake: row.Uint("stake")}
 		splitKey(row, "validator", validator.VoteKey[:], validator.Proof[:], validator.NetworkKey[:])
 		return validator
@@ -36,7 +36,7 @@ func readValidators(path string) ([]genesis.Validator, error) {
 func readMembers(path string) ([]genesis.Member, genesis.Roles, error) {
 	var roles genesis.Roles
 	holders := map[string]*[]uint64{"issuer": &roles.Issuers, "cash_agent": &roles.CashAgents, "operator": &roles.Operators}
-	members, err := csvfile.CollectFile(path, []string{"member", "name", "public_key", "roles", "weight?", "bic?"}, func(row *csvfile.Row) genesis.Member {
+	members, err := csvfile.CollectFile(path, []string{"member", "name", "public_key", "roles", "weight?", "bic?", csvfile.NoOthers}, func(row *csvfile.Row) genesis.Member {
 		member := genesis.Member{ID: row.Uint("member"), Name: row.Word("name"), BIC: instruction.FullBIC(row.Trimmed("bic"))}
 		splitKey(row, "member", member.Key[:])
 		if instruction.Key(member.Key).Check() != nil {

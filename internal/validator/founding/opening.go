@@ -43,7 +43,7 @@ func (o Opening) Encode(out io.Writer, file *genesis.File) (genesis.Hash, error)
 // readOpening reads the files of accounts and of holdings. Either path may be empty.
 func readOpening(accounts, holdings string) (o Opening, err error) {
 	if accounts != "" {
-		o.Accounts, err = csvfile.CollectFile(accounts, []string{"member", "account", "unsolicited?"}, func(row *csvfile.Row) ledger.Account {
+		o.Accounts, err = csvfile.CollectFile(accounts, []string{"member", "account", "unsolicited?", csvfile.NoOthers}, func(row *csvfile.Row) ledger.Account {
 			unsolicited := row.Trimmed("unsolicited")
 			if unsolicited != "" && unsolicited != "true" && unsolicited != "false" {
 				row.Fail("unsolicited", "is neither true nor false")
@@ -52,7 +52,7 @@ func readOpening(accounts, holdings string) (o Opening, err error) {
 		})
 	}
 	if holdings != "" && err == nil {
-		o.Holdings, err = csvfile.CollectFile(holdings, []string{"member", "account", "asset", "quantity"}, func(row *csvfile.Row) ledger.Holding {
+		o.Holdings, err = csvfile.CollectFile(holdings, []string{"member", "account", "asset", "quantity", csvfile.NoOthers}, func(row *csvfile.Row) ledger.Holding {
 			return ledger.Holding{Account: readAccount(row), Asset: row.Word("asset"), Quantity: row.Uint("quantity")}
 		})
 	}

@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"errors"
+	"regexp"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// ReadExactly makes every flag of a command, and of those below it, refuse a value that may not be what was meant.
+//
+//   - pflag reads whole numbers as Go does, so 0500 would be 320. Here they are decimal, and nothing else.
+//   - An empty value is mostly a script's variable that was not set. Taken for a flag that was left out, --draft ""
+//     would send the instruction.
+func ReadExactly(command *cobra.Command) {
+	command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
+		switch flag.Value.Type() {
+		case "int", "int32", "int64", "uint", "uint8", "uint16", "uint32", "uint64":
+			flag.Value = decimal{flag.Value}
+		case "string", "func":
+			if flag.DefValue == "" { // With another default, an empty value is not taken for none.
+				flag.Value = filled{flag.Value}
+			}
+		}
+	})
+	for _, below := range command.Commands() {
+		ReadExactly(below)
+	}
+}
+
+type decimal struct{ pflag.Value }
+
+var wholeNumber = regexp.MustCompile(`^\+?(-?)0*([0-9]+)$`)
+
+func (d decimal) Set(text string) error {
+	parts := wholeNumber.FindStringSubmatch(text)
+	if parts == nil {
+		return errors.New("must be a whole number, in decimal digits")
+	}
+	return d.Value.Set(parts[1] + parts[2])
+}
+
+type filled struct{ pflag.Value }
+
+func (f filled) Set(text string) error {
+	if text == "" {
+		return errors.New("the value is empty; give one, or leave the flag out")
+	}
+	return f.Value.Set(text)
+}

@@ -1,0 +1,11 @@
+# Bug 27: `--quantity 0500` settled 320
+
+**How it showed.** A number with a leading zero was read as octal, so `suspend --member 010` named member 8. Files read the same text as decimal.
+
+**Cause.** The library for flags reads numbers as Go's source does.
+
+**Fix.** `cli.ReadExactly` goes over every flag of both programs, so none can be forgotten. Whole numbers are decimal, and `0x10` and `1_000` are refused.
+
+Going through the other flags found a sibling. An empty value counted as a flag that was left out, so with a script's variable unset, `--draft ""` sent the instruction. An empty value is now refused.
+
+**Test.** `TestANumberWithALeadingZeroIsDecimal`, `TestAFlagWithAnEmptyValueIsRefused` and `TestEveryCommandReadsItsNumbersAsDecimalAndRefusesStrayWords`
