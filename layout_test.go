@@ -46,7 +46,7 @@ var layers = [][]string{
 	{"internal/validator/ledger", "internal/validator/overlay/health", "internal/validator/overlay/votes", "internal/validator/overlay/entitlement", "internal/validator/overlay/quota"},
 	{"internal/lab/scenario"},
 	{"internal/workload", "internal/csvfile", "internal/stamps"},
-	{"internal/protocol", "internal/must", "internal/openbug", "internal/release"},
+	{"internal/protocol", "internal/durable", "internal/must", "internal/openbug", "internal/release"},
 }
 
 // imports maps each package to what it imports under any build tag, tests aside.
@@ -124,7 +124,7 @@ func TestImportsPointDown(t *testing.T) {
 }
 
 // formats are what anyone needs to check a receipt. They hold no part of a node.
-var formats = []string{"internal/protocol/bls", "internal/protocol/chain", "internal/protocol/epoch", "internal/protocol/merkle", "internal/protocol/portfolio", "internal/protocol/stake", "internal/protocol/strictjson", "internal/protocol/wire"}
+var formats = []string{"internal/durable", "internal/protocol/bls", "internal/protocol/chain", "internal/protocol/epoch", "internal/protocol/merkle", "internal/protocol/portfolio", "internal/protocol/stake", "internal/protocol/strictjson", "internal/protocol/wire"}
 
 func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 	graph := readImports(t)
@@ -213,6 +213,21 @@ func TestTheOperatorsProgramLinksNothingOfTheLabOrOfTests(t *testing.T) {
 	for _, reached := range graph.reach(t, "cmd/tidewater") {
 		if strings.HasPrefix(reached, "internal/lab/") || slices.Contains(graph[reached], "testing") {
 			t.Errorf("tidewater pulls in %s", reached)
+		}
+	}
+}
+
+// A file that is written in place, or not synced, can be lost in a power cut. These keep only what can be made again.
+var mayLoseFiles = []string{"internal/csvfile", "internal/workload", "internal/devnet"}
+
+func TestTheOperatorsProgramWritesWholeFilesOnlyDurably(t *testing.T) {
+	linked := append(readImports(t).reach(t, "cmd/tidewater"), "cmd/tidewater")
+	for name, source := range readAll(t, ".go") {
+		if !slices.Contains(linked, path.Dir(name)) || slices.Contains(mayLoseFiles, path.Dir(name)) || strings.HasSuffix(name, "_test.go") {
+			continue
+		}
+		if call := regexp.MustCompile(`\bos\.(WriteFile|Create|CreateTemp)\(`).FindString(source); call != "" {
+			t.Errorf("%s calls %s...), and not package durable", name, call)
 		}
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/durable"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -129,7 +130,7 @@ func (f *File) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(data, '\n'), 0o644)
+	return durable.WriteFile(path, append(data, '\n'))
 }
 
 // Table returns the validators' stakes.

@@ -106,5 +106,10 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 |---|---|---|
 | [5](bug-5-wrong-key-in-a-checkpoint.md) | a sound checkpoint was restored with a wrong key | mended |
 | [6](bug-6-vouched-batches.md) | a batch that was vouched for was gone after a restart | mended |
+| [12](bug-12-submit-overwrote-receipts.md) | `submit --receipts` overwrote and truncated receipts | mended |
+| [14](bug-14-files-not-synced.md) | proofs, receipts, drafts and keys were not synced, and `devnet --data` overwrote keys | mended |
 | [21](bug-21-report-awaits-a-retired-validator.md) | the bench's report waited for a retired validator | mended |
 | [22](bug-22-returning-nodes-starved.md) | returning nodes lowered their priority, and other work starved them | mended |
+| [27](bug-27-numbers-read-as-octal.md) | `--quantity 0500` settled 320 | mended |
+| [39](bug-39-long-csv-lines-cut-short.md) | a holding of `25,000,000` was read as 25 | mended |
+| [90](bug-90-new-key-belonged-to-root.md) | `rotate-keys` as root took the validator offline | mended |

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/durable"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/strictjson"
 )
@@ -128,19 +129,5 @@ func (v *Verifier) SaveHandovers(path string) error {
 	if saved, _ := os.ReadFile(path); bytes.Equal(saved, text) {
 		return nil
 	}
-	return replaceFile(path, text)
-}
-
-// replaceFile writes a file atomically. Whenever the power fails, the path holds either the old contents or the new.
-func replaceFile(path string, data []byte) error {
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(data)
-	if err := errors.Join(err, file.Chmod(0o644), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
+	return durable.WriteFile(path, text)
 }

@@ -203,3 +203,17 @@ func TestAFileCanBeSentAgain(t *testing.T) {
 		"new,ISSUE,,,1,8,GB0002634946,3\nsell,FOP,1,8,2,0,GB0002634946,3\n")
 	expect("submit chain.csv --key 1.key --in-order", "2 settled", "")
 }
+
+func TestASecondFileKeepsTheReceiptsOfTheFirst(t *testing.T) {
+	_, expect := openDesk(t)
+	const header = "ref,kind,from_member,from_account,to_member,to_account,isin,quantity\n"
+	for _, ref := range []string{"MORNING", "EVENING", "MORNING", "EVENING"} {
+		clitest.WriteText(t, ".", "today.csv", header+ref+",FOP,1,0,2,7,"+apitest.Bond+",5\n")
+		expect("submit today.csv --key 1.key --receipts monday", "1 settled", "")
+	}
+	expect("verify monday/line-2.json", "ref MORNING ", "")
+	expect("verify monday/line-2.2.json", "ref EVENING ", "")
+	if kept := must.Get(os.ReadDir("monday")); len(kept) != 2 {
+		t.Errorf("the directory holds %v", kept)
+	}
+}

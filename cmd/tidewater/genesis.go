@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/durable"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/founding"
 )
@@ -70,7 +70,7 @@ func addCharterFlags(flags *pflag.FlagSet, charter *founding.Charter) {
 }
 
 func found(output io.Writer, charter founding.Charter, directory string, asJSON bool) error {
-	if err := os.MkdirAll(directory, 0o755); err != nil {
+	if err := durable.MakeDirectory(directory); err != nil {
 		return err
 	}
 	names := config.Default().Paths

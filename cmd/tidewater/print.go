@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"os"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/durable"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -54,7 +54,7 @@ func saveJSON(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(text, '\n'), 0o644)
+	return durable.WriteFile(path, append(text, '\n'))
 }
 
 // describeUnsettled lists an instruction's terms and expiry.

@@ -25,7 +25,7 @@ func newRotateKeysCommand() *cobra.Command {
 		Use:   "rotate-keys --home DIR",
 		Short: "Replace a validator's keys or its addresses, while it runs",
 		Long: `Make new keys beside the validator's present ones, ask the network to use them, and wait until it does.
-Run it on the validator's machine, as its user. The node finds the new file by itself, and keeps voting.
+Run it on the validator's machine, as its user or as root. The node finds the new file by itself, and keeps voting.
 
 Back up the new file at once. Destroy the old one only when this has said that the new keys are in force.
 A validator can do this eight times in a row, and then once a day.`,

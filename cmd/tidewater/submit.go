@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -48,7 +47,7 @@ is 0 only if every line settled or is open.`,
 	flags.BoolVar(&f.options.InOrder, "in-order", false, "wait for each line's receipt before sending the next, which takes seconds a line")
 	flags.DurationVar(&f.options.Life, "expires-in", waitsForOthers, "no block that is dated later takes this run's lines, and those without dates or waiting lapse then")
 	f.addBookFlags(command)
-	flags.StringVar(&f.receipts, "receipts", "", "add the receipts to this `PATH`: one file if it ends in .jsonl, or else a directory of line-N.json")
+	flags.StringVar(&f.receipts, "receipts", "", "add the receipts to this `PATH`: one file if it ends in .jsonl, or else a directory of line-N.json; none is ever replaced")
 	f.addFlags(command)
 	cli.Require(command, "key")
 	return command
@@ -63,8 +62,9 @@ type fileSubmission struct {
 	options  bulk.Options
 
 	tally tally
-	// allReceipts is set if all the receipts go into one file.
+	// If receipts are kept, they go into either allReceipts or folder.
 	allReceipts *receiptfile.Writer
+	folder      *receiptfile.Folder
 }
 
 type tally struct {
@@ -92,6 +92,8 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) (err error)
 	}
 	if f.allReceipts != nil {
 		defer func() { err = errors.Join(err, f.allReceipts.Close()) }()
+	} else if f.folder != nil {
+		defer func() { err = errors.Join(err, f.folder.Close()) }()
 	}
 	f.tally, f.options.Patience = tally{Unknown: len(lines), Lines: make([]lineOutcome, len(lines))}, f.timeout
 	f.options.Progress = func(answered int) { command.PrintErrf("%d of %d answered\n", answered, len(lines)) }
@@ -140,7 +142,7 @@ func (f *fileSubmission) read(path string) ([]bulk.Line, error) {
 	if strings.HasSuffix(f.receipts, receiptfile.Extension) {
 		f.allReceipts, err = receiptfile.Append(f.receipts)
 	} else if f.receipts != "" {
-		err = os.MkdirAll(f.receipts, 0o755)
+		f.folder, err = receiptfile.OpenFolder(f.receipts)
 	}
 	return lines, err
 }
@@ -168,11 +170,10 @@ func (f *fileSubmission) note(answer bulk.Answer) error {
 	}
 	if f.allReceipts != nil {
 		return f.allReceipts.Add(r)
+	} else if f.folder != nil {
+		return f.folder.Add(fmt.Sprint("line-", line.Line), r)
 	}
-	if f.receipts == "" {
-		return nil
-	}
-	return saveJSON(filepath.Join(f.receipts, fmt.Sprintf("line-%d.json", line.Line)), r)
+	return nil
 }
 
 // print lists the lines that need a person's attention, and then the totals.

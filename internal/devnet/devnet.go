@@ -98,6 +98,9 @@ func (c *Cluster) found(options Options) error {
 	if err := c.lock(); err != nil {
 		return err
 	}
+	if err := c.claim(); err != nil {
+		return err
+	}
 	sites, err := c.place(options)
 	if err != nil {
 		return err

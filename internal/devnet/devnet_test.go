@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
@@ -132,5 +134,22 @@ func TestAWrongClockLeavesTimersAlone(t *testing.T) {
 	right, wrong := time.Now(), world.now()
 	if wall, monotonic := wrong.Round(0).Sub(right), wrong.Sub(right); wall.Round(time.Hour) != -time.Hour || monotonic.Round(time.Hour) != 0 {
 		t.Errorf("the wall clock moved by %v, and the monotonic one by %v", wall, monotonic)
+	}
+}
+
+func TestFoundingOverwritesNothingThatItDidNotMake(t *testing.T) {
+	for _, name := range []string{"genesis.json", "addresses.csv", "members/1.key", "validators/0/validator.key"} {
+		options := smallOptions(t.TempDir())
+		path := filepath.Join(options.Dir, name)
+		must.Succeed(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, []byte("precious"), 0o600)))
+		for range 2 {
+			if cluster, err := Found(options); err == nil {
+				cluster.Close()
+				t.Errorf("a network was founded over %s", name)
+			}
+		}
+		if held, _ := os.ReadFile(path); string(held) != "precious" {
+			t.Errorf("%s is overwritten", name)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/durable"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/founding"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
@@ -28,7 +30,26 @@ const (
 	// foundedFile is written last, and holds the chain's id. Without it, no
 	// validator has ever been started from the directory.
 	foundedFile = "founded"
+	// claimFile is written first, and says that the network's files in the directory are a devnet's own.
+	claimFile = "claimed"
 )
+
+// claim makes sure that founding overwrites only what an earlier founding has left.
+func (c *Cluster) claim() error {
+	mark := filepath.Join(c.Dir, claimFile)
+	if _, err := os.Stat(mark); err == nil {
+		return nil
+	}
+	for _, path := range []string{
+		filepath.Join(c.Dir, seedFile), c.GenesisPath(), c.openingPath(), c.AddressesPath(),
+		filepath.Dir(c.MemberKeyPath(0)), filepath.Dir(c.homeOf(0)), filepath.Dir(c.ObserverHome(0)),
+	} {
+		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+			return cmp.Or(err, fmt.Errorf("%s was not made by a devnet, and would be overwritten; choose another directory", path))
+		}
+	}
+	return durable.WriteFile(mark, nil)
+}
 
 // secrets derives every key of a network.
 type secrets uint64
@@ -44,7 +65,7 @@ func loadSecrets(dir string, seed uint64) (secrets, error) {
 		}
 	}
 	seed = rand.Uint64()
-	return secrets(seed), os.WriteFile(path, strconv.AppendUint(nil, seed, 10), 0o600)
+	return secrets(seed), durable.CreateSecret(path, strconv.AppendUint(nil, seed, 10), nil)
 }
 
 func (s secrets) derive(purpose string, number uint64) config.Seed {

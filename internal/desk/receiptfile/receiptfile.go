@@ -1,5 +1,5 @@
-// Package receiptfile keeps many receipts in one file, as JSON Lines. Each line
-// is a whole receipt, so one can be cut out and shown without the others.
+// Package receiptfile keeps many receipts: in a folder, or in one file as JSON Lines. Each line
+// is a whole receipt, so one can be cut out and shown without the others. Several runs may share either at once.
 package receiptfile
 
 import (
@@ -10,8 +10,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"math"
 	"os"
+	"path/filepath"
+	"syscall"
 
+	"github.com/tidewater-clearing/tidewater/internal/durable"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -26,6 +31,9 @@ type Writer struct {
 	file *os.File
 	// held names the receipts in the file, so that a command that is run again adds only what is new.
 	held map[[sha256.Size]byte]bool
+	// whole and lines are how far the file has been read, in bytes and in lines. Other runs may have added more since.
+	whole int64
+	lines int
 }
 
 // Append opens a file, or makes it. It drops a last line that an interrupted run left unfinished.
@@ -35,33 +43,47 @@ func Append(path string) (*Writer, error) {
 		return nil, err
 	}
 	w := &Writer{file: file, held: map[[sha256.Size]byte]bool{}}
-	if err := w.readBack(); err != nil {
+	if err := locked(file, w.readOn); err != nil {
 		file.Close()
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return w, nil
 }
 
-func (w *Writer) readBack() error {
-	lines, whole := bufio.NewReader(w.file), int64(0)
-	for number := 1; ; number++ {
-		line, err := lines.ReadBytes('\n')
+// locked does something while no other run is reading or writing the file.
+func locked(file *os.File, do func() error) error {
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
+		return &fs.PathError{Op: "lock", Path: file.Name(), Err: err}
+	}
+	return errors.Join(do(), syscall.Flock(int(file.Fd()), syscall.LOCK_UN))
+}
+
+// readOn reads to the end of the file, and leaves it ending in a whole line. It needs the lock.
+func (w *Writer) readOn() error {
+	for rest := bufio.NewReader(io.NewSectionReader(w.file, w.whole, math.MaxInt64-w.whole)); ; {
+		line, err := rest.ReadBytes('\n')
 		name, isReceipt := nameOf(line)
 		switch {
 		case err != nil && err != io.EOF:
 			return err
+		case len(line) == 0:
+			return nil
 		case isReceipt && err == nil:
-			w.held[name], whole = true, whole+int64(len(line))
+			w.note(name, len(line))
 		case isReceipt: // All that it lacks is its newline.
-			w.held[name] = true
+			w.note(name, len(line)+1)
 			_, err = w.file.WriteString("\n")
 			return err
 		case err == io.EOF && (bytes.HasPrefix(line, []byte(lineStart)) || bytes.HasPrefix([]byte(lineStart), line)):
-			return w.file.Truncate(whole)
+			return w.file.Truncate(w.whole)
 		default:
-			return fmt.Errorf("line %d is not a receipt", number)
+			return fmt.Errorf("line %d is not a receipt", w.lines+1)
 		}
 	}
+}
+
+func (w *Writer) note(name [sha256.Size]byte, length int) {
+	w.held[name], w.whole, w.lines = true, w.whole+int64(length), w.lines+1
 }
 
 // nameOf returns a hash that identifies the receipt on a line, and whether the line is a receipt at all. The hash
@@ -80,17 +102,26 @@ func nameOf(line []byte) (name [sha256.Size]byte, isReceipt bool) {
 // Add writes a receipt, unless the file has it.
 func (w *Writer) Add(r *receipt.Receipt) error {
 	line, err := r.MarshalJSON()
-	name, _ := nameOf(line)
-	if err != nil || w.held[name] {
+	if err != nil {
 		return err
 	}
-	w.held[name] = true
-	_, err = w.file.Write(append(line, '\n'))
-	return err
+	name, _ := nameOf(line)
+	return locked(w.file, func() error {
+		if err := w.readOn(); err != nil || w.held[name] {
+			return err
+		}
+		written, err := w.file.Write(append(line, '\n'))
+		if err == nil {
+			w.note(name, written)
+		}
+		return err
+	})
 }
 
 // Close returns once all is on the disk.
-func (w *Writer) Close() error { return errors.Join(w.file.Sync(), w.file.Close()) }
+func (w *Writer) Close() error {
+	return errors.Join(w.file.Sync(), w.file.Close(), durable.Sync(filepath.Dir(w.file.Name())))
+}
 
 // Read passes on each receipt of a file, unverified, with the number of its line. A file of any other kind,
 // such as one receipt in either form, is passed on whole as line 0. The bytes are good only during the call.

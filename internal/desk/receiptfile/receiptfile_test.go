@@ -2,8 +2,11 @@ package receiptfile
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
@@ -57,4 +60,38 @@ func FuzzRead(f *testing.F) {
 			t.Errorf("passed on %q", passed)
 		}
 	})
+}
+
+func TestOpeningAFileRemovesNoReceiptThatAnotherRunHasAdded(t *testing.T) {
+	r, _ := example()
+	const rounds, count = 100, 100
+	for range rounds {
+		path := filepath.Join(t.TempDir(), "monday.jsonl")
+		first := must.Get(Append(path))
+		var second sync.WaitGroup
+		for i := range count {
+			if i == count/10 {
+				second.Go(func() { must.Do(must.Get(Append(path)).Close()) })
+			}
+			clear(first.held) // The one receipt stands in for many.
+			must.Succeed(t, first.Add(r))
+		}
+		must.Succeed(t, first.Close())
+		second.Wait()
+		if lines := bytes.Count(must.Get(os.ReadFile(path)), []byte("\n")); lines != count {
+			t.Fatalf("of %d receipts, %d are left", count, lines)
+		}
+	}
+}
+
+func TestAnotherRunThatIsCutOffSpoilsNoReceipt(t *testing.T) {
+	r, line := example()
+	path := filepath.Join(t.TempDir(), "monday.jsonl")
+	w := must.Get(Append(path))
+	others := bytes.Replace(line, []byte(`"inclusion":"`), []byte(`"inclusion":"00`), 1)
+	must.Succeed(t, os.WriteFile(path, slices.Concat(others, others[:50]), 0o644))
+	must.Succeed(t, errors.Join(w.Add(r), w.Close()))
+	if got := must.Get(os.ReadFile(path)); !bytes.Equal(got, slices.Concat(others, line)) {
+		t.Errorf("the file has %d bytes, and not %d", len(got), len(others)+len(line))
+	}
 }

@@ -9,6 +9,8 @@ import (
 	"os"
 	"slices"
 	"strconv"
+
+	"github.com/tidewater-clearing/tidewater/internal/durable"
 )
 
 // Address says where one validator is found.
@@ -84,5 +86,5 @@ func WriteAddresses(path string, addresses []Address) error {
 	if err := csv.NewWriter(&text).WriteAll(rows); err != nil {
 		return err
 	}
-	return os.WriteFile(path, text.Bytes(), 0o644)
+	return durable.WriteFile(path, text.Bytes())
 }

@@ -20,6 +20,8 @@ import (
 	"text/template"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tidewater-clearing/tidewater/internal/durable"
 )
 
 // FileName is the name of the configuration file inside a home directory.
@@ -254,8 +256,8 @@ func (h Home) Write(dir string) error {
 	if err := template.Must(template.New(FileName).Parse(fileText)).Execute(&text, h); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(dir, 0o755); err != nil {
+	if err := durable.MakeDirectory(dir); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(dir, FileName), text.Bytes(), 0o644)
+	return durable.WriteFile(filepath.Join(dir, FileName), text.Bytes())
 }

@@ -8,10 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/durable"
 )
 
 // maxKeyFileBytes bounds what is read from a file that should hold a key.
@@ -106,32 +108,33 @@ func ReadLinkKey(path string) (LinkKey, error) {
 
 // Write saves the key for its owner's eyes only. It never replaces a file.
 func (k LinkKey) Write(path string) error {
-	return keyFile{Kind: linkKind, Network: hex.EncodeToString(k.Network[:])}.write(path)
+	return keyFile{Kind: linkKind, Network: hex.EncodeToString(k.Network[:])}.write(path, nil)
 }
 
 // Write saves the key for its owner's eyes only. It never replaces a file.
 func (k ObserverKey) Write(path string) error {
-	return keyFile{Kind: observerKind, Network: hex.EncodeToString(k.Network[:])}.write(path)
+	return keyFile{Kind: observerKind, Network: hex.EncodeToString(k.Network[:])}.write(path, nil)
 }
 
 // Write saves the key for its owner's eyes only. It never replaces a file.
-func (k ValidatorKey) Write(path string) error {
-	return keyFile{Kind: validatorKind, Vote: hex.EncodeToString(k.Vote[:]), Network: hex.EncodeToString(k.Network[:])}.write(path)
+func (k ValidatorKey) Write(path string) error { return k.file().write(path, nil) }
+
+func (k ValidatorKey) file() keyFile {
+	return keyFile{Kind: validatorKind, Vote: hex.EncodeToString(k.Vote[:]), Network: hex.EncodeToString(k.Network[:])}
 }
 
 // Write saves the key for its owner's eyes only. It never replaces a file.
 func (k MemberKey) Write(path string) error {
-	return keyFile{Kind: memberKind, Member: &k.Member, Version: k.Version, Signing: hex.EncodeToString(k.Signing[:])}.write(path)
+	return keyFile{Kind: memberKind, Member: &k.Member, Version: k.Version, Signing: hex.EncodeToString(k.Signing[:])}.write(path, nil)
 }
 
-func (k keyFile) write(path string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+// write saves a key for the owner of the file like, or for the caller if that is nil.
+func (k keyFile) write(path string, like fs.FileInfo) error {
+	text, err := json.MarshalIndent(k, "", "  ")
 	if err != nil {
 		return err
 	}
-	encoder := json.NewEncoder(file)
-	encoder.SetIndent("", "  ")
-	return errors.Join(encoder.Encode(k), file.Sync(), file.Close())
+	return durable.CreateSecret(path, append(text, '\n'), like)
 }
 
 func readKey[Key any](path string, parse func([]byte) (Key, error)) (key Key, err error) {

@@ -2,15 +2,11 @@ package config
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
 // A validator's keyring is the file that its configuration names, and any others that have the same name
@@ -36,20 +32,20 @@ func ReadKeyring(path string) ([]ValidatorKey, error) {
 	return keys, nil
 }
 
-// AddValidatorKey draws a new key, and returns once it is safely in the keyring.
+// AddValidatorKey draws a new key, and returns once it is safely in the keyring. It belongs to the owner of the
+// newest key, so that the validator can read it even if root has made it.
 func AddValidatorKey(path string) (key ValidatorKey, file string, err error) {
 	numbers, err := keyNumbers(path)
 	if err != nil {
 		return key, "", err
 	}
-	key, file = ValidatorKey{Vote: NewSeed(), Network: NewSeed()}, keyPath(path, slices.Max(append(numbers, 1))+1)
-	// A running node must never find half a key, so the key is written under another name first. It is then linked into
-	// place, since a link, unlike a rename, never replaces an existing file.
-	draft := fmt.Sprintf("%s.%d%s", file, os.Getpid(), disk.UnfinishedSuffix)
-	if err := key.Write(draft); err != nil {
+	newest := slices.Max(append(numbers, 1))
+	like, err := os.Stat(keyPath(path, newest))
+	if err != nil {
 		return key, "", err
 	}
-	return key, file, errors.Join(os.Link(draft, file), os.Remove(draft), disk.OS{}.SyncDirectory(filepath.Dir(path)))
+	key, file = ValidatorKey{Vote: NewSeed(), Network: NewSeed()}, keyPath(path, newest+1)
+	return key, file, key.file().write(file, like)
 }
 
 func keyPath(path string, number int) string {

@@ -1,9 +1,11 @@
 package config
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
@@ -25,5 +27,17 @@ func TestAKeyringGrowsInOrderAndDoesNotMissDestroyedKeys(t *testing.T) {
 	}
 	if _, err := ReadKeyring(path + "-other"); !os.IsNotExist(err) {
 		t.Errorf("for no keys at all, got %v", err)
+	}
+}
+
+// Only root can give a file away. For anyone else, all keys are their own.
+func TestANewKeyBelongsToTheOwnerOfTheLast(t *testing.T) {
+	path, owner := filepath.Join(t.TempDir(), "validator.key"), cmp.Or(os.Geteuid(), 65534)
+	must.Succeed(t, ValidatorKey{}.Write(path))
+	must.Succeed(t, os.Chown(path, owner, -1))
+	_, added, err := AddValidatorKey(path)
+	must.Succeed(t, err)
+	if got := must.Get(os.Stat(added)).Sys().(*syscall.Stat_t).Uid; int(got) != owner {
+		t.Errorf("the validator's user is %d, and its new key belongs to %d", owner, got)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/durable"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 )
 
@@ -28,7 +29,7 @@ func WritePermit(path string, permit access.Permit) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(text, '\n'), 0o644)
+	return durable.WriteFile(path, append(text, '\n'))
 }
 
 // ReadObserver reads an observer's key and permit, and checks that they fit each other and the chain.

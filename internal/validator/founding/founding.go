@@ -4,12 +4,11 @@
 package founding
 
 import (
-	"bufio"
 	"crypto/ed25519"
-	"errors"
-	"os"
+	"io"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/durable"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 )
@@ -34,14 +33,11 @@ func Write(file *genesis.File, state Opening, genesisPath, openingPath string) e
 	if err := file.Validate(); err != nil {
 		return err
 	}
-	opening, err := os.Create(openingPath)
-	if err != nil {
+	if err := durable.Replace(openingPath, func(opening io.Writer) (err error) {
+		file.Opening, err = state.Encode(opening, file)
 		return err
-	}
-	buffered := bufio.NewWriter(opening)
-	file.Opening, err = state.Encode(buffered, file)
-	if err := errors.Join(err, buffered.Flush(), opening.Close()); err != nil {
-		return errors.Join(err, os.Remove(openingPath))
+	}); err != nil {
+		return err
 	}
 	return file.Save(genesisPath)
 }

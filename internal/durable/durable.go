@@ -1,0 +1,120 @@
+// Package durable writes the files that people keep: keys, receipts, proofs, drafts and a network's founding files.
+// Many of those can't be had again. So once a call has returned, the file and its name are on the disk, and a crash
+// before that leaves no file half written.
+package durable
+
+import (
+	"bufio"
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// flush waits until a file or a directory is on the disk. Tests replace it.
+var flush = (*os.File).Sync
+
+// WriteFile is Replace for contents that are in memory.
+func WriteFile(path string, data []byte) error { return Replace(path, writing(data)) }
+
+// Replace writes a file, or replaces one with another that is no less private. It follows a symbolic link. What is no
+// file, such as a pipe or /dev/stdout, is only written to.
+func Replace(path string, write func(io.Writer) error) error {
+	old, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return place(path, 0o644, write, os.Rename)
+	} else if err != nil {
+		return err
+	}
+	if !old.Mode().IsRegular() {
+		device, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		return errors.Join(write(device), device.Close())
+	}
+	if path, err = filepath.EvalSymlinks(path); err != nil {
+		return err
+	}
+	return place(path, old.Mode().Perm(), write, os.Rename)
+}
+
+// CreateSecret writes a file that only its owner may read. It never replaces one. The owner is that of the file like,
+// or the caller if like is nil.
+func CreateSecret(path string, data []byte, like fs.FileInfo) error {
+	return place(path, 0o600, writing(data), func(draft, path string) error {
+		if like != nil {
+			if owner := like.Sys().(*syscall.Stat_t); int(owner.Uid) != os.Geteuid() {
+				if err := os.Lchown(draft, int(owner.Uid), int(owner.Gid)); err != nil {
+					return err
+				}
+			}
+		}
+		return renameIfFree(draft, path)
+	})
+}
+
+// renameIfFree goes by a link, which unlike a rename fails if the name is taken. A file system that has no links, as on
+// many memory sticks, gets a rename once the name has been seen to be free.
+func renameIfFree(draft, path string) error {
+	if os.Link(draft, path) == nil {
+		return os.Remove(draft)
+	}
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or[error](err, &fs.PathError{Op: "write", Path: path, Err: syscall.EEXIST})
+	}
+	return os.Rename(draft, path)
+}
+
+func writing(data []byte) func(io.Writer) error {
+	return func(out io.Writer) error {
+		_, err := out.Write(data)
+		return err
+	}
+}
+
+// place writes a draft beside path, and has move give it that name once it is whole and on the disk.
+func place(path string, mode fs.FileMode, write func(io.Writer) error, move func(draft, path string) error) error {
+	draft, err := os.OpenFile(filepath.Join(filepath.Dir(path), ".unfinished-"+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return &fs.PathError{Op: "write", Path: path, Err: errors.Unwrap(err)}
+	}
+	defer os.Remove(draft.Name())
+	buffered := bufio.NewWriter(draft)
+	if err := errors.Join(write(buffered), buffered.Flush(), flush(draft), draft.Close()); err != nil {
+		return err
+	}
+	if err := move(draft.Name(), path); err != nil {
+		return err
+	}
+	return Sync(filepath.Dir(path))
+}
+
+// MakeDirectory makes a directory, and any above it that are missing.
+func MakeDirectory(path string) error {
+	path = filepath.Clean(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return os.MkdirAll(path, 0o755) // This says what is wrong, if it is no directory.
+	}
+	parent := filepath.Dir(path)
+	if err := MakeDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o755); err != nil {
+		return err
+	}
+	return Sync(parent)
+}
+
+// Sync returns once a file's contents, or a directory's names, are on the disk.
+func Sync(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(flush(file), file.Close())
+}

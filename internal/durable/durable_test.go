@@ -1,0 +1,73 @@
+package durable
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/must"
+)
+
+// noteFlushes lists what is flushed, each with what the file at path held just then.
+func noteFlushes(t *testing.T, path string) *[]string {
+	var flushes []string
+	t.Cleanup(func() { flush = (*os.File).Sync })
+	flush = func(file *os.File) error {
+		what := "directory " + filepath.Base(file.Name())
+		if !must.Get(file.Stat()).IsDir() {
+			what = "file of " + string(must.Get(os.ReadFile(file.Name())))
+		}
+		held, _ := os.ReadFile(path)
+		flushes = append(flushes, what+": "+string(held))
+		return nil
+	}
+	return &flushes
+}
+
+func TestContentsReachTheDiskBeforeTheirNameAndBothBeforeTheCallReturns(t *testing.T) {
+	t.Chdir(t.TempDir())
+	flushes := noteFlushes(t, "a/b/proof")
+	must.Succeed(t, MakeDirectory("a/b/"))
+	must.Succeed(t, CreateSecret("a/b/proof", []byte("old"), nil))
+	must.Succeed(t, WriteFile("a/b/proof", []byte("new")))
+	want := []string{"directory .: ", "directory a: ", "file of old: ", "directory b: old", "file of new: old", "directory b: new"}
+	if !slices.Equal(*flushes, want) {
+		t.Errorf("got %q", *flushes)
+	}
+	if mode := must.Get(os.Stat("a/b/proof")).Mode().Perm(); mode != 0o600 {
+		t.Errorf("the mode has become %o", mode)
+	}
+}
+
+func TestAWriteThatFailsOrIsRefusedLeavesTheOldFileAndNoOther(t *testing.T) {
+	t.Chdir(t.TempDir())
+	must.Succeed(t, WriteFile("proof", []byte("old")))
+	full := errors.New("the disk is full")
+	if err := Replace("proof", func(out io.Writer) error { io.WriteString(out, "ne"); return full }); !errors.Is(err, full) {
+		t.Errorf("replacing: %v", err)
+	}
+	if err := CreateSecret("proof", []byte("new"), nil); !errors.Is(err, fs.ErrExist) {
+		t.Errorf("creating: %v", err)
+	}
+	if held, names := must.Get(os.ReadFile("proof")), must.Get(os.ReadDir(".")); string(held) != "old" || len(names) != 1 {
+		t.Errorf("it holds %q, among %v", held, names)
+	}
+}
+
+func TestALinkOrADeviceIsWrittenThroughAndNotReplaced(t *testing.T) {
+	t.Chdir(t.TempDir())
+	must.Succeed(t, errors.Join(WriteFile("proof", nil), os.Symlink("proof", "to-file"), os.Symlink(os.DevNull, "to-device")))
+	for _, link := range []string{"to-file", "to-device"} {
+		must.Succeed(t, WriteFile(link, []byte("new")))
+		if must.Get(os.Lstat(link)).Mode().IsRegular() {
+			t.Errorf("%s has become a file", link)
+		}
+	}
+	if held := must.Get(os.ReadFile("proof")); string(held) != "new" {
+		t.Errorf("it holds %q", held)
+	}
+}
