@@ -1,5 +1,5 @@
-; What two parameters buy: the share of stake that has ledger nodes, which is that of the relays, and the
-; share that a Check or Execute certificate needs. All stake is 1, and any group of signers splits it into
+; What the relays' share of stake buys. They have the ledger nodes, and a Check or Execute certificate needs
+; all their stake but the third that a quorum can spare. All stake is 1, and any group of signers splits it into
 ; these sums. A relay is gone if it is offline, or has lost its disk.
 
 (declare-const live-signers Real)   (declare-const live-others Real)   ; honest relays
@@ -17,9 +17,9 @@
 (define-fun signers () Real (+ live-signers gone-signers faulty-signers leaf-signers faulty-leaves))
 (assert (= (+ relays leaf-signers leaf-others faulty-leaves) 1))
 
-; The genesis allows no others.
-(declare-const check-share Real)
-(assert (and (> check-share (/ 1 3)) (<= check-share (- relays (/ 1 3)))))
+; Relays are added until this is at least check_stake_percent, which is over a third.
+(define-fun check-share () Real (- relays (/ 1 3)))
+(assert (> check-share (/ 1 3)))
 
 (push)
   (assert (< (+ faulty gone) (/ 1 3)))
@@ -31,10 +31,16 @@
   (echo "proved: with under a third faulty or gone, the other ledger nodes can make a certificate")
   (push) (assert (< live check-share)) (check-sat) (pop)
 
-  ; An honest collector waits for that once it has seen ledger nodes disagree, so that two builds don't both get a certificate.
-  (echo "proved: with under a third faulty or gone, the other ledger nodes hold over half of all ledger nodes' stake")
-  (push) (assert (<= live (/ relays 2))) (check-sat) (pop)
+  (echo "found: and they may fall short of any larger share, so no protocol can ask for more copies")
+  (push) (declare-const more Real) (assert (and (> more check-share) (< live more))) (check-sat) (pop)
 (pop)
+
+; Two certificates have 2 x check-share - relays in common. So two builds get one each only if that much signs for both.
+(echo "proved: a certificate has over half of all ledger nodes' stake")
+(push) (assert (<= check-share (/ relays 2))) (check-sat) (pop)
+
+(echo "found: but what two certificates have in common may all be faulty")
+(push) (assert (and (< faulty (/ 1 3)) (>= faulty-signers (- (* 2 check-share) relays)))) (check-sat) (pop)
 
 ; From here on the signers are those of a Check certificate. An honest leaf has no ledger node, and signs none.
 (assert (and (= leaf-signers 0) (>= signers check-share)))
@@ -42,11 +48,17 @@
 (echo "proved: with under a third faulty or gone, a live honest ledger node signed every Check certificate")
 (push) (assert (and (< (+ faulty gone) (/ 1 3)) (= live-signers 0))) (check-sat) (pop)
 
+(echo "proved: a block's contents outlast any faulty stake and lost disks that together are under the certificate's share")
+(push) (assert (and (< (+ faulty gone) check-share) (= live-signers 0))) (check-sat) (pop)
+
+(echo "found: where relays hold 75%, a faulty 33% and lost disks of 9% leave no copy")
+(push) (assert (and (= relays 0.75) (= faulty 0.33) (= gone 0.09) (= live-signers 0))) (check-sat) (pop)
+
 ; Beyond the promise. To forge is to make a certificate that no honest ledger node signed.
 (assert (= 0 live-signers gone-signers))
 
-(echo "proved: forging takes the whole of the certificate's share, which by default is 37%")
+(echo "proved: forging takes the whole of the certificate's share")
 (push) (assert (< faulty check-share)) (check-sat) (pop)
 
-(echo "found: with the defaults, 37% forges")
-(push) (assert (and (= relays 0.75) (= check-share 0.37) (= faulty 0.37))) (check-sat) (pop)
+(echo "found: where relays hold 75%, 42% forges")
+(push) (assert (and (= relays 0.75) (= faulty 0.42))) (check-sat) (pop)
