@@ -44,9 +44,9 @@ type Parameters struct {
 	// RelayStakePercent is the share of stake whose validators carry the others' votes, and have
 	// a ledger node beside them: the largest validators, until they hold this much. See also PreferredRelays.
 	RelayStakePercent uint32 `json:"relay_stake_percent"`
-	// CheckStakePercent is the share of all stake whose ledger nodes must have checked a block before it is ratified.
-	// Whoever holds that much stake can forge a transfer, so a higher share is safer, but it makes each block wait for
-	// more of the slower ledger nodes. docs/security.md has the figures.
+	// CheckStakePercent is the least share of all stake whose ledger nodes must have checked a block before it is
+	// ratified. A block needs all the relays' stake less a third, and there are enough relays to make that this much.
+	// Whoever holds the share can forge a transfer. docs/security.md has the figures.
 	CheckStakePercent uint32 `json:"check_stake_percent"`
 	// MinimumRelays is the least number of relays, whatever their stake. It keeps a network with a few dominant
 	// validators from depending on those few for all its traffic.

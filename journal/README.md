@@ -113,3 +113,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [27](bug-27-numbers-read-as-octal.md) | `--quantity 0500` settled 320 | mended |
 | [39](bug-39-long-csv-lines-cut-short.md) | a holding of `25,000,000` was read as 25 | mended |
 | [90](bug-90-new-key-belonged-to-root.md) | `rotate-keys` as root took the validator offline | mended |
+
+| What no design can mend | |
+|---|---|
+| [limit-copies-of-a-block](limit-copies-of-a-block.md) | Limit: a block can't be on more stake than an outage leaves |

@@ -3,10 +3,12 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
@@ -39,8 +41,8 @@ func TestDesksNoticeNothingWhileThirtyPercentComputesWrongResults(t *testing.T) 
 	}
 }
 
-// Thirty of forty are relays, so either half has 37.5% of stake, which is enough for a certificate. If both got one,
-// validators could be split between two closing blocks, and the Once rule would keep them so for ever.
+// Thirty of forty are relays, so either half has 37.5% of stake. If each half made a certificate, validators would be
+// split between two closing blocks.
 func TestTwoHalvesOfTheLedgerNodesWithTwoBuildsStallUntilOneGoesBack(t *testing.T) {
 	t.Parallel()
 	var half []int
@@ -50,6 +52,52 @@ func TestTwoHalvesOfTheLedgerNodesWithTwoBuildsStallUntilOneGoesBack(t *testing.
 	if got, alarms := playFlaw(t, playOf(40, 8*time.Second, miscomputing(half, 16_000)...)); got.Worst < promisedWait || got.Late > 0 || alarms > 0 {
 		t.Errorf("the worst wait is %v, %d rows are late, and %d ledger nodes raised an alarm", got.Worst, got.Late, alarms)
 	}
+}
+
+// flawNextBlock gives some relays a flaw that first shows in the next block of transfers but one, and returns its height.
+func flawNextBlock(w *world, flawed []*machine) (height uint64) {
+	height = w.judge.nextHeight() + 2
+	w.stepUntil(func() bool { return w.judge.highest >= height-2 })
+	w.run(200 * time.Millisecond)
+	for _, m := range flawed {
+		m.flaw = workload.Flaw{From: time.UnixMilli(int64(w.judge.final[height-2].Time) + 1)}
+	}
+	return height
+}
+
+func downgrade(machines []*machine) {
+	for _, m := range machines {
+		release := m.holdDown()
+		m.replaceFlaw(workload.Flaw{})
+		release()
+	}
+}
+
+// Half of the relays have a build with a flaw, as in the middle of a rolling upgrade. The halves are cut off from each
+// other for three seconds, just as the first block that shows the flaw is ratified, so no collector sees a rival vote.
+// The operators then put the old build back.
+func TestTwoBuildsAndAShortCutDoNotStopTheChainForGood(t *testing.T) {
+	w := unstarted(t, genesis.DefaultParameters(), slices.Repeat([]uint64{100}, 40)...)
+	var extra time.Duration
+	w.slowLedgers(func(*machine) time.Duration { return extra })
+	w.warmUp()
+	flawed := slices.DeleteFunc(slices.Clone(w.relays), func(m *machine) bool { return m.index%2 == 1 })
+	height := flawNextBlock(w, flawed)
+	extra = 500 * time.Millisecond
+	w.stepUntil(func() bool { return w.judge.ratified >= height })
+	w.run(200 * time.Millisecond)
+	for _, m := range w.machines {
+		m.side = 1 + int(m.index%2)
+	}
+	w.run(3 * time.Second)
+	for _, m := range w.machines {
+		m.side = 0
+	}
+	extra = 0
+	w.run(20 * time.Second)
+	downgrade(flawed)
+	w.run(20 * time.Second)
+	expectTransfer(t, w, promisedWait)
 }
 
 func TestLedgerNodesThatAllDisagreeStallUntilTheyGoBack(t *testing.T) {

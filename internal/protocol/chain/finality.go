@@ -59,7 +59,7 @@ func (f *Finality) Verify(network *Network) error {
 			return err
 		}
 	}
-	if err := network.VerifyValidation(f.Header(), f.Validation); err != nil {
+	if err := network.verifyValidation(f.Header(), f.Validation, (*Network).proofThreshold); err != nil {
 		return err
 	}
 	if f.Attestation != nil {

@@ -107,9 +107,7 @@ func (n *Network) Threshold(statement Statement) stake.Weight {
 	case statement.Kind == Validate:
 		return stake.Both(stake.Quorum(uint64(n.Parameters.CommitteeSeats)))
 	case statement.Kind.NeedsLedger():
-		// Contents and results are a matter of fact, so one honest signer is enough. The threshold need only
-		// exceed the faulty stake, and need not be a quorum.
-		return n.Table.Threshold(func(total uint64) uint64 { return stake.Percent(total, n.Parameters.CheckStakePercent) })
+		return n.ledgerThreshold()
 	case statement.Kind == Ready && n.next.Upgrade:
 		old, next := n.Table.Columns()
 		return stake.Weight{Old: stake.Quorum(old.Total()), New: stake.Percent(next.Total(), UpgradePercent)}
@@ -117,19 +115,25 @@ func (n *Network) Threshold(statement Statement) stake.Weight {
 	return n.Table.Threshold(stake.Quorum)
 }
 
-// ContestedThreshold is what an honest collector asks of an Execute certificate once it has seen ledger nodes disagree:
-// the Threshold, and a majority of the ledger nodes' own stake.
+// ledgerThreshold is what a Check or Execute certificate needs: all the relays' stake, less what a quorum can spare.
+// Where relays hold 75%, that is 41.7%. RelaysOf sees to it that it is at least CheckStakePercent.
 //
-// Halfway through a bad upgrade, the old build and the new could each reach the Threshold. Validators would then be
-// split between two closing blocks, neither with a quorum, and the Once rule would keep them from ever changing their
-// votes.
-func (n *Network) ContestedThreshold(statement Statement) stake.Weight {
-	threshold := n.Threshold(statement)
-	n, err := n.For(statement.Electorate)
-	if err != nil {
-		return threshold
+// One honest signer would show that a block is sound. But the signers of Check are also the only ones who are sure to
+// have its contents, so it asks for as many as can be had in every outage that leaves a quorum. That is always over
+// half of the relays' stake, so two builds with different results can't each make an Execute certificate of their own.
+func (n *Network) ledgerThreshold() stake.Weight {
+	spare := n.Table.Threshold(func(total uint64) uint64 { return total - stake.Quorum(total) })
+	return stake.Weight{Old: n.relayStake - spare.Old, New: n.nextRelayStake - spare.New}
+}
+
+// proofThreshold is Threshold for the certificates in a proof of finality, where Execute needs only CheckStakePercent.
+// The proof's seal has an honest signer, which asked for the full threshold. So whoever checks a receipt need not work
+// out who the relays are.
+func (n *Network) proofThreshold(statement Statement) stake.Weight {
+	if statement.Kind != Execute {
+		return n.Threshold(statement)
 	}
-	return stake.Weight{Old: max(threshold.Old, n.relayStake/2+1), New: max(threshold.New, n.nextRelayStake/2+1)}
+	return n.Table.Threshold(func(total uint64) uint64 { return stake.Percent(total, n.Parameters.CheckStakePercent) })
 }
 
 // Certifies reports whether the signers' votes are enough for a certificate of the statement.
@@ -164,6 +168,10 @@ func RequestFor(electorate Electorate, height uint64, iteration uint32) Statemen
 // statement's height. Neither ErrUnknownElectorate nor ErrOutOfTerm shows that whoever sent the certificate is at
 // fault.
 func (n *Network) VerifyCertificate(certificate *Certificate) error {
+	return n.verifyCertificate(certificate, (*Network).Threshold)
+}
+
+func (n *Network) verifyCertificate(certificate *Certificate, threshold func(*Network, Statement) stake.Weight) error {
 	if err := n.verifyTerm(certificate.Electorate, certificate.Height, 0); err != nil {
 		return err
 	}
@@ -174,7 +182,7 @@ func (n *Network) VerifyCertificate(certificate *Certificate) error {
 	if !n.Votable(certificate.Statement) || !certificate.Signers.Within(n.Table.Len()) || certificate.Kind == Ready && certificate.Block != n.Epoch {
 		return fmt.Errorf("the %s certificate is malformed", certificate.Kind)
 	}
-	if !n.Certifies(certificate.Statement, certificate.Signers) {
+	if !stake.Weigh(n.Scale(certificate.Statement), certificate.Signers).Reaches(threshold(n, certificate.Statement)) {
 		return fmt.Errorf("the %s certificate is short of a quorum", certificate.Kind)
 	}
 	if !n.VerifySigners(certificate) {
@@ -209,13 +217,17 @@ func (n *Network) ValidationFor(header *Header) Statement {
 
 // VerifyValidation checks the certificate that validates a block.
 func (n *Network) VerifyValidation(header *Header, validation *Certificate) error {
+	return n.verifyValidation(header, validation, (*Network).Threshold)
+}
+
+func (n *Network) verifyValidation(header *Header, validation *Certificate, threshold func(*Network, Statement) stake.Weight) error {
 	if validation == nil || validation.Statement != n.ValidationFor(header) {
 		return errors.New("the certificate that validates the block is missing or is of another")
 	}
 	if validation.Kind == Request && header.Contents != ContentsHash(nil) {
 		return errors.New("an emergency block must be empty")
 	}
-	return n.VerifyCertificate(validation)
+	return n.verifyCertificate(validation, threshold)
 }
 
 // VerifyCheck checks that enough ledger nodes have vouched for a block. A closing block needs no Check certificate,

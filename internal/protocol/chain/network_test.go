@@ -153,20 +153,24 @@ func TestTicketsAreWonInProportionToStake(t *testing.T) {
 	}
 }
 
-func TestTheLedgerNodesCertificatesNeedTheirShareOfStake(t *testing.T) {
-	network := chaintest.New(t, []uint64{369, 1, 630})
+// The first four are relays, with 800 of 1,000, and a quorum can spare 333.
+func TestTheLedgerNodesCertificatesNeedAllTheRelaysStakeButWhatAQuorumCanSpare(t *testing.T) {
+	network := chaintest.New(t, []uint64{366, 233, 101, 100, 99, 99, 2}, func(file *genesis.File) { file.Parameters.MinimumRelays = 1 })
 	for _, statement := range []chain.Statement{{Kind: chain.Check, Height: 1}, {Kind: chain.Execute, Height: 2}} {
-		if network.VerifyCertificate(network.Certify(statement, 0)) == nil || network.VerifyCertificate(network.Certify(statement, 0, 1)) != nil {
-			t.Errorf("%v: one unit under 37%% must fail, and 37%% must pass", statement.Kind)
+		if network.VerifyCertificate(network.Certify(statement, 0, 3)) == nil || network.VerifyCertificate(network.Certify(statement, 0, 2)) != nil {
+			t.Errorf("%v: 466 must fail, and 467 must pass", statement.Kind)
 		}
 	}
 }
 
-func TestNoTwoGroupsOfLedgerNodesBothReachTheContestedThreshold(t *testing.T) {
-	network := chaintest.New(t, []uint64{25, 25, 25, 25})
-	if threshold := network.ContestedThreshold(chain.Statement{Kind: chain.Execute, Height: 2}); threshold != stake.Both(51) {
-		t.Errorf("where every validator has a ledger node, it is %v", threshold)
-	}
+func TestNoTwoGroupsOfLedgerNodesBothMakeACertificate(t *testing.T) {
+	rapid.Check(t, func(rt *rapid.T) {
+		network := chaintest.New(t, rapid.SliceOfN(rapid.Uint64Range(1, 50), 1, 40).Draw(rt, "stakes"))
+		needed, relays := network.Threshold(chain.Statement{Kind: chain.Execute, Height: 2}).Old, network.Table.Sum(stake.SetOf(network.Relays()...))
+		if 2*needed <= relays || 100*needed < uint64(network.Parameters.CheckStakePercent)*network.Table.Total() {
+			rt.Fatalf("it takes %d of the relays' %d, and all have %d", needed, relays, network.Table.Total())
+		}
+	})
 }
 
 // A third must never be enough, and the relays that are left when a third is gone must always be.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -62,15 +63,20 @@ type validator struct {
 
 // startNetwork returns when that many validators of equal stake vote.
 func startNetwork(t *testing.T, size int) *network {
+	return startNetworkOf(t, slices.Repeat([]uint64{1}, size), func(*genesis.Parameters) {})
+}
+
+func startNetworkOf(t *testing.T, stakes []uint64, adjust func(*genesis.Parameters)) *network {
 	t.Parallel()
 	founding := &workload.Workload{Holdings: []workload.Holding{{Account: workload.Account{Member: 1}, Asset: bond, Quantity: 1000}}}
 	founding.Holdings = append(founding.Holdings, workload.Holding{Account: workload.Account{Member: 2}, Asset: bond, Quantity: 1})
 	founding.Holdings = append(founding.Holdings, workload.Holding{Account: workload.Account{Member: 1, Number: 1}, Asset: bond})
-	for range size {
-		founding.Validators = append(founding.Validators, workload.Validator{Stake: 1})
+	for _, held := range stakes {
+		founding.Validators = append(founding.Validators, workload.Validator{Stake: held})
 	}
 	parameters := genesis.DefaultParameters()
 	parameters.BlockInterval, parameters.IterationTimeout, parameters.EmergencyWait, parameters.CheckpointInterval = 300, 200, 300, 4
+	adjust(&parameters)
 	cluster, err := devnet.Found(devnet.Options{Dir: t.TempDir(), Workload: founding, Parameters: parameters, Observers: 1})
 	n := &network{T: t, cluster: cluster}
 	n.check(err)
@@ -82,7 +88,7 @@ func startNetwork(t *testing.T, size int) *network {
 	key, err := config.ReadMemberKey(cluster.MemberKeyPath(1))
 	n.check(err)
 	n.member = instruction.Signer{Member: 1, KeyVersion: key.Version, Secret: key.Signing.Ed25519()}
-	for number := range size {
+	for number := range stakes {
 		v := &validator{network: n, number: number, api: n.client.Connect(nodes[number])}
 		v.home, err = config.Load(filepath.Join(cluster.Dir, "validators", strconv.Itoa(number)))
 		n.check(err)

@@ -9,16 +9,25 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/node"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
+// startNetworkThatNeedsAVote leaves a bare quorum running, so nothing is ratified without validator 0. The relays are
+// the first four, and a Check needs 42%, which two of them have without it.
+func startNetworkThatNeedsAVote(t *testing.T) *network {
+	n := startNetworkOf(t, []uint64{16, 16, 21, 22, 13, 12}, func(p *genesis.Parameters) { p.MinimumRelays = 4 })
+	n.validators[1].stop()
+	n.validators[5].stop()
+	return n
+}
+
 func TestAValidatorVotesOnWhileItsLedgerNodeFailsAndRestartsIt(t *testing.T) {
-	n := startNetwork(t, 4)
+	n := startNetworkThatNeedsAVote(t)
 	v := n.validators[0]
-	n.validators[1].stop() // Nothing is ratified without its vote from here on.
 	v.ledgerDisk.broken.Store(true)
 	select {
 	case err := <-v.ledgerEnded:
@@ -35,13 +44,12 @@ func TestAValidatorVotesOnWhileItsLedgerNodeFailsAndRestartsIt(t *testing.T) {
 }
 
 func TestALedgerNodeWithAnAlarmHaltsAlone(t *testing.T) {
-	n := startNetwork(t, 4)
+	n := startNetworkThatNeedsAVote(t)
 	v := n.validators[0]
 	v.stop()
 	n.check(os.WriteFile(filepath.Join(v.home.Ledger.Data, ledgernode.AlarmFile), []byte("an earlier finding"), 0o600))
 	v.start()
 	v.await("halted", func(status *v1.GetNetworkResponse) bool { return strings.Contains(status.Reason, "ALARM") })
-	n.validators[1].stop()
 	n.transfer("needs its vote")
 	v.awaitOwn("0")
 }

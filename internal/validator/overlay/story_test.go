@@ -28,6 +28,9 @@ func TestStories(t *testing.T) {
 					if scene.HasArg("one-collector") {
 						file.Parameters.Collectors = 1
 					}
+					if larger, uneven := scene.Arg("larger"); uneven {
+						favour(file, larger.Vals[0])
+					}
 				})
 				c.mustPlay(scene.Pos, "await all attested 4.* within=20s\nrun 100ms")
 				c.diary = diary{}
@@ -37,6 +40,17 @@ func TestStories(t *testing.T) {
 			return c.transcript(hiddenFacts(scene))
 		})
 	})
+}
+
+// favour leaves two relays with 20% each, and gives the other two 16% and the leaves 14%. A Check then needs 39%, which
+// the larger two have by themselves.
+func favour(file *genesis.File, larger string) {
+	file.Parameters.RelayStakePercent = 72
+	for index, held := range []uint64{16, 16, 16, 16, 14, 14} {
+		if !strings.ContainsRune(larger, 'a'+rune(index)) {
+			file.Validators[index].Stake = held
+		}
+	}
 }
 
 func hiddenFacts(scene *datadriven.TestData) [][]string {

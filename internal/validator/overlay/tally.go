@@ -169,19 +169,9 @@ func (r *Router) tallyOf(statement chain.Statement) *tally {
 			t.rivals = append(t.rivals, other.statement)
 			other.rivals = appendBounded(other.rivals, maxRivals, statement)
 		}
-		if giveOtherResults(statement, other.statement) {
-			t.Contest()
-			other.Contest()
-		}
 	}
 	s.tallies, s.byStatement[statement] = append(s.tallies, t), t
 	return t
-}
-
-// giveOtherResults reports whether two statements, which must differ, are Execute statements for the same height and
-// iteration. Ledger nodes then disagree about that closing block.
-func giveOtherResults(a, b chain.Statement) bool {
-	return a.Kind == chain.Execute && b.Kind == chain.Execute && a.Electorate == b.Electorate && a.Height == b.Height && a.Iteration == b.Iteration
 }
 
 func (s *relay) openPart(t *tally, source stake.Index) {

@@ -65,9 +65,6 @@ func (t *Tally) Weigh() {
 // IsWeighed reports whether Weigh has been called.
 func (t *Tally) IsWeighed() bool { return t.scale != nil }
 
-// Contest has a weighed tally wait for the larger share that a statement needs once it has a rival.
-func (t *Tally) Contest() { t.threshold = t.network.ContestedThreshold(t.statement) }
-
 // HasQuorum reports whether the votes are enough for a certificate, if they are all true.
 func (t *Tally) HasQuorum() bool { return t.scale != nil && t.weight.Reaches(t.threshold) }
 

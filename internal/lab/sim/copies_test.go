@@ -1,0 +1,98 @@
+//go:build !race
+
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+)
+
+// confineContents begins a world, and for a while lets only the holders' ledger nodes reach each other. All validators
+// stay connected. It returns the transfers of that time for which the witness gives a receipt that verifies.
+func confineContents(w *world, holders stake.Set, witness stake.Index, length time.Duration) (receipted []*transfer) {
+	watch := w.spy()
+	w.warmUp()
+	watch.lets = func(from, to stake.Index, channel peer.Channel, _ []byte) bool {
+		return channel == peer.Consensus || holders.Has(from) && holders.Has(to)
+	}
+	cutAt := w.now
+	w.run(length)
+	p := w.machines[witness].ledgerNode
+	for _, sent := range w.load.submittedBetween(cutAt, w.now) {
+		if place, final := p.ledger.Replica().Recall(&sent.Instruction); final && w.desks.verify(p, &sent.order, place) == nil {
+			receipted = append(receipted, sent)
+		}
+	}
+	watch.lets = nil
+	return receipted
+}
+
+func (m *machine) loseLedger() {
+	m.ledgerNode.end(false)
+	m.restoreLedger(m.world.newDrive().Memory)
+	m.reports.byLedgerNode = 0
+}
+
+func (w *world) isOnNoDisk(sent *transfer) bool {
+	ref := append([]byte{byte(len(sent.Ref))}, sent.Ref...)
+	return !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.disk.keeps(ref, false) })
+}
+
+func expectReceiptsToOutlast(t *testing.T, w *world, holders stake.Set, witness stake.Index) {
+	receipted := confineContents(w, holders, witness, time.Minute)
+	for holder := range holders.All() {
+		w.machines[holder].loseLedger()
+	}
+	defer func() {
+		if lost := slices.DeleteFunc(receipted, func(sent *transfer) bool { return !w.isOnNoDisk(sent) }); len(lost) > 0 {
+			t.Errorf("%d transfers with verified receipts are on no disk", len(lost))
+		}
+	}()
+	expectTransfer(t, w, 3*time.Minute)
+}
+
+// Relays hold 75%. Three of them, with 33%, throw their copies away. One honest relay with 4% loses its disk.
+func TestAReceiptOutlastsMaliciousStakeAndOneLostDisk(t *testing.T) {
+	stakes := append([]uint64{1100, 1100, 1100, 400, 1900, 1900}, slices.Repeat([]uint64{100}, 25)...)
+	expectReceiptsToOutlast(t, unstarted(t, genesis.DefaultParameters(), stakes...), stake.SetOf(0, 1, 2, 3), 3)
+}
+
+// Nobody lies, and one relay with 45% loses its disk.
+func TestAReceiptOutlastsTheDiskOfTheLargestRelay(t *testing.T) {
+	expectReceiptsToOutlast(t, unstarted(t, withRelays(3), 450, 300, 190, 60), stake.SetOf(0), 0)
+}
+
+// Fifteen of twenty equal validators are relays. Seven ledger nodes end as soon as they start, while their
+// validators vote on. The other eight, with 40% of stake, then lose their directories.
+func TestAReceiptOutlastsTheDisksOfTheOnlyLedgerNodesThatWorked(t *testing.T) {
+	w := running(t, 15, slices.Repeat([]uint64{100}, 20)...)
+	until := w.now + 30*time.Second
+	var keepIdle func()
+	keepIdle = func() {
+		for _, m := range w.relays[8:] {
+			if m.ledgerNode != nil {
+				m.ledgerNode.end(false)
+			}
+		}
+		if w.now < until {
+			w.after(10*time.Millisecond, keepIdle)
+		}
+	}
+	keepIdle()
+	w.run(10 * time.Second)
+	sent := w.load.newTransfer()
+	w.load.submit(sent)
+	w.run(until - w.now)
+	for _, m := range w.relays[:8] {
+		m.loseLedger()
+	}
+	expectTransfer(t, w, 5*time.Minute)
+	if sent.confirmedAt != 0 && !slices.ContainsFunc(w.relays, func(m *machine) bool { return m.ledgerNode != nil && m.ledgerNode.hasFinal(sent) }) {
+		t.Errorf("no ledger node has the transfer that was confirmed at height %d", sent.height)
+	}
+}
