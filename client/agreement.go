@@ -31,7 +31,7 @@ func agreed[Listing any](ctx context.Context, c *Client, ask func(context.Contex
 		askFresh := func(ctx context.Context, n *Connection) (Listing, error) {
 			listing, height, err := ask(ctx, n)
 			if err == nil && height < seen {
-				err = fmt.Errorf("%s is at height %d, behind %d", n.name(), height, seen)
+				err = errBehind(n, height, seen)
 			}
 			return listing, err
 		}

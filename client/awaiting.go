@@ -105,6 +105,7 @@ func (c *Client) reviewAwaiting(answers []answer, now time.Time) []answer {
 		}
 		c.nextToReview++
 		s.copies = slices.DeleteFunc(s.copies, func(held relayCopy) bool { return held.link.dropped })
+		s.withdrawDeferred(now)
 		switch {
 		case c.backlogged:
 		case !slices.ContainsFunc(s.copies, relayCopy.live):
@@ -136,5 +137,5 @@ func (c *Client) submitAfresh(s *submission, it *item) {
 	it.answered.Store(true)
 	s.awaitingSettlement--
 	c.forgetIfDone(s)
-	c.add(&item{ctx: it.ctx, encoded: it.encoded, done: it.done, steps: it.steps, releasedSlot: true}, route{})
+	c.add(&item{ctx: it.ctx, encoded: it.encoded, done: it.done, steps: it.steps, stepped: it.stepped, releasedSlot: true}, route{})
 }

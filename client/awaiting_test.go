@@ -26,6 +26,12 @@ func (s *callbackLog) add(text string) {
 	s.told = append(s.told, text)
 }
 
+func (s *callbackLog) all() []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.told)
+}
+
 func (s *callbackLog) await(t *testing.T, want ...string) {
 	t.Helper()
 	eventually(t, want[len(want)-1], func() bool {

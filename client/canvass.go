@@ -167,6 +167,11 @@ func (v *canvass[Answer]) take(c *Client, next word[Answer]) {
 	}
 	c.mutex.Lock()
 	c.askLast(stake.SetOf(next.from), time.Now())
+	// A node that is behind may refuse a member, or a key, only because it has yet to hear of it.
+	isBehind := func(l *link) bool { return l.serving && l.validator == next.from && l.behind(c.final, time.Now()) }
+	if isRefusal(next.err) && slices.ContainsFunc(c.links, isBehind) {
+		next.err = fmt.Errorf("a node that is behind says %q", next.err.Error())
+	}
 	c.mutex.Unlock()
 	v.failures = append(v.failures, next.err)
 	if isRefusal(next.err) {

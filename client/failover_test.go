@@ -172,7 +172,7 @@ func TestARelayThatSendsABacklogsReceiptsIsNotBehind(t *testing.T) {
 	}})})
 	must.Do(c.Submit(t.Context(), chain.Transfer("old", 1), func(*receipt.Ending, error) {}))
 	chain.Run(testInterval)
-	final, slow, began := <-withheld, &link{serving: true}, time.Now()
+	final, slow, began := <-withheld, &link{serving: true, connection: &Connection{client: c}}, time.Now()
 	if answers, err := c.onFinal(t.Context(), slow, final); err != nil || len(answers) != 1 || !slow.works(slow.height+1, minReplicationTime, began) {
 		t.Errorf("%d answers and %v, or the relay counts as behind", len(answers), err)
 	}

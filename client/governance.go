@@ -28,12 +28,12 @@ func (c *Client) Governance(ctx context.Context) (*v1.GetGovernanceResponse, err
 // Governance is worth calling.
 func (c *Client) GlanceAtGovernance(ctx context.Context) (*v1.GetGovernanceResponse, error) {
 	c.mutex.Lock()
-	seen := c.final
+	seen := c.floor()
 	c.mutex.Unlock()
 	return firstAnswer(ctx, c, listingTimeout, func(ctx context.Context, n *Connection) (*v1.GetGovernanceResponse, error) {
 		response, err := n.service.GetGovernance(ctx, &v1.GetGovernanceRequest{})
 		if err == nil && response.FinalHeight < seen {
-			return nil, fmt.Errorf("%s is at height %d, behind %d", n.name(), response.FinalHeight, seen)
+			return nil, errBehind(n, response.FinalHeight, seen)
 		}
 		return response, err
 	})
@@ -70,8 +70,14 @@ func (n *Connection) evidence(ctx context.Context, validator uint32) ([]byte, er
 
 // Blocks returns some verified final blocks in order, starting at a height. It returns none if that is not final yet.
 func (c *Client) Blocks(ctx context.Context, from uint64) ([]*receipt.Block, error) {
+	c.mutex.Lock()
+	seen := c.floor()
+	c.mutex.Unlock()
 	return firstAnswer(ctx, c, listingTimeout, func(ctx context.Context, n *Connection) (blocks []*receipt.Block, _ error) {
 		page, err := n.service.ListBlocks(ctx, &v1.ListBlocksRequest{FromHeight: from, Limit: blocksAtOnce})
+		if err == nil && len(page.Blocks) == 0 && from <= seen {
+			return nil, fmt.Errorf("%s has not reached height %d", n.name(), from)
+		}
 		for i, listed := range page.GetBlocks() {
 			block, err := proven(ctx, n, c.receipts.VerifyBlock, listed.GetFinality())
 			if err != nil {

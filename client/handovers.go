@@ -144,6 +144,7 @@ func proven[Proof any](ctx context.Context, n *Connection, verify func([]byte) (
 		missing, isMissing := errors.AsType[*receipt.MissingHandoverError](err)
 		switch {
 		case err == nil:
+			n.client.noteProof(proof)
 			return proof, nil
 		case !isMissing:
 			return proof, fmt.Errorf("%w: %w", ErrForged, err)

@@ -28,7 +28,14 @@ func (c *Client) AdmissionOfBIC(ctx context.Context, signer instruction.Signer, 
 
 // admission asks nodes for the receipt of an admission. It accepts a receipt from any one node. It believes that there
 // is no such member, or that the receipt has been pruned, only from credible nodes.
-func (c *Client) admission(ctx context.Context, signer instruction.Signer, request *v1.GetAdmissionRequest) (found *receipt.Receipt, _ error) {
+func (c *Client) admission(ctx context.Context, signer instruction.Signer, request *v1.GetAdmissionRequest) (*receipt.Receipt, error) {
+	ask := func(ctx context.Context, n *Connection) (*receipt.Receipt, uint64, error) {
+		return n.admission(ctx, signer, request)
+	}
+	return withFloor(c, func(floor uint64) (*receipt.Receipt, error) { return c.canvassForAdmission(ctx, notBelow(floor, ask)) })
+}
+
+func (c *Client) canvassForAdmission(ctx context.Context, ask func(context.Context, *Connection) (*receipt.Receipt, error)) (found *receipt.Receipt, _ error) {
 	var deniers stake.Set
 	var pruned pruning
 	hear := func(from stake.Index, said orPruned[*receipt.Receipt]) need {
@@ -42,9 +49,6 @@ func (c *Client) admission(ctx context.Context, signer instruction.Signer, reque
 		}
 		return pruned.need(c)
 	}
-	ask := func(ctx context.Context, n *Connection) (*receipt.Receipt, error) {
-		return n.admission(ctx, signer, request)
-	}
 	err := (&canvass[orPruned[*receipt.Receipt]]{timeout: queryTimeout, ask: unlessPruned(ask), hear: hear}).run(ctx, c)
 	switch {
 	case err != nil || found != nil:
@@ -55,27 +59,28 @@ func (c *Client) admission(ctx context.Context, signer instruction.Signer, reque
 	return nil, pruned.failure()
 }
 
-// admission asks this node for the receipt, and verifies it. It returns nil if the node knows of no such admission.
-func (n *Connection) admission(ctx context.Context, signer instruction.Signer, request *v1.GetAdmissionRequest) (*receipt.Receipt, error) {
+// admission asks this node for the receipt, and verifies it. It returns nil if the node knows of no such admission,
+// and the height up to which it has looked.
+func (n *Connection) admission(ctx context.Context, signer instruction.Signer, request *v1.GetAdmissionRequest) (_ *receipt.Receipt, height uint64, _ error) {
 	ctx, err := n.as(ctx, signer)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	response, err := n.service.GetAdmission(ctx, request)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if len(response.Receipt) == 0 {
-		return nil, nil
+		return nil, response.FinalHeight, nil
 	}
 	r, err := proven(ctx, n, n.client.receipts.Verify, response.Receipt)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	in := &r.Instruction
 	asked := request.Bic == "" && in.Subject == request.Member || request.Bic != "" && in.BIC == request.Bic
 	if in.Kind != instruction.Admit || r.Outcome != instruction.Settled || !asked {
-		return nil, fmt.Errorf("%w: the receipt is not of that member's admission", ErrForged)
+		return nil, 0, fmt.Errorf("%w: the receipt is not of that member's admission", ErrForged)
 	}
-	return r, nil
+	return r, timeless, nil
 }

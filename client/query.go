@@ -148,7 +148,7 @@ func (c *Client) knownFinal(ctx context.Context) (uint64, error) {
 			heard.Add(l.validator)
 		}
 	}
-	height, known := c.final, c.credible(heard)
+	height, known := c.floor(), c.credible(heard)
 	c.mutex.Unlock()
 	if known {
 		return height, nil

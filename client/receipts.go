@@ -105,6 +105,7 @@ func (c *Client) accept(answers []answer, claim claim, now time.Time) []answer {
 		l.delivered = max(l.delivered, claim.receipt.Height)
 	}
 	if !claim.receipt.Outcome.Ended() {
+		claim.item.stepped = true
 		return append(c.noteOpen(answers, claim.submission, claim.item), answer{steps: claim.item.steps, receipt: claim.receipt})
 	}
 	return c.conclude(answers, claim.submission, claim.item, claim.receipt, nil)

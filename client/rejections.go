@@ -34,13 +34,19 @@ type unprovenRejection struct {
 // step. It is never given to the caller, and only tells the client to wait for the ending.
 var errStepPruned = errors.New("the newest step has been pruned")
 
-// onRejections records what one relay has said against some of a submission's items. It answers an item at once only if
-// the client can confirm the fault for itself, which it can only for a bad signature.
-func (c *Client) onRejections(l *link, s *submission, rejections map[uint32]error) (answers []answer, _ error) {
+// errAskAgain means that a node has no answer to an instruction, and will send none. It is never given to the caller.
+var errAskAgain = errors.New("send it again")
+
+// onRejections records what one relay has said, at a final height, against some of a submission's items. It answers an
+// item at once only if the client can confirm the fault for itself, which it can only for a bad signature.
+func (c *Client) onRejections(l *link, s *submission, rejections map[uint32]error, height uint64) (answers []answer, _ error) {
 	certain := map[uint32]error{}
-	for index := range rejections {
+	for index, reason := range rejections {
 		if int64(index) >= int64(len(s.items)) {
 			return nil, fmt.Errorf("%w: a rejection of nothing", ErrForged)
+		}
+		if reason == errAskAgain {
+			continue
 		}
 		if fault := c.signatures.VerifyEach([][]byte{s.items[index].encoded})[0]; errors.Is(fault, instruction.ErrBadSignature) {
 			certain[index] = rejected(fault)
@@ -50,9 +56,11 @@ func (c *Client) onRejections(l *link, s *submission, rejections map[uint32]erro
 	defer c.mutex.Unlock()
 	for index, reason := range rejections {
 		switch it := s.items[index]; {
-		case certain[index] != nil:
+		case certain[index] != nil && !it.stepped:
 			answers = c.conclude(answers, s, it, nil, certain[index])
 		case it.answered.Load(), it.awaitingSettlement && reason == errStepPruned:
+		case c.isNoAnswer(it, reason, height):
+			s.askAgain(l, c.now())
 		case it.awaitingSettlement:
 			c.submitAfresh(s, it)
 		case reason == errStepPruned:
@@ -63,6 +71,34 @@ func (c *Client) onRejections(l *link, s *submission, rejections map[uint32]erro
 		}
 	}
 	return answers, nil
+}
+
+// isNoAnswer reports whether what a node has said at a height counts for nothing, however many say it.
+func (c *Client) isNoAnswer(it *item, reason error, height uint64) bool {
+	if reason == ErrPruned || reason == errStepPruned {
+		return false // A ref that has been used stays so.
+	}
+	// The floor is lower than it was if it rested on a table that has since retired.
+	isStale := height < max(min(it.floor, c.floor()), c.leapedTo)
+	return reason == errAskAgain || isStale || it.stepped && errors.As(reason, new(*RejectedError))
+}
+
+// forgetRejections is for when the client finds that it was behind, and so may have counted nodes that are too. They are asked again.
+func (c *Client) forgetRejections() {
+	for _, s := range c.queue {
+		if !s.disputed {
+			continue
+		}
+		for _, it := range s.items {
+			it.rejections, it.rejecters = nil, nil
+		}
+		for _, held := range s.copies {
+			if held.rejected {
+				s.askAgain(held.link, c.now())
+			}
+		}
+		s.recount()
+	}
 }
 
 // noteRejection records that a node will not answer an item. Only the first reason that each node gives counts.
@@ -94,7 +130,11 @@ func (it *item) wasRejectedBy(node stake.Index) bool {
 // becomes the answer once it is credible, unless a working node that has the instruction might yet get
 // it through. If there are no more nodes to ask, the answer is ErrUnconfirmed.
 func (c *Client) verdict(s *submission, it *item, now time.Time) error {
-	if it.rejections == nil || slices.ContainsFunc(s.copies, func(held relayCopy) bool { return held.link.working && !it.rejecters.Has(held.link.validator) }) {
+	mayGetItThrough := func(held relayCopy) bool {
+		node := held.link.validator
+		return held.link.working && !it.rejecters.Has(node) && !s.deferred.Has(node)
+	}
+	if it.rejections == nil || slices.ContainsFunc(s.copies, mayGetItThrough) {
 		return nil
 	}
 	untried := func(l *link) bool { return l.working && !s.tried.Has(l.validator) }
@@ -108,7 +148,11 @@ func (c *Client) verdict(s *submission, it *item, now time.Time) error {
 		return nil
 	}
 	c.callWitnesses(now)
+	onceCurrent := slices.Clone(s.deferred)
+	onceCurrent.AddAll(it.rejecters)
 	switch {
+	case !c.credible(it.rejecters) && c.credible(onceCurrent):
+		return nil
 	case c.mayHearMore() || it.rejecters.Len() < min(enoughRejecters, len(c.candidates)):
 		return nil
 	case it.saidOpen:

@@ -45,12 +45,18 @@ func (c *Client) Await(ctx context.Context, signer instruction.Signer, ref strin
 }
 
 func (c *Client) poll(ctx context.Context, signer instruction.Signer, ref string, wait time.Duration) (Status, error) {
-	tally := &statusTally{client: c, onlyEnding: wait > 0, reached: map[v1.Stage]stake.Set{}}
-	ask := func(ctx context.Context, n *Connection) (nodeStatus, error) { return n.lookUp(ctx, signer, ref, wait) }
-	if err := (&canvass[nodeStatus]{timeout: queryTimeout, wait: wait, everyone: true, ask: ask, hear: tally.hear}).run(ctx, c); err != nil {
-		return Status{}, err
+	ask := func(ctx context.Context, n *Connection) (nodeStatus, uint64, error) {
+		said, err := n.lookUp(ctx, signer, ref, wait)
+		return said, said.asOf, err
 	}
-	return tally.result()
+	return withFloor(c, func(floor uint64) (Status, error) {
+		tally := &statusTally{client: c, onlyEnding: wait > 0, reached: map[v1.Stage]stake.Set{}}
+		question := &canvass[nodeStatus]{timeout: queryTimeout, wait: wait, everyone: true, ask: notBelow(floor, ask), hear: tally.hear}
+		if err := question.run(ctx, c); err != nil {
+			return Status{}, err
+		}
+		return tally.result()
+	})
 }
 
 // A nodeStatus is the Status that one node gives. It can be final or open without a receipt, if the node says that it
@@ -59,6 +65,7 @@ type nodeStatus struct {
 	Status
 	// remembersAll says that the node has searched all of the chain for the ref.
 	remembersAll bool
+	asOf         uint64 // the final height at which it was true
 }
 
 // A statusTally adds up what nodes say of one ref.
@@ -153,15 +160,15 @@ func (n *Connection) lookUp(ctx context.Context, signer instruction.Signer, ref 
 			return nodeStatus{}, err
 		}
 		if r.Outcome.Ended() {
-			return nodeStatus{Status: Status{v1.Stage_STAGE_FINAL, r.Height, r}}, nil
+			return nodeStatus{Status: Status{v1.Stage_STAGE_FINAL, r.Height, r}, asOf: timeless}, nil
 		}
-		return nodeStatus{Status: Status{v1.Stage_STAGE_OPEN, r.Height, r}}, nil
+		return nodeStatus{Status: Status{v1.Stage_STAGE_OPEN, r.Height, r}, asOf: response.FinalHeight}, nil
 	}
 	switch status.Stage {
 	case v1.Stage_STAGE_UNKNOWN:
-		return nodeStatus{Status{Stage: status.Stage}, status.Unused != nil && status.Unused.SinceMs == 0}, nil
+		return nodeStatus{Status{Stage: status.Stage}, status.Unused != nil && status.Unused.SinceMs == 0, response.FinalHeight}, nil
 	case v1.Stage_STAGE_PENDING, v1.Stage_STAGE_ATTESTED, v1.Stage_STAGE_OPEN, v1.Stage_STAGE_FINAL:
-		return nodeStatus{Status: Status{Stage: status.Stage, Height: status.Height}}, nil
+		return nodeStatus{Status: Status{Stage: status.Stage, Height: status.Height}, asOf: response.FinalHeight}, nil
 	}
 	return nodeStatus{}, fmt.Errorf("%w: no ref is at %v", ErrForged, status.Stage)
 }

@@ -55,6 +55,8 @@ const (
 	// redialTime is the longest wait before a relay that failed is tried again, and so
 	// the longest that it takes to find one that has come back.
 	redialTime = time.Second
+	// askAgainTime is how long a relay keeps a copy that it has said must be sent again, or that it was too far behind to reject.
+	askAgainTime = 500 * time.Millisecond
 	// replaceInterval is the least time between two replacements of relays that are connected but doing badly. In a
 	// stall every relay looks bad, and the client should not keep redialling.
 	replaceInterval = time.Second

@@ -111,6 +111,10 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [21](bug-21-report-awaits-a-retired-validator.md) | the bench's report waited for a retired validator | mended |
 | [22](bug-22-returning-nodes-starved.md) | returning nodes lowered their priority, and other work starved them | mended |
 | [27](bug-27-numbers-read-as-octal.md) | `--quantity 0500` settled 320 | mended |
+| [29](bug-29-rejected-after-a-step.md) | a trade that had settled was called rejected | mended |
+| [30](bug-30-old-disk-rejects.md) | a node on an old disk rejected a settled payment | mended |
+| [31](bug-31-unknown-of-what-was-verified.md) | the client said `unknown` and `no such member` of things that it had verified | mended |
+| [32](bug-32-ledger-node-knows-it-is-behind.md) | a ledger node that knew it was behind went on answering | mended |
 | [39](bug-39-long-csv-lines-cut-short.md) | a holding of `25,000,000` was read as 25 | mended |
 | [90](bug-90-new-key-belonged-to-root.md) | `rotate-keys` as root took the validator offline | mended |
 

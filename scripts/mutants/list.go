@@ -600,7 +600,7 @@ var mutants = []mutant{
 	{"a stranger may fetch an authorisation", api + "/authorisation.go",
 		` || !in.Concerns(caller)`, ``, []string{api}},
 	{"a replaced key may read its member's later receipts", replica + "/admission.go",
-		`r.hasCurrentKeys(in) || r.mayRead(in, place)`, `true`, []string{replica, api}},
+		`found && !r.hasCurrentKey(in)`, `false`, []string{replica, api}},
 	{"a flooding member's signatures are checked all the same", api + "/admission.go",
 		`s.hasNoRoomFor(sent.encoded)`, `false`, []string{api}},
 	{"admission lets a wrong signature through", replica + "/admission.go",

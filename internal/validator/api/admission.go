@@ -20,7 +20,13 @@ type arrival struct {
 	final       bool
 	place       replica.Place
 	tooOld      bool
+	// pruned says that the ref has been used in a block that the node no longer has, and that the instruction's keys may
+	// be told no more than that, and place.Open.
+	pruned bool
 }
+
+// isTurnedAway reports whether the answer is one that only a node that is current may give.
+func (a arrival) isTurnedAway() bool { return a.rejection != nil || a.tooOld }
 
 // A submission is instructions that are taken in together.
 type submission struct {
@@ -51,7 +57,7 @@ func (s *Server) admit(ctx context.Context, sent submission) ([]arrival, error) 
 		return nil, err
 	}
 	arrivals, watches := s.sortOut(sent, faults)
-	connectionOf(ctx).account.chargeSubmission(len(watches), countRejected(arrivals))
+	connectionOf(ctx).account.chargeSubmission(len(watches), len(faults)-len(watches))
 	if !s.waiting.add(watches) {
 		return nil, errFull
 	}
@@ -122,8 +128,13 @@ func (s *Server) sortOut(sent submission, faults []error) ([]arrival, []*watch) 
 		if a.instruction.Parse(encoded) != nil {
 			a.instruction = instruction.Instruction{} // Not even its ref is safe to repeat in the answer.
 		}
-		if fault := judgeSigningTime(&a.instruction, fault, now); fault != nil {
-			a.rejection = rejection(fault)
+		if used, pruned := errors.AsType[*replica.PrunedUseError](fault); pruned {
+			a.pruned, a.place.Open = true, used.Open
+			continue
+		}
+		// What has had an outcome is not rejected, whatever this node's clock makes of it.
+		if judged := judgeSigningTime(&a.instruction, fault, now); judged != nil && (fault != nil || !s.recall(a)) {
+			a.rejection, a.tooOld = rejection(judged), false
 			continue
 		}
 		w := newWatch(&a.instruction, encoded)
@@ -145,15 +156,6 @@ func judgeSigningTime(in *instruction.Instruction, fault error, now int64) error
 	return fault
 }
 
-func countRejected(arrivals []arrival) (count int) {
-	for i := range arrivals {
-		if arrivals[i].rejection != nil {
-			count++
-		}
-	}
-	return count
-}
-
 // recall looks for the instruction's outcome.
 func (s *Server) recall(a *arrival) bool {
 	// This is asked first. If the instruction is too old by now, Recall will search an archive's index too.
@@ -173,15 +175,17 @@ func (s *Server) Submit(ctx context.Context, request *v1.SubmitRequest) (*v1.Sub
 		return nil, err
 	}
 	defer release()
-	arrivals, err := s.admit(ctx, submission{encoded: request.Instructions})
+	arrivals, height, err := s.admitWhenCurrent(ctx, submission{encoded: request.Instructions})
 	if err != nil {
-		return nil, overloaded(err.Error())
+		return nil, err
 	}
 	statuses, err := s.await(ctx, request.WaitMs, request.StepsAfterHeight, len(arrivals), func(i int, last *v1.InstructionStatus) (*v1.InstructionStatus, error) {
 		a := &arrivals[i]
 		switch {
 		case a.rejection != nil:
 			return &v1.InstructionStatus{Ref: a.instruction.Ref, Stage: v1.Stage_STAGE_REJECTED, Rejection: a.rejection}, nil
+		case a.pruned:
+			return &v1.InstructionStatus{Ref: a.instruction.Ref, Stage: stageAt(a.place)}, nil
 		case a.final && !a.place.Open || s.recall(a):
 			return s.finalStatus(nameOf(&a.instruction), a.place, last), nil
 		case a.tooOld:
@@ -189,5 +193,25 @@ func (s *Server) Submit(ctx context.Context, request *v1.SubmitRequest) (*v1.Sub
 		}
 		return &v1.InstructionStatus{Ref: a.instruction.Ref, Stage: v1.Stage_STAGE_PENDING}, nil
 	})
-	return &v1.SubmitResponse{Statuses: statuses}, err
+	return &v1.SubmitResponse{Statuses: statuses, FinalHeight: height}, err
+}
+
+// admitWhenCurrent is like admit, but turns nothing away unless the node is current. It returns the final height at
+// which the instructions were judged, or 0 if the node was not current.
+func (s *Server) admitWhenCurrent(ctx context.Context, sent submission) ([]arrival, uint64, error) {
+	for current := s.checkCurrent() == nil; ; current = true {
+		height := s.backend.Ledger.Final().Height
+		arrivals, err := s.admit(ctx, sent)
+		switch {
+		case err != nil:
+			return nil, 0, overloaded(err.Error())
+		case current:
+			return arrivals, height, nil
+		case !slices.ContainsFunc(arrivals, arrival.isTurnedAway):
+			return arrivals, 0, nil
+		}
+		if err := s.awaitCurrent(); err != nil {
+			return nil, 0, err
+		}
+	}
 }

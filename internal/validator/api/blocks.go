@@ -115,7 +115,7 @@ func describe(stage v1.Stage, header *chain.Header) *v1.Block {
 func (s *Server) WatchBlocks(ctx context.Context, _ *v1.WatchBlocksRequest, stream *connect.ServerStream[v1.WatchBlocksResponse]) error {
 	// The order of these steps matters. Checking first keeps the first reports from being stale, and noting the log's
 	// position before reading them means that no later report is missed.
-	if err := s.checkCurrent(); err != nil {
+	if err := s.checkSure(); err != nil {
 		return err
 	}
 	position := s.reports.end()
@@ -139,7 +139,7 @@ func (s *Server) WatchBlocks(ctx context.Context, _ *v1.WatchBlocksRequest, stre
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if err := s.checkCurrent(); err != nil {
+		if err := s.checkSure(); err != nil {
 			return err
 		}
 	}
@@ -188,7 +188,11 @@ func (s *Server) ListBlocks(ctx context.Context, request *v1.ListBlocksRequest) 
 	if request.Limit > blocksPerPage {
 		return nil, invalid("limit", "must be at most %d", blocksPerPage)
 	}
-	if err := s.checkCurrent(); err != nil {
+	check := s.awaitCurrent // "This is the newest block" and "that one is not final yet" are only the node's word.
+	if from := request.FromHeight; from > 0 && from <= s.backend.Ledger.Final().Height {
+		check = s.checkSure
+	}
+	if err := check(); err != nil {
 		return nil, err
 	}
 	limit, final := uint64(max(request.Limit, 1)), s.backend.Ledger.Final().Height

@@ -29,7 +29,7 @@ func (s *Server) caller(ctx context.Context) (access.Token, error) {
 // authorise checks a token. It accepts only a member's current key, so replacing a stolen key also ends the thief's
 // right to read.
 func (s *Server) authorise(token access.Token) error {
-	if err := s.checkCurrent(); err != nil {
+	if err := s.awaitCurrent(); err != nil {
 		return err
 	}
 	member, known := s.backend.Ledger.Member(token.Member)

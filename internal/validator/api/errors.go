@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strconv"
@@ -52,11 +53,36 @@ func rejection(fault error) *v1.FieldError {
 func (s *Server) status() Status { return s.Qualify(s.backend.Status()) }
 
 // A node must never answer from a stale ledger, but answers differ in how much harm that could do. So each call makes
-// one of three checks, from the strictest down. A position or "this ref is unknown" is believed on the node's word, and
-// needs checkCurrent. A receipt is true however old the node's ledger is, and needs only checkServing or checkSettling.
+// one of four checks, from the strictest down. A position, a rejection or "this ref is unknown" is believed on the
+// node's word, and needs awaitCurrent or checkCurrent. A report of a block needs checkSure. A receipt is true however
+// old the node's ledger is, and needs only checkServing or checkSettling.
 
-// checkCurrent fails unless the node is sure that what it says of the ledger is not stale.
-func (s *Server) checkCurrent() error {
+// awaitCurrent is like checkCurrent, but gives the ledger lagTime to reach the height that is known to be final now.
+func (s *Server) awaitCurrent() error {
+	known := s.status().KnownFinal
+	if s.checkSure() == nil && s.backend.Ledger.Final().Height < known {
+		ctx, cancel := context.WithTimeout(context.Background(), lagTime)
+		defer cancel()
+		_ = s.awaitHeight(ctx, known) // checkReached gives the better error.
+	}
+	return s.checkReached(known)
+}
+
+// checkCurrent fails unless the ledger has every block that the node knows to be final. Call it before reading the ledger.
+func (s *Server) checkCurrent() error { return s.checkReached(s.status().KnownFinal) }
+
+func (s *Server) checkReached(known uint64) error {
+	if err := s.checkSure(); err != nil {
+		return err
+	}
+	if height := s.backend.Ledger.Final().Height; height < known {
+		return retryError(connect.CodeUnavailable, fmt.Sprintf("this node's ledger is at height %d, and %d is final", height, known), catchUpPause)
+	}
+	return nil
+}
+
+// checkSure fails unless the node is sure that it knows all that it has ever reported.
+func (s *Server) checkSure() error {
 	if status := s.status(); status.Unsure && !status.Halted && status.Condition != CatchingUp {
 		return retryError(connect.CodeUnavailable, "this node has not seen the chain move since it started", catchUpPause)
 	}

@@ -14,7 +14,7 @@ import (
 // GetGovernance implements the schema. It needs no token, since a member that has lost its key must still be able to
 // read a notice of a new key.
 func (s *Server) GetGovernance(ctx context.Context, _ *v1.GetGovernanceRequest) (*v1.GetGovernanceResponse, error) {
-	if err := s.checkCurrent(); err != nil {
+	if err := s.awaitCurrent(); err != nil {
 		return nil, err
 	}
 	// The answer may have a megabyte, so this call waits in the same queue as the listings. All who ask for it count as

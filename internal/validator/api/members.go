@@ -23,7 +23,7 @@ func (s *Server) GetAdmission(ctx context.Context, request *v1.GetAdmissionReque
 		return nil, err
 	}
 	defer release()
-	response, id := new(v1.GetAdmissionResponse), request.Member
+	response, id := &v1.GetAdmissionResponse{FinalHeight: s.backend.Ledger.Final().Height}, request.Member
 	if request.Bic != "" {
 		member, known := s.backend.Ledger.MemberWithBIC(request.Bic)
 		if !known {

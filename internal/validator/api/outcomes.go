@@ -28,13 +28,14 @@ func (s *Server) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*
 		return nil, err
 	}
 	defer release()
-	statuses, err := s.await(ctx, request.WaitMs, request.StepsAfterHeight, len(request.Refs), func(i int, last *v1.InstructionStatus) (*v1.InstructionStatus, error) {
+	response := &v1.GetStatusResponse{FinalHeight: s.backend.Ledger.Final().Height}
+	response.Statuses, err = s.await(ctx, request.WaitMs, request.StepsAfterHeight, len(request.Refs), func(i int, last *v1.InstructionStatus) (*v1.InstructionStatus, error) {
 		return s.lookUp(name{token.Member, request.Refs[i]}, last)
 	})
 	if err := cmp.Or(err, s.authorise(token)); err != nil { // The key may have been replaced during the wait.
 		return nil, err
 	}
-	return &v1.GetStatusResponse{Statuses: statuses}, nil
+	return response, nil
 }
 
 // lookUp returns the status of a ref. It asks about the stages in the order that instructions pass through them, so
@@ -66,10 +67,7 @@ func (s *Server) lookUp(of name, last *v1.InstructionStatus) (*v1.InstructionSta
 // finalStatus returns the status, with its receipt, of a leaf in a final block. last is the status from the previous
 // look, if any. If that shows the same step, it is returned, which saves reading the block again.
 func (s *Server) finalStatus(of name, place replica.Place, last *v1.InstructionStatus) *v1.InstructionStatus {
-	status := &v1.InstructionStatus{Ref: of.ref, Stage: v1.Stage_STAGE_FINAL, Height: place.Height}
-	if place.Open {
-		status.Stage = v1.Stage_STAGE_OPEN
-	}
+	status := &v1.InstructionStatus{Ref: of.ref, Stage: stageAt(place), Height: place.Height}
 	if place.Open && last.GetStage() == status.Stage && last.Height == status.Height {
 		return last
 	}
@@ -85,6 +83,13 @@ func (s *Server) finalStatus(of name, place replica.Place, last *v1.InstructionS
 		status.Outcome, status.Receipt = outcome.String(), proof
 	}
 	return status
+}
+
+func stageAt(place replica.Place) v1.Stage {
+	if place.Open {
+		return v1.Stage_STAGE_OPEN
+	}
+	return v1.Stage_STAGE_FINAL
 }
 
 func receiptSize(status *v1.InstructionStatus) int {

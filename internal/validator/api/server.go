@@ -54,6 +54,8 @@ type Status struct {
 	// Fetched means that the node has every final block that its peers have told it of. It may still be catching up,
 	// while it makes sure that there are no newer blocks.
 	Fetched bool
+	// KnownFinal is the highest height that the node knows to be final. Its ledger may have yet to get there.
+	KnownFinal uint64
 	// Halted means that the node answers nothing about the chain. Stopped is set too if the reason is that it can't
 	// follow the chain, and not that it has raised an alarm.
 	Halted, Stopped bool

@@ -101,8 +101,12 @@ func (s *Server) read(desk *session, stream *connect.BidiStream[v1.SettleRequest
 // answer acknowledges a request, after taking in whatever it submits.
 func (s *Server) answer(desk *session, request *v1.SettleRequest) error {
 	acknowledgement := &v1.Acknowledgement{Submission: request.Submission}
+	current := s.checkCurrent() == nil
+	if current {
+		acknowledgement.FinalHeight = s.backend.Ledger.Final().Height
+	}
 	if len(request.Instructions) > 0 {
-		if err := s.receive(desk, request, acknowledgement); err != nil {
+		if err := s.receive(desk, request, acknowledgement, current); err != nil {
 			return err
 		}
 	}
@@ -110,8 +114,8 @@ func (s *Server) answer(desk *session, request *v1.SettleRequest) error {
 }
 
 // receive takes a submission in, sends the receipts of any retries in it, and
-// fills in its acknowledgement.
-func (s *Server) receive(desk *session, request *v1.SettleRequest, acknowledgement *v1.Acknowledgement) error {
+// fills in its acknowledgement. Unless the node is current, it turns nothing away.
+func (s *Server) receive(desk *session, request *v1.SettleRequest, acknowledgement *v1.Acknowledgement, current bool) error {
 	if err := checkCount("instructions", len(request.Instructions)); err != nil {
 		return err
 	}
@@ -121,20 +125,30 @@ func (s *Server) receive(desk *session, request *v1.SettleRequest, acknowledgeme
 		acknowledgement.Retry = retryLater(err.Error(), overloadPause)
 		return nil
 	}
-	if catchingUp != nil && countRejected(arrivals) > 0 {
-		return catchingUp // A node that is catching up must not reject: a block that it lacks may hold the signer's key.
+	if catchingUp != nil && slices.ContainsFunc(arrivals, func(a arrival) bool { return a.rejection != nil }) {
+		return catchingUp
 	}
 	retries := map[uint64][]match{}
 	acknowledgement.Rejections = map[uint32]*v1.FieldError{}
 	for i := range arrivals {
-		if a := &arrivals[i]; a.rejection != nil {
-			acknowledgement.Rejections[uint32(i)] = a.rejection
-		} else if a.tooOld {
-			acknowledgement.TooOld = append(acknowledgement.TooOld, uint32(i))
-		} else if a.final {
-			retries[a.place.Height] = append(retries[a.place.Height], match{slot{request.Submission, uint32(i)}, a.place.Index})
+		switch a, index := &arrivals[i], uint32(i); {
+		case a.isTurnedAway() && !current: // A block that this node lacks may hold the signer's key, and the outcome.
+			acknowledgement.AskAgain = append(acknowledgement.AskAgain, index)
+		case a.rejection != nil:
+			acknowledgement.Rejections[index] = a.rejection
+		case a.tooOld:
+			acknowledgement.TooOld = append(acknowledgement.TooOld, index)
+		case a.pruned:
+			notePruned(acknowledgement, index, a.place)
+		case a.final:
+			retries[a.place.Height] = append(retries[a.place.Height], match{slot{request.Submission, index}, a.place.Index})
 		}
 	}
+	return s.answerRetries(desk, arrivals, retries, acknowledgement)
+}
+
+// answerRetries sends the receipts of the retries, which are grouped by height, or notes that they have been pruned.
+func (s *Server) answerRetries(desk *session, arrivals []arrival, retries map[uint64][]match, acknowledgement *v1.Acknowledgement) error {
 	for _, height := range slices.Sorted(maps.Keys(retries)) {
 		var leaves []int
 		for _, retry := range retries[height] {
@@ -144,16 +158,20 @@ func (s *Server) receive(desk *session, request *v1.SettleRequest, acknowledgeme
 		outcomes, err := s.backend.Ledger.ExcerptFor(sender, height, leaves...)
 		if err != nil {
 			for _, retry := range retries[height] {
-				acknowledgement.Pruned = append(acknowledgement.Pruned, retry.index)
-				if arrivals[retry.index].place.Open {
-					acknowledgement.Open = append(acknowledgement.Open, retry.index)
-				}
+				notePruned(acknowledgement, retry.index, arrivals[retry.index].place)
 			}
 		} else if err := desk.sendReceipts(outcomes, retries[height], false); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func notePruned(acknowledgement *v1.Acknowledgement, index uint32, place replica.Place) {
+	acknowledgement.Pruned = append(acknowledgement.Pruned, index)
+	if place.Open {
+		acknowledgement.Open = append(acknowledgement.Open, index)
+	}
 }
 
 // notify queues news for the session. It never blocks: a desk that falls too far behind loses its session.

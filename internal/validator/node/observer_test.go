@@ -104,6 +104,70 @@ func TestAnObserverWithAnOldOrEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
 	}
 }
 
+// An oldFeed changes what a relay sends to observers, while it is cut. A liar sends no block, and says that the chain
+// has none. The line to any other relay is down.
+type oldFeed struct {
+	feedBreaker
+	lies bool
+}
+
+func (f oldFeed) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	if !f.lies {
+		return f.feedBreaker.WrapStreamingHandler(next)
+	}
+	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
+		if stream.Spec().Procedure != tidewaterv1connect.FeedServiceFollowProcedure || !f.cut.Load() {
+			return next(ctx, stream)
+		}
+		var request v1.FollowRequest
+		if err := stream.Receive(&request); err != nil {
+			return err
+		}
+		err := stream.Send(&v1.FollowResponse{FinalHeight: request.FromHeight - 1})
+		<-ctx.Done()
+		return err
+	}
+}
+
+// The old disk lacks the key that signed the payment. One relay of four lies.
+func TestAnObserverWithAnOldDiskRejectsNothingThatHasSettled(t *testing.T) {
+	n, cut := startNetwork(t, 4), new(atomic.Bool)
+	for _, v := range n.validators {
+		v.stop()
+		v.rewire = func(wiring *node.Wiring) {
+			wiring.Interceptors = []connect.Interceptor{oldFeed{feedBreaker{cut: cut}, v.number == 3}}
+		}
+		v.start()
+		v.awaitVoting(0)
+	}
+	observer, desk := n.startObserver()
+	next, expiry := config.ObserverKey{Network: config.NewSeed()}, time.Now().Add(time.Hour)
+	observer.stop()
+	n.settleAt(n.client, &instruction.Instruction{Kind: instruction.ReplaceKey, By: 1, Ref: "replace", Expiry: expiry.UnixMilli(), Key: instruction.Key(next.Public())}, n.member)
+	n.member = instruction.Signer{Member: 1, KeyVersion: 1, Secret: next.Network.Ed25519()}
+	payment := n.instruction("payment")
+	n.settleAt(n.client, payment)
+	key, _, err := config.ReadObserver(observer.home.Paths, desk.ChainID())
+	n.check(errors.Join(err, config.WritePermit(observer.home.Paths.Permit, access.NewPermit(desk.ChainID(), n.member, key.Public(), expiry))))
+
+	cut.Store(true)
+	observer.start()
+	status := observer.await("serving", func(status *v1.GetNetworkResponse) bool {
+		return status.Condition != v1.Condition_CONDITION_CATCHING_UP
+	})
+	if status.Final != nil {
+		t.Fatalf("it should be unsure of its ledger: %v", status)
+	}
+	if response, err := observer.api.Service().Submit(t.Context(), &v1.SubmitRequest{Instructions: [][]byte{payment.Encode()}}); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("a retry is answered with %v, %v", response, err)
+	}
+	ctx, stop := context.WithTimeout(t.Context(), 2*time.Second)
+	defer stop()
+	if _, err := desk.Transfer(ctx, payment); errors.As(err, new(*client.RejectedError)) {
+		t.Errorf("a retry is answered with %q", err)
+	}
+}
+
 func TestAnObserversArchiveIsRepaired(t *testing.T) {
 	n := startNetwork(t, 1)
 	observer, desk := n.startObserver()

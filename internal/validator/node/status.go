@@ -37,7 +37,7 @@ func (l *ledgerProcess) describe() api.Status {
 	return api.Status{
 		Condition: apiConditions[status.Condition], Reason: l.withShortage(status.Reason()), Voting: validator.Voting && !halted, StakePresent: validator.Present,
 		CatchUp: api.Progress{Height: final, Target: max(final, validator.Final)},
-		Unsure:  status.Unsure, Fetched: status.Fetched, Halted: halted, Stopped: halted && status.Alarm == "", Final: status.Final,
+		Unsure:  status.Unsure, Fetched: status.Fetched, KnownFinal: validator.Final, Halted: halted, Stopped: halted && status.Alarm == "", Final: status.Final,
 		Electorate: status.Electorate, Proposal: l.describeProposal(status.Roster.Proposed, final, validator.Ready), Versions: l.versions,
 	}
 }

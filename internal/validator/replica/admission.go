@@ -8,9 +8,20 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
+// A PrunedUseError is no rejection. It says that an instruction's ref has been used in a block that this node can't
+// read, so it can't tell whether the instruction's keys, which have been replaced, signed that use. Any terms get it,
+// so that a stolen key can't test guesses.
+type PrunedUseError struct {
+	// Open says that the use has yet to end.
+	Open bool
+}
+
+func (*PrunedUseError) Error() string { return "the ref has been used in a block that has been pruned" }
+
 // Check is the admission check: it gives nil for each instruction that may go into
 // a block, and otherwise an error that wraps an *instruction.FieldError. Expired
-// instructions and retries pass, so that they get their answer.
+// instructions and retries pass, so that they get their answer. What may be a retry, but
+// can't be shown its answer, gets a *PrunedUseError.
 //
 // Signatures come first. Until they are found right the caller may be anyone, and
 // its answer must not depend on what any member has done.
@@ -61,10 +72,22 @@ func (r *Replica) checkAgainstLedger(in *instruction.Instruction) error {
 	// Recall reads an old block only if the terms match, and that takes time. So we first check that these keys may
 	// read whichever instruction used the ref. Otherwise the holder of a replaced key could guess at the terms, and
 	// tell a right guess by how long the answer took.
-	if first, used, _ := r.FindEver(in.Sender(), in.Ref); used && r.mayRead(in, first) {
-		if _, answered := r.Recall(in); answered {
-			return nil
+	first, used, err := r.FindEver(in.Sender(), in.Ref)
+	if err != nil {
+		return nil // It may be a retry. If it is not, its block gives it no outcome.
+	}
+	if !used {
+		return rejection
+	}
+	if !r.hasCurrentKey(in) {
+		if may, err := r.mayRead(in, first); err != nil {
+			return &PrunedUseError{Open: first.Open}
+		} else if !may {
+			return rejection
 		}
+	}
+	if _, answered := r.Recall(in); answered {
+		return nil
 	}
 	return rejection
 }
@@ -74,25 +97,29 @@ func (r *Replica) checkAgainstLedger(in *instruction.Instruction) error {
 // found: the failure stops the node soon, and submitting again is harmless.
 func (r *Replica) Recall(in *instruction.Instruction) (Place, bool) {
 	place, found, _ := r.FindTerms(in)
-	return place, found && (r.hasCurrentKeys(in) || r.mayRead(in, place))
+	if found && !r.hasCurrentKey(in) {
+		found, _ = r.mayRead(in, place)
+	}
+	return place, found
 }
 
-func (r *Replica) hasCurrentKeys(in *instruction.Instruction) bool {
-	return !slices.ContainsFunc(in.Signatures, func(signature instruction.Signature) bool {
+// hasCurrentKey reports whether a party to the instruction has signed it with its current key, with which it could read
+// the outcome in its history too. So what a counterparty does with its key never hides a trade from the other side.
+func (r *Replica) hasCurrentKey(in *instruction.Instruction) bool {
+	return slices.ContainsFunc(in.Signatures, func(signature instruction.Signature) bool {
 		member, _ := r.Member(signature.Member)
-		return member.KeyVersion != signature.KeyVersion
+		return member.KeyVersion == signature.KeyVersion && in.Concerns(signature.Member)
 	})
 }
 
 // mayRead reports whether the keys that signed an instruction may read the outcome at a place. That depends on who
-// signed the instruction that was executed there, so its block is read. If the block can't be read, as when it has been
-// pruned, only members' current keys may read the outcome.
-func (r *Replica) mayRead(in *instruction.Instruction, place Place) bool {
+// signed the instruction that was executed there, so it fails if the block can't be read, as when it has been pruned.
+func (r *Replica) mayRead(in *instruction.Instruction, place Place) (bool, error) {
 	excerpt, err := r.ExcerptFor(in.Sender(), place.Height, place.Index)
 	if err != nil {
-		return r.hasCurrentKeys(in)
+		return false, err
 	}
 	body, _ := excerpt.Leaf(place.Index)
 	var executed instruction.Instruction
-	return executed.ParseBody(body) == nil && in.MayRead(&executed)
+	return executed.ParseBody(body) == nil && in.MayRead(&executed), nil
 }

@@ -593,7 +593,7 @@ type SubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Signed instructions, at most 1,024.
 	Instructions [][]byte `protobuf:"bytes,1,rep,name=instructions,proto3" json:"instructions,omitempty"`
-	// How long to wait for all to end, at most 60,000.
+	// How long to wait for all to end, at most 60,000. A node that has no place for another waiting call answers at once.
 	WaitMs uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// If set, a step above this height ends the wait for an instruction, as its ending does.
 	StepsAfterHeight *uint64 `protobuf:"varint,3,opt,name=steps_after_height,json=stepsAfterHeight,proto3,oneof" json:"steps_after_height,omitempty"`
@@ -655,7 +655,10 @@ func (x *SubmitRequest) GetStepsAfterHeight() uint64 {
 type SubmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each instruction, in order.
-	Statuses      []*InstructionStatus `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
+	Statuses []*InstructionStatus `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
+	// What is rejected or too old was so at this final height. Don't believe it if you had
+	// verified a later block when you asked. It is 0 from a node that is not current, which says neither.
+	FinalHeight   uint64 `protobuf:"varint,2,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -695,6 +698,13 @@ func (x *SubmitResponse) GetStatuses() []*InstructionStatus {
 		return x.Statuses
 	}
 	return nil
+}
+
+func (x *SubmitResponse) GetFinalHeight() uint64 {
+	if x != nil {
+		return x.FinalHeight
+	}
+	return 0
 }
 
 // SettleRequest is a submission of instructions. An empty one asks for a sign of life.
@@ -866,7 +876,12 @@ type Acknowledgement struct {
 	// The indexes of those that are at STAGE_TOO_OLD.
 	TooOld []uint32 `protobuf:"varint,5,rep,packed,name=too_old,json=tooOld,proto3" json:"too_old,omitempty"`
 	// Those of the pruned that are still open. The stream will bring their later steps and their endings.
-	Open          []uint32 `protobuf:"varint,6,rep,packed,name=open,proto3" json:"open,omitempty"`
+	Open []uint32 `protobuf:"varint,6,rep,packed,name=open,proto3" json:"open,omitempty"`
+	// As in SubmitResponse.
+	FinalHeight uint64 `protobuf:"varint,7,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
+	// The indexes of those that must be sent again in a moment, here or elsewhere. Either the node is not
+	// current enough to turn them away, or it has taken them and has no room to note who is owed their receipts.
+	AskAgain      []uint32 `protobuf:"varint,8,rep,packed,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -939,6 +954,20 @@ func (x *Acknowledgement) GetTooOld() []uint32 {
 func (x *Acknowledgement) GetOpen() []uint32 {
 	if x != nil {
 		return x.Open
+	}
+	return nil
+}
+
+func (x *Acknowledgement) GetFinalHeight() uint64 {
+	if x != nil {
+		return x.FinalHeight
+	}
+	return 0
+}
+
+func (x *Acknowledgement) GetAskAgain() []uint32 {
+	if x != nil {
+		return x.AskAgain
 	}
 	return nil
 }
@@ -1142,7 +1171,9 @@ func (x *GetStatusRequest) GetStepsAfterHeight() uint64 {
 type GetStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each ref, in order: the status of the first instruction that used it.
-	Statuses      []*InstructionStatus `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
+	Statuses []*InstructionStatus `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
+	// The statuses are no older than this final height. Believe none but an ending if you had verified a later block when you asked.
+	FinalHeight   uint64 `protobuf:"varint,2,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1182,6 +1213,13 @@ func (x *GetStatusResponse) GetStatuses() []*InstructionStatus {
 		return x.Statuses
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetFinalHeight() uint64 {
+	if x != nil {
+		return x.FinalHeight
+	}
+	return 0
 }
 
 type GetAuthorisationRequest struct {
@@ -1349,6 +1387,8 @@ type GetAdmissionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In its compact form. Empty if no such member has been admitted since the genesis.
 	Receipt []byte `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// The final height up to which the node has looked.
+	FinalHeight uint64 `protobuf:"varint,2,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
 	// As in InstructionStatus.
 	Fields        map[string]string `protobuf:"bytes,15,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -1390,6 +1430,13 @@ func (x *GetAdmissionResponse) GetReceipt() []byte {
 		return x.Receipt
 	}
 	return nil
+}
+
+func (x *GetAdmissionResponse) GetFinalHeight() uint64 {
+	if x != nil {
+		return x.FinalHeight
+	}
+	return 0
 }
 
 func (x *GetAdmissionResponse) GetFields() map[string]string {
@@ -3114,9 +3161,10 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\finstructions\x18\x01 \x03(\fR\finstructions\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x121\n" +
 	"\x12steps_after_height\x18\x03 \x01(\x04H\x00R\x10stepsAfterHeight\x88\x01\x01B\x15\n" +
-	"\x13_steps_after_height\"M\n" +
+	"\x13_steps_after_height\"p\n" +
 	"\x0eSubmitResponse\x12;\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x1f.tidewater.v1.InstructionStatusR\bstatuses\"S\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x1f.tidewater.v1.InstructionStatusR\bstatuses\x12!\n" +
+	"\ffinal_height\x18\x02 \x01(\x04R\vfinalHeight\"S\n" +
 	"\rSettleRequest\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\x04R\n" +
@@ -3128,7 +3176,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"replicated\x18\x02 \x01(\x04H\x00R\n" +
 	"replicated\x123\n" +
 	"\x05final\x18\x03 \x01(\v2\x1b.tidewater.v1.FinalReceiptsH\x00R\x05finalB\a\n" +
-	"\x05event\"\xce\x02\n" +
+	"\x05event\"\x8e\x03\n" +
 	"\x0fAcknowledgement\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\x04R\n" +
@@ -3139,7 +3187,9 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"rejections\x12\x16\n" +
 	"\x06pruned\x18\x04 \x03(\rR\x06pruned\x12\x17\n" +
 	"\atoo_old\x18\x05 \x03(\rR\x06tooOld\x12\x12\n" +
-	"\x04open\x18\x06 \x03(\rR\x04open\x1aW\n" +
+	"\x04open\x18\x06 \x03(\rR\x04open\x12!\n" +
+	"\ffinal_height\x18\a \x01(\x04R\vfinalHeight\x12\x1b\n" +
+	"\task_again\x18\b \x03(\rR\baskAgain\x1aW\n" +
 	"\x0fRejectionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.tidewater.v1.FieldErrorR\x05value:\x028\x01\"\x84\x01\n" +
@@ -3161,9 +3211,10 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x04refs\x18\x01 \x03(\tR\x04refs\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x121\n" +
 	"\x12steps_after_height\x18\x03 \x01(\x04H\x00R\x10stepsAfterHeight\x88\x01\x01B\x15\n" +
-	"\x13_steps_after_height\"P\n" +
+	"\x13_steps_after_height\"s\n" +
 	"\x11GetStatusResponse\x12;\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x1f.tidewater.v1.InstructionStatusR\bstatuses\"C\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x1f.tidewater.v1.InstructionStatusR\bstatuses\x12!\n" +
+	"\ffinal_height\x18\x02 \x01(\x04R\vfinalHeight\"C\n" +
 	"\x17GetAuthorisationRequest\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x04R\x06sender\x12\x10\n" +
 	"\x03ref\x18\x02 \x01(\tR\x03ref\"\xc7\x01\n" +
@@ -3175,9 +3226,10 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"?\n" +
 	"\x13GetAdmissionRequest\x12\x10\n" +
 	"\x03bic\x18\x01 \x01(\tR\x03bic\x12\x16\n" +
-	"\x06member\x18\x02 \x01(\x04R\x06member\"\xb3\x01\n" +
+	"\x06member\x18\x02 \x01(\x04R\x06member\"\xd6\x01\n" +
 	"\x14GetAdmissionResponse\x12\x18\n" +
-	"\areceipt\x18\x01 \x01(\fR\areceipt\x12F\n" +
+	"\areceipt\x18\x01 \x01(\fR\areceipt\x12!\n" +
+	"\ffinal_height\x18\x02 \x01(\x04R\vfinalHeight\x12F\n" +
 	"\x06fields\x18\x0f \x03(\v2..tidewater.v1.GetAdmissionResponse.FieldsEntryR\x06fields\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -39,6 +39,8 @@ const (
 	MakingSure Fault = "making sure"
 	// Unsure has restarted on a chain that has stalled, perhaps with an old disk.
 	Unsure Fault = "unsure"
+	// Outrun knows that the next block is final, which its ledger has yet to get.
+	Outrun Fault = "outrun"
 	// Lagging learns of an attestation only from the proof of finality that holds it.
 	Lagging Fault = "lagging"
 	// Censoring drops what it acknowledges, and Deceiving also says that it is replicated.
@@ -65,6 +67,8 @@ type Node struct {
 	fault  atomic.Value
 	ctx    context.Context
 	kill   context.CancelFunc
+
+	knownFinal atomic.Uint64
 }
 
 func (c *Chain) startNode(self stake.Index, networkKey ed25519.PrivateKey, archive bool) *Node {
@@ -110,6 +114,9 @@ func (v countingVerifier) VerifyEach(encoded [][]byte) []error {
 // Fail gives the node a fault, in place of any that it had.
 func (n *Node) Fail(fault Fault) {
 	n.fault.Store(fault)
+	if fault == Outrun {
+		n.knownFinal.Store(n.ledger.Final().Height + 1)
+	}
 	if fault == Killed {
 		n.kill()
 	}
@@ -125,7 +132,7 @@ func (n *Node) status() api.Status {
 	if n.fault.Load() == Unsure {
 		return api.Status{Condition: api.Stalled, Reason: "there is no quorum", Unsure: true, Fetched: true}
 	}
-	return api.Status{Condition: api.Healthy, Voting: true, StakePresent: n.chain.Table.Total()}
+	return api.Status{Condition: api.Healthy, Voting: true, StakePresent: n.chain.Table.Total(), KnownFinal: n.knownFinal.Load()}
 }
 
 // Submit implements api.Pool.
