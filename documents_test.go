@@ -1,11 +1,19 @@
 package tidewater
 
 import (
+	"cmp"
+	"encoding/json"
+	"fmt"
 	"os"
 	"path"
+	"reflect"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 )
 
 // readAll returns the text of every file whose name ends so.
@@ -80,6 +88,24 @@ func TestTheJournalIndexesEveryEntry(t *testing.T) {
 	for name := range documents {
 		if entry, inJournal := strings.CutPrefix(name, "journal/"); inJournal && name != index && !strings.Contains(documents[index], "]("+entry+")") {
 			t.Errorf("%s leaves out %s", index, entry)
+		}
+	}
+}
+
+func TestThePageOnReceiptsGivesTheRangeOfEveryParameter(t *testing.T) {
+	rows := regexp.MustCompile("(?m)^\\| `(\\w+)` \\| ([\\d,]+)[^|]* \\| ([\\d,]+)[^|]* \\|$").FindAllStringSubmatch(readAll(t, "receipts.md")["docs/receipts.md"], -1)
+	if numbers := reflect.TypeFor[genesis.Parameters]().NumField() - 1; len(rows) != numbers { // roll_call is a flag.
+		t.Errorf("it has the ranges of %d parameters, of %d", len(rows), numbers)
+	}
+	for _, row := range rows {
+		least, most := must.Get(strconv.Atoi(strings.ReplaceAll(row[2], ",", ""))), must.Get(strconv.Atoi(strings.ReplaceAll(row[3], ",", "")))
+		for value, valid := range map[int]bool{least - 1: false, least: true, most: true, most + 1: false} {
+			// The others have the values that leave this one its widest range.
+			parameters := genesis.DefaultParameters()
+			parameters.IterationTimeout, parameters.MaxIterationTimeout, parameters.RelayStakePercent, parameters.CheckStakePercent = 20, 600_000, 100, 34
+			if err := cmp.Or(json.Unmarshal(fmt.Appendf(nil, "{%q: %d}", row[1], value), &parameters), parameters.Validate()); (err == nil) != valid {
+				t.Errorf("by docs/receipts.md, a %s of %d is valid: %t, but checking it gives %v", row[1], value, valid, err)
+			}
 		}
 	}
 }

@@ -116,7 +116,9 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [31](bug-31-unknown-of-what-was-verified.md) | the client said `unknown` and `no such member` of things that it had verified | mended |
 | [32](bug-32-ledger-node-knows-it-is-behind.md) | a ledger node that knew it was behind went on answering | mended |
 | [39](bug-39-long-csv-lines-cut-short.md) | a holding of `25,000,000` was read as 25 | mended |
+| [44](bug-44-verify-accepted-unproven-text.md) | `verify` accepted text that was not the proven text, values of the wrong type, and progress on kinds that have none | mended |
 | [90](bug-90-new-key-belonged-to-root.md) | `rotate-keys` as root took the validator offline | mended |
+| [97](bug-97-receipts-page-incomplete.md) | the page on receipts was not enough to write a verifier that refuses what ours does | mended |
 
 | What no design can mend | |
 |---|---|

@@ -36,7 +36,7 @@ func TestSharedCases(t *testing.T) {
 	const genesisPath, casesPath = "testdata/cases/genesis.json", "testdata/cases/receipts.json"
 	if *update {
 		f := newForge(t, "cases")
-		for _, add := range []func(){f.kinds, f.shapes, f.closingBlocks, f.quorums, f.signatures, f.inclusions, f.files} {
+		for _, add := range []func(){f.kinds, f.shapes, f.closingBlocks, f.quorums, f.signatures, f.inclusions, f.files, f.spellings} {
 			add()
 		}
 		text, err := json.MarshalIndent(f.cases, "", " ")
@@ -174,6 +174,8 @@ func (f *forge) shapes() {
 	f.addProof("an iteration of the second wave", genuine, f.rebuild(func(h *chain.Header) { h.Iteration = chain.WaveLength + 2 }))
 	f.addProof("an emergency block", genuine, f.rebuild(func(h *chain.Header) { h.Iteration, h.Contents = f.EmergencyIteration(1), chain.ContentsHash(nil) }))
 	f.addProof("an emergency block with contents", forged, f.rebuild(func(h *chain.Header) { h.Iteration = f.EmergencyIteration(0) }))
+	f.addProof("the last time that can be shown", genuine, f.rebuild(func(h *chain.Header) { h.Time = uint64(instruction.MaxTime) }))
+	f.addProof("a time after the year 9999", forged, f.rebuild(func(h *chain.Header) { h.Time = uint64(instruction.MaxTime) + 1 }))
 	f.addProof("only attested", forged, pair(certify(f.block, chain.Attest), certify(f.child, chain.Attest)))
 	f.addProof("a child that is only attested", forged, pair(certify(f.child, chain.Attest), nil))
 	f.addProof("sealed, with a child that is only ratified", forged, pair(certify(f.block, chain.Seal), certify(f.child, chain.Ratify)))
@@ -272,8 +274,9 @@ func (f *forge) inclusions() {
 	// No honest quorum would sign for these.
 	leaves := f.leaves
 	defer f.fill(leaves...)
-	f.fill(append([]byte{200}, leaves[0][1:]...), append(slices.Clone(leaves[0]), 0), bytes.Replace(leaves[0], []byte("0017"), []byte("0018"), 1))
-	for i, name := range []string{"an unknown outcome", "a leaf with a byte left over", "an instruction that is not valid"} {
+	moved := instruction.Progress{Moved: instruction.Movement{Amount: 1_000_000}}
+	f.fill(append([]byte{200}, leaves[0][1:]...), append(slices.Clone(leaves[0]), 0), bytes.Replace(leaves[0], []byte("0017"), []byte("0018"), 1), moved.Append(slices.Clone(leaves[0])))
+	for i, name := range []string{"an unknown outcome", "a leaf with a byte left over", "an instruction that is not valid", "progress on a kind that has none"} {
 		f.add(name, forged, f.compact(i))
 	}
 }
@@ -300,6 +303,21 @@ func (f *forge) files() {
 	} {
 		f.cases = append(f.cases, sharedCase{Name: edit.name, Genuine: edit.genuine, File: strings.Replace(good, edit.old, edit.new, 1)})
 	}
+}
+
+// A careless decoder reads whatever is not text as U+FFFD. These go by their bytes, which a JSON string could not hold.
+func (f *forge) spellings() {
+	defer f.fill(f.leaves...)
+	f.fill(bytes.Replace(f.leaves[0], []byte("T-1"), []byte("\ufffd"), 1))
+	good := f.file(f.t, 0)
+	add := func(name string, genuine bool, spelling string) {
+		f.add("a file with "+name, genuine, bytes.Replace(good, []byte("\ufffd"), []byte(spelling), 1))
+	}
+	add("the replacement character", genuine, "\ufffd")
+	add("the replacement character, escaped", genuine, `\ufffd`)
+	add("half of a surrogate pair in its place", forged, `\ud800`)
+	add("a byte that is not UTF-8 in its place", forged, "\xff")
+	f.add("a file that opens with a byte order mark", forged, append([]byte("\ufeff"), good...))
 }
 
 func oneOfEachKind() []instruction.Instruction {

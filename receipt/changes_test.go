@@ -195,6 +195,10 @@ func (s *changingChain) malformedChanges() {
 	add("terms with a byte left over", unsigned(1, 0, 1, 10, 2, 0))
 	add("a list of operators that is cut short", unsigned(2, 1))
 	add("an operator's key that is cut short", unsigned(5, 0))
+	vote := func(signer stake.Index) chain.Vote {
+		return chain.Vote{Statement: chain.RequestFor(0, 1, 0), Signer: signer}
+	}
+	add("evidence of two signers", (&epoch.Amendment{Terms: &epoch.Convict{Evidence: chain.Evidence{First: vote(10), Second: vote(9)}}}).Append(nil))
 	add("evidence that is cut short", unsigned(6, make([]byte, 57)...))
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/strictjson"
 )
 
 const (
@@ -151,6 +152,9 @@ func readClaims(data []byte) (map[string]string, error) {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	if opening, _ := decoder.Token(); opening != json.Delim('{') || !json.Valid(data) {
 		return nil, errors.New("neither a JSON object nor the compact form")
+	}
+	if err := strictjson.CheckText(data); err != nil {
+		return nil, err
 	}
 	claims := map[string]string{}
 	for decoder.More() {

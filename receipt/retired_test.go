@@ -44,6 +44,10 @@ func (s *changingChain) statements() {
 	add("a statement of a later height than its block", refused, s.statement(7, 8, time, cash))
 	add("a statement of a later time than its block", refused, s.statement(7, 6, time+1, cash))
 	add("a statement of a position in no account", refused, s.statement(7, 6, time, Position{"", "USD", 500}))
+	add("a statement of an account with a newline", refused, s.statement(7, 6, time, Position{"a\nb", "USD", 500}))
+	add("a statement of an ISIN with a wrong check digit", refused, s.statement(7, 6, time, Position{"a", "XS0000000018", 500}))
+	add("a statement of more than a position can hold", refused, s.statement(7, 6, time, Position{"a", "USD", 1 << 63}))
+	add("a statement of a position of nothing", refused, s.statement(7, 6, time, Position{"a", "USD", 0}))
 	for _, edit := range [][3]string{
 		{"another quantity", `"500"`, `"501"`},
 		{"another member", `"member":"2"`, `"member":"3"`},

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"reflect"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -87,10 +88,12 @@ func decodeList(list []byte) ([]Position, error) {
 	for r.Remaining() > 0 && r.Err() == nil {
 		if next := r.Bytes(instruction.MaxAccountIDLength); len(next) > 0 {
 			account = string(next)
-		} else if account == "" {
-			r.Fail("the first has no account")
 		}
-		positions = append(positions, Position{account, portfolio.AssetName(r.Uint64()), r.Uvarint()})
+		p := Position{account, portfolio.AssetName(r.Uint64()), r.Uvarint()}
+		if instruction.CheckAccountID(p.Account) != nil || instruction.CheckAsset(p.Asset) != nil || p.Quantity == 0 || p.Quantity > math.MaxInt64 {
+			r.Fail("no ledger can have such a position")
+		}
+		positions = append(positions, p)
 	}
 	return positions, r.Finish()
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -113,6 +114,9 @@ func (v *Verifier) check(encoded []byte, known uint32) (*Block, error) {
 		return nil, fmt.Errorf("finality: %w", err)
 	}
 	header := finality.Header()
+	if header.Time > uint64(instruction.MaxTime) {
+		return nil, errors.New("finality: the block is dated after the year 9999")
+	}
 	return &Block{
 		ChainID: v.network.ID, Height: header.Height, Iteration: header.Iteration, BlockHash: header.Hash(), Time: header.Time,
 		Electorate: header.Electorate, outcomes: finality.Results().Outcomes, state: finality.Results().State, finality: encoded,

@@ -95,6 +95,9 @@ func (c *Convict) apply(next *Epoch, _ uint64) error {
 	if err != nil {
 		return err
 	}
+	if c.Evidence.Second.Signer != culprit {
+		return fmt.Errorf("%w: the votes have different signers", ErrInvalid)
+	}
 	if row.Convicted {
 		return fmt.Errorf("%w: validator %d was convicted before", ErrReplay, culprit)
 	}

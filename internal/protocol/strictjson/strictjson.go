@@ -6,17 +6,25 @@ package strictjson
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
+	"reflect"
+	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 )
 
 // Unmarshal is like json.Unmarshal, but accepts a text only if json.Marshal of the result would say the same. The text
 // may differ from that in its layout and its order of names. It may also have null for an empty list, and optional
 // names whose values are empty. The type's names must be of lower-case letters, digits and underscores.
 func Unmarshal(text []byte, into any) error {
+	if err := CheckText(text); err != nil {
+		return err
+	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(into); err != nil {
@@ -41,7 +49,24 @@ func Unmarshal(text []byte, into any) error {
 	if err != nil {
 		return err
 	}
-	return compare("", given, wanted)
+	return cmp.Or(compare("", given, wanted), checkTypes("", given, reflect.TypeOf(into)))
+}
+
+// escapes matches each escape in a string. Its group is a surrogate that is not one of a pair.
+var escapes = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f]..)|\\.`)
+
+// CheckText refuses bytes that are not UTF-8, and half of a surrogate pair. The standard decoder reads either as U+FFFD,
+// and a reader in another language as something else.
+func CheckText(text []byte) error {
+	if !utf8.Valid(text) {
+		return errors.New("the text is not UTF-8")
+	}
+	for _, escape := range escapes.FindAllSubmatch(text, -1) {
+		if escape[1] != nil {
+			return fmt.Errorf("%s is half of a surrogate pair", escape[1])
+		}
+	}
+	return nil
 }
 
 // parse takes valid JSON, and keeps its numbers as text.
@@ -122,3 +147,38 @@ func compare(path string, given, wanted any) error {
 	}
 	return nil
 }
+
+// checkTypes is for the optional values that compare never sees, since Marshal leaves them out. The decoder takes null
+// for any of those, and "null" or "00" for a number in quotes.
+func checkTypes(path string, given any, wanted reflect.Type) (err error) {
+	for wanted.Kind() == reflect.Pointer {
+		wanted = wanted.Elem()
+	}
+	switch given := given.(type) {
+	case nil:
+		if wanted.Kind() != reflect.Slice {
+			return fmt.Errorf("%s: is null", path)
+		}
+	case string:
+		if wanted.Kind() == reflect.Uint64 && !plainNumber.MatchString(given) {
+			return fmt.Errorf("%s: is not a number in its plain form", path)
+		}
+	case []any:
+		for i, item := range given {
+			err = cmp.Or(err, checkTypes(fmt.Sprintf("%s[%d]", path, i), item, wanted.Elem()))
+		}
+	case map[string]any:
+		if wanted.Kind() != reflect.Struct {
+			return nil // Nothing in a map is optional.
+		}
+		for _, field := range reflect.VisibleFields(wanted) {
+			name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+			if value, present := given[name]; present {
+				err = cmp.Or(err, checkTypes(strings.TrimPrefix(path+"."+name, "."), value, field.Type))
+			}
+		}
+	}
+	return err
+}
+
+var plainNumber = regexp.MustCompile(`^(0|[1-9][0-9]*)$`)

@@ -4,7 +4,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { type Instruction, type Signature, encodeTerms, readSignatures, signedMessage } from "./instruction.js";
 import { parseObject } from "./json.js";
 import { type Receipt, type Verifier, checkClaims, climb } from "./receipt.js";
-import { Reader, check, equal, fromHex, hash, hashSize, join, toHex, u8, varint } from "./wire.js";
+import { Reader, check, equal, fromHex, hash, hashSize, join, textOf, toHex, u8, varint } from "./wire.js";
 
 /** An Authorisation has been verified. It may still be of a refusal, or of someone else's instruction. */
 export interface Authorisation {
@@ -28,7 +28,7 @@ const isCompact = (bytes: Uint8Array): boolean => equal(bytes.subarray(0, compac
 /** verifyAuthorisation takes one in either form, offline, and throws Invalid unless all that it says is proven. */
 export function verifyAuthorisation(verifier: Verifier, authorisation: Uint8Array | string): Authorisation {
   if (typeof authorisation !== "string" && isCompact(authorisation)) return verifyCompact(verifier, authorisation);
-  const file = parseObject(typeof authorisation === "string" ? authorisation : new TextDecoder().decode(authorisation), "the authorisation");
+  const file = parseObject(typeof authorisation === "string" ? authorisation : textOf(authorisation, "the authorisation"), "the authorisation");
   const verified = verifyCompact(verifier, fromHex(file.proof, "proof"));
   checkClaims(file, verified.file);
   return verified;

@@ -6,13 +6,14 @@ import { dirname, join } from "node:path";
 import { parseGenesis } from "./genesis.js";
 import type { History } from "./history.js";
 import { Verifier } from "./receipt.js";
+import { textOf } from "./wire.js";
 
 /**
  * loadVerifier reads a genesis file, and handovers.json beside it if there is one. Every handover that the
  * verifier learns of later is saved there, so that no later run believes the table that it retired.
  */
 export function loadVerifier(genesisPath: string, handoversPath = join(dirname(genesisPath), "handovers.json")): Verifier {
-  const verifier = new Verifier(parseGenesis(readFileSync(genesisPath, "utf8")));
+  const verifier = new Verifier(parseGenesis(textOf(readFileSync(genesisPath), "the genesis file")));
   load(verifier.history, handoversPath);
   verifier.history.onExtend = () => {
     try {

@@ -2,6 +2,7 @@
 
 import { type Certificate, type Header, type Quorum, readCertificate, readHeader, verifyCertificate } from "./certificate.js";
 import type { History } from "./history.js";
+import { maxTime } from "./schedule.js";
 import { Reader, check, equal, hash, u8 } from "./wire.js";
 
 /** Iterations in a wave, of which the last is the emergency block. */
@@ -31,6 +32,7 @@ export function verifyFinality(chainId: Uint8Array, history: History, proof: Uin
   }));
   checkChain(headers);
   const [first, last] = [headers[0], headers.at(-1)!];
+  check(first.timeMs <= maxTime, "the block is dated after the year 9999");
   // Only the final block's time counts. An attested child may be replaced by one that is dated earlier.
   const electorateOf = (header: Header) => history.electorateOf({ ...header, timeMs: first.timeMs });
   // The last first, so that a history that is too short is told all that it lacks.

@@ -43,7 +43,7 @@ export function parseGenesis(json: string): Genesis {
     name: file.name,
     chainId: id,
     founders: parseFounders(file.members ?? []),
-    calendar: new Calendar(file.time_ms, file.settlement ?? undefined),
+    calendar: new Calendar(file.time_ms, file.settlement),
   };
 }
 

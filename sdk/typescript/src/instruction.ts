@@ -143,7 +143,11 @@ function checkQuantity(quantity: bigint, name: string): void {
   check(quantity >= 1n && quantity < 10n ** 18n, `${name} must be from 1 to 10^18 - 1`);
 }
 
-function checkISIN(isin: string): void {
+export function checkAccount(id: string): void {
+  check(typeof id === "string" && /^(?! )[ -~]{1,35}(?<! )$/.test(id), "account must be 1 to 35 printable ASCII characters, with no space at either end");
+}
+
+export function checkISIN(isin: string): void {
   check(/^[A-Z]{2}[A-Z0-9]{9}[0-9]$/.test(isin), "isin must be two capital letters, nine capital letters or digits, and a digit");
   const digits = [...isin].flatMap((character) => [...String(parseInt(character, 36))]).map(Number).reverse();
   const sum = digits.map((digit, place) => digit << place % 2).reduce((sum, n) => sum + (n > 9 ? n - 9 : n), 0);
@@ -165,10 +169,7 @@ const member: Codec<bigint> = { write: varint, read: (reader) => reader.varint()
 const account: Codec<Account> = {
   write: (value) => join([varint(value.member), sized(value.account)]),
   read: (reader) => ({ member: reader.varint(), account: reader.text() }),
-  check(value) {
-    const valid = typeof value.account === "string" && /^(?! )[ -~]{1,35}(?<! )$/.test(value.account);
-    check(valid, "account must be 1 to 35 printable ASCII characters, with no space at either end");
-  },
+  check: (value) => checkAccount(value.account),
 };
 const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
   by: member,
@@ -234,6 +235,9 @@ function eachField<T>(terms: Terms, visit: (codec: Codec<any>, value: unknown) =
 }
 
 const isProceeds = (terms: Terms): terms is Extract<Terms, { kind: "INTEREST" | "PRINCIPAL" }> => kinds[terms.kind].signers.length === 0;
+
+export const mayHaveProgress = (terms: Terms): boolean =>
+  terms.schedule !== undefined || oneSidedKinds.includes(terms.kind) || terms.kind === "COUPON" || terms.kind === "REPAY";
 
 function checkPayout(record: bigint, { due, giveUp, wait, ...others }: Schedule): void {
   check((due || record) >= record && (giveUp || record) >= record, "record must not be after the payment");

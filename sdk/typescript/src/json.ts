@@ -3,8 +3,8 @@ import { Invalid, check } from "./wire.js";
 const tokens = /"(?:[^"\\]|\\.)*"(\s*:)?|-?\d[\d.eE+-]*|[{}]/g;
 
 /**
- * parseObject is JSON.parse without its two silent losses: it refuses a name
- * that appears twice, and gives each integer as a bigint.
+ * parseObject is JSON.parse without its silent losses: it refuses a name that appears twice
+ * and half of a surrogate pair, and gives each integer as a bigint.
  */
 export function parseObject(text: string, name: string): Record<string, any> {
   try {
@@ -19,11 +19,12 @@ export function parseObject(text: string, name: string): Record<string, any> {
     else if (token === "}") open.pop();
     else if (colon) claim(open.at(-1)!, JSON.parse(token.slice(0, -colon.length)), name);
     else if (token.startsWith('"')) return `"s${token.slice(1)}`;
-    else if (/^-?\d+$/.test(token)) return `"n${token}"`;
+    else if (/^(0|-?[1-9]\d*)$/.test(token)) return `"n${token}"`;
     return token;
   });
   const parsed = JSON.parse(tagged, (_, value) => {
     if (typeof value !== "string") return value;
+    check(!/\p{Surrogate}/u.test(value), `${name} has half of a surrogate pair`);
     return value.startsWith("n") ? BigInt(value.slice(1)) : value.slice(1);
   });
   check(parsed instanceof Object && !Array.isArray(parsed), `${name} is not a JSON object`);

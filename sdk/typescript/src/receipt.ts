@@ -3,11 +3,11 @@
 import { type FinalBlock, verifyFinality } from "./finality.js";
 import type { Genesis } from "./genesis.js";
 import { History } from "./history.js";
-import { type Body, fieldsOf, readBody, sender, validate } from "./instruction.js";
+import { type Body, fieldsOf, mayHaveProgress, readBody, sender, validate } from "./instruction.js";
 import { parseObject } from "./json.js";
 import { checkPossession } from "./keys.js";
 import { type Progress, describeLifecycle, readProgress } from "./schedule.js";
-import { Reader, check, equal, fromHex, hash, join, toHex, u8 } from "./wire.js";
+import { Reader, check, equal, fromHex, hash, join, textOf, toHex, u8 } from "./wire.js";
 
 const outcomes = {
   1: "settled", 3: "short of securities", 4: "short of cash", 5: "expired", 6: "ref already used",
@@ -81,7 +81,7 @@ export class Verifier {
   /** verify takes a receipt in either form, and throws Invalid unless all that it says is proven. */
   verify(receipt: Uint8Array | string): Receipt {
     if (typeof receipt === "string") return this.verifyFile(receipt);
-    return isCompact(receipt) ? this.verifyCompact(receipt) : this.verifyFile(new TextDecoder().decode(receipt));
+    return isCompact(receipt) ? this.verifyCompact(receipt) : this.verifyFile(textOf(receipt, "the receipt"));
   }
 
   /** verifyCompact takes only the compact form. */
@@ -102,6 +102,7 @@ export class Verifier {
       { instruction: readBody(reader), progress: reader.atEnd() ? undefined : readProgress(reader) }
     ));
     validate(instruction);
+    check(!progress || mayHaveProgress(instruction.terms), "this instruction can have no progress");
     check((instruction.terms.stamp ?? 0n) <= block.timeMs + maxStampAheadMs, "the instruction was first signed long after the block's time");
     const proof = { chain_id: toHex(this.genesis.chainId), inclusion: toHex(inclusion), finality: toHex(finality) };
     return { ...standing, instruction, progress, block, file: { ...describe(instruction, standing, progress, block), ...proof } };

@@ -35,7 +35,7 @@ const maxClientSize = 71;
 
 const dayMs = 86_400_000;
 /** The end of the year 9999. */
-const maxTime = 253_402_300_799_999n;
+export const maxTime = 253_402_300_799_999n;
 const maxDay = maxTime / BigInt(dayMs);
 
 /** dateOf and dayOf convert between a date and its number of days since 1970. */

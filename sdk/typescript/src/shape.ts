@@ -11,7 +11,7 @@ export const whole: Shape = (value, path) => check(typeof value === "bigint" && 
 export const decimal: Shape = (value, path) => check(typeof value === "string" && /^(0|[1-9]\d*)$/.test(value), `${path} is not a whole number in quotes`);
 
 export const optional = (shape: Shape): Shape => (value, path) => {
-  if (value !== undefined && value !== null) shape(value, path);
+  if (value !== undefined) shape(value, path);
 };
 
 /** listOf takes null for an empty list. */

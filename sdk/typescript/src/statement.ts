@@ -1,5 +1,6 @@
 // The proof that a list of a member's positions is true and complete: docs/receipts.md.
 
+import { checkAccount, checkISIN } from "./instruction.js";
 import { parseObject } from "./json.js";
 import { type Verifier, checkClaims, climb, readPath } from "./receipt.js";
 import { Reader, check, equal, fromHex, hash, join, sized, toHex, u64, u8, varint } from "./wire.js";
@@ -55,7 +56,11 @@ function decodeList(list: Uint8Array): Position[] {
   for (const reader = new Reader(list, "the positions"); !reader.atEnd();) {
     const account = reader.text() || positions.at(-1)?.account;
     check(account, "the first position has no account");
-    positions.push({ account, asset: reader.u64().toString(36).toUpperCase(), quantity: reader.varint() });
+    const [asset, quantity] = [reader.u64().toString(36).toUpperCase(), reader.varint()];
+    checkAccount(account);
+    if (!/^[A-Z]{3}$/.test(asset)) checkISIN(asset);
+    check(quantity > 0n && quantity < 2n ** 63n, "no position can have such a quantity");
+    positions.push({ account, asset, quantity });
   }
   return positions;
 }

@@ -37,6 +37,7 @@ export interface Table {
 export function makeTable(epoch: number, id: Uint8Array, validators: Validator[], parameters: Parameters): Table {
   const totalStake = validators.reduce((total, each) => total + each.stake, 0n);
   check(totalStake > 0n, "no validator has any stake");
+  check(parameters.check_stake_percent >= 34 && parameters.committee_seats >= 100, "the parameters would let too little stake sign");
   return { epoch, id, validators, totalStake, parameters, relays: chooseRelays(validators, totalStake, parameters) };
 }
 
@@ -126,8 +127,11 @@ const amend: Record<number, (draft: Draft, terms: Reader) => void> = {
   },
   6: function convict(draft, terms) {
     terms.take(statementSize);
-    update(draft, terms.u32(), { stake: 0n });
-    terms.take(voteSignatureSize + statementSize + 4 + voteSignatureSize + 2 * hashSize); // the rest of the evidence
+    const signer = terms.u32();
+    terms.take(voteSignatureSize + statementSize);
+    check(terms.u32() === signer, "the votes of the evidence have different signers");
+    terms.take(voteSignatureSize + 2 * hashSize);
+    update(draft, signer, { stake: 0n });
   },
 };
 

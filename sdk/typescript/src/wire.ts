@@ -24,6 +24,14 @@ const encoder = new TextEncoder();
 // Without ignoreBOM a leading U+FEFF would vanish, and two refs would read as one.
 const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 
+export function textOf(bytes: Uint8Array, name: string): string {
+  try {
+    return decoder.decode(bytes);
+  } catch {
+    throw new Invalid(`${name} has text that is not UTF-8`);
+  }
+}
+
 export function join(parts: Part[]): Uint8Array {
   const pieces = parts.map((part) => (typeof part === "string" ? encoder.encode(part) : part));
   const joined = new Uint8Array(pieces.reduce((size, piece) => size + piece.length, 0));
@@ -121,14 +129,7 @@ export class Reader {
     return byte === 1;
   }
 
-  text(): string {
-    const bytes = this.sized();
-    try {
-      return decoder.decode(bytes);
-    } catch {
-      throw new Invalid(`${this.name} has text that is not UTF-8`);
-    }
-  }
+  text = (): string => textOf(this.sized(), this.name);
 
   list<T>(most: number, read: () => T): T[] {
     const count = this.varint();
