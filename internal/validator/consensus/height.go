@@ -160,11 +160,14 @@ func (c *Core) awaitsSeal() bool {
 
 // isSealSpoilt reports whether to give up on the tip's seal. Validators send Seal along with Attest if the rules
 // allow, so the sign is an Attest certificate that no Seal certificate follows within sealWait. While there is
-// neither certificate, the network is only slow, and an empty block would slow it further.
+// neither certificate, the network is probably only slow, and an empty block would slow it further.
+//
+// But that wait has an end too, since the tip may never be attested. The Lock rule bars those who ratified a child of
+// a higher rival, and a validator that has rejoined may not sign below its floor.
 func (c *Core) isSealSpoilt() bool {
 	h := c.height
 	if c.forest.Needs(c.forest.Tip().As(chain.Attest)) {
-		return false
+		return c.clock.Due(h.enteredAt.Add(c.timers.attestationWait()))
 	}
 	if h.unsealedAt.IsZero() {
 		h.unsealedAt = c.clock.Now

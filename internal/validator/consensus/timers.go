@@ -67,6 +67,9 @@ func (t *timers) canvassTime() time.Duration { return t.timeout * 5 / 6 }
 // short, since the two are gathered together, and each Seal vote travels just ahead of its Attest.
 func (t *timers) sealWait() time.Duration { return t.timeout / 6 }
 
+// attestationWait is how long a closing block may go without an attestation before its seal is given up.
+func (t *timers) attestationWait() time.Duration { return t.stallTime() }
+
 // maxSlip bounds the gap between two blocks of transfers: the second is due at most a block interval plus maxSlip
 // after the first. The slack lets a validator that runs early get back to the common timetable within a few heights.
 func (t *timers) maxSlip() time.Duration { return t.timeout / 4 }
