@@ -71,7 +71,7 @@ func (c *Core) reportAttested() {
 	}
 }
 
-// Dispensable returns the height below which no record is needed any more, as long as a higher Tip has been saved.
+// Dispensable returns the height below which no record is needed any more, as long as a higher Final has been saved.
 //
 // A block is final as soon as it has its certificates, and that may be before any ledger node has it on
 // disk. If all lose power just then, the only lists of its batches are those that relays saved with their votes.

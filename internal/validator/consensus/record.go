@@ -38,7 +38,7 @@ func FirstRecord() Record { return Record{Floor: new(uint64)} }
 // gaps, once. Its stake then counts within the faulty third.
 func OverrideRecord() Record { return Record{Floor: new(uint64), Override: true} }
 
-// Height returns the height that a record is about. The caller may delete the record once it has saved a Tip above
+// Height returns the height that a record is about. The caller may delete the record once it has saved a Final above
 // that height, and Dispensable is above it too. That never applies to a Floor or a Handover.
 func (r Record) Height() uint64 {
 	switch {

@@ -18,11 +18,8 @@ const SigningDirectory = "signing"
 // signingRecord keeps the core's records on disk. Once the engine is open, only jobs of the Record lane use it.
 type signingRecord struct {
 	log *signing.Log
-	// tip is the height of the newest certificate that has been saved. Votes may be forgotten only below that height:
-	// the certificate is what then stops the core from signing at their heights again.
-	tip uint64
-	// final is the height of the newest final block that has been saved. Votes may be forgotten only below that height
-	// too, since after a restart the core expects the record to have every vote above it.
+	// final is the height of the newest final block that has been saved. Votes may be forgotten only below that height.
+	// After a restart the block's proof gives the core a higher tip, which stops it from signing at their heights again.
 	final uint64
 }
 
@@ -41,15 +38,12 @@ func openSigningRecord(files disk.FS, data string) (*signingRecord, []consensus.
 }
 
 func (s *signingRecord) save(records []consensus.Record, dispensable uint64) error {
-	s.log.Forget(min(s.tip, s.final, dispensable))
+	s.log.Forget(min(s.final, dispensable))
 	for _, record := range records {
 		if record.Handover != nil {
 			continue // Handovers are kept apart from this record, for ever.
 		}
 		s.log.Append(signing.Record{Height: record.Height(), Pinned: record.Floor != nil, Data: record.Append(nil)})
-		if record.Tip != nil {
-			s.tip = record.Height()
-		}
 		if record.Final != nil {
 			s.final = record.Height()
 		}

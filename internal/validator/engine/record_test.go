@@ -70,3 +70,19 @@ func TestNoRecordIsForgottenBeforeItIsDispensableAndAFinalBlockAboveItIsSaved(t 
 		}
 	}
 }
+
+// A validator that has no stake yet, or lacks its key, follows the chain and saves nothing but final blocks.
+func TestTheRecordOfAValidatorThatDoesNotVoteStaysSmall(t *testing.T) {
+	const heights = 3000
+	files := disk.NewMemory()
+	record, _, _, err := openSigningRecord(files, "data")
+	must.Succeed(t, err)
+	for height := uint64(1); height <= heights; height++ {
+		must.Succeed(t, record.save([]consensus.Record{{Final: new(finalAt(height))}}, height))
+	}
+	_, records, _, err := openSigningRecord(files, "data")
+	must.Succeed(t, err)
+	if len(records) > heights/3 || records[len(records)-1].Height() != heights {
+		t.Errorf("it keeps %d records, up to height %d", len(records), records[len(records)-1].Height())
+	}
+}
