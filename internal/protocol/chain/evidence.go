@@ -70,3 +70,6 @@ func ReadEvidence(r *wire.Reader) Evidence { return Evidence{ReadVote(r), ReadVo
 func WithProof(proofs []Evidence, proof Evidence) []Evidence {
 	return append(slices.DeleteFunc(slices.Clone(proofs), func(other Evidence) bool { return other.First.Signer == proof.First.Signer }), proof)
 }
+
+// Epoch returns the later of the two votes' epochs.
+func (e Evidence) Epoch() uint32 { return max(e.First.Electorate.Epoch(), e.Second.Electorate.Epoch()) }

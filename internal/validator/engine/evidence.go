@@ -97,7 +97,7 @@ func (e *Engine) keepEvidence(now time.Time, proof chain.Evidence) {
 }
 
 // stands reports whether a proof will go on convicting. It won't if a vote in it was signed with a key that has been
-// replaced, and may not if a vote's electorate is of a change that was withdrawn. Such a proof must not keep us from
+// replaced, and may not if a vote's electorate is of a change that has no handover. Such a proof must not keep us from
 // storing the next proof against the same signer.
 func (e *Engine) stands(proof chain.Evidence) bool {
 	history, signer := e.config.History, proof.First.Signer
@@ -107,7 +107,7 @@ func (e *Engine) stands(proof chain.Evidence) bool {
 			return false
 		}
 	}
-	return true
+	return proof.Epoch() <= history.Latest().Number
 }
 
 // Evidence returns the proofs that this validator keeps. It is safe for concurrent use.

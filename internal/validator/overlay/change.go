@@ -36,7 +36,7 @@ func (r *Router) followStage() {
 	}
 	r.changes.stage, r.allowances.served = now, nil
 	if r.relay != nil {
-		r.relay.accused = nil
+		r.relay.accused, r.relay.suspected = nil, nil
 	}
 }
 

@@ -22,15 +22,20 @@ func (r *Router) seekEvidence(t *tally, ballot Ballot) {
 	}
 }
 
-// accuse reports evidence if it is sound, once for each validator until the table changes.
+// accuse reports evidence if it is sound, once for each validator until the table changes. Votes under a change
+// that has no handover yet may never convict, so such evidence counts apart, and can't be a decoy for the other kind.
 func (r *Router) accuse(evidence chain.Evidence) {
 	s := r.relay
-	if s.accused.Has(evidence.First.Signer) || s.accusations >= maxAccusations {
+	accused := &s.accused
+	if evidence.Epoch() > r.core.Latest().Electorate.Epoch() {
+		accused = &s.suspected
+	}
+	if accused.Has(evidence.First.Signer) || s.accusations >= maxAccusations {
 		return
 	}
 	s.accusations++
 	if _, err := evidence.Verify(r.network()); err == nil {
-		s.accused.Add(evidence.First.Signer)
+		accused.Add(evidence.First.Signer)
 		r.effects.Evidence = append(r.effects.Evidence, evidence)
 	}
 }
