@@ -234,3 +234,34 @@ func TestValidatorsThatGetNewRoutersGoOnVotingAndLeaveTheirUplinks(t *testing.T)
 	}
 	c.mustPlay("the chain goes on", "transfer\nawait bcdef settles the transfer")
 }
+
+// Relay a was away while a change was proposed. The faulty d shows it the ratified block that starts the change, with
+// a false Ready certificate. Relay b knows the change, lacks that block, and asks a for it.
+func TestAFalseTransitionDoesNotFrameARelayThatLacksTheChange(t *testing.T) {
+	c := newCluster(t)
+	c.faulty = stake.SetOf(relayD)
+	c.mustPlay("a misses the change", "await all attested 4.* within=20s\ndrop to=a\ndrop ready\nchange b=30\nawait bc signs ready 6.0\ndrop propose")
+	closing := c.blockNamed("6.0")
+	block := c.Child(closing, c.resultsOfBlock(closing))
+	change := c.changes[block.Results.Change]
+	must.Do(c.History.Propose(change))
+	ready := chain.ReadyFor(change.Number, change.Hash(), 6)
+	block.Next, block.Transition = chain.Jointly(change.Number), &chain.Transition{Certificate: c.Certify(ready, relayD)}
+	c.validate(block)
+
+	ratified := &Certified{c.Certify(block.Statement(chain.Ratify))}
+	server, asker := c.validators[relayA].router, c.validators[relayB].router
+	server.Receive(c.now, relayD, ratified)
+	server.Receive(c.now, relayD, &Validated{block})
+	asker.Receive(c.now, relayD, ratified)
+	for _, answer := range server.Receive(c.now, relayB, &BlockRequest{Block: block.Hash()}).Send {
+		for _, peer := range []*Router{asker, c.validators[relayC].router} { // c doesn't know that it is ratified.
+			if offences := peer.Receive(c.now, relayA, answer.Message).Offences; len(offences) > 0 {
+				t.Errorf("an honest relay is blamed: %v", offences)
+			}
+		}
+	}
+	if asker.core.Block(block.Hash()) == nil || c.validators[relayC].router.core.Block(block.Hash()) != nil {
+		t.Error("the block must be taken by those who know it to be ratified, and by nobody else")
+	}
+}

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -63,4 +64,19 @@ func TestAChangeStartsWhenBlocksAreQuickerThanTheWaitForLateVotes(t *testing.T) 
 	c := newCluster(t, func(file *genesis.File) { file.Parameters.BlockInterval, file.Parameters.IterationTimeout = 200, 1000 })
 	c.delay = 50 * time.Millisecond // So each block is late, and opens at once.
 	c.mustPlay("it starts", "await all attested 8.* within=20s\nchange a=30\nawait all joint within=4s")
+}
+
+// The bound of 360 ms for a round, and so the longest wait, rest on the honest winner of the ticket being sent the votes.
+func TestAClosingBlockCannotBeGivenATicket(t *testing.T) {
+	c := newUsualCluster(t)
+	c.faulty = stake.SetOf(relayD)
+	c.mustPlay("a wins with a ticket", "drop propose 5.* from=bcd\nhold execute\nawait all attested 5.*")
+	parent := c.blockNamed(fmt.Sprint("5.", c.firstRatified(5)))
+	closing := &chain.Block{Header: parent.Closing(c.resultsOfBlock(parent)), Ticket: &chain.Ticket{Proposer: relayD}}
+	c.validate(closing) // As d could, were it a collector of that round.
+	victim := c.validators[relayB]
+	victim.carryOut(victim.router.Receive(c.now, relayD, &Validated{closing}))
+	if proposer, known := victim.router.proposerOf(closing.Statement(chain.Ratify), nil); known && proposer != parent.Ticket.Proposer {
+		t.Errorf("%s won the ticket, but b sends its votes to %s", nameOf(parent.Ticket.Proposer), nameOf(proposer))
+	}
 }

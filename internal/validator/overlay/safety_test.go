@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -283,7 +284,7 @@ func TestARelayVouchesAgainForTheBlockThatIsRatified(t *testing.T) {
 	c.mustPlay("begin", "await all attested 4.0 within=20s\nhold ratify 5.*\ndrop execute\nawait abcd signs execute 6.0\nrun 50ms")
 	for relay := range c.group("abcd").All() {
 		state := c.validators[relay].router.relay
-		state.withdraw(relay, len(state.touched[relay]))
+		state.withdraw(relay, slices.Clone(state.touched[relay])...)
 	}
 	c.mustPlay("its Ratify votes turn up", "heal\nawait all final 5.0 within=3s")
 }

@@ -20,6 +20,10 @@ const (
 	// real. But another of the leaf's uplinks may have shown it a block first. So its last maxSetAside votes for
 	// unknown statements are set aside until the relay knows more.
 	manyTallies, maxSetAside = 1024, 3
+	// Once a relay has manyTallies, a peer keeps its part only in the last maxUnknown tallies whose statements the
+	// relay doesn't know to be real. Each new statement is compared with every tally, so 150 relays that kept 96 each
+	// would leave the relay no time to vote.
+	maxUnknown = 6
 )
 
 // A tally is the votes for one statement, and what this relay has done about them.
@@ -91,7 +95,7 @@ func (r *Router) hasItsHeader(votes *Votes) bool {
 func (r *Router) count(from stake.Index, votes *Votes) (quorum bool) {
 	t := r.tallyOf(votes.Statement)
 	t.header = votes.Header
-	r.relay.openPart(t, from)
+	r.openPart(t, from)
 	hadQuorum := t.HasQuorum()
 	answersFor := from == r.self || r.relay.served.Has(from) && !t.network.IsRelay(from) && t.network.IsRelay(r.self)
 	for _, ballot := range votes.Ballots {
@@ -174,26 +178,46 @@ func (r *Router) tallyOf(statement chain.Statement) *tally {
 	return t
 }
 
-func (s *relay) openPart(t *tally, source stake.Index) {
+// openPart gives a peer a part in a tally, and withdraws the oldest of its other parts if it has too many.
+func (r *Router) openPart(t *tally, source stake.Index) {
+	s := r.relay
 	if !t.Open(source) {
 		return
 	}
 	s.touched[source] = append(s.touched[source], t)
+	if len(s.tallies) > manyTallies {
+		unknown := slices.DeleteFunc(slices.Clone(s.touched[source]), r.isReal)
+		s.withdraw(source, unknown[:max(0, len(unknown)-maxUnknown)]...)
+	}
 	if len(s.touched[source]) > maxTalliesPerPeer {
-		s.withdraw(source, 1)
+		s.withdraw(source, s.touched[source][0])
 	}
 }
 
-// withdraw removes so many of a peer's contributions, oldest first.
-func (s *relay) withdraw(source stake.Index, count int) {
-	for _, t := range s.touched[source][:count] {
+// isReal reports whether a tally's statement is known here not to be made up.
+func (r *Router) isReal(t *tally) bool {
+	statement := t.statement
+	if statement.Kind == chain.Check && r.core.Knows(statement.As(chain.Validate)) {
+		return true
+	}
+	return len(t.SentBy(r.self)) > 0 || r.core.Knows(statement)
+}
+
+// withdraw removes a peer's parts from some tallies, and drops the tallies that are then empty.
+func (s *relay) withdraw(source stake.Index, tallies ...*tally) {
+	for _, t := range tallies {
 		t.Remove(source)
+		s.touched[source] = without(s.touched[source], t)
 		if t.IsEmpty() {
 			delete(s.byStatement, t.statement)
+			s.tallies = without(s.tallies, t)
 		}
 	}
-	s.touched[source] = slices.Delete(s.touched[source], 0, count)
-	s.tallies = slices.DeleteFunc(s.tallies, func(t *tally) bool { return t.IsEmpty() })
+}
+
+func without(tallies []*tally, t *tally) []*tally {
+	place := slices.Index(tallies, t)
+	return slices.Delete(tallies, place, place+1)
 }
 
 func (s *relay) dropTallies(drop func(*tally) bool) {
@@ -211,5 +235,5 @@ func (s *relay) dropTallies(drop func(*tally) bool) {
 // expel bans a peer that sent a wrong signature, and discards all its votes.
 func (r *Router) expel(source stake.Index) {
 	r.ban(source, "a vote with a wrong signature")
-	r.relay.withdraw(source, len(r.relay.touched[source]))
+	r.relay.withdraw(source, slices.Clone(r.relay.touched[source])...)
 }

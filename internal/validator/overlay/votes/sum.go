@@ -46,13 +46,13 @@ func (t *Tally) distinct() (parts []*part) {
 // findLiars traces a wrong sum to the peers that sent wrong signatures.
 //
 // A sum also fails when its signers have picked keys that cancel out, which is no fault of the relay that carried
-// their votes. Such keys no longer cancel once any one is taken away. So a suspect's first ballot and its other
-// ballots are checked separately, and those two checks tell the cases apart, however many votes the suspect has sent.
+// their votes. But a suspect's ballots can't cancel both with and without the first of them. So if that one is right,
+// and neither sum is, some signature is wrong. That is three checks at most, however many votes the suspect has sent.
 func (t *Tally) findLiars(parts []*part) (liars []stake.Index) {
 	valid := func(parts ...*part) bool { _, valid := t.sumOf(parts); return valid }
 	for _, suspect := range bisect(parts, func(parts []*part) bool { return valid(parts...) }) {
 		first, rest := &part{ballots: suspect.ballots[:1]}, &part{ballots: suspect.ballots[1:]}
-		if !valid(first) || len(rest.ballots) > 0 && !valid(rest) {
+		if !valid(first) || len(rest.ballots) > 0 && !valid(rest) && !valid(suspect) {
 			liars = append(liars, suspect.source)
 		}
 	}

@@ -4,6 +4,10 @@ import (
 	"slices"
 	"testing"
 
+	blst "github.com/supranational/blst/bindings/go"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -92,5 +96,41 @@ func TestOnlyCopiesThatAnotherPeerStillRepeatsAreDropped(t *testing.T) {
 	}
 	if vote, found := p.VoteOf(4); !found || !p.network.VerifyVote(vote) {
 		t.Error("the vote that moved is lost")
+	}
+}
+
+// Four faulty leaves hold the keys x, -x, y and -y, each with a true proof of possession. Every vote here is right, so
+// the honest relays 0 and 1 would pass them on.
+func TestTwoPairsOfKeysThatCancelDoNotFrameARelay(t *testing.T) {
+	const x, y, minusY, minusX, signFlag = 2, 3, 4, 5, 0x20
+	network := chaintest.New(t, []uint64{48, 48, 1, 1, 1, 1}, func(file *genesis.File) {
+		for opposite, key := range map[int]int{minusX: x, minusY: y} {
+			file.Validators[opposite].VoteKey = file.Validators[key].VoteKey
+			file.Validators[opposite].VoteKey[0] ^= signFlag
+		}
+	})
+	statement := chain.Statement{Kind: chain.Ratify, Height: 1}
+	ballot := func(signer stake.Index) Ballot { return Ballot{signer, network.Vote(statement, signer).Signature} }
+	opposite := func(signer stake.Index, of Ballot) Ballot {
+		return Ballot{signer, bls.Signature(new(blst.P1).Sub(new(blst.P1Affine).Deserialize(of.Signature[:])).Serialize())}
+	}
+	minus := func() Ballot { return opposite(minusY, ballot(y)) }
+	for _, parts := range [][][]Ballot{
+		{{opposite(minusX, ballot(x))}, {ballot(x), ballot(y), minus()}},
+		{{opposite(minusX, ballot(x)), ballot(x), ballot(y), minus()}},
+	} {
+		tally := NewTally(statement, network.Network)
+		for relay, ballots := range parts {
+			if !tally.VerifyEach(ballots) {
+				t.Fatal("an honest relay would not pass these on")
+			}
+			tally.Open(stake.Index(relay))
+			for _, each := range ballots {
+				tally.Add(stake.Index(relay), each)
+			}
+		}
+		if _, liars := tally.AddUp(); len(liars) > 0 {
+			t.Errorf("the honest relays %v are taken for liars", liars)
+		}
 	}
 }

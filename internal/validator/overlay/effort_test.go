@@ -1,0 +1,92 @@
+package overlay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
+)
+
+// These are about messages that earn no ban, and so must cost their receiver next to nothing.
+
+// countingKeys counts the signatures that are verified.
+type countingKeys struct {
+	chain.Keys
+	checks *int
+}
+
+func (k countingKeys) VerifySum(signers []uint32, message []byte, sum bls.Sum) bool {
+	*k.checks++
+	return k.Keys.VerifySum(signers, message, sum)
+}
+
+func (k countingKeys) VerifyEach(signers []uint32, message []byte, signatures []bls.Signature) bool {
+	*k.checks++
+	return k.Keys.VerifyEach(signers, message, signatures)
+}
+
+// The block starts a change that does not exist, which its receiver can't tell from one that it has missed.
+func TestABlockThatIsRepeatedIsNotVerifiedAgain(t *testing.T) {
+	c := newUsualCluster(t)
+	candidate := c.ticketedBlock(relayD, 0)
+	candidate.Validation, candidate.Check, candidate.Next = nil, nil, chain.Jointly(999)
+	candidate.Transition = &chain.Transition{Certificate: &chain.Certificate{Statement: chain.ReadyFor(999, chain.Hash{}, 4)}}
+	validated := *candidate
+	c.validate(&validated)
+	messages := []Message{
+		&Candidate{Candidate: consensus.Candidate{Block: candidate, Signature: c.Vote(candidate.Statement(chain.Propose), relayD).Signature}},
+		&Validated{&validated},
+	}
+	for _, self := range []stake.Index{relayA, leafE} {
+		victim, checks := c.validators[self].router, 0
+		victim.network().Keys = countingKeys{victim.network().Keys, &checks}
+		for _, message := range messages {
+			checks = 0
+			for range 100 {
+				victim.Receive(c.now, relayD, message)
+			}
+			if checks > 3 {
+				t.Errorf("100 copies of one %T cost %s %d pairing checks", message, nameOf(self), checks)
+			}
+		}
+	}
+}
+
+// Each new statement is compared with every tally. Even in a stall, the quotas of 150 relays admit 3,000 a second.
+func TestACrowdOfRelaysOpensFewTallies(t *testing.T) {
+	const honest, faulty, most = 50, 150, 2000
+	network := chaintest.New(t, append(slices.Repeat([]uint64{12}, honest), slices.Repeat([]uint64{1}, faulty)...), func(file *genesis.File) {
+		file.Parameters.MinimumRelays = honest + faulty
+	})
+	now := time.UnixMilli(int64(network.Genesis.Time))
+	for _, kind := range []chain.Kind{chain.Execute, chain.Ratify} {
+		for _, together := range []stake.Index{1, 2} {
+			relay := New(Config{Config: consensus.Config{History: network.History, Keyring: network.Keyring}, Health: new(health.View)}, now)
+			request := chain.RequestFor(0, 1, network.EmergencyIteration(0))
+			relay.Receive(now, honest, &Votes{Statement: request, Ballots: []Ballot{{Signer: honest}}})
+			for round := range uint64(40) {
+				for from := stake.Index(honest); from < honest+faulty; from++ {
+					header := &chain.Header{Height: 2, Iteration: 7, Time: round<<16 | uint64(from/together)}
+					message := &Votes{Statement: header.Statement(kind), Ballots: []Ballot{{Signer: from}}}
+					if kind == chain.Execute {
+						message.Header = header
+					}
+					relay.Receive(now, from, message)
+				}
+			}
+			if count := len(relay.relay.tallies); count > most {
+				t.Errorf("%d tallies of made-up %s votes, each from %d relays", count, kind, together)
+			}
+			if relay.relay.byStatement[request] == nil {
+				t.Error("a vote that matters was withdrawn")
+			}
+		}
+	}
+}
