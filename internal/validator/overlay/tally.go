@@ -34,8 +34,8 @@ type tally struct {
 	// header is that of the block, if it has no proposer and the votes are ledger nodes'.
 	header   *chain.Header
 	quorumAt time.Time
-	// certificate is nil until the votes have been added up and verified.
-	certificate *chain.Certificate
+	// certificate is nil until the votes have been added up and verified. roll is their sum as it was last reported.
+	certificate, roll *chain.Certificate
 	// published is set once the certificate has been sent out, and rolled once the roll has been dealt with.
 	published, rolled bool
 	// reported is how many Ready votes there were when they were last added up, and reportedIn is the open height
