@@ -104,6 +104,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 
 | Bug | | |
 |---|---|---|
+| [2](bug-2-closing-block-never-attested.md) | the chain stopped for good on a closing block that could not be attested | mended |
 | [5](bug-5-wrong-key-in-a-checkpoint.md) | a sound checkpoint was restored with a wrong key | mended |
 | [6](bug-6-vouched-batches.md) | a batch that was vouched for was gone after a restart | mended |
 | [12](bug-12-submit-overwrote-receipts.md) | `submit --receipts` overwrote and truncated receipts | mended |
@@ -117,6 +118,11 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [32](bug-32-ledger-node-knows-it-is-behind.md) | a ledger node that knew it was behind went on answering | mended |
 | [39](bug-39-long-csv-lines-cut-short.md) | a holding of `25,000,000` was read as 25 | mended |
 | [44](bug-44-verify-accepted-unproven-text.md) | `verify` accepted text that was not the proven text, values of the wrong type, and progress on kinds that have none | mended |
+| [53](bug-53-repeated-candidate.md) | small relays stalled the chain by repeating one candidate | mended |
+| [54](bug-54-made-up-votes.md) | small relays filled the voting loop with made-up votes | mended |
+| [67](bug-67-decoy-evidence.md) | a decoy hid the evidence against a validator that signed twice | mended |
+| [68](bug-68-honest-relay-banned.md) | an honest relay was banned for a false transition, or for keys that cancel | mended |
+| [87](bug-87-record-without-votes.md) | the signing record of a validator that didn't vote grew without end | mended |
 | [90](bug-90-new-key-belonged-to-root.md) | `rotate-keys` as root took the validator offline | mended |
 | [97](bug-97-receipts-page-incomplete.md) | the page on receipts was not enough to write a verifier that refuses what ours does | mended |
 
