@@ -105,6 +105,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | Bug | | |
 |---|---|---|
 | [2](bug-2-closing-block-never-attested.md) | the chain stopped for good on a closing block that could not be attested | mended |
+| [3](bug-3-new-tls-keys.md) | one leaf stopped the chain, by asking for new TLS keys and reading nothing | mended |
+| [4](bug-4-calls-of-a-banned-peer.md) | a banned leaf filled any validator's memory, by calling again | mended |
 | [5](bug-5-wrong-key-in-a-checkpoint.md) | a sound checkpoint was restored with a wrong key | mended |
 | [6](bug-6-vouched-batches.md) | a batch that was vouched for was gone after a restart | mended |
 | [12](bug-12-submit-overwrote-receipts.md) | `submit --receipts` overwrote and truncated receipts | mended |
@@ -118,10 +120,16 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [32](bug-32-ledger-node-knows-it-is-behind.md) | a ledger node that knew it was behind went on answering | mended |
 | [39](bug-39-long-csv-lines-cut-short.md) | a holding of `25,000,000` was read as 25 | mended |
 | [44](bug-44-verify-accepted-unproven-text.md) | `verify` accepted text that was not the proven text, values of the wrong type, and progress on kinds that have none | mended |
+| [46](bug-46-empty-submissions.md) | a stranger's empty submissions held up all receipts | mended |
+| [47](bug-47-large-certificates.md) | a stranger's handshakes took 10 GB on the ports for peers | mended |
+| [48](bug-48-unread-answers.md) | a stranger's unread HTTP/2 requests took 9 GB | mended |
+| [49](bug-49-memory-before-a-request.md) | a stranger took 1 GB at the API before any request began | mended |
+| [50](bug-50-a-connection-that-cannot-be-closed.md) | one idle connection kept a node from stopping, coming back or becoming a relay | mended |
 | [53](bug-53-repeated-candidate.md) | small relays stalled the chain by repeating one candidate | mended |
 | [54](bug-54-made-up-votes.md) | small relays filled the voting loop with made-up votes | mended |
 | [67](bug-67-decoy-evidence.md) | a decoy hid the evidence against a validator that signed twice | mended |
 | [68](bug-68-honest-relay-banned.md) | an honest relay was banned for a false transition, or for keys that cancel | mended |
+| [69](bug-69-silent-callers-at-the-link.md) | silent callers at the link's port made a ledger node exit | mended |
 | [87](bug-87-record-without-votes.md) | the signing record of a validator that didn't vote grew without end | mended |
 | [90](bug-90-new-key-belonged-to-root.md) | `rotate-keys` as root took the validator offline | mended |
 | [97](bug-97-receipts-page-incomplete.md) | the page on receipts was not enough to write a verifier that refuses what ours does | mended |

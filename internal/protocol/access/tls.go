@@ -97,8 +97,20 @@ func pinned(accept func(ed25519.PublicKey) error) *tls.Config {
 		ServerName:         genesisName,
 		InsecureSkipVerify: true, // of certificate chains: VerifyConnection checks the key instead
 		VerifyConnection: func(state tls.ConnectionState) error {
-			key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
-			return accept(key)
+			return accept(ShownKey(state))
 		},
 	}
+}
+
+// maxCertificateBytes is twice what a certificate takes that only wraps a key.
+const maxCertificateBytes = 1 << 10
+
+// ShownKey returns the Ed25519 key that the other side of a handshake shows, or nil. It is nil too if the key comes
+// with more than it needs: a connection keeps its certificates, and parsed they can take 80 times their size.
+func ShownKey(state tls.ConnectionState) ed25519.PublicKey {
+	if len(state.PeerCertificates) != 1 || len(state.PeerCertificates[0].Raw) > maxCertificateBytes {
+		return nil
+	}
+	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	return key
 }

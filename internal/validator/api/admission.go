@@ -49,10 +49,11 @@ var (
 // admit checks instructions, answers retries from the ledger, and hands the
 // rest to the pool. If it fails, the node is overloaded and has kept nothing.
 func (s *Server) admit(ctx context.Context, sent submission) ([]arrival, error) {
-	if s.hasNoRoomFor(sent.encoded) { // This is checked before the signatures, which are most of the work.
+	present := slices.DeleteFunc(slices.Clone(sent.encoded), sent.isPlaceholder)
+	if s.hasNoRoomFor(ctx, present) { // This is checked before the signatures, which are most of the work.
 		return nil, errFlooding
 	}
-	faults, err := s.check(ctx, slices.DeleteFunc(slices.Clone(sent.encoded), sent.isPlaceholder))
+	faults, err := s.check(ctx, present)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +79,7 @@ func (s *Server) admit(ctx context.Context, sent submission) ([]arrival, error) 
 	}
 	if len(fresh) == 0 {
 		replicated()
-	} else if err := s.backend.Pool.Submit(fresh, replicated); err != nil {
+	} else if err := s.submit(ctx, fresh, replicated); err != nil {
 		s.waiting.remove(watches)
 		return nil, err
 	}
@@ -88,15 +89,27 @@ func (s *Server) admit(ctx context.Context, sent submission) ([]arrival, error) 
 // hasNoRoomFor reports whether the pool would turn a submission away. It doesn't count the instructions that have an
 // outcome already: a desk whose relay lags asks another relay for the receipts, and must get them however full that
 // relay is.
-func (s *Server) hasNoRoomFor(encoded [][]byte) bool {
-	if !s.backend.Pool.Flooding(encoded) {
+func (s *Server) hasNoRoomFor(ctx context.Context, encoded [][]byte) bool {
+	if !s.isFlooding(ctx, encoded) {
 		return false
 	}
 	fresh := slices.DeleteFunc(slices.Clone(encoded), func(one []byte) bool {
 		var a arrival
 		return a.instruction.Parse(one) == nil && s.recall(&a)
 	})
-	return len(fresh) == len(encoded) || s.backend.Pool.Flooding(fresh)
+	return len(fresh) == len(encoded) || s.isFlooding(ctx, fresh)
+}
+
+// isFlooding and submit are the only ways to the pool, since each call of it must wait its turn.
+func (s *Server) isFlooding(ctx context.Context, encoded [][]byte) (flooding bool) {
+	return s.inTurn(ctx, usingPool, func() { flooding = s.backend.Pool.Flooding(encoded) }) != nil || flooding
+}
+
+func (s *Server) submit(ctx context.Context, encoded [][]byte, replicated func()) (err error) {
+	if ended := s.inTurn(ctx, usingPool, func() { err = s.backend.Pool.Submit(encoded, replicated) }); ended != nil {
+		return ended
+	}
+	return err
 }
 
 // check runs the admission check, and returns a fault or nil for each instruction. Only a few calls may verify
@@ -104,12 +117,10 @@ func (s *Server) hasNoRoomFor(encoded [][]byte) bool {
 // to read an old block for each of a thousand retries, and keeping the turn meanwhile would hold up every other
 // submission.
 func (s *Server) check(ctx context.Context, encoded [][]byte) ([]error, error) {
-	release, err := s.awaitCheckingTurn(ctx)
-	if err != nil {
+	var faults []error
+	if err := s.inTurn(ctx, checking, func() { faults = s.backend.Ledger.CheckSignatures(encoded) }); err != nil {
 		return nil, err
 	}
-	faults := s.backend.Ledger.CheckSignatures(encoded)
-	release()
 	s.backend.Ledger.CheckAgainstLedger(encoded, faults)
 	return faults, nil
 }

@@ -24,8 +24,12 @@ import (
 // newHTTPServer gives each request slowCaller to arrive and as long to be answered.
 // A handler that needs more must ask for it.
 func newHTTPServer(ctx context.Context, handler http.Handler) *http.Server {
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true) // A connection does its own TLS, so that it can see what passes.
 	return &http.Server{
-		Handler:                      handler,
+		Handler:                      limitHeaders(handler),
+		Protocols:                    protocols,
 		BaseContext:                  func(net.Listener) context.Context { return ctx },
 		ConnContext:                  withConnection,
 		ReadTimeout:                  slowCaller,
@@ -44,10 +48,26 @@ func newHTTPServer(ctx context.Context, handler http.Handler) *http.Server {
 func (s *Server) ServePlain(ctx context.Context, listener net.Listener, pages http.Handler) error {
 	server := newHTTPServer(ctx, s.handler(pages))
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(limitedListener{listener, newLimiter(maxConnections)}); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(limit(listener, newLimiter(maxConnections), nil)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
+}
+
+// limitHeaders refuses a request with more header fields than any caller needs. Parsed, an empty field takes 25 times
+// its size, for as long as the request is in progress.
+func limitHeaders(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fields := 0
+		for _, values := range r.Header {
+			fields += len(values)
+		}
+		if fields > maxHeaderFields {
+			http.Error(w, "too many header fields", http.StatusRequestHeaderFieldsTooLarge)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // limitPages guards the routes outside the schema: the console, health, metrics and
@@ -61,12 +81,12 @@ func limitPages(pages http.Handler) http.Handler {
 			http.Error(w, "this route takes no body", http.StatusRequestEntityTooLarge)
 			return
 		}
-		counted := inProgress.claim(connectionOf(r.Context()))
-		if !counted.grow(1) {
+		end, room := connectionOf(r.Context()).begin(inProgress)
+		if !room {
 			http.Error(w, "too many requests in progress", http.StatusTooManyRequests)
 			return
 		}
-		defer counted.release()
+		defer end()
 		pages.ServeHTTP(w, r)
 	})
 }
@@ -96,12 +116,12 @@ func (s *Server) limitCalls(service http.Handler) http.Handler {
 		}
 		writer := &promptWriter{ResponseWriter: w, control: c.ResponseController}
 		defer writer.begin() // This sets a deadline for what net/http has yet to flush.
-		counted := inProgress.claim(from)
-		if !counted.grow(1) {
+		end, room := from.begin(inProgress)
+		if !room {
 			errorWriter.Write(writer, r, overloaded("too many calls in progress"))
 			return
 		}
-		defer counted.release()
+		defer end()
 		r = r.WithContext(context.WithValue(r.Context(), callKey{}, c))
 		r.Body = c
 		service.ServeHTTP(writer, r)

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/validator/gate"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
 )
 
@@ -45,14 +46,14 @@ func TestNoCallerCanHoldARequestOpen(t *testing.T) {
 			routes.Handle("/", limitPages(answer))
 			routes.Handle("/"+tidewaterv1connect.DeskServiceName+"/", New(Backend{}).limitCalls(answer))
 			server, listener, connections := newHTTPServer(t.Context(), routes), make(pipeListener), newLimiter(1)
-			go server.Serve(limitedListener{listener, connections})
+			go server.Serve(limit(listener, connections, nil))
 			defer server.Close()
 			caller, socket := net.Pipe()
 			defer caller.Close()
 			listener <- socket
 			caller.Write([]byte(sent))
 			time.Sleep(3 * slowCaller)
-			if connections.anyFrom(addressOf(socket)) != nil {
+			if connections.anyFrom(gate.AddressOf(socket)) != nil {
 				t.Errorf("%s keeps its connection", name)
 			}
 		})

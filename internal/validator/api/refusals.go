@@ -53,9 +53,9 @@ func (a *account) charge(accepted, rejected int) {
 	}
 }
 
-// chargeSubmission charges for a submission's instructions. If all of them were rejected, it counts as a refused call too.
+// chargeSubmission charges for a submission's instructions. If none was accepted, it counts as a refused call too.
 func (a *account) chargeSubmission(accepted, rejected int) {
-	if accepted == 0 && rejected > 0 {
+	if accepted == 0 {
 		rejected += callWeight
 	}
 	a.charge(accepted, rejected)
@@ -75,16 +75,6 @@ func (a *account) waits() (pause, unpaid time.Duration) {
 	a.debt.mutex.Lock()
 	defer a.debt.mutex.Unlock()
 	return time.Until(a.pausedUntil), time.Until(a.paidAt)
-}
-
-func (c *connection) Read(into []byte) (int, error) {
-	if pause, _ := c.account.waits(); pause > 0 {
-		select {
-		case <-time.After(pause):
-		case <-c.closed:
-		}
-	}
-	return c.Conn.Read(into)
 }
 
 // markServed notes the calls that succeed. Any other call counts as a refusal, in whichever layer it failed. A stream

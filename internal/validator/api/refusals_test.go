@@ -28,8 +28,7 @@ func newOffice(t *testing.T, connections int) *office {
 	o := &office{listener: make(pipeListener)}
 	node := New(Backend{Ledger: new(replica.Replica), Status: func() Status { return Status{} }, Evidence: func() []chain.Evidence { return nil }})
 	server := newHTTPServer(t.Context(), node.handler(nil))
-	server.Protocols = inTheClear()
-	go server.Serve(limitedListener{o.listener, newLimiter(connections)})
+	go server.Serve(limit(o.listener, newLimiter(connections), nil))
 	t.Cleanup(func() {
 		synctest.Wait() // for a dial that has outlived its call
 		server.Close()

@@ -124,8 +124,8 @@ type Server struct {
 	open sync.RWMutex
 	// However many desks call, voting keeps its share of the cores: one call at
 	// a time makes a page of a listing, and at most half of the cores check signatures.
-	listing  *memberQueue
-	checking *semaphore.Weighted
+	listing *memberQueue
+	queues  queues
 }
 
 // New returns a server that is not yet listening.
@@ -138,8 +138,8 @@ func New(backend Backend) *Server {
 		waiting: waitingList{watches: newWatchIndex(), sessions: map[*session]bool{}, followers: newFollowers()},
 		streams: newLimiter(maxStreams), calls: newLimiter(maxCalls), bytes: newLimiter(maxHeldBytes),
 		awaited: semaphore.NewWeighted(maxAwaited), listing: newMemberQueue(),
-		checking: newCheckers(),
-		feeds:    feeds{admitting: newLimiter(maxAdmitting), byMember: map[uint64]*feedShare{}, reading: semaphore.NewWeighted(1)},
+		queues: newQueues(),
+		feeds:  feeds{admitting: newLimiter(maxAdmitting), byMember: map[uint64]*feedShare{}, reading: semaphore.NewWeighted(1)},
 	}
 }
 
@@ -153,12 +153,12 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, keys TLS, pag
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	server := newHTTPServer(ctx, s.handler(pages))
-	server.TLSConfig = config
+	config.NextProtos = []string{"h2", "http/1.1"}
 	if s.backend.Ledger != nil {
 		next := s.backend.Ledger.Final().Height + 1
 		group.Go(func() error { s.follow(ctx, next); return nil })
 	}
-	group.Go(func() error { return server.ServeTLS(limitedListener{listener, newLimiter(maxConnections)}, "", "") })
+	group.Go(func() error { return server.Serve(limit(listener, newLimiter(maxConnections), config)) })
 	<-ctx.Done()
 	server.Close()
 	if s.backend.Ledger != nil {

@@ -14,14 +14,14 @@ func TestAStrangersQueueOfForgeriesIsNotADesksQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := New(Backend{})
 		newAddress := func() context.Context {
-			return context.WithValue(t.Context(), connectionKey{}, &connection{checking: newCheckers()})
+			return context.WithValue(t.Context(), connectionKey{}, &connection{queues: newQueues()})
 		}
 		var checked atomic.Int64
 		check := func(ctx context.Context) {
-			release, _ := s.awaitCheckingTurn(ctx)
-			time.Sleep(time.Millisecond)
-			checked.Add(1)
-			release()
+			_ = s.inTurn(ctx, checking, func() {
+				time.Sleep(time.Millisecond)
+				checked.Add(1)
+			})
 		}
 		var flood sync.WaitGroup
 		defer flood.Wait()

@@ -37,6 +37,7 @@ type connection struct {
 }
 
 func newConnection(l *link, s *stream, from origin) *connection {
+	s.socket.linked = true
 	c := &connection{link: l, stream: s, origin: from, opened: time.Now(), signal: make(chan struct{}, 1)}
 	c.ended, c.close = context.WithCancel(l.transport.lifetime)
 	context.AfterFunc(c.ended, s.close)

@@ -1,4 +1,13 @@
 package peer
 
+import (
+	"golang.org/x/time/rate"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
 // Crowd stands for leaves that have begun large messages and never finish them.
 func (t *Transport) Crowd() { t.unfinished.Add(maxUnfinished) }
+
+// AllowAnyNumberOfCalls lets a test make in a second the calls that would take a peer minutes.
+func (t *Transport) AllowAnyNumberOfCalls(peer stake.Index) { t.link(peer).calls.SetLimit(rate.Inf) }

@@ -2,7 +2,6 @@ package peer
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -11,12 +10,17 @@ import (
 	"strings"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/gate"
 )
 
 // linkVersion names the format of frames and messages. It is part of the application protocol,
 // so two builds that would misread each other never exchange a message.
 const linkVersion = "1"
+
+// maxHandshakeBytes is how much of a handshake is read. An honest one takes under 1 KiB.
+const maxHandshakeBytes = 4 << 10
 
 var (
 	errStranger = errors.New("peer's key is not another validator's")
@@ -57,8 +61,8 @@ func newTLS(certificate tls.Certificate, verify func(protocol string, theirs gen
 		DynamicRecordSizingDisabled: true,
 		InsecureSkipVerify:          true, // of certificate chains: VerifyConnection checks the key instead
 		VerifyConnection: func(state tls.ConnectionState) error {
-			key, isEd25519 := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
-			if !isEd25519 || !slices.Contains(offered, state.NegotiatedProtocol) {
+			key := access.ShownKey(state)
+			if key == nil || !slices.Contains(offered, state.NegotiatedProtocol) {
 				return errors.New("peer is no validator of this chain")
 			}
 			return verify(state.NegotiatedProtocol, genesis.Key(key))
@@ -70,7 +74,7 @@ func newTLS(certificate tls.Certificate, verify func(protocol string, theirs gen
 func (t *Transport) call(ctx context.Context, socket net.Conn, want stake.Index) (*stream, error) {
 	known := t.directory.Load()
 	s := &stream{socket: corkedSocket{Conn: socket}, ours: known.Key}
-	s.tls = tls.Client(&s.socket, newTLS(known.certificate, func(_ string, theirs genesis.Key) error {
+	s.tls = gate.Client(&s.socket, newTLS(known.certificate, func(_ string, theirs genesis.Key) error {
 		s.theirs = theirs
 		// A peer that shows a key which it has replaced must have been away during the change. We finish the handshake,
 		// so that it learns where we are (see Caller), and hang up afterwards.
@@ -113,19 +117,16 @@ func (t *Transport) answer(ctx context.Context, socket net.Conn) (s *stream, cal
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, t.protocols.checkOffer(hello.SupportedProtos)
 	}
-	s.tls = tls.Server(&s.socket, config)
+	s.tls = gate.Server(&s.socket, config)
 	err = s.handshake(ctx)
 	return s, caller, err
 }
 
 // handshake closes the stream if it fails.
 func (s *stream) handshake(ctx context.Context) error {
-	err := tune(s.socket.Conn)
-	if err == nil {
-		err = s.tls.HandshakeContext(ctx)
-	}
-	if err != nil {
+	if err := tune(s.socket.Conn); err != nil {
 		s.close()
+		return err
 	}
-	return err
+	return s.tls.Handshake(ctx, maxHandshakeBytes)
 }

@@ -3,7 +3,6 @@ package peer
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
 	"fmt"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/gate"
 )
 
 // A link needs each side to know the other's key. A newcomer doesn't know the others' present keys, and nor does a
@@ -58,7 +58,10 @@ func (t *Transport) ask(address string, key ed25519.PrivateKey, question []byte)
 	}
 	context.AfterFunc(ctx, func() { socket.Close() })
 	anyone := func(string, genesis.Key) error { return nil }
-	secured := tls.Client(socket, newTLS(certify(key, t.config.Version, ""), anyone, t.protocols.introduction))
+	secured := gate.Client(socket, newTLS(certify(key, t.config.Version, ""), anyone, t.protocols.introduction))
+	if err := secured.Handshake(ctx, maxHandshakeBytes); err != nil {
+		return nil, err
+	}
 	if err := writeSized(secured, question); err != nil {
 		return nil, err
 	}

@@ -20,6 +20,8 @@ const (
 	relayRate   = 256 << 20
 	leafRate    = 32 << 20
 	messageCost = 8 << 10
+	// callBurst is how many links a peer may make at once, before it is held to one in callGap.
+	callBurst = 16
 )
 
 // origin says which side made a connection.
@@ -44,6 +46,8 @@ type link struct {
 	relay     atomic.Bool
 	version   atomic.Uint32
 	inbound   *rate.Limiter
+	// calls limits the connections that are accepted from the peer, since each makes work for the watchers.
+	calls *rate.Limiter
 	// pausedUntil is when to start reading from the peer again: see Pause. It outlasts a connection, so that a peer
 	// gains nothing by making another. It is nil until the first pause.
 	pausedUntil atomic.Pointer[time.Time]
@@ -70,7 +74,7 @@ type link struct {
 }
 
 func newLink(t *Transport, peer stake.Index) *link {
-	l := &link{transport: t, peer: peer, inbound: rate.NewLimiter(leafRate, leafRate)}
+	l := &link{transport: t, peer: peer, inbound: rate.NewLimiter(leafRate, leafRate), calls: rate.NewLimiter(rate.Every(callGap), callBurst)}
 	l.setRate(t.directory.Load().peer(peer).Relay)
 	for channel := range channelCount {
 		l.queues[channel] = queue{channel: channel, counters: &t.traffic[channel]}
@@ -254,7 +258,7 @@ func (l *link) backOff(began time.Time, least, most time.Duration) {
 // attach puts a new stream to use.
 func (l *link) attach(s *stream, from origin) {
 	c := newConnection(l, s, from)
-	l.version.Store(uint32(s.tls.ConnectionState().PeerCertificates[0].SerialNumber.Uint64()))
+	l.version.Store(uint32(s.tls.State().PeerCertificates[0].SerialNumber.Uint64()))
 	admitted := false
 	l.change(func() bool {
 		admitted = !time.Now().Before(l.bannedUntil)
@@ -268,7 +272,7 @@ func (l *link) attach(s *stream, from origin) {
 	if admitted {
 		c.start()
 	} else {
-		s.close()
+		c.close()
 	}
 }
 

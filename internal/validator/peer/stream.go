@@ -2,12 +2,12 @@ package peer
 
 import (
 	"crypto/ed25519"
-	"crypto/tls"
 	"net"
 	"sync"
 	"syscall"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/validator/gate"
 )
 
 // maxWrite is about the most that goes into one system call, and so the most bytes of other traffic that a vote waits
@@ -21,7 +21,7 @@ type writeBuffer [maxWrite + 2*maxFrameBody]byte
 
 // stream is an authenticated, encrypted socket.
 type stream struct {
-	tls    *tls.Conn
+	tls    *gate.Conn
 	socket corkedSocket
 	// ours and theirs are the keys that the handshake showed.
 	ours   ed25519.PrivateKey
@@ -84,18 +84,20 @@ func writeWithoutWaiting(socket net.Conn, data []byte) (written int) {
 	return max(written, 0)
 }
 
-// close closes the socket. It skips TLS's closing alert, which could block on a stuck peer.
-func (s *stream) close() { s.socket.Close() }
+func (s *stream) close() { s.tls.Close() }
 
 // corkedSocket collects what is written to it while it has a buffer.
 type corkedSocket struct {
 	net.Conn
 	mutex  sync.Mutex // the reading side of TLS writes too: alerts and key updates
 	buffer []byte
+	// linked is set when a link takes the socket over. From then on, all that we mean to send goes through a buffer.
+	// Any other write is TLS answering the peer, which no honest peer asks for. It could wait for good, with the locks
+	// that the sender of the next vote needs, so it ends the connection instead.
+	linked bool
 }
 
-// cork sets the buffer that collects writes, and returns what the previous buffer collected. With a nil buffer, writes
-// go straight to the socket.
+// cork sets the buffer that collects writes, and returns what the previous buffer collected.
 func (s *corkedSocket) cork(buffer []byte) (collected []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -106,9 +108,13 @@ func (s *corkedSocket) cork(buffer []byte) (collected []byte) {
 func (s *corkedSocket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.buffer == nil {
-		return s.Conn.Write(data)
+	switch {
+	case s.buffer != nil:
+		s.buffer = append(s.buffer, data...)
+		return len(data), nil
+	case s.linked:
+		s.Close()
+		return 0, net.ErrClosed
 	}
-	s.buffer = append(s.buffer, data...)
-	return len(data), nil
+	return s.Conn.Write(data)
 }

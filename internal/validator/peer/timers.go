@@ -21,6 +21,9 @@ const (
 	// settleTime is how long a connection must last to count as a success, and for how long two connections between the
 	// same two validators may overlap.
 	settleTime = 2 * time.Second
+	// callGap is how often a peer may make a link, over time. An honest one whose connections keep breaking backs off
+	// to twice that or more.
+	callGap = maxBackoff / 4
 	// acceptPause is the wait after a failed accept, usually for want of file descriptors.
 	acceptPause = 50 * time.Millisecond
 	// idleTime is how often a dialled connection is checked for traffic, if its peer is not one to Keep. It is closed

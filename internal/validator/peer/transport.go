@@ -22,6 +22,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/gate"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 )
 
@@ -253,23 +254,17 @@ func (t *Transport) shape(to stake.Index) (delay time.Duration, cut bool) {
 	return t.config.Shaper.Outbound(to)
 }
 
-// accept takes incoming connections. At most maxHandshakes may be in their handshake, and a new connection evicts the
-// one that came maxHandshakes before it, if that has not finished. So strangers who connect and say nothing lock nobody
-// out.
+// accept takes incoming connections. Each has one of maxHandshakes places until it is a link's, or has ended.
 func (t *Transport) accept(listener net.Listener) error {
-	var places [maxHandshakes]context.CancelFunc
-	for next := 0; ; next = (next + 1) % maxHandshakes {
+	places := gate.NewPlaces(maxHandshakes)
+	for {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
-			if evict := places[next]; evict != nil {
-				evict()
-			}
-			ctx, cancel := context.WithTimeout(t.lifetime, handshakeTimeout)
-			places[next] = cancel
+			place := places.Take(gate.AddressOf(socket), socket.Close)
 			t.workers.Go(func() {
-				defer cancel()
-				t.admit(ctx, socket)
+				defer place.Leave()
+				t.admit(socket)
 			})
 		case t.lifetime.Err() != nil:
 			return nil
@@ -282,17 +277,19 @@ func (t *Transport) accept(listener net.Listener) error {
 	}
 }
 
-func (t *Transport) admit(ctx context.Context, socket net.Conn) {
+func (t *Transport) admit(socket net.Conn) {
+	ctx, cancel := context.WithTimeout(t.lifetime, handshakeTimeout)
+	defer cancel()
 	stream, caller, err := t.answer(ctx, socket)
 	switch {
 	case err != nil:
-	case stream.tls.ConnectionState().NegotiatedProtocol == t.protocols.introduction:
+	case stream.tls.State().NegotiatedProtocol == t.protocols.introduction:
 		err = t.giveIntroduction(ctx, stream, caller)
 	default:
-		if l := t.link(caller); l != nil {
+		if l := t.link(caller); l != nil && l.calls.Allow() {
 			l.attach(stream, accepted)
 		} else {
-			stream.close() // The change that named the caller has just been withdrawn.
+			stream.close() // It calls too often, or the change that named it has just been withdrawn.
 		}
 	}
 	if errors.Is(err, errOtherVersion) {

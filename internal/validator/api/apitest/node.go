@@ -58,6 +58,8 @@ type Node struct {
 	Address string
 	// Evidence is what the node lists. Set it before any call.
 	Evidence []chain.Evidence
+	// AtPool is called with whatever the pool is given or asked about. Set it before any call.
+	AtPool func(encoded [][]byte)
 	// Checked counts the instructions that had a turn at the admission check, Submitted those that reached its pool, and Connections those accepted.
 	Checked, Submitted, Connections atomic.Int64
 
@@ -74,7 +76,7 @@ type Node struct {
 func (c *Chain) startNode(self stake.Index, networkKey ed25519.PrivateKey, archive bool) *Node {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	storage := must.Get(store.Open(disk.NewMemory(), "data", store.Options{Archive: archive}))
-	n := &Node{Address: listener.Addr().String(), chain: c}
+	n := &Node{Address: listener.Addr().String(), chain: c, AtPool: func([][]byte) {}}
 	counting := func(keys instruction.KeySource) replica.Verifier {
 		return countingVerifier{instruction.NewVerifier(c.ID, keys), &n.Checked}
 	}
@@ -137,6 +139,7 @@ func (n *Node) status() api.Status {
 
 // Submit implements api.Pool.
 func (n *Node) Submit(encoded [][]byte, replicated func()) error {
+	n.AtPool(encoded)
 	n.Submitted.Add(int64(len(encoded)))
 	switch n.fault.Load() {
 	case Overloaded:
@@ -156,6 +159,7 @@ func (n *Node) Submit(encoded [][]byte, replicated func()) error {
 
 // Flooding implements api.Pool.
 func (n *Node) Flooding(encoded [][]byte) bool {
+	n.AtPool(encoded)
 	return n.fault.Load() == Overloaded && slices.ContainsFunc(encoded, func(one []byte) bool { return len(one) > 0 })
 }
 

@@ -11,6 +11,9 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+	"github.com/tidewater-clearing/tidewater/internal/validator/gate"
 )
 
 // Between machines the validator dials, so the machine with the vote key opens no port for this. The two ends share one
@@ -18,6 +21,14 @@ import (
 
 // handshakeTimeout is how long a caller has to prove itself.
 const handshakeTimeout = 5 * time.Second
+
+const (
+	// maxHandshakes bounds the callers that have yet to prove themselves. Each holds a file descriptor, and a ledger
+	// node that runs out of those exits.
+	maxHandshakes = 256
+	// maxHandshakeBytes is how much of a handshake is read. An honest one takes about 2 KiB.
+	maxHandshakeBytes = 4 << 10
+)
 
 // maxSilence is how long it takes to notice that the other machine has gone without a word.
 const maxSilence = 10 * time.Second
@@ -55,8 +66,17 @@ func FromFile(file *os.File) (net.Conn, error) {
 
 // Dial connects a validator to a ledger node on another machine.
 func Dial(ctx context.Context, address string, key ed25519.PrivateKey) (net.Conn, error) {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeTimeout, KeepAliveConfig: keepAlive, Control: boundSilence}, Config: sharing(key)}
-	return dialer.DialContext(ctx, "tcp", address)
+	ctx, stop := context.WithTimeout(ctx, handshakeTimeout)
+	defer stop()
+	socket, err := (&net.Dialer{KeepAliveConfig: keepAlive, Control: boundSilence}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	secured := gate.Client(socket, sharing(key))
+	if err := secured.Handshake(ctx, maxHandshakeBytes); err != nil {
+		return nil, err
+	}
+	return secured, nil
 }
 
 // Listen opens the port at which a ledger node's machine waits for its validator.
@@ -68,11 +88,11 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 // listener when ctx ends.
 func Accept(ctx context.Context, listener net.Listener, key ed25519.PrivateKey) <-chan net.Conn {
 	context.AfterFunc(ctx, func() { listener.Close() })
-	proven, config := make(chan net.Conn), sharing(key)
+	proven, config, places := make(chan net.Conn), sharing(key), gate.NewPlaces(maxHandshakes)
 	go func() {
 		for ctx.Err() == nil {
 			if caller, err := listener.Accept(); err == nil {
-				go admit(ctx, tls.Server(caller, config), proven)
+				go admit(ctx, gate.Server(caller, config), places.Take(gate.AddressOf(caller), caller.Close), proven)
 			} else {
 				// The process is probably out of file descriptors, until some handshakes time out.
 				time.Sleep(handshakeTimeout / 50)
@@ -82,10 +102,11 @@ func Accept(ctx context.Context, listener net.Listener, key ed25519.PrivateKey) 
 	return proven
 }
 
-func admit(ctx context.Context, caller *tls.Conn, proven chan<- net.Conn) {
+func admit(ctx context.Context, caller *gate.Conn, place *gate.Place, proven chan<- net.Conn) {
+	defer place.Leave()
 	limited, stop := context.WithTimeout(ctx, handshakeTimeout)
 	defer stop()
-	if caller.HandshakeContext(limited) == nil {
+	if caller.Handshake(limited, maxHandshakeBytes) == nil {
 		select {
 		case proven <- caller:
 			return
@@ -106,7 +127,7 @@ func sharing(key ed25519.PrivateKey) *tls.Config {
 		SessionTicketsDisabled: true,
 		InsecureSkipVerify:     true, // skips only the check of certificate chains: VerifyConnection checks the key
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if !key.Public().(ed25519.PublicKey).Equal(state.PeerCertificates[0].PublicKey) {
+			if !key.Public().(ed25519.PublicKey).Equal(access.ShownKey(state)) {
 				return errors.New("the other end has another link key")
 			}
 			return nil

@@ -2,13 +2,13 @@ package socket
 
 import (
 	"crypto/ed25519"
-	"crypto/tls"
 	"net"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/validator/gate"
 )
 
 func TestBothEndsOfARemoteLinkGiveUpOnDataThatIsNeverAcknowledged(t *testing.T) {
@@ -17,7 +17,7 @@ func TestBothEndsOfARemoteLinkGiveUpOnDataThatIsNeverAcknowledged(t *testing.T) 
 	accepted := Accept(t.Context(), listener, key)
 	for _, end := range []net.Conn{must.Get(Dial(t.Context(), listener.Addr().String(), key)), <-accepted} {
 		defer end.Close()
-		raw := must.Get(end.(*tls.Conn).NetConn().(*net.TCPConn).SyscallConn())
+		raw := must.Get(end.(*gate.Conn).NetConn().(*net.TCPConn).SyscallConn())
 		must.Succeed(t, raw.Control(func(descriptor uintptr) {
 			timeout, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
 			if err == nil && int64(timeout) != maxSilence.Milliseconds() {

@@ -9,11 +9,14 @@ import (
 	"io"
 	"net"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/gate/gatetest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/link"
 )
 
@@ -89,4 +92,42 @@ func TestBetweenMachinesEachEndMustHaveTheKey(t *testing.T) {
 	if accepted := <-proven; accepted.RemoteAddr().String() != validator.LocalAddr().String() {
 		t.Error("a ledger node took a stranger for its validator")
 	}
+}
+
+// Each caller that is kept holds a descriptor of the ledger node's process, which exits when it can't open a file.
+func TestTheLinksPortKeepsFewCallersThatHaveProvedNothing(t *testing.T) {
+	const callers = 3 * maxHandshakes
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	listener := &countingListener{Listener: must.Get(Listen(t.Context(), "127.0.0.1:0"))}
+	accepted := Accept(t.Context(), listener, key)
+	for range callers {
+		gatetest.Dial(t, listener.Addr().String())
+	}
+	defer must.Get(Dial(t.Context(), listener.Addr().String(), key)).Close()
+	defer (<-accepted).Close()
+	if kept := listener.open.Load(); kept > maxHandshakes {
+		t.Errorf("%d of %d silent callers are kept at once", kept-1, callers)
+	}
+}
+
+// A countingListener counts the sockets that it has given out, and that are not closed.
+type countingListener struct {
+	net.Listener
+	open atomic.Int64
+}
+
+func (l *countingListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	l.open.Add(1)
+	return countedSocket{socket, sync.OnceFunc(func() { l.open.Add(-1) })}, err
+}
+
+type countedSocket struct {
+	net.Conn
+	uncount func()
+}
+
+func (s countedSocket) Close() error {
+	s.uncount()
+	return s.Conn.Close()
 }

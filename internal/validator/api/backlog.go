@@ -1,0 +1,156 @@
+package api
+
+import (
+	"encoding/binary"
+	"strings"
+	"sync"
+
+	"github.com/tidewater-clearing/tidewater/internal/validator/gate"
+)
+
+// The limiters count the requests that a handler is working on. But net/http keeps much for a caller that no handler
+// sees: a handshake, a request whose head has no end, a body that nobody has read yet, and an answer that the caller
+// won't read, even one that net/http made itself. That is the connection's backlog. It is worked out from the bytes that
+// pass, and takes places among maxBacklog. When those run out, the address that has the most loses the connection that
+// has kept the node waiting longest. An honest caller has a backlog only for moments.
+
+// http2Preface is how every connection of HTTP/2 begins.
+const http2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+
+// The kinds of HTTP/2 frame that matter here, and the flag on a stream's last.
+const (
+	dataFrame, headersFrame, resetFrame, windowFrame = 0, 1, 3, 8
+	endsStream                                       = 1
+)
+
+// A backlog is what one connection makes the node hold outside its handlers.
+type backlog struct {
+	take func() *gate.Place
+
+	mutex  sync.Mutex
+	places []*gate.Place // oldest first
+	// prefaced is how much of http2Preface has arrived. isHTTP1 says that something else has.
+	prefaced        int
+	isHTTP1, closed bool
+	// handled counts the requests that a limiter has let in.
+	handled int
+
+	// The rest is for HTTP/2. open has the streams whose answers have not been written to the end.
+	incoming, outgoing frameScanner
+	open               map[uint32]bool
+	newest             uint32
+	// unread is the bytes of requests' bodies that the node has not given the caller credit for again. The first
+	// credit only widens the window, and widened says that it has been given.
+	unread  int
+	widened bool
+}
+
+// change runs update under the mutex, and then takes or leaves places as needed.
+func (b *backlog) change(update func()) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	update()
+	needed := b.needed()
+	for len(b.places) < needed {
+		b.places = append(b.places, b.take())
+	}
+	for ; len(b.places) > needed; b.places = b.places[1:] {
+		b.places[0].Leave()
+	}
+}
+
+func (b *backlog) needed() int {
+	switch {
+	case b.closed || b.isHTTP1 && b.handled > 0:
+		return 0
+	case b.isHTTP1:
+		return headPlaces
+	case b.prefaced < len(http2Preface):
+		return handshakePlaces
+	}
+	return max(len(b.open)-b.handled, 0) + b.unread/placeBytes
+}
+
+// noteRead takes what the caller has sent, before net/http does.
+func (b *backlog) noteRead(data []byte) {
+	b.change(func() {
+		if rest := http2Preface[b.prefaced:]; rest != "" && !b.isHTTP1 {
+			size := min(len(rest), len(data))
+			b.isHTTP1 = !strings.HasPrefix(rest, string(data[:size]))
+			b.prefaced, data = b.prefaced+size, data[size:]
+		}
+		if !b.isHTTP1 {
+			b.incoming.scan(data, b.noteIncoming)
+		}
+	})
+}
+
+// noteWritten takes what the socket has taken for the caller.
+func (b *backlog) noteWritten(data []byte) {
+	b.change(func() {
+		if !b.isHTTP1 {
+			b.outgoing.scan(data, b.noteOutgoing)
+		}
+	})
+}
+
+func (b *backlog) noteIncoming(f frame) {
+	switch {
+	case f.kind == headersFrame && f.stream > b.newest:
+		b.open[f.stream], b.newest = true, f.stream
+	case f.kind == resetFrame:
+		delete(b.open, f.stream)
+	case f.kind == dataFrame:
+		b.unread = min(b.unread+f.length, maxUnreadBytes) // What is beyond the window is dropped.
+	}
+}
+
+func (b *backlog) noteOutgoing(f frame) {
+	switch {
+	case f.kind == resetFrame || f.kind <= headersFrame && f.flags&endsStream != 0:
+		delete(b.open, f.stream)
+	case f.kind == windowFrame && f.stream == 0 && !b.widened:
+		b.widened = true
+	case f.kind == windowFrame && f.stream == 0:
+		b.unread = max(b.unread-f.credit, 0)
+	}
+}
+
+// A frame is the beginning of one of HTTP/2. Only a windowFrame has credit.
+type frame struct {
+	length, credit int
+	kind, flags    byte
+	stream         uint32
+}
+
+// A frameScanner finds the frames in one direction of a connection.
+type frameScanner struct {
+	// begun has the next frame's header and the first word of its body, as far as they have come.
+	begun []byte
+	// skip is how much is left of the last frame.
+	skip int
+}
+
+func (s *frameScanner) scan(data []byte, found func(frame)) {
+	const header, word, reservedBit = 9, 4, 1 << 31
+	for len(data) > 0 {
+		if s.skip > 0 {
+			skipped := min(s.skip, len(data))
+			s.skip, data = s.skip-skipped, data[skipped:]
+			continue
+		}
+		if s.begun, data = append(s.begun, data[0]), data[1:]; len(s.begun) < header {
+			continue
+		}
+		f := frame{length: int(binary.BigEndian.Uint32(s.begun) >> 8), kind: s.begun[3], flags: s.begun[4]}
+		f.stream = binary.BigEndian.Uint32(s.begun[5:]) &^ reservedBit
+		if f.kind == windowFrame && f.length == word {
+			if len(s.begun) < header+word {
+				continue
+			}
+			f.credit = int(binary.BigEndian.Uint32(s.begun[header:]) &^ reservedBit)
+		}
+		s.skip, s.begun = header+f.length-len(s.begun), s.begun[:0]
+		found(f)
+	}
+}

@@ -1,0 +1,11 @@
+# Bug 49: a stranger took 1 GB at the API before any request began
+
+**How it showed.** 2,000 hellos that offered 32,000 protocols held 1,089 MiB, and 2,000 heads of HTTP/1.1 with 4,000 empty fields held 949 MiB.
+
+**Cause.** Only the limit on connections applied until a handler ran.
+
+**Fix.** A handshake may take 6 KiB, and a head 8 KiB in 100 fields. Meanwhile the connection takes places among those of [bug 48](bug-48-unread-answers.md), as many as the worst case needs. A certificate that is begun after the handshake is cut off too.
+
+**Cost.** A head could be 16 KiB. At most 512 handshakes are under way, and at most 256 connections of HTTP/1.1 are kept between requests: beyond that the oldest is closed.
+
+**Test.** `TestAStrangersConnectionsHoldLittleMemory`
