@@ -109,3 +109,17 @@ func TestThePageOnReceiptsGivesTheRangeOfEveryParameter(t *testing.T) {
 		}
 	}
 }
+
+func TestTheGuideMakesEachHomeWhereTheUnitLooks(t *testing.T) {
+	home := regexp.MustCompile(`--home (\S+)`).FindSubmatch(must.Get(os.ReadFile("deploy/tidewater.service")))[1]
+	// The commands for real machines are indented. Those in fenced blocks make a network on one machine.
+	inits := regexp.MustCompile(`(?m)^    \S.*tidewater init --home (\S+)|^    tidewater init --home (\S+)`).FindAllSubmatch(must.Get(os.ReadFile("docs/operating.md")), -1)
+	for _, command := range inits {
+		if string(command[1])+string(command[2]) != string(home) {
+			t.Errorf("the unit runs %s, and the guide says\n%s", home, command[0])
+		}
+	}
+	if len(inits) < 2 {
+		t.Errorf("the guide makes %d homes, and not a validator's and an observer's", len(inits))
+	}
+}

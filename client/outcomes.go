@@ -60,7 +60,7 @@ func (c *Client) History(ctx context.Context, signer instruction.Signer, from Cu
 			return err
 		}
 		read := &stretch{client: c, signer: signer, from: from, last: min(last, final, from.Height+blocks-1)}
-		receipts, err := untilAnswered(ctx, func() ([]*receipt.Receipt, error) { return read.fromCredibleNodes(ctx) })
+		receipts, err := untilAnswered(ctx, func() ([]*receipt.Receipt, error) { return read.try(ctx) })
 		if err != nil {
 			return err
 		}
@@ -108,11 +108,27 @@ type stretch struct {
 	signer instruction.Signer
 	from   Cursor
 	last   uint64
+	// doublings is how often the time allowed has been doubled.
+	doublings int
 	// verified has blocks by height, so that each is verified once and not for every node.
 	verified sync.Map
 }
 
-func (s *stretch) fromCredibleNodes(ctx context.Context) (all []*receipt.Receipt, _ error) {
+// try reads the stretch once. If that runs out of time, the next try is of the first block alone, and gets twice as
+// long. Another member can fill blocks with our receipts, and however slow the line is, some try must get past them.
+func (s *stretch) try(ctx context.Context) ([]*receipt.Receipt, error) {
+	began := time.Now()
+	receipts, err := s.fromCredibleNodes(ctx, s.last)
+	if err != nil && time.Since(began) >= listingTimeout<<s.doublings {
+		s.last, s.doublings = s.from.Height, min(s.doublings+1, maxDoublings)
+	}
+	return receipts, err
+}
+
+// maxDoublings allows half an hour for one block.
+const maxDoublings = 6
+
+func (s *stretch) fromCredibleNodes(ctx context.Context, last uint64) (all []*receipt.Receipt, _ error) {
 	var listed stake.Set
 	var pruned pruning
 	hear := func(from stake.Index, said orPruned[[]*receipt.Receipt]) need {
@@ -127,7 +143,8 @@ func (s *stretch) fromCredibleNodes(ctx context.Context) (all []*receipt.Receipt
 		}
 		return pruned.need(s.client)
 	}
-	question := &canvass[orPruned[[]*receipt.Receipt]]{timeout: listingTimeout, patience: listingPatience, ask: unlessPruned(s.fromNode), hear: hear}
+	ask := func(ctx context.Context, n *Connection) ([]*receipt.Receipt, error) { return s.fromNode(ctx, n, last) }
+	question := &canvass[orPruned[[]*receipt.Receipt]]{timeout: listingTimeout << s.doublings, patience: listingPatience << s.doublings, ask: unlessPruned(ask), hear: hear}
 	if err := question.run(ctx, s.client); err != nil {
 		return nil, err
 	}
@@ -141,7 +158,7 @@ func (s *stretch) fromCredibleNodes(ctx context.Context) (all []*receipt.Receipt
 	return slices.CompactFunc(all, func(a, b *receipt.Receipt) bool { return inOrder(a, b) == 0 }), nil
 }
 
-func (s *stretch) fromNode(ctx context.Context, n *Connection) (receipts []*receipt.Receipt, _ error) {
+func (s *stretch) fromNode(ctx context.Context, n *Connection, last uint64) (receipts []*receipt.Receipt, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	call, err := n.as(ctx, s.signer)
@@ -153,7 +170,7 @@ func (s *stretch) fromNode(ctx context.Context, n *Connection) (receipts []*rece
 		return nil, err
 	}
 	defer stream.Close()
-	for cursor := s.from; cursor.Height <= s.last; {
+	for cursor := s.from; cursor.Height <= last; {
 		if !stream.Receive() {
 			return nil, ended(stream.Err())
 		}

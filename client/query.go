@@ -121,20 +121,19 @@ func inTurn[Answer any](ctx context.Context, c *Client, timeout time.Duration, a
 	}
 }
 
-// Final returns the newest block that the client has verified, once a node is serving.
+// Final returns the newest block that the client has verified, once that is as new as credible nodes have. The first
+// node to connect may be far behind, or may choose which block to show.
 func (c *Client) Final(ctx context.Context) (*receipt.Block, error) {
-	for {
-		err := c.Ready(ctx)
-		c.mutex.Lock()
-		newest := c.newest
-		c.mutex.Unlock()
-		if err != nil || newest != nil {
-			return newest, err
-		}
-		if err := pause(ctx, nil); err != nil {
-			return nil, err
-		}
+	known, err := untilAnswered(ctx, func() (uint64, error) { return c.knownFinal(ctx) })
+	if err != nil {
+		return nil, err
 	}
+	if _, err := c.awaitFinal(ctx, max(known, 1)); err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.newest, nil
 }
 
 // knownFinal returns the height of the newest block that the client has seen final. A proof doesn't show that there is

@@ -247,3 +247,34 @@ func TestWitnessesJoinThePoolWhenItFails(t *testing.T) {
 	chain.Run(testInterval)
 	submitMany(t, c, chain, "", 1)()
 }
+
+// For a while the client hears only from one relay of four, which is behind.
+func TestTheFinalBlockIsNotWhereOneRelayPutsIt(t *testing.T) {
+	chain := apitest.Start(t, 4)
+	for step := range 6 {
+		if chain.Step(); step == 2 {
+			chain.Nodes[1].Fail(apitest.CutOff)
+		}
+	}
+	var nodes []Node
+	for i, node := range chain.Nodes {
+		if nodes = append(nodes, Node{Address: node.Address, Name: chain.Genesis.Validators[i].Name}); i != 1 {
+			node.Fail(apitest.Paused)
+		}
+	}
+	c := must.Get(New(Options{Genesis: chain.Genesis, Nodes: nodes, OnlyNodes: true}))
+	defer c.Close()
+	must.Get(c.awaitFinal(testContext(t), 1))
+	soon, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	if block, err := c.Final(soon); err == nil {
+		t.Errorf("one relay has put it at height %d", block.Height)
+	}
+	for _, i := range []int{0, 2, 3} {
+		chain.Nodes[i].Fail(apitest.None)
+	}
+	// The stale relay and one other are credible together, and that other is not behind.
+	if block := must.Get(c.Final(testContext(t))); block.Height != 5 {
+		t.Errorf("it is at height %d", block.Height)
+	}
+}

@@ -110,15 +110,22 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [5](bug-5-wrong-key-in-a-checkpoint.md) | a sound checkpoint was restored with a wrong key | mended |
 | [6](bug-6-vouched-batches.md) | a batch that was vouched for was gone after a restart | mended |
 | [12](bug-12-submit-overwrote-receipts.md) | `submit --receipts` overwrote and truncated receipts | mended |
+| [13](bug-13-lost-journal.md) | a gateway that had lost its journal overwrote unread confirmations | mended |
 | [14](bug-14-files-not-synced.md) | proofs, receipts, drafts and keys were not synced, and `devnet --data` overwrote keys | mended |
 | [21](bug-21-report-awaits-a-retired-validator.md) | the bench's report waited for a retired validator | mended |
 | [22](bug-22-returning-nodes-starved.md) | returning nodes lowered their priority, and other work starved them | mended |
+| [23](bug-23-archive-behind.md) | a payment settled twice when the desk's own archive was behind | mended |
+| [24](bug-24-once-drafted.md) | a payment settled twice if its ref was once drafted on that machine | mended |
+| [25](bug-25-true-new-since.md) | a payment settled twice under a true `--new-since` | mended |
+| [26](bug-26-gateway-start.md) | a new gateway started where one relay told it | mended |
 | [27](bug-27-numbers-read-as-octal.md) | `--quantity 0500` settled 320 | mended |
 | [29](bug-29-rejected-after-a-step.md) | a trade that had settled was called rejected | mended |
 | [30](bug-30-old-disk-rejects.md) | a node on an old disk rejected a settled payment | mended |
 | [31](bug-31-unknown-of-what-was-verified.md) | the client said `unknown` and `no such member` of things that it had verified | mended |
 | [32](bug-32-ledger-node-knows-it-is-behind.md) | a ledger node that knew it was behind went on answering | mended |
+| [33](bug-33-late-but-settled.md) | the gateway rejected as LATE what had settled | mended |
 | [39](bug-39-long-csv-lines-cut-short.md) | a holding of `25,000,000` was read as 25 | mended |
+| [41](bug-41-own-client.md) | a gateway took its own member for a client | mended |
 | [44](bug-44-verify-accepted-unproven-text.md) | `verify` accepted text that was not the proven text, values of the wrong type, and progress on kinds that have none | mended |
 | [46](bug-46-empty-submissions.md) | a stranger's empty submissions held up all receipts | mended |
 | [47](bug-47-large-certificates.md) | a stranger's handshakes took 10 GB on the ports for peers | mended |
@@ -127,11 +134,13 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [50](bug-50-a-connection-that-cannot-be-closed.md) | one idle connection kept a node from stopping, coming back or becoming a relay | mended |
 | [53](bug-53-repeated-candidate.md) | small relays stalled the chain by repeating one candidate | mended |
 | [54](bug-54-made-up-votes.md) | small relays filled the voting loop with made-up votes | mended |
+| [60](bug-60-stopped-gateway.md) | any member could stop another's gateway | mended |
 | [67](bug-67-decoy-evidence.md) | a decoy hid the evidence against a validator that signed twice | mended |
 | [68](bug-68-honest-relay-banned.md) | an honest relay was banned for a false transition, or for keys that cancel | mended |
 | [69](bug-69-silent-callers-at-the-link.md) | silent callers at the link's port made a ledger node exit | mended |
 | [87](bug-87-record-without-votes.md) | the signing record of a validator that didn't vote grew without end | mended |
 | [90](bug-90-new-key-belonged-to-root.md) | `rotate-keys` as root took the validator offline | mended |
+| [95](bug-95-small-commands.md) | an amendment could not be cosigned offline, mistyped subcommands succeeded, and the guide's observer had the wrong home | mended |
 | [97](bug-97-receipts-page-incomplete.md) | the page on receipts was not enough to write a verifier that refuses what ours does | mended |
 
 | What no design can mend | |

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -31,31 +32,41 @@ func openDesk(t *testing.T, adjustments ...func(*genesis.File)) (chain *apitest.
 func openDeskOn(t *testing.T, chain *apitest.Chain) (expect func(line, printed, failure string) string) {
 	chain.Run(50 * time.Millisecond)
 	t.Chdir(t.TempDir())
-	addresses := []config.Address{{Peer: "host:1", API: "https://" + chain.Nodes[0].Address}, {Peer: "host:2", API: "https://" + chain.Nodes[1].Address}}
-	err := errors.Join(chain.Genesis.Save("genesis.json"), config.WriteAddresses("addresses.csv", addresses))
-	for member := range uint64(4) {
-		key := config.MemberKey{Member: member, Signing: config.Seed(ledgertest.Signer(member, 0).Secret.Seed())}
-		err = errors.Join(err, key.Write(fmt.Sprint(member, ".key")))
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	writeDeskFiles(t, chain, ".")
 	return func(line, printed, failure string) string {
 		t.Helper()
-		var output bytes.Buffer
-		root := newRootCommand()
-		root.SetArgs(strings.Fields(line))
-		root.SetOut(&output)
-		root.SetErr(io.Discard)
-		err := root.ExecuteContext(t.Context())
-		if words := strings.Join(strings.Fields(output.String()), " "); !strings.Contains(words, printed) {
-			t.Errorf("%s: want %q in\n%s", line, printed, &output)
+		output, err := runLine(t.Context(), line)
+		if words := strings.Join(strings.Fields(output), " "); !strings.Contains(words, printed) {
+			t.Errorf("%s: want %q in\n%s", line, printed, output)
 		}
 		if (err == nil) != (failure == "") || err != nil && !strings.Contains(err.Error(), failure) {
 			t.Errorf("%s: got %v, want %q", line, err, failure)
 		}
-		return strings.TrimSpace(output.String())
+		return strings.TrimSpace(output)
 	}
+}
+
+func writeDeskFiles(t *testing.T, chain *apitest.Chain, dir string) {
+	addresses := []config.Address{{Peer: "host:1", API: "https://" + chain.Nodes[0].Address}, {Peer: "host:2", API: "https://" + chain.Nodes[1].Address}}
+	err := errors.Join(chain.Genesis.Save(dir+"/genesis.json"), config.WriteAddresses(dir+"/addresses.csv", addresses))
+	for member := range uint64(4) {
+		key := config.MemberKey{Member: member, Signing: config.Seed(ledgertest.Signer(member, 0).Secret.Seed())}
+		err = errors.Join(err, key.Write(fmt.Sprint(dir, "/", member, ".key")))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// runLine runs a command in this process, and returns what it printed.
+func runLine(ctx context.Context, line string) (string, error) {
+	var output bytes.Buffer
+	root := newRootCommand()
+	root.SetArgs(strings.Fields(line))
+	root.SetOut(&output)
+	root.SetErr(io.Discard)
+	err := root.ExecuteContext(ctx)
+	return output.String(), err
 }
 
 func TestADesksDay(t *testing.T) {
@@ -215,5 +226,14 @@ func TestASecondFileKeepsTheReceiptsOfTheFirst(t *testing.T) {
 	expect("verify monday/line-2.2.json", "ref EVENING ", "")
 	if kept := must.Get(os.ReadDir("monday")); len(kept) != 2 {
 		t.Errorf("the directory holds %v", kept)
+	}
+}
+
+func TestAMistypedSubcommandFails(t *testing.T) {
+	for _, line := range []string{"keygen validatr", "keygen validatr --out a.key", "iso20022 gatway", "transfr"} {
+		clitest.Self.Fail(t, t.TempDir(), line, "unknown command")
+	}
+	if help := clitest.Self.Succeed(t, t.TempDir(), "keygen"); !strings.Contains(help, "Available Commands") {
+		t.Error(help)
 	}
 }

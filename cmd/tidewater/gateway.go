@@ -25,8 +25,8 @@ func newGatewayCommand() *cobra.Command {
 status, until interrupted. Write a message under another name, and rename it to end in .xml.
 
 It may be killed at any moment: started again, it loses nothing and settles nothing twice. Its
-record is DIR/state, which must never be deleted, copied to a second gateway or set back. For its
-first 92 days it also asks nodes whether each TxId is new, which on a busy network takes an archive.`,
+record is DIR/state, which must never be deleted, copied to a second gateway or set back. It also asks
+nodes whether each TxId is new, which for its first 92 days takes an archive on a busy network.`,
 		Example: "  tidewater iso20022 gateway /srv/settlement --key desk.key --their-account BRCHUS33=BIRCH-MAIN",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {

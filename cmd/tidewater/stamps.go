@@ -23,11 +23,17 @@ import (
 type stampBook struct {
 	stampsDirectory string
 	newSince        time.Time
+	renew, postdate bool
 }
 
 func (b *stampBook) addBookFlags(command *cobra.Command) {
 	command.Flags().StringVar(&b.stampsDirectory, "stamps", "", "`DIR` of the file that notes each ref's stamp, so that a command can be run again (default: that of your key)")
-	command.Flags().TimeVar(&b.newSince, "new-since", time.Time{}, []string{time.RFC3339}, "your word that no ref which that file lacks was sent before this `TIME`, so that it takes no archive to show that one is new")
+	command.Flags().TimeVar(&b.newSince, "new-since", time.Time{}, []string{time.RFC3339}, "your word that no ref which that file lacks was signed before this `TIME`, so that it takes no archive to show that one is new")
+	command.Flags().BoolVar(&b.renew, "renew", false, "replace a stamp that has become too old, if nodes show that its ref is still unused")
+}
+
+func (b *stampBook) addPostdate(command *cobra.Command) {
+	command.Flags().BoolVar(&b.postdate, "postdate", false, "your word that until it expires the ref is sent in no other way; then it can't become too old meanwhile")
 }
 
 func (b *stampBook) stamper(keyPath string, chainID genesis.Hash, c *client.Client, signers ...instruction.Signer) stamps.Stamper {
@@ -35,7 +41,7 @@ func (b *stampBook) stamper(keyPath string, chainID genesis.Hash, c *client.Clie
 	if directory == "" {
 		directory = filepath.Dir(keyPath)
 	}
-	return stamps.Stamper{Book: stamps.In(directory, chainID), Client: c, Signers: signers, NewSince: b.newSince}
+	return stamps.Stamper{Book: stamps.In(directory, chainID), Client: c, Signers: signers, NewSince: b.newSince, Renew: b.renew || b.postdate, Exclusive: b.postdate}
 }
 
 // A signing is a draft that awaits its signing time. It has already been signed once, to find its faults before
@@ -51,8 +57,8 @@ func (s *signing) finish(ctx context.Context, c *client.Client) error {
 	return s.signAfter(s.stamper.Stamp(ctx, &s.draft.Instruction))
 }
 
-// consult calls use with the stamper. It connects the stamper to the network only if the book of stamps lacks the
-// instruction's ref. If asking the network fails, advice is added to the error, to tell the user of an offline machine
+// consult calls use with the stamper. It connects the stamper to the network only if the book of stamps doesn't
+// settle the matter. If asking the network fails, advice is added to the error, to tell the user of an offline machine
 // what to do.
 func (d *desk) consult(command *cobra.Command, stamper stamps.Stamper, in *instruction.Instruction, advice string, use func(context.Context, stamps.Stamper) error) error {
 	mustAsk, err := stamper.MustAsk(in)
@@ -66,7 +72,7 @@ func (d *desk) consult(command *cobra.Command, stamper stamps.Stamper, in *instr
 		stamper.Client = c
 		return use(ctx, stamper)
 	})
-	if err != nil && !errors.Is(err, stamps.ErrMayBeUsed) {
+	if err != nil && !isNotShownNew(err) {
 		return fmt.Errorf("%w. If you are sure that the ref is new, %s", err, advice)
 	}
 	return adviseOnRef(err)
@@ -101,10 +107,17 @@ func latestStamp(expiry int64) int64 {
 	return min(expiry, time.Now().Add(month).UnixMilli())
 }
 
+func isNotShownNew(err error) bool {
+	return errors.Is(err, stamps.ErrMayBeUsed) || errors.Is(err, stamps.ErrBehind) || errors.Is(err, stamps.ErrPostdated)
+}
+
 // adviseOnRef says what to do about a ref that can't be shown to be new. It passes other errors through.
 func adviseOnRef(err error) error {
-	if errors.Is(err, stamps.ErrMayBeUsed) {
-		return fmt.Errorf("%w. Run this again with --own-node ARCHIVE; or if you are sure that it was never sent, with --new-since %s", err, time.Now().UTC().Format(time.RFC3339))
+	switch {
+	case errors.Is(err, stamps.ErrMayBeUsed):
+		return fmt.Errorf("%w. Run this again with --own-node ARCHIVE; or if you are sure that it was never signed, with --new-since %s", err, time.Now().UTC().Format(time.RFC3339))
+	case errors.Is(err, stamps.ErrPostdated):
+		return fmt.Errorf("%w. If you are sure that it won't be, cosign its draft with --postdate", err)
 	}
 	return err
 }
@@ -117,7 +130,7 @@ func adviseOnStamp(err error, in *instruction.Instruction) error {
 	// Give this advice only if the ref was never used. If other terms have used it, the rejection ends differently, and
 	// the user may not mean to send these terms as well.
 	if rejection, rejected := errors.AsType[*client.RejectedError](err); rejected && rejection.Field == "stamp" && strings.HasSuffix(rejection.Problem, "never was") {
-		return fmt.Errorf("%w. If you trust that, and want it carried out now, add --stamp %s", err, time.Now().UTC().Format(time.RFC3339))
+		return fmt.Errorf("%w. To have it carried out now, run the command that made it again with --renew", err)
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,6 +40,7 @@ func TestACosignerIsNotTrickedIntoSigningARefTwice(t *testing.T) {
 
 func forgetful(file *genesis.File) {
 	file.Parameters.BlockInterval, file.Parameters.RefWindow, file.Parameters.RefsKept = 100, 1000, 0
+	file.Time = uint64(time.Now().Add(-time.Hour).UnixMilli()) // A ref is unused until the genesis on nobody's word.
 }
 
 // awaitForgetting returns the present, once that is beyond every node's window.
@@ -55,8 +57,8 @@ func awaitForgetting(chain *apitest.Chain) time.Time {
 // Only the signing time tells the command that is run again from a new one.
 func TestACommandThatIsRunAgainBeyondTheWindowMovesNothing(t *testing.T) {
 	chain, expect := openDesk(t, forgetful)
-	// A draft is postdated, so it is not too old however slow this machine is.
-	expect("transfer --ref A --draft A.draft --expires-in 1h "+fiveOfTheBond, "", "")
+	// The draft is postdated, so it is not too old however slow this machine is.
+	expect("transfer --ref A --draft A.draft --postdate --expires-in 1h "+fiveOfTheBond, "", "")
 	expect("cosign A.draft --submit", "outcome settled", "")
 	old := awaitForgetting(chain)
 	expect("transfer --ref A "+fiveOfTheBond, "outcome settled", "")
@@ -96,7 +98,119 @@ func TestADeskThatHasLostItsStampsSendsOnlyWhatIsShownToBeNew(t *testing.T) {
 	} {
 		expect(line+relay, "", "could settle twice. Run this again with --own-node ARCHIVE")
 	}
-	expect("transfer --ref C --draft C.draft --new-since "+time.Now().Add(time.Hour).UTC().Format(time.RFC3339)+" "+fiveOfTheBond+relay, "", "")
+	untilDone(t, func() string { return "transfer --ref C --draft C.draft" + sinceNow() + " " + fiveOfTheBond + relay })
 	expect("transfer --ref D --draft D.draft "+fiveOfTheBond+archive, "", "")
 	expect("positions --key 2.key --account 7", "7 "+apitest.Bond+" 5", "")
+}
+
+func sinceNow() string { return " --new-since " + time.Now().Format(time.RFC3339Nano) }
+
+// untilDone runs a command until it succeeds. A busy machine may take longer over it than the window of a second allows.
+func untilDone(t *testing.T, line func() string) {
+	t.Helper()
+	var err error
+	waitFor(t, func() bool { _, err = runLine(t.Context(), line()); return err == nil }, func() string { return err.Error() })
+}
+
+func ownNode(chain *apitest.Chain, n int) string {
+	return " --own-node " + chain.Genesis.Validators[n].Name + "@" + chain.Nodes[n].Address
+}
+
+func newBook(t *testing.T) string { return " --stamps " + t.TempDir() }
+
+// settleAndForget sends the ref A from a machine of its own, and returns once the nodes have forgotten it.
+func settleAndForget(t *testing.T, flags string, nodes ...*apitest.Node) {
+	line := "transfer --ref A --renew " + fiveOfTheBond + flags + newBook(t)
+	untilDone(t, func() string { return line })
+	for _, node := range nodes {
+		waitFor(t, func() bool { _, known, _, _ := node.Ledger().Search(1, "A", false); return !known }, func() string { return "A is never forgotten" })
+	}
+}
+
+func expectFive(t *testing.T, flags string) {
+	t.Helper()
+	if output, err := runLine(t.Context(), "positions --key 2.key --account 7"+flags); err != nil || !strings.HasSuffix(output, " 5\n") {
+		t.Errorf("the receiver should hold 5: %v\n%s", err, output)
+	}
+}
+
+// One machine writes what is not sent for the time being, and another sends the transfer.
+func TestATransferThatWasOnceDraftedSettlesOnlyOnce(t *testing.T) {
+	chain := apitest.StartWithArchives(t, 2, 2, forgetful)
+	expect, archive := openDeskOn(t, chain), ownNode(chain, 0)
+	plain, postdated := newBook(t), newBook(t)
+	expect("transfer --ref A --draft A.draft "+fiveOfTheBond+archive+plain, "", "")
+	expect("transfer --ref A --draft late.draft --postdate "+fiveOfTheBond+archive+postdated, "", "")
+	settleAndForget(t, archive, chain.Nodes...)
+	expect("transfer --ref A "+fiveOfTheBond+archive+plain, "", "too old")
+	expect("cosign A.draft --submit"+archive, "", "too old")
+	expect("cosign late.draft --submit --key 1.key"+archive+postdated, "", "both could settle")
+	expect("transfer --ref A "+fiveOfTheBond+archive+postdated, "outcome settled", "") // That is the first receipt.
+	expectFive(t, archive)
+}
+
+// The archive says only that the ref was new when it fell behind.
+func TestNothingIsSignedOnTheWordOfAnArchiveThatIsBehind(t *testing.T) {
+	chain := apitest.StartWithArchives(t, 4, 2, forgetful)
+	expect := openDeskOn(t, chain)
+	awaitForgetting(chain)
+	chain.Nodes[1].Fail(apitest.CutOff)
+	settleAndForget(t, ownNode(chain, 0), chain.Nodes[0], chain.Nodes[2], chain.Nodes[3])
+	nodes := ownNode(chain, 1) + " --timeout 1s --node " + chain.Nodes[2].Address + "," + chain.Nodes[3].Address
+	expect("transfer --ref A --draft theirs --stamp "+time.Now().Format(time.RFC3339Nano)+" "+fiveOfTheBond+newBook(t), "", "")
+	for _, line := range []string{
+		"transfer --ref A --draft A.draft " + fiveOfTheBond, "transfer --ref A --sign-only --postdate " + fiveOfTheBond, "cosign theirs --key 1.key",
+	} {
+		if output, err := runLine(t.Context(), line+nodes+newBook(t)); err == nil {
+			t.Errorf("%s signed it afresh:\n%s", line, output)
+		}
+	}
+}
+
+// The blocks are dated behind the desk's clock by more than the window, as a faulty proposer may do after a stall.
+func TestATrueNewSinceDoesNotPayTwiceWhenBlocksAreDatedEarly(t *testing.T) {
+	chain := apitest.StartWithArchives(t, 2, 1, forgetful)
+	chain.Lag = 3 * time.Second
+	expect := openDeskOn(t, chain)
+	since := sinceNow()
+	settleAndForget(t, ownNode(chain, 0), chain.Nodes...)
+	expect("transfer --ref A "+fiveOfTheBond+since+ownNode(chain, 1)+newBook(t), "", "could settle twice")
+	expectFive(t, ownNode(chain, 0))
+}
+
+// Only the sender can ask about its ref, so a signing time that the other side has noted shows nothing.
+func TestTheSenderAsksAboutARefThatTheOtherSideHasNotedInTheSameBook(t *testing.T) {
+	chain := apitest.StartWithArchives(t, 2, 2, forgetful)
+	expect, archive := openDeskOn(t, chain), ownNode(chain, 0)
+	const trade = "transfer --from 1/0 --to 2/7 --quantity 5 --currency USD --amount 1 --key 2.key --isin " + apitest.Bond
+	settleAndForget(t, archive, chain.Nodes...)
+	expect(trade+" --ref A --draft A.draft", "", "")
+	expect("cosign A.draft --key 1.key"+archive, "", "both could settle")
+	expect(trade+" --ref B --draft B.draft --postdate", "", "")
+	expect("cosign B.draft --key 1.key"+archive, "", "with --postdate")
+	expect("cosign B.draft --key 1.key --postdate"+archive, "yet_to_sign nobody", "")
+}
+
+func TestADraftThatHasBecomeTooOldIsRenewedOnlyIfItsRefIsStillUnused(t *testing.T) {
+	chain := apitest.StartWithArchives(t, 2, 1, forgetful)
+	expect, archive := openDeskOn(t, chain), ownNode(chain, 0)
+	expect("transfer --ref A --draft A.draft "+fiveOfTheBond+archive, "", "")
+	awaitForgetting(chain)
+	expect("cosign A.draft --submit"+archive, "", "again with --renew")
+	expect("transfer --ref A --renew "+fiveOfTheBond+sinceNow()+ownNode(chain, 1), "", "could settle twice")
+	settleAndForget(t, archive, chain.Nodes...)
+	expect("transfer --ref A --renew "+fiveOfTheBond+archive, "outcome settled", "")
+	expectFive(t, archive)
+}
+
+func TestAnAmendmentIsCosignedWithoutAnArchiveAndOffline(t *testing.T) {
+	chain, expect := openDesk(t, forgetful)
+	awaitForgetting(chain)
+	expect("set-stake --key 0.key --draft first 1=2", "1 more of the operators", "")
+	expect("set-stake --key 0.key --draft second 1=3", "1 more of the operators", "")
+	expect("cosign first --key 1.key", "yet_to_sign nobody", "")
+	for _, node := range chain.Nodes {
+		node.Fail(apitest.Killed)
+	}
+	expect("cosign second --key 1.key --timeout 2s", "yet_to_sign nobody", "")
 }

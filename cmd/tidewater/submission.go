@@ -133,6 +133,7 @@ func (s *submission) addFlags(command *cobra.Command, life time.Duration) {
 	flags.BoolVar(&s.signOnly, "sign-only", false, "send nothing, but print the body of a Submit request for curl")
 	flags.TimeVar(&s.stamp, "stamp", time.Time{}, []string{time.RFC3339}, "the `TIME` at which it was first signed (default: as noted for this ref, or else now)")
 	s.addBookFlags(command)
+	s.addPostdate(command)
 	s.delivery.addFlags(command)
 	cli.Require(command, "key", "ref")
 	command.MarkFlagsMutuallyExclusive("draft", "sign-only", "receipt")
@@ -156,15 +157,19 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 		return fmt.Errorf("%s must sign too: write a --draft for them to cosign, or give another --key", draft.Lacks())
 	case s.draft != "" || s.signOnly:
 		return s.write(command, draft)
+	case s.postdate:
+		return errors.New("--postdate is only for --draft and --sign-only")
 	}
 	return s.send(command, &draft.Instruction)
 }
 
-// write saves the instruction as a draft, or with --sign-only prints it, and doesn't send it. It postdates the
-// instruction, so that it is not too old at any time before its expiry.
+// write saves the instruction as a draft, or with --sign-only prints it, and doesn't send it.
 func (s *submission) write(command *cobra.Command, draft *drafts.Draft) error {
-	if err := s.signing.signAfter(s.postdate(command, &draft.Instruction)); err != nil {
+	if err := s.signing.signAfter(s.stampUnsent(command, &draft.Instruction)); err != nil {
 		return err
+	}
+	if window := int64(draft.Epoch.Parameters.RefWindow); window > 0 && draft.Stamp+window < draft.Expiry {
+		command.PrintErrf("Submit it by %s, or it may be too old. If that is too soon, see --postdate.\n", formatTime(draft.Stamp+window))
 	}
 	if s.signOnly {
 		return cli.PrintJSON(command.OutOrStdout(), map[string]any{"instructions": [][]byte{draft.Encode()}, "waitMs": min(s.timeout, time.Minute).Milliseconds()})
@@ -172,13 +177,16 @@ func (s *submission) write(command *cobra.Command, draft *drafts.Draft) error {
 	return errors.Join(saveJSON(s.draft, draft), printDraft(command.OutOrStdout(), draft, s.json))
 }
 
-func (s *submission) postdate(command *cobra.Command, in *instruction.Instruction) error {
-	stamp := latestStamp(in.Expiry)
-	use := func(ctx context.Context, stamper stamps.Stamper) error { return stamper.Postdate(ctx, in, stamp) }
-	if in.Stamp != 0 {
-		return use(command.Context(), s.signing.stamper)
+// stampUnsent gives a signing time to an instruction that is sent later, and so needs the network only to ask about
+// its ref.
+func (s *submission) stampUnsent(command *cobra.Command, in *instruction.Instruction) error {
+	offline := time.Now().UnixMilli()
+	use := func(ctx context.Context, stamper stamps.Stamper) error { return stamper.Stamp(ctx, in) }
+	if s.postdate {
+		offline = latestStamp(in.Expiry)
+		use = func(ctx context.Context, stamper stamps.Stamper) error { return stamper.Postdate(ctx, in, offline) }
 	}
-	return s.consult(command, s.signing.stamper, in, "add --stamp "+time.UnixMilli(stamp).UTC().Format(time.RFC3339)+", which needs no network", use)
+	return s.consult(command, s.signing.stamper, in, "add --stamp "+time.UnixMilli(offline).UTC().Format(time.RFC3339)+", which needs no network", use)
 }
 
 func (s *submission) sign(in instruction.Instruction, signers []instruction.Signer) (_ *drafts.Draft, err error) {

@@ -15,7 +15,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/bulk"
 	"github.com/tidewater-clearing/tidewater/internal/desk/receiptfile"
-	"github.com/tidewater-clearing/tidewater/internal/stamps"
 )
 
 func newSubmitCommand() *cobra.Command {
@@ -109,7 +108,7 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) (err error)
 		if errors.Is(err, context.Canceled) {
 			err = errors.New("interrupted")
 		}
-		if errors.Is(err, stamps.ErrMayBeUsed) {
+		if isNotShownNew(err) {
 			err = adviseOnRef(err)
 		} else if err != nil {
 			err = fmt.Errorf("%w: run the same command again to finish", err)

@@ -2,6 +2,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/tidewater-clearing/tidewater/internal/devnet"
 )
@@ -21,12 +23,27 @@ func init() { cobra.EnableCommandSorting = false }
 // Run runs a program's root command until it ends or is interrupted, and exits if it fails.
 func Run(root *cobra.Command) {
 	root.SilenceUsage, root.SilenceErrors = true, true
+	refuseUnknownSubcommands(root)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name(), err)
 		os.Exit(1)
+	}
+}
+
+// refuseUnknownSubcommands makes a mistyped subcommand an error at every level. Below the root, cobra would print the
+// help and succeed, and a script would carry on as if the command had run.
+func refuseUnknownSubcommands(parent *cobra.Command) {
+	for _, command := range parent.Commands() {
+		if !command.Runnable() {
+			command.Run = func(*cobra.Command, []string) {}
+			command.Args = func(command *cobra.Command, arguments []string) error {
+				return cmp.Or(cobra.NoArgs(command, arguments), pflag.ErrHelp)
+			}
+		}
+		refuseUnknownSubcommands(command)
 	}
 }
 

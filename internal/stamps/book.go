@@ -2,25 +2,25 @@
 //
 // The ledger forgets old refs, and tells an old instruction from a new one by its signing time alone. So
 // whoever signs the same instruction again must give it the same signing time. A Book is a file in
-// which a desk notes each ref's signing time before it sends anything.
+// which a desk notes each ref's signing time before it sends anything. Decide gives a ref its first.
 package stamps
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 )
 
-// A Book is the path of a file with a line for each ref: the sender, the signing time, and the ref in quotes. If a ref
-// has several lines, the last one counts. Several processes may share a book.
+// A Book is the path of a file with a line for each ref: the sender, the signing time, the ref in quotes, and any
+// doubt. If a ref has several lines, the last one counts. Several processes may share a book.
 type Book string
 
 // In returns a network's book in a directory.
@@ -34,58 +34,84 @@ type Name struct {
 	Ref    string
 }
 
-// An Entry is a ref and its signing time.
-type Entry struct {
+// A doubt says why a signing time in the book is not safe to use again without asking the nodes.
+type doubt string
+
+const (
+	// unasked is a signing time that was noted without the sender's key, which it takes to ask about a ref.
+	unasked doubt = "unasked"
+	// postdated is a signing time that was in the future, and so rests on the desk's word.
+	postdated doubt = "postdated"
+)
+
+// An entry is a ref and its signing time.
+type entry struct {
 	Name
-	Stamp int64
-	// Chosen means that the desk has given this signing time itself, so that it replaces the book's.
-	Chosen bool
+	stamp int64
+	doubt doubt
+	// replaces means that this signing time takes the place of the book's.
+	replaces bool
 }
 
-// Assign gives each entry whose ref is in the book the book's signing time, unless the entry is Chosen. It notes the
-// other entries' own signing times in the book. If several entries share a ref, the first decides. The book is on disk
-// when it returns.
-func (b Book) Assign(entries []Entry) error {
-	return b.consult(entries, func(file *os.File, known map[Name]int64) error {
+// assign gives each entry whose ref is in the book the book's signing time, unless the entry replaces that. It notes
+// the other entries' own signing times in the book. If several entries share a ref, the first decides. The book is on
+// disk when it returns.
+func (b Book) assign(entries []entry) error {
+	return b.consult(entries, func(file *os.File, known map[Name]*entry) error {
 		out := bufio.NewWriter(file)
 		for i := range entries {
-			entry := &entries[i]
-			if noted := known[entry.Name]; noted != unknown && (!entry.Chosen || noted == entry.Stamp) {
-				entry.Stamp = noted
+			e := &entries[i]
+			if noted := known[e.Name]; noted != nil && !e.overrules(noted) {
+				e.stamp = noted.stamp
 				continue
 			}
-			known[entry.Name] = entry.Stamp
-			fmt.Fprintf(out, "%d %d %q\n", entry.Sender, entry.Stamp, entry.Ref)
+			known[e.Name] = e
+			fmt.Fprintln(out, strings.TrimSpace(fmt.Sprintf("%d %d %q %s", e.Sender, e.stamp, e.Ref, e.doubt)))
 		}
 		return errors.Join(out.Flush(), file.Sync(), syncDirectory(filepath.Dir(string(b))))
 	})
 }
 
-// missing returns the entries whose signing times are neither chosen nor in the book.
-func (b Book) missing(entries []Entry) (missing []*Entry, _ error) {
-	err := b.consult(entries, func(_ *os.File, known map[Name]int64) error {
-		for i := range entries {
-			if !entries[i].Chosen && known[entries[i].Name] == unknown {
-				missing = append(missing, &entries[i])
-			}
-		}
-		return nil
-	})
-	return missing, err
+// Keep is for a program that chooses signing times on its own word, such as a bench on a network of its own. It notes
+// each ref's signing time, or if the book has the ref already, puts the book's in its place.
+func (b Book) Keep(names []Name, stamps []int64) error {
+	entries := make([]entry, len(names))
+	for i, name := range names {
+		entries[i] = entry{Name: name, stamp: stamps[i]}
+	}
+	err := b.assign(entries)
+	for i := range entries {
+		stamps[i] = entries[i].stamp
+	}
+	return err
 }
 
-const unknown = -1
+func (e *entry) overrules(noted *entry) bool {
+	if noted.doubt == unasked && e.doubt != unasked {
+		return true
+	}
+	return e.replaces && (e.stamp != noted.stamp || e.doubt != noted.doubt && e.doubt != unasked)
+}
 
-// consult calls use with the locked file, and with the book's signing time for each entry's ref, or unknown.
-func (b Book) consult(entries []Entry, use func(file *os.File, known map[Name]int64) error) error {
+// lookUp returns what the book has for each entry's ref, or nil.
+func (b Book) lookUp(entries []entry) (noted map[Name]*entry, _ error) {
+	err := b.consult(entries, func(_ *os.File, known map[Name]*entry) error {
+		noted = known
+		return nil
+	})
+	return noted, err
+}
+
+// consult calls use with the locked file, and with what the book has for each entry's ref, or nil.
+func (b Book) consult(entries []entry, use func(file *os.File, known map[Name]*entry) error) error {
 	file, err := os.OpenFile(string(b), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return fmt.Errorf("the book of stamps: %w", err)
 	}
 	defer file.Close()
-	known := make(map[Name]int64, len(entries))
+	known := make(map[Name]*entry, len(entries))
 	for i := range entries {
-		known[entries[i].Name] = unknown
+		known[entries[i].Name] = nil
 	}
 	err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX)
 	if err == nil {
@@ -100,33 +126,35 @@ func (b Book) consult(entries []Entry, use func(file *os.File, known map[Name]in
 	return nil
 }
 
-// read fills in the signing times of the refs that are wanted. It cuts off an unfinished
+// read fills in the entries of the refs that are wanted. It cuts off an unfinished
 // last line: that was never synced, so nothing has been sent with its signing time.
-func read(file *os.File, wanted map[Name]int64) error {
+func read(file *os.File, wanted map[Name]*entry) error {
 	lines := bufio.NewReader(file)
 	for number, sound := 1, int64(0); ; number++ {
 		line, err := lines.ReadSlice('\n')
 		if err == io.EOF {
 			return file.Truncate(sound)
 		}
-		entry, ok := parseLine(line)
+		e, ok := parseLine(line)
 		if err != nil || !ok {
 			return errors.Join(fmt.Errorf("line %d is damaged: restore it, since a lost stamp can let an instruction settle twice", number), err)
 		}
-		if _, isWanted := wanted[entry.Name]; isWanted {
-			wanted[entry.Name] = entry.Stamp
+		if _, isWanted := wanted[e.Name]; isWanted {
+			wanted[e.Name] = new(e)
 		}
 		sound += int64(len(line))
 	}
 }
 
-func parseLine(line []byte) (Entry, bool) {
-	senderText, rest, _ := bytes.Cut(bytes.TrimSpace(line), []byte(" "))
-	stampText, refText, _ := bytes.Cut(rest, []byte(" "))
-	sender, senderErr := strconv.ParseUint(string(senderText), 10, 64)
-	stamp, stampErr := strconv.ParseUint(string(stampText), 10, 63)
-	ref, refErr := strconv.Unquote(string(refText))
-	return Entry{Name: Name{sender, ref}, Stamp: int64(stamp)}, errors.Join(senderErr, stampErr, refErr) == nil
+func parseLine(line []byte) (entry, bool) {
+	senderText, rest, _ := strings.Cut(strings.TrimSpace(string(line)), " ")
+	stampText, rest, _ := strings.Cut(rest, " ")
+	end := strings.LastIndexByte(rest, '"') + 1
+	sender, senderErr := strconv.ParseUint(senderText, 10, 64)
+	stamp, stampErr := strconv.ParseUint(stampText, 10, 63)
+	ref, refErr := strconv.Unquote(rest[:end])
+	e := entry{Name: Name{sender, ref}, stamp: int64(stamp), doubt: doubt(strings.TrimSpace(rest[end:]))}
+	return e, errors.Join(senderErr, stampErr, refErr) == nil && (e.doubt == "" || e.doubt == unasked || e.doubt == postdated)
 }
 
 func syncDirectory(path string) error {

@@ -11,25 +11,29 @@ import (
 
 const awkward = "a \"ref\"\n\ufeff"
 
-func (b Book) stampOf(entry Entry) int64 {
-	entries := []Entry{entry}
-	must.Do(b.Assign(entries))
-	return entries[0].Stamp
+func (b Book) stampOf(e entry) int64 {
+	entries := []entry{e}
+	must.Do(b.assign(entries))
+	return entries[0].stamp
 }
 
 func TestARefKeepsItsFirstStampUnlessAnotherIsChosen(t *testing.T) {
 	book := In(t.TempDir(), genesis.Hash{})
 	for _, step := range []struct {
-		Entry
+		entry
 		want int64
 	}{
-		{Entry{Name{1, awkward}, 10, false}, 10},
-		{Entry{Name{1, awkward}, 20, false}, 10},
-		{Entry{Name{2, awkward}, 30, false}, 30},
-		{Entry{Name{1, awkward}, 40, true}, 40},
-		{Entry{Name{1, awkward}, 50, false}, 40},
+		{entry{Name{1, awkward}, 10, "", false}, 10},
+		{entry{Name{1, awkward}, 20, "", false}, 10},
+		{entry{Name{2, awkward}, 30, "", false}, 30},
+		{entry{Name{1, awkward}, 40, "", true}, 40},
+		{entry{Name{1, awkward}, 50, "", false}, 40},
+		{entry{Name{3, awkward}, 60, unasked, false}, 60},
+		{entry{Name{3, awkward}, 70, unasked, false}, 60},
+		{entry{Name{3, awkward}, 80, postdated, false}, 80},
+		{entry{Name{3, awkward}, 90, "", false}, 80},
 	} {
-		if got := book.stampOf(step.Entry); got != step.want {
+		if got := book.stampOf(step.entry); got != step.want {
 			t.Errorf("%+v got %d", step, got)
 		}
 	}
@@ -40,7 +44,7 @@ func TestCommandsThatRunAtOnceAgree(t *testing.T) {
 	var got [8]int64
 	var commands sync.WaitGroup
 	for i := range got {
-		commands.Go(func() { got[i] = book.stampOf(Entry{Name: Name{1, "R"}, Stamp: int64(i)}) })
+		commands.Go(func() { got[i] = book.stampOf(entry{Name: Name{1, "R"}, stamp: int64(i)}) })
 	}
 	commands.Wait()
 	for _, stamp := range got {
@@ -53,12 +57,12 @@ func TestCommandsThatRunAtOnceAgree(t *testing.T) {
 func TestAnUnfinishedLineIsDroppedAndADamagedOneIsAnError(t *testing.T) {
 	book := In(t.TempDir(), genesis.Hash{})
 	must.Do(os.WriteFile(string(book), []byte("1 10 \"A\"\n1 20 \"B"), 0o600))
-	book.stampOf(Entry{Name: Name{1, "B"}, Stamp: 30})
+	book.stampOf(entry{Name: Name{1, "B"}, stamp: 30})
 	if text := must.Get(os.ReadFile(string(book))); string(text) != "1 10 \"A\"\n1 30 \"B\"\n" {
 		t.Errorf("the book is %q", text)
 	}
 	must.Do(os.WriteFile(string(book), []byte("1 1O \"A\"\n"), 0o600))
-	if book.Assign([]Entry{{Name: Name{1, "A"}}}) == nil {
+	if book.assign([]entry{{Name: Name{1, "A"}}}) == nil {
 		t.Error("a stamp was lost in silence")
 	}
 }
@@ -66,8 +70,8 @@ func TestAnUnfinishedLineIsDroppedAndADamagedOneIsAnError(t *testing.T) {
 func FuzzParseLine(f *testing.F) {
 	f.Add([]byte("1 10 \"A\"\n"))
 	f.Fuzz(func(t *testing.T, line []byte) {
-		if entry, ok := parseLine(line); ok && entry.Stamp < 0 {
-			t.Fatal(entry)
+		if e, ok := parseLine(line); ok && e.stamp < 0 {
+			t.Fatal(e)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package stamps
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,94 +12,181 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// ErrMayBeUsed means that a ref is not in the book, and that no credible nodes could show it to be new.
-var ErrMayBeUsed = errors.New("no node that can be believed remembers enough to show that it is new, and with a new stamp it could settle twice")
+// askAgain is the pause before nodes that are behind are asked again. It is small beside a block's 2 s.
+const askAgain = 100 * time.Millisecond
 
-// A Stamper gives unsigned instructions their signing times.
+// A Stamper gives a command's instructions their signing times.
 //
 // A ref that is not in the book may still have been used: the book may have been lost or restored from a backup, and
-// another machine has a book of its own. So a ref gets a fresh signing time only once the network has shown that it is
-// new.
+// another machine has a book of its own. So for such a ref it asks the nodes, and notes what Decide makes of that.
 type Stamper struct {
 	Book Book
-	// Client is asked about the refs that the book lacks, if their sender's key is among Signers. If the sender's key
-	// is not, the sender has yet to sign, and will ask when it does.
+	// Client is asked about refs whose sender's key is among Signers. If the sender's key is not, the sender has yet to
+	// sign, and will ask when it does.
 	Client  *client.Client
 	Signers []instruction.Signer
-	// NewSince is the desk's word that none of these refs was sent before this time, so that nodes needn't remember
+	// NewSince is the desk's word that none of these refs was signed before this time, so that nodes needn't remember
 	// further back. It is a time, and not a bare "the ref is new", so that it stays true if the command is run again.
 	NewSince time.Time
+	// Renew gives a ref a new signing time in place of the book's, if nodes show that the ref is still unused.
+	Renew bool
+	// Exclusive is the desk's word that the ref is sent with this instruction alone, until its signing time has come.
+	Exclusive bool
 }
 
 // Stamp sets the signing time of each instruction that has none: to the time that its ref had before, or for a new ref
-// to the present.
+// to the present. A signing time that the desk has set itself is taken on the desk's word.
 func (s Stamper) Stamp(ctx context.Context, all ...*instruction.Instruction) error {
-	now := time.Now().UnixMilli()
-	return s.assign(ctx, all, func(use client.Use) int64 { return min(now, use.NewUntil.UnixMilli()) })
+	return s.stamp(ctx, 0, all...)
 }
 
-// Postdate is Stamp for an instruction that is sent later. If its ref is new, it gets the given signing time.
+// Postdate is Stamp for an instruction that must not become too old before a time in the future. That takes Exclusive.
 func (s Stamper) Postdate(ctx context.Context, in *instruction.Instruction, stamp int64) error {
-	return s.assign(ctx, []*instruction.Instruction{in}, func(client.Use) int64 { return stamp })
-}
-
-func (s Stamper) assign(ctx context.Context, all []*instruction.Instruction, fresh func(client.Use) int64) error {
-	entries := make([]Entry, len(all))
-	for i, in := range all {
-		entries[i] = Entry{Name{in.Sender(), in.Ref}, in.Stamp, in.Stamp != 0}
-	}
-	if err := s.askNodes(ctx, entries, fresh); err != nil {
-		return err
-	}
-	if err := s.Book.Assign(entries); err != nil {
-		return err
-	}
-	for i, in := range all {
-		in.Stamp = entries[i].Stamp
-	}
-	return nil
+	return s.stamp(ctx, stamp, in)
 }
 
 // Earlier returns the signing time that a signed instruction's ref has had before. If the ref is new, it notes the
 // instruction's own signing time in the book, and returns that.
 func (s Stamper) Earlier(ctx context.Context, in instruction.Instruction) (int64, error) {
+	if !s.signsFor(in.Sender()) {
+		s.Renew = false // A cosigner can't ask whether the copy that it signed before has settled.
+	}
 	own := in.Stamp
 	in.Stamp = 0
-	err := s.Postdate(ctx, &in, own)
+	err := s.stamp(ctx, own, &in)
 	return in.Stamp, err
 }
 
-// MustAsk reports whether finding an instruction's signing time takes a Client: the desk signs for its
-// sender, and its ref is not in the book.
+// MustAsk reports whether finding an instruction's signing time takes a Client.
 func (s Stamper) MustAsk(in *instruction.Instruction) (bool, error) {
-	missing, err := s.Book.missing([]Entry{{Name: Name{in.Sender(), in.Ref}}})
-	return len(missing) > 0 && s.signsFor(in.Sender()), err
+	_, questions, err := s.fromBook(0, in)
+	return len(questions) > 0, err
 }
 
-func (s Stamper) askNodes(ctx context.Context, entries []Entry, fresh func(client.Use) int64) error {
-	missing, err := s.Book.missing(entries)
+// A question is an entry whose signing time depends on what the nodes say.
+type question struct {
+	*entry
+	Request
+	// since is how far back the nodes must remember.
+	since time.Time
+}
+
+func (s Stamper) stamp(ctx context.Context, wanted int64, all ...*instruction.Instruction) error {
+	entries, questions, err := s.fromBook(wanted, all...)
 	if err != nil {
 		return err
 	}
-	names := make([]Name, len(missing))
-	for i, entry := range missing {
-		names[i] = entry.Name
-	}
-	uses, err := s.usesOf(ctx, names)
-	if err != nil {
+	if err := s.askUntilShown(ctx, questions); err != nil {
 		return err
 	}
-	for _, entry := range missing {
-		switch use := uses[entry.Name]; {
-		case use.By != nil:
-			entry.Stamp = use.By.Stamp
-		case use.Known() || !s.signsFor(entry.Sender):
-			entry.Stamp = fresh(use)
+	if err := s.Book.assign(entries); err != nil {
+		return err
+	}
+	for i, in := range all {
+		in.Stamp = entries[i].stamp
+	}
+	return nil
+}
+
+// fromBook returns an entry for each instruction, and a question for each entry that the book does not settle.
+func (s Stamper) fromBook(wanted int64, all ...*instruction.Instruction) (entries []entry, questions []question, _ error) {
+	for _, in := range all {
+		entries = append(entries, entry{Name: Name{in.Sender(), in.Ref}, stamp: in.Stamp, replaces: in.Stamp != 0})
+	}
+	book, err := s.Book.lookUp(entries)
+	now := time.Now()
+	for i := range entries {
+		e, noted := &entries[i], book[entries[i].Name]
+		// A signing time that has yet to come is never renewed: its instruction could outlive the new one's.
+		keeps := noted != nil && !(s.Renew && noted.stamp <= now.UnixMilli())
+		switch {
+		case e.replaces:
+			e.doubt = s.doubtOf(e, now)
+		case keeps && (noted.doubt == "" || !s.signsFor(e.Sender)):
+			*e = *noted
+		case !s.signsFor(e.Sender) && noted != nil:
+			return nil, nil, fmt.Errorf("you have signed ref %q before, and only its sender can ask whether that copy has settled: if you are sure that it never will, give --stamp", e.Ref)
+		case !s.signsFor(e.Sender):
+			e.stamp, e.doubt = cmp.Or(wanted, now.UnixMilli()), unasked
+		case keeps:
+			questions = append(questions, s.question(e, noted, noted.stamp, now))
 		default:
-			return fmt.Errorf("ref %q is not in %s, %w", entry.Ref, s.Book, ErrMayBeUsed)
+			questions = append(questions, s.question(e, noted, wanted, now))
+		}
+	}
+	return entries, questions, err
+}
+
+func (s Stamper) doubtOf(e *entry, now time.Time) doubt {
+	switch {
+	case !s.signsFor(e.Sender):
+		return unasked
+	case e.stamp > now.UnixMilli():
+		return postdated
+	}
+	return ""
+}
+
+func (s Stamper) question(e, noted *entry, wanted int64, now time.Time) question {
+	q := question{e, Request{Began: now, Wanted: wanted, Exclusive: s.Exclusive}, s.NewSince}
+	if s.NewSince.After(now) {
+		q.Began = s.NewSince // To sign any sooner would make the desk's word false, should it run the command again.
+	}
+	if noted == nil {
+		return q
+	}
+	e.replaces = true
+	q.Exclusive = q.Exclusive || noted.doubt == postdated
+	if signed := time.UnixMilli(noted.stamp); signed.Before(q.since) {
+		q.since = signed // The book knows better than the desk's word.
+	}
+	return q
+}
+
+// askUntilShown asks the nodes until every question has its signing time, or one can't have it.
+func (s Stamper) askUntilShown(ctx context.Context, questions []question) error {
+	var behind error
+	for len(questions) > 0 {
+		names, since := make([]Name, len(questions)), s.NewSince
+		for i, q := range questions {
+			if names[i] = q.Name; q.since.Before(since) {
+				since = q.since
+			}
+		}
+		uses, err := s.usesOf(ctx, names, since)
+		if err != nil {
+			return cmp.Or(behind, err)
+		}
+		if questions, behind = s.decide(questions, uses); !errors.Is(behind, ErrBehind) {
+			return behind
+		}
+		select {
+		case <-time.After(askAgain):
+		case <-ctx.Done():
+			return behind
 		}
 	}
 	return nil
+}
+
+// decide fills in the questions' entries. It returns those for which the nodes are behind, with that error.
+func (s Stamper) decide(questions []question, uses map[Name]client.Use) (left []question, behind error) {
+	for _, q := range questions {
+		use := uses[q.Name]
+		q.Now = time.Now()
+		stamp, err := Decide(use, q.Request)
+		switch {
+		case errors.Is(err, ErrBehind):
+			left, behind = append(left, q), fmt.Errorf("ref %q: %w", q.Ref, err)
+		case err != nil:
+			return nil, fmt.Errorf("ref %q has no proven stamp in %s, and %w", q.Ref, s.Book, err)
+		case use.By == nil && stamp > use.NewUntil.UnixMilli():
+			q.stamp, q.doubt = stamp, postdated
+		default:
+			q.stamp = stamp
+		}
+	}
+	return left, behind
 }
 
 func (s Stamper) signsFor(member uint64) bool {
@@ -113,18 +201,18 @@ func (s Stamper) Reconcile(ctx context.Context, refused ...*instruction.Instruct
 	for i, in := range refused {
 		names[i] = Name{in.Sender(), in.Ref}
 	}
-	uses, err := s.usesOf(ctx, names)
+	uses, err := s.usesOf(ctx, names, s.NewSince)
 	if err != nil {
 		return nil, err
 	}
-	var entries []Entry
+	var entries []entry
 	for i, in := range refused {
 		if user := uses[names[i]].By; user != nil && sameButForStamp(*in, user) {
 			in.Stamp = user.Stamp
-			changed, entries = append(changed, i), append(entries, Entry{names[i], user.Stamp, true})
+			changed, entries = append(changed, i), append(entries, entry{Name: names[i], stamp: user.Stamp, replaces: true})
 		}
 	}
-	return changed, s.Book.Assign(entries)
+	return changed, s.Book.assign(entries)
 }
 
 func sameButForStamp(in instruction.Instruction, other *instruction.Instruction) bool {
@@ -132,7 +220,7 @@ func sameButForStamp(in instruction.Instruction, other *instruction.Instruction)
 	return in.SameTerms(other)
 }
 
-func (s Stamper) usesOf(ctx context.Context, names []Name) (map[Name]client.Use, error) {
+func (s Stamper) usesOf(ctx context.Context, names []Name, since time.Time) (map[Name]client.Use, error) {
 	uses := map[Name]client.Use{}
 	for _, signer := range s.Signers {
 		var refs []string
@@ -141,7 +229,7 @@ func (s Stamper) usesOf(ctx context.Context, names []Name) (map[Name]client.Use,
 				refs = append(refs, name.Ref)
 			}
 		}
-		found, err := s.Client.Uses(ctx, signer, refs, s.NewSince)
+		found, err := s.Client.Uses(ctx, signer, refs, since)
 		if err != nil {
 			return nil, fmt.Errorf("asking whether the ref has been used: %w", err)
 		}

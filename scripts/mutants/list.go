@@ -446,7 +446,7 @@ var mutants = []mutant{
 	{"an instruction whose ref is forgotten settles again", ledger + "/once.go",
 		`x.memory.TooOld(p.Stamp) || `, ``, []string{ledger}},
 	{"a gateway takes a TxId for new that no node remembers", gateway + "/messages.go",
-		`past != nil && !past[in.Ref].Known()`, `false`, []string{gateway}},
+		`case earlier != nil && earlier.Correctable:`, `case earlier != nil && earlier.Correctable || !said.Known():`, []string{gateway}},
 	{"a refused reuse settles once the first use is forgotten", ledger + "/once.go",
 		`x.log(user)`, ``, []string{ledger}},
 	{"a postdated ref is forgotten as soon as its time has come", ledger + "/postdated.go",

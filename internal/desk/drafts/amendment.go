@@ -25,7 +25,7 @@ func (d *Draft) Amendment() *epoch.Amendment {
 func (d *Draft) approve(amendment *epoch.Amendment, signer instruction.Signer) {
 	amendment.Approve(d.Epoch.Chain, signer.Member, signer.Secret)
 	d.Instruction = governance.Carry(amendment, signer, time.UnixMilli(d.Expiry))
-	d.Stamp = d.Expiry // Like any draft, it is postdated to its expiry, so that it can't become too old before it expires.
+	d.Stamp = d.Expiry // So it can't become too old before it expires. Its ref is random, so that needs nobody's word.
 }
 
 // Signers lists the members who have signed.

@@ -107,10 +107,8 @@ func TestATxIdThatTheLedgerRejectedIsFreeForTheCorrectedMessage(t *testing.T) {
 }
 
 func TestATxIdThatWasUsedSomeOtherWayStaysInUse(t *testing.T) {
-	o := inMemory(t)
-	o.gateway.NewSince = time.UnixMilli(o.gateway.Progress.Began) // So it asks no node, and the ledger has to refuse it.
-	account := instruction.Account{Member: 1, ID: "1"}
-	o.offer(instruction.Instruction{Kind: instruction.Pay, Ref: "S", From: account, To: account, Currency: "USD", Amount: 1})
+	o := vouchedFor(t)
+	o.offer(pay("S"))
 	o.settle()
 	o.sendAndSettle("a", o.sale("S"))
 	o.sendAndSettle("b", o.sale("S"))
@@ -153,4 +151,72 @@ func TestATradeThatWasOpenBeforeTheFirstStartEndsAsCancelled(t *testing.T) {
 	o.expect(`
 		sese.024 CANS
 		sese.024.again REFE`)
+}
+
+// pay is the member's own payment, sent without the gateway.
+func pay(ref string) instruction.Instruction {
+	account := instruction.Account{Member: 1, ID: "1"}
+	return instruction.Instruction{Kind: instruction.Pay, Ref: ref, From: account, To: account, Currency: "USD", Amount: 1}
+}
+
+func TestATxIdThatTheLedgerSaysIsUsedStaysInUse(t *testing.T) {
+	o := inMemory(t)
+	o.send("a", o.sale("S"))
+	o.turn()
+	o.turn()
+	o.offer(pay("S"))
+	o.forgetful = true
+	o.settle()
+	o.sendAndSettle("b", o.sale("S"))
+	o.expect(`
+		sese.024.a REFE
+		sese.024.b REFE`)
+}
+
+// vouchedFor is a gateway that relies on its entries for all but the newest blocks.
+func vouchedFor(t *testing.T) *office {
+	o := inMemory(t)
+	o.gateway.NewSince = time.UnixMilli(o.gateway.Progress.Began)
+	return o
+}
+
+func TestARefOfAnotherKindOfInstructionIsNoNewTxIdOnceTheNodesHaveForgottenIt(t *testing.T) {
+	o := vouchedFor(t)
+	o.offer(pay("S"))
+	o.settle()
+	o.horizon = o.now
+	o.sendAndSettle("a", o.delivery("S"))
+	o.expect(`sese.024.a REFE`)
+}
+
+func TestATxIdThatAnotherMachineUsesWhileTheMessageIsOnItsWayIsNotSetFree(t *testing.T) {
+	o := vouchedFor(t)
+	o.turnAway = client.ErrTooOld
+	o.send("a", o.delivery("S"))
+	o.turn()
+	o.turn()
+	same := o.gift("S", 5)
+	same.From, same.To = same.To, same.From
+	o.offer(same)
+	o.settle()
+	o.turnAway, o.horizon = nil, o.now
+	o.sendAndSettle("again", o.delivery("S"))
+	o.expect(`
+		sese.024.a REFE
+		sese.024 Mtchd
+		sese.025 5
+		sese.024.again REFE`)
+}
+
+// Whoever sent it may have corrected it since, under another ref.
+func TestATxIdThatTheLedgerRejectedIsNotFreeIfTheGatewayDidNotSendIt(t *testing.T) {
+	o := inMemory(t)
+	mistake := o.gift("S", 5)
+	mistake.From, mistake.To = mistake.To, instruction.Account{Member: 2, ID: "NOPE"}
+	o.offer(mistake)
+	o.settle()
+	o.sendAndSettle("again", o.delivery("S"))
+	if got := o.summary(); !strings.HasSuffix(got, "sese.024.again REFE") {
+		t.Error(got)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"testing"
 	"time"
 
@@ -151,4 +152,28 @@ func FuzzReplay(f *testing.F) {
 			must.Get(replay(must.Get(new(journal).nextLine(s))))
 		}
 	})
+}
+
+// A supervisor restarts the gateway in its old directory.
+func TestAGatewayWhoseJournalIsLostOrSetBackDoesNotStart(t *testing.T) {
+	for name, spoil := range map[string]func(o *office, old []byte) error{
+		"the journal is lost":     func(o *office, _ []byte) error { return os.Remove(o.root + "/state/journal") },
+		"the journal is empty":    func(o *office, _ []byte) error { return os.Truncate(o.root+"/state/journal", 0) },
+		"the journal is set back": func(o *office, old []byte) error { return os.WriteFile(o.root+"/state/journal", old, 0o600) },
+		"the state is lost":       func(o *office, _ []byte) error { return os.RemoveAll(o.root + "/state") },
+		"only the index is left": func(o *office, _ []byte) error {
+			return errors.Join(os.Remove(o.root+"/state/journal"), os.RemoveAll(o.root+"/outbox"), os.RemoveAll(o.root+"/receipts"), os.RemoveAll(o.root+"/read"))
+		},
+	} {
+		o := newOffice(t, sharedDisk{}, t.TempDir())
+		old := must.Get(os.ReadFile(o.root + "/state/journal"))
+		o.sendAndSettle("a", o.delivery("S"))
+		must.Do(errors.Join(o.gateway.Close(), spoil(o, old)))
+		for range 2 {
+			if err := o.start(); err == nil {
+				t.Errorf("%s, and it starts, to number its replies from 1 again", name)
+				must.Do(o.gateway.Close())
+			}
+		}
+	}
 }

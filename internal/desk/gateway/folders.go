@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -30,6 +31,7 @@ const (
 	receiptsFolder = "receipts"
 	stateFolder    = "state"
 	stagedFolder   = "state/staged"
+	endedFolder    = "state/ended"
 
 	claimedPrefix = ".claimed-"
 	messageSuffix = ".xml"
@@ -79,6 +81,28 @@ func (f folders) prepare() (io.Closer, error) {
 		}
 	}
 	return f.fs.Lock(f.path(stateFolder, "lock"))
+}
+
+// checkCounts fails if the folders hold files that the journal has not counted, which means that it has been lost or
+// set back. To go on would use their numbers again, and overwrite replies that may not have been read.
+func (f folders) checkCounts(p progress) error {
+	counts := map[string]uint64{outboxFolder: p.Written, receiptsFolder: p.Written, readFolder: p.Read}
+	if p.Owner == "" {
+		counts[stagedFolder], counts[endedFolder] = 0, 0
+	}
+	for _, folder := range slices.Sorted(maps.Keys(counts)) {
+		names, err := f.fs.List(f.path(folder))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		for _, name := range names {
+			if number, _ := splitName(name); folder == endedFolder || number > counts[folder] && strings.HasPrefix(name, numbered(number)) {
+				return fmt.Errorf("the journal in %s has been lost or set back, since it knows nothing of %s: start a gateway afresh in a new directory",
+					f.path(stateFolder), f.path(folder, name))
+			}
+		}
+	}
+	return nil
 }
 
 // recover finishes the moves of files that a crash interrupted. written and read are the journal's counts of replies

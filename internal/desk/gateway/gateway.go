@@ -31,7 +31,8 @@ import (
 const (
 	// turnInterval is how soon a message or a block is noticed. It is small beside a block's 2 s.
 	turnInterval = 100 * time.Millisecond
-	// turnTimeout bounds a turn's wait for the network, after which what it has done is committed.
+	// turnTimeout bounds a turn's wait for the network, after which what it has done is committed. It doesn't bound the
+	// reading of receipts, which goes on from turn to turn.
 	turnTimeout = 10 * time.Second
 	// statementRetry is the pause after nodes have failed to give a statement. Each request makes a node list the
 	// member's positions, so it is not repeated at every turn.
@@ -49,6 +50,11 @@ const (
 	// maxUnanswered bounds the instructions that have been sent and have no receipt yet. Further messages wait in the
 	// inbox.
 	maxUnanswered = 4096
+	// readAhead bounds the receipts that have been read and wait for a turn, and those that one turn takes.
+	readAhead = 4096
+	// startIntervals is by how many block intervals the block that a new gateway starts from may be older than its
+	// start. On a healthy chain the newest final block is up to two intervals old.
+	startIntervals = 3
 )
 
 // Network is the part of client.Client that a gateway uses.
@@ -86,7 +92,11 @@ type Gateway struct {
 	chainID genesis.Hash
 	desk    *iso20022.Desk
 	// final is the newest block that is known to be final.
-	final *receipt.Block
+	final   *receipt.Block
+	reading reading
+	// opened is when this process took its first turn. firstSeen is when it first read each message that still waits.
+	opened    time.Time
+	firstSeen map[uint64]time.Time
 
 	// unanswered are the entries that have no receipt yet, oldest first.
 	unanswered []*entry
@@ -106,7 +116,7 @@ func Open(options Options) (*Gateway, error) { return open(options, sharedDisk{}
 
 func open(options Options, fs disk.FS) (_ *Gateway, err error) {
 	g := &Gateway{Options: options, folders: folders{fs, options.Directory}, chainID: options.Genesis.ChainID(), now: time.Now}
-	g.start = g.workers.Go
+	g.start, g.firstSeen = g.workers.Go, map[uint64]time.Time{}
 	if g.lock, err = g.folders.prepare(); err != nil {
 		return nil, err
 	}
@@ -120,14 +130,20 @@ func (g *Gateway) recover() (err error) {
 	if g.journal, g.state, err = openJournal(g.folders.fs, g.folders.path(stateFolder, "journal")); err != nil {
 		return err
 	}
+	if err := g.folders.checkCounts(g.Progress); err != nil {
+		return err
+	}
 	owner := fmt.Sprintf("member %d on the chain %v", g.Signer.Member, g.chainID)
 	if g.Progress.Owner == "" {
 		g.Progress.Owner, g.Progress.ID = owner, rand.Text()[:10]
+		if err := g.journal.save(g.state); err != nil {
+			return err
+		}
 	}
 	if g.Progress.Owner != owner {
 		return fmt.Errorf("%s is the gateway of %s, and not of %s", g.Directory, g.Progress.Owner, owner)
 	}
-	if g.ended, err = openEndedTrades(g.folders.fs, g.folders.path(stateFolder, "ended"), &g.Progress.Ended); err != nil {
+	if g.ended, err = openEndedTrades(g.folders.fs, g.folders.path(endedFolder), &g.Progress.Ended); err != nil {
 		return err
 	}
 	g.unanswered = g.state.unanswered()
@@ -176,23 +192,26 @@ func (g *Gateway) turn(ctx context.Context) (trouble, err error) {
 	if trouble := g.introduce(asking); trouble != nil {
 		return trouble, nil
 	}
-	trouble = g.follow(asking)
+	if trouble := g.findFinal(asking); trouble != nil {
+		return trouble, nil
+	}
+	trouble = g.follow(ctx)
 	g.collectAnswers()
 	g.writeStatements()
-	// Messages wait until all receipts have been read. If the state has been restored from a backup, the
-	// unread receipts may be of the very TxIds that are in the inbox.
-	if trouble == nil && g.Progress.Cursor.Height > g.final.Height {
+	// Messages don't wait for the receipts that are still to be read: another member can add to those without end. But
+	// they do wait while none can be read, since they would get no reply.
+	if trouble == nil {
 		trouble, err = g.readMessages(asking)
 	}
 	if err == nil {
 		err = g.commit()
 	}
-	if err != nil || trouble != nil {
+	if err != nil {
 		return trouble, err
 	}
 	g.send(ctx)
 	g.askForStatement(ctx)
-	return nil, g.folders.claim(g.Progress.Read)
+	return trouble, g.folders.claim(g.Progress.Read)
 }
 
 // commit is the only way for a turn's work to reach the disk.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -9,12 +10,15 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022/messagetest"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 func inMemory(t *testing.T) *office { return newOffice(t, disk.NewMemory(), "gateway") }
@@ -115,12 +119,12 @@ func TestWhatIsTurnedAwayIsRejectedAndNeverStampedAfresh(t *testing.T) {
 // A faulty node may keep what it has rejected, and have it settle once the ledger has forgotten the second try.
 func TestASecondTryIsRememberedForAsLongAsTheFirstCouldSettle(t *testing.T) {
 	o := inMemory(t)
-	o.gateway.now = func() time.Time { return o.now.Add(time.Hour) }
 	o.turnAway = &client.RejectedError{Field: "stamp", Problem: "is ahead of the chain"}
 	o.send("fast", o.sale("S"))
 	o.settle()
 	first := o.gateway.Entries.rows["S"].instruction().Stamp
-	o.restart() // with its clock put right
+	o.restart()
+	o.gateway.now = func() time.Time { return o.now.Add(-time.Hour) } // Its clock has been put back.
 	o.turnAway = nil
 	o.send("again", o.sale("S"))
 	o.settle()
@@ -265,4 +269,39 @@ func TestTradesForDifferentClientsDoNotMatchAndTheAllegementSaysWhose(t *testing
 		t.Errorf("the allegements lack %s:\n%s\n%s", lacks, first, second)
 	}
 	messagetest.Validate(t, first, second)
+}
+
+// A prunedAdmissions is a network that no longer has the receipts of admissions.
+type prunedAdmissions struct{ *network }
+
+func (prunedAdmissions) Admission(context.Context, instruction.Signer, uint64) (*receipt.Receipt, error) {
+	return nil, connect.NewError(connect.CodeNotFound, client.ErrPruned)
+}
+
+func (n prunedAdmissions) AdmissionOfBIC(ctx context.Context, signer instruction.Signer, _ string) (*receipt.Receipt, error) {
+	return n.Admission(ctx, signer, 0)
+}
+
+// Member 9 first starts its gateway over a day after it was admitted, with no archive in reach.
+func TestAMemberWhoseAdmissionIsPrunedIsNotTakenForItsOwnClient(t *testing.T) {
+	o := inMemory(t)
+	o.offer(instruction.Instruction{Kind: instruction.Admit, Ref: "A", By: 0, Subject: 9, Key: ledgertest.Key(9, 0), BIC: "NEWCZZ22XXX"}, 3)
+	o.step()
+	o.offer(instruction.Instruction{Kind: instruction.Open, Ref: "O", To: instruction.Account{Member: 9, ID: "1"}})
+	o.step()
+	o.root = "newcomer"
+	options := o.gateway.Options
+	options.Directory, options.Signer, options.Network = o.root, ledgertest.Signer(9, 0), prunedAdmissions{o.network}
+	old := o.gateway
+	o.gateway = must.Get(open(options, o.fs))
+	o.gateway.now, o.gateway.start = old.now, old.start
+	sale := o.sale("S", "</DlvrgSttlmPties>", "<Pty2><Id><AnyBIC>CLNTZZ22XXX</AnyBIC></Id></Pty2>$0", "M001", "NEWC")
+	o.sendAndSettle("bic", sale)
+	o.sendAndSettle("number", messagetest.Change(t, sale, "<AnyBIC>NEWCZZ22XXX</AnyBIC>", "<PrtryId><Id>9</Id><Issr>TDWR</Issr></PrtryId>"))
+	if named := o.gateway.Entries.rows["S"].instruction().Schedule.Matching.FromClient; named != "CLNTZZ22XXX" {
+		t.Errorf("the message's client is CLNTZZ22XXX, and the ledger is told %s", named)
+	}
+	o.expect(`
+		sese.024.bic ICAG
+		sese.024.number CMIS`)
 }

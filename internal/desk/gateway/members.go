@@ -19,7 +19,9 @@ func (g *Gateway) introduce(ctx context.Context) (trouble error) {
 	if err != nil {
 		return fmt.Errorf("looking for the admission of member %d: %w", g.Signer.Member, err)
 	}
-	g.desk = &iso20022.Desk{Network: g.Genesis, Owner: owner, Find: find, Settings: g.Settings}
+	_, notFounder := iso20022.Founders(g.Genesis)(owner)
+	unproven := notFounder != nil && g.Admitted.rows[owner.Member] == nil
+	g.desk = &iso20022.Desk{Network: g.Genesis, Owner: owner, OwnerUnproven: unproven, Find: find, Settings: g.Settings}
 	return nil
 }
 

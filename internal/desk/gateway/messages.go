@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
+	"github.com/tidewater-clearing/tidewater/internal/stamps"
 )
 
 // An arrival is a message from the inbox.
@@ -32,12 +34,16 @@ func (g *Gateway) readMessages(ctx context.Context) (trouble, err error) {
 	arrivals := make([]arrival, len(names))
 	for i, name := range names {
 		arrivals[i] = g.parse(name)
+		if _, seen := g.firstSeen[arrivals[i].number]; !seen {
+			g.firstSeen[arrivals[i].number] = g.now()
+		}
 	}
 	past, trouble := g.askAboutThePast(ctx, arrivals)
 	for i := 0; i < len(arrivals) && trouble == nil && len(g.unanswered) < maxUnanswered; i++ {
 		trouble = g.take(arrivals[i], past)
 		if trouble == nil {
 			g.Progress.Read, g.read = arrivals[i].number, append(g.read, arrivals[i].name)
+			delete(g.firstSeen, arrivals[i].number)
 		}
 	}
 	return trouble, err
@@ -56,21 +62,33 @@ func (g *Gateway) parse(name string) arrival {
 	return a
 }
 
-// askAboutThePast asks the network whether the arrivals' TxIds were used before this gateway's first start, perhaps by
-// a gateway whose state is lost. It returns nil, without asking, if the gateway's own entries cover the whole period in
-// which a TxId counts as repeated.
+// askAboutThePast asks the network whether the arrivals' refs have been used in some way that the entries don't show:
+// in a block that the gateway has yet to read, or before its first start, perhaps by a gateway whose state is lost.
 func (g *Gateway) askAboutThePast(ctx context.Context, arrivals []arrival) (_ map[string]client.Use, trouble error) {
-	since := max(g.NewSince.UnixMilli(), g.now().Add(-remembered).UnixMilli())
-	if since >= g.Progress.Began {
-		return nil, nil
-	}
 	var refs []string
 	for _, a := range arrivals {
 		if a.faults == nil && a.Kind == iso20022.SettlementInstruction && a.TransactionID() != "" {
-			refs = append(refs, a.TransactionID())
+			refs = append(refs, g.refToAskAbout(a.TransactionID()))
 		}
 	}
+	since := g.repeatsCountFrom()
+	if since >= g.Progress.Began {
+		since = max(since, g.reading.until)
+	}
 	return g.Network.Uses(ctx, g.Signer, refs, time.UnixMilli(since))
+}
+
+// repeatsCountFrom returns the time since which a TxId may have been signed, and would now be a repeat.
+func (g *Gateway) repeatsCountFrom() int64 {
+	return max(g.NewSince.UnixMilli(), g.now().Add(-remembered).UnixMilli())
+}
+
+// refToAskAbout returns the ref of a TxId's last try.
+func (g *Gateway) refToAskAbout(id string) string {
+	if e := g.Entries.rows[id]; e != nil {
+		return cmp.Or(e.Ref, id)
+	}
+	return id
 }
 
 func faultOf(code, sentence string) iso20022.Faults {
@@ -97,39 +115,71 @@ func (g *Gateway) reject(a arrival, request int, faults iso20022.Faults) {
 	g.reply(a.label, a.Reject(request, faults))
 }
 
+const repeatsTxID = "This message repeats the TxId of an earlier instruction. That one is unaffected, and "
+
 func (g *Gateway) takeInstruction(a arrival, past map[string]client.Use) (trouble error) {
 	in, faults, trouble := g.desk.ReadInstruction(a.Message)
 	if trouble != nil {
 		return trouble
 	}
-	const repeats = "This message repeats the TxId of an earlier instruction. That one is unaffected, and "
 	earlier := g.tradeOf(in.Ref)
-	// past matters only for a TxId of which the gateway has no try that the ledger refused. Otherwise the nodes would
-	// name that very try as a use of the TxId.
-	isUnknown := earlier == nil || !earlier.Correctable && earlier.Ref == ""
+	use := g.useOf(earlier, past[g.refToAskAbout(in.Ref)])
 	switch {
 	case earlier != nil && earlier.Outcome != 0 && !earlier.Correctable:
-		g.reject(a, 0, faultOf("REFE", fmt.Sprintf(repeats+"its status is '%v'.", earlier.Outcome)))
+		g.reject(a, 0, faultOf("REFE", fmt.Sprintf(repeatsTxID+"its status is '%v'.", earlier.Outcome)))
 	case earlier != nil && !earlier.answered():
-		g.reject(a, 0, faultOf("REFE", repeats+"its status is on its way to the ledger."))
-	case isUnknown && past[in.Ref].By != nil:
-		g.reject(a, 0, faultOf("REFE", repeats+"it is in the ledger."))
+		g.reject(a, 0, faultOf("REFE", repeatsTxID+"its status is on its way to the ledger."))
+	case use.By != nil:
+		g.reject(a, 0, faultOf("REFE", repeatsTxID+"it is in the ledger."))
 	case faults != nil:
 		g.reject(a, 0, faults)
-	case isUnknown && past != nil && !past[in.Ref].Known():
-		// Nobody can say whether the TxId is new, so the message waits. A rejection would invite the back office to
-		// send the trade under another TxId, and it might then settle twice.
-		began := time.UnixMilli(g.Progress.Began).Add(time.Second).UTC().Format(time.RFC3339)
-		return fmt.Errorf("no node in reach remembers enough to show that the TxId %q is new: add an archive with --own-node, "+
-			"or if nothing from before the gateway's first start will be sent again, --new-since %s", in.Ref, began)
 	default:
+		// If the TxId can't be shown to be new, the message waits. A rejection would invite the back office to send the
+		// trade under another TxId, and it might then settle twice.
+		if in.Stamp, trouble = g.stamp(a, use); trouble != nil {
+			return g.adviseOn(in.Ref, trouble)
+		}
 		g.enterTrade(a, in, earlier)
 	}
 	return nil
 }
 
+// useOf returns what is known of the ref that a TxId's next try will have, given what nodes say of its last.
+func (g *Gateway) useOf(earlier *entry, said client.Use) client.Use {
+	switch forgotten := g.now().Add(-remembered).UnixMilli(); {
+	case earlier != nil && earlier.Correctable:
+		return stamps.MadeUp(g.now())
+	case said.By != nil && said.By.Stamp < forgotten && forgotten >= g.Progress.Began:
+		// That use is too old to count, and the entries would show any that has followed it.
+		return client.Use{NewUntil: time.UnixMilli(g.reading.until)}
+	}
+	return said
+}
+
+// stamp returns the signing time for a message, from what is known of its ref.
+func (g *Gateway) stamp(a arrival, use client.Use) (int64, error) {
+	now := g.now()
+	if began := g.firstSeen[a.number]; began.Before(now) {
+		return stamps.Decide(use, stamps.Request{Began: began, Now: now})
+	}
+	return stamps.Decide(use, stamps.Request{Began: now, Now: now}) // The clock may have been put back.
+}
+
+func (g *Gateway) adviseOn(id string, trouble error) error {
+	if !errors.Is(trouble, stamps.ErrMayBeUsed) || g.repeatsCountFrom() >= g.Progress.Began {
+		return fmt.Errorf("the TxId %q: %w", id, trouble)
+	}
+	began := time.UnixMilli(g.Progress.Began).Add(time.Second).UTC().Format(time.RFC3339)
+	return fmt.Errorf("no node in reach remembers enough to show that the TxId %q is new: add an archive with --own-node, "+
+		"or if nothing from before the gateway's first start will be sent again, --new-since %s", id, began)
+}
+
 func (g *Gateway) takeRequests(a arrival) (trouble error) {
 	requests, trouble := g.desk.ReadRequests(a.Message)
+	if trouble != nil {
+		return trouble
+	}
+	stamp, trouble := g.stamp(a, stamps.MadeUp(g.now()))
 	if trouble != nil {
 		return trouble
 	}
@@ -146,7 +196,7 @@ func (g *Gateway) takeRequests(a arrival) (trouble error) {
 			g.reject(a, index, faults)
 			continue
 		}
-		in.Ref = g.nextRef("iso")
+		in.Ref, in.Stamp = g.nextRef("iso"), stamp
 		g.enter(a, in.Ref, e, in)
 	}
 	return nil
@@ -174,7 +224,7 @@ func (g *Gateway) enterTrade(a arrival, in instruction.Instruction, earlier *ent
 		// The earlier try was rejected by a node, which may still hold it and pass it on. So the new try takes the same
 		// ref, and at most one of the two can settle. It also takes a signing time no earlier than that try's, even if
 		// the clock has been put back, so that the ledger remembers the ref until the earlier try is too old.
-		e.Ref, in.Stamp = earlier.Ref, earlier.instruction().Stamp
+		e.Ref, in.Stamp = earlier.Ref, max(in.Stamp, earlier.instruction().Stamp)
 	}
 	in.Ref = cmp.Or(e.Ref, id)
 	g.enter(a, id, e, in)
@@ -183,7 +233,7 @@ func (g *Gateway) enterTrade(a arrival, in instruction.Instruction, earlier *ent
 // enter signs an instruction and adds its entry, to be sent after the commit. That fixes its terms for good, the
 // signing time among them, so every later try is the same instruction.
 func (g *Gateway) enter(a arrival, name string, e *entry, in instruction.Instruction) {
-	in.Stamp, in.Expiry = max(in.Stamp, g.now().UnixMilli()), g.now().Add(instructionLife).UnixMilli()
+	in.Expiry = g.now().Add(instructionLife).UnixMilli()
 	in.Sign(g.chainID, g.Signer)
 	if err := in.Validate(); err != nil {
 		g.reject(a, e.Request, faultOf("OTHR", fmt.Sprintf("The ledger would not take it (%v).", err)))

@@ -3,8 +3,8 @@ package gateway
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -12,35 +12,103 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-var errTurnFull = errors.New("the turn has enough replies")
+// A reading is the one request for the member's receipts that is under way. It runs beside the turns, since a few full
+// blocks may take longer to fetch than any turn may last.
+type reading struct {
+	// items is nil while no request is under way.
+	items chan readItem
+	// until is a block's time. The receipts of all blocks that are dated before it have been noted.
+	until int64
+	// failure is why the last request ended early. It stands until another makes progress.
+	failure error
+	// progressed is when the request began or last gave something.
+	progressed time.Time
+}
 
-// follow reads the member's receipts up to the newest final block. A new gateway starts there.
-func (g *Gateway) follow(ctx context.Context) (trouble error) {
+// A readItem is a receipt, or else the end of a request: its last block, or its failure.
+type readItem struct {
+	receipt *receipt.Receipt
+	after   client.Cursor
+	last    *receipt.Block
+	err     error
+}
+
+// findFinal learns the newest final block. A new gateway starts after that block, so it waits for one that is recent:
+// even the member's own node may be far behind, and what an earlier gateway has confirmed would be confirmed again.
+func (g *Gateway) findFinal(ctx context.Context) (trouble error) {
+	if g.opened.IsZero() {
+		g.opened = g.now()
+	}
 	final, err := g.Network.Final(ctx)
 	if err != nil {
 		return err
 	}
-	if g.Progress.Cursor.Height == 0 {
-		g.Progress.Cursor.Height, g.Progress.Began, g.Progress.PeriodStart = final.Height+1, int64(final.Time), int64(final.Time)
+	if dated := int64(final.Time); g.Progress.Cursor.Height == 0 {
+		if dated < g.opened.UnixMilli()-startIntervals*int64(g.Genesis.Parameters.BlockInterval) {
+			return fmt.Errorf("a new gateway starts from a recent block, and the newest in reach is of %s", time.UnixMilli(dated).UTC().Format(time.RFC3339))
+		}
+		g.Progress.Cursor.Height, g.Progress.Began, g.Progress.PeriodStart = final.Height+1, max(dated, g.now().UnixMilli()), dated
 	}
 	g.final = final
-	if final.Height < g.Progress.Cursor.Height {
-		return nil
-	}
-	err = g.Network.History(ctx, g.Signer, g.Progress.Cursor, final.Height, func(r *receipt.Receipt, after client.Cursor) error {
-		g.note(r)
-		g.Progress.Cursor = after
-		if len(g.replies) >= turnSize {
-			return errTurnFull
-		}
-		return nil
-	})
-	if err == nil {
-		g.Progress.Cursor = client.Cursor{Height: final.Height + 1}
-	} else if !errors.Is(err, errTurnFull) {
-		return fmt.Errorf("reading the receipts of block %d: %w", g.Progress.Cursor.Height, err)
-	}
 	return nil
+}
+
+// follow notes a turn's worth of the member's receipts, of those that have been read.
+func (g *Gateway) follow(ctx context.Context) (trouble error) {
+	for noted := 0; noted < readAhead && len(g.replies) < turnSize; noted++ {
+		if g.reading.items == nil && g.Progress.Cursor.Height > g.final.Height {
+			g.reading.until = max(g.reading.until, int64(g.final.Time))
+			break
+		}
+		if g.reading.items == nil {
+			g.startReading(ctx)
+		}
+		if len(g.reading.items) == 0 {
+			break
+		}
+		if g.takeRead(<-g.reading.items); g.reading.failure != nil {
+			break
+		}
+	}
+	if r := &g.reading; r.items != nil && g.now().Sub(r.progressed) > turnTimeout {
+		r.progressed = g.now()
+		g.Log.Warn("the member's receipts are slow to come", "height", g.Progress.Cursor.Height)
+	}
+	return g.reading.failure
+}
+
+// startReading asks for the receipts from the cursor up to the newest final block.
+func (g *Gateway) startReading(ctx context.Context) {
+	items, from, last := make(chan readItem, readAhead), g.Progress.Cursor, g.final
+	g.reading.items, g.reading.progressed = items, g.now()
+	pass := func(item readItem) error {
+		select {
+		case items <- item:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	g.start(func() {
+		err := g.Network.History(ctx, g.Signer, from, last.Height, func(r *receipt.Receipt, after client.Cursor) error {
+			return pass(readItem{receipt: r, after: after})
+		})
+		pass(readItem{last: last, err: err})
+	})
+}
+
+func (g *Gateway) takeRead(item readItem) {
+	r := &g.reading
+	r.failure, r.progressed = nil, g.now()
+	switch {
+	case item.receipt != nil:
+		g.note(item.receipt)
+		g.Progress.Cursor, r.until = item.after, int64(item.receipt.Time)
+	case item.err != nil:
+		r.items, r.failure = nil, fmt.Errorf("reading the receipts of block %d: %w", g.Progress.Cursor.Height, item.err)
+	default:
+		g.Progress.Cursor, r.until, r.items = client.Cursor{Height: item.last.Height + 1}, int64(item.last.Time), nil
+	}
 }
 
 // note handles one of the member's receipts: it writes the replies, records the postings, and updates the instruction's
@@ -49,7 +117,7 @@ func (g *Gateway) note(r *receipt.Receipt) {
 	in, e := &r.Instruction, new(entry)
 	own, isTrade := in.Sender() == g.Signer.Member, in.Kind.IsTrade() && in.ISIN != ""
 	if own {
-		e = g.entryOf(r, isTrade)
+		e = g.entryOf(r)
 	}
 	source := e.source()
 	switch {
@@ -63,7 +131,8 @@ func (g *Gateway) note(r *receipt.Receipt) {
 		g.report(r, e, source)
 	}
 	g.post(r, source)
-	e.Correctable = isTrade && iso20022.IsRejection(r, source, e.Outcome) && r.Outcome != instruction.RefUsed
+	// A trade that was sent some other way may have been corrected already, under a ref that we know nothing of.
+	e.Correctable = isTrade && source.Kind != "" && iso20022.IsRejection(r, source, e.Outcome) && r.Outcome != instruction.RefUsed
 	e.Outcome, e.Rejected, e.Ended = r.Outcome, false, 0
 	if r.Outcome.Ended() {
 		e.Message, e.Signed, e.Ended = nil, nil, int64(r.Time)
@@ -81,17 +150,21 @@ func (g *Gateway) underTxID(r *receipt.Receipt) *receipt.Receipt {
 }
 
 // entryOf returns the entry for a receipt of an instruction that the member sent, and marks the entry as changed. If
-// the receipt is of a trade that was sent without the gateway, it makes an entry. That entry is not stored if the
-// receipt left the ref unused, or if the name belongs to an entry that has not ended, such as that of a message on its
-// way.
-func (g *Gateway) entryOf(r *receipt.Receipt, isTrade bool) *entry {
+// the receipt is of one that was sent without the gateway, it makes an entry, so that the ref is never taken for a new
+// TxId. That entry is not stored if the receipt left the ref unused, or if the name belongs to an entry with another
+// ref that has not ended.
+func (g *Gateway) entryOf(r *receipt.Receipt) *entry {
 	in := &r.Instruction
 	name := g.nameOf(in.Ref)
 	e := g.Entries.rows[name]
-	usedRef := r.Outcome != instruction.RefUsed && r.Outcome != instruction.Expired
+	usedRef := r.Outcome != instruction.RefUsed && r.Outcome != instruction.Expired && !in.Kind.IsProceeds()
+	if usedRef && e != nil && !e.answered() && e.instruction().Ref == in.Ref && !e.instruction().SameTerms(in) {
+		// Ours can never settle now. If it were left to become too old, its rejection would set the TxId free.
+		g.refuse(e, faultOf("REFE", repeatsTxID+"it is in the ledger."))
+	}
 	switch {
 	case e != nil && e.Signed != nil && e.instruction().SameTerms(in):
-	case isTrade && usedRef && (e == nil || e.Ended != 0):
+	case usedRef && (e == nil || e.Ended != 0):
 		e = &entry{Serial: g.nextSerial(), Signed: in.Encode()}
 		if name != in.Ref {
 			e.Ref = in.Ref

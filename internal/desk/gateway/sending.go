@@ -19,8 +19,10 @@ import (
 type sending struct {
 	cancel context.CancelFunc
 	answer atomic.Pointer[answer]
-	// judgedAt is set when the client reports a failure. The gateway believes the failure only once it has read the
-	// member's history up to this height: see leadOfNodes.
+	// failed is set in the turn that finds that the client has reported a failure. judgedAt is set in the next, whose
+	// final block was learnt after the report. The gateway believes the failure only once it has read the member's
+	// history up to that height: see leadOfNodes.
+	failed   bool
 	judgedAt uint64
 }
 
@@ -32,6 +34,12 @@ const leadOfNodes = 2
 type answer struct {
 	receipt *receipt.Receipt
 	err     error
+}
+
+// hasReceipt reports whether the instruction is in the ledger, though the member's history may not have been read that
+// far.
+func (s *sending) hasReceipt() bool {
+	return s != nil && s.answer.Load() != nil && s.answer.Load().err == nil
 }
 
 // send hands the client the committed instructions that it has not been given yet. Two instructions that are on their
@@ -48,7 +56,9 @@ func (g *Gateway) send(ctx context.Context) {
 			in.Signatures = nil // It is signed afresh, since the member may have replaced its key. The terms stay the same.
 			due, signed = append(due, e), append(signed, &in)
 		}
-		busy[trade] = true
+		if !e.sending.hasReceipt() {
+			busy[trade] = true
+		}
 	}
 	instruction.SignTogether(g.chainID, g.Signer, signed...)
 	for i, e := range due {
@@ -76,6 +86,8 @@ func (g *Gateway) collectAnswers() {
 		}
 		switch a := e.sending.answer.Load(); {
 		case a == nil:
+		case a.err != nil && !e.sending.failed:
+			e.sending.failed = true
 		case a.err != nil && e.sending.judgedAt == 0:
 			e.sending.judgedAt = g.final.Height + leadOfNodes
 		case a.err != nil && e.sending.judgedAt < g.Progress.Cursor.Height:
@@ -103,6 +115,11 @@ func (g *Gateway) turnedAway(e *entry, err error) {
 		e.sending = nil
 		return
 	}
+	g.refuse(e, faults)
+}
+
+// refuse rejects the message of an entry that has no receipt.
+func (g *Gateway) refuse(e *entry, faults iso20022.Faults) {
 	e.Rejected, e.Ended = true, g.now().UnixMilli()
 	g.setEntry(g.nameOf(e.instruction().Ref), e)
 	g.noteRequest(e, false)

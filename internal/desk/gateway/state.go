@@ -42,7 +42,8 @@ type progress struct {
 	Read, Written uint64
 	// Serial counts the entries, postings and queries, to order them.
 	Serial uint64
-	// Began is the time of the first start. The entries say nothing of TxIds from before it.
+	// Began is the time of the first start. The entries say nothing of TxIds that were signed before it. It is by the
+	// gateway's clock if that is ahead of the chain's time, since a block may be dated before what it holds was signed.
 	Began int64
 	// PeriodStart is the end of the last day that has had its statement, or the time of the first start.
 	PeriodStart int64

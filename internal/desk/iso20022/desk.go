@@ -55,7 +55,9 @@ type Settings struct {
 type Desk struct {
 	Network *genesis.File
 	Owner   Party
-	Find    Directory
+	// OwnerUnproven means that the owner may have a BIC, of which no proof can be had.
+	OwnerUnproven bool
+	Find          Directory
 	Settings
 }
 

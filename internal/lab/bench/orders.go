@@ -83,14 +83,14 @@ func (d *desk) arrange() {
 // this run or of an earlier one on the same network, gets that ref's signing time instead.
 func (d *desk) stamp() error {
 	start := cmp.Or(d.StartAt, time.Now()).UnixMilli()
-	entries := make([]stamps.Entry, len(d.orders))
+	names, times := make([]stamps.Name, len(d.orders)), make([]int64, len(d.orders))
 	for index, order := range d.orders {
 		transfer := &d.workload.Transfers[order.row]
-		entries[index] = stamps.Entry{Name: stamps.Name{Sender: transfer.From.Member, Ref: transfer.Ref}, Stamp: start + int64(transfer.At)}
+		names[index], times[index] = stamps.Name{Sender: transfer.From.Member, Ref: transfer.Ref}, start+int64(transfer.At)
 	}
-	err := stamps.In(d.network.Dir, d.chain.ID).Assign(entries)
+	err := stamps.In(d.network.Dir, d.chain.ID).Keep(names, times)
 	for index := range d.orders {
-		d.orders[index].stamp = entries[index].Stamp
+		d.orders[index].stamp = times[index]
 	}
 	return err
 }

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -20,6 +22,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
 // A Fault is what is wrong with a node.
@@ -51,6 +54,8 @@ const (
 	Unheard Fault = "unheard"
 	// Unsigned gets blocks without desks' signatures, as if it had caught up.
 	Unsigned Fault = "unsigned"
+	// Denying says of every ref that it has never been used, up to an hour from now.
+	Denying Fault = "denying"
 )
 
 // A Node is one validator's API and ledger.
@@ -85,7 +90,8 @@ func (c *Chain) startNode(self stake.Index, networkKey ed25519.PrivateKey, archi
 	n.ctx, n.kill = context.WithCancel(context.Background())
 	n.server = api.New(api.Backend{
 		Network: c.Network.Network, Self: self, Ledger: n.ledger, Pool: n, ServesObservers: true,
-		Status: n.status, Evidence: func() []chain.Evidence { return n.Evidence },
+		Interceptors: []connect.Interceptor{connect.UnaryInterceptorFunc(n.deny)},
+		Status:       n.status, Evidence: func() []chain.Evidence { return n.Evidence },
 	})
 	pages := console.New(console.Node{Network: c.Network.Network, Self: self, Status: func(context.Context) (console.Status, error) {
 		return console.Status{Current: true}, nil
@@ -137,6 +143,22 @@ func (n *Node) status() api.Status {
 	return api.Status{Condition: api.Healthy, Voting: true, StakePresent: n.chain.Table.Total(), KnownFinal: n.knownFinal.Load()}
 }
 
+func (n *Node) deny(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		if err != nil || n.fault.Load() != Denying {
+			return response, err
+		}
+		if said, is := response.Any().(*v1.GetStatusResponse); is {
+			for i, status := range said.Statuses {
+				unused := &v1.Span{UntilMs: time.Now().Add(time.Hour).UnixMilli()}
+				said.Statuses[i] = &v1.InstructionStatus{Ref: status.Ref, Stage: v1.Stage_STAGE_UNKNOWN, Unused: unused}
+			}
+		}
+		return response, nil
+	}
+}
+
 // Submit implements api.Pool.
 func (n *Node) Submit(encoded [][]byte, replicated func()) error {
 	n.AtPool(encoded)
@@ -146,7 +168,7 @@ func (n *Node) Submit(encoded [][]byte, replicated func()) error {
 		return mempool.ErrOverloaded
 	case Deceiving, Unheard:
 		replicated()
-	case None, MakingSure:
+	case None, MakingSure, Denying:
 		offer := func() { n.chain.Offer(encoded...); replicated() }
 		if delay := n.chain.ReplicationDelay; delay > 0 {
 			time.AfterFunc(delay, offer)

@@ -1,0 +1,324 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+var sequences = flag.Int("sequences", refsInAWorld, "how many random sequences of sending one ref to play; -parallel says how many networks run at once")
+
+const refsInAWorld, stepsInASequence = 25, 7
+
+// The real commands and the real gateway send each ref again and again, in random ways, to real nodes that forget refs
+// after a second. Whatever the desk says is true, and so no ref may move assets twice. That holds however the steps
+// happen to be timed, so a busy machine can't fail the test, and a seed repeats the choices but not the timing.
+func TestARefMovesAssetsAtMostOnceHoweverItIsSent(t *testing.T) {
+	t.Parallel()
+	var moved atomic.Int64
+	t.Cleanup(func() { t.Logf("%d refs of %d moved assets", moved.Load(), *sequences) })
+	for seed := range uint64((*sequences + refsInAWorld - 1) / refsInAWorld) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, seed)
+			played := w.play()
+			for quantity, heights := range w.movements() {
+				if moved.Add(1); len(heights) > 1 {
+					t.Errorf("a ref moved assets at the heights %v, after\n%s", heights, strings.Join(played[quantity-1].log, "\n"))
+				}
+			}
+		})
+	}
+}
+
+// A world is a network with one member's desk. Node 1 is the desk's own archive, which falls behind, and node 3 lies.
+type world struct {
+	*testing.T
+	seed  uint64
+	chain *apitest.Chain
+	dir   string
+	// newSince is a time before which no ref was signed.
+	newSince time.Time
+	// inbox is that of the gateway that now runs, and stopGateway stops that gateway.
+	inbox       atomic.Value
+	stopGateway func()
+}
+
+func newWorld(t *testing.T, seed uint64) *world {
+	w := &world{T: t, seed: seed, dir: t.TempDir(), stopGateway: func() {}}
+	w.chain = apitest.StartWithArchives(t, 4, 2+int(seed+1)%3, forgetful)
+	writeDeskFiles(t, w.chain, w.dir)
+	cash := instruction.Instruction{Kind: instruction.Fund, Ref: "cash", By: 2, To: instruction.Account{Member: 2, ID: "7"}, Currency: "USD", Amount: 1_000_000}
+	cash.Stamp, cash.Expiry = time.Now().Add(time.Hour).UnixMilli(), time.Now().Add(time.Hour).UnixMilli()
+	cash.Sign(w.chain.ID, ledgertest.Signer(2, 0))
+	w.chain.Offer(cash.Encode())
+	w.chain.Nodes[3].Fail(apitest.Denying)
+	return w
+}
+
+// nodes returns the flags of one of the ways in which a desk may be set up.
+func (w *world) nodes(random *rand.Rand) string {
+	named := func(n int) string { return w.chain.Genesis.Validators[n].Name + "@" + w.chain.Nodes[n].Address }
+	address := func(n int) string { return w.chain.Nodes[n].Address }
+	return " --genesis " + w.dir + "/genesis.json" + []string{
+		" --own-node " + named(1) + " --node " + address(2) + "," + address(3),
+		" --own-node " + named(0) + " --node " + address(3),
+		" --node " + address(0) + "," + address(1) + "," + address(2) + "," + address(3),
+		" --node " + address(2) + "," + address(3),
+	}[random.IntN(4)]
+}
+
+func (w *world) play() (played []*sequence) {
+	random := rand.New(rand.NewPCG(w.seed, 0))
+	w.newSince = time.Now().Add(time.Second)
+	w.replaceGateway(random)
+	w.makeBlocks(time.Second)
+	var desks sync.WaitGroup
+	for number := uint64(1); number <= refsInAWorld; number++ {
+		s := &sequence{world: w, random: rand.New(rand.NewPCG(w.seed, number)), ref: fmt.Sprint("R", number), quantity: number}
+		played = append(played, s)
+		desks.Go(s.play)
+	}
+	var over atomic.Bool
+	go func() { desks.Wait(); over.Store(true) }()
+	for !over.Load() {
+		w.misbehave(random)
+		w.makeBlocks(time.Duration(random.IntN(1200)) * time.Millisecond)
+	}
+	w.makeBlocks(time.Second)
+	w.stopGateway()
+	return played
+}
+
+func (w *world) makeBlocks(length time.Duration) {
+	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		w.chain.Step()
+	}
+}
+
+func (w *world) misbehave(random *rand.Rand) {
+	switch nodes := w.chain.Nodes; random.IntN(6) {
+	case 0, 1:
+		nodes[1].Fail(apitest.CutOff)
+	case 2: // The chain stalls, and the proposers then date their blocks as if it had not.
+		stall := time.Duration(random.IntN(2000)) * time.Millisecond
+		time.Sleep(stall)
+		w.chain.Lag += stall
+	case 3:
+		w.chain.Lag = 0
+	default: // At first the new gateway hears only from node 1.
+		nodes[0].Fail(apitest.Paused)
+		nodes[2].Fail(apitest.Paused)
+		nodes[3].Fail(apitest.Paused)
+		w.replaceGateway(random)
+		w.makeBlocks(300 * time.Millisecond)
+		nodes[0].Fail(apitest.None)
+		nodes[2].Fail(apitest.None)
+		nodes[3].Fail(apitest.Denying)
+	}
+}
+
+// replaceGateway loses the gateway's state, and starts another.
+func (w *world) replaceGateway(random *rand.Rand) {
+	w.stopGateway()
+	dir := must.Get(os.MkdirTemp(w.dir, "gateway"))
+	must.Do(os.Mkdir(dir+"/inbox", 0o700))
+	line := "iso20022 gateway " + dir + " --key " + w.dir + "/1.key" + w.nodes(random)
+	if random.IntN(2) == 0 {
+		line += " --new-since " + w.newSince.Format(time.RFC3339Nano)
+	}
+	ctx, cancel := context.WithCancel(w.Context())
+	var running sync.WaitGroup
+	running.Go(func() {
+		if _, err := runLine(ctx, line); err != nil {
+			w.Error(err)
+		}
+	})
+	w.inbox.Store(dir + "/inbox")
+	w.stopGateway = func() { cancel(); running.Wait() }
+}
+
+// movements returns the heights at which each quantity of the bond has moved. A ref is known by its quantity, since a
+// gateway may send it under another name.
+func (w *world) movements() map[uint64][]uint64 {
+	node := client.Node{Address: w.chain.Nodes[0].Address, Name: w.chain.Genesis.Validators[0].Name, Own: true}
+	c := must.Get(client.New(client.Options{Genesis: w.chain.Genesis, Nodes: []client.Node{node}, OnlyNodes: true}))
+	defer c.Close()
+	heights, last := map[uint64][]uint64{}, must.Get(c.Final(w.Context())).Height
+	must.Do(c.History(w.Context(), ledgertest.Signer(1, 0), client.Cursor{Height: 1}, last, func(r *receipt.Receipt, _ client.Cursor) error {
+		if quantity := r.Moved().Quantity; quantity > 0 {
+			heights[quantity] = append(heights[quantity], r.Height)
+		}
+		return nil
+	}))
+	return heights
+}
+
+// A sequence is all that a desk with two machines does with one ref.
+type sequence struct {
+	*world
+	random   *rand.Rand
+	ref      string
+	quantity uint64
+	// began is before the ref was first signed.
+	began time.Time
+	// books are the directories of the machines' books of stamps.
+	books [2]string
+	// exclusive means that the desk postdates, and keeps its word by using one book alone.
+	exclusive bool
+	// drafts and signed are what has been written to be sent later.
+	drafts []string
+	signed [][]byte
+	log    []string
+}
+
+func (s *sequence) play() {
+	s.pause()
+	s.began, s.exclusive = time.Now(), s.random.IntN(8) == 0
+	s.books = [2]string{s.newPath(), s.newPath()}
+	ways := []func(){s.sendPlainly, s.sendFile, s.draft, s.signOnly, s.cosign, s.sendWritten, s.sendWritten}
+	switch {
+	case s.exclusive:
+	case s.random.IntN(4) == 0:
+		ways = []func(){s.sendMessage, s.sendMessage, s.sendMistake}
+	default:
+		ways = append(ways, s.sendMessage, s.sendMistake)
+	}
+	for range stepsInASequence {
+		if !s.exclusive && s.random.IntN(3) == 0 {
+			s.books[s.random.IntN(2)] = s.newPath()
+		}
+		ways[s.random.IntN(len(ways))]()
+		s.pause()
+	}
+	for len(s.drafts)+len(s.signed) > 0 {
+		s.sendWritten()
+	}
+}
+
+func (s *sequence) pause() { time.Sleep(time.Duration(s.random.IntN(1500)) * time.Millisecond) }
+
+func (s *sequence) newPath() string { return must.Get(os.MkdirTemp(s.dir, s.ref+"-")) }
+
+func (s *sequence) note(what ...any) {
+	s.log = append(s.log, strings.ReplaceAll(fmt.Sprint(time.Now().Format("05.000 "), fmt.Sprintln(what...)), s.dir+"/", ""))
+}
+
+// run runs a command, which may well fail.
+func (s *sequence) run(line string) (output string, ok bool) {
+	line += s.nodes(s.random) + " --timeout 1s"
+	output, err := runLine(s.Context(), line)
+	s.note(line, "->", err)
+	return output, err == nil
+}
+
+// asSender returns the flags of the sender on one of its machines.
+func (s *sequence) asSender() string {
+	flags, book := " --key "+s.dir+"/1.key", s.books[0]
+	if !s.exclusive {
+		book = s.books[s.random.IntN(2)]
+	}
+	if s.random.IntN(2) == 0 {
+		flags += " --new-since " + s.began.Format(time.RFC3339Nano)
+	}
+	if s.random.IntN(4) == 0 {
+		flags += " --renew"
+	}
+	return flags + " --stamps " + book
+}
+
+func (s *sequence) transfer() string {
+	return fmt.Sprintf("transfer --ref %s --from 1/0 --to 2/7 --isin %s --quantity %d", s.ref, apitest.Bond, s.quantity)
+}
+
+// unsent returns the flag with which an exclusive desk writes its first instruction.
+func (s *sequence) unsent() string {
+	if s.exclusive && len(s.log) == 0 {
+		return " --postdate"
+	}
+	return ""
+}
+
+func (s *sequence) sendPlainly() { s.run(s.transfer() + s.asSender()) }
+
+func (s *sequence) sendFile() {
+	path := filepath.Join(s.newPath(), "lines.csv")
+	lines := fmt.Sprintf("ref,kind,from_member,from_account,to_member,to_account,isin,quantity\n%s,FOP,1,0,2,7,%s,%d\n", s.ref, apitest.Bond, s.quantity)
+	must.Do(os.WriteFile(path, []byte(lines), 0o600))
+	s.run("submit " + path + s.asSender())
+}
+
+func (s *sequence) draft() {
+	path := filepath.Join(s.newPath(), "draft")
+	if _, ok := s.run(s.transfer() + s.asSender() + s.unsent() + " --draft " + path); ok {
+		s.drafts = append(s.drafts, path)
+	}
+}
+
+func (s *sequence) signOnly() {
+	if output, ok := s.run(s.transfer() + s.asSender() + s.unsent() + " --sign-only"); ok {
+		var request struct{ Instructions [][]byte }
+		must.Do(json.Unmarshal([]byte(output), &request))
+		s.signed = append(s.signed, request.Instructions...)
+	}
+}
+
+// cosign has the buyer write a draft, and the sender sign it. The buyer may share the sender's book, or try to postdate.
+func (s *sequence) cosign() {
+	path := filepath.Join(s.newPath(), "draft")
+	buyer := []string{s.newPath(), s.newPath() + " --postdate", s.books[0]}[s.random.IntN(3)]
+	if _, ok := s.run(s.transfer() + " --currency USD --amount 0.01 --key " + s.dir + "/2.key --draft " + path + " --stamps " + buyer); !ok {
+		return
+	}
+	if _, ok := s.run("cosign " + path + s.asSender()); ok {
+		s.drafts = append(s.drafts, path)
+	}
+}
+
+// sendWritten has someone without a key send the oldest thing that was written.
+func (s *sequence) sendWritten() {
+	switch {
+	case len(s.signed) > 0:
+		s.note("what was signed only is sent")
+		s.chain.Offer(s.signed[0])
+		s.signed = s.signed[1:]
+	case len(s.drafts) > 0:
+		s.run("cosign --submit " + s.drafts[0])
+		s.drafts = s.drafts[1:]
+	}
+}
+
+func (s *sequence) sendMessage() { s.post("7") }
+
+// sendMistake names an account that is not open. The ledger refuses that, and the gateway then takes a correction.
+func (s *sequence) sendMistake() { s.post("NOPE") }
+
+func (s *sequence) post(account string) {
+	message := fmt.Sprintf(`<Document xmlns="urn:iso:std:iso:20022:tech:xsd:sese.023.001.12"><SctiesSttlmTxInstr><TxId>%s</TxId>
+<SttlmTpAndAddtlParams><SctiesMvmntTp>DELI</SctiesMvmntTp><Pmt>FREE</Pmt></SttlmTpAndAddtlParams>
+<TradDtls><SttlmDt><Dt><Dt>%s</Dt></Dt></SttlmDt></TradDtls><FinInstrmId><ISIN>%s</ISIN></FinInstrmId>
+<QtyAndAcctDtls><SttlmQty><Qty><FaceAmt>%d</FaceAmt></Qty></SttlmQty><SfkpgAcct><Id>0</Id></SfkpgAcct></QtyAndAcctDtls>
+<SttlmParams><SctiesTxTp><Cd>TRAD</Cd></SctiesTxTp><SttlmTxCond><Cd>DLWM</Cd></SttlmTxCond></SttlmParams>
+<RcvgSttlmPties><Pty1><Id><PrtryId><Id>2</Id><Issr>TDWR</Issr></PrtryId></Id><SfkpgAcct><Id>%s</Id></SfkpgAcct></Pty1></RcvgSttlmPties>
+</SctiesSttlmTxInstr></Document>`, s.ref, recentMonday, apitest.Bond, s.quantity, account)
+	path := fmt.Sprint(s.inbox.Load(), "/", s.ref, "-", len(s.log))
+	must.Do(os.WriteFile(path, []byte(message), 0o600))
+	must.Do(os.Rename(path, path+".xml"))
+	s.note("a message for the account", account, "is put in", path)
+}

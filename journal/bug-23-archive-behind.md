@@ -1,0 +1,17 @@
+# Bug 23: a payment settled twice when the desk's own archive was behind
+
+**How it showed.** A ref settled through other relays while the desk's archive was cut off. With the record of it lost, the gateway, `--draft`, `--sign-only` and `cosign` each signed it afresh.
+
+**Cause.** The archive said truly that the ref was unused until it had stopped. Only plain commands kept the signing time below that.
+
+**Fix.** `stamps.Decide` gives every signing time, for the commands and the gateway, and never one later than the ref has been shown to be unused until. The gateway now asks the nodes about each TxId, for the blocks that its own entries don't cover.
+Four more ways to the same end were closed:
+
+- A signing time that a cosigner or the other side had noted in a shared book was taken by the sender without asking.
+- The advice for an instruction that was too old gave the present as `--stamp`, on the word of an archive that might be behind. It is now `--renew`, which asks.
+- A gateway took no note of a ref that another machine used while its own message was on its way. It called its own `LATE`, which set the TxId free.
+- A gateway took no note of refs that were used by anything but a trade in bonds.
+
+**Cost.** The gateway makes one more query in each turn that has instructions, and keeps 60 bytes for each of the member's instructions, not only its trades. A line of the book may end in `unasked` or `postdated`. See also bugs [24](bug-24-once-drafted.md) and [25](bug-25-true-new-since.md).
+
+**Test.** `TestNothingIsSignedOnTheWordOfAnArchiveThatIsBehind`, `TestATxIdIsNotNewOnTheWordOfAnArchiveThatIsBehind`, `TestTheSenderAsksAboutARefThatTheOtherSideHasNotedInTheSameBook`, `TestADraftThatHasBecomeTooOldIsRenewedOnlyIfItsRefIsStillUnused`, `TestATxIdThatAnotherMachineUsesWhileTheMessageIsOnItsWayIsNotSetFree`, `TestARefOfAnotherKindOfInstructionIsNoNewTxIdOnceTheNodesHaveForgottenIt`, and for the whole family `TestARefMovesAssetsAtMostOnceHoweverItIsSent`

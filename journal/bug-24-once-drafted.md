@@ -1,0 +1,12 @@
+# Bug 24: a payment settled twice if its ref was once drafted on that machine
+
+**How it showed.** One machine wrote a draft, and another sent the transfer. Once the ledger had forgotten that, the plain command on the first machine settled it again. So would the draft itself.
+
+**Cause.** A draft was postdated by a day, though its ref had been shown to be unused only until the present. And a ref in the book was never looked up.
+
+**Fix.** A draft's signing time obeys the same rule as any other. Asking again before sending would not have been enough: whoever holds a signed draft can send it, with no key and no question, and the ledger can't know of a use that it has forgotten.
+`--postdate` still dates a draft ahead, on the sender's word that the ref is sent in no other way meanwhile. The book marks such a signing time, and the nodes are asked again whenever it is taken from there.
+
+**Cost.** Without `--postdate`, a draft may be too old after the window, which is ten minutes on a busy network. It was good for a day. The command says by when to submit it. A desk that gives `--postdate`, `--stamp` or `--anew` and breaks its word can still pay twice. To need no word, the ledger would have to reserve a ref when it is drafted.
+
+**Test.** `TestATransferThatWasOnceDraftedSettlesOnlyOnce`, `TestARefMovesAssetsAtMostOnceHoweverItIsSent`

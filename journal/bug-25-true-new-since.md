@@ -1,0 +1,11 @@
+# Bug 25: a payment settled twice under a true `--new-since`
+
+**How it showed.** With blocks dated behind the desk's clock, a ref was forgotten while the horizon was still before `TIME`. A second run took it for new.
+
+**Cause.** `TIME` is by the desk's clock, and the horizon by the chain's. Nothing kept a ref that was signed after `TIME` out of a block dated before it.
+
+**Fix.** No ref is signed, with `--new-since` or without, until it has been shown to be unused up to the desk's present. Its block is then remembered until the horizon passes that moment. The promise is now about when refs were signed, which covers drafts. A gateway dates its first start by its own clock if the chain's time is behind.
+
+**Cost.** A new ref waits, and a command may time out with nothing sent, while the chain has stalled for over 30 s, its time is over 30 s behind the desk's clock, or the only archive is behind. Such an instruction used to be handed to the relays at once.
+
+**Test.** `TestATrueNewSinceDoesNotPayTwiceWhenBlocksAreDatedEarly`, `TestANewGatewayAsksAboutWhatWasSignedAfterTheTimeOfItsFirstBlock`, `TestARefMovesAssetsAtMostOnceHoweverItIsSent`
