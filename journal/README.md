@@ -104,11 +104,13 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 
 | Bug | | |
 |---|---|---|
+| [1](bug-1-receipts-for-lost-blocks.md) | desks held receipts for blocks that were on no disk | mended |
 | [2](bug-2-closing-block-never-attested.md) | the chain stopped for good on a closing block that could not be attested | mended |
 | [3](bug-3-new-tls-keys.md) | one leaf stopped the chain, by asking for new TLS keys and reading nothing | mended |
 | [4](bug-4-calls-of-a-banned-peer.md) | a banned leaf filled any validator's memory, by calling again | mended |
 | [5](bug-5-wrong-key-in-a-checkpoint.md) | a sound checkpoint was restored with a wrong key | mended |
 | [6](bug-6-vouched-batches.md) | a batch that was vouched for was gone after a restart | mended |
+| [8](bug-8-old-disks-forked-the-chain.md) | old disks forked the chain, with no alarm | **open** |
 | [12](bug-12-submit-overwrote-receipts.md) | `submit --receipts` overwrote and truncated receipts | mended |
 | [13](bug-13-lost-journal.md) | a gateway that had lost its journal overwrote unread confirmations | mended |
 | [14](bug-14-files-not-synced.md) | proofs, receipts, drafts and keys were not synced, and `devnet --data` overwrote keys | mended |
@@ -140,9 +142,12 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [69](bug-69-silent-callers-at-the-link.md) | silent callers at the link's port made a ledger node exit | mended |
 | [87](bug-87-record-without-votes.md) | the signing record of a validator that didn't vote grew without end | mended |
 | [90](bug-90-new-key-belonged-to-root.md) | `rotate-keys` as root took the validator offline | mended |
+| [93](bug-93-no-resuming-by-itself.md) | the chain doesn't always resume by itself, or within 5 s | **open** |
 | [95](bug-95-small-commands.md) | an amendment could not be cosigned offline, mistyped subcommands succeeded, and the guide's observer had the wrong home | mended |
 | [97](bug-97-receipts-page-incomplete.md) | the page on receipts was not enough to write a verifier that refuses what ours does | mended |
 
 | What no design can mend | |
 |---|---|
 | [limit-copies-of-a-block](limit-copies-of-a-block.md) | Limit: a block can't be on more stake than an outage leaves |
+| [limit-lost-records](limit-lost-records.md) | Limit: a third of stake that has forgotten its votes can't safely resume |
+| [limit-snapshots-of-a-machine](limit-snapshots-of-a-machine.md) | Limit: a machine can't tell that all of it was rolled back |

@@ -86,7 +86,7 @@ func newOverrideRecordCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "override-record",
 		Short: "Let a validator that has lost its signing record vote on a stalled chain",
-		Long: `A validator whose signing record is missing, corrupt or contradicted votes again by
+		Long: `A validator whose signing record is missing, corrupt, copied or contradicted votes again by
 itself as soon as the chain moves on. If the chain has stalled and can't move on
 without it, this command makes it vote anyway. Stop the validator first.
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
-	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
@@ -120,7 +120,7 @@ func (v *Validator) install(fault workload.Fault, zero time.Time) error {
 	if !explained {
 		return nil
 	}
-	return os.RemoveAll(filepath.Join(v.home, config.Default().Ledger.Data, ledgernode.AlarmFile))
+	return os.RemoveAll(filepath.Join(v.home, config.Default().Ledger.Data, store.AlarmFile))
 }
 
 func (v *Validator) isFlawed() bool {

@@ -4,6 +4,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,6 +66,30 @@ func TestAReceiptOutlastsMaliciousStakeAndOneLostDisk(t *testing.T) {
 // Nobody lies, and one relay with 45% loses its disk.
 func TestAReceiptOutlastsTheDiskOfTheLargestRelay(t *testing.T) {
 	expectReceiptsToOutlast(t, unstarted(t, withRelays(3), 450, 300, 190, 60), stake.SetOf(0), 0)
+}
+
+// Ledger nodes with 45% of stake confirm transfers alone, and then lose their disks, which is more than any protocol
+// survives. One of them has a backup, and puts it back as "Lost blocks" in docs/operating.md says.
+func TestABackupGetsTheChainGoingWhenAllWhoCheckedItsBlocksLoseTheirDisks(t *testing.T) {
+	w, holders := unstarted(t, withRelays(15), slices.Repeat([]uint64{100}, 20)...), stake.SetOf(0, 1, 2, 3, 4, 5, 6, 7, 8)
+	receipted := confineContents(w, holders, 0, 15*time.Second)
+	backup := w.machines[0].disk.Backup()
+	for holder := range holders.All() {
+		w.machines[holder].loseLedger()
+	}
+	w.run(time.Minute)
+	for _, m := range w.machines[:15] {
+		if status := m.ledgerNode.ledger.Status(); !strings.Contains(status.Reason(), "lacks blocks") || m.servesDesks() {
+			t.Errorf("%v answers desks, or doesn't say what is missing: %q", m, status.Reason())
+		}
+	}
+	w.machines[0].ledgerNode.end(false)
+	w.machines[0].restoreLedger(backup)
+	expectTransfer(t, w, time.Minute)
+	w.run(promisedWait)
+	if len(receipted) == 0 || slices.ContainsFunc(receipted, func(sent *transfer) bool { return !w.machines[14].ledgerNode.hasFinal(sent) }) {
+		t.Errorf("a ledger node that was cut off lacks some of %d transfers with receipts", len(receipted))
+	}
 }
 
 // Fifteen of twenty equal validators are relays. Seven ledger nodes end as soon as they start, while their

@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
-	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
@@ -40,7 +40,7 @@ func (m *machine) replaceFlaw(flaw workload.Flaw) {
 }
 
 func removeAlarm(from *disk.Memory) {
-	if err := from.Remove(filepath.Join(ledgerDirectory, ledgernode.AlarmFile)); !errors.Is(err, fs.ErrNotExist) {
+	if err := from.Remove(filepath.Join(ledgerDirectory, store.AlarmFile)); !errors.Is(err, fs.ErrNotExist) {
 		must.Do(errors.Join(err, from.SyncDirectory(ledgerDirectory)))
 	}
 }

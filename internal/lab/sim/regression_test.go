@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
@@ -119,6 +120,25 @@ func TestOneSlowClockInABareQuorumDoesNotStopTransfersAfterAStall(t *testing.T) 
 	}
 	expect(t, w, 6*time.Second, "both vote again", func() bool { return w.machines[1].isVoting() && w.machines[2].isVoting() })
 	expectTransfersDespiteASlowClock(t, w)
+}
+
+func TestABareQuorumWhoseClocksAreFarApartResumesWithinFiveSeconds(t *testing.T) {
+	if openbug.Fails(t, 93, "the first receipt took") {
+		return
+	}
+	t.Parallel()
+	for seed := range uint64(20) {
+		w := must.Get(Study{Stakes: []uint64{3300, 3300, 3300, 100}, Parameters: withRelays(4)}.world(seed)).warmUp()
+		w.drop(stake.SetOf(0), true)
+		for _, m := range w.machines[1:3] {
+			m.setClock(5 * time.Minute)
+		}
+		expect(t, w, 6*time.Second, "both vote again", func() bool { return w.machines[1].isVoting() && w.machines[2].isVoting() })
+		began := w.now
+		if expectTransfer(t, w, time.Minute); w.now-began > 5*time.Second {
+			t.Errorf("seed %d: the first receipt took %v", seed, w.now-began)
+		}
+	}
 }
 
 func expectTransfersDespiteASlowClock(t *testing.T, w *world) {

@@ -12,6 +12,14 @@ import (
 // in a row that went unsealed.
 const MaxFinalityHeaders = 1 << 14
 
+// ErrFork means that the promise of finality is broken: a third of stake or more is malicious, or has forgotten its votes.
+var ErrFork = errors.New("two final blocks conflict")
+
+// Fork returns the ErrFork for a node that has one final block at a height, and has been shown that another is final.
+func Fork(height uint64, own, rival Hash) error {
+	return fmt.Errorf("%w: height %d is %v here, and %v in another chain", ErrFork, height, own, rival)
+}
+
 // Finality proves that a block is final, and what executing it did.
 type Finality struct {
 	// Headers are the final block's header, and then those of one or more of its descendants, in order.

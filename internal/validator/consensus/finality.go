@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -19,6 +20,9 @@ const (
 // descendant. It skips any final blocks that this validator has missed, since a validator has no ledger to apply them
 // to.
 func (c *Core) finalize() {
+	if c.fork = cmp.Or(c.fork, c.forest.Fork()); c.fork != nil {
+		return
+	}
 	c.reportAttested()
 	before := c.forest.Final().Height
 	for {
@@ -53,6 +57,20 @@ func (c *Core) learnFinal(final chain.FinalBlock) {
 	c.effects.Final = append(c.effects.Final, final)
 	c.adoptFinality(final.Finality)
 	c.prune()
+}
+
+// noticeRivalSeal looks for a fork in a seal that is no higher than the one that is held. Such a seal is otherwise
+// dropped unverified. It is verified here only if it names another block than one that is known to be irrevocable.
+func (c *Core) noticeRivalSeal(seal *chain.Certificate) (news bool, err error) {
+	own, known := c.forest.Irrevocable(seal.Height)
+	if !known || own == seal.Block {
+		return false, nil
+	}
+	if err := c.network.VerifyCertificate(seal); err != nil {
+		return false, err
+	}
+	c.fork = chain.Fork(seal.Height, own, seal.Block)
+	return true, nil
 }
 
 func (c *Core) adoptFinality(finality *chain.Finality) {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -41,6 +42,27 @@ func TestAValidatorTakesAFinalBlockFromItsLedgerNodeOnlyWithAProof(t *testing.T)
 		c.Hear(link.Progress{Final: final})
 		if taken := c.Status().Final == 1; taken != (len(signers) == 4) {
 			t.Errorf("sealed by %v, it is taken: %v", signers, taken)
+		}
+	}
+}
+
+func TestASealOfAnotherChainIsAForkAndNothingMoreIsFinal(t *testing.T) {
+	for height := 1; height <= 4; height++ {
+		c := newTestCore(t, aRelay)
+		own := c.chain.Child(c.chain.Origin.Block, chain.Results{})
+		c.Hear(link.Progress{Final: c.chain.Finalize(own, c.chain.Child(own, chain.Results{}))})
+		rival := c.chain.Origin.Block
+		for range height {
+			rival = c.chain.Child(rival, chain.Results{State: chain.Hash{1}})
+			c.forest.Add(rival)
+		}
+		seal := rival.Statement(chain.Seal)
+		if _, err := c.AddCertificate(1, c.chain.Certify(seal, 0, 1, 2)); err == nil || c.Status().Fork != nil {
+			t.Errorf("height %d: a seal without a quorum gives %v and %v", height, err, c.Status().Fork)
+		}
+		_, err := c.AddCertificate(1, c.chain.Certify(seal))
+		if c.finalize(); err != nil || !errors.Is(c.Status().Fork, chain.ErrFork) || c.Status().Final != 1 {
+			t.Errorf("height %d: %v, %+v", height, err, c.Status())
 		}
 	}
 }

@@ -74,6 +74,10 @@ func (e *Engine) receiveConsensus(now time.Time, from stake.Index, payload []byt
 // asked for before them is on disk: see outbox.
 func (e *Engine) carryOut(now time.Time, effects overlay.Effects) {
 	e.noteStatus(now, e.router.Status())
+	if fork := e.core.Fork; fork != nil {
+		e.raiseAlarm(fork.Error())
+		return
+	}
 	e.send(now, effects.Send)
 	e.tell(now, effects.Notify...)
 	if len(effects.Save) > 0 {

@@ -137,7 +137,10 @@ func (e *Engine) open(clock func() time.Time) error {
 	if e.evidence, err = openEvidence(c.Files, c.Data, c.Log); err != nil {
 		return err
 	}
-	return e.openConsensus(clock())
+	if err := e.openConsensus(clock()); err != nil {
+		return err
+	}
+	return e.recallAlarm()
 }
 
 // Close releases the data directory, once no job is running. It needn't sync:
@@ -228,7 +231,7 @@ func (e *Engine) start(slow job.Job) {
 
 func (e *Engine) halted() bool { return e.stopped != nil }
 
-// stop halts a validator that can't go on. Unlike a ledger node's alarm, this leaves no file, so the next start tries
+// stop halts a validator that can't go on. Unlike an alarm, this leaves no file, so the next start tries
 // again.
 func (e *Engine) stop(cause error) {
 	if !e.halted() {

@@ -76,6 +76,13 @@ func (e *Engine) Hear(now time.Time, reports ...link.Report) {
 	if e.ledger == nil || e.halted() {
 		return
 	}
+	for _, report := range reports {
+		if forked, found := report.(link.Forked); found {
+			e.raiseAlarm(forked.Reason)
+			e.settle(now)
+			return
+		}
+	}
 	others := slices.DeleteFunc(reports, func(report link.Report) bool { return report == link.Pong{} })
 	if len(others) < len(reports) {
 		e.ledger.owesPong = false

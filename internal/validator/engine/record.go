@@ -12,7 +12,7 @@ import (
 )
 
 // SigningDirectory holds the signing record, inside the data directory. A backup must leave it out, since an old copy
-// would lack the validator's later votes.
+// would lack the validator's later votes. A copy that is noticed loses its Floor, and so counts as lost.
 const SigningDirectory = "signing"
 
 // signingRecord keeps the core's records on disk. Once the engine is open, only jobs of the Record lane use it.
@@ -57,7 +57,7 @@ func Found(files disk.FS, data string) error {
 }
 
 // OverrideRecord lets a stopped validator vote on a stalled chain although its
-// signing record is missing, corrupt or contradicted. It may then contradict its
+// signing record is missing, corrupt, copied or contradicted. It may then contradict its
 // earlier votes, so its stake counts within the faulty third.
 func OverrideRecord(files disk.FS, data string) error {
 	return vouchForRecord(files, data, consensus.OverrideRecord())

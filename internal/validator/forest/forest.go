@@ -179,6 +179,33 @@ func (f *Forest) pathTo(hash chain.Hash, height uint64) (path Path) {
 	return path
 }
 
+// Irrevocable names the block of a height, if that is the height of the final block or of the highest seal.
+func (f *Forest) Irrevocable(height uint64) (block chain.Hash, known bool) {
+	if f.seal != nil && height == f.seal.Height {
+		return f.seal.Block, true
+	}
+	return f.finalHash, height == f.final.Height
+}
+
+// Fork returns a chain.ErrFork if the highest seal is of a chain that doesn't have the final block. It can tell only
+// if the blocks between the two are here.
+func (f *Forest) Fork() error {
+	if f.seal == nil || f.seal.Height < f.final.Height {
+		return nil
+	}
+	hash := f.seal.Block
+	for height := f.seal.Height; height > f.final.Height; height-- {
+		if f.blocks[hash] == nil {
+			return nil
+		}
+		hash = f.blocks[hash].Parent
+	}
+	if hash == f.finalHash {
+		return nil
+	}
+	return chain.Fork(f.final.Height, f.finalHash, hash)
+}
+
 // NextFinality returns a proof of finality for the lowest block that it can prove final, and a path that starts with
 // that block. The proof is nil if it can prove no block.
 //

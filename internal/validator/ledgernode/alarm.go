@@ -3,13 +3,14 @@ package ledgernode
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
-	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+	"github.com/tidewater-clearing/tidewater/internal/validator/link"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
 // A ledger node checks every ratified block as it executes it. If it finds a ratified block false, then either enough
@@ -18,33 +19,11 @@ import (
 // that file.
 //
 // Only the ledger node halts. Its validator goes on voting, as any validator without a ledger node does, but signs no
-// more Check or Execute votes.
+// more Check or Execute votes. The exception is a fork, a final block that conflicts with this node's own. The
+// validator may have skipped past that, and its votes would build on one of the two chains. So it is told, and halts too.
 
 // alarmCost is what saving an alarm takes of a processor, for the simulator.
 const alarmCost = 100 * time.Microsecond
-
-// AlarmFile is the name of the file, in the data directory, that holds the reason of an alarm.
-const AlarmFile = "alarm"
-
-// readAlarm returns the reason of an alarm that was raised before, or nothing.
-func readAlarm(files disk.FS, data string) (string, error) {
-	reason, err := disk.ReadFile(files, filepath.Join(data, AlarmFile))
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return "", nil
-	case err == nil && len(reason) == 0:
-		return "the alarm's file gives no reason", nil
-	}
-	return string(reason), err
-}
-
-// writeAlarm saves the reason of an alarm.
-func writeAlarm(files disk.FS, data, reason string) error {
-	if err := disk.WriteFile(files, filepath.Join(data, AlarmFile), []byte(reason)); err != nil {
-		return fmt.Errorf("saving the alarm (%s): %w", reason, err)
-	}
-	return nil
-}
 
 func (n *Node) halted() bool { return n.alarm != "" || n.stopped != nil }
 
@@ -55,12 +34,26 @@ func (n *Node) raiseAlarm(cause error) {
 		return
 	}
 	n.alarm = cause.Error()
-	path, reason := filepath.Join(n.config.Data, AlarmFile), n.alarm
+	path, reason := filepath.Join(n.config.Data, store.AlarmFile), n.alarm
 	n.config.Log.Error("ALARM: a ratified block is false, and this ledger node has halted", "reason", n.alarm, "file", path)
 	n.config.Jobs.Start(job.Job{Lane: job.Record, Cost: alarmCost, Work: func() error {
-		return writeAlarm(n.config.Files, n.config.Data, reason)
+		return store.WriteAlarm(n.config.Files, n.config.Data, reason)
 	}})
+	n.reportFork()
 }
+
+// isFork goes by the reason's words, since those are all that the alarm's file keeps.
+func isFork(alarm string) bool { return strings.HasPrefix(alarm, chain.ErrFork.Error()) }
+
+// reportFork tells the validator if the alarm is for a fork. Nothing else is reported after an alarm.
+func (n *Node) reportFork() {
+	if !n.config.Observer && isFork(n.alarm) {
+		n.config.Report(link.Forked{Reason: n.alarm})
+	}
+}
+
+// AwaitsValidator reports whether the node has halted for a fork, and so needs its link until the validator has heard.
+func (s Status) AwaitsValidator() bool { return !s.Observer && isFork(s.Alarm) }
 
 func (n *Node) foundFalse(ratified *chain.Block, fault error) {
 	n.raiseAlarm(fmt.Errorf("ratified block %d.%d (%v): %w", ratified.Height, ratified.Iteration, ratified.Hash(), fault))

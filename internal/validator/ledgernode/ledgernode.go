@@ -159,13 +159,14 @@ func Open(config Config, clock func() time.Time) (_ *Node, err error) {
 		return nil, errors.Join(err, n.Close())
 	}
 	n.start(clock())
+	n.reportFork()
 	n.publish()
 	return n, nil
 }
 
 func (n *Node) openLedger() (err error) {
 	c := &n.config
-	if n.alarm, err = readAlarm(c.Files, c.Data); err != nil {
+	if n.alarm, err = store.ReadAlarm(c.Files, c.Data); err != nil {
 		return err
 	}
 	settings := replica.Config{
@@ -343,7 +344,7 @@ func (j jobs) Start(slow job.Job) {
 	var gap store.Gap
 	j.pings.Start(job.Job{Lane: slow.Lane, Cost: slow.Cost, Work: func() error {
 		err := slow.Work()
-		if errors.Is(err, replica.ErrDiverged) {
+		if errors.Is(err, replica.ErrDiverged) || errors.Is(err, chain.ErrFork) {
 			diverged, err = err, nil
 		}
 		// The Repair lane looks for gaps every second and repairs them, so this keeps the status fresh.

@@ -33,8 +33,8 @@ type Status struct {
 	Electorate *chain.Network
 
 	// These are for Reason.
-	gap    store.Gap
-	seated bool
+	gap, lacking store.Gap
+	seated       bool
 }
 
 // currency is how a ledger node knows whether it is up to date, and so may answer desks.
@@ -94,7 +94,7 @@ func (n *Node) assess() Status {
 	n.caughtUp = usable && (n.caughtUp || fetched && n.standing.Condition != condition.CatchingUp)
 	status := Status{
 		Condition: n.standing.Condition, Relay: n.relay, Observer: n.config.Observer, Unsure: !n.isSure() || n.halted(), Fetched: fetched && n.standing.Connected,
-		Final: n.final, Alarm: n.alarm, Validator: n.standing, Roster: n.roster, Electorate: n.electorate(), gap: n.gap, seated: seated,
+		Final: n.final, Alarm: n.alarm, Validator: n.standing, Roster: n.roster, Electorate: n.electorate(), gap: n.gap, lacking: n.lackingInStall(), seated: seated,
 	}
 	switch {
 	case n.halted():
@@ -105,6 +105,15 @@ func (n *Node) assess() Status {
 		status.Condition = condition.Repairing
 	}
 	return status
+}
+
+// lackingInStall returns the ratified blocks that a relay's ledger has yet to execute while the chain stands still, or
+// zero. They may be what the chain is waiting for.
+func (n *Node) lackingInStall() store.Gap {
+	if !n.relay || n.standing.Condition != condition.Stalled || n.executed >= n.tipHeight() {
+		return store.Gap{}
+	}
+	return store.Gap{First: n.executed + 1, Last: n.tipHeight()}
 }
 
 // firstGap returns an archive's lowest gap, or zero if there is none or this is no archive. It may wait for the disk,
@@ -124,6 +133,9 @@ func (s Status) Reason() string {
 	switch {
 	case s.Alarm != "":
 		return "ALARM: this ledger node has halted, because the chain and its own ledger disagree: " + s.Alarm
+	case s.lacking != store.Gap{}:
+		return fmt.Sprintf("%s; this ledger node lacks blocks %d to %d, and if no other has them, one must be given a copy: see \"Lost blocks\" in the operator's guide",
+			theirs, s.lacking.First, s.lacking.Last)
 	case s.Condition == condition.Repairing:
 		own := fmt.Sprintf("blocks %d to %d of the archive are damaged or missing, and it is asking its peers for them", s.gap.First, s.gap.Last)
 		return strings.TrimSuffix(own+"; "+theirs, "; ")

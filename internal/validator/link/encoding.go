@@ -38,6 +38,7 @@ const (
 	selectionKind
 	wantKind
 	pongKind
+	forkedKind
 )
 
 // maxReasonLength is far more than any reason takes.
@@ -122,6 +123,8 @@ func AppendReport(out []byte, report Report) []byte {
 		return binary.AppendUvarint(append(append(out, wantKind), r.Block[:]...), r.Ancestors)
 	case Pong:
 		return append(out, pongKind)
+	case Forked:
+		return wire.AppendBytes(append(out, forkedKind), r.Reason)
 	}
 	panic("a report has no encoding")
 }
@@ -142,6 +145,8 @@ func ReadReport(r *wire.Reader) Report {
 		return Want{Block: chain.ReadHash(r), Ancestors: r.Uvarint()}
 	case pongKind:
 		return Pong{}
+	case forkedKind:
+		return Forked{Reason: string(r.Bytes(maxReasonLength))}
 	}
 	r.Fail("not a report")
 	return nil

@@ -36,7 +36,7 @@ func examples(t testing.TB) (notices []Notice, reports []Report) {
 	}
 	reports = []Report{
 		Progress{true, final}, Progress{false, chain.FinalBlock{Block: new(chain.Block)}}, Executed{hash, 7, results, change},
-		Verdict{hash, true}, Selection{hash, []chain.Hash{hash}, true}, Want{hash, 7}, Pong{},
+		Verdict{hash, true}, Selection{hash, []chain.Hash{hash}, true}, Want{hash, 7}, Pong{}, Forked{"why"},
 	}
 	return notices, reports
 }

@@ -13,6 +13,7 @@
 //	    | <-------------- Selection ------------ |
 //	    | --- Ping ----------------------------> |   do you still work?
 //	    | <-------------- Pong ----------------- |
+//	    | <-------------- Forked --------------- |   two final blocks conflict: stop
 //
 // Neither ever waits for the other. A validator whose ledger node is slow, stale or dead goes on voting, but signs no
 // Check or Execute. Messages arrive in order, or else the link is made afresh. A new link starts with a Progress, and
@@ -109,6 +110,9 @@ type Want struct {
 // A Pong answers Ping, once the ledger node has finished all the jobs that it had when the Ping arrived.
 type Pong struct{}
 
+// Forked says that the ledger node has seen a final block which conflicts with its own, and has halted.
+type Forked struct{ Reason string }
+
 func (Validated) notice() {}
 func (Certified) notice() {}
 func (Check) notice()     {}
@@ -122,3 +126,4 @@ func (Verdict) report()   {}
 func (Selection) report() {}
 func (Want) report()      {}
 func (Pong) report()      {}
+func (Forked) report()    {}

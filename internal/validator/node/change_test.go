@@ -17,8 +17,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/founding"
-	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -134,7 +134,7 @@ func (v *validator) expectUnsupported() {
 	if err := <-v.ended; !errors.As(err, new(*replica.UnsupportedError)) || !strings.Contains(err.Error(), "protocol version 2") {
 		v.Errorf("validator %d ended with %v", v.number, err)
 	}
-	if _, err := os.Stat(filepath.Join(v.home.Ledger.Data, ledgernode.AlarmFile)); err == nil {
+	if _, err := os.Stat(filepath.Join(v.home.Ledger.Data, store.AlarmFile)); err == nil {
 		v.Errorf("validator %d has raised an alarm", v.number)
 	}
 }

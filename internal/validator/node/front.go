@@ -164,7 +164,7 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 // soundAlarm waits for alarmTime, and then returns the error with which a node that has raised an alarm exits.
 func (f *front) soundAlarm(ctx context.Context) error {
 	linger(ctx)
-	return fmt.Errorf("%s; once that is explained, remove %s", f.status().Reason, filepath.Join(f.data, ledgernode.AlarmFile))
+	return fmt.Errorf("%s; once that is explained, remove %s", f.status().Reason, filepath.Join(f.data, store.AlarmFile))
 }
 
 // attested passes an attestation on to the API and the console.

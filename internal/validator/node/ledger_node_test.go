@@ -11,8 +11,8 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
-	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/node"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -47,7 +47,7 @@ func TestALedgerNodeWithAnAlarmHaltsAlone(t *testing.T) {
 	n := startNetworkThatNeedsAVote(t)
 	v := n.validators[0]
 	v.stop()
-	n.check(os.WriteFile(filepath.Join(v.home.Ledger.Data, ledgernode.AlarmFile), []byte("an earlier finding"), 0o600))
+	n.check(os.WriteFile(filepath.Join(v.home.Ledger.Data, store.AlarmFile), []byte("an earlier finding"), 0o600))
 	v.start()
 	v.await("halted", func(status *v1.GetNetworkResponse) bool { return strings.Contains(status.Reason, "ALARM") })
 	n.transfer("needs its vote")

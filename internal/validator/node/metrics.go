@@ -42,7 +42,7 @@ func newMetrics(network *chain.Network, status func() api.Status) *metrics {
 	m.gauge("build_info", "Always 1. Its label is the version of the software.", prometheus.Labels{"version": release.Version()}, func() uint64 { return 1 })
 	m.gauge("final_height", "The highest final block on disk.", nil, func() uint64 { return status().CatchUp.Height })
 	m.gauge("stake", "All stake in the table in force.", nil, func() uint64 { return epoch.HistoryOf(network).Current().Table.Total() })
-	m.gauge("alarm", "1 if this node has found a ratified block false, and halted.", nil, func() uint64 { return oneIf(status().Halted && !status().Stopped) })
+	m.gauge("alarm", "1 if this node has found a ratified block false, or two final blocks that conflict, and halted.", nil, func() uint64 { return oneIf(status().Halted && !status().Stopped) })
 	latest := epoch.HistoryOf(network).Latest
 	m.gauge("epoch", "The latest epoch that a handover proves.", nil, func() uint64 { return uint64(latest().Number) })
 	m.gauge("protocol_version", "The protocol version of that epoch.", nil, func() uint64 { return uint64(latest().Version) })

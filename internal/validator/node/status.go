@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -9,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
 	"github.com/tidewater-clearing/tidewater/internal/validator/console"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -25,7 +27,7 @@ func (v *validator) describe() api.Status {
 	return api.Status{
 		Condition: apiConditions[status.Condition], Reason: v.withShortage(status.Reason()), Voting: status.Voting, StakePresent: status.Present,
 		CatchUp: api.Progress{Height: status.Final, Target: status.Target},
-		Unsure:  status.Unsure, Halted: status.Stopped != nil, Stopped: status.Stopped != nil, Final: status.Newest,
+		Unsure:  status.Unsure, Halted: status.Stopped != nil, Stopped: status.Stopped != nil && !errors.Is(status.Stopped, engine.ErrAlarm), Final: status.Newest,
 		Electorate: status.Electorate, Proposal: v.describeProposal(status.Roster.Proposed, status.Final, status.ReadyStake), Versions: v.versions,
 	}
 }

@@ -243,8 +243,12 @@ func (r *Replica) replay(blocks []PastBlock, from provenance) error {
 	finals := make([]chain.FinalBlock, len(blocks))
 	for i, block := range blocks {
 		finals[i] = block.Final
-		if block.Final.Height <= r.applied[0].block.Height {
+		own := r.applied[0]
+		if block.Final.Height <= own.block.Height {
 			continue
+		}
+		if block.Final.Height == own.block.Height+1 && block.Final.Parent != own.hash {
+			return chain.Fork(own.block.Height, own.hash, block.Final.Parent)
 		}
 		if _, err := r.execute(block.Final.Block, block.Contents, &block.Summary); err != nil {
 			return err

@@ -22,6 +22,7 @@ type FS interface {
 	Create(path string) (File, error)
 	// Open opens a file for reading and appending.
 	Open(path string) (File, error)
+	Identify(path string) (Identity, error)
 	Remove(path string) error
 	Rename(from, to string) error
 	// List returns the names of a directory's files, sorted.

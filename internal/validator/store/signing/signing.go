@@ -9,6 +9,9 @@
 // Say that the log has 41 sound records and then a broken one. If the last mark is 41, the power failed while the 42nd
 // was being written, and its vote was never sent. If the mark is 42, the vote may have been sent, and the validator no
 // longer knows what it was.
+//
+// An old copy of both files would look sound too. So the log begins with the identity of its own file, which a copy
+// doesn't share: see disk.Identity.
 package signing
 
 import (
@@ -16,6 +19,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -27,7 +31,8 @@ import (
 // Record is something that the validator must remember.
 type Record struct {
 	Height uint64
-	// Pinned keeps the record from being forgotten until a newer one is pinned.
+	// Pinned marks a record that vouches for the log as a whole. It is not forgotten until a newer one is pinned, or
+	// the log is found to be Copied.
 	Pinned bool
 	Data   []byte
 }
@@ -40,16 +45,19 @@ const (
 	Missing Condition = iota
 	// Corrupt means that something that was synced can't be read back.
 	Corrupt
+	// Copied means that the log is sound, but is not the file that was written, and so may lack any number of later
+	// records. Its pinned records have been dropped for good.
+	Copied
 	// Intact means that all that was synced and not forgotten was read back.
 	Intact
 )
 
-func (c Condition) String() string { return [...]string{"missing", "corrupt", "intact"}[c] }
+func (c Condition) String() string { return [...]string{"missing", "corrupt", "copied", "intact"}[c] }
 
 // Found is what Open found on disk.
 type Found struct {
 	Condition Condition
-	// Records are in the order of their appending, and only given if Intact.
+	// Records are in the order of their appending, and only given if Intact or Copied.
 	// They may include some that were forgotten, or never synced.
 	Records []Record
 }
@@ -58,7 +66,7 @@ type Found struct {
 const maxForgottenBytes = 256 << 10
 
 const (
-	kindDropped byte = iota + 1 // opens the log, and counts the records that were once written but have been dropped
+	kindDropped byte = iota + 1 // opens the log with a count of the records that were once written but have been dropped, and the file's identity
 	kindPlain
 	kindPinned
 	kindMark
@@ -74,6 +82,7 @@ type Log struct {
 	written    uint64    // records ever appended
 	unsynced   []byte
 	forgotten  int // bytes on disk that are no longer needed
+	copied     bool
 	failure    error
 }
 
@@ -87,7 +96,11 @@ func Open(files disk.FS, directory string) (*Log, Found, error) {
 	l := &Log{fs: files, directory: directory}
 	err := l.load()
 	if err == nil {
-		return l, Found{Condition: Intact, Records: slices.Clone(l.records)}, nil
+		found := Found{Condition: Intact, Records: slices.Clone(l.records)}
+		if l.copied {
+			found.Condition = Copied
+		}
+		return l, found, nil
 	}
 	l.Close()
 	l = &Log{fs: files, directory: directory}
@@ -131,6 +144,9 @@ func (l *Log) load() error {
 	if end == 0 || l.written < mark || torn && end < l.log.Size() {
 		return record.ErrCorrupt
 	}
+	if l.copied {
+		l.records = slices.DeleteFunc(l.records, func(r Record) bool { return r.Pinned })
+	}
 	// The caller will act on these records, so those that a killed process
 	// left unsynced must become durable. Rewriting also drops torn tails.
 	return l.rewrite()
@@ -146,11 +162,19 @@ func (l *Log) loadRecord(offset int64, kind byte, payload []byte) error {
 	number := binary.LittleEndian.Uint64(payload)
 	if kind == kindDropped {
 		l.written = number
-		return nil
+		return l.checkIdentity(payload[8:])
 	}
 	l.records = append(l.records, Record{Height: number, Pinned: kind == kindPinned, Data: bytes.Clone(payload[8:])})
 	l.written++
 	return nil
+}
+
+func (l *Log) checkIdentity(encoded []byte) error {
+	var written disk.Identity
+	_, malformed := binary.Decode(encoded, binary.LittleEndian, &written)
+	actual, err := l.fs.Identify(l.logPath())
+	l.copied = malformed != nil || !actual.Matches(written)
+	return err
 }
 
 // lastMark returns the newest count of synced records. Marks are synced one at
@@ -276,12 +300,23 @@ func (l *Log) rewrite() error {
 }
 
 func (l *Log) writeLog() error {
-	contents := appendNumbered(nil, kindDropped, l.written-uint64(len(l.records)), nil)
+	l.forgotten = 0
+	return disk.Replace(l.fs, l.logPath(), func(w io.Writer) error {
+		identity, err := l.fs.Identify(l.logPath() + disk.UnfinishedSuffix)
+		if err == nil {
+			_, err = w.Write(l.encode(identity))
+		}
+		return err
+	})
+}
+
+func (l *Log) encode(identity disk.Identity) []byte {
+	encoded := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, identity.Inode), identity.Born)
+	contents := appendNumbered(nil, kindDropped, l.written-uint64(len(l.records)), encoded)
 	for _, r := range l.records {
 		contents = r.appendTo(contents)
 	}
-	l.forgotten = 0
-	return disk.WriteFile(l.fs, l.logPath(), contents)
+	return contents
 }
 
 // Close closes the files. Records that were not synced are lost.

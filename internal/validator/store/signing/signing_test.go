@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"reflect"
 	"syscall"
 	"testing"
@@ -213,5 +214,45 @@ func TestASoundRecordOfAnUnknownKindIsAnError(t *testing.T) {
 	must.Get(must.Get(files.Open("signing/log")).Write(appendNumbered(nil, 99, 4, nil)))
 	if _, _, err := Open(files, "signing"); !errors.Is(err, record.ErrUnusable) {
 		t.Fatal(err)
+	}
+}
+
+func TestACopyOfTheLogKeepsItsVotesButNothingThatVouchesForThem(t *testing.T) {
+	floor := Record{Pinned: true, Data: []byte("floor")}
+	reopen := func(directory string, appended ...Record) Found {
+		log, found, err := Open(disk.OS{}, directory)
+		must.Succeed(t, err)
+		for _, r := range appended {
+			log.Append(r)
+		}
+		must.Succeed(t, errors.Join(log.Sync(), log.Close()))
+		return found
+	}
+	for name, putBack := range map[string]func(backup, directory string) error{
+		"unpacked": func(backup, directory string) error {
+			return errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(backup)))
+		},
+		"moved into place": func(backup, directory string) error {
+			return errors.Join(os.RemoveAll(directory), os.Rename(backup, directory))
+		},
+		"written over": func(backup, directory string) (err error) {
+			for _, file := range []string{"/log", "/marks"} {
+				err = errors.Join(err, os.WriteFile(directory+file, must.Get(os.ReadFile(backup+file)), 0o600))
+			}
+			return err
+		},
+	} {
+		first, directory, backup := t.TempDir()+"/signing", t.TempDir()+"/signing", t.TempDir()
+		reopen(first, floor, vote(1))
+		must.Succeed(t, errors.Join(os.CopyFS(backup, os.DirFS(first)), os.Rename(first, directory)))
+		if found := reopen(directory, vote(2)); found.Condition != Intact || len(found.Records) != 2 {
+			t.Fatalf("%s: the log itself, in a directory that was renamed, is %v", name, found)
+		}
+		must.Succeed(t, putBack(backup, directory))
+		for _, want := range []Condition{Copied, Intact} {
+			if found := reopen(directory); found.Condition != want || !reflect.DeepEqual(found.Records, []Record{vote(1)}) {
+				t.Errorf("%s: it is %v, want %v with only the first vote", name, found, want)
+			}
+		}
 	}
 }

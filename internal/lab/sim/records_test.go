@@ -1,0 +1,88 @@
+//go:build !race
+
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+)
+
+// runRegardless goes on after the judge has found a promise broken.
+func (w *world) runRegardless(length time.Duration) {
+	for end := w.now + length; w.step(end); {
+	}
+}
+
+// forkBySnapshots cuts off 30% of stake. The rest go on, and then 40% are put back to snapshots of their whole
+// machines, and reach only the first 30%. Nobody lies. It returns the 30% that are left alone with the first chain.
+func forkBySnapshots(t *testing.T) (w *world, abandoned []*machine) {
+	w = running(t, 10, slices.Repeat([]uint64{100}, 10)...)
+	behind, restored, abandoned := w.machines[:3], w.machines[3:7], w.machines[7:]
+	for _, m := range w.machines {
+		m.side, m.backup = 1, m.disk.Backup()
+	}
+	for _, m := range behind {
+		m.side = 2
+	}
+	w.run(8 * time.Second)
+	for _, m := range restored {
+		release := m.holdDown()
+		m.loseDisk(m.backup, false)
+		m.side = 2
+		release()
+	}
+	w.runRegardless(30 * time.Second)
+	return w, abandoned
+}
+
+// journal/limit-snapshots-of-a-machine.md says why nothing can prevent this.
+func TestSnapshotsOfWholeMachinesDoNotForkTheChain(t *testing.T) {
+	if openbug.Fails(t, 8, "the chain has forked") {
+		return
+	}
+	w, abandoned := forkBySnapshots(t)
+	first := abandoned[0].ledgerNode.ledger.Status().Final
+	if second, err := w.machines[0].ledgerNode.ledger.Replica().Outcomes(first.Height); err == nil && second.Final.Header != first.Header {
+		t.Errorf("the chain has forked at height %d or before", first.Height)
+	}
+}
+
+func TestThoseWhoSeeAFinalBlockThatConflictsWithTheirOwnRaiseTheAlarmAndStop(t *testing.T) {
+	w, abandoned := forkBySnapshots(t)
+	for _, m := range w.machines {
+		m.side = 0
+	}
+	w.runRegardless(20 * time.Second)
+	for _, m := range abandoned {
+		for _, when := range []string{"at first", "after a restart"} {
+			if status := m.process.engine.Status(); !errors.Is(status.Stopped, engine.ErrAlarm) || status.Voting || m.servesDesks() {
+				t.Errorf("%v, %s: %q", m, when, m.reason())
+			}
+			m.holdDown()()
+			w.runRegardless(5 * time.Second)
+		}
+		if reason, _ := store.ReadAlarm(m.disk, dataDirectory); reason == "" {
+			t.Errorf("%v has saved no alarm", m)
+		}
+	}
+}
+
+// journal/limit-lost-records.md says why it would not be safe to go on.
+func TestTheChainResumesByItselfAfterOverAThirdLoseTheirDisks(t *testing.T) {
+	if openbug.Fails(t, 93, "not within 1m0s: a transfer is confirmed") {
+		return
+	}
+	w := running(t, 10, slices.Repeat([]uint64{100}, 10)...)
+	for _, m := range w.machines[:4] {
+		release := m.holdDown()
+		m.loseDisk(w.newDrive().Memory, false)
+		release()
+	}
+	expectTransfer(t, w, time.Minute)
+}

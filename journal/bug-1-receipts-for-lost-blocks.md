@@ -1,0 +1,13 @@
+# Bug 1: desks held receipts for blocks that were on no disk
+
+**How it showed.** Ledger nodes with 37% of stake confirmed transfers alone while the others were cut off or down, and then lost their disks. 194 of 236 transfers with verified receipts were on no disk, and the chain never moved again. Seed 6204075 with `--changes` met it by chance.
+
+**Cause.** A Check certificate needed only enough stake to have one honest signer. But Check is also the only promise of storage, and the chain never waits for the other ledger nodes. The documents' "round trip or two" had no bound.
+
+**Fix.** Check needs all the relays' stake, less what a quorum can spare: 41.7% by default, and more wherever the relays hold more. [No protocol can ask for more](limit-copies-of-a-block.md).
+Beyond that, a relay's status says which blocks its ledger node lacks, and [any copy gets the chain going](../docs/operating.md#lost-blocks).
+
+**Cost.** Slack. A ledger node that is down or behind now counts like stake that is offline. With 30% away at random, 79% of the remaining ledger nodes must keep up, where it was 70%. If all that is away is relays, it is 93%, where it was 82%. Of four equal relays it takes three.
+All validators must have the same threshold. Receipts and their verifiers are unchanged.
+
+**Test.** `TestAReceiptOutlastsMaliciousStakeAndOneLostDisk`, `TestAReceiptOutlastsTheDiskOfTheLargestRelay`, `TestAReceiptOutlastsTheDisksOfTheOnlyLedgerNodesThatWorked`, `TestABackupGetsTheChainGoingWhenAllWhoCheckedItsBlocksLoseTheirDisks`, `TestAnObserversCopyGetsTheChainGoingWhenEveryLedgerIsLost`

@@ -1,0 +1,14 @@
+# Limit: a third of stake that has forgotten its votes can't safely resume
+
+**Known issue.** If a third of stake or more loses its signing records at once, the chain stalls until operators [override enough of them](../docs/operating.md#a-stall). Keep validators' disks independent of each other.
+
+Let `L` (36%) have lost its records. Split the rest into `M` (31%) and `H` (33%). Everyone is connected, and `M` and `H` both say that the last votes were at height 100.
+
+In one run that is true. In another, `M` is malicious, which the promises allow. `L` and `M` are a quorum, and while `H` was cut off they sealed height 102 and gave a desk its receipt. Then `L` lost its disks, and `M` says that nothing happened.
+
+`L` and `H` see the same in both runs, even after hearing from every validator. So if they make a new height 101 in the first, they reverse a confirmed transfer in the second, with under a third of stake malicious.
+The brief puts that promise first, and asks a loss of a third or more to stall safely.
+
+The argument needs `L` and a malicious third to be a quorum, so it starts just where `L` is a third. Below that the rest are a quorum, the chain moves, and `L` comes back by itself.
+
+Only someone who knows more can end the stall: operators who have asked the desks for their newest receipts, or who trust each other. `tidewater override-record` is how they say so.
