@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -37,13 +36,5 @@ func (p *Pool) Arrived(digest chain.Hash) *Batch {
 // dropUnchecked forgets the unchecked batches that have become final. If the relay has jumped to a checkpoint, it
 // forgets all that wait for a check, since a skipped block may have named any of them.
 func (p *Pool) dropUnchecked(jumped bool) {
-	p.intake.waiting = slices.DeleteFunc(p.intake.waiting, func(a *arrival) bool {
-		if !jumped && !p.chain.retired[a.Digest] {
-			return false
-		}
-		p.untrack(a.heldBatch)
-		p.endCheck(a.heldBatch)
-		p.giveUpOn(a.heldBatch, anyMember)
-		return true
-	})
+	p.dropWaiting(func(a *arrival) bool { return jumped || p.chain.retired[a.Digest] })
 }

@@ -93,6 +93,69 @@ func TestAnUnknownKeyIsNobodysFaultUntilTheParentIsFinal(t *testing.T) {
 	}
 }
 
+// unknownKeyBatch has a transfer of every member, and so the lowest rank there is. The last is signed with a new key.
+func (w *world) unknownKeyBatch() []*transfer {
+	return append(w.makeUpForAll(1), w.makeUp(members-1, newKey))
+}
+
+// The liar sends three times what the relays can check, and the honest batcher never proposes.
+func TestBatchesWithAnUnknownKeyDoNotStarveTheChecksOfOthers(t *testing.T) {
+	w := newWorld(t, 5)
+	batcher, liar, junk := w.relays[1], w.relays[4], w.unknownKeyBatch()
+	batcher.absent, liar.absent = true, true
+	w.every(ms, 8*second, func() {
+		payload, _ := w.batchOf(liar, junk...)
+		liar.sendTo(payload, w.relays...)
+	})
+	w.run(second)
+	var sent []*transfer
+	for range 400 {
+		sent = append(sent, w.makeUp(1, sound))
+	}
+	batcher.insist(sent, func(*transfer) {})
+	w.run(7 * second)
+	if checked, most := w.relays[0].checked, int(w.height+1)*4*maxVerifications*MaxSize/100; checked > most {
+		t.Errorf("a relay checked %d instructions in %d heights", checked, w.height)
+	}
+	w.expectWithin(w.interval()+slack, sent, inBlock)
+}
+
+func TestASenderOfAnUnknownKeyIsHeardAgainAfterTheNextFinalBlock(t *testing.T) {
+	w := newStalledWorld(t, 2)
+	behind, ahead := w.relays[0], w.relays[1]
+	w.plant(ahead, 1, newKey, behind)
+	w.run(second)
+	behind.knowsNewKey = true
+	behind.do(func() { behind.finalize(w.blockOf(1)) })
+	digest := w.plant(ahead, 1, newKey, behind)
+	w.until(second, "its next batch is held", func() bool { return behind.has(digest) })
+}
+
+func TestACandidateWithAnUnknownKeyIsCheckedOnceForEachFinalBlock(t *testing.T) {
+	w := newStalledWorld(t, 2)
+	behind, ahead := w.relays[0], w.relays[1]
+	ahead.knowsNewKey = true
+	candidate := w.blockOf(3, w.plant(behind, 1, newKey, ahead))
+	behind.fetch(candidate, ahead)
+	if w.run(5 * second); behind.checked != 1 {
+		t.Errorf("it was checked %d times", behind.checked)
+	}
+	behind.knowsNewKey = true
+	behind.do(func() { behind.finalize(w.blockOf(1)) })
+	w.until(300*ms, "it is held", func() bool { return behind.pool.Holds(candidate) == chain.Held })
+}
+
+func TestABannedRelaysWaitingForgeriesAreNotChecked(t *testing.T) {
+	w := newStalledWorld(t, 2)
+	n := w.relays[0]
+	for range 60 {
+		w.plant(w.relays[1], 1000, forged, n)
+	}
+	if w.run(5 * second); n.checked > 20_000 || n.pool.held.totalWaiting != 0 {
+		t.Errorf("it checked %d of them, and %d bytes wait", n.checked, n.pool.held.totalWaiting)
+	}
+}
+
 func TestAKnownBodyWithForgedSignaturesIsRefused(t *testing.T) {
 	w := newStalledWorld(t, 3)
 	genuine := w.submit(w.relays[0])

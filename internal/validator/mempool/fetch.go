@@ -128,9 +128,9 @@ func (p *Pool) askIfDue() {
 	}
 }
 
-// ask makes one try, unless the relay is catching up: see behind.go.
+// ask makes one try, unless the relay is catching up (see behind.go) or lacks a key that the block needs.
 func (p *Pool) ask(f *fetch) {
-	if p.config.CatchingUp(p.now) {
+	if p.config.CatchingUp(p.now) || p.awaitsKey(f.block) {
 		f.askAt = p.now.Add(catchUpPoll)
 		return
 	}
