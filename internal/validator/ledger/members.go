@@ -147,6 +147,14 @@ func (l *Ledger) publishMembership(final *layer) {
 	})
 }
 
+// Authorise returns why a block would now ignore an instruction for who has signed it, or nil.
+func (m *Membership) Authorise(in *instruction.Instruction) error {
+	if in.Kind == instruction.Petition {
+		return nil // Anyone may sign one.
+	}
+	return m.members.authorise(in)
+}
+
 // CheckParties tells the admission check whether a valid instruction names only
 // members, and is signed by those who may. It does not check the signatures themselves.
 func (m *Membership) CheckParties(in *instruction.Instruction) error {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/link"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
@@ -41,8 +40,3 @@ func (n *Node) Flooding(encoded [][]byte) bool { return n.pool.Flooding(encoded)
 
 // PoolStats is mempool.Pool.Stats.
 func (n *Node) PoolStats() mempool.Stats { return n.pool.Stats() }
-
-func (n *Node) isAnswered(in *instruction.Instruction) bool {
-	_, found, _ := n.replica.FindTerms(in) // The error can be ignored: a failing disk soon stops the node.
-	return found
-}

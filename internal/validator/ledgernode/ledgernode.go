@@ -201,7 +201,7 @@ func (n *Node) start(now time.Time) {
 	n.pool = mempool.New(mempool.Config{
 		Network: c.History.Current(), Self: n.self, Final: n.final.Height, Seed: binary.LittleEndian.Uint64(poolSeed[:]), Health: &n.health,
 		Jobs: jobs{n}, Peers: channel{n, peer.Batch}, Verifier: n.replica.Verifier(), Store: n.store,
-		Answered: n.isAnswered, Forged: n.foundFalse, Roster: batchers{n},
+		Answered: n.replica.IsDoneWith, Forged: n.foundFalse, Roster: batchers{n},
 		CatchingUp: func(now time.Time) bool { return n.catchUp.Progressing(now) },
 		Changed:    func(time.Time) { n.starved, n.news = false, true },
 	}, now)

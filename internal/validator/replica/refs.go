@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -53,6 +54,18 @@ func (r *Replica) FindTerms(in *instruction.Instruction) (Place, bool, error) {
 // TooOld reports whether the ledger can no longer carry an instruction out, nor say whether it has.
 func (r *Replica) TooOld(in *instruction.Instruction) bool {
 	return r.view.Load().refs.TooOld(in.Stamp)
+}
+
+// IsDoneWith reports whether executing an instruction would do nothing: it has had its outcome, is too old, or its
+// signers may not speak for it. Whoever overheard such an instruction can send it again for ever. A key that is not
+// known here doesn't count, since the next block may bring it.
+func (r *Replica) IsDoneWith(in *instruction.Instruction) bool {
+	view := r.view.Load()
+	if fault := view.members.Authorise(in); view.refs.TooOld(in.Stamp) || fault != nil && !errors.Is(fault, instruction.ErrUnknownKey) {
+		return true
+	}
+	_, found, _ := r.FindTerms(in) // The error can be ignored: a failing disk soon stops the node.
+	return found
 }
 
 // A finder looks refs up as of one final block.

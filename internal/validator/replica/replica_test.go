@@ -243,6 +243,31 @@ func TestAdmissionCheck(t *testing.T) {
 	}
 }
 
+func TestWhatCanGetNoOutcomeIsDoneWith(t *testing.T) {
+	w := newWorld(t)
+	v := w.validator()
+	sign := func(in instruction.Instruction, member, version uint64) *instruction.Instruction {
+		in.Sign(w.ID, ledgertest.Signer(member, version))
+		return &in
+	}
+	replacement := instruction.Instruction{Kind: instruction.ReplaceKey, Ref: "key", Expiry: 1 << 50, By: 1, Key: ledgertest.Key(1, 1)}
+	v.settle(sign(replacement, 1, 0).Encode(), sign(transfer("settled"), 1, 1).Encode())
+	for name, c := range map[string]struct {
+		*instruction.Instruction
+		done bool
+	}{
+		"a new transfer":           {sign(transfer("new"), 1, 1), false},
+		"a key that may yet come":  {sign(transfer("new"), 1, 2), false},
+		"a settled transfer":       {sign(transfer("settled"), 1, 1), true},
+		"a key that was replaced":  {sign(transfer("new"), 1, 0), true},
+		"an operator stripped off": {sign(instruction.Instruction{Kind: instruction.Suspend, Ref: "s", Expiry: 1 << 50, Subject: 2}, 0, 0), true},
+	} {
+		if v.IsDoneWith(c.Instruction) != c.done {
+			t.Errorf("%s: whether the ledger is done with it should be %t", name, c.done)
+		}
+	}
+}
+
 // The ledger commits a block a moment before the replica shows it. If a new key showed first, an observer's stream would end
 // a block early, and the retry of a transfer that settled in that very block would be rejected, as if it never had.
 func TestAMemberIsNeverAheadOfTheFinalBlock(t *testing.T) {

@@ -1,0 +1,37 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
+)
+
+// No relay is an archive, so none can tell whether these instructions have settled. There are two windows' worth.
+func TestReplaysThatAreTooOldDoNotUseUpTheirSendersShare(t *testing.T) {
+	parameters := withRelays(4)
+	parameters.RefWindow, parameters.RefsKept, parameters.MaxBlockBytes = 4000, 0, 1<<20
+	w := unstarted(t, parameters, 25, 25, 25, 25)
+	for _, m := range w.machines {
+		m.storeOptions.Archive = false
+	}
+	w.warmUp()
+	victim, liar := w.machines[0], w.machines[3]
+	old, fresh := w.load.signedTransfer("old", 0), w.load.signedTransfer("fresh", 0)
+	expect(t, w, 2*time.Minute, "it is too old", func() bool { return victim.ledgerNode.ledger.Replica().TooOld(&old.Instruction) })
+	for serial := range uint64(50) {
+		var replays [][]byte
+		for range 900 {
+			replays = append(replays, w.load.plottersTransfer())
+		}
+		const kindBatch = 1
+		attacker{liar}.Send(peer.Batch, append([]byte{kindBatch}, mempool.Encode(liar.index, serial, replays)...), victim.index)
+	}
+	fresh.Stamp, fresh.encoded = dawn.Add(w.now).UnixMilli(), nil
+	w.desks.sign(&fresh)
+	expect(t, w, promisedWait, "the replays are held", func() bool { return victim.ledgerNode.ledger.PoolStats().PendingBatches >= 40 })
+	if victim.ledgerNode.ledger.Flooding([][]byte{fresh.encoded}) {
+		t.Error("the member is turned away as overloaded")
+	}
+}
