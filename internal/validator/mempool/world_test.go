@@ -8,7 +8,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash"
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -279,6 +278,7 @@ type node struct {
 	knowsNewKey                                              bool
 
 	disk        map[chain.Hash][]byte
+	written     []chain.Hash
 	finals      map[chain.Hash]bool
 	finalHeight uint64
 }
@@ -426,6 +426,9 @@ func (n *node) VerifyPacked(all ...*instruction.Packed) error {
 }
 
 func (n *node) PutBatch(digest chain.Hash, data []byte) error {
+	if n.disk[digest] == nil {
+		n.written = append(n.written, digest)
+	}
 	n.disk[digest] = data
 	return nil
 }
@@ -438,6 +441,5 @@ func (n *node) Batch(digest chain.Hash) ([]byte, error) {
 }
 
 func (n *node) PendingBatches() []chain.Hash {
-	digests := slices.SortedFunc(maps.Keys(n.disk), func(a, b chain.Hash) int { return bytes.Compare(a[:], b[:]) })
-	return slices.DeleteFunc(digests, func(digest chain.Hash) bool { return n.finals[digest] })
+	return slices.DeleteFunc(slices.Clone(n.written), func(digest chain.Hash) bool { return n.finals[digest] })
 }
