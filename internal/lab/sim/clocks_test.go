@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -47,6 +49,29 @@ func TestTheChainsTimeKeepsUpWhileAQuorumHasRightClocks(t *testing.T) {
 	}
 	w.run(promisedWait)
 	expectLagBetween(t, w, 0, 6*time.Second)
+}
+
+// Every quorum needs a slow clock, so the chain's time lags. The desk's relays have right clocks.
+func TestAnInstructionThatIsFirstSentAfterItsExpiryGetsThatOutcomeThoughTheChainsTimeLags(t *testing.T) {
+	w := twenty(t)
+	resetClocks(w, w.machines[:3], -2*time.Minute)
+	w.run(promisedWait)
+	comeBack := w.drop(stake.SetOf(3, 4, 5, 6, 7), true)
+	expect(t, w, 5*time.Minute, "the chain's time lags", func() bool { return chainLag(w) > 35*time.Second })
+	copy(w.load.entries[:], slices.Concat(w.machines[8:15], w.machines[8:15]))
+	late := w.load.newTransfer()
+	late.Expiry, late.encoded = dawn.Add(w.now-20*time.Second).UnixMilli(), nil
+	w.desks.sign(&late.order)
+	w.load.submit(late)
+	expectTransfer(t, w, promisedWait)
+	w.run(promisedWait)
+	comeBack()
+	expect(t, w, 2*promisedWait, "it is answered", func() bool { return late.confirmedAt != 0 })
+	ledger := w.machines[10].ledgerNode.ledger.Replica()
+	place, _ := ledger.Recall(&late.Instruction)
+	if _, outcome := must.Get(ledger.Outcomes(place.Height)).Leaf(place.Index); outcome != instruction.Expired {
+		t.Errorf("its outcome is %q", outcome)
+	}
 }
 
 // A fast clock does what an attacker would: it proposes a time that is far ahead, and backs any other that is.

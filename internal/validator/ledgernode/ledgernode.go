@@ -199,7 +199,8 @@ func (n *Node) start(now time.Time) {
 	}
 	poolSeed := n.seedFor("mempool")
 	n.pool = mempool.New(mempool.Config{
-		Network: c.History.Current(), Self: n.self, Final: n.final.Height, Seed: binary.LittleEndian.Uint64(poolSeed[:]), Health: &n.health,
+		Network: c.History.Current(), Self: n.self, Final: n.final.Height, FinalTime: n.final.Time,
+		Seed: binary.LittleEndian.Uint64(poolSeed[:]), Health: &n.health,
 		Jobs: jobs{n}, Peers: channel{n, peer.Batch}, Verifier: n.replica.Verifier(), Store: n.store,
 		Answered: n.replica.IsDoneWith, Forged: n.foundFalse, Roster: batchers{n},
 		CatchingUp: func(now time.Time) bool { return n.catchUp.Progressing(now) },

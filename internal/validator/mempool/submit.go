@@ -1,6 +1,8 @@
 package mempool
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -11,6 +13,8 @@ type submission struct {
 	encoded []byte
 	key     key
 	cost    int
+	// deadline is the time of the last block in which it can settle, in milliseconds: see isOverdue.
+	deadline int64
 	// batch is the batch that is expected to carry the instruction into a block. It may be another relay's.
 	batch *heldBatch
 	// letDown says that this relay once gave up on a batch that had the instruction. From then on it relies only on
@@ -70,7 +74,7 @@ func (p *Pool) enter(encoded []byte) *submission {
 	if known := all.outstanding[k]; known != nil {
 		return known
 	}
-	s := &submission{encoded: encoded, key: k, cost: len(encoded) + submissionOverhead, batch: p.batchWith(k)}
+	s := &submission{encoded: encoded, key: k, cost: len(encoded) + submissionOverhead, deadline: deadlineOf(body), batch: p.batchWith(k)}
 	if s.batch != nil && s.batch.stage == final {
 		return s
 	}
@@ -90,15 +94,37 @@ func (p *Pool) relyOn(s *submission, h *heldBatch) {
 }
 
 func (p *Pool) enqueue(s *submission) {
-	all := &p.submissions
+	p.submissions.push(s)
+	p.planCutIfQueued()
+}
+
+func (all *submissions) push(s *submission) {
 	if !s.isQueued {
 		s.isQueued, all.queue = true, append(all.queue, s)
 		all.queued.add(instruction.SenderOf(s.encoded), instruction.Load(s.encoded))
 	}
-	if p.cutter.cutAt.IsZero() {
+}
+
+func (p *Pool) planCutIfQueued() {
+	if len(p.submissions.queue) > 0 && p.cutter.cutAt.IsZero() {
 		p.cutter.queuedAt = p.now
 		p.planCut()
 	}
+}
+
+// deadlineOf returns an instruction's expiry, or the time at which it gives up if that is sooner.
+func deadlineOf(body []byte) int64 {
+	var in instruction.Instruction
+	_ = in.ParseBody(body) // It has passed the admission check.
+	return min(in.Expiry, cmp.Or(in.Schedule.GiveUp, math.MaxInt64))
+}
+
+// isOverdue reports whether a submission's deadline has passed by this relay's clock, but not yet by the chain's time.
+// The chain's time can lag by minutes, and a block would then still carry the instruction out. So it stays in the queue
+// until a final block is dated after the deadline. No later block can be dated earlier, so it then gets a receipt that
+// says that it came too late.
+func (p *Pool) isOverdue(s *submission) bool {
+	return int64(p.chain.finalTime) <= s.deadline && s.deadline < p.now.UnixMilli()
 }
 
 func (p *Pool) addWaiter(s *submission, w *waiter) {

@@ -286,7 +286,8 @@ type node struct {
 func (n *node) boot() {
 	n.health, n.armed, n.paused = new(health.View), time.Time{}, false
 	n.pool = New(Config{
-		Network: n.network, Self: n.index, Final: n.finalHeight, Seed: 1, Health: n.health, Jobs: n, Peers: n, Roster: n, Verifier: n, Store: n,
+		Network: n.network, Self: n.index, Final: n.finalHeight, FinalTime: uint64(epoch.UnixMilli()),
+		Seed: 1, Health: n.health, Jobs: n, Peers: n, Roster: n, Verifier: n, Store: n,
 		Answered:   func(in *instruction.Instruction) bool { return len(in.Ref) == 8 && n.transferOf([]byte(in.Ref)).final },
 		Changed:    func(time.Time) { n.changes++ },
 		CatchingUp: func(time.Time) bool { return n.catchingUp },

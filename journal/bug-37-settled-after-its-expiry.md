@@ -1,0 +1,15 @@
+# Bug 37: an instruction that was first sent after its expiry settled
+
+**How it showed.** With 25% of stake away and 15% on clocks two minutes slow, the chain's time was 39 s behind. A transfer that was first sent 20 s after its expiry, to get a definite answer, settled.
+
+**Cause.** Only a block's time decides what has expired, and a relay batched whatever passed the admission check.
+
+**Fix.** A relay keeps an instruction in its queue while its expiry, or its `give up`, has passed by the relay's clock and not by the last final block's time. Once a final block is dated later, no block can carry it out, and the relay batches it.
+The desk then gets the receipt that says `expired`. We did not have the relay reject it: another copy may have settled, and only a receipt is a true answer.
+
+The chain's time still lags, and a relay that is faulty, or whose own clock is slow, can still batch such an instruction. [No protocol can prevent either](limit-the-chains-time.md).
+
+**Cost.** The receipt comes only when the chain's time has passed the expiry. In a healthy chain that adds a block, for an instruction that expired in the last 3 s or so. In one that lags it adds the lag.
+A relay whose clock is fast holds back what is about to expire. It doesn't say that the instruction is replicated, so the client turns to another relay.
+
+**Test.** `TestAnInstructionThatIsFirstSentAfterItsExpiryGetsThatOutcomeThoughTheChainsTimeLags`, `TestWhatIsTooLateByTheClockIsBatchedOnlyOnceTheChainAgrees`
