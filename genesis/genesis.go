@@ -121,7 +121,7 @@ func Parse(data []byte) (*File, error) {
 	}
 	// Cloning frees the decoder's spare capacity, which can be half as much again.
 	file.Validators = slices.Clone(file.Validators)
-	return file, file.Validate()
+	return file, cmp.Or(file.Validate(), file.Parameters.ValidateForUse())
 }
 
 // Save writes the file as indented JSON.

@@ -136,6 +136,17 @@ func TestParseIsStrict(t *testing.T) {
 	}
 }
 
+func TestAGenesisMustLeaveRoomInABlockForEveryRelaysBatch(t *testing.T) {
+	for batches, accepted := range map[uint32]bool{1: false, 32: false, 255: false, 256: true} {
+		file := example(t)
+		file.Parameters.MaxBlockBatches = batches
+		data, _ := json.Marshal(file)
+		if _, err := genesis.Parse(data); (err == nil) != accepted {
+			t.Errorf("with room for %d batches: %v", batches, err)
+		}
+	}
+}
+
 func FuzzParse(f *testing.F) {
 	data, _ := json.Marshal(example(f))
 	f.Add(data)

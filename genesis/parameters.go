@@ -83,6 +83,10 @@ type Parameters struct {
 // of every message that carries a block.
 const MaxBlockBatchesLimit = 4096
 
+// MinBlockBatches is the least Parameters.MaxBlockBatches that keeps the promised wait. Each of about 200 relays needs
+// a place in every block. With 32 places, a backlog made transfers wait for a minute.
+const MinBlockBatches = 256
+
 // MinCommitteeSeats keeps a third of stake from holding two-thirds of a committee by
 // luck. With 32 seats that happens about once in 10,000 committees.
 const MinCommitteeSeats = 100
@@ -111,6 +115,15 @@ func DefaultParameters() Parameters {
 		RefWindow:            600_000,
 		RefsKept:             1_500_000,
 	}
+}
+
+// ValidateForUse is Validate for the parameters of a real network. Only simulations may have fewer than
+// MinBlockBatches, which makes their blocks cheap to fill.
+func (p Parameters) ValidateForUse() error {
+	if p.MaxBlockBatches < MinBlockBatches {
+		return fmt.Errorf("parameters.max_block_batches: %d is not between %d and %d", p.MaxBlockBatches, MinBlockBatches, MaxBlockBatchesLimit)
+	}
+	return p.Validate()
 }
 
 // Validate names the first parameter that is out of range.

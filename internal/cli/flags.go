@@ -50,7 +50,7 @@ func SetParameters(parameters *genesis.Parameters, settings []string) error {
 			return fmt.Errorf("--parameter %s: %w", setting, err)
 		}
 	}
-	return parameters.Validate()
+	return parameters.ValidateForUse()
 }
 
 // ChangeParameters sets the parameters that a JSON object names, as in a genesis file.

@@ -19,7 +19,7 @@ times the workload's rate, so 12,000 a second for the usual 3,000. Leaving the b
   skewed     The clocks of 30% are wrong by seconds and later by minutes, while another 30% is away during a change.
   unrest     Changes follow each other from 40 s to about 70 s, with no fault and no burst: for a real power cut at 55 s.
   brink      The most stake that leaves a quorum fails, and then one validator more. Changes are asked for in the stalls.
-  logjam     Stalls pile up batches, which 70% must clear while the rest is away or fills blocks. Also for a small max_block_batches.
+  logjam     Stalls pile up batches, which 70% must clear while the rest is away or fills blocks.
   siege      30% attacks throughout and members flood, while a few honest validators fail, so that the attackers are needed.
   flicker    30% equivocates while the rest is cut and paused for a second or two at a time, so that blocks have rivals.
   amnesia    Nine tenths of the stake loses its disks, 30% at a time, while stakes change. Then everything loses power.

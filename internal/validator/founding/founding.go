@@ -4,6 +4,7 @@
 package founding
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"io"
 
@@ -30,7 +31,7 @@ func public(seed config.Seed) genesis.Key {
 
 // Write saves the opening state, puts that state's hash in the genesis file, and saves the genesis file too.
 func Write(file *genesis.File, state Opening, genesisPath, openingPath string) error {
-	if err := file.Validate(); err != nil {
+	if err := cmp.Or(file.Validate(), file.Parameters.ValidateForUse()); err != nil {
 		return err
 	}
 	if err := durable.Replace(openingPath, func(opening io.Writer) (err error) {

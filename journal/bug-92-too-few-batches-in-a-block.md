@@ -1,0 +1,12 @@
+# Bug 92: the genesis allowed a `max_block_batches` that breaks the 10 s
+
+**How it showed.** With room for 32 batches in a block, a backlog made rows wait 11 s on idle cores, and 57 s under `logjam`.
+
+**Cause.** The parameter could be as low as 1, though every busy relay needs a place in every block.
+
+**Fix.** It must be 256 at least, with which no row was late in the simulator. That is checked wherever a genesis file is written or read, and by the `--parameter` of every command, including `upgrade`.
+The simulator still shrinks the list, to fill blocks cheaply, so the ledger's own rule for an upgrade is as it was. Operators who sign one that they have made with other tools can still choose less, as they can choose blocks ten minutes apart.
+
+**Cost.** A genesis file with a lower value is refused.
+
+**Test.** `TestAGenesisMustLeaveRoomInABlockForEveryRelaysBatch`, `TestNoFlagSetsTooFewBatchesInABlock`
