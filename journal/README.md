@@ -72,6 +72,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [clocks](clocks.md) | Why slow clocks in an outage hold dated trades back, and why we let them |
 | [backdating](backdating.md) | Why a block may not be dated yesterday, and why that is its only lower bound |
 | [floods](floods.md) | Sharing blocks among members, and censors that stuff them |
+| [rationing](rationing.md) | A design: sharing relays' work out by who sent a batch, and work that slowness makes |
 | [padding](padding.md) | Why a full block can still be a censor's, and why an honest proposer repacks |
 | [simulator](simulator.md) | What 100,000 seeds showed |
 | [one-simulator](one-simulator.md) | Liars meet the whole engine, and each attack is written once |
@@ -126,6 +127,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [31](bug-31-unknown-of-what-was-verified.md) | the client said `unknown` and `no such member` of things that it had verified | mended |
 | [32](bug-32-ledger-node-knows-it-is-behind.md) | a ledger node that knew it was behind went on answering | mended |
 | [33](bug-33-late-but-settled.md) | the gateway rejected as LATE what had settled | mended |
+| [37](bug-37-settled-after-its-expiry.md) | an instruction that was first sent after its expiry settled | mended |
 | [39](bug-39-long-csv-lines-cut-short.md) | a holding of `25,000,000` was read as 25 | mended |
 | [41](bug-41-own-client.md) | a gateway took its own member for a client | mended |
 | [44](bug-44-verify-accepted-unproven-text.md) | `verify` accepted text that was not the proven text, values of the wrong type, and progress on kinds that have none | mended |
@@ -136,12 +138,20 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [50](bug-50-a-connection-that-cannot-be-closed.md) | one idle connection kept a node from stopping, coming back or becoming a relay | mended |
 | [53](bug-53-repeated-candidate.md) | small relays stalled the chain by repeating one candidate | mended |
 | [54](bug-54-made-up-votes.md) | small relays filled the voting loop with made-up votes | mended |
+| [55](bug-55-old-replays-used-a-members-share.md) | one relay shut a member out by replaying its old instructions | mended |
+| [56](bug-56-unknown-keys-starved-checks.md) | batches with an unknown key starved all honest checks | mended |
+| [57](bug-57-restart-loaded-junk.md) | a restart loaded gigabytes of junk, and charged it to honest relays | mended |
 | [60](bug-60-stopped-gateway.md) | any member could stop another's gateway | mended |
 | [67](bug-67-decoy-evidence.md) | a decoy hid the evidence against a validator that signed twice | mended |
 | [68](bug-68-honest-relay-banned.md) | an honest relay was banned for a false transition, or for keys that cancel | mended |
 | [69](bug-69-silent-callers-at-the-link.md) | silent callers at the link's port made a ledger node exit | mended |
+| [74](bug-74-replays-collapse-the-chain.md) | replays from 29% of stake leave most rows unanswered | **open** |
+| [75](bug-75-a-censor-holds-a-member-back.md) | a censor held a member to three transfers a block | **open** |
+| [76](bug-76-outlast-canvass.md) | `outlast-canvass` takes over 10 s | **open** |
+| [77](bug-77-collapse-on-crowded-machines.md) | mass returns on crowded machines, and too little bandwidth | **open** |
 | [87](bug-87-record-without-votes.md) | the signing record of a validator that didn't vote grew without end | mended |
 | [90](bug-90-new-key-belonged-to-root.md) | `rotate-keys` as root took the validator offline | mended |
+| [92](bug-92-too-few-batches-in-a-block.md) | the genesis allowed a `max_block_batches` that breaks the 10 s | mended |
 | [93](bug-93-no-resuming-by-itself.md) | the chain doesn't always resume by itself, or within 5 s | **open** |
 | [95](bug-95-small-commands.md) | an amendment could not be cosigned offline, mistyped subcommands succeeded, and the guide's observer had the wrong home | mended |
 | [97](bug-97-receipts-page-incomplete.md) | the page on receipts was not enough to write a verifier that refuses what ours does | mended |
@@ -151,3 +161,4 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [limit-copies-of-a-block](limit-copies-of-a-block.md) | Limit: a block can't be on more stake than an outage leaves |
 | [limit-lost-records](limit-lost-records.md) | Limit: a third of stake that has forgotten its votes can't safely resume |
 | [limit-snapshots-of-a-machine](limit-snapshots-of-a-machine.md) | Limit: a machine can't tell that all of it was rolled back |
+| [limit-the-chains-time](limit-the-chains-time.md) | Limit: the chain's time can lag behind the clock |

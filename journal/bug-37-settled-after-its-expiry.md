@@ -8,6 +8,7 @@
 The desk then gets the receipt that says `expired`. We did not have the relay reject it: another copy may have settled, and only a receipt is a true answer.
 
 The chain's time still lags, and a relay that is faulty, or whose own clock is slow, can still batch such an instruction. [No protocol can prevent either](limit-the-chains-time.md).
+A client that waits long tries other relays, and so may well reach such a one.
 
 **Cost.** The receipt comes only when the chain's time has passed the expiry. In a healthy chain that adds a block, for an instruction that expired in the last 3 s or so. In one that lags it adds the lag.
 A relay whose clock is fast holds back what is about to expire. It doesn't say that the instruction is replicated, so the client turns to another relay.

@@ -55,6 +55,8 @@ We thought of other ways to keep the rule for everyone, and built none:
 
 ## What is left
 
+*The floor is [now about 75](bug-75-a-censor-holds-a-member-back.md), and [rationing](rationing.md) has the design that would end it.*
+
 A member can still be held to 3 transfers a block, which breaks the promise of 10 s if it lasts for four heights. No attack in the simulator plays either of these ways yet.
 
 - **With tickets.** An attacker that has the first proposer refused or wasted, and then has the lowest ticket, may pad. It has that ticket at about two heights in five, and so four times in a row at one height in forty.

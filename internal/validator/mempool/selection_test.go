@@ -64,6 +64,76 @@ func TestABlockOfCopiesOneToABatchIsRefused(t *testing.T) {
 	}
 }
 
+// One interval's load waits in an honest relay's batches. The censor copies three of each member's transfers, one to a
+// batch, and fills the rest of the list. Padding is no fault in a ticket's block, and its own member's flood is none.
+func TestAFullBlockMayNotHoldMembersToThreeTransfers(t *testing.T) {
+	for _, hasTicket := range []bool{true, false} {
+		w := newStalledWorld(t, 4)
+		judge, liar, honest := w.relays[1], w.relays[2], w.relays[3]
+		transfers := w.makeUpForAll(33)
+		for some := range slices.Chunk(transfers, members) {
+			payload, _ := w.batchOf(honest, some...)
+			honest.sendTo(payload, w.relays[:2]...)
+		}
+		w.run(second)
+		var digests []chain.Hash
+		if !hasTicket {
+			digests = w.plantMany(15, 1000, liar, w.relays[:2]...)
+		}
+		copies := slices.Repeat(transfers[:3*members], 2)[:judge.pool.limits.blockBatches-len(digests)]
+		block := w.blockOf(1, append(digests, w.sendSingly(liar, copies)...)...)
+		if hasTicket {
+			block.Ticket = new(chain.Ticket)
+		}
+		w.run(2 * second)
+		if judge.pool.Holds(block) != chain.Held || !judge.pool.Censors(block, nil, w.now.Add(-600*ms)) {
+			t.Errorf("with a ticket %t, a block may take %d of %d waiting transfers", hasTicket, 3*members, len(transfers))
+		}
+		w.expectHonestBlock()
+	}
+}
+
+// A member's older batches use up its share with few transfers, by being tiny or by their paths. Others fill the block.
+func TestAProposerTakesAMembersDensestBatchFirst(t *testing.T) {
+	for _, isTiny := range []bool{true, false} {
+		w := newStalledWorld(t, 4)
+		send := func(transfers ...*transfer) {
+			payload, _ := w.batchOf(w.relays[2], transfers...)
+			w.relays[2].sendTo(payload, w.relays[:2]...)
+		}
+		for range 40 {
+			if isTiny {
+				send(w.makeUp(1, sound))
+			} else {
+				send(w.makeUpWithLongPaths(1, 16)...)
+			}
+		}
+		var dense []*transfer
+		for range 60 {
+			dense = append(dense, w.makeUp(1, sound))
+		}
+		send(dense...)
+		for i := range 1100 {
+			send(w.makeUpWithLongPaths(uint64(2+i%170), 14)...)
+		}
+		w.run(4 * second)
+		if _, served := w.expectHonestBlock(); !served[dense[0]] {
+			t.Errorf("behind tiny batches (%t), the dense one is left out", isTiny)
+		}
+	}
+}
+
+func (w *world) makeUpWithLongPaths(member uint64, count int) (transfers []*transfer) {
+	longestPath := instruction.Path(make([]byte, 18+10*32))
+	for range count {
+		made := w.makeUp(member, sound)
+		in := must.Get(instruction.Decode(made.encoded))
+		in.Signatures[0].Path = longestPath
+		made.encoded, transfers = in.Encode(), append(transfers, made)
+	}
+	return transfers
+}
+
 func TestAProposerRepacksWhatWaitsInTooManyBatches(t *testing.T) {
 	w := newStalledWorld(t, 4)
 	transfers := w.makeUpForAll(20)
@@ -90,16 +160,8 @@ func TestAProposerRepacksNoMoreThanItMust(t *testing.T) {
 // No repacking makes these smaller, so a member that floods with them must not get honest blocks refused.
 func TestABlockThatIsFullOfLongPathsIsNotPadded(t *testing.T) {
 	w := newStalledWorld(t, 4, smallBlocks)
-	longestPath := instruction.Path(make([]byte, 18+10*32))
 	for range 16 {
-		var transfers []*transfer
-		for range 200 {
-			made := w.makeUp(1, sound)
-			in := must.Get(instruction.Decode(made.encoded))
-			in.Signatures[0].Path = longestPath
-			made.encoded, transfers = in.Encode(), append(transfers, made)
-		}
-		payload, _ := w.batchOf(w.relays[2], transfers...)
+		payload, _ := w.batchOf(w.relays[2], w.makeUpWithLongPaths(1, 200)...)
 		w.relays[2].sendTo(payload, w.relays[:2]...)
 	}
 	w.run(4 * second)

@@ -1,0 +1,104 @@
+package mempool
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+// Two relays of seven send as fast as others take it. A machine that just carries a block in each interval can't bear more.
+func TestReplaysCostOtherRelaysAtMostABlockInEachInterval(t *testing.T) {
+	if openbug.Fails(t, 74, "blocks' worth of replays") {
+		return
+	}
+	const intervals = 10
+	w := newWorld(t, 7, smallBlocks)
+	honest, junk := w.relays[:5], w.settled(1)
+	w.every(100*ms, intervals*w.interval(), func() {
+		for _, liar := range w.relays[5:] {
+			payload, _ := w.batchOf(liar, junk...)
+			liar.absent = true
+			liar.sendTo(payload, honest...)
+		}
+	})
+	w.run(intervals * w.interval())
+	limits := honest[0].pool.limits
+	if blocks := honest[0].checked * len(junk[0].encoded) / limits.block; blocks > intervals+limits.intake/limits.block {
+		t.Errorf("in %d intervals a relay checked %d blocks' worth of replays, and the chain made %d blocks", intervals, blocks, len(w.blocks))
+	}
+}
+
+// A busy member has a second's worth waiting, at 1,000 a second. The censor gives it a tenth, and fills the block with
+// the transfers of a member whose key it has.
+func TestAFullBlockMayNotHoldABusyMemberToItsShareForTheSakeOfAFlood(t *testing.T) {
+	if openbug.Fails(t, 75, "a block may give a member 100 of") {
+		return
+	}
+	w := newStalledWorld(t, 3)
+	judge, liar, honest := w.relays[0], w.relays[1], w.relays[2]
+	var waiting []chain.Hash
+	for range 10 {
+		var some []*transfer
+		for range 100 {
+			some = append(some, w.makeUp(1, sound))
+		}
+		payload, digest := w.batchOf(honest, some...)
+		honest.sendTo(payload, judge)
+		waiting = append(waiting, digest)
+	}
+	flood := w.plantMany(35, 1000, liar, judge)
+	w.run(3 * second)
+	block := w.blockOf(1, append(flood, waiting[0])...)
+	if judge.pool.Holds(block) != chain.Held {
+		t.Fatal("the censor's batches have not arrived")
+	}
+	if !judge.pool.Censors(block, nil, w.now) {
+		t.Error("a block may give a member 100 of its 1,000 waiting transfers, and another 35,000")
+	}
+}
+
+// This is the simulator's attack outlast-canvass, for one height. Each refusal costs the height an iteration.
+func TestMorePrivateBatchesThanAnOfferListsGetNoHonestProposerRefused(t *testing.T) {
+	if openbug.Fails(t, 76, "relays refuse the honest candidate") {
+		return
+	}
+	w := newStalledWorld(t, 10, func(f *genesis.File) { f.Parameters.MaxBlockBatches = genesis.MinBlockBatches })
+	proposer, judges, liar := w.relays[0], w.relays[1:9], w.relays[9]
+	for _, judge := range judges {
+		w.plantMany(2*genesis.MinBlockBatches, 1, liar, judge)
+	}
+	w.run(2 * second)
+	proposer.do(func() { proposer.pool.Canvass(w.now) })
+	w.run(500 * ms)
+	opening, block := w.now, w.blockOf(1, proposer.pool.Select(w.now, nil)...)
+	for _, judge := range judges {
+		judge.fetch(block, proposer)
+	}
+	w.run(2 * second)
+	refusing := slices.DeleteFunc(slices.Clone(judges), func(n *node) bool {
+		return n.pool.Holds(block) == chain.Held && !n.pool.Censors(block, nil, opening.Add(-600*ms))
+	})
+	if len(refusing) > 0 {
+		t.Errorf("%d of %d relays refuse the honest candidate", len(refusing), len(judges))
+	}
+}
+
+// Each relay's line can carry its part of 1,000 transfers a second to all the others, and desks offer three times that.
+func TestRelaysThatAreShortOfBandwidthSettleHalfOfWhatTheirLinesCarry(t *testing.T) {
+	if openbug.Fails(t, 77, "a second got into blocks") {
+		return
+	}
+	const relays, carried, transferSize, seconds = 10, 1000, 110, 30
+	w := newWorld(t, relays)
+	for _, n := range w.relays {
+		n.egress = carried / relays * (relays - 1) * transferSize
+	}
+	w.offer(3*carried, seconds*second)
+	w.run(seconds * second)
+	if rate := countInBlocks(w.transfers) / seconds; rate < carried/2 {
+		t.Errorf("%d a second got into blocks, and %.0f%% of the batches that arrived were copies", rate, 100*w.wasted())
+	}
+}
