@@ -111,6 +111,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [4](bug-4-calls-of-a-banned-peer.md) | a banned leaf filled any validator's memory, by calling again | mended |
 | [5](bug-5-wrong-key-in-a-checkpoint.md) | a sound checkpoint was restored with a wrong key | mended |
 | [6](bug-6-vouched-batches.md) | a batch that was vouched for was gone after a restart | mended |
+| [7](bug-7-two-builds-and-a-cut.md) | two builds and a cut of 3 s stopped the chain for good | mended |
 | [8](bug-8-old-disks-forked-the-chain.md) | old disks forked the chain, with no alarm | **open** |
 | [12](bug-12-submit-overwrote-receipts.md) | `submit --receipts` overwrote and truncated receipts | mended |
 | [13](bug-13-lost-journal.md) | a gateway that had lost its journal overwrote unread confirmations | mended |

@@ -23,6 +23,8 @@ We had expected the last case to halt, and it doesn't. Nothing inside the networ
 
 ## Half and half stopped the chain for good
 
+*The rule that this section chose was not enough, and is gone. [Bug 7](bug-7-two-builds-and-a-cut.md) has what replaced it. A certificate now needs about 42% of stake, where this page says 37%.*
+
 A certificate needs 37% of all stake, and ledger nodes have 75% or more. So in the middle of a rolling upgrade both builds can have enough. That window is narrow at 75%, and runs from 37% to 63% where every validator is a relay.
 
 Collectors then made two Execute certificates, for two closing blocks of one height and iteration. The Once rule lets a validator ratify only one of them, and a closing height has no other iteration to move to.
@@ -59,8 +61,5 @@ No operator knows the highest such block. But each is dated before the ledger no
 
 ## What it doesn't cover
 
-- Two certificates can still be made one after the other, if the same ledger nodes sign under both builds. That takes going back to the old build within the one round of votes in which the very first wrong closing block is being ratified,
-  or while that round is stalled. We have no way out of that but overriding records.
-- The same goes for a network that is cut exactly between the two builds in that round, so that no collector sees a rival vote. A faulty collector need not wait either, and during a change of the table the majority is counted among each table's own relays.
 - Wrong receipts are put right only by new instructions between the members concerned.
 - The rehearsals use four validators, and the simulator ten or forty. The mended build is rehearsed for ledger nodes, and not for observers.

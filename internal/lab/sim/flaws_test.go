@@ -9,7 +9,10 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
@@ -97,6 +100,29 @@ func TestTwoBuildsAndAShortCutDoNotStopTheChainForGood(t *testing.T) {
 	w.run(20 * time.Second)
 	downgrade(flawed)
 	w.run(20 * time.Second)
+	expectTransfer(t, w, promisedWait)
+}
+
+// Every ledger node has the flaw, so the first wrong closing block gets its certificate. Only half of the validators
+// are shown it. The operators then put the old build back, the same ledger nodes certify the right block, and the other
+// half ratify that. The Once rule keeps both halves where they are.
+func TestLedgerNodesThatSignUnderTwoBuildsDoNotStopTheChainForGood(t *testing.T) {
+	w := running(t, 8, slices.Repeat([]uint64{100}, 10)...)
+	closing := flawNextBlock(w, w.relays) + 1
+	ratifications := func() []*poll {
+		return slices.DeleteFunc(slices.Clone(w.judge.polls[closing]), func(p *poll) bool { return p.statement.Kind != chain.Ratify })
+	}
+	w.screen = func(_, to *process, arrived message) bool {
+		about, found := adversary.Subject(must.Get(overlay.Decode(arrived.payload)))
+		isWrong := found && about.Height == closing && (len(ratifications()) == 0 || about.Block == ratifications()[0].statement.Block)
+		return !isWrong || to.index%2 == 0
+	}
+	expect(t, w, time.Minute, "half ratify the wrong block", func() bool { return len(ratifications()) == 1 && ratifications()[0].signers.Len() == 5 })
+	downgrade(w.relays)
+	expect(t, w, time.Minute, "half ratify the right one", func() bool { return len(ratifications()) > 1 && ratifications()[1].signers.Len() == 5 })
+	w.screen = nil
+	expectTransfer(t, w, promisedWait)
+	w.run(promisedWait)
 	expectTransfer(t, w, promisedWait)
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
-// height is the attempt to ratify a block on the tip. A closing height has only one possible block, so its pacemaker stands still.
+// height is the attempt to ratify a block on the tip. A closing height has no proposers to wait for, so its pacemaker stands still.
 type height struct {
 	number     uint64
 	electorate chain.Electorate

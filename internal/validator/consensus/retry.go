@@ -1,0 +1,36 @@
+package consensus
+
+import (
+	"math"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+// A block of transfers should have only one closing block. But two builds may give it different results, and both get
+// an Execute certificate if enough ledger nodes sign under each in turn, as when operators take a bad upgrade back.
+// The Once rule lets a validator ratify only one of the two, so with the votes split neither would ever be ratified.
+//
+// So a relay that has seen two closing blocks of one iteration signs Execute for a retry: the closing block that its
+// ledger node now gives, in a higher iteration. The signing rules treat that as they do any other iteration. Nothing
+// but two certificates leads to a retry, so neither a timeout nor a third of stake can bring one about.
+
+// retryStep is how far a retry's iteration is above the last. No block of transfers gets that far, since each wave is
+// longer than the one before. So a retry never shares an iteration with the closing block of a rival parent.
+const retryStep = 1024 * chain.WaveLength
+
+// retried returns a closing block's header, in the iteration after the highest that has two closing blocks, if any has.
+func (c *Core) retried(closing chain.Header) chain.Header {
+	h := c.height
+	for _, block := range h.validated {
+		if block.Parent == closing.Parent && len(h.validated.at(block.Iteration)) > 1 && block.Iteration <= math.MaxUint32-retryStep {
+			closing.Iteration = block.Iteration + retryStep
+		}
+	}
+	return closing
+}
+
+// mayBeDisputed reports whether a closing block is worth showing even to a peer that has one of its iteration, since
+// the peer's may be another. That is so in a stall, for the blocks of the latest retry.
+func (c *Core) mayBeDisputed(block *offer) bool {
+	return chain.IsClosing(block.Height) && c.isStalled() && len(c.height.validated.at(block.Iteration+retryStep)) == 0
+}

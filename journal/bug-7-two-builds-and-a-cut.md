@@ -1,0 +1,18 @@
+# Bug 7: two builds and a cut of 3 s stopped the chain for good
+
+**How it showed.** Half of the relays had a build with a flaw, and the halves were cut off from each other for 3 s. Each half certified its own closing block. The Ratify votes split 20 to 20, and going back to the old build didn't help.
+
+**Cause.** An Execute certificate needed under half of the ledger nodes' stake. Collectors waited for a majority only once they had seen a rival vote, and the cut hid those. The Once rule then kept the validators split, and a closing height had no other iteration.
+
+**Fix.** Execute needs [the same share as Check](bug-1-receipts-for-lost-blocks.md), which is always over half of the ledger nodes' stake. The collectors' rule is gone.
+
+That ends the case above, but not the bug. Two certificates need have only 8.3% of stake in common, and that may be faulty, or sign under each build in turn when the operators go back. During a change, the two tables' relays need not overlap even so much. A test of going back stopped the chain as before.
+Letting a relay sign only one result would be worse: two halves that disagree could then never come to agree.
+
+So a closing height now has retries. A relay that has seen two closing blocks of one iteration signs Execute for a higher iteration, and in a stall relays show each other theirs. No signing rule changes, and `spec/checks/retrying.smt2` proves that none bars a retry.
+Relays must see both blocks, and leaves show none. So a retry doesn't come while only leaves and faulty relays hold one of the two. That takes a wrong certificate, and so over a third of stake that is faulty or flawed.
+
+**Cost.** The slack of bug 1. A closing block's iteration may be a multiple of 2^20 above its parent's. A stall at a closing height costs one more empty block in each answer to a Sync.
+Verifiers of receipts need no change: they never tied a closing block's iteration to its parent's, and still ask only `check_stake_percent` of an Execute certificate, since the seal's honest signers asked for the rest.
+
+**Test.** `TestTwoBuildsAndAShortCutDoNotStopTheChainForGood`, `TestLedgerNodesThatSignUnderTwoBuildsDoNotStopTheChainForGood`, `TestNoTwoGroupsOfLedgerNodesBothMakeACertificate`
