@@ -1,12 +1,15 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,6 +21,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/workload"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -36,11 +40,34 @@ func TestLedgerNodesThatDisagreeStallUntilTheOldBuildIsBack(t *testing.T) {
 	stuck := r.transferUntilOneIsStuck()
 	r.play(workload.Fault{Action: workload.Downgrade, Validators: everyone})
 	r.keep(<-stuck, instruction.Settled)
-	r.checkThatItSettlesAndEveryReceiptStands()
+	r.checkThatItSettlesAndEveryReceiptStands(everyone)
 }
 
 func TestTheOldBuildGoesOnFromACheckpointAfterTheLastWrongBlock(t *testing.T) {
 	r := rehearse(t, 8)
+	r.goBackFromACheckpoint()
+	r.checkThatItSettlesAndEveryReceiptStands(everyone)
+}
+
+// The ledger node that halts is the only archive, and the others no longer have the first transfer's block.
+func TestAnArchiveKeepsItsHistoryThroughABadUpgrade(t *testing.T) {
+	r := rehearse(t, 8)
+	r.await("the archive has two checkpoints above the first transfer", func() bool { return r.checkpointsAbove(rest[0], r.receipts[0].Height) >= 2 })
+	r.play(workload.Fault{Action: workload.Kill, Validators: most})
+	must.Succeed(t, os.Remove(filepath.Join(r.cluster.Dir, "opening.state")))
+	for _, validator := range most {
+		settings := r.path(validator, config.FileName)
+		must.Succeed(t, os.WriteFile(settings, bytes.Replace(must.Get(os.ReadFile(settings)), []byte("archive = true"), []byte("archive = false"), 1), 0o600))
+		must.Succeed(t, os.RemoveAll(r.path(validator, "ledger")))
+	}
+	r.play(workload.Fault{Action: workload.Restart, Validators: most})
+	r.keep(<-r.transfer(), instruction.Settled)
+	r.goBackFromACheckpoint()
+	r.checkThatItSettlesAndEveryReceiptStands(rest)
+}
+
+// goBackFromACheckpoint has most of the ledger nodes compute a wrong result, and then follows case 2.
+func (r *rehearsal) goBackFromACheckpoint() {
 	r.play(workload.Fault{Action: workload.Miscompute, Validators: most})
 	wrong := r.transferUntilOneIsWrong()
 	r.await("the sound ledger node raises its alarm", func() bool { return r.hasLogged(rest[0], "ALARM") })
@@ -49,10 +76,23 @@ func TestTheOldBuildGoesOnFromACheckpointAfterTheLastWrongBlock(t *testing.T) {
 	})
 	r.play(workload.Fault{Action: workload.Downgrade, Validators: most})
 	r.play(workload.Fault{Action: workload.Kill, Validators: rest})
-	must.Succeed(t, os.RemoveAll(r.path(rest[0], "ledger")))
-	must.Succeed(t, os.Remove(filepath.Join(r.cluster.Dir, "opening.state")))
+	r.startLedgerAfresh(rest[0])
+	must.Succeed(r.T, os.RemoveAll(filepath.Join(r.cluster.Dir, "opening.state")))
 	r.play(workload.Fault{Action: workload.Restart, Validators: rest})
-	r.checkThatItSettlesAndEveryReceiptStands()
+}
+
+// startLedgerAfresh runs the very commands that the guide gives.
+func (r *rehearsal) startLedgerAfresh(validator int) {
+	guide := must.Get(os.ReadFile("../../docs/operating.md"))
+	commands := regexp.MustCompile(`(?s)\n## Starting a ledger afresh\n.*?\n((?:    [^\n]*\n)+)`).FindSubmatch(guide)
+	if commands == nil {
+		r.Fatal("the guide doesn't say how to start a ledger afresh")
+	}
+	shell := exec.CommandContext(r.ctx, "sh", "-e", "-c", string(commands[1]))
+	shell.Dir = r.path(validator, "")
+	if output, err := shell.CombinedOutput(); err != nil {
+		r.Fatalf("%v: %s", err, output)
+	}
 }
 
 // There is no checkpoint here, so every start replays the wrong blocks.
@@ -70,7 +110,7 @@ func TestAMendedBuildGoesOnWhereTheOldOneRefusesTheChain(t *testing.T) {
 		return err == nil && !mended.Flaw(0, r.zero).Affects(time.UnixMilli(int64(final.Time)))
 	})
 	r.play(workload.Fault{Action: workload.RestartEmptyDisk, Validators: rest})
-	r.checkThatItSettlesAndEveryReceiptStands()
+	r.checkThatItSettlesAndEveryReceiptStands(everyone)
 }
 
 const (
@@ -217,9 +257,9 @@ func (r *rehearsal) checkpointsAbove(validator int, height uint64) (count int) {
 }
 
 // checkThatItSettlesAndEveryReceiptStands asks each ledger node by itself. The positions must be what the receipts say, even the wrong ones.
-func (r *rehearsal) checkThatItSettlesAndEveryReceiptStands() {
+func (r *rehearsal) checkThatItSettlesAndEveryReceiptStands(at []int) {
 	last := r.keep(<-r.transfer(), instruction.Settled)
-	for _, node := range r.cluster.Nodes(everyone) {
+	for _, node := range r.cluster.Nodes(at) {
 		node.Own = true
 		own := r.connect([]client.Node{node})
 		var held client.AccountStatement
