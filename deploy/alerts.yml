@@ -57,6 +57,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The archive {{ $labels.instance }} lacks old blocks, and has not got them back. Its /health says which."}
 
+      - alert: TidewaterNoArchive
+        expr: tidewater_no_archive == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} hears of no archive, so the blocks that it prunes may be gone for good."}
+
       - alert: TidewaterEmergencies
         expr: >
           sum without (by) (rate(tidewater_final_blocks_total{by=~"emergency.*"}[10m]))

@@ -113,9 +113,16 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [6](bug-6-vouched-batches.md) | a batch that was vouched for was gone after a restart | mended |
 | [7](bug-7-two-builds-and-a-cut.md) | two builds and a cut of 3 s stopped the chain for good | mended |
 | [8](bug-8-old-disks-forked-the-chain.md) | old disks forked the chain, with no alarm | **open** |
+| [10](bug-10-archive-loses-blocks.md) | an archive lost blocks that its peers had | mended |
+| [11](bug-11-guide-deletes-archives.md) | the guide to a bad upgrade deleted the archives | mended |
 | [12](bug-12-submit-overwrote-receipts.md) | `submit --receipts` overwrote and truncated receipts | mended |
 | [13](bug-13-lost-journal.md) | a gateway that had lost its journal overwrote unread confirmations | mended |
 | [14](bug-14-files-not-synced.md) | proofs, receipts, drafts and keys were not synced, and `devnet --data` overwrote keys | mended |
+| [15](bug-15-unreadable-sectors.md) | a sector that could not be read was never repaired, or stopped every start | mended |
+| [16](bug-16-failed-sync.md) | after one failed sync, later syncs were worth nothing | mended |
+| [17](bug-17-lost-signatures.md) | damaged signatures in `repaired/` were never noticed | mended |
+| [18](bug-18-ref-log-deleted.md) | a ref log that could not be recomputed was deleted | mended |
+| [19](bug-19-no-archive.md) | no node was an archive by default, and nothing warned of a network that had none | mended |
 | [21](bug-21-report-awaits-a-retired-validator.md) | the bench's report waited for a retired validator | mended |
 | [22](bug-22-returning-nodes-starved.md) | returning nodes lowered their priority, and other work starved them | mended |
 | [23](bug-23-archive-behind.md) | a payment settled twice when the desk's own archive was behind | mended |
@@ -143,6 +150,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [56](bug-56-unknown-keys-starved-checks.md) | batches with an unknown key starved all honest checks | mended |
 | [57](bug-57-restart-loaded-junk.md) | a restart loaded gigabytes of junk, and charged it to honest relays | mended |
 | [60](bug-60-stopped-gateway.md) | any member could stop another's gateway | mended |
+| [63](bug-63-padded-proofs.md) | one relay padded the proofs that others store and serve | mended |
 | [67](bug-67-decoy-evidence.md) | a decoy hid the evidence against a validator that signed twice | mended |
 | [68](bug-68-honest-relay-banned.md) | an honest relay was banned for a false transition, or for keys that cancel | mended |
 | [69](bug-69-silent-callers-at-the-link.md) | silent callers at the link's port made a ledger node exit | mended |
@@ -150,7 +158,10 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [75](bug-75-a-censor-holds-a-member-back.md) | a censor held a member to three transfers a block | **open** |
 | [76](bug-76-outlast-canvass.md) | `outlast-canvass` takes over 10 s | **open** |
 | [77](bug-77-collapse-on-crowded-machines.md) | mass returns on crowded machines, and too little bandwidth | **open** |
+| [85](bug-85-replay-at-start.md) | one power cut or flipped bit made an archive replay the whole chain before it started | mended |
+| [86](bug-86-file-for-each-block.md) | a new archive kept a file for every block | mended |
 | [87](bug-87-record-without-votes.md) | the signing record of a validator that didn't vote grew without end | mended |
+| [89](bug-89-after-a-parameter-changes.md) | after a parameter changed, a relay asked for no checkpoint, or an observer could not repair a block | mended |
 | [90](bug-90-new-key-belonged-to-root.md) | `rotate-keys` as root took the validator offline | mended |
 | [92](bug-92-too-few-batches-in-a-block.md) | the genesis allowed a `max_block_batches` that breaks the 10 s | mended |
 | [93](bug-93-no-resuming-by-itself.md) | the chain doesn't always resume by itself, or within 5 s | **open** |

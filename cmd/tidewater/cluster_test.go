@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 )
 
 func TestMain(m *testing.M) { clitest.Main(m, main) }
@@ -77,5 +79,28 @@ func TestAnObserversHomeNeedsAPermitForItsKeyAndChain(t *testing.T) {
 	clitest.Self.Fail(t, dir, initialize+"stranger.key", "for another observer")
 	if output := clitest.Self.Succeed(t, dir, initialize+"observer.key"); !strings.Contains(output, "observer of member 7") {
 		t.Error(output)
+	}
+}
+
+func TestTheLargestFoundersAreArchivesUnlessTheySayOtherwise(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	validators, addresses := "name,stake,public_key\n", "validator,peer,api\n"
+	for number, stake := range []int{1, 5, 5, 9} {
+		key := clitest.Self.Succeed(t, dir, fmt.Sprintf("keygen validator --out %d.key", number))
+		validators, addresses = validators+fmt.Sprintf("v%d,%d,%s\n", number, stake, key), addresses+fmt.Sprintf("%d,v%[1]d:7400,\n", number)
+	}
+	clitest.WriteText(t, dir, "validators.csv", validators)
+	clitest.WriteText(t, dir, "addresses.csv", addresses)
+	clitest.WriteText(t, dir, "members.csv", "member,name,public_key,roles\n7,Alice,"+clitest.Self.Succeed(t, dir, "keygen member --member 7 --out desk.key")+",operator\n")
+	clitest.Self.Succeed(t, dir, "genesis --name test --validators validators.csv --members members.csv --out .")
+	for number, c := range []struct {
+		flags string
+		want  bool
+	}{{"", false}, {"", true}, {" --archive=false", false}, {"", true}} {
+		output := clitest.Self.Succeed(t, dir, fmt.Sprintf("init --home %d --key %[1]d.key --genesis genesis.json --opening opening.state --addresses addresses.csv%s", number, c.flags))
+		if got := must.Get(config.Load(filepath.Join(dir, fmt.Sprint(number)))).History.Archive; got != c.want || strings.Contains(output, "archive") != c.want {
+			t.Errorf("validator %d is an archive: %t, and init says: %s", number, got, output)
+		}
 	}
 }

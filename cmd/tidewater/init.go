@@ -33,6 +33,9 @@ With --permit, make the home of a member's observer instead. That signs nothing,
 		RunE: func(command *cobra.Command, _ []string) error {
 			home.Ledger.Peer = cmp.Or(home.Ledger.Peer, roster.PortsAbove(home.Listen.Peer, roster.LedgerPortOffset))
 			home.Ledger.Admin = cmp.Or(home.Ledger.Admin, roster.PortsAbove(home.Listen.Admin, 2))
+			if !command.Flags().Changed("archive") {
+				home.History.Archive = founding.ShouldArchive(home)
+			}
 			name, err := initHome(dir, home)
 			if err != nil {
 				return err
@@ -43,6 +46,9 @@ With --permit, make the home of a member's observer instead. That signs nothing,
 			}
 			fmt.Fprintf(command.OutOrStdout(), "%s is the home of %s. Start it with: tidewater node --home %[1]s\n", dir, name)
 			fmt.Fprintln(command.OutOrStdout(), "Chain id", file.ChainID())
+			if home.History.Archive {
+				fmt.Fprintln(command.OutOrStdout(), "It is an archive: it keeps every block, so its disk fills for ever.")
+			}
 			return nil
 		},
 	}
@@ -68,7 +74,7 @@ func addHomeFlags(flags *pflag.FlagSet, home *config.Home) {
 	flags.StringVar(&home.Listen.Admin, "listen-admin", home.Listen.Admin, "loopback address for metrics and profiling")
 	flags.StringVar(&home.Ledger.Peer, "listen-ledger", "", "where other ledger nodes connect to this validator's, when it has one (default: three ports above --listen-peer)")
 	flags.StringVar(&home.Ledger.Admin, "listen-ledger-admin", "", "loopback address for that ledger node's console, metrics and profiling (default: two ports above --listen-admin)")
-	flags.BoolVar(&home.History.Archive, "archive", false, "keep every block; this has no effect on a leaf")
+	flags.BoolVar(&home.History.Archive, "archive", false, "keep every block; this has no effect on a leaf (default: only the three largest validators of the genesis do)")
 	flags.BoolVar(&home.Observers.Serve, "serve-observers", false, "as a relay, send the chain to members' observers, which then see every instruction")
 }
 

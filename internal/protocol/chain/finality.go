@@ -12,6 +12,9 @@ import (
 // in a row that went unsealed.
 const MaxFinalityHeaders = 1 << 14
 
+// usualFinalityHeaders is enough for a proof unless several heights in a row went unsealed.
+const usualFinalityHeaders = 6
+
 // ErrFork means that the promise of finality is broken: a third of stake or more is malicious, or has forgotten its votes.
 var ErrFork = errors.New("two final blocks conflict")
 
@@ -46,6 +49,13 @@ func (f *Finality) Sealed() *Header {
 	}
 	return &f.Headers[len(f.Headers)-1]
 }
+
+// IsLong reports whether the proof has more headers than is usual. Any later seal makes a true proof, with the headers in
+// between, so a peer can pad one without forging anything. Whoever is to store a long proof should look for a shorter.
+func (f *Finality) IsLong() bool { return len(f.Headers) > usualFinalityHeaders }
+
+// Reach returns the height of the last header.
+func (f *Finality) Reach() uint64 { return f.Headers[len(f.Headers)-1].Height }
 
 // Latest returns the certificate of the last header.
 func (f *Finality) Latest() *Certificate {

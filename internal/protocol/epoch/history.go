@@ -53,6 +53,8 @@ type entry struct {
 	header   chain.Header // the handover's header, or for epoch 0 that of height 0
 	handover *Handover
 	epoch    *Epoch // nil if it is not kept
+	// mostBlockBytes is the highest MaxBlockBytes of this epoch and those between it and the genesis.
+	mostBlockBytes uint32
 }
 
 type proposal struct {
@@ -111,6 +113,13 @@ func (h *History) Latest() *Epoch {
 }
 
 func (h *History) latest() *Epoch { return h.entries[len(h.entries)-1].epoch }
+
+// MostBlockBytes returns how large a block of any proven epoch can be.
+func (h *History) MostBlockBytes() uint32 {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return max(h.entries[len(h.entries)-1].mostBlockBytes, h.entries[0].epoch.Parameters.MaxBlockBytes)
+}
 
 // Current returns the network of the latest epoch.
 func (h *History) Current() *chain.Network {
@@ -267,7 +276,7 @@ func (h *History) extend(handover *Handover, check func(*Handover, *entry, *prop
 	if err != nil {
 		return fmt.Errorf("the handover to epoch %d: %w", change.Number, err)
 	}
-	if !h.add(last.epoch, entry{next.Number, id, handover.Header, handover, next}) {
+	if !h.add(last.epoch, entry{number: next.Number, id: id, header: handover.Header, handover: handover, epoch: next}) {
 		return h.extend(handover, check) // Another handover came meanwhile, most likely of the same change.
 	}
 	return nil
@@ -305,6 +314,7 @@ func (h *History) add(base *Epoch, next entry) bool {
 	if h.latest() != base {
 		return false
 	}
+	next.mostBlockBytes = max(next.epoch.Parameters.MaxBlockBytes, h.entries[len(h.entries)-1].mostBlockBytes)
 	h.entries, h.proposals = append(h.entries, next), nil
 	if old := len(h.entries) - 1 - keptEpochs; old > 0 && old%epochsPerLandmark != 0 {
 		h.entries[old].epoch = nil

@@ -212,6 +212,8 @@ func (s *Server) outcomesPage(member, height uint64, skip int) (*v1.WatchOutcome
 func storeError(height uint64, err error) error {
 	if errors.Is(err, store.ErrPruned) {
 		return connect.NewError(connect.CodeNotFound, fmt.Errorf("from_height: this node no longer has block %d; ask one that keeps the archive", height))
+	} else if store.IsGap(err) {
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("%w; ask another node meanwhile", err))
 	}
 	return connect.NewError(connect.CodeInternal, err)
 }

@@ -21,7 +21,7 @@ func (s *server) reply(request message) message {
 }
 
 func (s *server) holdings() holdings {
-	h := holdings{oldest: s.Store.Oldest(), newest: s.Replica.Final().Height, checkpoint: s.Replica.Offered(), staged: s.staging(), behind: s.behind.Load()}
+	h := holdings{oldest: s.Store.Oldest(), newest: s.Store.Height(), checkpoint: s.Replica.Offered(), staged: s.staging(), behind: s.behind.Load()}
 	for _, gap := range s.Store.Gaps() {
 		if gap.Last-gap.First >= h.gap.Last-h.gap.First {
 			h.gap = gap

@@ -141,7 +141,7 @@ func checkBlocks(network *chain.Network, body []byte, first uint64, count int) (
 			return nil, err
 		}
 	}
-	return listed, nil
+	return withoutPadding(listed), nil
 }
 
 // heldBatches returns those of a block's batches that the mempool has stored. Batches that have arrived since catching
@@ -255,4 +255,25 @@ func (s *Service) replay(blocks []replica.PastBlock) (finals []chain.FinalBlock,
 		}
 	}
 	return finals, s.Replica.Replay(blocks...)
+}
+
+// hasNextStored reports whether the next block should come from this node's own store. It may be the only one that has it.
+func (s *syncSession) hasNextStored() bool {
+	next := s.height() + 1
+	return next <= s.stored && next != s.unstored && next == s.blocks.first && !s.Replica.IsBlank()
+}
+
+func (s *syncSession) replayStored() {
+	if s.working {
+		return
+	}
+	var unstored uint64
+	s.change(answerCost, func() (finals []chain.FinalBlock, err error) {
+		final, replayed, err := s.Replica.ReplayStored()
+		if !replayed {
+			unstored = s.height() + 1
+			return nil, err
+		}
+		return []chain.FinalBlock{final}, err
+	}, func() { s.unstored = unstored })
 }

@@ -13,10 +13,12 @@
 // The package is a state machine, with no goroutines, clock or randomness of its own:
 //
 //	fetcher, sources  putting requests to peers until one answers truly
+//	doubt             looking for a shorter proof than a peer has sent
 //	blocks            listing, fetching and replaying final blocks
 //	snapshot_sync     fetching a checkpoint in place of the blocks before it
 //	staging           passing a checkpoint's pieces on to others who are fetching it
-//	repair            filling the gaps in the history, once caught up
+//	repair, stretch   filling the gaps in the history, once caught up
+//	archives          knowing that someone keeps the history, and sparing what it has yet to fetch
 //	server, answers   serving others fairly, within a budget
 package catchup
 
@@ -75,9 +77,12 @@ type Config struct {
 // Service does a ledger node's catching up, and serves that of its peers. Only the node's loop may call it.
 type Service struct {
 	Config
-	fetcher *fetcher
-	server  *server
-	repairs repairs
+	fetcher  *fetcher
+	server   *server
+	repairs  repairs
+	archives archives
+	// stored is the height up to which the store may have blocks that the replica has yet to replay, after damage.
+	stored uint64
 	// interval is the number of heights between checkpoints.
 	interval uint64
 	// session is nil while this relay is caught up.
@@ -100,23 +105,27 @@ type syncSession struct {
 	snapshot *snapshotSync
 	// weighed is the newest checkpoint that has been considered for a snapshot sync.
 	weighed uint64
+	// unstored is the last height that was sought in the store in vain.
+	unstored uint64
 	// snapshotTook is how long the last snapshot sync took, whether or not it succeeded: see costOfSnapshotSync.
 	snapshotTook time.Duration
 }
 
 // New returns a service that is caught up, as far as it knows.
 func New(config Config) *Service {
-	s := &Service{Config: config, interval: uint64(config.Network.Parameters.CheckpointInterval)}
+	s := &Service{Config: config, interval: uint64(config.Network.Parameters.CheckpointInterval), stored: config.Store.Height()}
 	s.fetcher = newFetcher(&s.Config, rand.New(rand.NewChaCha8(config.Seed)))
 	s.fetcher.changed = s.Tick
+	s.fetcher.inquiry = s.inquiry
 	s.server = newServer(&s.Config)
+	s.archives = archives{Service: s, claims: map[stake.Index]claim{}}
 	s.repairs = repairs{Service: s, wakeAt: time.Unix(0, 0)}
 	return s
 }
 
 // Follow says which electorate is in force, and which relays to fetch from.
 func (s *Service) Follow(now time.Time, network *chain.Network, relays []stake.Index) {
-	s.interval = uint64(network.Parameters.CheckpointInterval)
+	s.interval, s.fetcher.table = uint64(network.Parameters.CheckpointInterval), network.Table
 	s.server.shareWith(len(relays))
 	for _, each := range s.fetcher.all {
 		if !slices.Contains(relays, each.peer) {
@@ -167,6 +176,7 @@ func (s *Service) Receive(now time.Time, from stake.Index, payload []byte) {
 		s.Peers.Ban(from, "catch-up: "+err.Error())
 	case m.kind.isRequest():
 		s.fetcher.welcome(from)
+		s.archives.hear(now, from, m)
 		s.server.receive(now, from, m)
 	default:
 		s.fetcher.receive(now, from, m)
@@ -182,10 +192,12 @@ func (s *Service) Link(now time.Time, peer stake.Index, up bool) {
 
 // Tick does whatever has become possible or due.
 func (s *Service) Tick(now time.Time) {
+	s.fetcher.settleAll(now)
 	if s.session != nil {
 		s.session.advance(now)
 	}
 	s.repairs.advance(now)
+	s.archives.advance(now)
 	s.fetcher.dispatch(now)
 	s.server.serveNext(now)
 }
@@ -217,7 +229,11 @@ func (s *syncSession) advance(now time.Time) {
 		}
 	}
 	s.advanceSnapshotSync(now)
-	if !s.expectsManifest() {
+	switch {
+	case s.expectsManifest():
+	case s.hasNextStored():
+		s.replayStored()
+	default:
 		s.replayWhatIsWhole()
 		s.requestBlocks()
 	}

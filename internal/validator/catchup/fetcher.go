@@ -36,7 +36,9 @@ type request struct {
 	// overdueAt is when the request may be put to another peer.
 	overdueAt time.Time
 	checking  int
-	ended     bool
+	// doubt is set once a true answer has come.
+	doubt *doubt
+	ended bool
 }
 
 // An attempt is a request that has been put to a peer, who has not replied.
@@ -56,6 +58,7 @@ type attempt struct {
 type fetcher struct {
 	*Config
 	sources
+	table *stake.Table
 	// changed is called once an answer has been accepted or refused.
 	changed  func(now time.Time)
 	requests []*request // by rank
@@ -70,7 +73,7 @@ type fetcher struct {
 }
 
 func newFetcher(config *Config, random *rand.Rand) *fetcher {
-	f := &fetcher{Config: config, sources: sources{config: config, random: random}}
+	f := &fetcher{Config: config, table: config.Network.Table, sources: sources{config: config, random: random}}
 	f.follow(config.Network.Relays())
 	// Ids start at a random number, so that a late answer to this node's previous process doesn't match a new request,
 	// and get its honest sender banned. Id 0 is left for askHoldings.
@@ -111,7 +114,9 @@ func (f *fetcher) dispatch(now time.Time) {
 		if room <= 0 {
 			break
 		}
-		if r.checking == 0 && !now.Before(r.overdueAt) && (f.attempt(now, r, free) || r.query.patient && f.attempt(now, r, guests)) {
+		if r.doubt != nil {
+			room -= f.askPanel(now, r)
+		} else if r.checking == 0 && !now.Before(r.overdueAt) && (f.attempt(now, r, free) || r.query.patient && f.attempt(now, r, guests)) {
 			room--
 		}
 	}
@@ -230,8 +235,12 @@ func (f *fetcher) check(r *request, from *source, body []byte) {
 	r.checking++
 	var accept func(time.Time)
 	var lie error
+	var reach uint64
 	f.Jobs.Start(job.Job{Lane: job.Check, Cost: r.cost, Work: func() error {
 		accept, lie = r.check(body)
+		if lie == nil && r.query.kind == askBlocks {
+			reach = longReach(body)
+		}
 		return nil
 	}, Done: func(now time.Time) {
 		r.checking--
@@ -242,8 +251,7 @@ func (f *fetcher) check(r *request, from *source, body []byte) {
 			f.Peers.Ban(from.peer, "catch-up: "+lie.Error())
 			f.link(from.peer, false)
 		} else if !r.ended {
-			f.withdraw(r)
-			accept(now)
+			f.consider(now, r, from, reach, accept)
 		}
 		f.changed(now)
 	}})

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
@@ -239,5 +240,69 @@ func TestARequestWithOneFieldChangedDoesAServerNoHarm(t *testing.T) {
 	}
 	if gaps := server.Store.Gaps(); len(gaps) > 0 || server.Replica.Offered() != 16 || c.catchUp(c.nodes[2]) != nil {
 		t.Fatalf("the server has suffered; its gaps are %v", gaps)
+	}
+}
+
+func bytesOnDisk(n *node) (size int) {
+	for _, path := range n.memory().Paths() {
+		size += len(must.Get(disk.ReadFile(n.files, path)))
+	}
+	return size
+}
+
+// A proof of finality may have up to 16,384 headers, and any later seal makes a true one.
+func TestAPeerCannotPadTheProofsThatAnArchiveStores(t *testing.T) {
+	const heights = 600
+	c := newCluster(t, 4, store.Options{Archive: true})
+	liar, honest, returning := c.nodes[0], c.nodes[1:3], c.nodes[3]
+	for len(c.finals) < heights {
+		c.extend(nil)
+	}
+	c.follow(heights, c.nodes[:3]...)
+	var headers []chain.Header
+	for _, final := range c.finals {
+		headers = append(headers, final.Header)
+	}
+	seal := c.network.Certify(headers[heights-1].Statement(chain.Seal), 0, 1, 2) // Every validator has seen this one.
+	liar.conduct = func(request, reply message) *message {
+		if request.kind == askBlocks && reply.kind == answered && request.height < heights {
+			block := must.Get(decodeBlocks(reply.body))[0]
+			block.Final.Finality = &chain.Finality{Headers: headers[request.height-1:], Validation: block.Final.Validation, Seal: seal}
+			reply.body = block.Summary.Append(block.Final.Append(nil))
+		}
+		return &reply
+	}
+	c.reach(returning)
+	c.runUntil(10*time.Minute, func() bool { return returning.height() == heights && len(returning.Store.Gaps()) == 0 })
+	var padded, longest int
+	for height := uint64(1); height <= heights; height++ {
+		if proof := must.Get(returning.Replica.Block(height)).Finality; len(proof.Headers) > 2 {
+			padded, longest = padded+1, max(longest, len(proof.Append(nil)))
+		}
+	}
+	if stored, usual := bytesOnDisk(returning), bytesOnDisk(honest[0]); stored > 3*usual || padded > 0 {
+		t.Fatalf("it stores %d bytes where its peers store %d; %d proofs of %d are padded, to up to %d bytes in place of %d",
+			stored, usual, padded, heights, longest, len(c.finals[0].Finality.Append(nil)))
+	}
+}
+
+// Heights that went unsealed have long proofs everywhere.
+func TestLongProofsAreTakenIfNobodyHasShorterOnes(t *testing.T) {
+	const heights = 40
+	c := foundCluster(t, 4, archive, 1024)
+	var headers []chain.Header
+	for len(c.finals) < heights+1 {
+		c.extend(nil)
+		headers = append(headers, c.finals[len(headers)].Header)
+	}
+	seal := c.network.Certify(headers[heights].Statement(chain.Seal), 0, 1, 2)
+	for at, final := range c.finals[:heights] {
+		c.finals[at].Finality = &chain.Finality{Headers: headers[at:], Validation: final.Validation, Seal: seal}
+	}
+	c.follow(len(c.finals), c.nodes[:3]...)
+	c.nodes[2].conduct = func(_, _ message) *message { return nil }
+	must.Succeed(t, c.catchUp(c.nodes[3]))
+	if banned, listings := c.nodes[3].banned.Len(), asked(askBlocks, c.nodes); banned > 0 || listings > heights/2 {
+		t.Fatalf("it banned %d peers, and asked for %d listings", banned, listings)
 	}
 }

@@ -16,6 +16,7 @@ type kind byte
 // Each request gets one reply, with its id.
 const (
 	// askHoldings asks what the peer can serve. Its answer has only the holdings, which every other answer carries too.
+	// An archive marks it as patient, and gives the lowest height that it needs of that peer, if any: see archives.
 	askHoldings kind = iota + 1
 	// askBlocks is answered with up to count final blocks and their summaries, from height on.
 	askBlocks

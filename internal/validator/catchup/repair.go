@@ -42,24 +42,19 @@ type repairs struct {
 	// paidAt is when everything that was fetched so far will have been paid for, at gapRate or signatureRate.
 	paidAt time.Time
 
-	// stretches are what is left of this pass. The last stretch is worked on first, from its highest height down.
+	// lacking are the heights that the last look found to need a block or its signatures.
+	lacking []store.Gap
+	// stretches are what is left of this pass, in the order in which they are worked on.
 	stretches []*stretch
 	underWay  []*repair
-}
-
-// A stretch is some heights that are wanted, with or without signatures.
-type stretch struct {
-	store.Gap
-	signed bool
-	// skip is how many heights to pass over before the next try. It doubles with each height that nobody
-	// delivers, since its neighbours have usually gone too.
-	skip uint64
 }
 
 // A repair is of one height.
 type repair struct {
 	height  uint64
 	stretch *stretch
+	// passed are the heights that were passed over to get to this one.
+	passed *stretch
 	// request is the repair's request that is under way, if any, and askedAt is when it was made.
 	request *request
 	askedAt time.Time
@@ -81,10 +76,10 @@ func (r *repairs) advance(now time.Time) {
 		}
 	}
 	for r.session == nil && len(r.underWay) < maxRepairs && len(r.stretches) > 0 && r.paidAt.Before(now.Add(scrubInterval)) {
-		if s := r.stretches[len(r.stretches)-1]; s.First+s.skip <= s.Last {
+		if s := r.stretches[0]; !s.isEmpty() {
 			r.beginNext(s)
 		} else if len(r.underWay) == 0 {
-			r.stretches = r.stretches[:len(r.stretches)-1]
+			r.stretches = r.stretches[1:]
 		} else {
 			break
 		}
@@ -114,7 +109,7 @@ func (r *repairs) look(now time.Time) {
 		gaps, unsigned = r.Store.Gaps(), r.Store.Unsigned()
 		return r.Store.SaveGaps()
 	}, func(now time.Time) {
-		r.looking = false
+		r.looking, r.lacking = false, slices.Concat(gaps, unsigned)
 		if scrubbed {
 			r.scrubAt = now.Add(scrubRest)
 		}
@@ -125,17 +120,17 @@ func (r *repairs) look(now time.Time) {
 	})
 }
 
-// plan lists the stretches of a pass, which are worked on from the last. So missing blocks go before missing
-// signatures, and an archive takes a block without its signatures only after it has failed to get the block with them.
+// plan lists the stretches of a pass. Missing blocks go before missing signatures, and an archive takes a block without its
+// signatures only after it has failed to get the block with them.
 func (r *repairs) plan(gaps, unsigned []store.Gap) {
-	for _, gap := range unsigned {
-		r.stretches = append(r.stretches, &stretch{Gap: gap, signed: true})
-	}
-	for _, gap := range gaps {
-		r.stretches = append(r.stretches, &stretch{Gap: gap})
+	for _, part := range r.fetcher.divide(gaps) {
 		if r.Archive {
-			r.stretches = append(r.stretches, &stretch{Gap: gap, signed: true})
+			r.stretches = append(r.stretches, &stretch{Gap: part, signed: true})
 		}
+		r.stretches = append(r.stretches, &stretch{Gap: part})
+	}
+	for _, part := range r.fetcher.divide(unsigned) {
+		r.stretches = append(r.stretches, &stretch{Gap: part, signed: true})
 	}
 }
 
@@ -147,8 +142,8 @@ func (r *repairs) widenSearch() {
 }
 
 func (r *repairs) beginNext(s *stretch) {
-	next := &repair{height: s.Last - s.skip, stretch: s}
-	s.Last = next.height - 1
+	next := &repair{stretch: s}
+	next.height, next.passed = s.take()
 	r.underWay = append(r.underWay, next)
 	var needed bool
 	r.start(job.Repair, answerCost, func() error {
@@ -158,6 +153,7 @@ func (r *repairs) beginNext(s *stretch) {
 		if needed {
 			r.proceed(now, next)
 		} else {
+			r.goBack(next)
 			r.finish(next)
 		}
 	})
@@ -167,7 +163,7 @@ func (r *repairs) beginNext(s *stretch) {
 // and outcomes from the store, so that only the batches are fetched.
 func (r *repairs) inspect(each *repair) (needed bool) {
 	if err := r.Store.Check(each.height); err != nil || !each.stretch.signed {
-		return errors.Is(err, store.ErrCorrupt)
+		return store.IsGap(err)
 	}
 	if _, err := r.Replica.SignedBatches(each.height); !errors.Is(err, replica.ErrUnsigned) {
 		r.Store.MarkSigned(each.span())
@@ -199,9 +195,19 @@ func (r *repairs) proceed(now time.Time, each *repair) {
 			return func() { each.outcomes = more }, err
 		})
 	default:
-		each.request, each.stretch.skip = nil, 0
+		each.request = nil
+		r.goBack(each)
 		r.charge(now, each)
 		r.start(job.Repair, answerCost, func() error { return r.keep(each) }, func(time.Time) { r.finish(each) })
+	}
+}
+
+// goBack is called for a height that could be had. Its neighbours probably can too, so it stops the skipping, and turns to
+// the heights that were passed over.
+func (r *repairs) goBack(each *repair) {
+	each.stretch.skip = 0
+	if !each.passed.isEmpty() {
+		r.stretches = slices.Insert(r.stretches, 0, each.passed)
 	}
 }
 
@@ -211,7 +217,7 @@ func (r *repairs) charge(now time.Time, each *repair) {
 		rate = signatureRate
 	}
 	r.paidAt = timer.Later(r.paidAt, now)
-	for _, batch := range each.batches {
+	for _, batch := range append([][]byte{each.final.Append(nil)}, each.batches...) {
 		r.paidAt = r.paidAt.Add(time.Duration(len(batch)) * time.Second / rate)
 	}
 }
@@ -267,7 +273,7 @@ func (r *repairs) giveUp(now time.Time, each *repair) {
 		r.Logger.Warn("no peer delivers a block that the history lacks", "height", each.height, "with_signatures", each.stretch.signed)
 	}
 	r.fetcher.withdraw(each.request)
-	each.stretch.skip, r.passAt, r.failed = 2*each.stretch.skip+1, now.Add(repairRest), true
+	each.stretch.skip, r.passAt, r.failed = min(2*each.stretch.skip+1, store.EndOfTime), now.Add(repairRest), true
 	r.finish(each)
 }
 

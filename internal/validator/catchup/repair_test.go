@@ -3,6 +3,7 @@ package catchup
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -167,4 +168,190 @@ func TestARecordJustOverOneAnswerGetsNobodyBanned(t *testing.T) {
 	if returning.banned.Len() > 0 || returning.applied[0] < height || !bytes.Equal(must.Get(returning.Replica.StoredOutcomes(height)), want) {
 		t.Fatalf("it banned %d, and applied %v", returning.banned.Len(), returning.applied)
 	}
+}
+
+// The only archive is away for nearly all of the time for which relays keep blocks. Every block that it missed is
+// still there when it is back. The chain goes on at one height a second.
+func TestAnArchiveFetchesBlocksBeforeTheOthersPruneThem(t *testing.T) {
+	const kept, away, before = 1000, 990, 16
+	c := newCluster(t, 4, store.Options{KeepHeights: kept, SegmentSize: 8 << 10})
+	relays, returning := c.nodes[:3], c.nodes[3]
+	returning.options = store.Options{Archive: true}
+	returning.restart()
+	c.follow(before, returning)
+	for len(c.finals) < before+away {
+		c.extend([][]byte{transfer(fmt.Sprint("height-", len(c.finals)))})
+	}
+	c.follow(len(c.finals), relays...)
+	if oldest := relays[0].Store.Oldest(); oldest > before {
+		t.Fatalf("the relays' history already begins at %d", oldest)
+	}
+	must.Succeed(t, c.catchUp(returning))
+	for range 300 {
+		c.run(time.Second)
+		c.extend(nil)
+		c.follow(len(c.finals), c.nodes...)
+	}
+	if gaps := returning.Store.Gaps(); len(gaps) > 0 {
+		t.Fatalf("the archive lacks heights %v, and the others' history now begins at %d", gaps, relays[0].Store.Oldest())
+	}
+}
+
+// TestCorruptHistoryIsFetchedAgain shows the same for a flipped bit.
+func TestAnUnreadableBlockIsFetchedAgain(t *testing.T) {
+	const path = "data/chain/0000000000000001"
+	c := newCluster(t, 4, store.Options{Archive: true, SegmentSize: 8 << 10})
+	c.extend(transfers(50))
+	c.follow(22, c.nodes...)
+	damaged := c.nodes[3]
+	damaged.memory().MakeUnreadable(path, int64(bytes.Index(must.Get(disk.ReadFile(damaged.files, path)), []byte("bulk-30"))))
+	damaged.restart()
+	c.run(2*scrubRest + time.Minute)
+	if _, err := damaged.Replica.Outcomes(1); err != nil {
+		t.Fatalf("after three scrubs the archive has the gaps %v, and can't give a receipt: %v", damaged.Store.Gaps(), err)
+	}
+}
+
+// A new archive takes a snapshot sync, so its whole history is one gap.
+func TestANewArchiveDoesNotKeepAFileForEachBlock(t *testing.T) {
+	const heights = 300
+	c := newCluster(t, 4, store.Options{Archive: true})
+	for len(c.finals) < heights {
+		c.extend(nil)
+	}
+	c.follow(heights, c.nodes[:3]...)
+	fresh := c.nodes[3]
+	must.Succeed(t, c.catchUp(fresh))
+	fresh.awaitWholeHistory()
+	if files := len(fresh.memory().Paths()); files > heights/4 {
+		t.Fatalf("%d blocks take %d files, where its peers have %d", heights, files, len(c.nodes[0].memory().Paths()))
+	}
+}
+
+// An archive that has caught up keeps desks' signatures for those blocks in repaired/, and nowhere else.
+func TestLostSignaturesAreFetchedAgain(t *testing.T) {
+	const path = "data/repaired/0000000000000001"
+	for name, harm := range map[string]func(*disk.Memory, int64){
+		"a flipped bit":  func(files *disk.Memory, offset int64) { files.Damage(path, offset) },
+		"a bad sector":   func(files *disk.Memory, offset int64) { files.MakeUnreadable(path, offset) },
+		"a removed file": func(files *disk.Memory, _ int64) { must.Do(files.Remove(path)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 4, archive)
+			returning := c.nodes[3]
+			c.extend(transfers(50))
+			c.follow(4, c.nodes[:3]...)
+			must.Succeed(t, c.catchUp(returning))
+			returning.awaitSignatures()
+			c.run(time.Minute)
+			harm(returning.memory(), int64(bytes.Index(must.Get(disk.ReadFile(returning.files, path)), []byte("bulk-30"))))
+			if _, err := returning.Replica.SignedBatches(1); err == nil {
+				t.Fatal("the damage has done no harm, so this shows nothing")
+			}
+			returning.restart()
+			c.run(time.Minute)
+			returning.awaitSignatures()
+		})
+	}
+}
+
+// Nobody has some of the blocks of the archive's gap. A peer has the others, and claims to have them all.
+func TestEveryBlockThatAPeerHasIsFetched(t *testing.T) {
+	const checkpoint = 400
+	for _, available := range []store.Gap{{First: 1, Last: 300}, {First: 101, Last: 400}, {First: 200, Last: 205}} {
+		t.Run(fmt.Sprint(available), func(t *testing.T) {
+			c := newCluster(t, 4, archive)
+			keeper, returning := c.nodes[0], c.nodes[3]
+			c.nodes[1].stop() // A crowd would not fetch a checkpoint.
+			c.nodes[2].stop()
+			for len(c.finals) < checkpoint+6 {
+				c.extend(nil)
+			}
+			c.follow(len(c.finals), keeper)
+			refuse(unavailable, func(request message) bool {
+				return request.patient && request.kind != askHoldings && (request.height < available.First || request.height > available.Last)
+			}, keeper)
+			must.Succeed(t, c.catchUp(returning))
+			if returning.applied[0] != checkpoint {
+				t.Fatalf("applied %v", returning.applied)
+			}
+			overlaps := func(gap store.Gap) bool { return gap.First <= available.Last && available.First <= gap.Last }
+			if !c.runUntil(time.Hour, func() bool { return !slices.ContainsFunc(returning.Store.Gaps(), overlaps) }) {
+				t.Fatalf("after an hour it lacks %v, though its peer has %v", returning.Store.Gaps(), available)
+			}
+			if _, err := returning.Replica.Outcomes(returning.Store.Gaps()[0].First); !errors.Is(err, store.ErrMissing) || errors.Is(err, store.ErrCorrupt) {
+				t.Fatalf("of a block that it never had, it says: %v", err)
+			}
+		})
+	}
+}
+
+// The relays prune faster than the archive can fetch, as in a network that keeps only a few checkpoints' worth of blocks.
+func TestRelaysSpareWhatAnArchiveIsFetchingAndOnlyThat(t *testing.T) {
+	c := newCluster(t, 4, store.Options{KeepHeights: 80, SegmentSize: 2 << 10})
+	relays, returning := c.nodes[:3], c.nodes[3]
+	grow := func(count int, nodes ...*node) {
+		for range count {
+			c.extend(nil)
+		}
+		c.follow(len(c.finals), nodes...)
+	}
+	returning.options = archive
+	returning.restart()
+	grow(70, relays...)
+	refuse(busy, func(request message) bool { return request.patient && request.kind != askHoldings }, relays...)
+	for _, relay := range relays { // Conduct answers for the service, which must still hear who asks.
+		conduct := relay.conduct
+		relay.conduct = func(request, reply message) *message {
+			relay.archives.hear(c.now, returning.index, request)
+			return conduct(request, reply)
+		}
+	}
+	must.Succeed(t, c.catchUp(returning))
+	if len(returning.Store.Gaps()) == 0 {
+		t.Fatal("it has no gap to fill")
+	}
+	grow(100, c.nodes...)
+	for _, relay := range relays {
+		relay.conduct = nil
+	}
+	returning.awaitSignatures()
+	c.run(claimLifetime + time.Minute)
+	grow(8, c.nodes...)
+	if oldest := relays[0].Store.Oldest(); oldest < 64 {
+		t.Fatalf("a relay's history still begins at %d", oldest)
+	}
+}
+
+func TestARelaySaysWhenItHearsOfNoArchive(t *testing.T) {
+	c := newCluster(t, 4, store.Options{KeepHeights: 80})
+	relay, other := c.nodes[0], c.nodes[3]
+	for _, keepsAll := range []bool{false, true, false} {
+		other.options.Archive = keepsAll
+		other.restart()
+		c.run(2 * archivePatience)
+		if relay.LacksArchive() == keepsAll || keepsAll && other.LacksArchive() {
+			t.Fatalf("there is an archive: %t; a relay says that there is none: %t", keepsAll, relay.LacksArchive())
+		}
+	}
+}
+
+// Its checkpoints are lost, and no peer is there to give it one.
+func TestANodeThatStartsFarBelowItsOwnBlocksReplaysThem(t *testing.T) {
+	c := newCluster(t, 4, archive)
+	alone := c.nodes[3]
+	for _, other := range c.nodes[:3] {
+		other.stop()
+	}
+	for len(c.finals) < 200 {
+		c.extend(nil)
+	}
+	c.follow(200, alone)
+	for _, height := range alone.Store.Checkpoints() {
+		must.Succeed(t, alone.Store.RemoveCheckpoint(height))
+	}
+	if alone.restart(); alone.height() != 0 {
+		t.Fatalf("it replayed %d blocks before it was up", alone.height())
+	}
+	must.Succeed(t, c.catchUp(alone))
 }

@@ -92,6 +92,9 @@ func (s *syncSession) withdrawRequests(snapshot *snapshotSync) {
 func (s *syncSession) considerSnapshotSync(now time.Time, stuck bool) {
 	interval := s.interval
 	newest := (max(s.goal, interval/2) - interval/2) / interval * interval
+	if newest <= s.height() && (stuck || s.nextBlockIsGone()) && s.fetcher.claim(offersCheckpoint(s.height()+1)) {
+		newest = s.height() + 1 // The checkpoint that is offered was taken under another interval.
+	}
 	worthWeighing := newest > s.weighed && (newest >= s.height()+interval || s.nextBlockIsGone())
 	if newest > s.height() && (stuck || worthWeighing) {
 		s.weighed, s.snapshot = newest, &snapshotSync{askedAt: now, forced: stuck}
@@ -244,6 +247,7 @@ func (s *syncSession) importCheckpoint(snapshot *snapshotSync) {
 	}, func() {
 		if s.height() >= manifest.Height {
 			s.snapshot, s.snapshotTook = nil, s.progressAt.Sub(snapshot.askedAt)
+			s.repairs.stretches = nil // The pass that is under way may take days, and the new gap can't wait.
 		}
 		snapshot.complete = false
 	})

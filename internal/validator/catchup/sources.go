@@ -43,8 +43,10 @@ func (s *source) refused(now time.Time, rest time.Duration) {
 type sources struct {
 	config *Config
 	random *rand.Rand
-	all    []*source
-	byPeer map[stake.Index]*source
+	// inquiry makes the message that asks a peer what it holds, given what it last said.
+	inquiry func(holdings) message
+	all     []*source
+	byPeer  map[stake.Index]*source
 	// guests are peers that are no relays, but have shown that they keep a history: the archives of validators that
 	// have become leaves, or retired. Anyone can claim that, so guests are asked only for repairs, and only when no
 	// relay is free to answer.
@@ -100,7 +102,7 @@ func (s *sources) invite(peers []stake.Index) {
 }
 
 func (s *sources) inquire(of *source) {
-	s.config.Peers.Send(of.peer, message{kind: askHoldings}.encode())
+	s.config.Peers.Send(of.peer, s.inquiry(of.holdings).encode())
 }
 
 func (s *sources) inquireIfDue(now time.Time) {

@@ -31,6 +31,8 @@ const (
 	// newestPatience is for how long we ask only for the newest checkpoint, before an older one will do. The newest is
 	// better because peers may soon remove an older checkpoint.
 	newestPatience = 2 * time.Second
+	// doubtPatience is how long a long proof waits for a shorter one.
+	doubtPatience = 2 * time.Second
 	// stuckAfter is how long blocks or pieces may fail to arrive before another way is tried.
 	// It outlasts a silent peer or two.
 	stuckAfter = 6 * time.Second
@@ -50,6 +52,16 @@ const (
 	// repairRest is the pause after a pass of repairs in which some block could not be had. A peer that has the block
 	// may come back meanwhile.
 	repairRest = 3 * time.Second
+)
+
+// The timers by which relays know of archives.
+const (
+	// announceInterval is how often an archive that needs nothing makes itself known to every relay.
+	announceInterval = time.Minute
+	// claimLifetime is how long blocks are spared after an archive last said that it needs them. It outlasts a restart.
+	claimLifetime = 2 * announceInterval
+	// archivePatience is how long a relay hears of no archive before it says so.
+	archivePatience = 5 * announceInterval
 )
 
 // The timers of a validator that serves.

@@ -40,6 +40,23 @@ func Init(dir string, home config.Home) (validator genesis.Validator, err error)
 	return validator, nil
 }
 
+// defaultArchives is how many of the largest founders keep the whole history, unless their operators say otherwise.
+const defaultArchives = 3
+
+// ShouldArchive reports whether a new home is of one of the founders that are archives by default. Each can tell that from
+// the genesis, so a network has archives without anyone arranging it. If the files can't be read, Init will say why.
+func ShouldArchive(home config.Home) bool {
+	file, err := genesis.Load(home.Paths.Genesis)
+	if err != nil || home.IsObserver() {
+		return false
+	}
+	validator, err := identify(home.Paths, len(home.Peers.Join) > 0)
+	largest := slices.SortedStableFunc(slices.Values(file.Validators), func(a, b genesis.Validator) int { return cmp.Compare(b.Stake, a.Stake) })
+	return err == nil && slices.ContainsFunc(largest[:min(len(largest), defaultArchives)], func(other genesis.Validator) bool {
+		return other.NetworkKey == validator.NetworkKey
+	})
+}
+
 // InitObserver makes a home for an observer, and returns its permit.
 func InitObserver(dir string, home config.Home) (none access.Permit, err error) {
 	if _, err := os.Stat(filepath.Join(dir, config.FileName)); err == nil {

@@ -171,7 +171,7 @@ func (n *Node) openLedger() (err error) {
 	}
 	settings := replica.Config{
 		Store: n.store, Network: n.network, Versions: c.Versions, Seed: n.seedFor("replica"),
-		Limits: c.Limits, NewVerifier: c.NewVerifier, Mistakes: c.Mistakes,
+		Limits: c.Limits, NewVerifier: c.NewVerifier, Mistakes: c.Mistakes, ReplayAll: c.Observer,
 	}
 	switch opening, err := c.Files.Open(c.Opening); {
 	case err == nil:

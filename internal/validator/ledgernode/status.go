@@ -22,6 +22,8 @@ type Status struct {
 	Unsure bool
 	// Fetched means that the node has every final block that its validator knows of.
 	Fetched bool
+	// LacksArchive means that the node prunes, and has long heard of no relay that doesn't.
+	LacksArchive bool
 	// Final is the newest block on its disk.
 	Final chain.FinalBlock
 	// Alarm says why it has halted.
@@ -95,6 +97,7 @@ func (n *Node) assess() Status {
 	status := Status{
 		Condition: n.standing.Condition, Relay: n.relay, Observer: n.config.Observer, Unsure: !n.isSure() || n.halted(), Fetched: fetched && n.standing.Connected,
 		Final: n.final, Alarm: n.alarm, Validator: n.standing, Roster: n.roster, Electorate: n.electorate(), gap: n.gap, lacking: n.lackingInStall(), seated: seated,
+		LacksArchive: n.catchUp.LacksArchive(),
 	}
 	switch {
 	case n.halted():
@@ -139,6 +142,8 @@ func (s Status) Reason() string {
 	case s.Condition == condition.Repairing:
 		own := fmt.Sprintf("blocks %d to %d of the archive are damaged or missing, and it is asking its peers for them", s.gap.First, s.gap.Last)
 		return strings.TrimSuffix(own+"; "+theirs, "; ")
+	case s.LacksArchive && s.Condition == condition.Healthy && theirs == "":
+		return "no relay in reach is an archive, so old blocks and their receipts may be pruned for good"
 	case s.Condition != condition.CatchingUp || s.Observer && theirs != "":
 		return theirs
 	case s.Validator.Final > s.Final.Height:

@@ -119,6 +119,7 @@ func (m *metrics) watchLedgerNode(l *ledgerNode) {
 	m.gauge("stake_present", "The stake that answered the last roll call.", nil, func() uint64 { return l.status().StakePresent })
 	m.gauge("observer_streams", "Streams to observers that are open now.", nil, func() uint64 { return uint64(l.api.FeedStats().Streams) })
 	m.counter("observer_sent_bytes_total", "Bytes sent to observers.", nil, func() uint64 { return l.api.FeedStats().SentBytes })
+	m.gauge("no_archive", "1 if this relay prunes, and has heard of no archive for five minutes.", nil, func() uint64 { return oneIf(l.node.Status().LacksArchive) })
 	m.gauge("pending_batches", "Batches held that are not yet final.", nil, func() uint64 { return uint64(pool().PendingBatches) })
 	m.gauge("outstanding_instructions", "Instructions taken here that are not yet final.", nil, func() uint64 { return uint64(pool().Outstanding) })
 	m.counter("batch_bytes_total", "Bytes of batches received.", nil, func() uint64 { return pool().ReceivedBytes })

@@ -65,6 +65,9 @@ type Observer struct {
 	// applying is held while a block is checked and made final.
 	applying sync.Mutex
 	state
+
+	// newDoubt is for new blocks, and repairDoubt for old ones.
+	newDoubt, repairDoubt doubt
 }
 
 // Open recovers the handovers and the ledger node. Whoever calls it must run that node's loop and jobs, and close it.

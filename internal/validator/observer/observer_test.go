@@ -27,6 +27,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
@@ -344,4 +345,48 @@ func TestOneRelaysRefusalDoesNotShutAnObserverOut(t *testing.T) {
 		}
 		return status.Condition == condition.Stalled && strings.Contains(status.Reason(), "suspended")
 	})
+}
+
+// pad gives each block the proof that the last seal makes, which is true, and as long as can be.
+func pad(messages []*v1.FollowResponse) (padded []*v1.FollowResponse) {
+	var finals []chain.FinalBlock
+	var headers []chain.Header
+	for _, message := range messages {
+		finals = append(finals, chain.ReadFinalBlock(wire.NewReader(message.Block)))
+		headers = append(headers, finals[len(headers)].Header)
+	}
+	last := finals[len(finals)-1].Finality
+	headers = append(headers, last.Headers[1:]...)
+	for at, final := range finals {
+		final.Finality = &chain.Finality{Headers: headers[at:], Validation: final.Validation, Seal: last.Seal}
+		padded = append(padded, &v1.FollowResponse{Batches: messages[at].Batches, Block: final.Append(nil), FinalHeight: length})
+	}
+	return padded
+}
+
+// The honest relay is slow: it sends nothing until the observer has dealt with the other's first block.
+func TestARelayCannotPadTheProofsThatAnObserverStores(t *testing.T) {
+	w := newWorld(t, 2)
+	honest := w.makeChain(forgery{})
+	var calls atomic.Int64
+	dealtWith := make(chan struct{})
+	release := sync.OnceFunc(func() { close(dealtWith) })
+	defer release()
+	o := w.start(feed(func() []*v1.FollowResponse {
+		if calls.Add(1) > 1 {
+			release()
+			return nil
+		}
+		return pad(honest)
+	}), feed(func() []*v1.FollowResponse { <-dealtWith; return honest }))
+	w.await(o, func(status ledgernode.Status) bool { return status.Final.Height == length })
+	if proof := must.Get(o.Replica().Block(1)).Finality; len(proof.Headers) > 2 {
+		t.Errorf("it has stored a proof of %d headers", len(proof.Headers))
+	}
+}
+
+func TestAnObserverTakesLongProofsIfNobodyHasShorterOnes(t *testing.T) {
+	w := newWorld(t, 3)
+	long := sending(pad(w.makeChain(forgery{}))...)
+	w.await(w.start(long, long, long), func(status ledgernode.Status) bool { return status.Final.Height == length })
 }

@@ -49,12 +49,16 @@ func (o *Observer) repair(ctx context.Context, gap store.Gap) {
 }
 
 func (o *Observer) restore(block *wholeBlock) error {
+	if err := replica.CheckOutcomes(block.FinalBlock, block.outcomes); err != nil {
+		return err
+	}
+	block, err := o.repairDoubt.resolve(block)
+	if err != nil {
+		return err
+	}
 	encoded := make([][]byte, len(block.batches))
 	for i, batch := range block.batches {
 		encoded[i] = batch.Signed()
-	}
-	if err := replica.CheckOutcomes(block.FinalBlock, block.outcomes); err != nil {
-		return err
 	}
 	if err := o.node.Store().Repair(block.FinalBlock, encoded, block.outcomes); err != nil {
 		return err

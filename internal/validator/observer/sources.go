@@ -174,7 +174,12 @@ func (o *Observer) followRelays(ctx context.Context) error {
 		}
 		before, failure := o.replica.Final().Height, error(nil)
 		s := &stream{Observer: o, relay: source, next: before + 1, firstPatience: factor * o.patience()}
-		ended := s.run(ctx, func(block *wholeBlock) error {
+		ended := s.run(ctx, func(block *wholeBlock) (err error) {
+			if block.Height > o.replica.Final().Height {
+				if block, err = o.newDoubt.resolve(block); err != nil {
+					return err
+				}
+			}
 			failure = o.apply(ctx, block)
 			return failure
 		})
@@ -184,7 +189,7 @@ func (o *Observer) followRelays(ctx context.Context) error {
 		if failure != nil {
 			return failure
 		}
-		o.streamEnded(source, s.next > before+1, ended)
+		o.streamEnded(source, s.next > before+1 && !errors.Is(ended, errLongProof), ended)
 		// The patience doubles while no block gets through, so that even a large block on a slow link arrives in the
 		// end.
 		if o.replica.Final().Height > before {

@@ -24,7 +24,7 @@ const (
 	maxMessageBytes = 64 << 20
 	// maxHeldBlocks bounds the batches that a relay has sent and that no final block has named yet, in full blocks'
 	// worth of bytes. An honest relay sends the next block's batches, and at worst also those of a rival block that
-	// lost.
+	// lost. A stream may be of any epoch's blocks, so it goes by the largest that any has allowed.
 	maxHeldBlocks = 3
 )
 
@@ -149,7 +149,7 @@ func (s *stream) hold(encoded [][]byte) error {
 			continue
 		}
 		s.held[batch.Digest], s.heldBytes = heldBatch{batch, time.Now()}, s.heldBytes+uint64(batch.Size)
-		if s.heldBytes > maxHeldBlocks*uint64(max(s.parameters().MaxBlockBytes, s.history.Latest().Parameters.MaxBlockBytes)) {
+		if s.heldBytes > maxHeldBlocks*uint64(max(s.parameters().MaxBlockBytes, s.history.MostBlockBytes())) {
 			return errors.New("it has sent too many batches that are in no final block")
 		}
 		if s.next > s.replica.Final().Height {

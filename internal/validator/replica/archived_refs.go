@@ -66,7 +66,7 @@ func (r *Replica) archiveSomeRefs() error {
 	height := progress.height.Load()
 	for end := min(height+blocksPerStep, view.archivingGoal()); height < end && len(entries) < entriesPerStep; height++ {
 		outcomes, err := r.readOutcomes(height + 1)
-		if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrPruned) || errors.Is(err, store.ErrNotFound) {
+		if store.IsGap(err) || errors.Is(err, store.ErrPruned) || errors.Is(err, store.ErrNotFound) {
 			progress.heldUpAt.Store(view.final.Height) // The block is in a gap, which is being repaired.
 			break
 		} else if err != nil {

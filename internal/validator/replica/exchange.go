@@ -127,17 +127,19 @@ func (r *Replica) offerOf(height uint64) (*offer, error) {
 	}
 	o, err := r.readOffer(height)
 	if err != nil {
-		return nil, r.discardIfCorrupt(height, err)
+		return nil, errors.Join(err, r.discardIfCorrupt(height, err))
 	}
 	r.offers.byHeight[height] = o
 	return o, nil
 }
 
-func (r *Replica) discardIfCorrupt(checkpoint uint64, err error) error {
-	if errors.Is(err, store.ErrCorrupt) {
-		return errors.Join(err, r.store.RemoveCheckpoint(checkpoint))
+// discardIfCorrupt removes a checkpoint if reading it has shown a wrong checksum. One that the disk could not read stays,
+// since that may pass.
+func (r *Replica) discardIfCorrupt(checkpoint uint64, readError error) error {
+	if errors.Is(readError, store.ErrCorrupt) && !errors.Is(readError, store.ErrUnreadable) {
+		return r.store.RemoveCheckpoint(checkpoint)
 	}
-	return err
+	return nil
 }
 
 func (r *Replica) readOffer(height uint64) (*offer, error) {
@@ -157,7 +159,7 @@ func (r *Replica) readOffer(height uint64) (*offer, error) {
 // StatePiece returns one of the pieces of a checkpoint's state.
 func (r *Replica) StatePiece(height uint64, index int) ([]byte, error) {
 	piece, err := r.readStatePiece(height, int64(index)*pieceSize)
-	return piece, r.discardIfCorrupt(height, err)
+	return piece, errors.Join(err, r.discardIfCorrupt(height, err))
 }
 
 // RefPiece returns count entries of the ref log, from the number first. The log is the same everywhere, so a validator
@@ -220,7 +222,10 @@ func (r *Replica) Import(m *Manifest, piece func(index int) ([]byte, error)) err
 		return err
 	}
 	// After a long absence the imported refs replace our old ones, and our own checkpoints are useless without those.
-	// So the imported checkpoint is saved first, and a crash in between still leaves us something to start from.
+	// So the pieces and the imported checkpoint are saved first, and a start after a crash finishes the import from them.
+	if err := r.store.SyncPieces(); err != nil {
+		return err
+	}
 	if err := r.saveImported(source); err != nil {
 		return err
 	}

@@ -16,6 +16,10 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
+// maxOpeningIntervals bounds the blocks that Open replays, in checkpoint intervals. It is enough for a node that was slow to
+// save its checkpoints, and whose newest is damaged.
+const maxOpeningIntervals = maxUnsavedIntervals + 2
+
 // base is a final state that a replica can go on from.
 type base struct {
 	final      chain.FinalBlock
@@ -40,6 +44,8 @@ type Config struct {
 	Limits ledger.Limits
 	// Mistakes are nil in a sound build.
 	Mistakes Mistakes
+	// ReplayAll makes Open replay every stored block, however many. It is for a node that can't skip to a checkpoint.
+	ReplayAll bool
 	// NewVerifier, if not nil, stands in for instruction.NewVerifier.
 	NewVerifier func(instruction.KeySource) Verifier
 }
@@ -53,7 +59,8 @@ type Verifier interface {
 // Open starts from the newest sound checkpoint, or else from the opening
 // positions, and replays the final blocks after it as far as they can be read.
 // So after damage it may come up lower than it stopped, and the node must catch
-// up before it answers. If sound data can't be used, Open fails and deletes nothing.
+// up before it answers. It leaves a long replay to catching up too, which can skip to
+// a peer's checkpoint: the node answers nothing until Open has returned. If sound data can't be used, Open fails and deletes nothing.
 func Open(config Config) (*Replica, error) {
 	r := &Replica{store: config.Store, network: config.Network, limits: config.Limits, mistakes: config.Mistakes, withoutOpening: config.Opening == nil}
 	r.saveTurn, r.versions = rand.New(rand.NewChaCha8(config.Seed)).Float64(), config.Versions
@@ -61,19 +68,20 @@ func Open(config Config) (*Replica, error) {
 		r.versions = Released()
 	}
 	r.store.CheckOutcomesWith(CheckOutcomes)
+	r.store.TellUnsignedWith(isUnsigned)
 	r.preview.Store(&Preview{Replaced: make(chan struct{})})
 	r.offers.byHeight = map[uint64]*offer{}
 	r.verifier = instruction.NewVerifier(r.network.ID, r.Key)
 	if config.NewVerifier != nil {
 		r.verifier = config.NewVerifier(r.Key)
 	}
-	if err := r.open(config.Opening); err != nil {
+	if err := r.open(config.Opening, config.ReplayAll); err != nil {
 		return nil, fmt.Errorf("opening the ledger: %w", err)
 	}
 	return r, nil
 }
 
-func (r *Replica) open(opening *io.SectionReader) error {
+func (r *Replica) open(opening *io.SectionReader, replayAll bool) error {
 	start, err := r.newestBase(opening)
 	if err != nil {
 		return err
@@ -82,19 +90,31 @@ func (r *Replica) open(opening *io.SectionReader) error {
 	if err := errors.Join(r.adopt(start), r.resumeArchiving()); err != nil {
 		return err
 	}
-	for height := start.final.Height + 1; height <= r.store.Height() && !r.IsBlank(); height++ {
-		block, err := r.readPastBlock(height)
-		if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrPruned) {
-			return nil
-		}
-		if err == nil {
-			err = r.replay([]PastBlock{block}, stored)
-		}
-		if err != nil {
-			return err
-		}
+	interval := uint64(start.ledger.Membership().Succession().Epoch.Parameters.CheckpointInterval)
+	if !replayAll && r.store.Height() > start.final.Height+maxOpeningIntervals*interval {
+		return nil
 	}
-	return nil
+	for more := true; more && err == nil; {
+		_, more, err = r.ReplayStored()
+	}
+	return err
+}
+
+// ReplayStored replays the next final block from the store, and returns it. It reports false if the store can't give that.
+func (r *Replica) ReplayStored() (final chain.FinalBlock, replayed bool, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	height := r.Final().Height + 1
+	if r.IsBlank() || height > r.store.Height() {
+		return final, false, nil
+	}
+	block, err := r.readPastBlock(height)
+	if store.IsGap(err) || errors.Is(err, store.ErrPruned) {
+		return final, false, nil
+	} else if err != nil {
+		return final, false, err
+	}
+	return block.Final, true, r.replay([]PastBlock{block}, stored)
 }
 
 func (r *Replica) readPastBlock(height uint64) (PastBlock, error) {
@@ -121,7 +141,7 @@ func (r *Replica) newestBase(opening *io.SectionReader) (*base, error) {
 		start, err := r.loadCheckpoint(height)
 		switch {
 		case errors.Is(err, store.ErrCorrupt):
-			if err := r.store.RemoveCheckpoint(height); err != nil {
+			if err := r.discardIfCorrupt(height, err); err != nil {
 				return nil, err
 			}
 		case err != nil:

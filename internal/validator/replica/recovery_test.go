@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
@@ -221,5 +223,147 @@ func TestAPruningNodeNeedsOnlyTheOneRefThatIsDamaged(t *testing.T) {
 	v.start()
 	if v.Final().Height != 8*testInterval || v.lookUpEveryRef() != nil {
 		t.Errorf("at height %d", v.Final().Height)
+	}
+}
+
+// blockCounter makes no mistake. It counts the blocks that are executed.
+type blockCounter struct{ blocks int }
+
+func (c *blockCounter) Limits(_ *chain.Block, right ledger.Limits) ledger.Limits {
+	c.blocks++
+	return right
+}
+
+func (*blockCounter) AlsoCovers(*chain.Block) []byte { return nil }
+
+// startCounting starts a stopped validator, and returns how many blocks it executed before it was up.
+func (v *validator) startCounting() (executed int, err error) {
+	opened, err := store.Open(v.disk, "data", v.options)
+	if err != nil {
+		return 0, err
+	}
+	var counter blockCounter
+	started, err := Open(Config{Store: opened, Network: v.network, Opening: v.world.opening, Mistakes: &counter})
+	if err != nil {
+		return 0, errors.Join(err, opened.Close())
+	}
+	v.Replica = started
+	return counter.blocks, nil
+}
+
+// Nothing answers, not even /health, until Open has returned. So its work must not grow with the age of the chain.
+func TestAnArchiveStartsInBoundedTime(t *testing.T) {
+	const age, bound = 40 * testInterval, (maxUnsavedIntervals + 2) * testInterval
+	w := newForgetfulWorld(t)
+	leader := w.validatorWith(store.Options{RefTableEntries: 128})
+	links, _ := leader.leadStamped(age + 8*testInterval + testInterval/2)
+	archive := w.validatorWith(archiveOptions)
+	archive.follow(links[:age+2])
+	archive.saveCheckpoints()
+	archive.stop()
+	copyOfArchive := func() *validator {
+		v := &validator{world: w, disk: archive.disk.Backup(), options: archiveOptions}
+		v.start()
+		return v
+	}
+
+	t.Run("after a power cut in a snapshot sync", func(t *testing.T) {
+		m, _ := leader.manifest()
+		must.Do(m.Complete(func(i int) ([]byte, error) { return leader.piece(m, i) }))
+		for writes, done := 0, false; !done; writes++ {
+			v := copyOfArchive()
+			for i, hash := range m.Pieces {
+				must.Do(v.store.StagePiece(hash, must.Get(leader.piece(m, i))))
+			}
+			v.disk.FailAfter(writes, errors.New("the power is cut"))
+			done = v.Import(m, func(i int) ([]byte, error) { return v.store.StagedPiece(m.Pieces[i]) }) == nil
+			v.disk.CutPower()
+			v.stop()
+			if executed := must.Get(v.startCounting()); executed > bound {
+				t.Fatalf("with the power cut after %d writes, it executed %d blocks of a chain of %d before it was up", writes, executed, age+2)
+			} else if v.Final().Height < age+2 {
+				t.Fatalf("with the power cut after %d writes, it is back at height %d", writes, v.Final().Height)
+			}
+			v.stop()
+		}
+	})
+
+	t.Run("after one bit of the ref log has flipped", func(t *testing.T) {
+		v := copyOfArchive()
+		v.damageRememberedRef()
+		if executed := must.Get(v.startCounting()); executed > bound {
+			t.Fatalf("it executed %d blocks of a chain of %d before it was up", executed, age+2)
+		}
+		v.stop()
+	})
+}
+
+// damageRememberedRef flips a bit in an entry that both of a validator's checkpoints need. The validator then
+// meets the damage, and stops.
+func (v *validator) damageRememberedRef() {
+	const entrySize = 44
+	damaged := v.view.Load().refs.Forgotten.Refs + 1
+	var first uint64
+	for _, name := range must.Get(v.disk.List("data/refs")) {
+		var number uint64
+		if _, err := fmt.Sscanf(name, "log-%d", &number); err == nil && number <= damaged {
+			first = max(first, number)
+		}
+	}
+	v.disk.Damage(fmt.Sprint("data/refs/log-", first), int64(damaged-first)*entrySize)
+	if _, err := v.store.Refs().Read(damaged, 1); !errors.Is(err, store.ErrCorrupt) {
+		v.world.Fatalf("reading the damaged entry: %v", err)
+	}
+	v.stop()
+}
+
+// docs/storage.md says that if every relay's log is damaged, and no archive has the old blocks to recompute it from,
+// each waits with its data intact. Here the only archive has a gap at height 3.
+func TestARefLogThatCannotBeRecomputedIsKept(t *testing.T) {
+	w := newForgetfulWorld(t)
+	v := w.validatorWith(archiveOptions)
+	links, _ := v.leadStamped(12 * testInterval)
+	v.saveCheckpoints()
+	for path, contents := range v.filesIn("data/chain") {
+		if at := bytes.Index(contents, links[2].batches[0].Data); at >= 0 {
+			v.disk.Damage(path, int64(at)+100)
+		}
+	}
+	before := must.Get(v.store.Refs().Read(v.view.Load().refs.Forgotten.Refs, 1))
+	v.damageRememberedRef()
+	v.start()
+	if v.Final().Height == uint64(len(links)) {
+		t.Fatal("the log was recomputed, so this shows nothing")
+	}
+	for _, contents := range v.filesIn("data/refs") {
+		if bytes.Contains(contents, appendEntries(nil, before)) {
+			return
+		}
+	}
+	t.Fatalf("it is at height %d of %d, and has deleted the sound entries before the damage, which its checkpoints need", v.Final().Height, len(links))
+}
+
+// A flipped bit in any of these places costs some height at most: see TestDamageAnywhereCostsOnlyHeight.
+func TestAnUnreadableSectorCostsOnlyHeight(t *testing.T) {
+	w := newWorld(t)
+	leader := w.validator()
+	links := leader.lead(2*testInterval + 3)
+	for _, folder := range []string{"data/checkpoints", "data/refs", "data/chain"} {
+		for quarter := range int64(4) {
+			v := w.validator()
+			v.follow(links)
+			v.saveCheckpoints()
+			v.stop()
+			names := must.Get(v.disk.List(folder))
+			path := filepath.Join(folder, names[len(names)-1])
+			v.disk.MakeUnreadable(path, must.Get(v.disk.Open(path)).Size()*quarter/4)
+			if err := v.tryToStart(); err != nil || !slices.Contains(v.disk.Paths(), path) {
+				t.Fatalf("%s, quarter %d: it doesn't start, or has removed the file: %v", path, quarter, err)
+			}
+			v.follow(links)
+			v.repairFrom(leader)
+			v.agreeWith(leader, links)
+			v.expectWholeHistory(leader)
+		}
 	}
 }

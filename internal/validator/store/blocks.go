@@ -70,7 +70,7 @@ func (s *Store) appendAgain(block WholeBlock) error {
 	final := block.Final
 	stored, _, err := s.readBlock(final.Height, 0, math.MaxInt, anyBatch)
 	switch {
-	case errors.Is(err, ErrCorrupt):
+	case IsGap(err):
 		return s.Repair(final, block.Batches, block.Outcomes)
 	case errors.Is(err, ErrPruned):
 		return nil
@@ -177,11 +177,11 @@ func (s *Store) readBlock(height uint64, first, enough int, wanted func(int) boo
 			return reader.batch(block.locations[i], block.Batches[i])
 		})
 	}
-	if errors.Is(err, ErrCorrupt) && height < s.Oldest() {
+	if IsGap(err) && height < s.Oldest() {
 		err = ErrPruned // while we were reading
-	} else if errors.Is(err, ErrCorrupt) {
+	} else if IsGap(err) {
 		var all [][]byte
-		block, all, err = s.readRepaired(height)
+		block, all, err = s.readInstead(height, err)
 		if err == nil {
 			batches, err = takeBatches(block, first, enough, wanted, func(i int) ([]byte, error) { return all[i], nil })
 		}
@@ -233,3 +233,7 @@ func (r *segmentReader) block(height uint64) (storedBlock, error) {
 func (s *Store) CheckOutcomesWith(check func(final chain.FinalBlock, outcomes []byte) error) {
 	s.checkOutcomes = check
 }
+
+// TellUnsignedWith says how to tell a batch that lacks desks' signatures, so that an archive's Check and Scrub notice
+// when they are lost. Call this before the store is shared.
+func (s *Store) TellUnsignedWith(isUnsigned func(batch []byte) bool) { s.isUnsigned = isUnsigned }

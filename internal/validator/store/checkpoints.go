@@ -18,6 +18,8 @@ const (
 	// damaged. It is also the one that peers are offered, until a final block has confirmed the newest checkpoint's
 	// hash.
 	minCheckpoints = 2
+	// leastSpareHeights is how much longer even a short history may grow for an archive's sake: about a quarter of an hour.
+	leastSpareHeights = 1024
 
 	// A checkpoint's file is its contents in pages, then their length, each with a checksum.
 	checkpointPageSize = 64 << 10
@@ -71,10 +73,18 @@ func (s *Store) discardOld() error {
 		}
 	}
 	if height, keep := s.Height(), s.options.KeepHeights; !s.options.Archive && keep > 0 && height > keep {
-		return s.prune(min(kept[0], height-keep+1))
+		from := min(kept[0], height-keep+1)
+		if spared := s.spared.Load(); spared != 0 && spared < from {
+			from -= min(from-spared, max(keep, leastSpareHeights))
+		}
+		return s.prune(from)
 	}
 	return nil
 }
+
+// Spare puts off the pruning of the blocks from a height on, because an archive has yet to fetch them. 0 ends that.
+// Anyone can claim to be an archive, so the history grows by no more than KeepHeights, or leastSpareHeights if that is more.
+func (s *Store) Spare(from uint64) { s.spared.Store(from) }
 
 // RemoveCheckpoint removes a checkpoint that has failed its checksums.
 func (s *Store) RemoveCheckpoint(height uint64) error {

@@ -6,11 +6,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/refindex"
 )
 
 var archive = Options{Archive: true, SegmentSize: 8 << 10}
@@ -150,11 +152,14 @@ func TestTheRecordsOfRepairCanBeLostToo(t *testing.T) {
 	s := open(t, files, archive)
 	must.Succeed(t, errors.Join(grow(s, 50), s.SkipTo(53), grow(s, 60), s.Repair(sample(51)), s.Repair(sample(52)), s.Repair(sample(53))))
 	expectGaps(t, scrub(s))
-	files.Damage(s.path(repairedFolder, 51), 20)
-	cut := must.Get(files.Open(s.path(repairedFolder, 53)))
-	must.Succeed(t, errors.Join(s.remove(repairedFolder, 52), cut.Truncate(20), cut.Sync()))
+	bundle := s.bundleOf(51)
+	files.Damage(bundle.path, 20)
+	cut := must.Get(files.Open(bundle.path))
+	must.Succeed(t, errors.Join(cut.Truncate(must.Get(bundle.places())[1].offset+20), cut.Sync()))
 	expectGaps(t, scrub(s), Gap{51, 53})
 	files.Damage("data/gaps", 10)
+	expectGaps(t, scrub(restart(t, files)), Gap{51, 53})
+	must.Succeed(t, errors.Join(files.Remove(bundle.path), files.Remove("data/gaps"), files.SyncDirectory("data"), files.SyncDirectory("data/repaired")))
 	expectGaps(t, scrub(restart(t, files)), Gap{51, 53})
 }
 
@@ -191,4 +196,130 @@ func TestOneBlockMayBeRepairedTwiceAtOnce(t *testing.T) {
 	}
 	group.Wait()
 	checkAll(t, s)
+}
+
+// A linuxDisk fails a sync of one file as Linux does. The pages that could not be written are marked clean, and stay in the
+// cache. So they can still be read, a later sync succeeds without writing them, and zeros take their place once they leave
+// the cache.
+type linuxDisk struct {
+	*disk.Memory
+	path string
+	// failing makes the next sync fail. A stubborn disk then refuses to cut the file too, but lets its cache be dropped.
+	failing, stubborn bool
+	// synced is the file's size at the last sync. The bytes from holeStart up to holeEnd never reached the disk.
+	synced, holeStart, holeEnd int64
+}
+
+type linuxFile struct {
+	disk.File
+	on *linuxDisk
+}
+
+func (d *linuxDisk) Open(path string) (disk.File, error) {
+	file, err := d.Memory.Open(path)
+	if err != nil || path != d.path {
+		return file, err
+	}
+	return linuxFile{file, d}, nil
+}
+
+func (f linuxFile) Sync() error {
+	d := f.on
+	if d.failing {
+		d.failing, d.holeStart, d.holeEnd = false, d.synced, f.Size()
+		return syscall.EIO
+	}
+	d.synced = f.Size()
+	return f.File.Sync()
+}
+
+func (f linuxFile) Truncate(size int64) error {
+	if f.on.stubborn && f.on.holeEnd > f.on.holeStart {
+		return syscall.EIO
+	}
+	f.on.holeEnd = max(f.on.holeStart, min(f.on.holeEnd, size))
+	return f.File.Truncate(size)
+}
+
+func (f linuxFile) DropCache() {
+	if f.on.stubborn {
+		f.on.loseCache()
+	}
+}
+
+func (d *linuxDisk) loseCache() {
+	contents, file := must.Get(disk.ReadFile(d.Memory, d.path)), must.Get(d.Memory.Open(d.path))
+	clear(contents[d.holeStart:d.holeEnd])
+	d.holeEnd = d.holeStart
+	must.Do(file.Truncate(0))
+	must.Get(file.Write(contents))
+	must.Do(file.Sync())
+}
+
+// One sync fails, and the ledger node stops. Its validator starts another, whose syncs all succeed.
+func TestWhatIsSyncedAfterAFailedSyncSurvivesAPowerCut(t *testing.T) {
+	appendRefs := func(s *Store, to uint64) (err error) {
+		for height := s.Refs().Len(); height < to && err == nil; height++ {
+			err = s.Refs().Append([]refindex.Entry{{Height: height}})
+		}
+		return errors.Join(err, s.Refs().Sync())
+	}
+	for _, files := range []*linuxDisk{
+		{path: "data/chain/0000000000000001"}, {path: "data/chain/0000000000000001", stubborn: true}, {path: "data/refs/log-0", stubborn: true},
+	} {
+		files.Memory = disk.NewMemory()
+		var s *Store
+		for _, to := range []uint64{5, 10, 11, 40} {
+			files.Kill()
+			s = open(t, files, Options{})
+			files.failing = to == 11
+			if err := errors.Join(grow(s, to), appendRefs(s, to)); (err != nil) != (to == 11) {
+				t.Fatalf("%s: growing to %d: %v", files.path, to, err)
+			}
+		}
+		files.CutPower()
+		files.loseCache()
+		if s = open(t, files, Options{}); s.Height() != 40 || s.Refs().Len() != 40 {
+			t.Errorf("%s: 40 blocks and refs were reported as synced, and %d and %d are left", files.path, s.Height(), s.Refs().Len())
+		}
+		checkAll(t, s)
+	}
+}
+
+func TestAnyHarmToABundleCostsOnlyTheBlocksThatItHits(t *testing.T) {
+	const path, heights = "data/repaired/0000000000000001", bundleHeights + 3
+	middle := func(files *disk.Memory, path string) int64 { return must.Get(files.Open(path)).Size() / 2 }
+	tear := func(files *disk.Memory, path string) { must.Get(must.Get(files.Open(path)).Write([]byte("torn"))) }
+	for name, c := range map[string]struct {
+		harm func(*disk.Memory)
+		most uint64
+	}{
+		"a block flips":           {func(files *disk.Memory) { files.Damage(path, middle(files, path)) }, 1},
+		"the end can't be read":   {func(files *disk.Memory) { files.MakeUnreadable(path, must.Get(files.Open(path)).Size()-1) }, 6},
+		"the index flips":         {func(files *disk.Memory) { files.Damage(path+indexSuffix, middle(files, path+indexSuffix)) }, 0},
+		"the index can't be read": {func(files *disk.Memory) { files.MakeUnreadable(path+indexSuffix, 0) }, 0},
+		"the index is removed":    {func(files *disk.Memory) { must.Do(files.Remove(path + indexSuffix)) }, 0},
+		"both are torn":           {func(files *disk.Memory) { tear(files, path); tear(files, path+indexSuffix) }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			files := disk.NewMemory()
+			s := open(t, files, archive)
+			must.Succeed(t, s.LeaveGapTo(heights))
+			for height := uint64(2); height <= heights; height++ {
+				must.Succeed(t, s.Repair(sample(height)))
+			}
+			c.harm(files)
+			must.Succeed(t, s.Repair(sample(1)))
+			s = restart(t, files)
+			var lost uint64
+			for _, gap := range scrub(s) {
+				for height := gap.First; height <= gap.Last; height, lost = height+1, lost+1 {
+					must.Succeed(t, s.Repair(sample(height)))
+				}
+			}
+			if checkAll(t, restart(t, files)); lost > c.most {
+				t.Errorf("it cost %d blocks", lost)
+			}
+		})
+	}
 }

@@ -24,13 +24,16 @@ const (
 	kindBatch                  // a digest and a batch
 	kindBlock                  // a storedBlock
 
-	// Each of these kinds is the only record in its file: a repaired block, a piece of a checkpoint, or a list of gaps.
+	// kindRepaired is a block in a bundle: see bundle.go.
 	kindRepaired
+	// Each of these kinds is the only record in its file: a piece of a checkpoint, or a list of gaps.
 	kindPiece
 	kindGaps
 
 	// kindVouched is a record of the log: the held batches that a Check vote depends on, encoded as in kindHeld.
 	kindVouched
+	// kindPlace is an entry of a bundle's index.
+	kindPlace
 )
 
 // A location is where a record begins.

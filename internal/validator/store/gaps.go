@@ -189,7 +189,7 @@ func (s *Store) Gaps() []Gap {
 	return slices.Clone(s.gaps.gaps)
 }
 
-// Check reads a block and its batches. It returns ErrCorrupt if they need repair.
+// Check reads a block and its batches. If they need repair, IsGap is true of the error.
 func (s *Store) Check(height uint64) error {
 	_, err := s.check(height)
 	return cmp.Or(s.saveGaps(), err)
@@ -203,6 +203,12 @@ func (s *Store) check(height uint64) (size int, err error) {
 		return 0, err
 	}
 	s.gaps.remove(Gap{height, height})
+	if s.options.Archive && slices.ContainsFunc(batches, s.isUnsigned) {
+		// The signatures are in a repaired copy, or nowhere.
+		if batches, err = s.RepairedBatches(height); err != nil || slices.ContainsFunc(batches, s.isUnsigned) {
+			s.unsigned.add(Gap{height, height})
+		}
+	}
 	for _, data := range batches {
 		size += len(data)
 	}
@@ -218,7 +224,7 @@ func (s *Store) Scrub() (finished bool, err error) {
 	for budget := scrubBytes; height < last && budget > 0 && err == nil; height++ {
 		var size int
 		size, err = s.check(height + 1)
-		if errors.Is(err, ErrCorrupt) {
+		if IsGap(err) {
 			err = nil // The read has added it to the gaps.
 		}
 		budget -= size

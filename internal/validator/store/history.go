@@ -15,7 +15,7 @@ const maxCachedTables = 8
 const lostBlock = 0
 
 // A blockTable locates the blocks of one segment. It covers the heights from first up to end, where the next segment
-// begins. If the log skipped some of those heights, the table has no offsets for them, and reports them as corrupt.
+// begins. If the log skipped some of those heights, the table has no offsets for them, and reports them as missing.
 type blockTable struct {
 	segment, first, end uint64
 	offsets             []int64
@@ -24,10 +24,14 @@ type blockTable struct {
 func (t blockTable) covers(height uint64) bool { return t.first <= height && height < t.end }
 
 func (t blockTable) locate(height uint64) (location, error) {
-	if index := height - t.first; index < uint64(len(t.offsets)) && t.offsets[index] != lostBlock {
+	switch index := height - t.first; {
+	case index >= uint64(len(t.offsets)):
+		return location{}, ErrMissing
+	case t.offsets[index] == lostBlock:
+		return location{}, ErrCorrupt
+	default:
 		return location{t.segment, t.offsets[index]}, nil
 	}
-	return location{}, ErrCorrupt
 }
 
 // locate returns where a height's block is.

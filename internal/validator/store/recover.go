@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
 )
 
@@ -58,12 +59,8 @@ func (s *Store) recoverTail(segments []uint64) error {
 // continueAfterDamage begins a new segment after the last file. The new segment carries on from the sound records of a
 // damaged segment. Blocks that were lost from the middle of the damaged segment become gaps.
 func (s *Store) continueAfterDamage(damaged *tail, last uint64) error {
-	file, err := s.fs.Open(s.path(segmentFolder, damaged.segment))
-	if err != nil {
-		return err
-	}
 	// A killed process may have left the file unsynced, and we are about to rely on its contents.
-	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+	if err := s.syncFile(s.path(segmentFolder, damaged.segment)); err != nil {
 		return err
 	}
 	for i, offset := range damaged.blocks {
@@ -112,6 +109,7 @@ func (s *Store) scanSegment(segment uint64) (*tail, error) {
 		return nil, err
 	}
 	defer file.Close()
+	disk.DropCache(file)
 	if err := record.Salvage(file, t.replay, func(offset int64) { t.damaged = append(t.damaged, offset) }); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

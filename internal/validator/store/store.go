@@ -3,7 +3,7 @@
 //
 // Three rules say what happens when something is wrong:
 //
-//   - What fails its checksum is ErrCorrupt. It becomes a gap, to be fetched
+//   - What fails its checksum, or can't be read, is ErrCorrupt. It becomes a gap, to be fetched
 //     again from other validators, and the sound data around it stays in use.
 //   - What passes its checksum but can't be understood is ErrUnusable. That is a
 //     bug or another version's data, so every validator may meet it at once. It
@@ -24,6 +24,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
@@ -36,6 +37,10 @@ var (
 	ErrLocked = disk.ErrLocked
 	// ErrCorrupt means that what was read is not what was written.
 	ErrCorrupt = record.ErrCorrupt
+	// ErrUnreadable is the kind of ErrCorrupt that the disk reports itself.
+	ErrUnreadable = record.ErrUnreadable
+	// ErrMissing means that a height is within the store's history, but its block was skipped or lost.
+	ErrMissing = errors.New("missing from this node's history, and being asked for")
 	// ErrUnusable means that what was read is what was written, but makes no sense.
 	ErrUnusable = record.ErrUnusable
 	// ErrNotFound means that the store doesn't have what was asked for, or doesn't have it yet.
@@ -43,6 +48,9 @@ var (
 	// ErrPruned means that a height is older than the store's history.
 	ErrPruned = errors.New("pruned from this validator's history")
 )
+
+// IsGap reports whether an error says that a block has to be fetched from others.
+func IsGap(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, ErrMissing) }
 
 // Options configure a Store.
 type Options struct {
@@ -75,6 +83,10 @@ type Store struct {
 	random   *rand.Rand // guarded by mutex
 	// checkOutcomes tests each block that is read: see CheckOutcomesWith.
 	checkOutcomes func(final chain.FinalBlock, outcomes []byte) error
+	// isUnsigned tells a batch that lacks desks' signatures: see TellUnsignedWith.
+	isUnsigned func(batch []byte) bool
+	// spared is the height from which pruning is put off, or 0: see Spare.
+	spared atomic.Uint64
 
 	failOnce sync.Once
 	failure  error
@@ -87,7 +99,7 @@ type Store struct {
 	oldest  boundary
 	tables  []blockTable // of recently read segments, at most maxCachedTables
 
-	// repairing keeps two copies of one block from being written through the same temporary file.
+	// repairing is held while a bundle is appended to, or its index is read.
 	repairing sync.Mutex
 
 	checkpointing sync.Mutex // held while a checkpoint is written or removed; taken before syncing
@@ -102,6 +114,7 @@ func Open(files disk.FS, directory string, options Options) (*Store, error) {
 	s := &Store{fs: files, directory: directory, options: options, failed: make(chan struct{})}
 	s.random, s.gaps.name, s.unsigned.name = rand.New(rand.NewChaCha8(options.Seed)), "gaps", "unsigned"
 	s.checkOutcomes = func(chain.FinalBlock, []byte) error { return nil }
+	s.isUnsigned = func([]byte) bool { return false }
 	if err := s.open(); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the store: %w", err), s.Close())
 	}
@@ -274,13 +287,23 @@ func (s *Store) remove(folder folder, number uint64) error {
 	return s.fs.SyncDirectory(s.folderPath(folder))
 }
 
+func (s *Store) syncFile(path string) error {
+	file, err := s.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
 // readSingleRecord returns the payload of a file that holds one record.
-func (s *Store) readSingleRecord(path string) ([]byte, error) {
+func (s *Store) readSingleRecord(path string) ([]byte, error) { return s.readRecord(path, 0) }
+
+func (s *Store) readRecord(path string, offset int64) ([]byte, error) {
 	file, err := s.fs.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	_, payload, err := record.Read(file, 0, nil)
+	_, payload, err := record.Read(file, offset, nil)
 	return payload, err
 }

@@ -265,6 +265,17 @@ func TestPruningBoundsTheDiskAndSparesWhatCheckpointsNeed(t *testing.T) {
 	}
 }
 
+func TestAnArchivesWordPutsOffPruningOnlySoFar(t *testing.T) {
+	s := open(t, disk.NewMemory(), Options{SegmentSize: 8 << 10, KeepHeights: 10})
+	s.Spare(100)
+	for _, height := range []uint64{800, 1600} {
+		must.Succeed(t, errors.Join(grow(s, height), checkpoint(s, height-1, nil), checkpoint(s, height, nil)))
+		if want, oldest := max(100, max(height, leastSpareHeights)-leastSpareHeights), s.Oldest(); oldest > want || oldest+50 < want {
+			t.Fatalf("at height %d the history begins at %d", s.Height(), oldest)
+		}
+	}
+}
+
 func TestSkipToACheckpoint(t *testing.T) {
 	files := disk.NewMemory()
 	s := open(t, files, small)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 
@@ -150,7 +151,7 @@ func (s *Store) roll(h segmentHeader) error {
 		return err
 	}
 	if err := s.tail.file.Sync(); err != nil {
-		return s.fail(err)
+		return s.failSync(err)
 	}
 	s.tail.expire(h.first - 1)
 	return s.fail(s.beginSegment(s.tail.segment+1, h, s.tail.blocks, s.tail.held))
@@ -184,6 +185,18 @@ func (s *Store) sync() error {
 	if err := s.Err(); err != nil || size == t.synced {
 		return err
 	}
+	if err := t.file.Sync(); err != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return s.failSync(err)
+	}
 	t.synced = size
-	return s.fail(t.file.Sync())
+	return nil
+}
+
+// failSync stops the store, and cuts off what a failed sync should have written. The system may go on showing those bytes
+// though they will never reach the disk, and the next process must not append after such a hole. If the cut fails too,
+// disk.DropCache shows that process the hole. The caller holds both syncing and mutex.
+func (s *Store) failSync(err error) error {
+	return s.fail(errors.Join(err, s.tail.file.Truncate(s.tail.synced)))
 }

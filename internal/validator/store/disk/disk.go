@@ -10,6 +10,8 @@ import (
 	"errors"
 	"io"
 	"path/filepath"
+
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
 )
 
 // ErrLocked means that another process holds the lock.
@@ -130,7 +132,7 @@ func WriteFile(fs FS, path string, data []byte) error {
 	})
 }
 
-// ReadFile returns a file's contents.
+// ReadFile returns a file's contents. A bad sector is record.ErrCorrupt.
 func ReadFile(fs FS, path string) ([]byte, error) {
 	file, err := fs.Open(path)
 	if err != nil {
@@ -138,8 +140,16 @@ func ReadFile(fs FS, path string) ([]byte, error) {
 	}
 	defer file.Close()
 	data := make([]byte, file.Size())
-	_, err = io.ReadFull(io.NewSectionReader(file, 0, file.Size()), data)
-	return data, err
+	return data, record.ReadFull(file, data, 0)
+}
+
+// DropCache makes the next reads of a file come from the disk, if the file has a cache. Whoever takes up a file that an
+// earlier process was appending to must call it first. When a sync fails, Linux marks the pages that it could not write
+// as clean, and keeps them. They read back well, and no later sync writes them, so a power cut would leave a hole.
+func DropCache(file File) {
+	if cached, has := file.(interface{ DropCache() }); has {
+		cached.DropCache()
+	}
 }
 
 // Touch durably makes an empty file, for cases where the file's name is the information.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 )
 
 var errPowerLost = errors.New("file was opened before the power loss")
@@ -27,7 +28,10 @@ type Memory struct {
 
 // contents are a file's bytes, and the bytes that it had when it was last synced. Only appending changes data in place,
 // so synced may share data's array.
-type contents struct{ data, synced []byte }
+type contents struct {
+	data, synced []byte
+	unreadable   []int64 // offsets: see MakeUnreadable
+}
 
 // NewMemory returns an empty file system.
 func NewMemory() *Memory {
@@ -61,7 +65,7 @@ func (m *Memory) CutPowerUntidily(random *rand.Rand) {
 				left[len(file.synced)+random.IntN(len(left)-len(file.synced))] ^= 0xff
 			}
 		}
-		m.files[path] = &contents{data: left, synced: left}
+		m.files[path] = &contents{data: left, synced: left, unreadable: file.unreadable}
 	}
 	m.durable = maps.Clone(m.files)
 	clear(m.locks)
@@ -215,6 +219,9 @@ func (f *memoryFile) use(apply func() error) error {
 
 func (f *memoryFile) ReadAt(buffer []byte, offset int64) (read int, err error) {
 	err = f.use(func() error {
+		if slices.ContainsFunc(f.unreadable, func(bad int64) bool { return offset <= bad && bad < offset+int64(len(buffer)) }) {
+			return syscall.EIO
+		}
 		read = copy(buffer, f.data[min(offset, int64(len(f.data))):])
 		if read < len(buffer) {
 			return io.EOF
@@ -244,7 +251,10 @@ func (f *memoryFile) Size() int64 {
 }
 
 func (f *memoryFile) Truncate(size int64) error {
-	return f.change(func() { f.data = slices.Clone(f.data[:size]) })
+	return f.change(func() {
+		f.data = slices.Clone(f.data[:size])
+		f.unreadable = slices.DeleteFunc(f.unreadable, func(bad int64) bool { return bad >= size })
+	})
 }
 
 func (f *memoryFile) StartSync() {}

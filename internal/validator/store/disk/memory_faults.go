@@ -15,6 +15,14 @@ func (m *Memory) Kill() {
 	m.boot++
 }
 
+// MakeUnreadable makes every read fail that includes one byte of a file, as a bad sector does. That lasts until the byte
+// is cut off, or the file is replaced.
+func (m *Memory) MakeUnreadable(path string, offset int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.files[path].unreadable = append(m.files[path].unreadable, offset)
+}
+
 // Backup returns a file system with a durable copy of every file as it is now.
 func (m *Memory) Backup() *Memory {
 	m.mutex.Lock()

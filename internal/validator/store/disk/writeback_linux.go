@@ -18,3 +18,13 @@ func (f *osFile) StartSync() {
 		_ = unix.SyncFileRange(int(descriptor), 0, whole, unix.SYNC_FILE_RANGE_WRITE)
 	})
 }
+
+// DropCache drops the file's clean pages. The dirty ones stay, and the next sync writes them or fails.
+func (f *osFile) DropCache() {
+	raw, err := f.SyscallConn()
+	if err != nil {
+		return
+	}
+	// This fails only for a file that has no pages, such as a pipe.
+	_ = raw.Control(func(descriptor uintptr) { _ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED) })
+}

@@ -5,13 +5,17 @@ package record
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
+	"syscall"
 )
 
 var (
 	// ErrCorrupt means that what was read is not what was written.
 	ErrCorrupt = errors.New("corrupt data on disk")
+	// ErrUnreadable is the kind of ErrCorrupt that the disk reports itself. Unlike a wrong checksum, it may pass.
+	ErrUnreadable = fmt.Errorf("%w, which can't be read", ErrCorrupt)
 	// ErrUnusable means that what was read is what was written, but makes no sense.
 	ErrUnusable = errors.New("the data passes its checksum but can't be used, and has been left as it is")
 )
@@ -104,7 +108,7 @@ func Salvage(source Source, visit func(offset int64, kind byte, payload []byte) 
 	}
 }
 
-// ReadFull fills buffer from an offset. A file that ends too soon is ErrCorrupt.
+// ReadFull fills buffer from an offset. A file that ends too soon, or has a bad sector there, is ErrCorrupt.
 func ReadFull(source io.ReaderAt, buffer []byte, offset int64) error {
 	if offset < 0 {
 		return ErrCorrupt
@@ -115,6 +119,8 @@ func ReadFull(source io.ReaderAt, buffer []byte, offset int64) error {
 		return nil
 	case errors.Is(err, io.EOF):
 		return ErrCorrupt
+	case errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG):
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
 	return err
 }

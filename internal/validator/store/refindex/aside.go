@@ -51,7 +51,16 @@ func (l *entryLog) anySound(among span) (bool, error) {
 	return false, nil
 }
 
-// moveAside sets a whole segment aside, when it doesn't begin where the segment before it ends.
+func (l *entryLog) moveAllAside(segments []segment) error {
+	for _, s := range segments {
+		if err := l.moveAside(s); err != nil {
+			return err
+		}
+	}
+	return l.fs.SyncDirectory(l.directory)
+}
+
+// moveAside sets a whole segment aside.
 func (l *entryLog) moveAside(s segment) error {
 	held := span{s.first, s.end()}
 	if err := s.Close(); err != nil {

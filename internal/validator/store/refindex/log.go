@@ -83,6 +83,7 @@ func (l *entryLog) open() error {
 		if err != nil {
 			return err
 		}
+		disk.DropCache(file)
 		next := segment{file, first}
 		if len(segments) == 0 || segments[len(segments)-1].end() == first {
 			segments = append(segments, next)
@@ -184,13 +185,16 @@ func segmentOf(segments []segment, number uint64) int {
 // read appends count entries to a slice, or those before the first corrupt one.
 func (l *entryLog) read(entries []Entry, first uint64, count int) ([]Entry, error) {
 	buffer, segments := make([]byte, min(count, entriesPerTransfer)*storedSize), l.list()
-	for number, end := first, first+uint64(count); number < end; {
+	for number, end, atOnce := first, first+uint64(count), uint64(entriesPerTransfer); number < end; {
 		s := segments[segmentOf(segments, number)]
 		if number >= s.end() {
 			return entries, record.ErrCorrupt // The log has been cut short.
 		}
-		part := buffer[:min(end-number, s.end()-number, entriesPerTransfer)*storedSize]
-		if err := record.ReadFull(s, part, int64((number-s.first)*storedSize)); err != nil {
+		part := buffer[:min(end-number, s.end()-number, atOnce)*storedSize]
+		if err := record.ReadFull(s, part, int64((number-s.first)*storedSize)); errors.Is(err, record.ErrUnreadable) && atOnce > 1 {
+			atOnce = 1 // to get the entries before the bad sector
+			continue
+		} else if err != nil {
 			return entries, err
 		}
 		for stored := range slices.Chunk(part, storedSize) {
@@ -207,14 +211,33 @@ func (l *entryLog) read(entries []Entry, first uint64, count int) ([]Entry, erro
 
 // copyFrom writes the log from a number on, as it is stored.
 func (l *entryLog) copyFrom(out io.Writer, number uint64) error {
-	segments := l.list()
+	buffer, segments := make([]byte, entriesPerTransfer*storedSize), l.list()
 	for _, s := range segments[segmentOf(segments, number):] {
-		from := min(max(number, s.first), s.end())
-		if _, err := io.Copy(out, io.NewSectionReader(s, int64((from-s.first)*storedSize), int64((s.end()-from)*storedSize))); err != nil {
-			return err
+		for from := max(number, s.first); from < s.end(); from += entriesPerTransfer {
+			part := buffer[:min(s.end()-from, entriesPerTransfer)*storedSize]
+			if err := s.salvage(part, from); err != nil {
+				return err
+			}
+			if _, err := out.Write(part); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// salvage reads entries as they are stored, with zeros for each that the disk can't read.
+func (s segment) salvage(into []byte, number uint64) error {
+	err := record.ReadFull(s, into, int64((number-s.first)*storedSize))
+	switch half := len(into) / storedSize / 2; {
+	case !errors.Is(err, record.ErrUnreadable):
+		return err
+	case half == 0:
+		clear(into)
+		return nil
+	default:
+		return errors.Join(s.salvage(into[:half*storedSize], number), s.salvage(into[half*storedSize:], number+uint64(half)))
+	}
 }
 
 // truncate drops the entries from a number on. The lock on files is held.
@@ -255,11 +278,16 @@ func (l *entryLog) remove(segments []segment) error {
 	return nil
 }
 
-// beginAfresh replaces the log with an empty one that begins at a number outside it.
+// beginAfresh replaces the log with an empty one that begins at a number outside it. If that is below the old log, the
+// old entries are about to be recomputed. That may not succeed, so they are set aside.
 func (l *entryLog) beginAfresh(first uint64) error {
 	l.files.Lock()
 	defer l.files.Unlock()
-	if err := l.remove(l.list()); err != nil {
+	discard := l.remove
+	if first < l.first() {
+		discard = l.moveAllAside
+	}
+	if err := discard(l.list()); err != nil {
 		return err
 	}
 	file, err := l.fs.Create(l.path(segmentName(first)))

@@ -1,0 +1,41 @@
+package observer
+
+import (
+	"errors"
+	"sync"
+)
+
+// opinions is how many streams must bring a long proof of one block before the shortest of them is taken.
+const opinions = 8
+
+var errLongProof = errors.New("its proof of a block is long, and another relay may have a shorter one")
+
+// A doubt keeps one relay from padding the proofs that the observer stores, and gives its desks: see chain.Finality.IsLong.
+// A stream that brings a long proof is ended, so that another relay is drawn in its place.
+type doubt struct {
+	mutex sync.Mutex
+	// best is the block that is in doubt, with the shortest of the proofs that have been heard.
+	best  *wholeBlock
+	heard int
+}
+
+// resolve returns the copy of a block that is to be stored, or errLongProof.
+func (d *doubt) resolve(block *wholeBlock) (*wholeBlock, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	proof := block.Finality
+	switch {
+	case !proof.IsLong():
+		return block, nil
+	case d.heard >= opinions && block.Height > d.best.Height && proof.Reach() <= d.best.Finality.Reach():
+		return block, nil // Nobody had an earlier seal for its ancestor.
+	case d.best == nil || d.best.Header != block.Header:
+		d.best, d.heard = block, 0
+	case proof.Reach() < d.best.Finality.Reach():
+		d.best = block
+	}
+	if d.heard++; d.heard < opinions {
+		return nil, errLongProof
+	}
+	return d.best, nil
+}

@@ -1,0 +1,39 @@
+package observer
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+)
+
+// Blocks were once allowed 4 MiB, and now only 1. The observer is repairing one of the large ones.
+func TestAStreamHasRoomForTheBlocksOfAnyEpochAndNoMore(t *testing.T) {
+	const small, large = 1 << 20, 4 << 20
+	network := chaintest.New(t, []uint64{1}, ledgertest.Found, func(file *genesis.File) { file.Parameters.MaxBlockBytes = small })
+	for step, limit := range []uint32{large, small} {
+		parameters := network.Parameters
+		parameters.MaxBlockBytes = limit
+		network.Change(uint64(10*step+11), network.Approve(&epoch.Upgrade{Version: chain.FirstVersion, Parameters: parameters}, ledgertest.Signer(0, 0), ledgertest.Signer(1, 0)))
+	}
+	ledger := must.Get(replica.Open(replica.Config{Store: must.Get(store.Open(disk.NewMemory(), "data", store.Options{})), Network: network.Network}))
+	s := &stream{Observer: &Observer{history: network.History, replica: ledger}, repairs: true, held: map[chain.Hash]heldBatch{}}
+	in := instruction.Instruction{Kind: instruction.ReplaceKey, Ref: "key", Expiry: 1, By: 1, Key: ledgertest.Key(1, 1)}
+	in.Sign(network.ID, ledgertest.Signer(1, 0))
+	copies := slices.Repeat([][]byte{in.Encode()}, 50)
+	for serial := uint64(0); s.hold([][]byte{mempool.Encode(0, serial, copies)}) == nil; serial++ {
+	}
+	if s.heldBytes < large || s.heldBytes > maxHeldBlocks*large+mempool.MaxSize {
+		t.Errorf("it gives up after %d bytes", s.heldBytes)
+	}
+}

@@ -1,0 +1,11 @@
+# Bug 15: a sector that could not be read was never repaired, or stopped every start
+
+**How it showed.** An archive gave no receipts for a block, listed no gap, and stayed healthy. With the sector in the newest checkpoint, the last segment or the end of the ref log, the ledger node never started.
+
+**Cause.** Disks report damage as EIO far more often than as a flipped bit, and only a wrong checksum or a short file counted as damage.
+
+**Fix.** `record.ReadFull` takes EIO and EBADMSG for damage, and every read of a record, a page or a whole file goes through it. The ref log is cut at the first entry that can't be read, and its copy has zeros for those. Such a checkpoint is passed over and not removed.
+
+**Cost.** An error that would have passed now costs what damage does: blocks are fetched again, and a signing record counts as corrupt. An error in opening a file or listing a directory still stops the node.
+
+**Test.** `TestAnUnreadableBlockIsFetchedAgain`, `TestAnUnreadableSectorCostsOnlyHeight`

@@ -1,0 +1,11 @@
+# Bug 18: a ref log that could not be recomputed was deleted
+
+**How it showed.** An archive with a damaged ref log replayed from its first block, stopped at a gap at height 3, and had by then deleted the sound entries that mending the log by hand needs.
+
+**Cause.** The first append after starting from the opening positions replaced the log, as it does after a snapshot sync, when the old entries are of no more use.
+
+**Fix.** If the new log begins below the old one, the old files are set aside until the log has grown past them.
+
+**Cost.** The disk holds both logs meanwhile. That goes for an archive's index of all refs too, if its first file is lost.
+
+**Test.** `TestARefLogThatCannotBeRecomputedIsKept`

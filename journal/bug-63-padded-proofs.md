@@ -1,0 +1,11 @@
+# Bug 63: one relay padded the proofs that others store and serve
+
+**How it showed.** An archive that caught up from a quick liar stored 23.9 MB where its peers stored 0.4, with proofs of up to 97 kB in place of 530 bytes.
+
+**Cause.** Any later seal, with the headers in between, is a true proof, and the first true answer was stored. Observers did the same.
+
+**Fix.** A proof of more than six headers is also asked of eight peers, drawn by stake, and the shortest that comes within 2 s is stored. Nobody is banned, since honest proofs are long where heights went unsealed. An observer ends a stream that brings such a proof, and takes the shortest of eight. Repairs count proofs against their rate.
+
+**Cost.** Fetching a run of over five unsealed heights takes up to nine times the requests and up to 2 s more for each listing, and some seconds more on an observer. A liar can still pad a proof to six headers, or further if no honest peer that was drawn answers in time.
+
+**Test.** `TestAPeerCannotPadTheProofsThatAnArchiveStores`, `TestLongProofsAreTakenIfNobodyHasShorterOnes`, `TestARelayCannotPadTheProofsThatAnObserverStores`, `TestAnObserverTakesLongProofsIfNobodyHasShorterOnes`
