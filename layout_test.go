@@ -130,7 +130,7 @@ func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 	graph := readImports(t)
 	for name, allowed := range map[string][]string{
 		"receipt":                      formats,
-		"client":                       append([]string{"internal/protocol/access"}, formats...),
+		"client":                       append([]string{"internal/protocol/access", "internal/protocol/frugal"}, formats...),
 		"internal/lab/audit":           append([]string{"internal/lab/bench/record", "internal/csvfile", "internal/workload"}, formats...),
 		"internal/validator/consensus": append([]string{"internal/validator/timer", "internal/validator/forest", "internal/validator/link"}, formats...),
 		"internal/validator/ledger":    append([]string{"internal/validator/ledger/netting"}, formats...),

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -12,8 +13,9 @@ import (
 // once all of a submission's items have had a step or an ending, the submission is "awaiting settlement". It leaves the
 // queue by which relays are judged, and its list of copies now only says which relays will send the endings.
 //
-// Such a submission is sent again if those relays fail. Now and then it is also sent to another relay, in case the
-// present ones are withholding an ending. There may be a million such items, and a relay must check each item's
+// Such a submission is sent again if those relays fail. In case the present ones are withholding an ending, it also goes
+// to one more relay each second, until those that hold it are credible or the whole pool does.
+// There may be a million such items, and a relay must check each item's
 // signatures again. So they are sent again at a pace that leaves the relays free for new instructions.
 
 const (
@@ -24,6 +26,8 @@ const (
 	// spareCost slows down the resends that are only a precaution. If a working relay has an item already, sending the
 	// item to another counts as 16 items against resendsPerReview.
 	spareCost = 16
+	// widenCost takes the place of spareCost while all the relays that have the item may be liars.
+	widenCost = 4
 )
 
 // A settlementWatch holds the submissions that are awaiting settlement. They stay in submissionTracker.submissions too.
@@ -112,11 +116,27 @@ func (c *Client) reviewAwaiting(answers []answer, now time.Time) []answer {
 			if c.resends > 0 && c.sendCopy(s, now) {
 				c.resends, spare = c.resends-s.awaitingSettlement, false
 			}
+		case spare && c.lacksHonestHolder(s, now) && c.sendCopy(s, now):
+			c.resends, spare = c.resends-widenCost*s.awaitingSettlement, false
 		case spare && c.renew(s, now):
 			c.resends, spare = c.resends-spareCost*s.awaitingSettlement, false
 		}
 	}
 	return answers
+}
+
+// lacksHonestHolder reports whether all the relays that hold a submission may be liars, and the newest has had widenTime.
+func (c *Client) lacksHonestHolder(s *submission, now time.Time) bool {
+	if len(s.copies) >= len(c.links) || now.Sub(s.copies[len(s.copies)-1].sent) <= widenTime {
+		return false
+	}
+	var holders stake.Set
+	for _, held := range s.copies {
+		if held.live() {
+			holders.Add(held.link.validator)
+		}
+	}
+	return !c.credible(holders)
 }
 
 // renew sends a submission to one more relay if it has fewer copies than Options.Copies. Otherwise it moves the oldest

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"testing"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -167,3 +170,94 @@ var prunedSteps = lie{response: func(response *v1.SettleResponse) {
 		acknowledgement.Pruned, acknowledgement.Open = []uint32{0}, []uint32{0}
 	}
 }}
+
+// Two relays of seven have the trade's copies, and may both withhold its ending. A third makes sure of an honest one.
+func TestAnOpenTradeSoonGoesToRelaysOfWhichOneMustBeHonest(t *testing.T) {
+	c, began := offlineClient(), time.Now()
+	c.table.network.Table = must.Get(stake.NewTable(slices.Repeat([]uint64{1}, 7)))
+	c.crowdOfLinks(7)
+	s := c.enqueue(t)
+	c.sendCopy(s, began)
+	c.sendCopy(s, began)
+	c.noteOpen(nil, s, s.items[0])
+	for _, step := range []struct {
+		after  time.Duration
+		copies int
+	}{{widenTime / 2, 2}, {2 * widenTime, 3}, {renewTime / 2, 3}, {2 * renewTime, 3}} {
+		for range 100 {
+			c.reviewAwaiting(nil, began.Add(step.after))
+		}
+		if len(s.copies) != step.copies {
+			t.Errorf("after %v it has %d copies, not %d", step.after, len(s.copies), step.copies)
+		}
+	}
+}
+
+// A desk has opened a day's trades at once, and any of them may settle in the next block.
+func TestManyOpenTradesSoonGoToRelaysOfWhichOneMustBeHonest(t *testing.T) {
+	if openbug.Fails(t, 80, "only at relays that may all lie") {
+		return
+	}
+	c, began := offlineClient(), time.Now()
+	c.table.network.Table = must.Get(stake.NewTable(slices.Repeat([]uint64{1}, 7)))
+	c.crowdOfLinks(7)
+	for range 300 {
+		s := c.enqueue(t)
+		for len(s.items) < 100 {
+			s.items, s.outstanding = append(s.items, &item{ctx: t.Context()}), s.outstanding+1
+		}
+		c.sendCopy(s, began)
+		c.sendCopy(s, began)
+		for _, it := range s.items {
+			c.noteOpen(nil, s, it)
+		}
+	}
+	for after := time.Duration(0); after < 10*time.Second; after += reviewInterval {
+		for _, l := range c.links {
+			l.unreplicated, l.unacknowledged, l.outgoing = 0, nil, make(chan *v1.SettleRequest, maxUnacknowledged)
+		}
+		c.reviewAwaiting(nil, began.Add(after))
+	}
+	exposed := slices.DeleteFunc(c.awaitingSettlement, func(s *submission) bool { return len(s.copies) > 2 })
+	if len(exposed) > 0 {
+		t.Errorf("after 10 s, %d of 30,000 trades are only at relays that may all lie", 100*len(exposed))
+	}
+}
+
+// A relay that has no room to note who is owed a receipt says so, and then sends none.
+func TestAReceiptComesFromARelayThatMustBeAskedAgain(t *testing.T) {
+	t.Parallel()
+	chain := apitest.Start(t, 1)
+	c := warmClient(t, chain, []Node{startLiar(t, chain, 0, lie{response: func(response *v1.SettleResponse) {
+		if acknowledgement := response.GetAcknowledgement(); acknowledgement.GetSubmission() > 0 {
+			acknowledgement.AskAgain = []uint32{0}
+		} else if final := response.GetFinal(); final.GetComplete() {
+			final.Receipts = nil
+		}
+	}})})
+	wait := submitMany(t, c, chain, "", 1)
+	eventually(t, "it is sent", func() bool { return submitted(chain) > 0 })
+	chain.Step()
+	chain.Step()
+	wait()
+}
+
+func TestAwaitGetsAReceiptThoughOtherCallsHaveEveryPlaceForWaiting(t *testing.T) {
+	t.Parallel()
+	chain := startPaid(t, 1)
+	c, answered := warmClient(t, chain, nodesOf(chain)), make(chan error, 17)
+	hog, request := c.Connect(nodesOf(chain)[0]), &v1.GetStatusRequest{Refs: slices.Repeat([]string{"never"}, 1024), WaitMs: 60_000}
+	for range cap(answered) {
+		call := must.Get(hog.as(t.Context(), ledgertest.Signer(2, 0)))
+		go func() {
+			_, err := hog.service.GetStatus(call, request)
+			answered <- err
+		}()
+	}
+	<-answered // It found no place.
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout/2)
+	defer cancel()
+	if _, err := c.Await(ctx, payer, "first"); err != nil {
+		t.Error(err)
+	}
+}

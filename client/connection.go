@@ -17,18 +17,22 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/frugal"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
 )
 
 const (
-	// maxAnswerBytes bounds one message from a node. The largest honest message has 1,024 receipts, which a caller of
-	// Service can ask for.
-	maxAnswerBytes = 128 << 20
-	// maxSettleBytes bounds one message on the Settle stream, which the client keeps open to every relay that it uses.
-	// It is enough for the longest proof with a message's worth of receipts, or for a page of handovers.
-	maxSettleBytes = 4 << 20
+	// maxAnswerBytes bounds one message from a node. It is enough for the longest proof with a message's worth of
+	// receipts, or for a page of any listing.
+	maxAnswerBytes = 4 << 20
+	// maxBulkBytes is for an answer with many proofs: an authorisation, or the receipts of 1,024 refs. No node holds more
+	// than this for all its callers together.
+	maxBulkBytes = 64 << 20
+	// maxAnswerFields bounds the fields of one message. A page of positions has the most, 32,768. With their decoded
+	// copies, which only a caller of Service gets, a page of trades may have maxWholeFields.
+	maxAnswerFields, maxWholeFields = 1 << 16, 1 << 19
 )
 
 // A Connection talks to one node, with no failover. It connects when first
@@ -36,8 +40,8 @@ const (
 type Connection struct {
 	client  *Client
 	service tidewaterv1connect.DeskServiceClient
-	settler tidewaterv1connect.DeskServiceClient // like service, but a message may have only maxSettleBytes
-	whole   tidewaterv1connect.DeskServiceClient // like service, but receipts come with their decoded fields too
+	bulk    tidewaterv1connect.DeskServiceClient // like service, but a message may have maxBulkBytes
+	whole   tidewaterv1connect.DeskServiceClient // like bulk, but receipts come with their decoded fields too
 	ctx     context.Context
 	close   context.CancelFunc
 
@@ -62,19 +66,19 @@ func (c *Client) Connect(node Node) *Connection {
 
 func (n *Connection) open(base string, handshake *tls.Config) {
 	transport := &http.Transport{
-		DialContext:         n.dial,
-		TLSClientConfig:     handshake,
-		TLSHandshakeTimeout: answerTimeout,
-		DisableCompression:  true,
-		Protocols:           new(http.Protocols),
+		DialContext:            n.dial,
+		TLSClientConfig:        handshake,
+		TLSHandshakeTimeout:    answerTimeout,
+		DisableCompression:     true,
+		MaxResponseHeaderBytes: frugal.MaxHeaderBytes,
+		Protocols:              new(http.Protocols),
 	}
 	transport.Protocols.SetHTTP2(true)
-	over := func(transport http.RoundTripper, limit int) tidewaterv1connect.DeskServiceClient {
-		return tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: transport}, base,
-			connect.WithReadMaxBytes(limit), connect.WithAcceptCompression("gzip", nil, nil))
+	over := func(transport http.RoundTripper, maxBytes, maxFields int) tidewaterv1connect.DeskServiceClient {
+		return tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: transport}, base, frugal.Options(maxBytes, maxFields))
 	}
-	n.whole = over(transport, maxAnswerBytes)
-	n.service, n.settler = over(bytesOnly{transport}, maxAnswerBytes), over(bytesOnly{transport}, maxSettleBytes)
+	n.whole = over(transport, maxBulkBytes, maxWholeFields)
+	n.service, n.bulk = over(bytesOnly{transport}, maxAnswerBytes, maxAnswerFields), over(bytesOnly{transport}, maxBulkBytes, maxAnswerFields)
 }
 
 // bytesOnly asks a node to leave out the decoded copies of receipts that it adds for other callers.

@@ -114,13 +114,17 @@ type stretch struct {
 	verified sync.Map
 }
 
-// try reads the stretch once. If that runs out of time, the next try is of the first block alone, and gets twice as
-// long. Another member can fill blocks with our receipts, and however slow the line is, some try must get past them.
+// try reads the stretch once. If that fails, the next try is of the first block alone, and if it ran out of time, the
+// next gets twice as long. Another member can fill blocks with our receipts, and however slow the line is, some try must
+// get past them.
 func (s *stretch) try(ctx context.Context) ([]*receipt.Receipt, error) {
 	began := time.Now()
 	receipts, err := s.fromCredibleNodes(ctx, s.last)
+	if err != nil {
+		s.last = s.from.Height
+	}
 	if err != nil && time.Since(began) >= listingTimeout<<s.doublings {
-		s.last, s.doublings = s.from.Height, min(s.doublings+1, maxDoublings)
+		s.doublings = min(s.doublings+1, maxDoublings)
 	}
 	return receipts, err
 }

@@ -222,6 +222,9 @@ func (n *Connection) Positions(ctx context.Context, signer instruction.Signer) (
 	height, err := readPages(func(token []byte) (page, int, error) {
 		response, err := n.service.ListPositions(ctx, &v1.ListPositionsRequest{PageToken: token})
 		for _, position := range response.GetPositions() {
+			if position.Account == "" || position.Asset == "" {
+				return nil, 0, fmt.Errorf("%w: a position of nothing", ErrForged)
+			}
 			positions = append(positions, Position{Account: position.Account, Asset: position.Asset, Quantity: position.Quantity})
 		}
 		return response, len(positions), err

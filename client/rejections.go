@@ -126,32 +126,34 @@ func (it *item) wasRejectedBy(node stake.Index) bool {
 	return slices.ContainsFunc(it.rejections, func(r unprovenRejection) bool { return r.nodes.Has(node) && errors.As(r.reason, new(*RejectedError)) })
 }
 
-// verdict returns the error with which to answer a rejected item, or nil to go on waiting. A rejection
-// becomes the answer once it is credible, unless a working node that has the instruction might yet get
-// it through. If there are no more nodes to ask, the answer is ErrUnconfirmed.
+// verdict returns the error with which to answer a rejected item, or nil to go on waiting. A rejection becomes the
+// answer once it is credible, unless a working node that has the instruction might yet get it through. A relay has that
+// chance only until a block passes the submission over, or liars could hold the answer back for ever by saying nothing.
+// If there are no more nodes to ask, the answer is ErrUnconfirmed.
 func (c *Client) verdict(s *submission, it *item, now time.Time) error {
-	mayGetItThrough := func(held relayCopy) bool {
-		node := held.link.validator
-		return held.link.working && !it.rejecters.Has(node) && !s.deferred.Has(node)
-	}
-	if it.rejections == nil || slices.ContainsFunc(s.copies, mayGetItThrough) {
+	if it.rejections == nil {
 		return nil
 	}
-	untried := func(l *link) bool { return l.working && !s.tried.Has(l.validator) }
-	if slices.ContainsFunc(c.links, func(l *link) bool { return l.node.Own && untried(l) }) {
-		return nil // The desk's own node may keep the archive, and so know more than the others.
+	undecided := func(l *link) bool { return l.working && !it.rejecters.Has(l.validator) && !s.deferred.Has(l.validator) }
+	isHeld := slices.ContainsFunc(s.copies, func(held relayCopy) bool { return undecided(held.link) })
+	// The desk's own node may keep the archive, and so know more than the others.
+	awaitsOwn := slices.ContainsFunc(c.links, func(l *link) bool {
+		return l.node.Own && undecided(l) && (!s.tried.Has(l.validator) || s.copyAt(l) != nil && !l.passedOver)
+	})
+	if awaitsOwn || isHeld && s.passes == 0 {
+		return nil
 	}
 	if reason := c.credibleReason(it); reason != nil {
 		return adviseOnStamp(reason, it.encoded)
 	}
-	if slices.ContainsFunc(c.links, untried) {
+	if c.hasUntried(s) {
 		return nil
 	}
 	c.callWitnesses(now)
 	onceCurrent := slices.Clone(s.deferred)
 	onceCurrent.AddAll(it.rejecters)
 	switch {
-	case !c.credible(it.rejecters) && c.credible(onceCurrent):
+	case isHeld, !c.credible(it.rejecters) && c.credible(onceCurrent):
 		return nil
 	case c.mayHearMore() || it.rejecters.Len() < min(enoughRejecters, len(c.candidates)):
 		return nil
@@ -160,6 +162,11 @@ func (c *Client) verdict(s *submission, it *item, now time.Time) error {
 	}
 	commonest := slices.MaxFunc(it.rejections, func(a, b unprovenRejection) int { return a.nodes.Len() - b.nodes.Len() })
 	return fmt.Errorf("%w; %d of %d say %q", ErrUnconfirmed, commonest.nodes.Len(), it.rejecters.Len(), commonest.reason.Error())
+}
+
+// hasUntried reports whether some working node has never been sent a submission.
+func (p *nodePool) hasUntried(s *submission) bool {
+	return slices.ContainsFunc(p.links, func(l *link) bool { return l.working && !s.tried.Has(l.validator) })
 }
 
 // credibleReason returns a reason that credible nodes agree on, or nil. It prefers what the desk's own node says.

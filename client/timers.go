@@ -72,6 +72,10 @@ const (
 	// delays a desk only if every relay that holds the instruction withholds its ending.
 	renewTime = 30 * time.Second
 
+	// widenTime is how long an open instruction waits for its ending before one more relay gets a copy, while all that
+	// have one may be liars. With liars in 40% of the pool, under one trade in a thousand needs a ninth copy.
+	widenTime = time.Second
+
 	// queryStagger is how long one node has to answer a query before another is asked too.
 	queryStagger = 500 * time.Millisecond
 	// queryTimeout is how long any node has to answer a query, beyond any time that the query asks it to wait.

@@ -44,25 +44,33 @@ func (n *Connection) openTrades(ctx context.Context, signer instruction.Signer, 
 	if err != nil {
 		return OpenTrades{}, err
 	}
-	var listed []*v1.OpenTrade
+	var trades []OpenTrade
 	height, err := readPages(func(token []byte) (page, int, error) {
 		response, err := n.service.ListOpenTrades(ctx, &v1.ListOpenTradesRequest{Counterparty: counterparty, PageToken: token})
-		listed = append(listed, response.GetTrades()...)
-		return response, len(listed), err
+		for _, listed := range response.GetTrades() {
+			trade, err := readOpenTrade(listed, signer.Member)
+			if err != nil {
+				return nil, 0, err
+			}
+			trades = append(trades, trade)
+		}
+		return response, len(trades), err
 	})
 	if err != nil {
 		return OpenTrades{}, err
 	}
-	open, steps := OpenTrades{Height: height}, slices.DeleteFunc(instruction.Outcomes(), instruction.Outcome.Ended)
-	for _, t := range listed {
-		in, err := instruction.DecodeBody(t.GetBody())
-		step := slices.IndexFunc(steps, func(step instruction.Outcome) bool { return step.String() == t.GetStep() })
-		if err != nil || !in.Concerns(signer.Member) || step < 0 {
-			return OpenTrades{}, errors.Join(ErrForged, err)
-		}
-		progress := instruction.Progress{Total: instruction.Movement{Quantity: t.SettledQuantity, Amount: t.SettledAmount},
-			Held: instruction.Sides(t.HeldBy), Cancelling: instruction.Sides(t.CancellationRequestedBy)}
-		open.Trades = append(open.Trades, OpenTrade{in, steps[step], progress, t.LapseMs})
+	return OpenTrades{height, trades}, nil
+}
+
+var allSteps = slices.DeleteFunc(instruction.Outcomes(), instruction.Outcome.Ended)
+
+func readOpenTrade(t *v1.OpenTrade, member uint64) (OpenTrade, error) {
+	in, err := instruction.DecodeBody(t.GetBody())
+	step := slices.IndexFunc(allSteps, func(step instruction.Outcome) bool { return step.String() == t.GetStep() })
+	if err != nil || !in.Concerns(member) || step < 0 {
+		return OpenTrade{}, errors.Join(ErrForged, err)
 	}
-	return open, nil
+	progress := instruction.Progress{Total: instruction.Movement{Quantity: t.SettledQuantity, Amount: t.SettledAmount},
+		Held: instruction.Sides(t.HeldBy), Cancelling: instruction.Sides(t.CancellationRequestedBy)}
+	return OpenTrade{in, allSteps[step], progress, t.LapseMs}, nil
 }

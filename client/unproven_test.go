@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -10,13 +11,17 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/frugal"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -223,6 +228,109 @@ func TestAnInstructionWithoutAStampIsToldToSetOne(t *testing.T) {
 			if err := c.verdict(s, s.items[0], time.Now()); !errors.Is(err, reason) || strings.Contains(err.Error(), "set the Stamp") != advised {
 				t.Errorf("with a stamp of %d: %v", stamp, err)
 			}
+		}
+	}
+}
+
+// Two relays of seven acknowledge an instruction that they know to be bad, and say that it is replicated.
+func TestTwoLiarsCannotHoldBackARejection(t *testing.T) {
+	t.Parallel()
+	chain := apitest.Start(t, 7, allRelays)
+	swallowing := lie{response: func(response *v1.SettleResponse) {
+		if acknowledgement := response.GetAcknowledgement(); acknowledgement != nil {
+			acknowledgement.Rejections = nil
+		}
+	}}
+	chain.Step()
+	chain.Step()
+	nodes := append(nodesOf(chain)[:5], startLiar(t, chain, 5, swallowing), startLiar(t, chain, 6, swallowing))
+	answers := make(chan error, 10)
+	var clients []*Client
+	for i := range cap(answers) { // Each client asks the relays in an order of its own.
+		c, in := warmClient(t, chain, nodes), chain.Transfer(i, 1)
+		in.To.Member, in.Signatures = 999, nil
+		must.Do(c.Submit(t.Context(), c.signed(in, []instruction.Signer{payer}), func(_ *receipt.Ending, err error) { answers <- err }))
+		clients = append(clients, c)
+	}
+	// Too few blocks are made for any copy to be withdrawn.
+	for range maxBlocks - 2 {
+		time.Sleep(passMargin + decisionTime)
+		chain.Step()
+	}
+	eventually(t, "all are answered", func() bool { return len(answers) == len(clients) })
+	for range clients {
+		if err := <-answers; !errors.As(err, new(*RejectedError)) {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
+// The only relay takes it in, and no block ever gives it an outcome.
+func TestAnInstructionThatGrowsTooOldWhilePendingIsSoonAnswered(t *testing.T) {
+	t.Parallel()
+	chain := apitest.Start(t, 1, func(file *genesis.File) {
+		file.Parameters.BlockInterval, file.Parameters.RefWindow, file.Parameters.RefsKept = 100, 1000, 0
+	})
+	chain.Nodes[0].Fail(apitest.Deceiving)
+	in := chain.Transfer("late", 1)
+	in.Stamp, in.Signatures = time.Now().UnixMilli(), nil
+	// The client is shown no block, so its own rules never make it send the instruction again.
+	c := warmClient(t, chain, []Node{startLiar(t, chain, 0, lie{response: func(response *v1.SettleResponse) {
+		if response.GetFinal() != nil {
+			response.Event = nil
+		}
+	}})})
+	answer := make(chan error, 1)
+	must.Do(c.Submit(testContext(t), c.signed(in, []instruction.Signer{payer}), func(_ *receipt.Ending, err error) { answer <- err }))
+	eventually(t, "it is pending", func() bool { return submitted(chain) > 0 })
+	other := chain.Transfer("other", 1)
+	other.Stamp = in.Stamp
+	chain.Offer(c.signed(other, []instruction.Signer{payer}).Encode())
+	chain.Run(50 * time.Millisecond)
+	if err := <-answer; !errors.Is(err, ErrTooOld) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// A quiet time gives way to a busy one, of which the desk's line can't carry many blocks in the time for one read.
+func TestAHistoryGoesOnWhenAQuietTimeIsFollowedByABusyOne(t *testing.T) {
+	t.Parallel()
+	const quiet, busy, carried = 4 + 16, 30, 8
+	chain := apitest.Start(t, 1)
+	for block := range quiet + busy + 1 {
+		if block >= quiet {
+			chain.Offer(chain.Transfer(block, 1).Encode())
+		}
+		chain.Step()
+	}
+	var from atomic.Uint64
+	c := warmClient(t, chain, []Node{startLiar(t, chain, 0, lie{
+		watch: func(request *v1.WatchOutcomesRequest) { from.Store(max(request.FromHeight, quiet)) },
+		page: func(page *v1.WatchOutcomesResponse) error {
+			if page.Block.Height > from.Load()+carried {
+				return connect.NewError(connect.CodeDeadlineExceeded, errors.New("the time is up"))
+			}
+			return nil
+		},
+	})})
+	if refs := history(t, c, Cursor{Height: 1}, quiet+busy); len(refs) != busy {
+		t.Errorf("got %q", refs)
+	}
+}
+
+func TestAnAnswerOfEmptyElementsIsNotDecoded(t *testing.T) {
+	t.Parallel()
+	chain := startPaid(t, 1)
+	liar := startLiar(t, chain, 0, lie{any: func(response proto.Message) {
+		if _, is := response.(*v1.GetStatusResponse); is {
+			response.ProtoReflect().SetUnknown(bytes.Repeat([]byte{1<<3 | 2, 0}, 1<<20))
+		}
+	}})
+	n := warmClient(t, chain, nodesOf(chain)).Connect(liar)
+	for _, service := range []tidewaterv1connect.DeskServiceClient{n.service, n.bulk, n.whole} {
+		response, err := service.GetStatus(must.Get(n.as(testContext(t), payer)), &v1.GetStatusRequest{Refs: []string{"new"}})
+		if !errors.Is(err, frugal.ErrTooManyElements) {
+			t.Errorf("decoded %d statuses: %v", len(response.GetStatuses()), err)
 		}
 	}
 }

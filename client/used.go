@@ -119,7 +119,7 @@ func (n *Connection) uses(ctx context.Context, signer instruction.Signer, refs [
 	if err != nil {
 		return nil, err
 	}
-	response, err := n.service.GetStatus(ctx, &v1.GetStatusRequest{Refs: refs})
+	response, err := n.bulk.GetStatus(ctx, &v1.GetStatusRequest{Refs: refs})
 	if err != nil {
 		return nil, err
 	}

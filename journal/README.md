@@ -138,18 +138,24 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [37](bug-37-settled-after-its-expiry.md) | an instruction that was first sent after its expiry settled | mended |
 | [39](bug-39-long-csv-lines-cut-short.md) | a holding of `25,000,000` was read as 25 | mended |
 | [41](bug-41-own-client.md) | a gateway took its own member for a client | mended |
+| [43](bug-43-typescript-authorisation-and-coupon.md) | TypeScript accepted an authorisation with no signer, and wrote a coupon's receipt that Go refused | mended |
 | [44](bug-44-verify-accepted-unproven-text.md) | `verify` accepted text that was not the proven text, values of the wrong type, and progress on kinds that have none | mended |
 | [46](bug-46-empty-submissions.md) | a stranger's empty submissions held up all receipts | mended |
 | [47](bug-47-large-certificates.md) | a stranger's handshakes took 10 GB on the ports for peers | mended |
 | [48](bug-48-unread-answers.md) | a stranger's unread HTTP/2 requests took 9 GB | mended |
 | [49](bug-49-memory-before-a-request.md) | a stranger took 1 GB at the API before any request began | mended |
 | [50](bug-50-a-connection-that-cannot-be-closed.md) | one idle connection kept a node from stopping, coming back or becoming a relay | mended |
+| [51](bug-51-copies-fill-the-watches.md) | copies of an instruction that gets no outcome shut desks out of every relay | mended |
+| [52](bug-52-idle-calls-take-every-place.md) | one member's idle calls stopped every TypeScript desk, and `Await` | mended |
 | [53](bug-53-repeated-candidate.md) | small relays stalled the chain by repeating one candidate | mended |
 | [54](bug-54-made-up-votes.md) | small relays filled the voting loop with made-up votes | mended |
 | [55](bug-55-old-replays-used-a-members-share.md) | one relay shut a member out by replaying its old instructions | mended |
 | [56](bug-56-unknown-keys-starved-checks.md) | batches with an unknown key starved all honest checks | mended |
 | [57](bug-57-restart-loaded-junk.md) | a restart loaded gigabytes of junk, and charged it to honest relays | mended |
+| [58](bug-58-typescript-token-to-any-leaf.md) | the TypeScript client gave a member's token and instructions to any leaf | mended |
 | [60](bug-60-stopped-gateway.md) | any member could stop another's gateway | mended |
+| [61](bug-61-answer-of-empty-elements.md) | one relay's answer took a desk or an observer to gigabytes | mended |
+| [62](bug-62-observer-grows-in-a-stall.md) | in a stall, one relay grew an observer's memory without end | mended |
 | [63](bug-63-padded-proofs.md) | one relay padded the proofs that others store and serve | mended |
 | [67](bug-67-decoy-evidence.md) | a decoy hid the evidence against a validator that signed twice | mended |
 | [68](bug-68-honest-relay-banned.md) | an honest relay was banned for a false transition, or for keys that cancel | mended |
@@ -158,6 +164,10 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [75](bug-75-a-censor-holds-a-member-back.md) | a censor held a member to three transfers a block | **open** |
 | [76](bug-76-outlast-canvass.md) | `outlast-canvass` takes over 10 s | **open** |
 | [77](bug-77-collapse-on-crowded-machines.md) | mass returns on crowded machines, and too little bandwidth | **open** |
+| [79](bug-79-rejection-held-back.md) | two liars held back a rejection for ever, and an instruction that grew too old waited 16 s | mended |
+| [80](bug-80-ending-withheld.md) | two liars withheld a trade's ending, and TypeScript drew relays by number | **open** |
+| [81](bug-81-history-stops.md) | a history stopped for good where a quiet time turned busy | mended |
+| [82](bug-82-typescript-statement.md) | TypeScript's `statement` never waited, or outlived its signal | mended |
 | [85](bug-85-replay-at-start.md) | one power cut or flipped bit made an archive replay the whole chain before it started | mended |
 | [86](bug-86-file-for-each-block.md) | a new archive kept a file for every block | mended |
 | [87](bug-87-record-without-votes.md) | the signing record of a validator that didn't vote grew without end | mended |

@@ -23,6 +23,8 @@ type arrival struct {
 	// pruned says that the ref has been used in a block that the node no longer has, and that the instruction's keys may
 	// be told no more than that, and place.Open.
 	pruned bool
+	// unwatched says that it has yet to end, and that there is no room to note who is owed its receipts.
+	unwatched bool
 }
 
 // isTurnedAway reports whether the answer is one that only a node that is current may give.
@@ -41,10 +43,7 @@ type submission struct {
 // session leaves the answered instructions empty, so that the others keep their indexes.
 func (s submission) isPlaceholder(encoded []byte) bool { return len(encoded) == 0 && s.session != nil }
 
-var (
-	errFull     = errors.New("too many instructions are pending")
-	errFlooding = errors.New("more is waiting for a block than the relays can check in time, or more than a sender's share")
-)
+var errFlooding = errors.New("more is waiting for a block than the relays can check in time, or more than a sender's share")
 
 // admit checks instructions, answers retries from the ledger, and hands the
 // rest to the pool. If it fails, the node is overloaded and has kept nothing.
@@ -59,9 +58,7 @@ func (s *Server) admit(ctx context.Context, sent submission) ([]arrival, error) 
 	}
 	arrivals, watches := s.sortOut(sent, faults)
 	connectionOf(ctx).account.chargeSubmission(len(watches), len(faults)-len(watches))
-	if !s.waiting.add(watches) {
-		return nil, errFull
-	}
+	s.waiting.add(watches)
 	var fresh [][]byte
 	var answered []*watch
 	for _, w := range watches {
@@ -72,9 +69,13 @@ func (s *Server) admit(ctx context.Context, sent submission) ([]arrival, error) 
 		}
 	}
 	s.waiting.remove(answered)
+	for _, w := range watches {
+		a := &arrivals[w.slot.index]
+		a.unwatched = w.unwatched && !a.tooOld && (!a.final || a.place.Open)
+	}
 	replicated := func() {
 		if sent.session != nil {
-			sent.session.notify(notice{replicated: sent.number})
+			sent.session.notify(notice{submission: sent.number})
 		}
 	}
 	if len(fresh) == 0 {
@@ -181,11 +182,9 @@ func (s *Server) Submit(ctx context.Context, request *v1.SubmitRequest) (*v1.Sub
 	if err := cmp.Or(checkCount("instructions", len(request.Instructions)), s.checkServing()); err != nil {
 		return nil, err
 	}
-	release, err := s.reserve(ctx, request.WaitMs, len(request.Instructions))
-	if err != nil {
+	if err := reserve(ctx, request.WaitMs, len(request.Instructions)); err != nil {
 		return nil, err
 	}
-	defer release()
 	arrivals, height, err := s.admitWhenCurrent(ctx, submission{encoded: request.Instructions})
 	if err != nil {
 		return nil, err

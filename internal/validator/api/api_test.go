@@ -270,19 +270,28 @@ func TestAFullRelayStillGivesReceipts(t *testing.T) {
 	}
 }
 
-func TestWaitersAreBounded(t *testing.T) {
+func TestWaitersAreBoundedAndShareThePlacesByAddress(t *testing.T) {
+	const calls, placesOfOne = 20, 8
 	d := newDesk(t)
-	failures := make(chan error, 20)
-	for range cap(failures) {
+	answered := make(chan error, calls)
+	for range calls {
 		go func() {
-			_, err := d.GetStatus(d.as(1), &v1.GetStatusRequest{Refs: slices.Repeat([]string{"ref"}, 1024), WaitMs: 60_000})
-			failures <- err
+			answered <- failureOf(d.GetStatus(d.as(3), &v1.GetStatusRequest{Refs: slices.Repeat([]string{"ref"}, 1024), WaitMs: 60_000}))
 		}()
 	}
-	if err := <-failures; connect.CodeOf(err) != connect.CodeResourceExhausted {
-		t.Errorf("got %v", err)
+	for range calls - placesOfOne {
+		if err := <-answered; err != nil {
+			t.Fatalf("a call that has no place is not answered at once: %v", err)
+		}
 	}
-	d.status(1, "ref") // which does not wait, and so is still answered
+	if status := d.submit(60_000, d.Transfer("beside it", 1))[0]; status.Stage != v1.Stage_STAGE_PENDING {
+		t.Errorf("at the same address: %v", status)
+	}
+	d.Run(50 * time.Millisecond)
+	response, err := d.fromElsewhere().Submit(d.ctx, &v1.SubmitRequest{WaitMs: 60_000, Instructions: [][]byte{d.Transfer("elsewhere", 1).Encode()}})
+	if err != nil || response.Statuses[0].Outcome != "settled" || len(answered) > 0 {
+		t.Errorf("a call from another address got %v, %v, and %d more calls have stopped waiting", response, err, len(answered))
+	}
 }
 
 func TestBlocksAreReportedInOrder(t *testing.T) {
@@ -365,24 +374,22 @@ func FuzzSubmit(f *testing.F) {
 func TestOneMemberCannotTakeEveryWatch(t *testing.T) {
 	d := newDesk(t)
 	copies := &v1.SubmitRequest{Instructions: slices.Repeat([][]byte{d.Transfer("again", 1).Encode()}, 1024)}
-	var err error
-	for err == nil {
-		_, err = d.Submit(d.ctx, copies)
+	for range 33 { // That is more than an eighth of the watches.
+		must.Get(d.Submit(d.ctx, copies))
 	}
-	if connect.CodeOf(err) != connect.CodeResourceExhausted {
-		t.Fatal(err)
+	again := d.Transfer("again", 1)
+	if got := d.acknowledgementOf(again); len(got.AskAgain) == 0 {
+		t.Fatalf("there is room for yet another copy: %v", got)
 	}
 	other := d.Transfer("other", 1)
 	other.From.Member, other.Signatures = 3, nil
 	other.Sign(d.ID, ledgertest.Signer(3, 0))
-	if status := d.submit(0, other)[0]; status.Stage != v1.Stage_STAGE_PENDING {
-		t.Errorf("another member's is %v", status)
+	if got := d.acknowledgementOf(other, d.Transfer("new", 1)); got.Retry != nil || len(got.AskAgain)+len(got.Rejections) > 0 {
+		t.Errorf("another member's, and a new one of the same member's, get %v", got)
 	}
 	d.Step()
 	d.Step()
-	for _, err = d.Submit(d.ctx, copies); err != nil && d.ctx.Err() == nil; _, err = d.Submit(d.ctx, copies) {
-	}
-	if err != nil {
-		t.Errorf("it is still turned away once its instruction is final: %v", err)
+	for later := d.Transfer("later", 1); len(d.acknowledgementOf(later, later).AskAgain) > 0; {
+		must.Succeed(t, d.ctx.Err()) // There must be room for copies again, once their instruction is final.
 	}
 }

@@ -28,15 +28,20 @@ func newFollowers() followers {
 	return followers{byName: map[name][]follower{}, bySender: map[uint64]int{}}
 }
 
-func (f *followers) add(of name, next follower) {
+// add reports whether there was room.
+func (f *followers) add(of name, next follower) bool {
 	others := f.byName[of]
-	if f.count >= maxFollowers || f.bySender[of.member] >= maxFollowersOfOne || len(others) >= maxFollowersOfName || slices.Contains(others, next) {
-		return
+	if slices.Contains(others, next) {
+		return true
+	}
+	if f.count >= maxFollowers || f.bySender[of.member] >= maxFollowersOfOne || len(others) >= maxFollowersOfName {
+		return false
 	}
 	of.ref = strings.Clone(of.ref) // The ref points into a request or a block, which must not be kept in memory.
 	f.byName[of] = append(others, next)
 	f.bySender[of.member]++
 	f.count++
+	return true
 }
 
 // tell adds a leaf to the matches of each session that follows the leaf's instruction. If the leaf is an ending, it

@@ -23,11 +23,9 @@ func (s *Server) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*
 	if err := cmp.Or(err, checkCount("refs", len(request.Refs))); err != nil {
 		return nil, err
 	}
-	release, err := s.reserve(ctx, request.WaitMs, len(request.Refs))
-	if err != nil {
+	if err := reserve(ctx, request.WaitMs, len(request.Refs)); err != nil {
 		return nil, err
 	}
-	defer release()
 	response := &v1.GetStatusResponse{FinalHeight: s.backend.Ledger.Final().Height}
 	response.Statuses, err = s.await(ctx, request.WaitMs, request.StepsAfterHeight, len(request.Refs), func(i int, last *v1.InstructionStatus) (*v1.InstructionStatus, error) {
 		return s.lookUp(name{token.Member, request.Refs[i]}, last)
@@ -104,31 +102,27 @@ func inclusion(outcomes *replica.Excerpt, index int) []byte {
 	return receipt.AppendInclusion(out, leaf, index, outcomes.Len(), path)
 }
 
-// reserve claims memory for a call about count instructions, and, if the call will wait, a share of maxAwaited.
-func (s *Server) reserve(ctx context.Context, waitMs uint32, count int) (release func(), err error) {
+// reserve checks a call's wait, and claims memory for a call about count instructions.
+func reserve(ctx context.Context, waitMs uint32, count int) error {
 	if int64(waitMs) > maxWait.Milliseconds() {
-		return nil, invalid("wait_ms", "must be at most %d", maxWait.Milliseconds())
+		return invalid("wait_ms", "must be at most %d", maxWait.Milliseconds())
 	}
-	if err := hold(ctx, itemBytes*count); err != nil {
-		return nil, err
-	}
-	if waitMs == 0 {
-		return func() {}, nil
-	}
-	weight := int64(max(count, maxAwaited/maxWaitingCalls))
-	if !s.awaited.TryAcquire(weight) {
-		return nil, overloaded("too many calls are waiting")
-	}
-	return func() { s.awaited.Release(weight) }, nil
+	return hold(ctx, itemBytes*count)
 }
 
 // await looks each of count instructions up, now and after each final block, until all are done or the wait is over. An
 // instruction is done once it has ended, been rejected or been found too old. If stepsAfter is not nil, a step above
-// that height will do too.
+// that height will do too. If there is no room for another call to wait, it looks only once.
 func (s *Server) await(ctx context.Context, waitMs uint32, stepsAfter *uint64, count int,
 	look func(i int, last *v1.InstructionStatus) (*v1.InstructionStatus, error)) (_ []*v1.InstructionStatus, err error) {
 	statuses, last := make([]*v1.InstructionStatus, count), make([]bool, count)
-	deadline := time.Now().Add(time.Duration(waitMs) * time.Millisecond)
+	deadline := time.Now()
+	if waitMs > 0 {
+		if leave := s.awaited.enter(connectionOf(ctx).address, count); leave != nil {
+			defer leave()
+			deadline = deadline.Add(time.Duration(waitMs) * time.Millisecond)
+		}
+	}
 	for {
 		advanced := s.backend.Ledger.Advanced()
 		for i := range statuses {

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/frugal"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -118,7 +120,7 @@ type Server struct {
 	deliveringSince atomic.Pointer[time.Time]
 
 	streams, calls, bytes *limiter
-	awaited               *semaphore.Weighted
+	awaited               waitingRoom
 	// open is held for reading by every call. When the server stops, it takes the lock for writing and keeps it, which
 	// waits for the calls in progress and keeps new calls out.
 	open sync.RWMutex
@@ -137,7 +139,7 @@ func New(backend Backend) *Server {
 		backend: backend,
 		waiting: waitingList{watches: newWatchIndex(), sessions: map[*session]bool{}, followers: newFollowers()},
 		streams: newLimiter(maxStreams), calls: newLimiter(maxCalls), bytes: newLimiter(maxHeldBytes),
-		awaited: semaphore.NewWeighted(maxAwaited), listing: newMemberQueue(),
+		awaited: waitingRoom{byAddress: map[netip.Prefix]int{}}, listing: newMemberQueue(),
 		queues: newQueues(),
 		feeds:  feeds{admitting: newLimiter(maxAdmitting), byMember: map[uint64]*feedShare{}, reading: semaphore.NewWeighted(1)},
 	}
@@ -176,7 +178,7 @@ func (s *Server) handler(pages http.Handler) http.Handler {
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(markServed), connect.UnaryInterceptorFunc(addFieldsToAnswer)),
 		connect.WithInterceptors(s.backend.Interceptors...),
 		connect.WithCompression("gzip", nil, nil), // hashes and signatures don't compress
-		connect.WithCodec(protoCodec{}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
+		connect.WithCodec(frugal.Codec{MaxFields: maxFields}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))
 	mux := http.NewServeMux()
 	serve := func(path string, service http.Handler) { mux.Handle(path, s.limitCalls(s.referToRelays(service))) }
 	serve(tidewaterv1connect.NewDeskServiceHandler(s, options))

@@ -18,11 +18,12 @@ import (
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
-// A notice is news for a session: a final block, or else that the submission with a number is replicated.
+// A notice is news for a session: a final block, or else that the submission with a number is replicated, or must be sent again.
 type notice struct {
 	outcomes   *replica.Outcomes
 	matches    []match
-	replicated uint64
+	submission uint64
+	askAgain   bool
 }
 
 // A session is one Settle stream. Its handler reads and acknowledges submissions;
@@ -143,6 +144,9 @@ func (s *Server) receive(desk *session, request *v1.SettleRequest, acknowledgeme
 		case a.final:
 			retries[a.place.Height] = append(retries[a.place.Height], match{slot{request.Submission, index}, a.place.Index})
 		}
+		if arrivals[i].unwatched {
+			acknowledgement.AskAgain = append(acknowledgement.AskAgain, uint32(i))
+		}
 	}
 	return s.answerRetries(desk, arrivals, retries, acknowledgement)
 }
@@ -226,8 +230,11 @@ func (d *session) sendNotices() (err error) {
 }
 
 func (d *session) sendNotice(news notice) error {
+	if news.askAgain {
+		return d.send(&v1.SettleResponse{Event: &v1.SettleResponse_AskAgain{AskAgain: news.submission}})
+	}
 	if news.outcomes == nil {
-		return d.send(&v1.SettleResponse{Event: &v1.SettleResponse_Replicated{Replicated: news.replicated}})
+		return d.send(&v1.SettleResponse{Event: &v1.SettleResponse_Replicated{Replicated: news.submission}})
 	}
 	defer d.unsentBlocks.Add(-1)
 	return d.sendReceipts(&news.outcomes.Excerpt, news.matches, true)

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -44,17 +43,16 @@ type waitingList struct {
 	comparisons int
 }
 
-func (l *waitingList) add(watches []*watch) bool {
+// add keeps the watches for which there is room, and marks the others as unwatched. Their instructions go ahead all the
+// same, and their callers get the receipts by asking again. So whoever fills this list keeps nobody out of the chain.
+func (l *waitingList) add(watches []*watch) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	hasEnough := func(w *watch) bool { return l.watches.bySender[w.name.member] >= maxWatchesOfOne }
-	if l.watches.count+len(watches) > maxWatches || slices.ContainsFunc(watches, hasEnough) {
-		return false
-	}
 	for _, w := range watches {
-		l.watches.add(w)
+		if w.unwatched = !l.watches.hasRoomFor(w); !w.unwatched {
+			l.watches.add(w)
+		}
 	}
-	return true
 }
 
 // remove drops watches whose instructions have been answered from the ledger, or turned away. If the instruction is
@@ -65,7 +63,7 @@ func (l *waitingList) remove(watches []*watch) {
 	defer l.mutex.Unlock()
 	for _, w := range watches {
 		if l.watches.remove(w) && w.open && w.session != nil {
-			l.followers.add(w.name, follower{w.session, w.slot})
+			w.unwatched = !l.followers.add(w.name, follower{w.session, w.slot})
 		}
 	}
 }
@@ -123,6 +121,20 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 	l.followers.dropEnded()
 	if height := outcomes.Final.Height; height%watchLife == 0 && height > 0 {
 		l.watches = l.watches.since(height - watchLife)
+	}
+}
+
+// dropTooOld forgets the instructions that have grown too old while they were pending. No block will give them an
+// outcome, so their sessions are told to ask again.
+func (l *waitingList) dropTooOld(tooOld func(stamp int64) bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	told := map[follower]bool{}
+	for _, w := range l.watches.takeTooOld(tooOld) {
+		if whom := (follower{w.session, slot{submission: w.slot.submission}}); l.sessions[w.session] && !told[whom] {
+			told[whom] = true
+			w.session.notify(notice{submission: w.slot.submission, askAgain: true})
+		}
 	}
 }
 
@@ -224,5 +236,6 @@ func (s *Server) resolve(height uint64) error {
 		return storeError(height, err)
 	}
 	s.waiting.resolve(outcomes)
+	s.waiting.dropTooOld(func(stamp int64) bool { return s.backend.Ledger.TooOld(&instruction.Instruction{Stamp: stamp}) })
 	return nil
 }

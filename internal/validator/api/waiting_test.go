@@ -94,6 +94,39 @@ func TestWatchesThatMayNotReadATradeAreNotComparedWithEachOfItsSteps(t *testing.
 	d.expectLinearWork()
 }
 
+// Member 2 holds a trade that member 1 has signed. Its copies get no outcome, so their watches stay.
+func TestCopiesOfAMembersInstructionKeepNobodyOut(t *testing.T) {
+	d := newDesk(t)
+	d.Nodes[0].Fail(apitest.Censoring)
+	bait := d.Transfer("bait", 1)
+	copies := &v1.SubmitRequest{Instructions: slices.Repeat([][]byte{bait.Encode()}, 1024)}
+	for range 33 {
+		must.Get(d.Submit(d.ctx, copies))
+	}
+	d.Nodes[0].Fail(apitest.None)
+	if got := d.acknowledgementOf(d.Transfer("new", 1), bait); got.Retry != nil || !slices.Equal(got.AskAgain, []uint32{1}) {
+		t.Fatalf("the member's own submission gets %v", got)
+	}
+	d.finalize()
+	for _, ref := range []string{"new", "bait"} {
+		if status := d.status(1, ref); status.Outcome != "settled" {
+			t.Errorf("got %v", status)
+		}
+	}
+}
+
+// A counterparty can ask to be sent a trade's ending as often as it likes.
+func TestASessionThatWillNotBeSentAnEndingIsToldToAskAgain(t *testing.T) {
+	d := newDesk(t)
+	held := d.Transfer("held", 1)
+	held.Schedule.Hold = true
+	held = d.signedWith(0, held)
+	d.finalize(held)
+	if got := d.acknowledgementOf(slices.Repeat([]*instruction.Instruction{held}, 9)...); !slices.Equal(got.AskAgain, []uint32{8}) {
+		t.Errorf("got %v", got)
+	}
+}
+
 // A retry under a replaced key has the admission check read its block. Here that takes for ever.
 func TestAMembersReadsOfOldBlocksHoldUpNobodyElse(t *testing.T) {
 	d := newDesk(t)

@@ -3,6 +3,8 @@ package api
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
@@ -14,7 +16,10 @@ type watch struct {
 	session *session // nil if nobody is to be told
 	slot    slot
 	since   uint64 // the final height when it came
-	open    bool   // the ledger had a step for it when it came
+	stamp   int64
+	open    bool // the ledger had a step for it when it came
+	// common says that it is charged to no member. unwatched says that there was no room for it, or for its follower.
+	common, unwatched bool
 	// entries are the watch's two places in a watchIndex: by terms, and by terms and expiry.
 	entries [2]entry
 }
@@ -44,7 +49,7 @@ func newWatch(in *instruction.Instruction, encoded []byte) *watch {
 	body, _ := instruction.Split(encoded)
 	var buffer [160]byte
 	key, _ := appendKey(buffer[:0], in, body, instruction.Expired)
-	w := &watch{name: nameOf(in), encoded: encoded}
+	w := &watch{name: nameOf(in), encoded: encoded, stamp: in.Stamp, common: in.Kind == instruction.Petition}
 	w.entries[byExpiry].key = string(key)
 	w.entries[byTerms].key = w.entries[byExpiry].key[:len(in.TermsIn(body))]
 	return w
@@ -66,12 +71,39 @@ func (w *watch) mayRead(executed *instruction.Instruction, body []byte) bool {
 type watchIndex struct {
 	byKey    map[string][]*watch
 	byName   map[name]int
-	bySender map[uint64]int // bounded, since only members pass the admission check
-	count    int
+	bySender map[uint64]int // leaves out the common watches
+	// count counts all watches, and common the common ones.
+	count, common int
+	// oldest is no later than the signing time of any watch.
+	oldest int64
 }
 
 func newWatchIndex() watchIndex {
-	return watchIndex{byKey: map[string][]*watch{}, byName: map[name]int{}, bySender: map[uint64]int{}}
+	return watchIndex{byKey: map[string][]*watch{}, byName: map[name]int{}, bySender: map[uint64]int{}, oldest: math.MaxInt64}
+}
+
+// hasRoomFor decides whose share a watch belongs to, and reports whether that has room.
+//
+// An instruction may get no outcome, and then its watch stays for minutes. So a member is charged only for what nobody
+// else can multiply: the first copy of terms that it has signed. Anyone who holds a signed instruction can send more
+// copies, and any of 2,000 validators can sign petitions, so those have one share in common. And a member gets no more
+// than is still free, so n members that flood get 1/(n+1) of the room each, and some is always left.
+func (x *watchIndex) hasRoomFor(w *watch) bool {
+	w.common = w.common || len(x.byKey[w.entries[byTerms].key]) > 0
+	if w.common {
+		return x.common < maxCommonWatches
+	}
+	free := maxWatches - maxCommonWatches - (x.count - x.common)
+	return x.bySender[w.name.member] < min(maxWatchesOfOne, free)
+}
+
+func (x *watchIndex) charge(w *watch, amount int) {
+	x.count += amount
+	if w.common {
+		x.common += amount
+	} else {
+		x.bySender[w.name.member] += amount
+	}
 }
 
 func (x *watchIndex) add(w *watch) {
@@ -81,8 +113,8 @@ func (x *watchIndex) add(w *watch) {
 		x.byKey[e.key] = append(x.byKey[e.key], w)
 	}
 	x.byName[w.name]++
-	x.bySender[w.name.member]++
-	x.count++
+	x.oldest = min(x.oldest, w.stamp)
+	x.charge(w, 1)
 }
 
 // remove takes a watch out, and reports whether it was still there. In each list of watches with the same key, the last
@@ -105,8 +137,7 @@ func (x *watchIndex) remove(w *watch) bool {
 	if x.byName[w.name]--; x.byName[w.name] == 0 {
 		delete(x.byName, w.name)
 	}
-	x.bySender[w.name.member]--
-	x.count--
+	x.charge(w, -1)
 	return true
 }
 
@@ -122,4 +153,22 @@ func (x *watchIndex) since(height uint64) watchIndex {
 		}
 	}
 	return kept
+}
+
+// takeTooOld removes and returns the watches whose signing times are too old.
+func (x *watchIndex) takeTooOld(tooOld func(stamp int64) bool) (taken []*watch) {
+	if x.count == 0 || !tooOld(x.oldest) {
+		return nil
+	}
+	x.oldest = math.MaxInt64
+	for _, group := range x.byKey {
+		for _, w := range group {
+			if tooOld(w.stamp) {
+				taken = append(taken, w)
+			} else {
+				x.oldest = min(x.oldest, w.stamp)
+			}
+		}
+	}
+	return slices.DeleteFunc(taken, func(w *watch) bool { return !x.remove(w) }) // Each is filed twice.
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"sync"
 	"time"
 
@@ -29,6 +28,9 @@ func (o *Observer) apply(ctx context.Context, block *wholeBlock) error {
 			return o.raiseAlarm(ctx, block, errors.New("another block of this height is final too"))
 		}
 		return nil
+	}
+	for _, batch := range block.batches {
+		o.checks.start(batch, block.Height)
 	}
 	for _, batch := range block.batches {
 		if fault := o.checks.verdict(batch, block.Height); fault != nil {
@@ -78,14 +80,31 @@ type signatureChecks struct {
 	running  sync.WaitGroup
 	mutex    sync.Mutex
 	byDigest map[chain.Hash]*signatureCheck
+	// bytes is what the checks in byDigest count for: see maxEarlyBytes.
+	bytes int
 }
+
+// maxEarlyBytes bounds the batches that are checked before a final block names them, each with checkBytes for its check.
+// Checks are forgotten only as blocks become final, so in a stall a liar could otherwise add to them for ever.
+const maxEarlyBytes, checkBytes = 32 << 20, 1 << 10
 
 type signatureCheck struct {
 	// height is the height that the stream was waiting for when the batch arrived. The batch's block has that height or
 	// the next.
 	height uint64
+	bytes  int
 	done   chan struct{}
 	fault  error
+}
+
+// startEarly starts the check of a batch that may be in no block, if there is room. If not, the check waits for the block.
+func (c *signatureChecks) startEarly(batch *mempool.Batch, height uint64) {
+	c.mutex.Lock()
+	hasRoom := c.bytes < maxEarlyBytes
+	c.mutex.Unlock()
+	if hasRoom {
+		c.start(batch, height)
+	}
 }
 
 func (c *signatureChecks) start(batch *mempool.Batch, height uint64) *signatureCheck {
@@ -93,8 +112,8 @@ func (c *signatureChecks) start(batch *mempool.Batch, height uint64) *signatureC
 	defer c.mutex.Unlock()
 	check := c.byDigest[batch.Digest]
 	if check == nil {
-		check = &signatureCheck{height: height, done: make(chan struct{})}
-		c.byDigest[batch.Digest] = check
+		check = &signatureCheck{height: height, bytes: int(batch.Size) + checkBytes, done: make(chan struct{})}
+		c.byDigest[batch.Digest], c.bytes = check, c.bytes+check.bytes
 		c.running.Go(func() {
 			check.fault = c.verify(batch)
 			close(check.done)
@@ -126,5 +145,10 @@ func (c *signatureChecks) verify(batch *mempool.Batch) error {
 func (c *signatureChecks) forget(final uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	maps.DeleteFunc(c.byDigest, func(_ chain.Hash, check *signatureCheck) bool { return check.height < final })
+	for digest, check := range c.byDigest {
+		if check.height < final {
+			delete(c.byDigest, digest)
+			c.bytes -= check.bytes
+		}
+	}
 }

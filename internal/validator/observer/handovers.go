@@ -6,12 +6,11 @@ import (
 	"math/rand/v2"
 	"net/http"
 
-	"connectrpc.com/connect"
-
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/frugal"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
@@ -24,8 +23,7 @@ func (o *Observer) fetchHandovers(ctx context.Context, address string) error {
 	ctx, cancel := context.WithTimeout(ctx, handoverTime)
 	defer cancel()
 	history := o.history
-	desk := tidewaterv1connect.NewDeskServiceClient(newCaller(func(genesis.Key) error { return nil }), address,
-		connect.WithReadMaxBytes(maxMessageBytes), connect.WithAcceptCompression("gzip", nil, nil))
+	desk := tidewaterv1connect.NewDeskServiceClient(newCaller(func(genesis.Key) error { return nil }), address, frugal.Options(maxHandoversBytes, maxMessageFields))
 	for {
 		had := history.Latest()
 		page, err := desk.ListHandovers(ctx, &v1.ListHandoversRequest{AfterEpoch: had.Number})
@@ -50,6 +48,7 @@ func (o *Observer) fetchHandovers(ctx context.Context, address string) error {
 func newCaller(accept func(genesis.Key) error) *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		TLSClientConfig: access.KeyTLS(accept), TLSHandshakeTimeout: greetingTime, DisableKeepAlives: true, DisableCompression: true,
+		MaxResponseHeaderBytes: frugal.MaxHeaderBytes,
 	}}
 }
 

@@ -139,6 +139,7 @@ func sending(messages ...*v1.FollowResponse) feed {
 type running struct {
 	*ledgernode.Node
 	ledgernode.Listener
+	observer *observer.Observer
 	// shown is the highest height that it has announced.
 	shown atomic.Uint64
 	stop  func()
@@ -181,7 +182,7 @@ func (w *world) start(feeds ...tidewaterv1connect.FeedServiceHandler) *running {
 		config.Founders = append(config.Founders, epoch.Addresses{API: "https://" + listener.Addr().String()})
 	}
 	o := must.Get(observer.Open(config, time.Now))
-	r.Node = o.LedgerNode()
+	r.Node, r.observer = o.LedgerNode(), o
 	var group sync.WaitGroup
 	group.Go(func() { must.Do(o.Run(ctx)) })
 	r.stop = sync.OnceFunc(func() { cancel(); group.Wait(); r.Close() })

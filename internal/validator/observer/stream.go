@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/frugal"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -22,6 +23,9 @@ const (
 	// maxMessageBytes bounds a relay's message. It has room for the longest proof of finality, and the outcomes of the
 	// worst block: one in which every instruction also causes a step of a matched trade.
 	maxMessageBytes = 64 << 20
+	// maxHandoversBytes bounds a page of handovers, which anybody may send. maxMessageFields bounds the fields of either:
+	// a message has at most one block's batches.
+	maxHandoversBytes, maxMessageFields = 4 << 20, 2 * genesis.MaxBlockBatchesLimit
 	// maxHeldBlocks bounds the batches that a relay has sent and that no final block has named yet, in full blocks'
 	// worth of bytes. An honest relay sends the next block's batches, and at worst also those of a rival block that
 	// lost. A stream may be of any epoch's blocks, so it goes by the largest that any has allowed.
@@ -112,8 +116,7 @@ func (s *stream) open(ctx context.Context) (*connect.ServerStreamForClient[v1.Fo
 		}
 		return nil
 	})
-	feed := tidewaterv1connect.NewFeedServiceClient(caller, s.relay.api,
-		connect.WithReadMaxBytes(maxMessageBytes), connect.WithAcceptCompression("gzip", nil, nil))
+	feed := tidewaterv1connect.NewFeedServiceClient(caller, s.relay.api, frugal.Options(maxMessageBytes, maxMessageFields))
 	return feed.Follow(ctx, &v1.FollowRequest{Credential: permit.Credential(s.config.Key, s.relay.number), FromHeight: s.next, WithOutcomes: s.repairs})
 }
 
@@ -153,7 +156,7 @@ func (s *stream) hold(encoded [][]byte) error {
 			return errors.New("it has sent too many batches that are in no final block")
 		}
 		if s.next > s.replica.Final().Height {
-			s.checks.start(batch, s.next)
+			s.checks.startEarly(batch, s.next)
 		}
 	}
 	return nil

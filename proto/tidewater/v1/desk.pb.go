@@ -13,11 +13,12 @@
 package tidewaterv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -769,6 +770,7 @@ type SettleResponse struct {
 	//	*SettleResponse_Acknowledgement
 	//	*SettleResponse_Replicated
 	//	*SettleResponse_Final
+	//	*SettleResponse_AskAgain
 	Event         isSettleResponse_Event `protobuf_oneof:"event"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -838,6 +840,15 @@ func (x *SettleResponse) GetFinal() *FinalReceipts {
 	return nil
 }
 
+func (x *SettleResponse) GetAskAgain() uint64 {
+	if x != nil {
+		if x, ok := x.Event.(*SettleResponse_AskAgain); ok {
+			return x.AskAgain
+		}
+	}
+	return 0
+}
+
 type isSettleResponse_Event interface {
 	isSettleResponse_Event()
 }
@@ -857,11 +868,18 @@ type SettleResponse_Final struct {
 	Final *FinalReceipts `protobuf:"bytes,3,opt,name=final,proto3,oneof"`
 }
 
+type SettleResponse_AskAgain struct {
+	// Some of the submission with this number has grown too old while it was pending. Send it again to have the answer.
+	AskAgain uint64 `protobuf:"varint,4,opt,name=ask_again,json=askAgain,proto3,oneof"`
+}
+
 func (*SettleResponse_Acknowledgement) isSettleResponse_Event() {}
 
 func (*SettleResponse_Replicated) isSettleResponse_Event() {}
 
 func (*SettleResponse_Final) isSettleResponse_Event() {}
+
+func (*SettleResponse_AskAgain) isSettleResponse_Event() {}
 
 // Acknowledgement says that a submission is pending, except for what it lists.
 type Acknowledgement struct {
@@ -3169,13 +3187,14 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\n" +
 	"submission\x18\x01 \x01(\x04R\n" +
 	"submission\x12\"\n" +
-	"\finstructions\x18\x02 \x03(\fR\finstructions\"\xbb\x01\n" +
+	"\finstructions\x18\x02 \x03(\fR\finstructions\"\xda\x01\n" +
 	"\x0eSettleResponse\x12I\n" +
 	"\x0facknowledgement\x18\x01 \x01(\v2\x1d.tidewater.v1.AcknowledgementH\x00R\x0facknowledgement\x12 \n" +
 	"\n" +
 	"replicated\x18\x02 \x01(\x04H\x00R\n" +
 	"replicated\x123\n" +
-	"\x05final\x18\x03 \x01(\v2\x1b.tidewater.v1.FinalReceiptsH\x00R\x05finalB\a\n" +
+	"\x05final\x18\x03 \x01(\v2\x1b.tidewater.v1.FinalReceiptsH\x00R\x05final\x12\x1d\n" +
+	"\task_again\x18\x04 \x01(\x04H\x00R\baskAgainB\a\n" +
 	"\x05event\"\x8e\x03\n" +
 	"\x0fAcknowledgement\x12\x1e\n" +
 	"\n" +
@@ -3566,6 +3585,7 @@ func file_tidewater_v1_desk_proto_init() {
 		(*SettleResponse_Acknowledgement)(nil),
 		(*SettleResponse_Replicated)(nil),
 		(*SettleResponse_Final)(nil),
+		(*SettleResponse_AskAgain)(nil),
 	}
 	file_tidewater_v1_desk_proto_msgTypes[12].OneofWrappers = []any{}
 	file_tidewater_v1_desk_proto_msgTypes[26].OneofWrappers = []any{}

@@ -13,15 +13,15 @@ export function listedNodes(addresses: string): Map<number, string> {
 
 /**
  * relayNodes gives the URLs of a table's relays, such as the genesis's. An address that one has published on
- * the chain takes the place of that in the text of addresses.csv. The order is random, so that desks spread over them.
+ * the chain takes the place of that in the text of addresses.csv. The order is random, so that desks spread over them,
+ * and drawn by stake, so that an attacker gains nothing by splitting its stake among many relays.
  */
 export function relayNodes(table: Table, addresses: string): string[] {
   const listed = listedNodes(addresses);
   return table.relays
-    .flatMap((relay) => nodeOf(table, listed, relay) ?? [])
-    .map((url) => ({ url, place: Math.random() }))
+    .map((relay) => ({ url: nodeOf(table, listed, relay), place: -Math.log(1 - Math.random()) / Number(table.validators[relay].stake) }))
     .sort((a, b) => a.place - b.place)
-    .map(({ url }) => url);
+    .flatMap(({ url }) => url ?? []);
 }
 
 /** nodeOf gives one validator's URL, if it has any. */

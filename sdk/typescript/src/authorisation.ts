@@ -41,6 +41,7 @@ function verifyCompact(verifier: Verifier, compact: Uint8Array): Authorisation {
   ));
   const receipt = verifier.verifyCompact(parts.receipt);
   const { terms, expiry, signatures: signers } = receipt.instruction;
+  check(signers.length > 0, "nobody signs a holder's proceeds, so they have no authorisation");
   check(parts.keyReceipts.length === signers.length, "there must be one key for each signer");
   const signatures = Reader.whole(parts.signatures, "the signatures", (reader) => readSignatures(reader, signers));
   const keys = signatures.map((signer, i) => proveKey(verifier, signer, parts.keyReceipts[i], receipt.block.height));

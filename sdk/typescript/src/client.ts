@@ -38,7 +38,7 @@ interface Connections {
   own?: string[];
   /** By default fetch, which needs nodes with ordinary certificates. See pinnedPost for the others. */
   post?: Post;
-  /** How long an instruction may go unanswered before two more nodes get it. By default, long enough for a block to have passed it over. */
+  /** How long an instruction may go unanswered before four more nodes get it. By default, long enough for a block to have passed it over. */
   patienceMs?: number;
 }
 
@@ -67,12 +67,21 @@ export class Undecided extends Error {
   override name = "Undecided";
 }
 
+/** Behind means that a node's word is older than what the client has verified, and so counts for nothing. */
+class Behind extends Error {
+  override name = "Behind";
+}
+
 /** Listed is an open trade as a node gives it. */
 type Listed = Parameters<typeof parseOpenTrade>[0];
 
 /** An instruction starts at two nodes, so that losing one costs no time. */
 const firstCopies = 2;
-const maxCopies = 6;
+/** It goes to four more each time that a block must have passed it over. */
+const copiesPerWait = 4;
+const maxCopies = 16;
+/** An open trade is followed at nodes of which one must be honest, or else at this many. */
+const maxFollowers = 6;
 /** Beyond a block interval, for an instruction to reach the proposer and its block to be decided. */
 const decisionMs = 1_200;
 const waitMs = 10_000;
@@ -80,7 +89,12 @@ const waitMs = 10_000;
 const graceMs = 2_000;
 /** A node that failed is left alone for this long. */
 const restMs = 1_000;
+/** For so long a node that has taken an instruction keeps the others' rejection from being the answer. */
+const holdMs = 6_000;
 const tickMs = 100;
+/** A node whose list is older than what the client has verified is asked this often. Honest nodes learn of a block at slightly different times. */
+const staleTries = 4;
+const lagMs = 300;
 /** Enough for two checkpoints, with the default parameters. */
 const statementWaitMs = 150_000;
 /** Enough for a clock that is a little off. */
@@ -90,6 +104,8 @@ const unconfirmed = "unconfirmed: that takes a node of your own, or nodes with a
 
 /** Why calls are aborted once another has brought the answer. */
 const answered = new Error("the search has ended");
+
+const sleep = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
 
 const fetchPost: Post = async (url, body, signal, headers) => {
   const response = await fetch(url, { method: "POST", headers: { "Content-Type": "application/json", ...headers }, body, signal });
@@ -159,6 +175,18 @@ export class Client {
   }
 
   /**
+   * freshness gives a check for the height at which an answer without a proof was true. An honest node may have been cut off
+   * for an hour, so that must be no lower than what has been verified by now. A handover may yet show that to have been forged.
+   */
+  private freshness(): (height?: string) => void {
+    const { history } = this.verifier;
+    const floor = history.verifiedHeight;
+    return (height = "0") => {
+      if (BigInt(height) < floor && BigInt(height) < history.verifiedHeight) throw new Behind(`it is at height ${height}, behind ${floor}`);
+    };
+  }
+
+  /**
    * submit waits for the verified ending of these very terms, through any outage, until the signal
    * aborts. Read its outcome: a refusal has a receipt too. Meanwhile onStep gets the newest step
    * whenever there is a newer one, so it may miss a step that another follows closely.
@@ -166,7 +194,8 @@ export class Client {
   async submit(instruction: Instruction, signal = AbortSignal.timeout(60_000), onStep?: (step: Step) => void): Promise<Ending> {
     validate(instruction);
     this.followTable();
-    const ask = (speaker: Speaker, afterHeight: bigint, abort: AbortSignal) => this.ask(speaker, instruction, afterHeight, abort).catch((error) => {
+    const checkFresh = this.freshness();
+    const ask = (speaker: Speaker, afterHeight: bigint, abort: AbortSignal) => this.ask(speaker, instruction, afterHeight, checkFresh, abort).catch((error) => {
       if (!(error instanceof Rejected) && abort.reason !== answered) this.search();
       throw error;
     });
@@ -192,12 +221,13 @@ export class Client {
    */
   async statement(from: Archive, signer: Signer, atLeastHeight = 1n, signal = AbortSignal.timeout(statementWaitMs)): Promise<Statement> {
     const ask = async (height: bigint | string, skip: number) => {
+      signal.throwIfAborted();
       const headers = { Authorization: `Bearer ${await this.token(signer, from.validator)}` };
       return JSON.parse(await this.post(`${from.node}/tidewater.v1.DeskService/GetStatement`, JSON.stringify({ height: String(height), skip }), signal, headers));
     };
     const pages = [await ask(atLeastHeight, 0)];
-    while (!pages[0].height) {
-      await new Promise((resolve) => setTimeout(resolve, restMs));
+    while (BigInt(pages[0].height ?? 0) === 0n) {
+      await sleep(restMs);
       pages[0] = await ask(atLeastHeight, 0);
     }
     while (pages.at(-1).nextSkip) pages.push(await ask(pages[0].height, pages.at(-1).nextSkip));
@@ -210,12 +240,19 @@ export class Client {
   /**
    * openTrades lists the signer's open trades, oldest first, and those that it is asked to match. The list has no proof, so give a node
    * of your own, or relays with a third of stake between them. If they list different trades, as they may just after a block, it throws Undecided.
+   * The list is never older than a block that the client has verified.
    */
   async openTrades(at: Archive | Archive[], signer: Signer, counterparty?: bigint, signal = AbortSignal.timeout(3 * waitMs)): Promise<OpenTrade[]> {
     const said: { speaker: Speaker; answer: Listed[] }[] = [];
     const others = new AbortController();
+    const checkFresh = this.freshness();
+    const ask = (node: Archive, tries = 1): Promise<(typeof said)[number]> =>
+      this.openTradesAt(node, signer, counterparty, checkFresh, AbortSignal.any([signal, others.signal])).catch((error) => {
+        if (!(error instanceof Behind) || tries === staleTries) throw error;
+        return sleep(lagMs).then(() => ask(node, tries + 1));
+      });
     const hear = async (node: Archive) => {
-      said.push(await this.openTradesAt(node, signer, counterparty, AbortSignal.any([signal, others.signal])));
+      said.push(await ask(node));
       const trades = this.trust.agreed(said, (listed) => JSON.stringify(listed));
       if (!trades) throw new Error(`${said.length} answered`);
       return trades;
@@ -227,15 +264,17 @@ export class Client {
     return trades.map(parseOpenTrade);
   }
 
-  private async openTradesAt(at: Archive, signer: Signer, counterparty: bigint | undefined, signal: AbortSignal): Promise<{ speaker: Speaker; answer: Listed[] }> {
+  private async openTradesAt(at: Archive, signer: Signer, counterparty: bigint | undefined, checkFresh: (height?: string) => void, signal: AbortSignal): Promise<{ speaker: Speaker; answer: Listed[] }> {
     const headers = { Authorization: `Bearer ${await this.token(signer, at.validator)}` };
     const speaker: Speaker = { node: at.node };
     const identified = (key: string) => check((speaker.key ??= key) === key, "another node answers for a later page");
     const answer: Listed[] = [];
     let pageToken: string | undefined;
     do {
+      signal.throwIfAborted();
       const request = JSON.stringify({ counterparty: counterparty?.toString(), pageToken });
       const page = JSON.parse(await this.post(`${at.node}/tidewater.v1.DeskService/ListOpenTrades`, request, signal, headers, identified));
+      checkFresh(page.height);
       answer.push(...(page.trades ?? []));
       pageToken = page.nextPageToken;
     } while (pageToken);
@@ -249,10 +288,11 @@ export class Client {
   }
 
   /** ask gives undefined if the node holds the instruction and has no receipt yet. It notes the speaker's key. */
-  private async ask(speaker: Speaker, instruction: Instruction, afterHeight: bigint, signal: AbortSignal): Promise<Receipt | undefined> {
+  private async ask(speaker: Speaker, instruction: Instruction, afterHeight: bigint, checkFresh: (height?: string) => void, signal: AbortSignal): Promise<Receipt | undefined> {
     const { node } = speaker;
     const request = JSON.stringify({ instructions: [toBase64(encodeInstruction(instruction))], waitMs, stepsAfterHeight: String(afterHeight) });
-    const [status] = JSON.parse(await this.post(`${node}/tidewater.v1.DeskService/Submit`, request, signal, undefined, (key) => (speaker.key = key))).statuses;
+    const { statuses: [status], finalHeight } = JSON.parse(await this.post(`${node}/tidewater.v1.DeskService/Submit`, request, signal, undefined, (key) => (speaker.key = key)));
+    if (status.stage === "STAGE_REJECTED" || status.stage === "STAGE_TOO_OLD") checkFresh(finalHeight);
     const advice = instruction.terms.stamp ? "" : adviceOnStamp;
     if (status.stage === "STAGE_REJECTED") {
       const { field, problem } = status.rejection;
@@ -271,11 +311,12 @@ export class Client {
 
 /** Search is one instruction's tour of the nodes. Sending it again is always safe, so it never asks why one is slow. */
 class Search {
-  private readonly calls = new Map<string, AbortController>();
+  private readonly calls = new Map<string, { speaker: Speaker; call: AbortController }>();
   private readonly restingUntil = new Map<string, number>();
   private readonly rejecting = new Map<string, { speaker: Speaker; answer: Rejected | TooOld }>();
   /** Nodes whose last word was that they took it in. */
   private readonly holding = new Set<string>();
+  private readonly decideAt = performance.now() + holdMs;
   private waits = 0;
   private trouble = "no node has answered";
   private end!: (result: Ending | Error) => void;
@@ -296,16 +337,17 @@ class Search {
     const ending = new Promise<Ending | Error>((resolve) => (this.end = resolve));
     const tick = () => {
       if (signal.aborted) return this.end(new Undecided(`no ending yet: ${this.trouble}`));
-      if (this.steppedAt > 0n) return this.widen(firstCopies);
+      if (this.steppedAt > 0n) return this.follow();
       if (performance.now() - started >= (this.waits + 1) * this.patienceMs) this.losePatience();
-      this.widen(Math.min(maxCopies, firstCopies * (this.waits + 1)));
+      this.decide();
+      this.widen(Math.min(maxCopies, firstCopies + copiesPerWait * this.waits));
     };
     const ticker = setInterval(tick, tickMs);
     tick();
     const result = await ending;
     this.ended = true;
     clearInterval(ticker);
-    for (const call of this.calls.values()) call.abort(answered);
+    for (const { call } of this.calls.values()) call.abort(answered);
     if (result instanceof Error) throw result;
     return result;
   }
@@ -317,6 +359,12 @@ class Search {
   private losePatience(): void {
     this.waits++;
     for (const node of this.calls.keys()) this.putLast(node);
+  }
+
+  /** follow adds one node at a tick, while all that are to send the ending may be withholding it. */
+  private follow(): void {
+    const credible = this.trust.credible([...this.calls.values()].map(({ speaker }) => speaker));
+    this.widen(Math.max(firstCopies, credible ? 0 : Math.min(maxFollowers, this.calls.size + 1)));
   }
 
   private putLast(node: string): void {
@@ -333,7 +381,7 @@ class Search {
     const call = new AbortController();
     const deadline = setTimeout(() => call.abort(), waitMs + graceMs);
     const speaker: Speaker = { node };
-    this.calls.set(node, call);
+    this.calls.set(node, { speaker, call });
     try {
       const receipt = await this.ask(speaker, this.steppedAt, call.signal);
       if (receipt?.status === "final") return this.end(receipt);
@@ -344,11 +392,12 @@ class Search {
     } catch (error) {
       if (this.ended) return;
       this.holding.delete(node);
-      if (error instanceof Rejected || error instanceof TooOld) this.countRejection(speaker, error);
+      if (error instanceof Rejected || error instanceof TooOld) this.rejecting.set(node, { speaker, answer: error });
       this.setAside(node, String(error));
     } finally {
       clearTimeout(deadline);
       this.calls.delete(node);
+      this.decide();
     }
   }
 
@@ -365,15 +414,18 @@ class Search {
     this.putLast(node);
   }
 
-  /** A rejection or its reason may be a lie, and a node that has yet to answer may be about to settle it. */
-  private countRejection(speaker: Speaker, answer: Rejected | TooOld): void {
-    this.rejecting.set(speaker.node, { speaker, answer });
-    const awaited = [...this.calls.keys()].some((each) => !this.rejecting.has(each));
-    if (awaited || this.holding.size > 0 || this.steppedAt > 0n) return;
+  /**
+   * decide ends the search with a credible rejection. But a node that holds the instruction, or has yet to answer, may be about
+   * to settle it. It has that chance for holdMs, or liars could hold the answer back for ever by saying nothing.
+   */
+  private decide(): void {
+    const awaited = [...this.calls.keys()].some((each) => !this.rejecting.has(each)) || this.holding.size > 0;
+    if (this.rejecting.size === 0 || this.steppedAt > 0n || (awaited && performance.now() < this.decideAt)) return;
     // Too old is the safer answer, so it goes first: a rejection would suggest that it never settled.
     const said = [...this.rejecting.values()].sort((a, b) => Number(b.answer instanceof TooOld) - Number(a.answer instanceof TooOld));
     // Honest nodes may differ on the figures in a reason, such as heights.
     const reason = this.trust.agreed(said, (each) => String(each).replace(/\d+/g, "#"));
+    const { speaker, answer } = said.at(-1)!;
     if (reason) this.end(reason);
     else if (this.line.every((node) => this.rejecting.has(node))) this.end(new Undecided(`${unconfirmed}; ${speaker.node} says ${JSON.stringify(answer.message)}`));
   }

@@ -41,6 +41,7 @@ export function verifyFinality(chainId: Uint8Array, history: History, proof: Uin
     verifyCertificate(chainId, electorateOf(header), certificate, kind, header);
   const quorums = [verify(validation, validationKind(first), first), verify(seal, "seal", attestation ? first : last)];
   if (attestation) quorums.push(verify(attestation, "attest", last));
+  if (first.height > history.verifiedHeight) history.verifiedHeight = first.height;
   return { height: first.height, iteration: first.iteration, hash: first.hash, timeMs: first.timeMs, outcomes: headers[1].outcomes, state: headers[1].state, quorums };
 }
 

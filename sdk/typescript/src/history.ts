@@ -29,6 +29,9 @@ export const epochOf = (electorate: number): number => Math.ceil(electorate / 2)
 export class History {
   private readonly entries: Entry[];
 
+  /** The highest height that has been verified as final. An answer that has no proof counts only if it is no older. */
+  verifiedHeight = 0n;
+
   /** onExtend is called after each new handover, or each file or page of them. */
   onExtend?: () => void;
 
@@ -62,6 +65,7 @@ export class History {
     check(header.height > last.height, "the handover's block does not come after the last one's");
     verifyCertificate(this.genesis.chainId, [last.table, table], seal, "seal", header);
     this.entries.push({ table, height: header.height, timeMs: header.timeMs, handover });
+    if (this.verifiedHeight > header.height) this.verifiedHeight = header.height; // Only the retired table signed for that, so it was forged.
   }
 
   /** read extends the history with the text of handovers.json. The file needs no trust, since all of it is checked. */

@@ -17,31 +17,45 @@ export { loadVerifier } from "./files.js";
 
 /**
  * pinnedPost needs no certificate authority. It talks only to a node that proves it holds a network key of the
- * latest table, or the key of one of your observers (in hexadecimal, as keygen prints it). Any other node
- * is asked only for handovers, which may show that its key is a new one. Give it the client's verifier, so that they learn together.
+ * latest table, or the key of one of your observers (in hexadecimal, as keygen prints it). Any validator could answer at
+ * an address, so it shows a token only to the node that the token is for, and instructions only to a relay or an observer.
+ * Any other node is asked only for handovers, which may show that its key or its role is a new one. Give it the client's
+ * verifier, so that they learn together.
  */
 export function pinnedPost(trusted: Verifier | Genesis, observers: string[] = []): Post {
   const { history } = trusted instanceof Verifier ? trusted : new Verifier(trusted);
-  const isKnown = (key: string) => observers.includes(key) || networkKeys(history.latest).has(key);
+  const objection = (key: string, url: string, authorization?: string) => {
+    const isObserver = observers.includes(key);
+    const number = isObserver ? observerNumber(key) : validatorsByKey(history.latest).get(key);
+    if (number === undefined) return "it is not a validator of this network, nor one of your observers";
+    if (authorization && addresseeOf(authorization) !== number) return `the token is for node ${addresseeOf(authorization)}, and node ${number} answers`;
+    if (url.endsWith("/Submit") && !isObserver && !history.latest.relays.includes(number)) return "it is a leaf, and only relays serve desks";
+  };
   const toAnyone = postIf(async () => {});
-  return postIf(async (key, url, signal) => {
-    if (isKnown(key)) return;
+  return postIf(async (key, url, signal, headers) => {
+    const authorization = new Headers(headers).get("Authorization") ?? undefined;
+    if (!objection(key, url, authorization)) return;
     const listing = new URL("/tidewater.v1.DeskService/ListHandovers", url).href;
-    await history.fetch((request) => toAnyone(listing, request, signal)).catch(() => {}); // Then it stays a stranger.
-    if (!isKnown(key)) throw new Error("it is not a validator of this network, nor one of your observers");
+    await history.fetch((request) => toAnyone(listing, request, signal)).catch(() => {}); // Then the objection stands.
+    const standing = objection(key, url, authorization);
+    if (standing) throw new Error(standing);
   });
 }
 
-const keysOfTables = new WeakMap<Table, Set<string>>();
+/** addresseeOf reads which node a bearer token is good at. That comes after the member and the version of its key. */
+const addresseeOf = (authorization: string): number => Buffer.from(authorization.replace(/^Bearer /, ""), "base64url").readUInt32BE(16);
 
-function networkKeys(table: Table): Set<string> {
-  if (!keysOfTables.has(table)) keysOfTables.set(table, new Set(table.validators.map((validator) => toHex(validator.networkKey))));
+const keysOfTables = new WeakMap<Table, Map<string, number>>();
+
+function validatorsByKey(table: Table): Map<string, number> {
+  if (!keysOfTables.has(table)) keysOfTables.set(table, new Map(table.validators.map((validator, index) => [toHex(validator.networkKey), index])));
   return keysOfTables.get(table)!;
 }
 
 /** postIf sends nothing until accept has passed the key that the node proves it holds. */
-function postIf(accept: (key: string, url: string, signal: AbortSignal) => Promise<void>): Post {
+function postIf(accept: (key: string, url: string, signal: AbortSignal, headers?: Record<string, string>) => Promise<void>): Post {
   return async (url, body, signal, headers, identified) => {
+    signal.throwIfAborted();
     const { hostname, port } = new URL(url);
     const host = hostname.replace(/^\[|\]$/g, "");
     const socket = connect({ host, port: Number(port || 443), servername: serverName, rejectUnauthorized: false });
@@ -49,7 +63,7 @@ function postIf(accept: (key: string, url: string, signal: AbortSignal) => Promi
     signal.addEventListener("abort", abort);
     try {
       await new Promise((resolve, reject) => socket.once("secureConnect", resolve).on("error", reject));
-      await accept(networkKey(socket), url, signal);
+      await accept(networkKey(socket), url, signal, headers);
       if (socket.destroyed) throw new Error("the connection has ended");
       identified?.(networkKey(socket));
       return await exchange(socket, url, body, headers);

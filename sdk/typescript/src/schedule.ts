@@ -114,12 +114,14 @@ export function readProgress(reader: Reader): Progress {
 export function describeLifecycle({ tradeDate, due, giveUp, wait, hold, partial, priority, commonRef, fromClient, toClient }: Schedule = {}, progress?: Progress): object {
   const time = (ms?: bigint) => ms && new Date(Number(ms)).toJSON();
   const unless = <T>(value: T, usual: T) => value !== usual && value;
+  // A total of 0 is no blank, if it differs from what has moved.
+  const total = (of: keyof Movement) => progress && unless(String(progress.total[of]), String(progress.moved[of]));
   return withoutBlanks({
     trade_date: tradeDate, due: time(due), give_up: time(giveUp), wait: wait && "true", hold: hold && "true", partial: partial && "true", priority,
     common_ref: commonRef, from_client: fromClient, to_client: toClient,
     ...(progress && {
       moved_quantity: progress.moved.quantity, moved_amount: progress.moved.amount,
-      total_quantity: unless(progress.total.quantity, progress.moved.quantity), total_amount: unless(progress.total.amount, progress.moved.amount),
+      total_quantity: total("quantity"), total_amount: total("amount"),
       held_by: unless(progress.heldBy, "neither"), cancellation_requested_by: unless(progress.cancellationRequestedBy, "neither"),
       netted: progress.netted && "true",
     }),

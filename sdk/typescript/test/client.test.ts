@@ -2,7 +2,8 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { Client, Rejected, TooOld, Undecided, Verifier, signerFromSeed } from "../src/index.js";
+import { Client, Rejected, TooOld, Undecided, Verifier, relayNodes, signerFromSeed } from "../src/index.js";
+import { makeTable } from "../src/table.js";
 import { join, sized, toBase64, toHex } from "../src/wire.js";
 import { cases, genesis } from "./files.js";
 
@@ -27,6 +28,8 @@ const behaviours: Record<string, (signal: AbortSignal) => Promise<string>> = {
 };
 
 const signatures = ours.instruction.signatures.map((signer) => ({ ...signer, signature: new Uint8Array(64) }));
+
+const signer = signerFromSeed(1n, 0n, new Uint8Array(32));
 
 /** The validators of the genesis file, largest first. */
 const keys = genesis.relays.map((relay) => toHex(genesis.validators[relay].networkKey));
@@ -99,9 +102,75 @@ test("lets no small node make up the list of open trades", async () => {
     },
   });
   const relays = keys.map((_, validator) => ({ node: `https://node/${validator}`, validator }));
-  const signer = signerFromSeed(1n, 0n, new Uint8Array(32));
   await assert.rejects(client.openTrades(relays.at(-1)!, signer), Undecided);
   assert.deepEqual(await client.openTrades(relays, signer), []);
+});
+
+test("believes nothing unproved from below what it has verified", async () => {
+  let height = ours.block.height - 1n;
+  const node = "https://own";
+  const said = { statuses: [{ stage: "STAGE_REJECTED", rejection: { field: "signatures", problem: "is wrong" } }] };
+  const client = new Client({ genesis, nodes: [node], own: [node], post: async () => JSON.stringify({ ...said, finalHeight: String(height), height: String(height) }) });
+  const retry = (timeoutMs: number) => client.submit({ ...ours.instruction, signatures }, AbortSignal.timeout(timeoutMs));
+  const list = () => client.openTrades({ node, validator: 0 }, signer);
+  client.verifier.verify(cases[0].file!);
+  for (const stage of ["STAGE_TOO_OLD", "STAGE_REJECTED"]) {
+    said.statuses[0].stage = stage;
+    await assert.rejects(retry(300), /^Undecided: .*behind/);
+  }
+  await assert.rejects(list(), /^Undecided: .*behind/);
+  height++;
+  await assert.rejects(retry(30_000), Rejected);
+  assert.deepEqual(await list(), []);
+});
+
+test("lets no small node hold a rejection back for ever", async () => {
+  const honest = keys.slice(0, -2);
+  await assert.rejects(submit(["pending", "silent", ...honest.map(() => "rejecting")], 30_000, [...keys.slice(-2), ...honest]), Rejected);
+});
+
+test("goes on to further nodes while six keep it waiting", async () => {
+  assert.equal((await submit([...Array(9).fill("silent"), "honest"], 11_000)).outcome, "settled");
+});
+
+test("follows an open trade at more nodes than the two that withhold its ending", async () => {
+  const step = cases.filter((each) => each.genuine && each.file).map((each) => verifier.verify(each.file!)).find((each) => each.status === "open")!;
+  const followers = new Set<string>();
+  const stop = new AbortController();
+  const post = async (url: string, body: string, signal: AbortSignal) => {
+    if (JSON.parse(body).stepsAfterHeight === "0") return answer({ stage: "STAGE_OPEN", stepReceipt: compact(step) });
+    if (followers.add(url).size === 6) stop.abort();
+    return behaviours.silent(signal);
+  };
+  const trade = { ...step.instruction, signatures: step.instruction.signatures.map((each) => ({ ...each, signature: new Uint8Array(64) })) };
+  const timeout = AbortSignal.timeout(11_000); // No call has been given up by then.
+  await assert.rejects(new Client({ genesis, nodes: keys.concat(keys).map((_, i) => `https://node${i}`), post }).submit(trade, AbortSignal.any([stop.signal, timeout])), Undecided);
+  assert.ok(followers.size >= 6, `${followers.size} nodes follow it`);
+});
+
+// Honest stake is uneven. The 30% that is faulty is split into equal validators, each just large enough to be a relay.
+test("draws relays by stake, however many there are", () => {
+  const honest = Array.from({ length: 1800 }, (_, rank) => BigInt(Math.round(1e7 / (rank + 1))));
+  const faulty = Array<bigint>(200).fill((honest.reduce((sum, each) => sum + each) * 3n) / 7n / 200n);
+  const validators = [...honest, ...faulty].map((stake) => ({ ...genesis.validators[0], stake }));
+  const table = makeTable(0, genesis.id, validators, { ...genesis.parameters, relay_stake_percent: 75, preferred_relays: 200 });
+  const addresses = ["validator,api", ...validators.map((_, index) => `${index},https://v${index}`)].join("\n");
+  const isFaulty = (node: string) => Number(node.slice("https://v".length)) >= honest.length;
+  const stranded = Array.from({ length: 200 }, () => relayNodes(table, addresses).slice(0, 10)).filter((first) => first.every(isFaulty)).length;
+  assert.ok(stranded <= 5, `${stranded} of 200 desks would ask only faulty relays in their first three rounds`);
+});
+
+test("asks for a statement until there is one, and no longer than its signal allows", async () => {
+  for (const notYet of ['{"height":"0","proof":"","positions":"","nextSkip":0}', "{}"]) {
+    const stop = new AbortController();
+    let asked = 0;
+    const post = async () => {
+      assert.ok(++asked <= 2, "it goes on after its signal has aborted");
+      if (asked === 2) stop.abort(new Error("enough"));
+      return notYet;
+    };
+    await assert.rejects(new Client({ genesis, nodes: ["https://node"], post }).statement({ node: "https://node", validator: 0 }, signer, 1n, stop.signal), /enough/);
+  }
 });
 
 test("is undecided when it is told to stop", async () => {
