@@ -79,8 +79,17 @@ func (t table) relay(validator stake.Index, listed Node) *candidate {
 
 func (t table) published(validator stake.Index) (address string, usable bool) {
 	address = t.Validators[validator].Addresses.API
+	return address, CheckValidatorAddress(address) == nil
+}
+
+// CheckValidatorAddress returns an error unless a validator's API can be at an address. The chain takes any text for
+// one, so check what a validator has published before you put it in Options.
+func CheckValidatorAddress(address string) error {
 	_, observer, err := parseAddress(address)
-	return address, err == nil && observer == nil
+	if observer != nil {
+		return fmt.Errorf("node: %q is the address of an observer", address)
+	}
+	return err
 }
 
 func checkNodes(nodes []Node) error {

@@ -57,7 +57,10 @@ func newAddValidatorCommand() *cobra.Command {
 func addAddressFlags(command *cobra.Command, addresses *epoch.Addresses) {
 	command.Flags().StringVar(&addresses.Peer, "peer", "", "the `HOST:PORT` that other validators dial")
 	command.Flags().StringVar(&addresses.Ledger, "ledger", "", "the `HOST:PORT` that ledger nodes dial, unless that is three ports above --peer")
-	command.Flags().StringVar(&addresses.API, "api", "", "the `URL` that desks use")
+	command.Flags().Func("api", "the `URL` that desks use", func(address string) error {
+		addresses.API = address
+		return client.CheckValidatorAddress(address)
+	})
 	command.Flags().StringVar(&addresses.Region, "region", "", "any `NAME` that validators close to each other share")
 }
 

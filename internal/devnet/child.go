@@ -3,6 +3,7 @@ package devnet
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -51,6 +52,8 @@ const (
 	// ledgerStartedNews is followed by the process id of a new ledger node, and ledgerEndedNews by the reason why a
 	// ledger node ended without being asked to.
 	ledgerStartedNews, ledgerEndedNews = "ledger-started", "ledger-ended"
+	// outdatedNews says that the validator ends because the chain has moved to a version that it lacks.
+	outdatedNews = "outdated"
 )
 
 // RunValidator is what runs in a Validator's child process. It runs the ordinary node, in the conditions that arrive on
@@ -76,7 +79,11 @@ func RunValidator(ctx context.Context, dir string, control io.Reader, news io.Wr
 			return err
 		}
 	}
-	return node.Run(ctx, options)
+	err = node.Run(ctx, options)
+	if _, lacksVersion := errors.AsType[*replica.UnsupportedError](err); lacksVersion && !first.Upgraded {
+		fmt.Fprintln(news, outdatedNews)
+	}
+	return err
 }
 
 // RunLedgerNode is the same for the ledger node that such a validator starts.

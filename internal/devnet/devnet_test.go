@@ -3,6 +3,7 @@ package devnet
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -150,6 +151,18 @@ func TestFoundingOverwritesNothingThatItDidNotMake(t *testing.T) {
 		}
 		if held, _ := os.ReadFile(path); string(held) != "precious" {
 			t.Errorf("%s is overwritten", name)
+		}
+	}
+}
+
+func TestAValidatorThatStopsForWantOfTheNewVersionHasNotCrashed(t *testing.T) {
+	for news, crashed := range map[string]bool{"": true, outdatedNews: false} {
+		reported := false
+		ended := &process{Cmd: exec.Command("false"), news: strings.NewReader(news), ended: make(chan struct{})}
+		must.Succeed(t, ended.Start())
+		v := &Validator{process: ended, onCrash: func(*Validator, error) { reported = true }}
+		if v.watch(ended); reported != crashed || v.process != nil {
+			t.Errorf("after the news %q, a crash is reported: %v", news, reported)
 		}
 	}
 }

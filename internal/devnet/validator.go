@@ -67,6 +67,8 @@ type process struct {
 	news      io.Reader
 	startedAt time.Time
 	voted     atomic.Bool
+	// outdated is set if it was never upgraded, and has said that it ends for that reason, as it should.
+	outdated bool
 	// ledger is the process id of its ledger node, or 0.
 	ledger atomic.Int64
 	// ended is closed once the process is gone, and its ledger node too.
@@ -164,7 +166,7 @@ func (v *Validator) watch(p *process) {
 		v.bury()
 	}
 	v.mutex.Unlock()
-	if crashed && v.onCrash != nil {
+	if crashed && !p.outdated && v.onCrash != nil {
 		v.onCrash(v, fmt.Errorf("%s %d ended by itself (%v)", v.kind, v.Number, p.ProcessState))
 	}
 }
@@ -176,6 +178,8 @@ func (v *Validator) hear(p *process, line string) {
 		if v.onFirstVote != nil {
 			v.onFirstVote(v, p.startedAt)
 		}
+	case outdatedNews:
+		p.outdated = true
 	case ledgerStartedNews:
 		pid, _ := strconv.ParseInt(detail, 10, 64)
 		p.ledger.Store(pid)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 )
@@ -49,4 +50,25 @@ func TestALedgerNodeIsNotReplacedUnlessItHangs(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALedgerNodeInAnEndlessLoopIsReplaced(t *testing.T) {
+	w := running(t, 4, 30, 36, 17, 17)
+	w.drop(stake.SetOf(0), true)
+	w.machines[1].ledgerNode.lanes[job.Ledger].looping = true
+	w.run(5 * time.Second)
+	expectTransfer(t, w, time.Minute)
+}
+
+// The validators that are connected hold 70% of stake, and the ledger nodes that keep up hold 34%.
+func TestTransfersAreOnTimeThoughANeededLedgerNodeIsVerySlow(t *testing.T) {
+	if openbug.Fails(t, 83, "a transfer is confirmed") {
+		return
+	}
+	w := running(t, 4, 30, 36, 17, 17)
+	w.drop(stake.SetOf(0), true)
+	w.machines[1].ledgerCores = 0.00001
+	w.machines[1].ledgerNode.program.Limit(w.machines[1].ledgerCores)
+	w.run(5 * time.Second)
+	expectTransfer(t, w, promisedWait)
 }

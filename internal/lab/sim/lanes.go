@@ -22,6 +22,8 @@ type lane struct {
 	workers int
 	// stuck is set once a fault has deadlocked it, after which it begins no job.
 	stuck bool
+	// looping is set once a fault has put it in an endless loop, after which a job takes a day.
+	looping bool
 }
 
 // Start implements job.Runner.
@@ -45,12 +47,16 @@ func (p *process) dispatch(which job.Lane) {
 	l.workers++
 	declared := time.Duration(float64(next.Cost) * p.world.meter.Jobs[which])
 	p.bill.Time[laneActivities[which]] += declared
+	if l.looping {
+		declared = 24 * time.Hour
+	}
 	p.compute(thread, declared, func() { p.work(thread, next) })
 }
 
 // compute spends a job's time a part at a time, since a fault may make the machine slower or faster meanwhile.
 func (p *process) compute(thread *cores.Thread, left time.Duration, then func()) {
 	needed := time.Duration(float64(left) * p.slowness)
+	p.computed += min(left, time.Duration(float64(slownessCheck)/p.slowness))
 	if needed <= slownessCheck {
 		thread.Run(needed, func() { p.whenAwake(then) })
 		return

@@ -31,7 +31,8 @@ type supervision struct {
 	looked, wasRelay, resting bool
 	// fit are the candidates that its ledger nodes have found fit. It is nil until a ledger node has reported
 	// anything.
-	fit map[chain.Hash]bool
+	fit   map[chain.Hash]bool
+	loops watchdog.LoopGuard
 }
 
 // supervise starts a ledger node if the validator needs one and has none. It runs after each of the validator's
@@ -68,8 +69,9 @@ func (p *process) killIfHung(end *validatorEnd, dog watchdog.Watchdog) {
 		switch {
 		case end.child.dead:
 		case !p.engine.Ping():
+			p.loops.Answered()
 			p.killIfHung(end, watchdog.Watchdog{})
-		case dog.Look(end.vitals()) == nil:
+		case dog.Look(end.vitals()) == nil && p.loops.Look(end.vitals(), p.engine.Headway()) == nil:
 			p.killIfHung(end, dog)
 		default:
 			p.world.note("%v hangs, and is killed", end.child)
@@ -85,16 +87,16 @@ func (p *process) killIfHung(end *validatorEnd, dog watchdog.Watchdog) {
 func (e *validatorEnd) vitals() watchdog.Vitals {
 	switch child := e.child; {
 	case child.paused:
-		return watchdog.Vitals{State: watchdog.Stopped}
+		return watchdog.Vitals{State: watchdog.Stopped, Ran: child.computed}
 	case child.program.IsWorking() || child.syncing > 0 || len(e.waiting) > 0:
-		return watchdog.Vitals{State: watchdog.Working}
+		return watchdog.Vitals{State: watchdog.Working, Ran: child.computed}
 	}
-	return watchdog.Vitals{State: watchdog.Asleep}
+	return watchdog.Vitals{State: watchdog.Asleep, Ran: e.child.computed}
 }
 
-// foundHung fails the run if a ledger node is killed as hung although it is neither paused nor deadlocked.
+// foundHung fails the run if a ledger node is killed as hung although it is not paused, deadlocked or looping.
 func (j *judge) foundHung(p *process) {
-	if !p.paused && !slices.ContainsFunc(p.lanes[:], func(l lane) bool { return l.stuck }) {
+	if !p.paused && !slices.ContainsFunc(p.lanes[:], func(l lane) bool { return l.stuck || l.looping }) {
 		j.fail("%v is taken for hung, and is not", p)
 	}
 }

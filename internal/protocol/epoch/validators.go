@@ -106,7 +106,7 @@ func (e *Epoch) checkRow(row *Validator, index int) error {
 	}
 	for i := range e.Validators {
 		other := &e.Validators[i]
-		if other.had(row.VoteKey) || i != index && (row.VoteKey == other.VoteKey || row.NetworkKey == other.NetworkKey) {
+		if other.Had(row.VoteKey) || i != index && (row.VoteKey == other.VoteKey || row.NetworkKey == other.NetworkKey) {
 			return fmt.Errorf("%w: validator %d is given one that validator %d has or had", ErrKeyUsed, index, i)
 		}
 	}
@@ -120,7 +120,8 @@ func (e *Epoch) checkRow(row *Validator, index int) error {
 	return checkEd25519(row.NetworkKey, fmt.Sprintf("the network key of validator %d", index))
 }
 
-func (v *Validator) had(key bls.PublicKey) bool {
+// Had reports whether a vote key is among the validator's FormerKeys.
+func (v *Validator) Had(key bls.PublicKey) bool {
 	return slices.ContainsFunc(v.FormerKeys, func(former FormerKey) bool { return former.Key == key })
 }
 

@@ -13,7 +13,8 @@ const (
 	Emergency
 	// Repairing means that an archive has a gap in its history.
 	Repairing
-	// Stalled means that the open height has had no quorum for some time.
+	// Stalled means that the open height has had no quorum for some time, or that the relay's ledger node is cut off
+	// from the others.
 	Stalled
 	// Halted means that the node has raised an alarm, or can't follow the chain.
 	Halted

@@ -1,28 +1,78 @@
 package engine
 
 import (
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
-// logLink tells the operator when a peer that this validator needs goes, and when it returns. It logs one line for the
-// going and one for the return, however often the peer is dialled meanwhile. Leaves come and go, and nobody needs any
-// one of them.
-func (e *Engine) logLink(other stake.Index, up bool) {
-	missed := e.missed[other]
-	switch {
-	case up && missed:
-		delete(e.missed, other)
-		e.config.Log.Info("a needed peer is back", "peer", other, "name", e.nameOf(other))
-	case !up && !missed && e.needs(other):
-		e.missed[other] = true
+// A peer's going is logged at once absenceBurst times, and after that once in absenceGap.
+const (
+	absenceBurst = 3
+	absenceGap   = time.Minute
+)
+
+// absences tells the operator when a peer that this validator needs goes, and when it returns. It logs one line for the
+// going and one for the return, however often the peer is dialled meanwhile. A peer that comes and goes all the time
+// can't fill the log, but if it then stays away, that is logged in the end.
+type absences struct {
+	peers map[stake.Index]absence
+	// due is when a going that has been held back can next be logged, or zero.
+	due time.Time
+}
+
+type absence struct {
+	away, loggedAway bool
+	// paidAt is when the peer will have its whole burst again.
+	paidAt time.Time
+}
+
+func (a *absences) note(now time.Time, peer stake.Index, away bool, log func(peer stake.Index, away bool)) {
+	known := a.peers[peer]
+	if !away && !known.away {
+		return
+	}
+	if a.peers == nil {
+		a.peers = map[stake.Index]absence{}
+	}
+	switch allowedAt := known.paidAt.Add(-(absenceBurst - 1) * absenceGap); {
+	case away == known.loggedAway:
+	case away && now.Before(allowedAt):
+		a.due = timer.FirstDeadline(a.due, allowedAt)
+	case away:
+		known.paidAt = timer.Later(known.paidAt, now).Add(absenceGap)
+		fallthrough
+	default:
+		known.loggedAway = away
+		log(peer, away)
+	}
+	known.away = away
+	a.peers[peer] = known
+}
+
+// catchUp logs the goings that were held back. It needs no deadline of its own, since the engine ticks at every height.
+func (a *absences) catchUp(now time.Time, log func(peer stake.Index, away bool)) {
+	if timer.HasPassed(a.due, now) {
+		a.due = time.Time{}
+		for _, peer := range slices.Sorted(maps.Keys(a.peers)) {
+			a.note(now, peer, a.peers[peer].away, log)
+		}
+	}
+}
+
+func (e *Engine) logAbsence(other stake.Index, away bool) {
+	if away {
 		e.config.Log.Warn("a needed peer can't be reached", "peer", other, "name", e.nameOf(other))
+	} else {
+		e.config.Log.Info("a needed peer is back", "peer", other, "name", e.nameOf(other))
 	}
 }
 
 // needs reports whether this validator depends on a peer. A relay needs every other relay, and a leaf needs its
-// uplinks.
+// uplinks. Leaves come and go, and nobody needs any one of them.
 func (e *Engine) needs(other stake.Index) bool {
 	if e.core.Relay {
 		return e.roster.IsRelay(other)

@@ -108,14 +108,15 @@ type Engine struct {
 	caughtUp bool
 	// stopped says why the validator can't go on, or is nil.
 	stopped error
-	// missed are the peers that have been logged as unreachable, and have not come back.
-	missed map[stake.Index]bool
-	status atomic.Pointer[Status]
+	// roleChanges is as in Status.
+	roleChanges uint64
+	absences    absences
+	status      atomic.Pointer[Status]
 }
 
 // Open locks the data directory and recovers what is in it, and then reads the clock. Call Tick next.
 func Open(config Config, clock func() time.Time) (*Engine, error) {
-	e := &Engine{config: config, network: config.History.First(), stale: true, missed: map[stake.Index]bool{}}
+	e := &Engine{config: config, network: config.History.First(), stale: true}
 	e.introductions.random = rand.New(rand.NewChaCha8(e.seedFor("introductions")))
 	if err := e.open(clock); err != nil {
 		return nil, errors.Join(err, e.Close())
@@ -166,7 +167,9 @@ func (e *Engine) Link(now time.Time, other stake.Index, up bool) {
 	if e.halted() || e.idle {
 		return
 	}
-	e.logLink(other, up)
+	if up || e.needs(other) {
+		e.absences.note(now, other, !up, e.logAbsence)
+	}
 	if up {
 		e.health.LinkChanged(other, true, now)
 	} else {
@@ -180,6 +183,7 @@ func (e *Engine) Tick(now time.Time) {
 	if e.halted() {
 		return
 	}
+	e.absences.catchUp(now, e.logAbsence)
 	e.stale = e.stale || timer.HasPassed(e.router.Deadline(), now)
 	e.settle(now)
 }

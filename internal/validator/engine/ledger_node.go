@@ -28,6 +28,9 @@ type ledgerNode struct {
 	following bool
 	// greeted is set once the link's first notice has been sent. owesPong is set from a Ping until its answer.
 	greeted, owesPong bool
+	// headway counts its reports of Progress, and isolated is what the last one said.
+	headway  uint64
+	isolated bool
 
 	epoch       uint32
 	hasFounders bool
@@ -55,6 +58,15 @@ func (e *Engine) Ping() (unanswered bool) {
 		l.Send(link.Ping{})
 	}
 	return unanswered
+}
+
+// Headway returns a number that rises whenever the ledger node makes a block final. It is 0 until that node has opened
+// its ledger.
+func (e *Engine) Headway() uint64 {
+	if e.ledger == nil {
+		return 0
+	}
+	return e.ledger.headway
 }
 
 // Detach ends the link to the ledger node, if there is one. The validator goes on voting.
@@ -89,6 +101,11 @@ func (e *Engine) Hear(now time.Time, reports ...link.Report) {
 	}
 	if len(others) == 0 || !e.roster.IsRelay(e.self) {
 		return
+	}
+	for _, report := range others {
+		if progress, is := report.(link.Progress); is {
+			e.ledger.headway, e.ledger.isolated = e.ledger.headway+1, progress.Isolated
+		}
 	}
 	if !e.ledger.following {
 		e.ledger.following = true

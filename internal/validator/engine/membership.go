@@ -144,6 +144,7 @@ func (e *Engine) followRoster(now time.Time) {
 	}
 	if relay := next.IsRelay(e.self); relay != e.roster.IsRelay(e.self) {
 		e.config.Log.Info(map[bool]string{true: "now a relay", false: "no longer a relay"}[relay])
+		e.roleChanges++
 		e.closeLedgerLink()
 	}
 	e.roster = next

@@ -287,6 +287,7 @@ func (n *Node) Link(now time.Time, other stake.Index, up bool) {
 	if n.halted() || n.isRetired() {
 		return
 	}
+	n.unlinked[other] = !up
 	n.health.LinkChanged(other, up, now)
 	n.pool.Link(now, other, up && n.relay)
 	n.catchUp.Link(now, other, up)

@@ -23,10 +23,15 @@ type membership struct {
 	relay bool
 	// asksRetired is set while this node lacks old blocks that only a retired validator's archive may have.
 	asksRetired bool
+	// unlinked is true for the peers whose links have broken or could not be made. isolated is what isIsolated said at
+	// the last final block.
+	unlinked map[stake.Index]bool
+	isolated bool
 }
 
 func (n *Node) openMembership() error {
 	n.self, n.roster = n.config.Table.Self, roster.New(n.config.History, nil)
+	n.unlinked = map[stake.Index]bool{}
 	err := n.learn(n.config.Table)
 	n.relay = n.roster.IsRelay(n.self)
 	return err
@@ -101,6 +106,19 @@ func (n *Node) peers() []stake.Index {
 
 // electorate returns the electorate that votes now, as far as this node knows.
 func (n *Node) electorate() *chain.Network { return n.roster.Electorate(n.standing.Electorate) }
+
+// isIsolated reports whether this relay's ledger node and those that it can reach hold too little stake for a Check
+// certificate. Nothing that a desk sends it can then settle, even if the validators keep the chain moving.
+func (n *Node) isIsolated() bool {
+	var linked stake.Set
+	for _, relay := range n.roster.Relays {
+		if !n.unlinked[relay] {
+			linked.Add(relay)
+		}
+	}
+	voters := n.electorate()
+	return n.relay && n.meshed && !stake.Weigh(voters.Table, linked).Reaches(voters.Threshold(chain.Statement{Kind: chain.Check, Electorate: voters.Electorate}))
+}
 
 // A validator that retires is shut out, but its ledger node may be the only archive that has some old blocks. So a
 // retired archive keeps running, though it calls nobody. If an archive that is still in the table can't get a block

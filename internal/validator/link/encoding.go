@@ -111,7 +111,7 @@ func ReadNotice(r *wire.Reader, now time.Time) Notice {
 func AppendReport(out []byte, report Report) []byte {
 	switch r := report.(type) {
 	case Progress:
-		return appendFinal(wire.AppendBool(append(out, progressKind), r.Fresh), r.Final)
+		return wire.AppendBool(appendFinal(wire.AppendBool(append(out, progressKind), r.Fresh), r.Final), r.Isolated)
 	case Executed:
 		out = binary.AppendUvarint(append(append(out, executedKind), r.Block[:]...), r.Height)
 		return appendChange(slices.Concat(out, r.Results.Outcomes[:], r.Results.State[:], r.Results.Change[:]), r.Change)
@@ -134,7 +134,7 @@ func AppendReport(out []byte, report Report) []byte {
 func ReadReport(r *wire.Reader) Report {
 	switch r.Byte() {
 	case progressKind:
-		return Progress{Fresh: r.Bool(), Final: readFinal(r)}
+		return Progress{Fresh: r.Bool(), Final: readFinal(r), Isolated: r.Bool()}
 	case executedKind:
 		return Executed{Block: chain.ReadHash(r), Height: r.Uvarint(), Results: readResults(r), Change: readChange(r)}
 	case verdictKind:

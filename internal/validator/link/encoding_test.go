@@ -35,7 +35,7 @@ func examples(t testing.TB) (notices []Notice, reports []Report) {
 		Attested{block.Header}, RollCall{7, stake.SetOf(1, 3)}, Caught{chain.Evidence{First: vote, Second: vote}},
 	}
 	reports = []Report{
-		Progress{true, final}, Progress{false, chain.FinalBlock{Block: new(chain.Block)}}, Executed{hash, 7, results, change},
+		Progress{true, final, false}, Progress{false, chain.FinalBlock{Block: new(chain.Block)}, true}, Executed{hash, 7, results, change},
 		Verdict{hash, true}, Selection{hash, []chain.Hash{hash}, true}, Want{hash, 7}, Pong{}, Forked{"why"},
 	}
 	return notices, reports

@@ -74,6 +74,8 @@ type Progress struct {
 	// Final is the newest final block on the ledger node's disk. The validator no longer needs to keep blocks up to
 	// that height for the ledger node.
 	Final chain.FinalBlock
+	// Isolated means that the ledger nodes that it can reach hold too little stake to vouch for its batches.
+	Isolated bool
 }
 
 // Executed gives what executing a block did.

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/founding"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
@@ -43,18 +44,10 @@ func carrying(kind instruction.Kind, by uint64, amendment *epoch.Amendment) *ins
 // rotate replaces validator 0's keys.
 func (n *network) rotate() {
 	n.Helper()
-	path := n.validators[0].home.Paths.Key
-	old, err := config.ReadValidatorKey(path)
-	key, _, addErr := config.AddValidatorKey(path)
-	n.check(errors.Join(err, addErr))
-	public := founding.Validator("", 0, key)
-	amendment := &epoch.Amendment{
-		Terms: &epoch.RotateKeys{VoteKey: public.VoteKey, Proof: public.Proof, NetworkKey: public.NetworkKey}, Serial: uint64(time.Now().UnixMilli()),
-	}
-	amendment.SignAsValidator(n.client.ChainID(), chain.BLS(), bls.NewSecretKey(old.Vote), bls.NewSecretKey(key.Vote), key.Network.Ed25519())
-	petition := carrying(instruction.Petition, instruction.ValidatorSender(0), amendment)
-	petition.Key = instruction.Key(n.cluster.Genesis.Validators[0].NetworkKey)
-	n.settleAt(n.client, petition, instruction.Signer{Member: petition.By, Secret: old.Network.Ed25519()})
+	v := n.validators[0]
+	key, _, err := config.AddValidatorKey(v.home.Paths.Key)
+	n.check(err)
+	n.askAsValidator(0, v.firstKey(), key, epoch.Addresses{})
 }
 
 func (v *validator) awaitEpoch(number uint32) {
@@ -193,4 +186,55 @@ func TestAnOldReceiptCanBeHadAfterTheOnlyArchiveHasRetired(t *testing.T) {
 	if again := n.transfer("early"); again.Height != early.Height {
 		t.Errorf("the receipt is of height %d, and was of %d", again.Height, early.Height)
 	}
+}
+
+// askAsValidator has a validator, whose keys are present, ask for the keys next and for some addresses.
+func (n *network) askAsValidator(validator stake.Index, present, next config.ValidatorKey, to epoch.Addresses) {
+	n.Helper()
+	public := founding.Validator("", 0, next)
+	terms := &epoch.RotateKeys{Validator: validator, VoteKey: public.VoteKey, Proof: public.Proof, NetworkKey: public.NetworkKey, Addresses: to}
+	amendment := &epoch.Amendment{Terms: terms, Serial: uint64(time.Now().UnixMilli())}
+	amendment.SignAsValidator(n.client.ChainID(), chain.BLS(), bls.NewSecretKey(present.Vote), bls.NewSecretKey(next.Vote), next.Network.Ed25519())
+	petition := carrying(instruction.Petition, instruction.ValidatorSender(uint32(validator)), amendment)
+	petition.Key = instruction.Key(founding.Validator("", 0, present).NetworkKey)
+	n.settleAt(n.client, petition, instruction.Signer{Member: petition.By, Secret: present.Network.Ed25519()})
+}
+
+func (v *validator) firstKey() config.ValidatorKey {
+	key, err := config.ReadValidatorKey(v.home.Paths.Key)
+	v.check(err)
+	return key
+}
+
+func TestAnObserverStartsWhateverAddressAValidatorHasPublished(t *testing.T) {
+	n := startNetwork(t, 2)
+	observer, desk := n.startObserver()
+	n.amend(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 1, Amount: 0}}})
+	observer.awaitEpoch(1)
+	retired := n.validators[1].firstKey()
+	n.askAsValidator(1, retired, retired, epoch.Addresses{API: "https://north.example:7401/api"})
+	observer.awaitEpoch(2)
+	observer.stop()
+	observer.start()
+	observer.awaitEpoch(2)
+	n.settleAt(desk, n.instruction("after the restart"))
+}
+
+// The victim replaces its keys because its network key has leaked, and still has the old file. The thief has retired.
+func TestAValidatorKeepsItsPlaceWhenAnotherTakesItsLeakedKey(t *testing.T) {
+	n := startNetwork(t, 3)
+	thief, victim, witness := n.validators[0], n.validators[1], n.validators[2]
+	n.amend(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 0}, {Validator: 2, Amount: 3}}})
+	witness.awaitEpoch(1)
+	own, leaked := thief.firstKey(), victim.firstKey()
+	fresh, _, err := config.AddValidatorKey(victim.home.Paths.Key)
+	n.check(err)
+	n.askAsValidator(1, leaked, fresh, epoch.Addresses{})
+	victim.awaitEpoch(2)
+	n.askAsValidator(0, own, config.ValidatorKey{Vote: own.Vote, Network: leaked.Network}, epoch.Addresses{})
+	witness.awaitEpoch(3)
+	victim.awaitVoting(n.transfer("after the theft").Height + 1)
+	victim.stop()
+	victim.start()
+	victim.awaitVoting(n.transfer("after its restart").Height + 1)
 }

@@ -47,6 +47,7 @@ type front struct {
 	api     *api.Server
 	console *console.Console
 	metrics *metrics
+	drought *drought
 
 	apiListener, adminListener net.Listener
 }
@@ -56,7 +57,7 @@ func newFront(options Options, data, adminField, admin string) front {
 		options.Versions = replica.Released()
 	}
 	return front{
-		Options: options, data: data, admin: admin, adminField: adminField, slack: slackWithLedger,
+		Options: options, data: data, admin: admin, adminField: adminField, slack: slackWithLedger, drought: new(drought),
 		log: newLogger(options.Home.Log, options.Log), versions: options.Versions.List(),
 	}
 }
@@ -104,9 +105,10 @@ func (f *front) readFounders() (founders []epoch.Addresses, err error) {
 	return founders, err
 }
 
-// qualified adds to a node's own status what only its API knows: see api.Server.Qualify.
+// qualified adds to a node's own status what only its API knows (see api.Server.Qualify), and what only a run of final
+// blocks shows.
 func (f *front) qualified(status func() api.Status) func() api.Status {
-	return func() api.Status { return f.api.Qualify(status()) }
+	return func() api.Status { return f.drought.qualify(f.api.Qualify(status()), time.Now()) }
 }
 
 func (f *front) listenForDesks() (err error) {
@@ -177,6 +179,9 @@ func (f *front) attested(header chain.Header) {
 func (f *front) finalized(final ledgernode.Final) {
 	f.api.Finalized(final.FinalBlock)
 	f.metrics.countFinal(final)
+	if !chain.IsClosing(final.Height) {
+		f.drought.note(f.network.IsEmergency(final.Iteration), time.Now())
+	}
 	if !final.Fetched {
 		f.console.Finalized(final.FinalBlock, console.Measures{
 			Settled: final.Outcomes.Settled, Refused: final.Outcomes.Refused, Present: final.Present,

@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -85,4 +87,52 @@ func TestALedgerNodesConsoleSaysWhoIsLeftInAStall(t *testing.T) {
 	watcher.await("showing that half of the stake is left", func(*v1.GetNetworkResponse) bool {
 		return bytes.Contains(n.fetch(watcher.home.Ledger.Admin, "/overview.json"), []byte(`"stake_present":"2"`))
 	})
+}
+
+// A ledger node listens where nobody calls, as it does behind a firewall, or in a container whose port is not published.
+func TestHealthFailsWhileLedgerNodesCannotReachEachOther(t *testing.T) {
+	n := startNetwork(t, 4)
+	moveLedgerNodes := func(to func(*validator) string) {
+		for _, v := range n.validators {
+			v.stop()
+			v.home.Ledger.Peer = to(v)
+			v.start()
+			v.awaitVoting(0)
+		}
+	}
+	awaitHealth := func(want int) {
+		v := n.validators[0]
+		v.await(fmt.Sprint("answering ", want, " on a moving chain"), func(status *v1.GetNetworkResponse) bool {
+			return status.Voting && !strings.Contains(status.Reason, "no quorum") &&
+				health(v.home.Listen.Admin) == want && health(v.home.Ledger.Admin) == want
+		})
+	}
+	published := map[*validator]string{}
+	moveLedgerNodes(func(v *validator) string {
+		published[v] = v.home.Ledger.Peer
+		return "127.0.0.1:0"
+	})
+	awaitHealth(http.StatusServiceUnavailable)
+	moveLedgerNodes(func(v *validator) string { return published[v] })
+	awaitHealth(http.StatusOK)
+}
+
+// health returns the status code of a node's /health, or 0.
+func health(admin string) int {
+	response, err := http.Get("http://" + admin + "/health")
+	if err != nil {
+		return 0
+	}
+	response.Body.Close()
+	return response.StatusCode
+}
+
+func TestTheContainersCommandPublishesEveryPortThatItExposes(t *testing.T) {
+	file := string(must.Get(os.ReadFile("../../../Containerfile")))
+	command := regexp.MustCompile(`podman run .*`).FindString(file)
+	for _, port := range strings.Fields(regexp.MustCompile(`EXPOSE (.*)`).FindStringSubmatch(file)[1]) {
+		if !strings.Contains(command, port) {
+			t.Errorf("port %s is not published", port)
+		}
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/link/socket"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	"github.com/tidewater-clearing/tidewater/internal/validator/watchdog"
@@ -39,6 +40,7 @@ type supervisor struct {
 	changed chan struct{}
 	// starts counts the ledger nodes that have been started, or dialled with success.
 	starts atomic.Uint64
+	loops  watchdog.LoopGuard
 }
 
 func (s *supervisor) note(relay bool) {
@@ -100,10 +102,15 @@ func (s *supervisor) keepLedgerNode(ctx context.Context, relay bool) {
 	if s.Home.Ledger.IsRemote() {
 		live = s.linkRemote
 	}
+	s.repeat(ctx, relay, live, s.engine.Status)
+}
+
+// repeat calls live again whenever it returns, and reports each end that no change of role explains.
+func (s *supervisor) repeat(ctx context.Context, relay bool, live func(context.Context, bool) error, status func() engine.Status) {
 	for pause := time.Duration(0); sleep(ctx, pause); {
-		began := time.Now()
+		began, roleChanges := time.Now(), status().RoleChanges
 		err := live(ctx, relay)
-		if ctx.Err() != nil || s.engine.Status().Relay != relay {
+		if now := status(); ctx.Err() != nil || now.Relay != relay || now.RoleChanges != roleChanges {
 			pause = shortestRestartPause
 			continue
 		}
@@ -145,10 +152,15 @@ func (s *supervisor) killIfHung(ctx context.Context, process *os.Process) error 
 	var dog watchdog.Watchdog
 	for process != nil && sleep(ctx, watchdog.Interval) {
 		var unanswered bool
-		s.loop.urgently(func(time.Time) { unanswered = s.engine.Ping() })
+		var headway uint64
+		s.loop.urgently(func(time.Time) { unanswered, headway = s.engine.Ping(), s.engine.Headway() })
 		if !unanswered {
 			dog = watchdog.Watchdog{}
-		} else if err := dog.Look(watchdog.VitalsOf(process.Pid)); err != nil {
+			s.loops.Answered()
+			continue
+		}
+		vitals := watchdog.VitalsOf(process.Pid)
+		if err := cmp.Or(dog.Look(vitals), s.loops.Look(vitals, headway)); err != nil {
 			return errors.Join(err, process.Kill())
 		}
 	}

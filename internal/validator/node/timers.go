@@ -12,6 +12,9 @@ const (
 	// within 10 s.
 	shortestRestartPause, longestRestartPause = 100 * time.Millisecond, 3 * time.Second
 	steadyLife                                = 10 * time.Second
+	// longestDrought is how long after an empty emergency block a node calls itself stalled, if no other kind has
+	// followed. That block's own height took some seconds too, so transfers have by then waited for about 10 s.
+	longestDrought = 6 * time.Second
 	// stopPatience is how long a ledger node has to stop, once it has been asked to, before it is killed.
 	stopPatience = 3 * time.Second
 )

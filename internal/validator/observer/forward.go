@@ -29,7 +29,7 @@ type forwarder struct {
 func newForwarder(network *chain.Network, known *roster.Roster) (*forwarder, error) {
 	options := client.Options{Genesis: network.Genesis}
 	for index, validator := range known.Latest.Validators {
-		if api := known.Addresses(stake.Index(index))[0].API; api != "" {
+		if api := known.Addresses(stake.Index(index))[0].API; client.CheckValidatorAddress(api) == nil {
 			options.Nodes = append(options.Nodes, client.Node{Address: api, Name: validator.Name})
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
@@ -78,7 +79,7 @@ func (r *relays) list() {
 		if at := slices.IndexFunc(before, func(old *relay) bool { return old.number == number && old.api == each.api }); at >= 0 {
 			each = before[at]
 		}
-		if each.api != "" {
+		if client.CheckValidatorAddress(each.api) == nil {
 			each.stake, r.all = max(table.Of(number), 1), append(r.all, each)
 		}
 	}

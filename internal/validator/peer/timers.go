@@ -43,4 +43,6 @@ const (
 	introductionGap = 500 * time.Millisecond
 	// warningGap is how often the log says that callers speak another version.
 	warningGap = time.Minute
+	// banWarningGap is how often the log tells of a ban, over time. Hundreds of leaves can each earn one every few seconds.
+	banWarningGap = 5 * time.Second
 )

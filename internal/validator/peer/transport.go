@@ -29,6 +29,9 @@ import (
 // maxHandshakes bounds the inbound connections that have not yet said who they are.
 const maxHandshakes = 512
 
+// banWarningBurst is how many bans are logged at once, before only one in banWarningGap is.
+const banWarningBurst = 256
+
 // A Shaper imitates a wide-area network and its faults on one machine.
 type Shaper interface {
 	// Outbound returns the one-way delay of what is sent to a peer now, or
@@ -85,8 +88,9 @@ type Transport struct {
 	caller     atomic.Value
 	// introductions limits the bytes of all answers together.
 	introductions *rate.Limiter
-	// versionWarnings keeps callers from filling the log.
+	// These keep callers from filling the log.
 	versionWarnings rate.Sometimes
+	banWarnings     *rate.Limiter
 
 	started  chan struct{}
 	lifetime context.Context
@@ -109,6 +113,7 @@ func New(config Config) *Transport {
 		redials:         turns{free: maxRedials, longest: redialTurn, chargesFailures: true},
 		introductions:   rate.NewLimiter(maxAnswer, maxAnswer),
 		versionWarnings: rate.Sometimes{Interval: warningGap},
+		banWarnings:     rate.NewLimiter(rate.Every(banWarningGap), banWarningBurst),
 		started:         make(chan struct{}),
 	}
 	t.lifetime, t.stop = context.WithCancel(context.Background())
@@ -210,7 +215,7 @@ func (t *Transport) Keep(peers []stake.Index) {
 
 // Ban closes the link to a peer that broke the protocol, and keeps it closed for as long as a ban lasts.
 func (t *Transport) Ban(peer stake.Index, reason string) {
-	if l := t.link(peer); l != nil && l.ban(time.Now().Add(health.BanTime)) {
+	if l := t.link(peer); l != nil && l.ban(time.Now().Add(health.BanTime)) && t.banWarnings.Allow() {
 		t.config.Logger.Warn("peer banned", "peer", peer, "reason", reason, "for", health.BanTime)
 	}
 }

@@ -55,11 +55,13 @@ func (e Epochs) all() []*epoch.Epoch {
 	return slices.DeleteFunc([]*epoch.Epoch{e.Latest, e.Proposed, e.Outgoing}, func(each *epoch.Epoch) bool { return each == nil })
 }
 
-// Identify finds the validator that one of the keys belongs to.
+// Identify finds the validator that one of the keys belongs to. A network key alone doesn't show that: once a leaked
+// one has been replaced, its thief can put it in a row of its own. A vote key can't be taken over like that.
 func (e Epochs) Identify(keys []Key) (stake.Index, bool) {
 	for _, each := range e.all() {
 		for index := range each.Validators {
-			if find(keys, &each.Validators[index]) != nil {
+			entry := &each.Validators[index]
+			if find(keys, entry) != nil && slices.ContainsFunc(keys, func(key Key) bool { return key.Vote == entry.VoteKey || entry.Had(key.Vote) }) {
 				return stake.Index(index), true
 			}
 		}

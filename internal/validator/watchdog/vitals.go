@@ -14,19 +14,23 @@ func VitalsOf(pid int) Vitals {
 		return Vitals{State: Working}
 	}
 	vitals := Vitals{State: Asleep}
+	working := false
 	for _, thread := range threads {
 		switch stat, _ := thread.Stat(); stat.State {
 		case "S":
 		case "T", "t":
 			vitals.State = Stopped
 		default:
-			return Vitals{State: Working}
+			working = true
 		}
 		schedule, err := thread.Schedstat()
 		if err != nil {
 			return Vitals{State: Working}
 		}
 		vitals.Ran += time.Duration(schedule.RunningNanoseconds)
+	}
+	if working {
+		vitals.State = Working
 	}
 	return vitals
 }

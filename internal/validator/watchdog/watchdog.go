@@ -4,7 +4,7 @@
 // work away and add the opening of a ledger, just when its machine has least to spare. But a ledger node's jobs and its
 // loop never wait for a peer or a timer. So while a healthy ledger node owes an answer, one of its threads is running,
 // is waiting for a core, or is waiting for the disk. The kernel knows which. If they all sleep, nothing is going to
-// wake them.
+// wake them. An endless loop looks like work, and is left to a LoopGuard.
 package watchdog
 
 import (
@@ -51,6 +51,8 @@ type Vitals struct {
 type Watchdog struct {
 	score int
 	ran   time.Duration
+	// stopped says that the last look found the process stopped.
+	stopped bool
 }
 
 // Look takes the vitals of a ledger node that still owes its answer, and returns ErrHung once it is sure.
@@ -59,6 +61,10 @@ type Watchdog struct {
 // process with a deadlocked job still reads what its peers send. So it keeps a score, and it takes four looks that find
 // work to cancel one look that finds none.
 func (w *Watchdog) Look(vitals Vitals) error {
+	if w.stopped && vitals.State != Stopped {
+		w.score = 0 // It has been let go, so its stop says nothing more. It may be asleep because its answer is on the way.
+	}
+	w.stopped = vitals.State == Stopped
 	switch {
 	case vitals.State == Working:
 		w.score = max(0, w.score-1)
