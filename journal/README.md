@@ -138,6 +138,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [37](bug-37-settled-after-its-expiry.md) | an instruction that was first sent after its expiry settled | mended |
 | [39](bug-39-long-csv-lines-cut-short.md) | a holding of `25,000,000` was read as 25 | mended |
 | [41](bug-41-own-client.md) | a gateway took its own member for a client | mended |
+| [42](bug-42-healthy-while-nothing-settles.md) | `/health` said 200 while nothing settled, and the documented container lacked a port | mended |
 | [43](bug-43-typescript-authorisation-and-coupon.md) | TypeScript accepted an authorisation with no signer, and wrote a coupon's receipt that Go refused | mended |
 | [44](bug-44-verify-accepted-unproven-text.md) | `verify` accepted text that was not the proven text, values of the wrong type, and progress on kinds that have none | mended |
 | [46](bug-46-empty-submissions.md) | a stranger's empty submissions held up all receipts | mended |
@@ -153,13 +154,17 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [56](bug-56-unknown-keys-starved-checks.md) | batches with an unknown key starved all honest checks | mended |
 | [57](bug-57-restart-loaded-junk.md) | a restart loaded gigabytes of junk, and charged it to honest relays | mended |
 | [58](bug-58-typescript-token-to-any-leaf.md) | the TypeScript client gave a member's token and instructions to any leaf | mended |
+| [59](bug-59-a-bad-address.md) | any validator's bad address kept every observer from starting | mended |
 | [60](bug-60-stopped-gateway.md) | any member could stop another's gateway | mended |
 | [61](bug-61-answer-of-empty-elements.md) | one relay's answer took a desk or an observer to gigabytes | mended |
 | [62](bug-62-observer-grows-in-a-stall.md) | in a stall, one relay grew an observer's memory without end | mended |
 | [63](bug-63-padded-proofs.md) | one relay padded the proofs that others store and serve | mended |
+| [64](bug-64-a-leaked-network-key.md) | a leaked network key took its validator offline after it had been replaced | mended |
 | [67](bug-67-decoy-evidence.md) | a decoy hid the evidence against a validator that signed twice | mended |
 | [68](bug-68-honest-relay-banned.md) | an honest relay was banned for a false transition, or for keys that cancel | mended |
 | [69](bug-69-silent-callers-at-the-link.md) | silent callers at the link's port made a ledger node exit | mended |
+| [70](bug-70-a-relay-fills-the-log.md) | one relay wrote 15 GB a day to every log | mended |
+| [72](bug-72-denial-of-service.md) | nine ways to deny service | **open** |
 | [74](bug-74-replays-collapse-the-chain.md) | replays from 29% of stake leave most rows unanswered | **open** |
 | [75](bug-75-a-censor-holds-a-member-back.md) | a censor held a member to three transfers a block | **open** |
 | [76](bug-76-outlast-canvass.md) | `outlast-canvass` takes over 10 s | **open** |
@@ -168,6 +173,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [80](bug-80-ending-withheld.md) | two liars withheld a trade's ending, and TypeScript drew relays by number | **open** |
 | [81](bug-81-history-stops.md) | a history stopped for good where a quiet time turned busy | mended |
 | [82](bug-82-typescript-statement.md) | TypeScript's `statement` never waited, or outlived its signal | mended |
+| [83](bug-83-slow-ledger-nodes.md) | a ledger node that is very slow, or in an endless loop, stops transfers | **open** |
+| [84](bug-84-a-sound-ledger-node-taken-for-hung.md) | a sound ledger node was taken for hung | mended |
 | [85](bug-85-replay-at-start.md) | one power cut or flipped bit made an archive replay the whole chain before it started | mended |
 | [86](bug-86-file-for-each-block.md) | a new archive kept a file for every block | mended |
 | [87](bug-87-record-without-votes.md) | the signing record of a validator that didn't vote grew without end | mended |
@@ -176,6 +183,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [92](bug-92-too-few-batches-in-a-block.md) | the genesis allowed a `max_block_batches` that breaks the 10 s | mended |
 | [93](bug-93-no-resuming-by-itself.md) | the chain doesn't always resume by itself, or within 5 s | **open** |
 | [95](bug-95-small-commands.md) | an amendment could not be cosigned offline, mistyped subcommands succeeded, and the guide's observer had the wrong home | mended |
+| [96](bug-96-planned-stops.md) | planned stops were reported as crashes | mended |
 | [97](bug-97-receipts-page-incomplete.md) | the page on receipts was not enough to write a verifier that refuses what ours does | mended |
 
 | What no design can mend | |

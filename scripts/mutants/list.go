@@ -596,7 +596,7 @@ var mutants = []mutant{
 	{"each step of a trade is compared with all who may not read it", api + "/waiting.go",
 		`len(answered) < len(group)`, `false`, []string{api}},
 	{"a submission keeps its turn while it reads old blocks", api + "/admission.go",
-		"release()\n\ts.backend.Ledger.CheckAgainstLedger", "defer release()\n\ts.backend.Ledger.CheckAgainstLedger", []string{api}},
+		`s.backend.Ledger.CheckAgainstLedger(encoded, faults)`, `_ = s.inTurn(ctx, checking, func() { s.backend.Ledger.CheckAgainstLedger(encoded, faults) })`, []string{api}},
 	{"a node whose API is stuck claims health", api + "/errors.go",
 		`s.Qualify(s.backend.Status())`, `s.backend.Status()`, []string{api}},
 	{"a stranger may fetch an authorisation", api + "/authorisation.go",
@@ -604,7 +604,7 @@ var mutants = []mutant{
 	{"a replaced key may read its member's later receipts", replica + "/admission.go",
 		`found && !r.hasCurrentKey(in)`, `false`, []string{replica, api}},
 	{"a flooding member's signatures are checked all the same", api + "/admission.go",
-		`s.hasNoRoomFor(sent.encoded)`, `false`, []string{api}},
+		`s.hasNoRoomFor(ctx, present)`, `false`, []string{api}},
 	{"admission lets a wrong signature through", replica + "/admission.go",
 		`r.verifier.VerifyEach(encoded)`, `make([]error, len(encoded))`, []string{replica, api}},
 

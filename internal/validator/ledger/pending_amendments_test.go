@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/standin"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -452,4 +453,16 @@ func TestReplacingAKeyAgainAndAgainIsNoEscapeEither(t *testing.T) {
 	}
 	c.expect(instruction.Settled, c.accuse(0, old[0], instruction.Anyone))
 	c.expect(instruction.AmendmentRefused, c.accuse(1, old[1], instruction.Anyone)) // Its day is over, whatever came after it.
+}
+
+// The thief has only the validator's network key, which signs its petitions, and a relay that puts them in blocks.
+func TestAThiefOfANetworkKeyCannotKeepItsValidatorFromReplacingIt(t *testing.T) {
+	if openbug.Fails(t, 72, "limit reached") {
+		return
+	}
+	c := newCouncil(t, 4)
+	for range maxTries {
+		c.run(Block{}, c.accuse(1, c.signerOf(2), instruction.ValidatorSender(0)))
+	}
+	c.expect(instruction.Settled, c.rotate(0))
 }

@@ -53,6 +53,8 @@ type follower struct {
 	// parentOfClosing and closing are the certificates of a block of transfers and of its closing block. They are kept
 	// until checkClosingBlock has compared the closing block's hash with what this ledger's own results give.
 	parentOfClosing, closing *chain.Certificate
+	// unproven are the last certificates that failed their check: see takeCertified.
+	unproven []link.Certified
 
 	// These are the validator's questions that have yet to be answered. checks are the candidates to judge, and
 	// selectFor is the parent of a block for which to select batches.
@@ -62,6 +64,9 @@ type follower struct {
 	// news is set when something has happened that may let follow make progress.
 	news bool
 }
+
+// maxUnproven is enough for the best certificate of each kind, twice over.
+const maxUnproven = 6
 
 // startFollowing tells the validator that the ledger is open. In answer, the validator sends again every notice that
 // still matters.
@@ -104,8 +109,7 @@ func (n *Node) notify(now time.Time, notice link.Notice) {
 		}
 		n.moved = n.moved || notice.Favourite || !n.path.Whole
 	case link.Certified:
-		n.source = notice.From
-		n.certify(notice.Certificate)
+		n.takeCertified(notice)
 	case link.Check:
 		n.checks = append(n.checks, notice)
 		n.pool.Fetch(now, notice.Candidate, notice.From)
@@ -113,6 +117,26 @@ func (n *Node) notify(now time.Time, notice link.Notice) {
 		n.pool.Canvass(now)
 	case link.Select:
 		n.selectFor = notice.Parent
+	}
+}
+
+// takeCertified takes a certificate from the validator. One that is checked may fail only because it has come ahead of
+// the Table that has its electorate, so the last few that failed are kept until then.
+func (n *Node) takeCertified(notice link.Certified) {
+	certificate := notice.Certificate
+	if n.config.Remote && (!certificate.Kind.ShowsRatified() || n.config.History.First().VerifyCertificate(certificate) != nil) {
+		n.unproven = append(n.unproven[max(0, len(n.unproven)+1-maxUnproven):], notice)
+		return
+	}
+	n.source = notice.From
+	n.certify(certificate)
+}
+
+func (n *Node) retryUnproven() {
+	unproven := n.unproven
+	n.unproven = nil
+	for _, notice := range unproven {
+		n.takeCertified(notice)
 	}
 }
 

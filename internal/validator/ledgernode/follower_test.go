@@ -6,11 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/validator/link"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
+	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
 )
 
 // A testFollower is a follower whose validator and executor are both played by the test.
@@ -190,5 +193,29 @@ func TestMissingBlocksAreAskedForAndFinalOnlyOnceExecuted(t *testing.T) {
 	}
 	if f.execute(block); len(f.finals) != 1 || f.finals[0].Block != block {
 		t.Errorf("once it is executed, these are final: %+v", f.finals)
+	}
+}
+
+// Whoever has stolen the link's key can say anything.
+func TestALedgerNodeOnAnotherMachineBelievesNoCertificateOrHandoverWithoutAQuorum(t *testing.T) {
+	f := newTestFollower(t)
+	f.config.Remote, f.config.History = true, f.History.Fork()
+	f.roster = roster.New(f.config.History, nil)
+	ratify := f.Child(f.Origin.Block, resultsOf(f.Origin.Block)).Statement(chain.Ratify)
+	if f.tell(link.Certified{Certificate: f.Certify(ratify, 0, 1)}); f.tipHeight() != 0 {
+		t.Error("half of the stake has ratified a block")
+	}
+	if f.tell(link.Certified{Certificate: f.Certify(ratify, 0, 1, 2)}); f.tipHeight() != 1 {
+		t.Error("a quorum has not")
+	}
+	change := f.Propose(f.Rotate(1, "second"))
+	if f.learn(link.Table{Handovers: []*epoch.Handover{f.Handover(change, 2, 0)}}) == nil {
+		t.Error("one validator has handed over")
+	}
+	joint := f.Header(chain.Jointly(change.Number), 3)
+	f.tell(link.Certified{Certificate: f.Certify(joint.Statement(chain.Ratify), 0, 1, 2)})
+	must.Succeed(t, f.learn(link.Table{Proposed: change}))
+	if f.retryUnproven(); f.tipHeight() != 3 {
+		t.Error("a certificate that came ahead of its table is lost")
 	}
 }

@@ -90,6 +90,9 @@ type Config struct {
 	// Store says how much history to keep.
 	Store store.Options
 
+	// Remote says that the validator is on another machine. Whoever has the link's key can then pose as the validator,
+	// so the node checks the certificates and handovers that it is given.
+	Remote bool
 	// Report sends to the validator. It may not block, or call the node.
 	Report    func(link.Report)
 	Transport peer.Links

@@ -40,8 +40,12 @@ func (n *Node) openMembership() error {
 // learn brings the history and the roster to where the validator's are.
 func (n *Node) learn(table link.Table) error {
 	history, proposed := n.config.History, uint32(0)
+	extend := history.Recall
+	if n.config.Remote {
+		extend = history.Extend
+	}
 	for _, handover := range table.Handovers {
-		if err := history.Recall(handover); err != nil {
+		if err := extend(handover); err != nil {
 			return fmt.Errorf("from the validator: %w", err)
 		}
 	}
@@ -65,6 +69,7 @@ func (n *Node) learn(table link.Table) error {
 func (n *Node) takeTable(now time.Time, table link.Table) {
 	if n.stopped = n.learn(table); n.stopped == nil {
 		n.applyRoster(now)
+		n.retryUnproven()
 		n.news = true // A proof of finality may have been waiting for a handover.
 	}
 }

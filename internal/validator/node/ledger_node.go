@@ -160,6 +160,7 @@ func (l *ledgerNode) open() (err error) {
 	settings := l.settings(l)
 	settings.Table, settings.Report, settings.Transport = l.table, l.link.Send, &l.loop.outgoing
 	settings.Store.KeepCheckpoints, settings.WrapHost, settings.NewVerifier = relayCheckpoints, l.wiring.WrapHost, l.wiring.NewVerifier
+	settings.Remote = l.Home.Ledger.IsRemote()
 	l.node, err = ledgernode.Open(settings, l.Now)
 	return err
 }
