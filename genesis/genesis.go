@@ -192,8 +192,8 @@ func (f *File) validateMembers() error {
 	if count := len(roles.Operators); int(roles.OperatorThreshold) > count || count > 0 && roles.OperatorThreshold == 0 {
 		return fmt.Errorf("roles.operator_threshold: %d is not between 1 and the number of operators", roles.OperatorThreshold)
 	}
-	if roles.OperatorThreshold > instruction.MaxSignatures {
-		return fmt.Errorf("roles.operator_threshold: at most %d can sign one instruction", instruction.MaxSignatures)
+	if roles.OperatorThreshold > instruction.MaxThreshold {
+		return fmt.Errorf("roles.operator_threshold: at most %d operators can sign beside an issuer", instruction.MaxThreshold)
 	}
 	return errors.Join(
 		validateRole("issuers", roles.Issuers, members),

@@ -9,6 +9,7 @@ package instruction
 import (
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 )
 
 // Kind says what an instruction asks for, and so which fields it uses.
@@ -118,7 +119,7 @@ func (in *Instruction) Sender() uint64 {
 }
 
 // Cosigner is the second member that must sign, if the kind has one and it is
-// not the sender itself.
+// not the sender itself. A Repay may need further operators.
 func (in *Instruction) Cosigner() (member uint64, needed bool) {
 	switch in.Kind {
 	case DVP:
@@ -129,6 +130,11 @@ func (in *Instruction) Cosigner() (member uint64, needed bool) {
 		return in.Subject, in.Subject != in.From.Member
 	}
 	return 0, false
+}
+
+// IsSignedBy reports whether member is among the signers.
+func (in *Instruction) IsSignedBy(member uint64) bool {
+	return slices.ContainsFunc(in.Signatures, func(s Signature) bool { return s.Member == member })
 }
 
 // Concerns reports whether member is a party to the instruction.

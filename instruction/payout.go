@@ -11,8 +11,8 @@ const (
 	// Coupon pays interest on the bond ISIN, from its issuer's account From. Each holder gets Amount of Currency for
 	// every Quantity of the bond that it held at the Record time.
 	Coupon
-	// Repay is Coupon for the principal: it also destroys the bonds. The operator Subject signs too, since the ledger
-	// can't tell whether the price is the one that the bond's terms promise.
+	// Repay is Coupon for the principal: it also destroys the bonds. Enough operators sign too, Subject among them,
+	// since the ledger can't tell whether the price is the one that the bond's terms promise.
 	Repay
 	// Interest says that the Coupon of issuer By, with the same ref, paid Amount to To for holding Quantity. Only the
 	// ledger writes it, among a block's outcomes. Nobody signs it.

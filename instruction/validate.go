@@ -16,8 +16,10 @@ const (
 	// MaxPostdatingDays bounds how far a signing time may be ahead of the chain, since the ledger must remember a ref
 	// at least until its signing time, and a mistaken time would take up room for ever.
 	MaxPostdatingDays = 32
-	// MaxSignatures bounds how many operators can sign one instruction.
+	// MaxSignatures bounds how many members can sign one instruction.
 	MaxSignatures = 16
+	// MaxThreshold bounds the operators' threshold. It leaves room for the issuer's signature of a Repay.
+	MaxThreshold = MaxSignatures - 1
 )
 
 // FieldError says which field of an instruction is wrong, and why.
@@ -142,20 +144,23 @@ func (in *Instruction) validateSigners() error {
 		return err
 	}
 	others := in.Signatures[1:]
-	if cosigner, needed := in.Cosigner(); needed {
+	switch cosigner, needed := in.Cosigner(); {
+	case in.Kind == Repay:
+		if !in.IsSignedBy(cosigner) {
+			return invalid("signatures", "one must be that of member %d", cosigner)
+		}
+	case needed:
 		if len(others) != 1 || others[0].Member != cosigner {
 			return invalid("signatures", "the second and last must be that of member %d", cosigner)
 		}
-		return nil
-	}
-	if len(others) > 0 && !in.Kind.ByOperators() {
+	case len(others) > 0 && !in.Kind.ByOperators():
 		return invalid("signatures", "only the sender signs this %v", in.Kind)
 	}
 	if len(in.Signatures) > MaxSignatures {
 		return invalid("signatures", "there are more than %d", MaxSignatures)
 	}
 	for i := range others {
-		if others[i].Member == in.By || i > 0 && others[i].Member <= others[i-1].Member {
+		if others[i].Member == in.Sender() || i > 0 && others[i].Member <= others[i-1].Member {
 			return invalid("signatures", "member %d is repeated or out of order", others[i].Member)
 		}
 	}

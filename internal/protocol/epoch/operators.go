@@ -31,7 +31,7 @@ type SetOperators struct {
 func (*SetOperators) kind() byte { return kindSetOperators }
 
 func (s *SetOperators) apply(next *Epoch, serial uint64) error {
-	if most := min(len(s.Operators), instruction.MaxSignatures); s.Threshold < 1 || int64(s.Threshold) > int64(most) {
+	if most := min(len(s.Operators), instruction.MaxThreshold); s.Threshold < 1 || int64(s.Threshold) > int64(most) {
 		return fmt.Errorf("%w: a threshold of %d is not between 1 and %d", ErrInvalid, s.Threshold, most)
 	}
 	var operators []Operator
