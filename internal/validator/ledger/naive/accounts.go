@@ -21,11 +21,15 @@ func (n *Ledger) open(in instruction.Instruction) instruction.Outcome {
 	return instruction.Settled
 }
 
-// refuseDust judges a credit to a member who has not signed for it.
-func (n *Ledger) refuseDust(in instruction.Instruction) instruction.Outcome {
+// isUnsolicited reports whether an instruction credits a member who has not signed for it.
+func isUnsolicited(in instruction.Instruction) bool {
 	oneSided := in.Kind == instruction.FOP || in.Kind == instruction.Pay || in.Kind == instruction.Issue || in.Kind == instruction.Fund
+	return oneSided && in.Sender() != in.To.Member
+}
+
+func (n *Ledger) refuseDust(in instruction.Instruction) instruction.Outcome {
 	switch {
-	case !oneSided || in.Sender() == in.To.Member:
+	case !isUnsolicited(in):
 		return 0
 	case in.ISIN != "" && !n.accounts[in.To]:
 		return instruction.NotAccepted

@@ -27,8 +27,9 @@ type PendingAmendments struct {
 	number  uint32
 	track   int
 	// age is the number of blocks since the last change was proposed.
-	age     int
-	serials [3]uint64
+	age int
+	// serials are those that have been accepted in each track.
+	serials [3][]uint64
 	// fullAt is when each sender will have all its tries again, and replacedAt when each epoch came into force.
 	fullAt, replacedAt map[uint64]int64
 	// starts and retires are the next block's, and checks are this one's: Anyone's, and the others'.
@@ -102,6 +103,7 @@ func (n *Ledger) followHeader(now int64) {
 	}
 	if a.Next != nil && a.starts == a.Next.Number {
 		a.Waiting, a.started = without(a.Waiting, a.change), true
+		a.strike(a.isReplaced)
 	}
 	a.starts, a.retires = 0, false
 }
@@ -127,6 +129,10 @@ func (n *Ledger) amend(in instruction.Instruction, now int64) instruction.Outcom
 	if refusal := n.screen(in.By, amendment); refusal != 0 {
 		return refusal
 	}
+	original := a.originalOf(amendment)
+	if original != nil && len(further(amendment, original)) == 0 {
+		return instruction.Settled
+	}
 	if !slices.Contains(n.roles.Operators, in.By) {
 		a.checks[anyone]++
 		if a.checks[anyone] > map[bool]int{true: 4, false: 16}[anyone] {
@@ -140,7 +146,11 @@ func (n *Ledger) amend(in instruction.Instruction, now int64) instruction.Outcom
 	if !passes {
 		return instruction.AmendmentRefused
 	}
-	a.Waiting, a.serials[track(amendment)] = append(slices.Clone(a.Waiting), amendment), amendment.Serial
+	if original != nil {
+		a.setApprovals(original, append(further(amendment, original), original.Approvals...))
+	} else {
+		a.Waiting, a.serials[track(amendment)] = append(slices.Clone(a.Waiting), amendment), append(slices.Clip(a.serials[track(amendment)]), amendment.Serial)
+	}
 	return instruction.Settled
 }
 
@@ -161,15 +171,17 @@ func (n *Ledger) screen(sender uint64, amendment *epoch.Amendment) instruction.O
 			keyTaken = keyTaken || rotates && (other.VoteKey == terms.VoteKey || other.NetworkKey == terms.NetworkKey)
 		}
 	case *epoch.ReplaceOperatorKey:
-		refused = sender != terms.Member || n.Members[sender].Key != instruction.Key(terms.Key)
+		operator, _ := n.Amendments.base().Operator(terms.Member)
+		refused = sender != terms.Member || n.Members[sender].Key != instruction.Key(terms.Key) || operator.Key == terms.Key
 		for _, waiting := range n.Amendments.Waiting {
 			other, replaces := waiting.Terms.(*epoch.ReplaceOperatorKey)
 			noRoom = noRoom || replaces && other.Member == sender
 		}
 	default:
-		refused = instruction.IsPetitioner(sender) || amendment.Serial <= n.Amendments.serials[track(amendment)] || newcomers(amendment) > 32
-		noRoom = len(n.Amendments.inTrack(track(amendment))) == map[int]int{table: 16, upgrade: 1}[track(amendment)] ||
-			track(amendment) == table && newcomers(n.Amendments.Waiting...)+newcomers(amendment) > 32
+		isNew, last := n.Amendments.originalOf(amendment) == nil, slices.Max(append([]uint64{0}, n.Amendments.serials[track(amendment)]...))
+		refused = instruction.IsPetitioner(sender) || isNew && amendment.Serial <= last || newcomers(amendment) > 32
+		noRoom = isNew && (len(n.Amendments.inTrack(track(amendment))) == map[int]int{table: 16, upgrade: 1}[track(amendment)] ||
+			track(amendment) == table && newcomers(n.Amendments.Waiting...)+newcomers(amendment) > 32)
 		keyTaken = !n.inGoodStanding(amendment)
 	}
 	switch {
@@ -198,9 +210,10 @@ func (n *Ledger) inGoodStanding(amendment *epoch.Amendment) bool {
 func (a *PendingAmendments) passes(amendment *epoch.Amendment, now int64) bool {
 	draft := a.base().Draft(a.Scheme, a.number+1)
 	for _, earlier := range a.inTrack(table) {
-		if track(amendment) == table {
-			_ = draft.Redo(earlier)
+		if track(amendment) != table || earlier == a.originalOf(amendment) {
+			break
 		}
+		_ = draft.Redo(earlier)
 	}
 	if draft.Add(amendment) != nil {
 		return false
@@ -223,14 +236,6 @@ func (a *PendingAmendments) retract(serial uint64) instruction.Outcome {
 	}
 	a.withdraw(named)
 	return instruction.Settled
-}
-
-func (a *PendingAmendments) retractApprovedBy(member uint64) {
-	for _, amendment := range append(a.inTrack(table), a.inTrack(upgrade)...) {
-		if slices.ContainsFunc(amendment.Approvals, func(approval epoch.Approval) bool { return approval.Member == member }) {
-			a.withdraw([]*epoch.Amendment{amendment})
-		}
-	}
 }
 
 func (a *PendingAmendments) withdraw(named []*epoch.Amendment) {

@@ -49,7 +49,7 @@ func (n *Ledger) govern(in instruction.Instruction, now int64) instruction.Outco
 		outcome := n.giveKey(in.By, in.Key)
 		if outcome == instruction.Settled && in.Kind == instruction.RevokeKey {
 			n.disownAllOf(in.By)
-			n.Amendments.retractApprovedBy(in.By)
+			n.Amendments.disown(in.By)
 		}
 		return outcome
 	}
@@ -58,11 +58,15 @@ func (n *Ledger) govern(in instruction.Instruction, now int64) instruction.Outco
 
 func (n *Ledger) giveKey(id uint64, key instruction.Key) instruction.Outcome {
 	member := n.Members[id]
+	had := append(slices.Clip(n.pastKeys[id]), member.Key)
 	member.Key, member.KeyVersion = key, member.KeyVersion+1
 	if int(member.KeyVersion) == n.limits.KeyVersions {
 		return instruction.LimitReached
 	}
-	n.Members[id] = member
+	if slices.Contains(had, key) {
+		return instruction.NotPermitted
+	}
+	n.Members[id], n.pastKeys[id] = member, had
 	delete(n.notices, id)
 	return instruction.Settled
 }

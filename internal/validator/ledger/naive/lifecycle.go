@@ -109,8 +109,10 @@ func (t *trade) sidesOf(member uint64) (sides instruction.Sides) {
 	return sides & t.agreed()
 }
 
-func (n *Ledger) due(t *trade) int64 {
-	calendar, due := n.file.Calendar(), t.terms().Schedule.Due
+func (n *Ledger) due(t *trade) int64 { return n.onBusinessDay(t.terms().Schedule.Due) }
+
+func (n *Ledger) onBusinessDay(due int64) int64 {
+	calendar := n.file.Calendar()
 	for due != 0 && !calendar.IsBusinessDay(calendar.DateAt(due)) {
 		due = calendar.Start(calendar.DateAt(due) + 1)
 	}
@@ -137,6 +139,9 @@ func (n *Ledger) overdue(t *trade) bool {
 }
 
 func (n *Ledger) enter(in instruction.Instruction) instruction.Outcome {
+	if in.Schedule.GiveUp != 0 && n.onBusinessDay(in.Schedule.Due) > in.Schedule.GiveUp {
+		return instruction.Lapsed
+	}
 	t, other := &trade{sides: []instruction.Instruction{in}}, n.matchFor(in)
 	if in.Schedule.Hold {
 		t.progress.Held = t.sidesOf(in.Sender())
@@ -319,9 +324,13 @@ func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
 		return n.cancel(n.trades[i], in)
 	}
 	t := n.trades[i]
-	held := t.progress.Held &^ t.sidesOf(in.By)
+	sides := t.sidesOf(in.By)
+	if len(t.sides) == 2 && sides == instruction.BothSides {
+		sides = []instruction.Sides{instruction.FromSide, instruction.ToSide}[slices.IndexFunc(t.sides, isTarget)]
+	}
+	held := t.progress.Held &^ sides
 	if in.Kind == instruction.Hold {
-		held |= t.sidesOf(in.By)
+		held |= sides
 	}
 	if held != t.progress.Held {
 		t.progress.Held = held
@@ -346,9 +355,7 @@ func (n *Ledger) cancel(t *trade, in instruction.Instruction) instruction.Outcom
 }
 
 func (n *Ledger) disownAllOf(member uint64) {
-	n.endPayouts(instruction.Cancelled, func(p *payout) bool {
-		return p.Sender() == member || p.Kind == instruction.Repay && p.Subject == member
-	})
+	n.endPayouts(instruction.Cancelled, func(p *payout) bool { return p.IsSignedBy(member) })
 	n.revokers[member] = true
 	for _, t := range n.trades {
 		t.revoked |= t.sidesOf(member)

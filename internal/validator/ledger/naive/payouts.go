@@ -62,11 +62,30 @@ func (n *Ledger) supplyOver(asset string, more uint64) bool {
 	return !sum.IsInt64()
 }
 
+func approvers(in instruction.Instruction) (members []uint64) {
+	for _, signature := range in.Signatures {
+		if signature.Member != in.Sender() {
+			members = append(members, signature.Member)
+		}
+	}
+	return members
+}
+
+func (n *Ledger) isApproved(repayment instruction.Instruction) bool {
+	operators, approvers := n.roles.Operators, approvers(repayment)
+	if slices.ContainsFunc(approvers, func(member uint64) bool { return !slices.Contains(operators, member) }) {
+		return false
+	}
+	return len(approvers) >= max(1, int(n.roles.OperatorThreshold)) || slices.Contains(operators, repayment.Sender()) && len(approvers) == len(operators)-1
+}
+
+func (n *Ledger) hasSuspendedApprover(in instruction.Instruction) bool {
+	return slices.ContainsFunc(approvers(in), func(member uint64) bool { return n.Members[member].Suspended })
+}
+
 func (n *Ledger) outOfOffice(in instruction.Instruction) bool {
 	owner, exists := n.owners[in.ISIN]
-	approved := in.Kind == instruction.Coupon || slices.Contains(n.roles.Operators, in.Subject)
-	ownApproval := in.Kind == instruction.Repay && in.Subject == in.Sender() && len(n.roles.Operators) > 1
-	return ownApproval || !exists || owner != in.Sender() || !slices.Contains(n.roles.Issuers, owner) || !approved
+	return !exists || owner != in.Sender() || !slices.Contains(n.roles.Issuers, owner) || in.Kind == instruction.Repay && !n.isApproved(in)
 }
 
 // checkOffices follows everything that could have changed one.
@@ -76,7 +95,7 @@ func (n *Ledger) checkOffices() {
 
 func (n *Ledger) refusePayout(in instruction.Instruction) instruction.Outcome {
 	switch {
-	case n.outOfOffice(in) || in.Kind == instruction.Repay && n.Members[in.Subject].Suspended:
+	case n.outOfOffice(in) || n.hasSuspendedApprover(in):
 		return instruction.NotPermitted
 	case n.Members[in.Sender()].Suspended:
 		return instruction.MemberSuspended
@@ -90,6 +109,7 @@ func (n *Ledger) announce(in instruction.Instruction) instruction.Outcome {
 	count := func(is func(*payout) bool) int {
 		return len(n.payouts) - len(slices.DeleteFunc(slices.Clone(n.payouts), is))
 	}
+	calendar, p := n.file.Calendar(), &payout{Instruction: in, due: n.onBusinessDay(max(in.Record, in.Schedule.Due))}
 	switch refusal := n.refusePayout(in); {
 	case refusal != 0:
 		return refusal
@@ -97,14 +117,12 @@ func (n *Ledger) announce(in instruction.Instruction) instruction.Outcome {
 		return instruction.RecordPassed
 	case in.Record != 0 && n.file.Calendar().DateAt(in.Record-1) == n.file.Calendar().DateAt(in.Record):
 		return instruction.RecordWithinDay
+	case in.Schedule.GiveUp != 0 && p.due > in.Schedule.GiveUp:
+		return instruction.Lapsed
 	case in.Kind == instruction.Repay && count(func(p *payout) bool { return p.ISIN == in.ISIN && p.Kind == instruction.Repay }) > 0:
 		return instruction.BeingRepaid
 	case count(func(p *payout) bool { return p.ISIN == in.ISIN }) >= 4, count(func(p *payout) bool { return p.Sender() == in.Sender() }) >= n.limits.Payouts:
 		return instruction.TooManyOpen
-	}
-	calendar, p := n.file.Calendar(), &payout{Instruction: in, due: max(in.Record, in.Schedule.Due)}
-	for p.due != 0 && !calendar.IsBusinessDay(calendar.DateAt(p.due)) {
-		p.due = calendar.Start(calendar.DateAt(p.due) + 1)
 	}
 	p.lapse = min(cmp.Or(in.Schedule.GiveUp, math.MaxInt64), calendar.Start(calendar.AddBusinessDays(calendar.DateAt(max(p.due, n.now)), 60)+1)-1)
 	n.payouts = append(n.payouts, p)
@@ -182,7 +200,7 @@ func (n *Ledger) attendToPayouts(idle bool) {
 	}
 	for i, p := range paying {
 		left := p.reserved - paid[i].Amount
-		n.noting(func() { n.positions[position{p.From, p.Currency}] += left })
+		n.noting(func() { n.payOut(position{p.From, p.Currency}, left) })
 		n.reportPayout(p, instruction.Settled, instruction.Progress{Moved: instruction.Movement{Amount: left}, Total: paid[i]})
 	}
 }
@@ -198,9 +216,16 @@ func (n *Ledger) payHolders(p *payout) (paid instruction.Movement) {
 			part.Kind = instruction.Principal
 			n.positions[position{holder, p.ISIN}] -= part.Quantity
 		}
-		n.positions[position{holder, p.Currency}] += part.Amount
+		n.payOut(position{holder, p.Currency}, part.Amount)
 		paid.Quantity, paid.Amount = paid.Quantity+part.Quantity, paid.Amount+part.Amount
 		n.addLeaf(part, instruction.Settled)
 	}
 	return paid
+}
+
+func (n *Ledger) payOut(to position, amount uint64) {
+	if member := to.account.Member; amount > 0 && n.positions[to] == 0 && len(n.Holdings(member)) >= n.limits.Unsolicited {
+		n.extraRoom[member]++
+	}
+	n.positions[to] += amount
 }

@@ -127,17 +127,79 @@ func (n *Ledger) cycle() {
 	}), n.catchUp)
 	slices.SortFunc(due, n.byPrecedence)
 	for ; len(due) > 0 && due[0].priority() != instruction.Normal; due = due[1:] {
-		n.proceed(due[0])
+		n.tryDue(due[0])
 	}
+	n.retry()
 	if len(due) > 0 || n.changedSinceSweep {
 		n.changedSinceSweep = false
-		n.net(append(n.where((*trade).isShort), due...))
+		n.netByPriority(append(n.where((*trade).isShort), due...))
 	}
 	for _, t := range due {
 		if slices.Contains(n.trades, t) {
-			n.proceed(t)
+			n.tryDue(t)
 		}
 	}
+}
+
+func (n *Ledger) netByPriority(candidates []*trade) {
+	others := slices.DeleteFunc(slices.Clone(candidates), n.isRival)
+	n.net(others)
+	if len(others) < len(candidates) {
+		n.retry()
+		n.net(slices.DeleteFunc(candidates, func(t *trade) bool { return !slices.Contains(n.trades, t) || n.givesWayTo(t) != nil }))
+	}
+}
+
+// debits returns the positions that a trade would take from.
+func (t *trade) debits() (debited []position) {
+	for _, leg := range t.legs() {
+		if leg.quantity > 0 {
+			debited = append(debited, leg.from)
+		}
+	}
+	return debited
+}
+
+func (n *Ledger) isRival(t *trade) bool {
+	return slices.ContainsFunc(n.trades, func(other *trade) bool {
+		return other.isShort() && other.priority() > t.priority() && slices.Contains(t.debits(), other.lacks())
+	})
+}
+
+// firstCovered returns the first short trade for which a position holds enough, or nil.
+func (n *Ledger) firstCovered(at position) *trade {
+	covered := n.where(func(t *trade) bool { return n.isCovered(t) && t.lacks() == at })
+	if len(covered) == 0 {
+		return nil
+	}
+	return slices.MinFunc(covered, func(a, b *trade) int {
+		return cmp.Or(cmp.Compare(b.priority(), a.priority()), cmp.Compare(a.day, b.day), cmp.Compare(b.need, a.need))
+	})
+}
+
+// givesWayTo returns the trade that is tried instead of this one, or nil.
+func (n *Ledger) givesWayTo(t *trade) *trade {
+	for _, at := range t.debits() {
+		if first := n.firstCovered(at); first != nil && first.priority() > t.priority() {
+			return first
+		}
+	}
+	return nil
+}
+
+func (n *Ledger) tryShort(t *trade) {
+	if other := n.givesWayTo(t); other != nil {
+		n.tryShort(other)
+	} else if !n.catchUp(t) {
+		n.proceed(t)
+	}
+}
+
+func (n *Ledger) tryDue(t *trade) {
+	for n.givesWayTo(t) != nil {
+		n.tryShort(n.givesWayTo(t))
+	}
+	n.proceed(t)
 }
 
 func (n *Ledger) proceed(t *trade) {
@@ -160,16 +222,10 @@ func (n *Ledger) retry() {
 			continue
 		}
 		at := slices.MinFunc(own, n.byPosition)
-		covered := n.where(func(t *trade) bool { return n.isCovered(t) && t.lacks() == at })
-		if len(covered) == 0 {
+		if first := n.firstCovered(at); first != nil {
+			n.tryShort(first)
+		} else {
 			delete(n.credited, at)
-			continue
-		}
-		first := slices.MinFunc(covered, func(a, b *trade) int {
-			return cmp.Or(cmp.Compare(b.priority(), a.priority()), cmp.Compare(a.day, b.day), cmp.Compare(b.need, a.need))
-		})
-		if !n.catchUp(first) {
-			n.proceed(first)
 		}
 	}
 	if slices.ContainsFunc(n.trades, n.isCovered) {
@@ -227,7 +283,7 @@ func (n *Ledger) nettingProblem(candidates []*trade) (admitted []*trade, trades 
 		for i, leg := range t.legs() {
 			if fits && leg.quantity > 0 {
 				legs[i] = netting.Leg{From: number(leg.from), To: number(leg.to), Quantity: int64(leg.quantity)}
-				fits = n.refuseDust(t.terms()) == 0 && (n.positions[leg.to] > 0 || n.reserve(&started, leg.to))
+				fits = n.refuseDust(t.terms()) == 0 && (n.positions[leg.to] > 0 || n.reserve(&started, leg.to, isUnsolicited(t.terms())))
 			}
 		}
 		if fits {
@@ -247,12 +303,16 @@ func (n *Ledger) mayNet(t *trade) bool {
 }
 
 // reserve keeps room for a position that netting may start.
-func (n *Ledger) reserve(started *[]position, at position) bool {
-	if slices.Contains(*started, at) {
+func (n *Ledger) reserve(started *[]position, at position, unsolicited bool) bool {
+	member := at.account.Member
+	others := slices.DeleteFunc(slices.Clone(*started), func(other position) bool { return other.account.Member != member || other == at })
+	count := len(n.Holdings(member)) + len(others)
+	switch {
+	case unsolicited && count >= n.limits.Unsolicited:
+		return false
+	case slices.Contains(*started, at):
 		return true
-	}
-	others := slices.DeleteFunc(slices.Clone(*started), func(other position) bool { return other.account.Member != at.account.Member })
-	if len(n.Holdings(at.account.Member))+len(others) >= n.limits.Positions {
+	case count >= n.quotaOf(member):
 		return false
 	}
 	*started = append(*started, at)

@@ -1,0 +1,96 @@
+package naive
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+)
+
+// This file is how the operators' waiting amendments gain and lose approvals, as in docs/governance.md.
+
+func approves(amendment *epoch.Amendment, member uint64) bool {
+	return slices.ContainsFunc(amendment.Approvals, func(approval epoch.Approval) bool { return approval.Member == member })
+}
+
+func (a *PendingAmendments) ofOperators() []*epoch.Amendment {
+	return append(a.inTrack(table), a.inTrack(upgrade)...)
+}
+
+// originalOf returns the waiting amendment of which this is a copy, or nil.
+func (a *PendingAmendments) originalOf(amendment *epoch.Amendment) *epoch.Amendment {
+	bare := func(amendment *epoch.Amendment) []byte {
+		return (&epoch.Amendment{Terms: amendment.Terms, Serial: amendment.Serial}).Append(nil)
+	}
+	for _, waiting := range a.ofOperators() {
+		if bytes.Equal(bare(waiting), bare(amendment)) {
+			return waiting
+		}
+	}
+	return nil
+}
+
+// further returns the approvals of a copy that its original lacks.
+func further(copied, original *epoch.Amendment) []epoch.Approval {
+	return slices.DeleteFunc(slices.Clone(copied.Approvals), func(approval epoch.Approval) bool { return approves(original, approval.Member) })
+}
+
+// setApprovals leaves a waiting amendment in its place, with other approvals.
+func (a *PendingAmendments) setApprovals(old *epoch.Amendment, approvals []epoch.Approval) {
+	slices.SortFunc(approvals, func(a, b epoch.Approval) int { return cmp.Compare(a.Member, b.Member) })
+	a.Waiting = slices.Clone(a.Waiting)
+	a.Waiting[slices.Index(a.Waiting, old)] = &epoch.Amendment{Terms: old.Terms, Serial: old.Serial, Approvals: approvals}
+	a.withdraw([]*epoch.Amendment{old})
+}
+
+// strike takes some operators' approvals off the waiting amendments.
+func (a *PendingAmendments) strike(struck func(member uint64) bool) {
+	for _, amendment := range a.ofOperators() {
+		left := slices.DeleteFunc(slices.Clone(amendment.Approvals), func(approval epoch.Approval) bool { return struck(approval.Member) })
+		switch {
+		case len(left) == len(amendment.Approvals):
+		case len(left) >= int(a.base().Threshold):
+			a.setApprovals(amendment, left)
+		default:
+			a.withdraw([]*epoch.Amendment{amendment})
+			a.serials[track(amendment)] = slices.DeleteFunc(slices.Clone(a.serials[track(amendment)]), func(serial uint64) bool { return serial == amendment.Serial })
+		}
+	}
+}
+
+// isReplaced reports whether the change that has started gives an operator another key, or none.
+func (a *PendingAmendments) isReplaced(member uint64) bool {
+	before, _ := a.Epoch.Operator(member)
+	after, stays := a.Next.Operator(member)
+	return !stays || after.Key != before.Key
+}
+
+func (a *PendingAmendments) disown(member uint64) {
+	a.strike(func(approver uint64) bool { return approver == member })
+	a.withdraw(only(a.Waiting, func(amendment *epoch.Amendment) bool {
+		terms, is := amendment.Terms.(*epoch.ReplaceOperatorKey)
+		return is && terms.Member == member
+	}))
+}
+
+func (n *Ledger) suspend(id uint64) instruction.Outcome {
+	a := &n.Amendments
+	if a.started {
+		able := slices.DeleteFunc(slices.Clone(a.Next.Operators), func(operator epoch.Operator) bool {
+			return operator.Member == id || n.Members[operator.Member].Suspended
+		})
+		if len(able) < int(a.Next.Threshold) {
+			return instruction.NotPermitted
+		}
+	}
+	member := n.Members[id]
+	member.Suspended = true
+	n.Members[id] = member
+	a.withdraw(only(a.Waiting, func(amendment *epoch.Amendment) bool {
+		terms, is := amendment.Terms.(*epoch.SetOperators)
+		return is && slices.ContainsFunc(terms.Operators, func(operator epoch.Operator) bool { return operator.Member == id })
+	}))
+	return instruction.Settled
+}
