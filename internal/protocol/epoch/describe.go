@@ -28,7 +28,7 @@ func (a *Amendment) Describe(base *Epoch) (lines []string) {
 		}
 	case *Upgrade:
 		say("run protocol version %d, from height %d or once %d%% of stake is ready, whichever is later", terms.Version, terms.Height, chain.UpgradePercent)
-		lines = append(lines, differences(base.Parameters, terms.Parameters)...)
+		lines = append(lines, describeParameters(base, terms.Parameters)...)
 	case *RotateKeys:
 		say("give %s the network key %x%s, and the vote key %x…", named(base, int(terms.Validator)), terms.NetworkKey[:], located(terms.Addresses), terms.VoteKey[:8])
 	case *ReplaceOperatorKey:
@@ -56,14 +56,19 @@ func located(at Addresses) (text string) {
 	return text
 }
 
-func differences(before, after genesis.Parameters) (lines []string) {
-	was, is := byName(before), byName(after)
+// describeParameters gives every parameter, and first those that differ from the base's. An upgrade sets them all, and
+// the reader's base may be out of date: what looks unchanged to an offline machine may undo a later upgrade.
+func describeParameters(base *Epoch, parameters genesis.Parameters) []string {
+	var changed, others []string
+	was, is := byName(base.Parameters), byName(parameters)
 	for _, name := range slices.Sorted(maps.Keys(is)) {
 		if string(was[name]) != string(is[name]) {
-			lines = append(lines, fmt.Sprintf("change %s from %s to %s", name, was[name], is[name]))
+			changed = append(changed, fmt.Sprintf("change %s from %s to %s", name, was[name], is[name]))
+		} else {
+			others = append(others, fmt.Sprintf("set %s to %s, as it was in epoch %d", name, is[name], base.Number))
 		}
 	}
-	return lines
+	return append(changed, others...)
 }
 
 func byName(parameters genesis.Parameters) (values map[string]json.RawMessage) {
