@@ -1,6 +1,9 @@
 package instruction
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+)
 
 // The kinds for accounts, cash and a bond's life.
 const (
@@ -46,6 +49,24 @@ func (k Kind) IsPayout() bool { return k == Coupon || k == Repay }
 // IsProceeds reports whether the kind is one holder's part of a payout. It is private to that
 // holder, uses up no ref, and can't be submitted.
 func (k Kind) IsProceeds() bool { return k == Interest || k == Principal }
+
+// Approvers returns the signatures of a Repay's operators, which are all but its sender's.
+func (in *Instruction) Approvers() []Signature {
+	if len(in.Signatures) > 0 && in.Signatures[0].Member == in.Sender() {
+		return in.Signatures[1:]
+	}
+	return in.Signatures
+}
+
+// ApproversLacking returns how many more operators must sign a Repay. Its issuer doesn't count towards their threshold.
+// But if the issuer is an operator, all the others are enough: together they could replace every holder's key anyway.
+func (in *Instruction) ApproversLacking(operators []uint64, threshold uint32) int {
+	needed := max(int(threshold), 1)
+	if slices.Contains(operators, in.Sender()) {
+		needed = min(needed, len(operators)-1)
+	}
+	return max(needed-len(in.Approvers()), 0)
+}
 
 // Entitlement returns what a payout pays for a holding. It rounds down, so nobody gains by spreading a holding over
 // accounts. ok is false if the amount is over MaxQuantity.

@@ -123,6 +123,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [17](bug-17-lost-signatures.md) | damaged signatures in `repaired/` were never noticed | mended |
 | [18](bug-18-ref-log-deleted.md) | a ref log that could not be recomputed was deleted | mended |
 | [19](bug-19-no-archive.md) | no node was an archive by default, and nothing warned of a network that had none | mended |
+| [20](bug-20-suspension-locks-governance.md) | a suspension during a change of operators locked governance for ever | mended |
 | [21](bug-21-report-awaits-a-retired-validator.md) | the bench's report waited for a retired validator | mended |
 | [22](bug-22-returning-nodes-starved.md) | returning nodes lowered their priority, and other work starved them | mended |
 | [23](bug-23-archive-behind.md) | a payment settled twice when the desk's own archive was behind | mended |
@@ -130,17 +131,24 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [25](bug-25-true-new-since.md) | a payment settled twice under a true `--new-since` | mended |
 | [26](bug-26-gateway-start.md) | a new gateway started where one relay told it | mended |
 | [27](bug-27-numbers-read-as-octal.md) | `--quantity 0500` settled 320 | mended |
+| [28](bug-28-release-lifts-another-hold.md) | releasing one instruction lifted the hold of another | mended |
 | [29](bug-29-rejected-after-a-step.md) | a trade that had settled was called rejected | mended |
 | [30](bug-30-old-disk-rejects.md) | a node on an old disk rejected a settled payment | mended |
 | [31](bug-31-unknown-of-what-was-verified.md) | the client said `unknown` and `no such member` of things that it had verified | mended |
 | [32](bug-32-ledger-node-knows-it-is-behind.md) | a ledger node that knew it was behind went on answering | mended |
 | [33](bug-33-late-but-settled.md) | the gateway rejected as LATE what had settled | mended |
+| [34](bug-34-repayment-below-the-threshold.md) | an issuer and one operator could take every holder's bonds for nothing | mended |
+| [35](bug-35-priority-loses-its-cash.md) | a trade of top priority lost its cash to a normal one | mended |
+| [36](bug-36-settled-after-its-give-up.md) | a trade settled 32 hours after its give-up time | mended |
 | [37](bug-37-settled-after-its-expiry.md) | an instruction that was first sent after its expiry settled | mended |
+| [38](bug-38-lapsed-instructions-hide-a-match.md) | two sides with the same terms stayed unmatched | mended |
 | [39](bug-39-long-csv-lines-cut-short.md) | a holding of `25,000,000` was read as 25 | mended |
+| [40](bug-40-cosigner-not-shown-an-upgrade.md) | a cosigner was not shown all that an upgrade changes | mended |
 | [41](bug-41-own-client.md) | a gateway took its own member for a client | mended |
 | [42](bug-42-healthy-while-nothing-settles.md) | `/health` said 200 while nothing settled, and the documented container lacked a port | mended |
 | [43](bug-43-typescript-authorisation-and-coupon.md) | TypeScript accepted an authorisation with no signer, and wrote a coupon's receipt that Go refused | mended |
 | [44](bug-44-verify-accepted-unproven-text.md) | `verify` accepted text that was not the proven text, values of the wrong type, and progress on kinds that have none | mended |
+| [45](bug-45-member-0-owns-opening-assets.md) | member 0 could issue any opening bond that had no issuer | mended |
 | [46](bug-46-empty-submissions.md) | a stranger's empty submissions held up all receipts | mended |
 | [47](bug-47-large-certificates.md) | a stranger's handshakes took 10 GB on the ports for peers | mended |
 | [48](bug-48-unread-answers.md) | a stranger's unread HTTP/2 requests took 9 GB | mended |
@@ -160,10 +168,13 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [62](bug-62-observer-grows-in-a-stall.md) | in a stall, one relay grew an observer's memory without end | mended |
 | [63](bug-63-padded-proofs.md) | one relay padded the proofs that others store and serve | mended |
 | [64](bug-64-a-leaked-network-key.md) | a leaked network key took its validator offline after it had been replaced | mended |
+| [65](bug-65-operator-undoes-its-removal.md) | one operator could undo its own removal | mended |
+| [66](bug-66-others-use-up-a-quota.md) | others could use up a member's quota of positions | mended |
 | [67](bug-67-decoy-evidence.md) | a decoy hid the evidence against a validator that signed twice | mended |
 | [68](bug-68-honest-relay-banned.md) | an honest relay was banned for a false transition, or for keys that cancel | mended |
 | [69](bug-69-silent-callers-at-the-link.md) | silent callers at the link's port made a ledger node exit | mended |
 | [70](bug-70-a-relay-fills-the-log.md) | one relay wrote 15 GB a day to every log | mended |
+| [71](bug-71-what-a-revoked-key-could-still-do.md) | a revoked key still read later blocks, and a thief's serial blocked an operator's new key | mended |
 | [72](bug-72-denial-of-service.md) | nine ways to deny service | **open** |
 | [74](bug-74-replays-collapse-the-chain.md) | replays from 29% of stake leave most rows unanswered | **open** |
 | [75](bug-75-a-censor-holds-a-member-back.md) | a censor held a member to three transfers a block | **open** |

@@ -8,7 +8,7 @@ whenever both sides give them. A term that may be left out is a wildcard, and th
 |---|---|
 | The gateway compares them | It can't: the ledger matches at once, and the other side may use no gateway. |
 | Make them mandatory, as the trade date is | A side that doesn't know the other's client could never match. |
-| Keep one key, and pass over the trades that disagree | The search must be bounded, at 16 steps now. The 17th of a custodian's like trades would not be found. |
+| Keep one key, and pass over the trades that disagree | The search must be bounded, as it then was at 16 steps. The 17th of a custodian's like trades would not be found. |
 | Eight keys for every unmatched trade, one for each set of terms that the other side might give | Trades that give no term would pay eight times over. |
 | **Group the trades by the terms that they give, with a key for each subset of those** | Chosen. A trade without them has one key, as before. The search seeks once in each group that is not empty. |
 

@@ -27,19 +27,37 @@ func TestOperatorsProposeAndRetract(t *testing.T) {
 	expect("cosign west --key 3.key", "signed_by 0 3 yet_to_sign nobody", "")
 	expect("cosign west --submit --receipt west.json", "outcome settled kind AMEND", "")
 	expect("verify west.json", "verified", "")
-	expect("cosign west --key 1.key --submit", "", "made or overtaken already")
+	expect("cosign west --key 1.key --submit", "outcome settled", "") // A copy only adds its approval.
 	expect(add+newcomer+both, "", "a key is used twice")
 	expect("upgrade --parameter uplinks=3 --height 900"+both, "change uplinks from 4 to 3", "")
-	expect("governance", "change 1 is proposed", "")
+	expect("governance", "change 2 is proposed", "")
 
 	var summary governance.Summary
 	must.Succeed(t, json.Unmarshal([]byte(expect("governance --json", "", "")), &summary))
+	if len(summary.Amendments) != 2 {
+		t.Fatalf("these wait: %+v", summary.Amendments)
+	}
 	for i, amendment := range summary.Amendments {
 		expect(fmt.Sprintf("retract --ref R%d --serial %d%s", i, amendment.Serial, both), "outcome settled", "")
 	}
+	expect("cosign west --key 0.key --submit", "", "made or overtaken already")
 	expect("retract --ref R --serial 7"+both, "nothing to retract", "refused")
 	expect("governance --wait", "change none", "")
 	expect("convict --validator 1", "", "hold no evidence")
+}
+
+// To a machine that lacks the newest handovers, an upgrade that undoes an earlier one seems to change nothing.
+func TestACosignerIsShownEveryParameterOfAnUpgrade(t *testing.T) {
+	c, expect := openDesk(t)
+	expect("upgrade --parameter uplinks=3 --key 0.key --draft next", "", "")
+	shown := expect("cosign next", "change uplinks from 4 to 3", "")
+	var parameters map[string]json.RawMessage
+	must.Succeed(t, json.Unmarshal(must.Get(json.Marshal(c.Genesis.Parameters)), &parameters))
+	for name, value := range parameters {
+		if name != "uplinks" && !strings.Contains(shown, fmt.Sprintf("set %s to %s,", name, value)) {
+			t.Errorf("%s is not shown", name)
+		}
+	}
 }
 
 func TestAChangeMayNameThousandsOfValidators(t *testing.T) {

@@ -33,11 +33,11 @@ func newRepayCommand() *cobra.Command {
 		Use:   "repay " + payoutUsage + " --operator MEMBER",
 		Short: "Redeem a bond from all its holders, for cash",
 		Long: `Pay off a bond and take it out of every account. From the end of the record date it can't be moved.
-The first key must be that of its issuer. The holders don't sign, so an operator does, to vouch
-for the price: write a --draft for it to cosign.`,
+The first key must be that of its issuer. The holders don't sign, so enough operators do, to vouch
+for the price: write a --draft for them to cosign. The issuer doesn't count towards their threshold.`,
 		Example: "  tidewater repay --key issuer.key --ref M-1 --from 1/10 --isin US0378331005 --currency USD --amount 1000.00 --per 1000 \\\n    --record-date 2027-09-14 --payment-date 2027-09-15 --operator 3 --draft M-1.draft",
 	})
-	command.Flags().Uint64Var(&in.Subject, "operator", 0, "the `MEMBER` number of the operator who is to sign")
+	command.Flags().Uint64Var(&in.Subject, "operator", 0, "the `MEMBER` number of one of the operators who are to sign")
 	cli.Require(command, "operator")
 	return command
 }

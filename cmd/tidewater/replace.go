@@ -71,10 +71,12 @@ func (r *replacement) replace(command *cobra.Command) error {
 		if err := c.FetchHandovers(ctx); err != nil {
 			return err
 		}
-		if operator, is := c.Verifier().History().Latest().Operator(old.Member); !is || operator.Key == genesis.Key(in.Key) {
+		operator, is := c.Verifier().History().Latest().Operator(old.Member)
+		if !is || operator.Key == genesis.Key(in.Key) {
 			return nil
 		}
 		amendment := governance.New(&epoch.ReplaceOperatorKey{Member: old.Member, Key: genesis.Key(in.Key)})
+		amendment.Serial = max(amendment.Serial, operator.Serial+1) // The last may be ahead of this clock.
 		amendment.Approve(c.ChainID(), old.Member, old.Secret)
 		return followUp(ctx, command, c, amendment, next)
 	})

@@ -4,7 +4,6 @@
 package governance
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -103,11 +102,9 @@ func (s *State) Base() *epoch.Epoch {
 	return s.Epoch
 }
 
-// Contains reports whether an amendment is among some.
+// Contains reports whether an amendment is among some. It may have gained or lost approvals there.
 func Contains(amendments []*epoch.Amendment, wanted *epoch.Amendment) bool {
-	return slices.ContainsFunc(amendments, func(amendment *epoch.Amendment) bool {
-		return amendment.Serial == wanted.Serial && bytes.Equal(amendment.Append(nil), wanted.Append(nil))
-	})
+	return slices.ContainsFunc(amendments, wanted.SameAs)
 }
 
 // ReadUntil reads the state again and again until it is as wanted. It keeps trying when nodes fail. It polls a single

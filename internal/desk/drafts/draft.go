@@ -4,7 +4,6 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -75,12 +74,13 @@ func (d *Draft) MarshalJSON() ([]byte, error) {
 func (d *Draft) Sign(signer instruction.Signer) error {
 	cosigner, needed := d.Cosigner()
 	_, isOperator := d.Epoch.Operator(signer.Member)
+	approves := d.Kind == instruction.Repay && signer.Member != d.Sender()
 	switch {
-	case d.isOperators() && !isOperator:
+	case (d.isOperators() || approves) && !isOperator:
 		return fmt.Errorf("member %d is not an operator in epoch %d; if that is out of date, run `tidewater handovers`", signer.Member, d.Epoch.Number)
 	case d.Amendment() != nil:
 		d.approve(d.Amendment(), signer)
-	case !d.isOperators() && signer.Member != d.Sender() && (!needed || signer.Member != cosigner):
+	case !d.isOperators() && !approves && signer.Member != d.Sender() && (!needed || signer.Member != cosigner):
 		return fmt.Errorf("the key is member %d's, and this %v is for member %d to send", signer.Member, d.Kind, d.Sender())
 	}
 	d.Instruction.Sign(d.Epoch.Chain, signer)
@@ -89,17 +89,24 @@ func (d *Draft) Sign(signer instruction.Signer) error {
 
 // Lacks says who has yet to sign, and is empty if the draft has all its signatures.
 func (d *Draft) Lacks() string {
-	signedBy := func(member uint64) bool {
-		return slices.ContainsFunc(d.Signatures, func(s instruction.Signature) bool { return s.Member == member })
-	}
-	if !signedBy(d.Sender()) {
+	if !d.IsSignedBy(d.Sender()) {
 		return fmt.Sprint("member ", d.Sender())
 	}
-	if cosigner, needed := d.Cosigner(); needed && !signedBy(cosigner) {
+	if cosigner, needed := d.Cosigner(); needed && !d.IsSignedBy(cosigner) {
 		return fmt.Sprint("member ", cosigner)
 	}
-	if short := int(d.Epoch.Threshold) - len(d.Signers()); d.isOperators() && short > 0 {
+	if short := d.operatorsLacking(); short > 0 {
 		return fmt.Sprint(short, " more of the operators")
 	}
 	return ""
+}
+
+func (d *Draft) operatorsLacking() int {
+	switch {
+	case d.Kind == instruction.Repay:
+		return d.ApproversLacking(d.Epoch.OperatorMembers(), d.Epoch.Threshold)
+	case d.isOperators():
+		return int(d.Epoch.Threshold) - len(d.Signers())
+	}
+	return 0
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
 
-// founderSecrets are the founders' first keys. Every other key that a ledgertest.Source hands out is spareSecret.
+// founderSecrets are the founders' first keys. Every other member's first key is spareSecret.
 var founderSecrets, spareSecret = func() (map[uint64]ed25519.PrivateKey, ed25519.PrivateKey) {
 	secrets := map[uint64]ed25519.PrivateKey{}
 	for _, member := range ledgertest.Members[:ledgertest.Founders] {
@@ -35,7 +35,9 @@ func (d *desks) sign(o *order) {
 	body := o.AppendBody(nil)
 	for index, signature := range slices.Clone(o.Signatures) {
 		secret := founderSecrets[signature.Member]
-		if secret == nil || signature.KeyVersion > 0 {
+		if signature.KeyVersion > 0 {
+			secret = ledgertest.Signer(signature.Member, signature.KeyVersion).Secret
+		} else if secret == nil {
 			secret = spareSecret
 		}
 		if o.ownKey != nil {

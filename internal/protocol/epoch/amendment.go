@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
@@ -94,6 +95,11 @@ func (a *Amendment) Approve(chainID Hash, member uint64, secret ed25519.PrivateK
 	others := slices.DeleteFunc(slices.Clone(a.Approvals), func(earlier Approval) bool { return earlier.Member == member })
 	a.Approvals = append(others, approval)
 	slices.SortFunc(a.Approvals, func(a, b Approval) int { return cmp.Compare(a.Member, b.Member) })
+}
+
+// SameAs reports whether another amendment has the same terms and serial, whoever has signed it.
+func (a *Amendment) SameAs(other *Amendment) bool {
+	return a.Serial == other.Serial && bytes.Equal(a.appendTerms(nil), other.appendTerms(nil))
 }
 
 // SignAsValidator adds a validator's consent to a RotateKeys, with its present and next vote keys. network is the new

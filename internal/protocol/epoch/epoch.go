@@ -143,6 +143,14 @@ func (e *Epoch) Operator(member uint64) (Operator, bool) {
 	return Operator{}, false
 }
 
+// OperatorMembers returns the operators' numbers as members.
+func (e *Epoch) OperatorMembers() (members []uint64) {
+	for _, operator := range e.Operators {
+		members = append(members, operator.Member)
+	}
+	return members
+}
+
 func (e *Epoch) operatorIndex(member uint64) int {
 	return slices.IndexFunc(e.Operators, func(operator Operator) bool { return operator.Member == member })
 }

@@ -53,9 +53,6 @@ type feed struct {
 	// previewed lists the batches that were sent before their block was final. previewedAt is that block's height.
 	previewed   map[chain.Hash]bool
 	previewedAt uint64
-	// lapsed says why the permit is no longer good, or is nil. lapsedAt is the final height at which we found that out.
-	lapsed   error
-	lapsedAt uint64
 }
 
 // Follow implements the schema.
@@ -141,13 +138,12 @@ func (f *feed) await(height uint64) error {
 	ledger := f.backend.Ledger
 	for {
 		advanced, preview := ledger.Advanced(), ledger.Preview()
-		if f.lapsed == nil {
-			f.lapsed, f.lapsedAt = f.checkStanding(), ledger.Final().Height
-		}
-		// The observer still gets the block that ended its permit. If that block replaced a key, the observer learns
-		// so, and stops accepting the old key too.
-		if f.lapsed != nil && height > f.lapsedAt {
-			return f.lapsed
+		// The observer still gets the block that ended its permit, and none after it, however slowly it reads. If that
+		// block replaced a key, the observer learns so, and stops accepting the old key too.
+		if last, ended := ledger.StandingEnded(f.permit.Member, f.permit.KeyVersion); ended && height > last {
+			if err := f.checkStanding(); err != nil {
+				return err
+			}
 		}
 		if ledger.Final().Height >= height {
 			return nil

@@ -11,6 +11,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
@@ -106,5 +108,38 @@ func TestAFeedSendsABlocksBatchesOnceAndBeforeItIsFinal(t *testing.T) {
 	c.Step()
 	if !stream.Receive() || len(stream.Msg().Batches) != 0 || stream.Msg().Block == nil {
 		t.Errorf("once it is: %v, %v", stream.Msg(), stream.Err())
+	}
+}
+
+// The feed is stuck in sending an early block while the permit ends, and while more blocks follow.
+func TestASlowReaderGetsNoBlockAfterTheOneThatEndedItsPermit(t *testing.T) {
+	for signers, ending := range map[[2]uint64]instruction.Instruction{
+		{2, 2}: {Kind: instruction.RevokeKey, By: 2, Key: ledgertest.Key(2, 1)},
+		{0, 1}: {Kind: instruction.Suspend, Subject: 2},
+	} {
+		const last = 10
+		c := apitest.Start(t, 1)
+		stream := must.Get(follow(t.Context(), c, permitOf(c.ID, 2, 0, time.Hour).Credential(observerKey, 0)))
+		c.Nodes[0].Fail(apitest.Paused)
+		ending.Ref, ending.Expiry = "end", time.Now().Add(time.Hour).UnixMilli()
+		for _, member := range signers {
+			ending.Sign(c.ID, ledgertest.Signer(member, 0))
+		}
+		for height := 1; height <= 2*last; height++ {
+			if height == last {
+				c.Offer(ending.Encode())
+			}
+			c.Step()
+		}
+		c.Nodes[0].Fail(apitest.None)
+		blocks := 0
+		for stream.Receive() {
+			if stream.Msg().Block != nil {
+				blocks++
+			}
+		}
+		if blocks != last || connect.CodeOf(stream.Err()) != connect.CodeUnauthenticated {
+			t.Errorf("a %v in block %d: %d blocks were sent, and then: %v", ending.Kind, last, blocks, stream.Err())
+		}
 	}
 }

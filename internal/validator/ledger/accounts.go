@@ -87,12 +87,16 @@ func (x *execution) admitGift(kind instruction.Kind, securities, cash *leg) inst
 // currencies and an empty account must be payable. Neither bonds nor cash may start a new position once the member has
 // used half of its quota, so others can never keep the member from trading.
 func (x *execution) admitUnsolicited(to place, held uint64, isBond bool) instruction.Outcome {
-	book := x.ledger.books[to.member]
 	switch {
-	case isBond && !book.accounts.takesUnsolicited(to.account):
+	case isBond && !x.ledger.books[to.member].accounts.takesUnsolicited(to.account):
 		return instruction.NotAccepted
-	case held == 0 && book.size >= x.ledger.Limits.Unsolicited:
+	case held == 0 && !x.hasRoomForUnsolicited(to.member, 1):
 		return instruction.LimitReached
 	}
 	return unrefused
+}
+
+// hasRoomForUnsolicited reports whether a member would be within half of its quota with that many more positions.
+func (x *execution) hasRoomForUnsolicited(member uint32, growth int) bool {
+	return x.ledger.books[member].size+growth <= x.ledger.Limits.Unsolicited
 }

@@ -55,6 +55,8 @@ type amendmentCheck struct {
 	now        int64
 	sender     uint64
 	amendment  *epoch.Amendment
+	// original is the pending amendment of which this one is a copy, or nil.
+	original *epoch.Amendment
 }
 
 // authorise checks that an instruction's signers may speak for it. For a validator's petition, that
@@ -79,6 +81,8 @@ func (x *execution) amend(p *prepared) instruction.Outcome {
 	switch err := c.screen(p.Amendment); {
 	case errors.Is(err, errNoTries):
 		return instruction.LimitReached
+	case err == nil && c.addsNothing(): // It takes no check, or anyone could use them all up with copies.
+		return instruction.Settled
 	case errors.Is(err, errNoRoom) || err == nil && !x.takeCheck(p.By):
 		return instruction.TooManyChanges
 	case err != nil:
@@ -88,14 +92,20 @@ func (x *execution) amend(p *prepared) instruction.Outcome {
 	if p.By != instruction.Anyone && (failed || track == ownTrack && !isEvidence(c.amendment)) {
 		own.spendTry(p.By, x.block.Time)
 	}
-	if failed {
+	switch {
+	case failed:
 		return instruction.AmendmentRefused
-	}
-	own.waiting = append(own.waiting, c.amendment)
-	if track != ownTrack {
-		own.serials[track] = c.amendment.Serial
+	case c.original != nil:
+		own.setApprovals(c.original, jointApprovals(c.original, c.amendment))
+	default:
+		own.waiting = append(own.waiting, c.amendment)
 	}
 	return instruction.Settled
+}
+
+// addsNothing reports whether the amendment is a copy, all of whose approvers the original has already.
+func (c *amendmentCheck) addsNothing() bool {
+	return c.original != nil && len(jointApprovals(c.original, c.amendment)) == len(c.original.Approvals)
 }
 
 // takeCheck counts one full check of an amendment against the block's limit, and reports whether the limit allows it.
@@ -175,11 +185,14 @@ func (c *amendmentCheck) screenRotation(terms *epoch.RotateKeys) error {
 }
 
 // screenOperatorKey screens a new key with which an operator approves amendments. It must be the key
-// that the operator now has as a member.
+// that the operator now has as a member. It must be new too: all that the same key would change is the operator's
+// serial, which a thief could so put a week ahead.
 func (c *amendmentCheck) screenOperatorKey(terms *epoch.ReplaceOperatorKey) error {
-	switch {
+	switch operator, _ := c.amendments.base().Operator(terms.Member); {
 	case c.sender != terms.Member || !c.isPresentKey(terms.Member, terms.Key):
 		return fmt.Errorf("only member %d can send it, and only for its present key", terms.Member)
+	case operator.Key == terms.Key:
+		return fmt.Errorf("operator %d has that key already", terms.Member)
 	case anyWaiting(c.amendments, func(other *epoch.ReplaceOperatorKey) bool { return other.Member == terms.Member }):
 		return fmt.Errorf("%w: a new key for operator %d is waiting already", errNoRoom, terms.Member)
 	}
@@ -196,9 +209,11 @@ func (c *amendmentCheck) isPresentKey(id uint64, key genesis.Key) bool {
 func (c *amendmentCheck) screenOperators() error {
 	track := trackOf(c.amendment)
 	earlier := c.amendments.inTrack(track)
-	switch last := c.amendments.serials[track]; {
+	c.original = c.amendments.original(c.amendment)
+	switch last := c.amendments.lastSerial(track); {
 	case instruction.IsPetitioner(c.sender):
 		return errors.New("only a member can send the operators' amendment")
+	case c.original != nil:
 	case c.amendment.Serial <= last:
 		return fmt.Errorf("%w: its serial is %d, and must be above %d", epoch.ErrReplay, c.amendment.Serial, last)
 	case newcomersIn(c.amendment) > maxNewcomers:
@@ -229,6 +244,9 @@ func (c *amendmentCheck) verify() error {
 	draft := base.Draft(c.scheme, c.amendments.number+1)
 	if trackOf(c.amendment) == tableTrack {
 		for _, earlier := range c.amendments.inTrack(tableTrack) {
+			if earlier == c.original {
+				break
+			}
 			_ = draft.Redo(earlier) // An earlier amendment that fails here will be left out of the change too.
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/portfolio"
 )
 
@@ -49,7 +50,8 @@ func (a *assets) mayChange(member, code uint64) bool {
 }
 
 // assignOpeningOwners gives the opening bonds to the first issuer, and the opening
-// currencies to the first cash agent. Otherwise any issuer could claim them.
+// currencies to the first cash agent. Otherwise any issuer could claim them. If there is no such
+// member, they go to instruction.Anyone, which is no member's number.
 func (a *assets) assignOpeningOwners(roles genesis.Roles) {
 	a.owners = make([]uint64, len(a.codes))
 	for index, code := range a.codes {
@@ -57,6 +59,7 @@ func (a *assets) assignOpeningOwners(roles genesis.Roles) {
 		if code <= assetCode("ZZZ") {
 			holders = roles.CashAgents
 		}
+		a.owners[index] = instruction.Anyone
 		if len(holders) > 0 {
 			a.owners[index] = holders[0]
 		}

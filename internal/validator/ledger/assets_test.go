@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 )
@@ -30,4 +31,20 @@ func TestOneIssuerCannotUseUpTheNetworksAssets(t *testing.T) {
 	s.expect(t, "too many", instruction.LimitReached)
 	s.expect(t, "more of one", instruction.Settled)
 	s.expect(t, "another's", instruction.Settled)
+}
+
+func TestOpeningAssetsBelongToNobodyIfTheGenesisNamesNoOwner(t *testing.T) {
+	for _, member := range []uint64{2, 0} {
+		d := foundDepository(t, nil, nil, func(file *genesis.File) { file.Roles.Issuers, file.Roles.CashAgents = nil, nil })
+		office := func(kind instruction.Kind, ref string, terms instruction.Governance) instruction.Instruction {
+			return instruction.Instruction{Kind: kind, Ref: ref, Subject: member, Governance: terms}
+		}
+		issue := instruction.Instruction{Kind: instruction.Issue, Ref: "issue", By: member, To: accountOf(member), ISIN: bond, Quantity: 1_000_000}
+		d.expect("issuer settled, agent settled, issue not permitted, fund not permitted",
+			office(instruction.Appoint, "issuer", instruction.Governance{Role: instruction.Issuer}),
+			office(instruction.Appoint, "agent", instruction.Governance{Role: instruction.CashAgent}),
+			issue, instruction.Instruction{Kind: instruction.Fund, Ref: "fund", By: member, To: accountOf(member), Currency: "EUR", Amount: 1})
+		issue.Ref = "again"
+		d.expect("assign settled, again settled", office(instruction.Assign, "assign", instruction.Governance{Asset: bond}), issue)
+	}
 }

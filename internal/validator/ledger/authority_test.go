@@ -48,10 +48,10 @@ func (c *council) expectLeaves(block Block, instructions []instruction.Instructi
 func only(in instruction.Instruction) []instruction.Instruction { return []instruction.Instruction{in} }
 
 func TestRevokingAKeyCancelsThePayoutsThatItSigned(t *testing.T) {
-	for _, signer := range []uint64{0, 1} {
+	for _, signer := range []uint64{0, 1, 3} {
 		c := newCouncil(t, 4)
 		c.expect(instruction.AwaitingDate, distantRepayment(0))
-		c.expect(instruction.Settled, keyChange(instruction.RevokeKey, 3))
+		c.expect(instruction.Settled, keyChange(instruction.RevokeKey, 77))
 		c.expect(instruction.BeingRepaid, oneBond)
 		c.expectLeaves(Block{}, only(keyChange(instruction.RevokeKey, signer)), instruction.Cancelled, instruction.Settled)
 		c.expect(instruction.Settled, oneBond)
@@ -80,6 +80,14 @@ func TestARepaymentEndsWhenItsApproverIsNoLongerAnOperator(t *testing.T) {
 	c.expectLeaves(Block{Starts: c.Membership().Succession().Change.Number}, nil)
 	c.expectLeaves(Block{Retires: true}, nil, instruction.NotPermitted)
 	c.expect(instruction.Settled, oneBond)
+}
+
+func TestARepaymentEndsWhenTheThresholdRisesAboveItsApprovers(t *testing.T) {
+	c := newCouncil(t, 4)
+	c.expect(instruction.AwaitingDate, distantRepayment(3))
+	c.expect(instruction.Settled, c.approved(c.operators(3, 0, 1, 2, 3), 0, 1))
+	c.expectLeaves(Block{Starts: c.Membership().Succession().Change.Number}, nil)
+	c.expectLeaves(Block{Retires: true}, nil, instruction.NotPermitted)
 }
 
 func TestASuspensionOrANewKeyLeavesAPayoutOpen(t *testing.T) {

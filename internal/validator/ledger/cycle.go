@@ -78,16 +78,17 @@ func (x *execution) cycle() {
 	r.lastCycle = x.block.Time
 	due := x.takeTimetable()
 	slices.SortFunc(due, byPrecedence)
-	// Netting picks trades by value, and could give another trade what a trade with priority needs. So trades with
-	// priority are first tried alone.
+	// Netting picks trades by value, and could give another trade what a trade with priority needs. So the due trades
+	// with priority are first tried alone, and so are the short trades that those or a payout have covered.
 	for len(due) > 0 && due[0].priority > instruction.Normal {
-		x.proceed(due[0])
+		x.tryDue(due[0])
 		due = due[1:]
 	}
-	x.net(x.gather(due))
+	x.retry(hurriedRetryWork * x.ledger.Limits.Work)
+	x.netByPriority(x.gather(due))
 	for _, t := range due {
 		if r.trade(t.number) != nil {
-			x.proceed(t)
+			x.tryDue(t)
 		}
 	}
 	r.examined = r.numbered

@@ -120,12 +120,20 @@ func TestAgreesWithNaiveLedgerOnWhoMayMakeAssets(t *testing.T) {
 	}
 }
 
-// runTrials returns how often each outcome came up.
-func runTrials(t *testing.T, limits Limits) map[instruction.Outcome]int {
-	return runTrialsWith(t, limits, genesis.DefaultParameters())
+func TestAgreesWithNaiveLedgerWhenTradesCompete(t *testing.T) {
+	limits := standardLimits
+	limits.Positions, limits.Unsolicited = 18, 16
+	if seen := runTrials(t, limits, func(s *ledgertest.Source) { s.Crowded = true }); seen[netted] == 0 || seen[instruction.LimitReached] == 0 {
+		t.Errorf("the trials never netted, or never reached a quota: %v", seen)
+	}
 }
 
-func runTrialsWith(t *testing.T, limits Limits, parameters genesis.Parameters) map[instruction.Outcome]int {
+// runTrials returns how often each outcome came up.
+func runTrials(t *testing.T, limits Limits, adjustments ...func(*ledgertest.Source)) map[instruction.Outcome]int {
+	return runTrialsWith(t, limits, genesis.DefaultParameters(), adjustments...)
+}
+
+func runTrialsWith(t *testing.T, limits Limits, parameters genesis.Parameters, adjustments ...func(*ledgertest.Source)) map[instruction.Outcome]int {
 	seen := map[instruction.Outcome]int{}
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -135,6 +143,9 @@ func runTrialsWith(t *testing.T, limits Limits, parameters genesis.Parameters) m
 			r.source.Schedules, r.source.Payouts = true, seed%2 == 0
 			if parameters != genesis.DefaultParameters() {
 				r.source.StampSpread = 2 * int64(parameters.RefWindow)
+			}
+			for _, adjust := range adjustments {
+				adjust(r.source)
 			}
 			r.steps = []step{r.step(0, naive.New(file, asNaive(holdings), naive.Limits(limits)), nil)}
 			for range 100 {
@@ -286,7 +297,7 @@ func TestAStateBeyondTheLimitsIsStillRestored(t *testing.T) {
 	l.Limits.KeyVersions *= 2
 	var block Block
 	for version := range uint64(standardLimits.KeyVersions) {
-		in := instruction.Instruction{Kind: instruction.ReplaceKey, Ref: fmt.Sprint(version), Expiry: 10, Key: ledgertest.Key(0, 1)}
+		in := instruction.Instruction{Kind: instruction.ReplaceKey, Ref: fmt.Sprint(version), Expiry: 10, Key: ledgertest.Key(0, version+1)}
 		block.Bodies = append(block.Bodies, ledgertest.Body(in, map[uint64]uint64{0: version}))
 	}
 	must.Get(l.Apply(block, mapHistory{}))

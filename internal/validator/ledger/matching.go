@@ -9,20 +9,18 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// maxMatchSteps bounds how many unmatched trades the search looks at, above the wanted amount and again below it. The
-// only trades that it passes over are those about to lapse or be cancelled. Those all come from the one counterparty
-// and have this very trade's terms, so no third party can use up the steps and so hide a match.
-const maxMatchSteps = 16
-
 // enter takes in an instruction whose trade may stay open: it matches the instruction if it can, and takes the trade as
-// far as it can go now. Unless an account or a quota refuses the instruction, enter writes the leaves itself and
-// returns reported.
+// far as it can go now. Unless an account, its dates or a quota refuse the instruction, enter writes the leaves
+// itself and returns reported.
 func (x *execution) enter(p *prepared, body []byte) instruction.Outcome {
 	from, to, refusal := x.locateBoth(p)
 	if refusal != unrefused {
 		return refusal
 	}
 	t := tradeOf(&p.Instruction, body, Ref{Key: p.key, Terms: p.terms}, party{from.member, from.account}, party{to.member, to.account}, x.ledger.calendar)
+	if t.due > t.giveUp {
+		return instruction.Lapsed
+	}
 	sender := t.sides[0].sender
 	if p.Schedule.Hold {
 		t.held = t.sidesOf(sender)
@@ -130,16 +128,23 @@ func (x *execution) firstLiveBelow(wanted matchKey) *trade {
 	return x.firstLive(wanted.with(newest.whole.Amount, 0))
 }
 
-func (x *execution) firstLiveAmong(keys iter.Seq2[matchKey, struct{}], wanted matchKey) *trade {
-	steps := 0
+// firstLiveAmong returns the first live trade that keys yields, if it has the wanted terms. After a stall, any number of
+// trades that only wait for their endings may come before it. Those can never match again, so the keys that it passes
+// are taken out of the queue, and no later search pays for them.
+func (x *execution) firstLiveAmong(keys iter.Seq2[matchKey, struct{}], wanted matchKey) (live *trade) {
+	before := len(x.undo.passed)
 	for key := range keys {
-		steps++
-		if key.terms() != wanted.terms() || steps > maxMatchSteps {
+		if key.terms() != wanted.terms() {
 			break
 		}
 		if t := x.register.trade(key.number()); x.isLive(t) {
-			return t
+			live = t
+			break
 		}
+		x.undo.passed = append(x.undo.passed, key)
 	}
-	return nil
+	for _, key := range x.undo.passed[before:] {
+		x.queues.unmatched.remove(key)
+	}
+	return live
 }

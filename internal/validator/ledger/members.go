@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -35,9 +36,13 @@ type member struct {
 	bic       string
 	keys      []memberKey // by version; the last is current
 	suspended bool
-	notice    *Notice
+	// suspendedAt is the height at which its present or last suspension began.
+	suspendedAt uint64
+	notice      *Notice
 	// assetsMade counts the assets that it was the first to issue or fund, whoever has them now.
 	assetsMade int
+	// extraRoom is how far payouts have raised its quota of positions: see payFromReserve.
+	extraRoom int
 }
 
 // A memberKey is one version of a member's key.
@@ -96,12 +101,30 @@ func (m *members) authorise(in *instruction.Instruction) error {
 			return fmt.Errorf("%w: member %d, version %d", instruction.ErrUnknownKey, signature.Member, signature.KeyVersion)
 		case signature.KeyVersion != uint64(len(signer.keys)-1):
 			return fmt.Errorf("%w: member %d now signs with version %d", ErrKeyReplaced, signer.id, len(signer.keys)-1)
-		case in.Kind.ByOperators() && (signer.suspended || !slices.Contains(m.roles.Operators, signer.id)):
-			return &instruction.FieldError{Field: "signatures", Problem: fmt.Sprintf("member %d is not an operator in good standing", signer.id)}
 		}
 	}
-	if in.Kind.ByOperators() {
-		return checkThreshold(in, int(m.roles.OperatorThreshold))
+	switch {
+	case in.Kind.ByOperators():
+		return cmp.Or(m.checkOperators(in.Signatures), checkThreshold(in, int(m.roles.OperatorThreshold)))
+	case in.Kind == instruction.Repay:
+		return cmp.Or(m.checkOperators(in.Approvers()), m.checkApprovers(in))
+	}
+	return nil
+}
+
+// checkOperators checks that some members who have signed are operators, and are not suspended.
+func (m *members) checkOperators(signatures []instruction.Signature) error {
+	for _, signature := range signatures {
+		if id := signature.Member; !slices.Contains(m.roles.Operators, id) || m.find(id).suspended {
+			return &instruction.FieldError{Field: "signatures", Problem: fmt.Sprintf("member %d is not an operator in good standing", id)}
+		}
+	}
+	return nil
+}
+
+func (m *members) checkApprovers(repayment *instruction.Instruction) error {
+	if lacking := repayment.ApproversLacking(m.roles.Operators, m.roles.OperatorThreshold); lacking > 0 {
+		return &instruction.FieldError{Field: "signatures", Problem: fmt.Sprintf("%d more of the operators must sign", lacking)}
 	}
 	return nil
 }
@@ -190,6 +213,16 @@ func (m *Membership) Key(member, version uint64) (instruction.Key, bool) {
 func (m *Membership) KeyOrigin(member, version uint64) (origin RefKey, height uint64, brought bool) {
 	found, _ := m.key(member, version)
 	return found.origin, found.height, found.origin != RefKey{}
+}
+
+// StandingEnded returns the height at which a version of a member's key was replaced or the member's present suspension
+// began, whichever came first. ended is false if the key is current and the member is not suspended.
+func (m *Membership) StandingEnded(member, version uint64) (height uint64, ended bool) {
+	next, replaced := m.key(member, version+1)
+	if holder := m.members.find(member); holder != nil && holder.suspended && (!replaced || holder.suspendedAt < next.height) {
+		return holder.suspendedAt, true
+	}
+	return next.height, replaced
 }
 
 func (m *Membership) key(member, version uint64) (memberKey, bool) {

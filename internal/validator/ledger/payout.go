@@ -128,6 +128,8 @@ func (x *execution) announce(in *prepared, body []byte) instruction.Outcome {
 	// A record time must be the end of a day: only across that moment do validators refuse a backdated block.
 	case in.Record != 0 && !x.ledger.calendar.IsEndOfDay(in.Record):
 		return instruction.RecordWithinDay
+	case in.Schedule.GiveUp != 0 && x.dueTimeOf(&in.Instruction) > in.Schedule.GiveUp:
+		return instruction.Lapsed
 	case in.Kind == instruction.Repay && slices.ContainsFunc(others, isRepayment):
 		return instruction.BeingRepaid
 	case len(others) >= maxPayoutsOfBond || x.payouts.counts[from.member] >= x.ledger.Limits.Payouts:
@@ -146,34 +148,33 @@ func (x *execution) announce(in *prepared, body []byte) instruction.Outcome {
 
 // permitPayout returns the paying account, if all who signed still have their roles and none is suspended.
 func (x *execution) permitPayout(in *instruction.Instruction) (place, instruction.Outcome) {
-	if !x.signersHoldOffice(in) || in.Kind == instruction.Repay && x.members.find(in.Subject).suspended {
+	if !x.signersHoldOffice(in) || in.Kind == instruction.Repay && x.members.checkOperators(in.Approvers()) != nil {
 		return place{}, instruction.NotPermitted
 	}
 	return x.locate(in.From)
 }
 
-// signersHoldOffice reports whether a payout is from its bond's issuer and, if it is a repayment, approved by an operator.
+// signersHoldOffice reports whether a payout is from its bond's issuer and, if it is a repayment, approved by enough operators.
 func (x *execution) signersHoldOffice(in *instruction.Instruction) bool {
 	issuer, bond := in.From.Member, x.assets.index(assetCode(in.ISIN))
 	return slices.Contains(x.members.roles.Issuers, issuer) && bond != unknownAsset && x.assets.owners[bond] == issuer &&
-		(in.Kind != instruction.Repay || x.mayApprove(in.Subject, issuer))
+		(in.Kind != instruction.Repay || x.members.isApproved(in))
 }
 
-// mayApprove reports whether a member may approve the price of an issuer's repayment. That takes an operator other than
-// the issuer. The exception is an issuer that is the only operator: it could replace every holder's key anyway, so a
-// refusal would protect nobody.
-func (x *execution) mayApprove(member, issuer uint64) bool {
-	operators := x.members.roles.Operators
-	return slices.Contains(operators, member) && (member != issuer || len(operators) == 1)
+// isApproved reports whether a repayment's approvers are all operators, and are enough.
+func (m *members) isApproved(repayment *instruction.Instruction) bool {
+	isStranger := func(approver instruction.Signature) bool { return !slices.Contains(m.roles.Operators, approver.Member) }
+	return !slices.ContainsFunc(repayment.Approvers(), isStranger) && repayment.ApproversLacking(m.roles.Operators, m.roles.OperatorThreshold) == 0
+}
+
+func (x *execution) dueTimeOf(payout *instruction.Instruction) int64 {
+	return onBusinessDay(max(payout.Schedule.Due, payout.Record), x.ledger.calendar)
 }
 
 // setTimes sets when a payout falls due and when it lapses, by the same rules as for a matched trade.
 func (x *execution) setTimes(p *payout) {
 	calendar := x.ledger.calendar
-	p.due = max(p.terms.Schedule.Due, p.terms.Record)
-	if date := calendar.DateAt(p.due); p.due != 0 && !calendar.IsBusinessDay(date) {
-		p.due = calendar.Start(calendar.AddBusinessDays(date, 0))
-	}
+	p.due = x.dueTimeOf(&p.terms)
 	lastDay := calendar.AddBusinessDays(calendar.DateAt(max(p.due, x.block.Time)), matchedDays)
 	p.lapse = min(cmp.Or(p.terms.Schedule.GiveUp, math.MaxInt64), calendar.Start(lastDay+1)-1)
 }
@@ -266,12 +267,10 @@ func (x *execution) cancelPayoutsSignedBy(id uint64) {
 	if member, _ := x.members.index(id); x.payouts.counts[member] == 0 && !slices.Contains(x.members.roles.Operators, id) {
 		return
 	}
-	x.endPayouts(instruction.Cancelled, func(in *instruction.Instruction) bool {
-		return in.From.Member == id || in.Kind == instruction.Repay && in.Subject == id
-	})
+	x.endPayouts(instruction.Cancelled, func(in *instruction.Instruction) bool { return in.IsSignedBy(id) })
 }
 
-// endPayoutsOutOfOffice ends the payouts whose issuer or approving operator has just lost that role. This can't wait
+// endPayoutsOutOfOffice ends the payouts whose issuer or approvers have just lost their say. This can't wait
 // until they are due, which may be centuries away. Till then they would count towards their bond's maxPayoutsOfBond,
 // and a repayment would freeze the bond from its record time.
 func (x *execution) endPayoutsOutOfOffice() {

@@ -174,12 +174,19 @@ func (x *execution) payHolder(due entitlement) {
 	x.leaves = append(x.leaves, Leaf{Body: body, Source: Earlier, Outcome: instruction.Settled})
 }
 
+// payFromReserve credits an account, whatever its member's quota. If that starts a position which an unsolicited credit
+// could not have started, the quota grows by one. Otherwise coupons in many currencies could use up the half of the
+// quota that is kept for the member's own trades.
 func (x *execution) payFromReserve(p *payout, account party, amount uint64) {
-	if amount > 0 {
-		to := x.cashOf(p, account)
-		held := x.read(&to)
-		x.write(to, held+amount)
+	if amount == 0 {
+		return
 	}
+	to := x.cashOf(p, account)
+	held := x.read(&to)
+	if held == 0 && !x.hasRoomForUnsolicited(to.member, 1) {
+		x.ownMembers().list[to.member].extraRoom++
+	}
+	x.write(to, held+amount)
 }
 
 // finishPayout gives the payer back the cash that rounding has left over, and ends the payout as settled.

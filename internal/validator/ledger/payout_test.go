@@ -63,7 +63,7 @@ func (s *issue) bodies(all ...instruction.Instruction) (bodies [][]byte) {
 			in.Ref = fmt.Sprint(s.refs)
 		}
 		var others []uint64
-		if in.Kind.ByOperators() {
+		if in.Kind.ByOperators() || in.Kind == instruction.Repay {
 			others = []uint64{3}
 		}
 		bodies = append(bodies, ledgertest.Body(in, nil, others...))
@@ -272,10 +272,10 @@ func TestARepaymentPaysAllOrNoneAndEndsTheBond(t *testing.T) {
 		return in
 	}
 	sale := instruction.Instruction{Kind: instruction.FOP, Ref: "sale", From: holder(1), To: holder(2), ISIN: payingBond, Quantity: 1}
-	s.block(t, repayment("unapproved", 2, true), repayment("self-approved", 1, true), repayment("short", 3, false), repayment("waits", 3, true), sale)
+	s.block(t, repayment("unapproved", 2, true), repayment("self-approved", 1, true), repayment("short", 0, false), repayment("waits", 0, true), sale)
 	s.block(t)
-	s.expect(t, "unapproved", instruction.NotPermitted)
-	s.expect(t, "self-approved", instruction.NotPermitted)
+	s.expect(t, "unapproved")
+	s.expect(t, "self-approved")
 	s.expect(t, "short", instruction.ShortOfCash)
 	s.expect(t, "sale", instruction.BeingRepaid)
 	if len(s.paid) > 0 {
@@ -288,6 +288,39 @@ func TestARepaymentPaysAllOrNoneAndEndsTheBond(t *testing.T) {
 	s.expect(t, "waits", instruction.AwaitingCash, instruction.Paying, instruction.Settled)
 	if left := s.holdersOf(payingBond); len(left) > 0 || len(s.paid["waits"]) != 6 || s.tip().supplyOf(s.tip().assets.index(assetCode(payingBond))) != (supply{}) {
 		t.Errorf("%v are left, and %v were paid", left, s.paid)
+	}
+}
+
+// The issuer is member 1.
+func TestARepaymentNeedsTheOperatorsThreshold(t *testing.T) {
+	for _, test := range []struct {
+		operators []uint64
+		threshold uint32
+		approvers []uint64
+		enough    bool
+	}{
+		{[]uint64{0, 2, 3}, 2, []uint64{3}, false},
+		{[]uint64{0, 2, 3}, 2, []uint64{3, 77}, false},
+		{[]uint64{0, 2, 3}, 2, []uint64{2, 3}, true},
+		{[]uint64{0, 1, 3}, 2, []uint64{3}, false},
+		{[]uint64{0, 1}, 1, nil, false},
+		{[]uint64{0, 1}, 2, []uint64{0}, true},
+		{[]uint64{1}, 1, nil, true},
+		{nil, 0, nil, false},
+	} {
+		s := newIssue(7, 1)
+		s.tip().members.roles.Operators, s.tip().members.roles.OperatorThreshold = test.operators, test.threshold
+		seizure := coupon("seizure", 0)
+		seizure.Kind, seizure.Expiry, seizure.Quantity, seizure.Amount = instruction.Repay, 1, 1_000_000, 1
+		seizure.Subject = append(test.approvers, 1)[0]
+		body := ledgertest.Body(seizure, nil, test.approvers...)
+		admitted := s.Membership().CheckParties(new(must.Get(instruction.DecodeBody(body)))) == nil
+		outcomes := tally(s.Ledger, Block{Bodies: [][]byte{body}})
+		s.Commit()
+		s.block(t)
+		if repaid := len(s.holdersOf(payingBond)) == 0; repaid != test.enough || admitted != test.enough || !test.enough && len(outcomes) > 0 {
+			t.Errorf("%+v: admitted: %t, repaid: %t, outcomes %v", test, admitted, repaid, outcomes)
+		}
 	}
 }
 

@@ -109,8 +109,7 @@ type pendingAmendments struct {
 	number uint32
 	track  track
 	since  uint64
-	// serials has the highest serial that each track has accepted. A new amendment needs a higher one, so nobody can
-	// hand in again an amendment that was retracted.
+	// serials has the highest serial that has left each track for good: see lastSerial.
 	serials [trackCount]uint64
 	// spent has, for each sender that has spent tries, the time at which it has them all back: see spendTry.
 	spent map[uint64]int64
@@ -143,16 +142,18 @@ func (x *execution) followHeader() {
 	case x.block.Starts != 0 && now.Change != nil && now.Change.Number == x.block.Starts:
 		own := x.ownPendingAmendments()
 		own.Succession = &Succession{now.Epoch, now.Change, now.Next, true}
-		own.waiting = slices.DeleteFunc(own.waiting, own.isProposed)
+		own.discard(own.isProposed)
+		x.strikeApprovals(func(member uint64) bool {
+			before, _ := now.Epoch.Operator(member)
+			after, _ := now.Next.Operator(member)
+			return before.Key != after.Key
+		})
 	case x.block.Retires && now.Started:
 		own := x.ownPendingAmendments()
 		own.Succession = &Succession{Epoch: now.Next}
 		own.answerable[uint64(now.Next.Number)] = x.block.Time + formerKeyLife.Milliseconds()
 		roles := &x.ownMembers().roles
-		roles.Operators, roles.OperatorThreshold = nil, now.Next.Threshold
-		for _, operator := range now.Next.Operators {
-			roles.Operators = append(roles.Operators, operator.Member)
-		}
+		roles.Operators, roles.OperatorThreshold = now.Next.OperatorMembers(), now.Next.Threshold
 		x.endPayoutsOutOfOffice()
 	}
 }
@@ -175,14 +176,6 @@ func (x *execution) retract(serial uint64) instruction.Outcome {
 	return instruction.Settled
 }
 
-// retractApprovedBy withdraws the operators' pending amendments that a member has approved.
-func (x *execution) retractApprovedBy(member uint64) {
-	x.withdraw(func(amendment *epoch.Amendment) bool {
-		return trackOf(amendment) != ownTrack &&
-			slices.ContainsFunc(amendment.Approvals, func(approval epoch.Approval) bool { return approval.Member == member })
-	})
-}
-
 // withdraw removes the pending amendments for which named is true. If the proposed change contains any of them and has
 // not started, that change is dropped too. It reports whether it removed any amendment.
 func (x *execution) withdraw(named func(*epoch.Amendment) bool) bool {
@@ -190,11 +183,40 @@ func (x *execution) withdraw(named func(*epoch.Amendment) bool) bool {
 		return false
 	}
 	own := x.ownPendingAmendments()
-	own.waiting = slices.DeleteFunc(own.waiting, named)
-	if own.Change != nil && !own.Started && slices.ContainsFunc(own.Change.Amendments, named) {
-		own.Succession = &Succession{Epoch: own.Epoch}
-	}
+	own.discard(named)
+	own.dropProposalWith(named)
 	return true
+}
+
+// dropProposalWith drops the proposed change, if it contains any of the named amendments and has not started.
+func (a *pendingAmendments) dropProposalWith(named func(*epoch.Amendment) bool) {
+	if a.Change != nil && !a.Started && slices.ContainsFunc(a.Change.Amendments, named) {
+		a.Succession = &Succession{Epoch: a.Epoch}
+	}
+}
+
+// discard removes the named amendments for good.
+func (a *pendingAmendments) discard(named func(*epoch.Amendment) bool) {
+	for _, amendment := range a.waiting {
+		if track := trackOf(amendment); track != ownTrack && named(amendment) {
+			a.serials[track] = max(a.serials[track], amendment.Serial)
+		}
+	}
+	a.waiting = slices.DeleteFunc(a.waiting, named)
+}
+
+// lastSerial returns the serial that a new amendment of the operators' must exceed, so that nobody can hand in again one
+// that was retracted. The only amendments that leave no trace here are those that lost their approvals.
+func (a *pendingAmendments) lastSerial(of track) uint64 {
+	last := a.serials[of]
+	for _, amendment := range a.inTrack(of) {
+		last = max(last, amendment.Serial)
+	}
+	return last
+}
+
+func itself(amendment *epoch.Amendment) func(*epoch.Amendment) bool {
+	return func(other *epoch.Amendment) bool { return other == amendment }
 }
 
 func isEvidence(amendment *epoch.Amendment) bool {
@@ -250,7 +272,7 @@ func (a *pendingAmendments) draft(scheme chain.Scheme) *epoch.Draft {
 			add = draft.Redo
 		}
 		if add(amendment) != nil {
-			a.waiting = slices.DeleteFunc(a.waiting, func(other *epoch.Amendment) bool { return other == amendment })
+			a.discard(itself(amendment))
 		}
 	}
 	return draft

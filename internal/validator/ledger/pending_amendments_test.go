@@ -145,6 +145,9 @@ func (c *council) body(in instruction.Instruction) []byte {
 	if in.Kind.ByOperators() {
 		return ledgertest.Body(in, c.versions, 1)
 	}
+	if in.Kind == instruction.Repay {
+		return ledgertest.Body(in, c.versions, 0, 3)
+	}
 	return ledgertest.Body(in, c.versions)
 }
 

@@ -49,13 +49,13 @@ func (x *execution) restoreKey(p *prepared) instruction.Outcome {
 }
 
 // revokeKey replaces a key that was stolen. It also stops whatever the thief may have signed and left waiting: the
-// member's payouts, its open trades, and the amendments that it approved.
+// member's payouts, its open trades, and its approvals of amendments.
 func (x *execution) revokeKey(p *prepared) instruction.Outcome {
 	outcome := x.addKey(p.By, p)
 	if outcome == instruction.Settled {
 		x.cancelPayoutsSignedBy(p.By)
 		x.disownAllOf(p.By)
-		x.retractApprovedBy(p.By)
+		x.disownAmendmentsOf(p.By)
 	}
 	return outcome
 }

@@ -144,7 +144,9 @@ func (d *decoder) finish() error {
 func (d *decoder) members() *members {
 	m := new(members)
 	for count := d.count(unlimited); count > 0 && d.err == nil; count-- {
-		next := member{id: d.number(), assetsMade: int(d.number()), keys: make([]memberKey, d.count(unlimited)), suspended: d.take(1)[0] != 0}
+		next := member{id: d.number(), assetsMade: int(d.number()), extraRoom: int(d.number()), suspendedAt: d.number()}
+		next.keys = make([]memberKey, d.count(unlimited))
+		next.suspended = d.take(1)[0] != 0
 		next.bic = string(d.take(d.count(instruction.MaxSize)))
 		for version := range next.keys {
 			next.keys[version].key = instruction.Key(d.take(len(instruction.Key{})))

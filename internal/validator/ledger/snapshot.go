@@ -87,7 +87,7 @@ func (e encoder) numbers(values ...uint64) {
 func (e encoder) members(m *members) {
 	e.number(len(m.list))
 	for _, member := range m.list {
-		e.numbers(member.id, uint64(member.assetsMade), uint64(len(member.keys)))
+		e.numbers(member.id, uint64(member.assetsMade), uint64(member.extraRoom), member.suspendedAt, uint64(len(member.keys)))
 		e.Write(wire.AppendBool(e.AvailableBuffer(), member.suspended))
 		e.Write(wire.AppendBytes(e.AvailableBuffer(), member.bic))
 		for _, version := range member.keys {

@@ -45,7 +45,7 @@ func TestALedgerNodeThatRestartsDuringANoticeFollowsTheChain(t *testing.T) {
 		links := []link{leader.settle(ledgertest.Body(announce, nil, 1))}
 		var replacements [][]byte
 		for version := range uint64(bytesLeft()-1) / 49 {
-			replace := instruction.Instruction{Kind: instruction.ReplaceKey, Ref: fmt.Sprint(version), Expiry: math.MaxInt64, By: attacker, Key: ledgertest.Key(attacker, 0)}
+			replace := instruction.Instruction{Kind: instruction.ReplaceKey, Ref: fmt.Sprint(version), Expiry: math.MaxInt64, By: attacker, Key: ledgertest.Key(attacker, version+1)}
 			replacements = append(replacements, ledgertest.Body(replace, map[uint64]uint64{attacker: version}))
 		}
 		links = append(links, leader.settle(replacements...))

@@ -89,6 +89,11 @@ func (r *Replica) Verifier() Verifier { return r.verifier }
 // Member returns a member as the final ledger has it.
 func (r *Replica) Member(id uint64) (ledger.Member, bool) { return r.view.Load().members.Member(id) }
 
+// StandingEnded returns the final height at which a member replaced a version of its key, or was suspended.
+func (r *Replica) StandingEnded(member, version uint64) (height uint64, ended bool) {
+	return r.view.Load().members.StandingEnded(member, version)
+}
+
 // MemberWithBIC returns the member that has a BIC, as the final ledger has it.
 func (r *Replica) MemberWithBIC(bic string) (ledger.Member, bool) {
 	return r.view.Load().members.MemberWithBIC(bic)

@@ -54,3 +54,13 @@ test("a key file's member and version are read exactly", () => {
   const { member, keyVersion } = signerFromFile(`{"kind": "member", "member": 18446744073709551615, "version": 2, "signing_secret": "${"00".repeat(32)}"}`);
   assert.deepEqual([member, keyVersion], [2n ** 64n - 1n, 2n]);
 });
+
+test("a repayment takes further operators' signatures, beside the one that it names", async () => {
+  const repayment: Terms = {
+    kind: "REPAY", ref: "M-1", stamp: 1n, from: { member: 5n, account: "300" }, subject: 3n, record: 0n,
+    securities: { isin: "US0378331005", quantity: 1n }, cash: { currency: "USD", amount: 100n },
+  };
+  const unnamed = await sign(chainId, { terms: repayment, expiry }, signer(5n), signer(2n));
+  assert.throws(() => validate(unnamed), /member 3 must sign/);
+  validate(decodeInstruction(encodeInstruction(await sign(chainId, unnamed, signer(3n)))));
+});

@@ -22,9 +22,9 @@ func (s *Source) governing(in instruction.Instruction) instruction.Instruction {
 	case instruction.Assign:
 		in.Asset = pick(s, slices.Concat(Bonds, Currencies))
 	case instruction.AnnounceKey, instruction.RestoreKey:
-		in.Key, in.Version = s.spare, 1+s.versions[in.Subject]+s.Uint64N(5)/4
+		in.Key, in.Version = s.nextKey(in.Subject), 1+s.versions[in.Subject]+s.Uint64N(5)/4
 	case instruction.RevokeKey:
-		in.Key = s.spare
+		in.Key = s.nextKey(in.By)
 	}
 	return in
 }

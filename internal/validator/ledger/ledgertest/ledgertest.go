@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -60,10 +61,10 @@ func Holdings(hold func(account instruction.Account, asset string, quantity uint
 }
 
 // Body encodes an instruction's body, naming the signers that it needs. The
-// versions of their keys are by member, and may be nil.
+// versions of their keys are by member, and may be nil. others are the further operators who sign.
 func Body(in instruction.Instruction, versions map[uint64]uint64, others ...uint64) []byte {
 	if cosigner, needed := in.Cosigner(); needed {
-		others = []uint64{cosigner}
+		others = slices.Compact(slices.Sorted(slices.Values(append(others, cosigner))))
 	}
 	in.Signatures = nil
 	for _, member := range append([]uint64{in.Sender()}, others...) {
@@ -79,6 +80,8 @@ type Source struct {
 	Schedules bool
 	// Payouts adds coupons and repayments.
 	Payouts bool
+	// Crowded draws little else than trades that compete for a few positions.
+	Crowded bool
 	// StampSpread, if not 0, is how far a signing time may be from the block's time, either way. Otherwise signing times are 0.
 	StampSpread int64
 	earlier     []instruction.Instruction
@@ -99,12 +102,18 @@ func (s *Source) Block(size int, now int64, versions map[uint64]uint64) (bodies 
 	if s.Schedules && s.IntN(4) == 0 {
 		return nil // as a closing block has none
 	}
+	if s.Crowded {
+		size = min(size, 24) // Long queues reach nothing more, and the naive ledger is slow with them.
+	}
 	for range s.IntN(size + 1) {
 		in := s.draw(now)
 		s.earlier = append(s.earlier, in)
 		var others []uint64
 		if in.Kind.ByOperators() && s.IntN(8) > 0 {
 			others = []uint64{s.member()}
+		}
+		if in.Kind == instruction.Repay {
+			others = []uint64{0, 3}[:min(len(s.earlier)%8, 2)] // Mostly they are enough.
 		}
 		switch s.IntN(50) {
 		case 0:
@@ -120,6 +129,9 @@ func (s *Source) Block(size int, now int64, versions map[uint64]uint64) (bodies 
 
 // draw returns a fresh instruction, or one that echoes an earlier one.
 func (s *Source) draw(now int64) instruction.Instruction {
+	if s.Crowded {
+		return s.crowded(now)
+	}
 	fresh := s.scheduled(s.fresh(now), now)
 	if s.Payouts && s.IntN(6) == 0 {
 		fresh = s.payingOut(instruction.Instruction{Ref: fresh.Ref, Expiry: fresh.Expiry}, now)
@@ -186,9 +198,18 @@ func (s *Source) fresh(now int64) instruction.Instruction {
 	case instruction.Suspend, instruction.Reinstate:
 		in.Subject = pick(s, Members)
 	case instruction.ReplaceKey:
-		in.Key = s.spare
+		in.Key = s.nextKey(in.By)
 	}
 	return in
+}
+
+// nextKey mostly returns a member's next key, and sometimes the one that it has, which is refused. So every version
+// after the first is that of Signer.
+func (s *Source) nextKey(member uint64) instruction.Key {
+	if version := s.versions[member]; version > 0 && len(s.earlier)%8 == 0 {
+		return Key(member, version)
+	}
+	return Key(member, 1+s.versions[member])
 }
 
 func (s *Source) account() instruction.Account {
