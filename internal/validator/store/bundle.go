@@ -51,17 +51,36 @@ func (b bundle) add(height uint64, contents []byte) error {
 	s.repairing.Lock()
 	defer s.repairing.Unlock()
 	// This mends the index, since nothing could be read after a torn entry.
-	if _, err := b.places(); err != nil || s.Err() != nil {
+	places, err := b.places()
+	if err != nil || s.Err() != nil {
 		return cmp.Or(err, s.Err())
 	}
 	offset, err := b.appendSynced(b.path, record.Append(nil, kindRepaired, contents))
 	if err == nil {
-		_, err = b.appendSynced(b.index, place{height, offset}.appendTo(nil))
+		err = b.list(places, place{height, offset})
 	}
 	if err == nil {
 		err = s.fs.SyncDirectory(s.folderPath(repairedFolder))
 	}
 	return s.fail(err)
+}
+
+// list adds a place to the index. It writes the index afresh if that has nothing sound, or has places that were cut off
+// and that now lie within the new block.
+func (b bundle) list(listed []place, added place) error {
+	if len(listed) > 0 && listed[len(listed)-1].offset < added.offset {
+		_, err := b.appendSynced(b.index, added.appendTo(nil))
+		return err
+	}
+	return b.writeIndex(append(slices.DeleteFunc(listed, func(at place) bool { return at.offset >= added.offset }), added))
+}
+
+func (b bundle) writeIndex(places []place) error {
+	var contents []byte
+	for _, at := range places {
+		contents = at.appendTo(contents)
+	}
+	return disk.WriteFile(b.store.fs, b.index, contents)
 }
 
 func (b bundle) appendSynced(path string, data []byte) (offset int64, err error) {
@@ -130,15 +149,11 @@ func (b bundle) places() ([]place, error) {
 	if len(places) == 0 || b.store.Err() != nil {
 		return places, nil
 	}
-	var contents []byte
-	for _, at := range places {
-		contents = at.appendTo(contents)
-	}
 	// The blocks that were found may be a killed process's, and not synced.
 	if len(found) > 0 {
 		err = b.store.syncFile(b.path)
 	}
-	return places, b.store.fail(errors.Join(err, disk.WriteFile(b.store.fs, b.index, contents)))
+	return places, b.store.fail(errors.Join(err, b.writeIndex(places)))
 }
 
 // scan reads a place from each sound record of one of the bundle's files, and reports whether the file is there and whole.

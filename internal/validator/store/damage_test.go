@@ -299,7 +299,10 @@ func TestAnyHarmToABundleCostsOnlyTheBlocksThatItHits(t *testing.T) {
 		"the index flips":         {func(files *disk.Memory) { files.Damage(path+indexSuffix, middle(files, path+indexSuffix)) }, 0},
 		"the index can't be read": {func(files *disk.Memory) { files.MakeUnreadable(path+indexSuffix, 0) }, 0},
 		"the index is removed":    {func(files *disk.Memory) { must.Do(files.Remove(path + indexSuffix)) }, 0},
-		"both are torn":           {func(files *disk.Memory) { tear(files, path); tear(files, path+indexSuffix) }, 0},
+		"both are cut to a stump": {func(files *disk.Memory) {
+			must.Do(errors.Join(must.Get(files.Open(path)).Truncate(5), must.Get(files.Open(path+indexSuffix)).Truncate(5)))
+		}, bundleHeights - 1},
+		"both are torn": {func(files *disk.Memory) { tear(files, path); tear(files, path+indexSuffix) }, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			files := disk.NewMemory()
