@@ -336,7 +336,7 @@ func TestARelaySaysWhenItHearsOfNoArchive(t *testing.T) {
 	}
 }
 
-// Its checkpoints are lost, and no peer is there to give it one.
+// Its checkpoints are damaged, and no peer is there to give it one.
 func TestANodeThatStartsFarBelowItsOwnBlocksReplaysThem(t *testing.T) {
 	c := newCluster(t, 4, archive)
 	alone := c.nodes[3]
@@ -348,7 +348,7 @@ func TestANodeThatStartsFarBelowItsOwnBlocksReplaysThem(t *testing.T) {
 	}
 	c.follow(200, alone)
 	for _, height := range alone.Store.Checkpoints() {
-		must.Succeed(t, alone.Store.RemoveCheckpoint(height))
+		alone.memory().Damage(fmt.Sprintf("data/checkpoints/%016d", height), 0)
 	}
 	if alone.restart(); alone.height() != 0 {
 		t.Fatalf("it replayed %d blocks before it was up", alone.height())

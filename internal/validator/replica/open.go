@@ -16,8 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
-// maxOpeningIntervals bounds the blocks that Open replays, in checkpoint intervals. It is enough for a node that was slow to
-// save its checkpoints, and whose newest is damaged.
+// maxOpeningIntervals is how many checkpoint intervals a node may be behind its own store in the usual course of things.
 const maxOpeningIntervals = maxUnsavedIntervals + 2
 
 // base is a final state that a replica can go on from.
@@ -82,6 +81,7 @@ func Open(config Config) (*Replica, error) {
 }
 
 func (r *Replica) open(opening *io.SectionReader, replayAll bool) error {
+	checkpoints := r.store.Checkpoints()
 	start, err := r.newestBase(opening)
 	if err != nil {
 		return err
@@ -90,14 +90,24 @@ func (r *Replica) open(opening *io.SectionReader, replayAll bool) error {
 	if err := errors.Join(r.adopt(start), r.resumeArchiving()); err != nil {
 		return err
 	}
-	interval := uint64(start.ledger.Membership().Succession().Epoch.Parameters.CheckpointInterval)
-	if !replayAll && r.store.Height() > start.final.Height+maxOpeningIntervals*interval {
+	if !replayAll && r.store.Height() > start.replayLimit(checkpoints) {
 		return nil
 	}
 	for more := true; more && err == nil; {
 		_, more, err = r.ReplayStored()
 	}
 	return err
+}
+
+// replayLimit returns the highest height that Open replays up to, given the checkpoints that were on disk. If none of them
+// had to be passed over the disk may be sound, and the node must come up where it stopped. That can be much further on,
+// if the machine was too busy to save checkpoints, or a long run of unsealed blocks became final at once.
+func (b *base) replayLimit(checkpoints []uint64) uint64 {
+	limit := b.final.Height + maxOpeningIntervals*uint64(b.ledger.Membership().Succession().Epoch.Parameters.CheckpointInterval)
+	if len(checkpoints) == 0 || slices.Max(checkpoints) == b.final.Height {
+		limit += maxSpeculativeBlocks
+	}
+	return limit
 }
 
 // ReplayStored replays the next final block from the store, and returns it. It reports false if the store can't give that.

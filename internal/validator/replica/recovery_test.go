@@ -367,3 +367,22 @@ func TestAnUnreadableSectorCostsOnlyHeight(t *testing.T) {
 		}
 	}
 }
+
+// A long run of blocks becomes final at once, and the power fails before any of their checkpoints is saved.
+func TestASoundDiskStartsWhereItStoppedHoweverOldItsCheckpoint(t *testing.T) {
+	for _, saved := range []int{0, testInterval} {
+		v := newWorld(t).validator()
+		v.lead(saved)
+		v.saveCheckpoints()
+		var finals []chain.FinalBlock
+		last := v.tip()
+		for range 2 * maxOpeningIntervals * testInterval {
+			last = v.grow(last, nil)
+			finals = append(finals, v.world.proof(last))
+		}
+		must.Succeed(t, v.Finalize(finals...))
+		if v.losePower(); v.Final().Height != last.Height {
+			t.Errorf("it stopped at height %d, and starts at %d", last.Height, v.Final().Height)
+		}
+	}
+}
