@@ -21,6 +21,9 @@ func confineContents(w *world, holders stake.Set, witness stake.Index, length ti
 	watch.lets = func(from, to stake.Index, channel peer.Channel, _ []byte) bool {
 		return channel == peer.Consensus || holders.Has(from) && holders.Has(to)
 	}
+	for i := range w.load.entries {
+		w.load.entries[i] = w.machines[witness]
+	}
 	cutAt := w.now
 	w.run(length)
 	p := w.machines[witness].ledgerNode

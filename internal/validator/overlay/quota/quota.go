@@ -19,6 +19,8 @@ const (
 	messageSize = 4 << 10
 	// deafTimeouts without a message from anyone show that this validator was paused or cut off. Peers repeat themselves sooner, even in a stall.
 	deafTimeouts = 10
+	// graceTimeouts is how long a peer keeps a quota from its first message without the right to it.
+	graceTimeouts = 10
 )
 
 // A Quota is a bucket's size, AtOnce, and what it regains with each height and each timeout. All are counted in
@@ -48,20 +50,42 @@ type bucket struct {
 	used   float64
 	at     time.Time
 	height uint64
+	// quota is the one that was last applied, and graceEnds is zero while the peer has the right to it.
+	quota     Quota
+	graceEnds time.Time
 }
 
 // Charge counts a message of so many bytes, and returns how long the peer's next must wait.
 func (b *Buckets) Charge(peer stake.Index, size int, quota Quota, moment Moment) time.Duration {
 	b.hear(moment)
+	last := b.byPeer[peer].under(quota, moment)
+	quota = last.quota
 	perSecond := quota.PerTimeout / moment.Timeout.Seconds()
-	depth, last := quota.AtOnce+perSecond*b.deafFor.Seconds(), b.byPeer[peer]
+	depth := quota.AtOnce + perSecond*b.deafFor.Seconds()
 	earned := perSecond*max(0, moment.Now.Sub(last.at).Seconds()) + quota.PerHeight*float64(moment.Height-min(last.height, moment.Height))
 	cost := 1 + float64(size)/messageSize
 	used := max(0, last.used-earned) + cost
-	b.byPeer[peer] = bucket{used, moment.Now, moment.Height}
+	b.byPeer[peer] = bucket{used, moment.Now, moment.Height, quota, last.graceEnds}
 	// The wait is capped at what this message cost. So a bucket that has just become shallower leaves no large debt
 	// to be waited out.
 	return time.Duration(min(max(0, used-depth), cost) / perSecond * float64(time.Second))
+}
+
+// under gives a bucket the quota that applies now. A lesser one applies only after a time of grace, since the peer may
+// not know yet. A relay that has been paused may send 120 messages at once, which is more than a stranger may, before
+// it reads the handover that retired it.
+func (b bucket) under(quota Quota, moment Moment) bucket {
+	if quota.AtOnce < b.quota.AtOnce {
+		if b.graceEnds.IsZero() {
+			b.graceEnds = moment.Now.Add(graceTimeouts * moment.Timeout)
+		}
+		if moment.Now.Before(b.graceEnds) {
+			return b
+		}
+		b.used = 0
+	}
+	b.quota, b.graceEnds = quota, time.Time{}
+	return b
 }
 
 func (b *Buckets) hear(moment Moment) {

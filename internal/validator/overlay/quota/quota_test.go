@@ -91,10 +91,24 @@ func TestOnlyTheReadersOwnSilenceEarnsMoreThanTheDepth(t *testing.T) {
 func TestASpellWithALesserQuotaLeavesNoDebtAndEarnsNothing(t *testing.T) {
 	r := newReader()
 	r.gulp(1, tenASecond)
-	if wait := r.Charge(1, 0, Quota{AtOnce: 1, PerTimeout: 1}, r.Moment); wait != time.Second {
+	if wait := r.Charge(1, 0, Quota{AtOnce: 1, PerTimeout: 1}, r.Moment); wait != time.Second/10 {
 		t.Errorf("the next waits %v", wait)
 	}
 	if count := r.gulp(1, tenASecond); count != 0 {
 		t.Errorf("back at its usual quota, it got %d", count)
+	}
+}
+
+func TestAPeerThatMayNotKnowOfItsLesserQuotaHasATimeOfGrace(t *testing.T) {
+	r, lesser := newReader(), Quota{AtOnce: 3, PerTimeout: 0.1}
+	r.Charge(1, 0, tenASecond, r.Moment)
+	for _, want := range []int{100, 3} {
+		for range 2 * graceTimeouts {
+			r.Now = r.Now.Add(time.Second)
+			r.Charge(2, 0, tenASecond, r.Moment)
+		}
+		if count := r.gulp(1, lesser); count != want {
+			t.Errorf("%d were read at once, want %d", count, want)
+		}
 	}
 }
