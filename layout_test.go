@@ -42,7 +42,7 @@ var layers = [][]string{
 	{"internal/validator/overlay"},
 	{"internal/validator/consensus"},
 	{"internal/validator/forest", "internal/validator/link"},
-	{"internal/validator/condition", "internal/validator/gate", "internal/validator/job", "internal/validator/pressure", "internal/validator/timer", "internal/validator/watchdog"},
+	{"internal/validator/condition", "internal/validator/gate", "internal/validator/job", "internal/validator/pressure", "internal/validator/steady", "internal/validator/timer", "internal/validator/watchdog"},
 	{"internal/validator/ledger", "internal/validator/overlay/health", "internal/validator/overlay/votes", "internal/validator/overlay/entitlement", "internal/validator/overlay/quota"},
 	{"internal/lab/scenario"},
 	{"internal/workload", "internal/csvfile", "internal/stamps"},

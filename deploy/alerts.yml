@@ -71,6 +71,22 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value | humanizePercentage }} of blocks of transfers needed emergency mode."}
 
+      - alert: TidewaterWrongClock
+        expr: tidewater_condition{condition="wrong_clock"} == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The chain's time is far from the clock of {{ $labels.instance }}. Its /health says how far."}
+
+      - alert: TidewaterClockJumped
+        expr: max_over_time(tidewater_clock_jumped[5m]) == 1
+        labels: {severity: page}
+        annotations: {summary: "The clock of {{ $labels.instance }} has jumped. Don't restart the node until the clock is right."}
+
+      - alert: TidewaterRefusesDates
+        expr: avg_over_time(tidewater_refuses_dates[2m]) > 0.6
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} refuses blocks for their date. Its clock is wrong, or their proposers' are."}
+
       - alert: TidewaterSlowDisk
         expr: histogram_quantile(0.99, rate(tidewater_vote_sync_seconds_bucket[5m])) > 0.25
         for: 10m

@@ -22,8 +22,9 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status [REF --key FILE]",
 		Short: "Show how the network is doing, or how far an instruction has come",
-		Long: `Without a ref, show a node's view of the network: healthy, emergency, stalled, catching up or
-repairing, and why. With one --node, that very node answers. Only a relay knows how much stake is present.
+		Long: `Without a ref, show a node's view of the network: healthy, emergency, stalled, catching up,
+repairing or wrong clock, and why. With one --node, that very node answers.
+Only a relay knows how much stake is present.
 
 With a ref, show the status of your instruction:
   unknown   no instruction has used the ref, and no node that was asked holds one

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/steady/steadytest"
 	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
@@ -92,12 +92,7 @@ func (w *world) Outbound(to stake.Index) (delay time.Duration, cut bool) {
 	return delay, current.unreachable.Has(to)
 }
 
-// now returns the time by the validator's clock, which is off by ClockOffset. On a real machine, setting the clock
-// moves the wall clock, but not the monotonic clock that timers use. Time.Add moves both, so the monotonic reading is
-// put back by hand.
+// now returns the time by the validator's clock, which is off by ClockOffset.
 func (w *world) now() time.Time {
-	offset := w.current.Load().ClockOffset.Duration()
-	wrong := time.Now().Add(offset)
-	(*struct{ wall, monotonic int64 })(unsafe.Pointer(&wrong)).monotonic -= int64(offset)
-	return wrong
+	return steadytest.Shift(time.Now(), w.current.Load().ClockOffset.Duration())
 }

@@ -2,11 +2,13 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -90,4 +92,37 @@ func TestAChainsTimeThatRanAheadWaitsForClocksThatAreSetRight(t *testing.T) {
 	resetClocks(w, w.machines[:14], 0)
 	w.run(time.Minute + promisedWait)
 	expectLagBetween(t, w, 0, 6*time.Second)
+}
+
+// withOneWrongDate has a leaf with 5% of stake start with a clock that shows tomorrow. Later 30% drops out, so that
+// every quorum needs that leaf.
+func withOneWrongDate(t *testing.T) (w *world, wrong *machine) {
+	w = twenty(t)
+	resetClocks(w, w.machines[19:], 24*time.Hour)
+	w.run(20 * time.Second)
+	w.drop(stake.SetOf(0, 1, 2, 3, 4, 5), true)
+	w.run(5 * time.Second)
+	return w, w.machines[19]
+}
+
+func TestOneValidatorThatStartedWithAnotherDateDoesNotStopTransfersInAnOutage(t *testing.T) {
+	if openbug.Fails(t, 73, "not within 10s: a transfer is confirmed") {
+		return
+	}
+	w, _ := withOneWrongDate(t)
+	expectTransfer(t, w, promisedWait)
+}
+
+func TestAValidatorThatRefusesBlocksForTheirDateSaysSo(t *testing.T) {
+	w, wrong := withOneWrongDate(t)
+	says := func(m *machine) bool { return strings.Contains(m.reason(), "refusing blocks for their date") }
+	expect(t, w, promisedWait, "it says so", func() bool { return says(wrong) })
+	if w.runUntil(promisedWait, func() bool { return slices.ContainsFunc(w.machines[6:19], says) }) {
+		t.Error("a validator with a right clock says so too")
+	}
+	resetClocks(w, w.machines[19:], 0)
+	expectTransfer(t, w, 2*promisedWait)
+	if says(wrong) {
+		t.Error("it still says so")
+	}
 }

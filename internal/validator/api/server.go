@@ -36,6 +36,7 @@ type Condition = v1.Condition
 // The conditions; the schema says what each means.
 const (
 	Healthy    = v1.Condition_CONDITION_HEALTHY
+	WrongClock = v1.Condition_CONDITION_WRONG_CLOCK
 	Repairing  = v1.Condition_CONDITION_REPAIRING
 	Emergency  = v1.Condition_CONDITION_EMERGENCY
 	Stalled    = v1.Condition_CONDITION_STALLED

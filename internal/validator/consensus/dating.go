@@ -18,9 +18,13 @@ import (
 // a backdated block. With the clock as the bound, a network on which every block takes 3 s to reach the leaves would
 // refuse them all. With the day, that network loses only the last block of each day.
 
-// isMisdated reports whether this validator's clock forbids it to vote for a block.
+// isMisdated reports whether a block's time forbids a vote for it. It notes those that this validator's clock forbids.
 func (c *Core) isMisdated(offer *offer) bool {
-	return offer.Time < c.forest.TipBlock().Time || c.runsAhead(offer.Block) || c.isBackdated(offer)
+	untimely := c.runsAhead(offer.Block) || c.isBackdated(offer)
+	if untimely {
+		c.height.untimely = min(c.height.untimely, offer.Iteration)
+	}
+	return untimely || offer.Time < c.forest.TipBlock().Time
 }
 
 func (c *Core) runsAhead(block *chain.Block) bool {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ type height struct {
 	givenUp, requested bool
 
 	candidates, validated offers
+	// untimely is the lowest iteration that this validator's clock made it refuse, or the largest uint32.
+	untimely uint32
 	// ratifying spaces out the turns that validated blocks get.
 	ratifying turns
 	// vouched are the Check and Execute statements that were signed at this height for blocks without a proposer. The
@@ -55,7 +58,7 @@ type inheritance struct {
 
 func (c *Core) newHeight(number uint64) *height {
 	return &height{
-		number: number, electorate: c.childElectorate(), enteredAt: c.clock.Now,
+		number: number, electorate: c.childElectorate(), enteredAt: c.clock.Now, untimely: math.MaxUint32,
 		inheritance: inheritance{transfersRatifiedAt: c.clock.Now, beganUnseen: number > 1},
 		pacemaker:   pacemaker{clock: c.clock, timers: &c.timers, opening: c.clock.Now},
 	}
@@ -65,7 +68,7 @@ func (c *Core) newHeight(number uint64) *height {
 func (h *height) restart(electorate chain.Electorate) {
 	p := h.pacemaker
 	*h = height{
-		number: h.number, electorate: electorate, enteredAt: h.enteredAt, inheritance: h.inheritance, attested: h.attested,
+		number: h.number, electorate: electorate, enteredAt: h.enteredAt, inheritance: h.inheritance, attested: h.attested, untimely: h.untimely,
 		pacemaker: pacemaker{clock: p.clock, timers: p.timers, opening: p.opening},
 	}
 }
@@ -90,6 +93,9 @@ func (c *Core) moveToTip() {
 	}
 	if left.pacemaker.contested {
 		c.timers.observeHeight(c.network.IsEmergency(tip.Iteration), c.clock.Now.Sub(left.pacemaker.opening))
+	}
+	if !chain.IsClosing(left.number) { // Any relay with a ticket can have a block refused that the winner would have beaten anyway.
+		c.refusesDates = left.untimely <= tip.Iteration
 	}
 	c.height = c.newHeight(tip.Height + 1)
 	if tip.Height == left.number && c.Connected() {

@@ -35,7 +35,7 @@ var embedded embed.FS
 
 // Status is how the node is doing at one moment.
 type Status struct {
-	// Condition is healthy, emergency, stalled, catching_up or repairing.
+	// Condition is healthy, emergency, stalled, catching_up, repairing, retired or wrong_clock.
 	Condition string `json:"condition"`
 	Reason    string `json:"reason"`
 	Voting    bool   `json:"voting"`

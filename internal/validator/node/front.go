@@ -25,6 +25,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/genesiscache"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/steady"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
@@ -36,6 +37,9 @@ type front struct {
 	data, admin, adminField string
 	// slack returns how much garbage may pile up, given how much memory must be scanned.
 	slack func(scanned uint64) uint64
+
+	// clock is Options.Now without its jumps.
+	clock *steady.Clock
 
 	log        *slog.Logger
 	versions   []uint32
@@ -57,7 +61,7 @@ func newFront(options Options, data, adminField, admin string) front {
 		options.Versions = replica.Released()
 	}
 	return front{
-		Options: options, data: data, admin: admin, adminField: adminField, slack: slackWithLedger, drought: new(drought),
+		Options: options, data: data, admin: admin, adminField: adminField, slack: slackWithLedger, drought: new(drought), clock: steady.New(options.Now),
 		log: newLogger(options.Home.Log, options.Log), versions: options.Versions.List(),
 	}
 }
@@ -177,6 +181,7 @@ func (f *front) attested(header chain.Header) {
 
 // finalized passes a final block on to the API, the console and the metrics.
 func (f *front) finalized(final ledgernode.Final) {
+	f.compareClock(final.Time)
 	f.api.Finalized(final.FinalBlock)
 	f.metrics.countFinal(final)
 	if !chain.IsClosing(final.Height) {
@@ -215,7 +220,7 @@ func (f *front) serveHealth(response http.ResponseWriter, _ *http.Request) {
 
 var conditions = map[api.Condition]string{
 	api.Healthy: "healthy", api.Emergency: "emergency", api.Stalled: "stalled", api.CatchingUp: "catching_up", api.Repairing: "repairing",
-	api.Retired: "retired",
+	api.Retired: "retired", api.WrongClock: "wrong_clock",
 }
 
 func (f *front) serveAPI(ctx context.Context) error {

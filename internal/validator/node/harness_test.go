@@ -22,6 +22,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/node"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/steady/steadytest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 	"github.com/tidewater-clearing/tidewater/internal/workload"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -59,6 +60,12 @@ type validator struct {
 	ledgerEnded chan error
 	// lastOfPeers has, by name, its newest line of log about each peer.
 	lastOfPeers sync.Map
+	// clockOffset is how wrong its machine's clock is.
+	clockOffset atomic.Int64
+}
+
+func (v *validator) now() time.Time {
+	return steadytest.Shift(time.Now(), time.Duration(v.clockOffset.Load()))
 }
 
 // startNetwork returns when that many validators of equal stake vote.
@@ -137,7 +144,7 @@ func (v *validator) Outbound(to stake.Index) (delay time.Duration, cut bool) {
 func (v *validator) options() node.Options {
 	ledgerEnded := v.ledgerEnded
 	return node.Options{
-		Home: v.home, FS: v.disk, LedgerFS: v.ledgerDisk, Now: time.Now, Log: prefixed{v}, Shaper: v, Rewire: v.rewire, Versions: v.versions,
+		Home: v.home, FS: v.disk, LedgerFS: v.ledgerDisk, Now: v.now, Log: prefixed{v}, Shaper: v, Rewire: v.rewire, Versions: v.versions,
 		LedgerEnded: func(err error) {
 			select {
 			case ledgerEnded <- err:

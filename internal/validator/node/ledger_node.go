@@ -127,7 +127,7 @@ func (l *ledgerNode) run(ctx context.Context, stream net.Conn) error {
 }
 
 func (l *ledgerNode) awaitTable(ctx context.Context, stream net.Conn) error {
-	l.link = socket.LedgerEnd(ctx, stream, l.network.ID, l.Now)
+	l.link = socket.LedgerEnd(ctx, stream, l.network.ID, l.clock.Now)
 	notices, err := l.link.Receive()
 	if err != nil {
 		return err
@@ -161,7 +161,7 @@ func (l *ledgerNode) open() (err error) {
 	settings.Table, settings.Report, settings.Transport = l.table, l.link.Send, &l.loop.outgoing
 	settings.Store.KeepCheckpoints, settings.WrapHost, settings.NewVerifier = relayCheckpoints, l.wiring.WrapHost, l.wiring.NewVerifier
 	settings.Remote = l.Home.Ledger.IsRemote()
-	l.node, err = ledgernode.Open(settings, l.Now)
+	l.node, err = ledgernode.Open(settings, l.clock.Now)
 	return err
 }
 

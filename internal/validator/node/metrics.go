@@ -73,6 +73,7 @@ func (m *metrics) watchValidator(v *validator) {
 	m.watchPeers(v.transport, peer.Consensus)
 	m.watchPressure(v.pressure)
 	m.gauge("relay", "1 if this validator is a relay, and so should have a ledger node.", nil, func() uint64 { return oneIf(v.engine.Status().Relay) })
+	m.gauge("refuses_dates", "1 if this validator's clock made it refuse a block at the last height of transfers.", nil, func() uint64 { return oneIf(v.engine.Status().RefusesDates) })
 	m.gauge("ledger_node_linked", "1 if this validator's ledger node is following the chain.", nil, func() uint64 { return oneIf(v.engine.Status().Followed) })
 	m.counter("ledger_node_starts_total", "Times that this validator has started a ledger node, or linked to one.", nil, v.supervisor.starts.Load)
 }
@@ -80,6 +81,7 @@ func (m *metrics) watchValidator(v *validator) {
 // watchStanding registers the metrics of what a validator says of itself, which its ledger node shows too.
 func (m *metrics) watchStanding(f *front, self stake.Index, evidence func() []chain.Evidence) {
 	m.gauge("voting", "1 if this validator votes.", nil, func() uint64 { return oneIf(f.status().Voting) })
+	m.gauge("clock_jumped", "1 while the machine's clock has jumped, and this node keeps to the old time.", nil, func() uint64 { return oneIf(f.clock.Jump() != "") })
 	m.gauge("evidence", "Validators caught breaking a signing rule.", nil, func() uint64 { return uint64(len(evidence())) })
 	m.gauge("own_stake", "This validator's stake in the latest table.", nil, func() uint64 { return f.history.Current().Table.Of(self) })
 	proposal := func() *v1.Proposal { return f.status().Proposal }

@@ -56,7 +56,7 @@ func (n *observerNode) open() error {
 		return err
 	}
 	settings := observer.Config{Ledger: n.settings(n), OnLoop: n.loop.urgently, Key: n.networkKey(), Permit: n.currentPermit, Founders: founders}
-	if n.observer, err = observer.Open(settings, n.Now); err == nil {
+	if n.observer, err = observer.Open(settings, n.clock.Now); err == nil {
 		n.node = n.observer.LedgerNode()
 	}
 	return err

@@ -21,7 +21,7 @@ type peerNode struct {
 }
 
 func newPeerNode(front front) peerNode {
-	return peerNode{front: front, loop: newLoop(front.Now), pressure: new(pressure.Gauge)}
+	return peerNode{front: front, loop: newLoop(front.clock.Now), pressure: new(pressure.Gauge)}
 }
 
 func (p *peerNode) makeTransport(network chain.Hash, key ed25519.PrivateKey) {

@@ -24,24 +24,24 @@ var apiConditions = [condition.Conditions]api.Condition{
 // describe is the engine's status in the API's terms.
 func (v *validator) describe() api.Status {
 	status := v.engine.Status()
-	return api.Status{
+	return v.withClock(api.Status{
 		Condition: apiConditions[status.Condition], Reason: v.withShortage(status.Reason()), Voting: status.Voting, StakePresent: status.Present,
 		CatchUp: api.Progress{Height: status.Final, Target: status.Target},
 		Unsure:  status.Unsure, Halted: status.Stopped != nil, Stopped: status.Stopped != nil && !errors.Is(status.Stopped, engine.ErrAlarm), Final: status.Newest,
 		Electorate: status.Electorate, Proposal: v.describeProposal(status.Roster.Proposed, status.Final, status.ReadyStake), Versions: v.versions,
-	}
+	})
 }
 
 // describe is the ledger node's status in the API's terms. What it says of voting is its validator's word.
 func (l *ledgerProcess) describe() api.Status {
 	status := l.node.Status()
 	final, validator, halted := status.Final.Height, status.Validator, status.Condition == condition.Halted
-	return api.Status{
+	return l.withClock(api.Status{
 		Condition: apiConditions[status.Condition], Reason: l.withShortage(status.Reason()), Voting: validator.Voting && !halted, StakePresent: validator.Present,
 		CatchUp: api.Progress{Height: final, Target: max(final, validator.Final)},
 		Unsure:  status.Unsure, Fetched: status.Fetched, KnownFinal: validator.Final, Halted: halted, Stopped: halted && status.Alarm == "", Final: status.Final,
 		Electorate: status.Electorate, Proposal: l.describeProposal(status.Roster.Proposed, final, validator.Ready), Versions: l.versions,
-	}
+	})
 }
 
 func (f *front) describeProposal(proposed *epoch.Epoch, final, ready uint64) *v1.Proposal {

@@ -207,7 +207,7 @@ func (s *supervisor) linkRemote(ctx context.Context, relay bool) error {
 // ledger node was started, it closes the link at once.
 func (s *supervisor) link(ctx context.Context, stream net.Conn, relay bool) error {
 	s.starts.Add(1)
-	end := socket.ValidatorEnd(ctx, stream, s.network.ID, s.Now)
+	end := socket.ValidatorEnd(ctx, stream, s.network.ID, s.clock.Now)
 	defer end.Close()
 	s.loop.urgently(func(now time.Time) {
 		if s.engine.Status().Relay == relay {

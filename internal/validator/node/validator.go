@@ -90,7 +90,7 @@ func (v *validator) openEngine() error {
 		Files: v.FS, Data: v.data, Transport: &v.loop.outgoing, Jobs: &v.loop.lanes, Listener: v, Log: v.log, Cores: runtime.GOMAXPROCS(0),
 	}
 	rand.Read(settings.Seed[:])
-	if v.engine, err = engine.Open(settings, v.Now); err != nil {
+	if v.engine, err = engine.Open(settings, v.clock.Now); err != nil {
 		return err
 	}
 	v.self = v.engine.Status().Self

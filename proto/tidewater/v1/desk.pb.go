@@ -171,6 +171,9 @@ const (
 	Condition_CONDITION_REPAIRING Condition = 5
 	// This validator has lost its stake, and no longer follows the chain.
 	Condition_CONDITION_RETIRED Condition = 6
+	// The chain's time is far from this node's clock. Blocks become final, but if it is the
+	// chain that is wrong, instructions expire and fall due at the wrong time.
+	Condition_CONDITION_WRONG_CLOCK Condition = 7
 )
 
 // Enum value maps for Condition.
@@ -183,6 +186,7 @@ var (
 		4: "CONDITION_CATCHING_UP",
 		5: "CONDITION_REPAIRING",
 		6: "CONDITION_RETIRED",
+		7: "CONDITION_WRONG_CLOCK",
 	}
 	Condition_value = map[string]int32{
 		"CONDITION_UNSPECIFIED": 0,
@@ -192,6 +196,7 @@ var (
 		"CONDITION_CATCHING_UP": 4,
 		"CONDITION_REPAIRING":   5,
 		"CONDITION_RETIRED":     6,
+		"CONDITION_WRONG_CLOCK": 7,
 	}
 )
 
@@ -3399,7 +3404,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"SIDES_FROM\x10\x01\x12\f\n" +
 	"\bSIDES_TO\x10\x02\x12\x0e\n" +
 	"\n" +
-	"SIDES_BOTH\x10\x03*\xb8\x01\n" +
+	"SIDES_BOTH\x10\x03*\xd3\x01\n" +
 	"\tCondition\x12\x19\n" +
 	"\x15CONDITION_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CONDITION_HEALTHY\x10\x01\x12\x17\n" +
@@ -3407,7 +3412,8 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x11CONDITION_STALLED\x10\x03\x12\x19\n" +
 	"\x15CONDITION_CATCHING_UP\x10\x04\x12\x17\n" +
 	"\x13CONDITION_REPAIRING\x10\x05\x12\x15\n" +
-	"\x11CONDITION_RETIRED\x10\x062\x90\n" +
+	"\x11CONDITION_RETIRED\x10\x06\x12\x19\n" +
+	"\x15CONDITION_WRONG_CLOCK\x10\a2\x90\n" +
 	"\n" +
 	"\vDeskService\x12C\n" +
 	"\x06Submit\x12\x1b.tidewater.v1.SubmitRequest\x1a\x1c.tidewater.v1.SubmitResponse\x12G\n" +

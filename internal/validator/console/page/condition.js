@@ -3,7 +3,7 @@
 import { closes, decidedBy } from "./blocks.js";
 import { byId, count, percent, say, sentence, shareOf } from "./elements.js";
 
-const verdicts = { healthy: "Healthy", at_risk: "Confirming, with little to spare", emergency: "Emergency mode", stalled: "Stalled", catching_up: "Catching up", repairing: "Repairing the archive", retired: "Retired", unreachable: "Node unreachable" };
+const verdicts = { healthy: "Healthy", at_risk: "Confirming, with little to spare", emergency: "Emergency mode", stalled: "Stalled", catching_up: "Catching up", repairing: "Repairing the archive", retired: "Retired", wrong_clock: "Wrong clock", unreachable: "Node unreachable" };
 const recentBlocks = 30;
 
 function announce(condition, reason) {

@@ -1,0 +1,110 @@
+// Package steady gives a node a clock that doesn't jump, and says when that clock can't be trusted.
+//
+// A block may be dated as late as its voters' clocks allow, and the chain's time never goes back. So if a time source
+// that most validators share were two days fast for one moment, every instruction would expire for two days. And one
+// that showed a needed validator another date would have it refuse every block.
+//
+// A running process can see such a jump, since the machine's monotonic clock doesn't move with its wall clock. It then
+// counts on from the last time before the jump. But a jump may also be a wrong clock being put right. The chain tells
+// which: if its final blocks don't fit the old time, and are nearer the new one, the node takes the new one.
+package steady
+
+import (
+	"fmt"
+	"sync"
+	"time"
+)
+
+// The timers.
+const (
+	// maxStep is the largest jump that is followed at once. It is the default clock tolerance.
+	maxStep = 2 * time.Second
+	// usualAge is the oldest that a block is when it becomes final, while the chain keeps its promise.
+	usualAge = 10 * time.Second
+	// farAge is an age that takes more than a slow network to explain. The first blocks after a stall are older, so it
+	// counts only once every block has been that old for usualAge.
+	farAge = 30 * time.Second
+)
+
+// A Clock is safe for concurrent use.
+type Clock struct {
+	read func() time.Time
+
+	mutex sync.Mutex
+	// anchor is the last reading of the machine's clock that was believed.
+	anchor time.Time
+	// lead is how far the last final block was dated ahead of this clock, and far is set if that is too far, either way.
+	lead time.Duration
+	far  bool
+	// oldSince is when final blocks began to be older than farAge, or zero.
+	oldSince time.Time
+}
+
+// New returns a clock that starts at the machine's time. Times from read must have a monotonic reading, as those of
+// time.Now do, or no jump can be seen.
+func New(read func() time.Time) *Clock { return &Clock{read: read, anchor: read()} }
+
+// Now returns the machine's time, less any jump that the chain has not borne out.
+func (c *Clock) Now() time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now, _ := c.look()
+	return now
+}
+
+// look returns the steady time, and how far the machine's clock has jumped from it.
+func (c *Clock) look() (now time.Time, jump time.Duration) {
+	machine := c.read()
+	now = c.anchor.Add(machine.Sub(c.anchor))
+	if jump = machine.Round(0).Sub(now); jump.Abs() > maxStep {
+		return now, jump
+	}
+	c.anchor = machine
+	return machine, 0
+}
+
+// Compare takes the time of a block that has just become final. tolerated is how far ahead of a right clock that may be.
+func (c *Clock) Compare(dated time.Time, tolerated time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now, jump := c.look()
+	c.lead = dated.Sub(now)
+	if fits := -usualAge <= c.lead && c.lead <= tolerated; !fits && (c.lead-jump).Abs() < c.lead.Abs() {
+		c.anchor, c.lead = c.read(), c.lead-jump
+	}
+	if c.lead >= -farAge {
+		c.oldSince = time.Time{}
+	} else if c.oldSince.IsZero() {
+		c.oldSince = now
+	}
+	c.far = c.lead > tolerated || !c.oldSince.IsZero() && now.Sub(c.oldSince) >= usualAge
+}
+
+// Jump says in words how the machine's clock has jumped, or is empty if the node goes by that clock.
+func (c *Clock) Jump() string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, jump := c.look()
+	if jump == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the machine's clock has jumped %s, and this node keeps to the old time: set the clock right, or restart the node if it is right now",
+		inWords(jump, "forward", "back"))
+}
+
+// Gap says in words how far the chain's time is from this clock, or is empty if they are near.
+func (c *Clock) Gap() string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.far {
+		return ""
+	}
+	return fmt.Sprintf("the chain's time is %s this node's clock, so one of them is wrong", inWords(c.lead, "ahead of", "behind"))
+}
+
+func inWords(offset time.Duration, positive, negative string) string {
+	if offset < 0 {
+		positive = negative
+	}
+	return fmt.Sprint(offset.Abs().Round(time.Second), " ", positive)
+}
