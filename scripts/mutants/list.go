@@ -44,9 +44,9 @@ var mutants = []mutant{
 	{"relays back a change that a faulty proposer starts without its stragglers", consensus + "/voting.go",
 		`c.startsTooSoon(candidate.Block) || `, ``, []string{overlay, sim}},
 	{"a change that is not ready keeps its turn for ever", ledger + "/pending_amendments.go",
-		`len(a.waiting) > len(a.Change.Amendments) &&`, `len(a.waiting) < len(a.Change.Amendments) &&`, []string{ledger}},
+		`case len(a.waiting) == len(a.Change.Amendments):`, `case len(a.waiting) >= len(a.Change.Amendments):`, []string{ledger}},
 	{"a change holds every rotation that waits", ledger + "/pending_amendments.go",
-		`draft.Len() == tracks[a.track].perChange`, `draft.Len() == epoch.MaxAmendments`, []string{ledger}},
+		`draft.Len() == perChange[a.track]`, `draft.Len() == epoch.MaxAmendments`, []string{ledger}},
 	{"a proof that passed vouches for any key", chain + "/keys.go",
 		`[]byte{0}, key[:], proof[:]`, `[]byte{0}, proof[:]`, []string{chain}},
 	{"a retracted amendment can be brought back", ledger + "/amend.go",
@@ -146,9 +146,9 @@ var mutants = []mutant{
 
 	// What is fit to ratify.
 	{"block time runs backwards", consensus + "/dating.go",
-		`offer.Time < c.forest.TipBlock().Time || `, ``, []string{overlay, sim}},
+		` || offer.Time < c.forest.TipBlock().Time`, ``, []string{overlay, sim}},
 	{"a block from the future is ratified", consensus + "/dating.go",
-		` || c.runsAhead(offer.Block)`, ``, []string{overlay, sim}},
+		`c.runsAhead(offer.Block) || `, ``, []string{overlay, sim}},
 	{"a proposer moves on a time that is already ahead of its clock", consensus + "/dating.go",
 		`min(int64(c.nextOnGrid()), latest)`, `int64(c.nextOnGrid())`, []string{sim}},
 	{"a block may be dated on a day that has ended", consensus + "/dating.go",

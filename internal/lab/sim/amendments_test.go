@@ -1,13 +1,17 @@
 package sim
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
@@ -52,4 +56,47 @@ func TestADecoyDoesNotHideTheEvidenceThatConvicts(t *testing.T) {
 			t.Errorf("the evidence of %v can't be used: %v", relay, err)
 		}
 	}
+}
+
+// A validator with 15% of stake is away, so an upgrade waits, and any other change waits 27 s for stragglers. Another
+// validator replaces its keys. Meanwhile one relay keeps every block full, with petitions that need no member's key.
+func TestNewKeysComeIntoForceWhileBlocksAreFull(t *testing.T) {
+	parameters := withRelays(4)
+	parameters.MaxBlockBytes = 1 << 20
+	w := amendable(t, parameters)
+	w.drop(stake.SetOf(4), true)
+	w.operators.amend(w.operators.approve(&epoch.Upgrade{Version: chain.FirstVersion, Parameters: parameters}))
+	w.run(6 * time.Second)
+	w.operators.rotate(5)
+	w.run(4 * time.Second)
+	floodWithPetitions(w, w.machines[3].ledgerNode)
+	expect(t, w, 75*time.Second, "the new keys are in force", func() bool { return w.operators.epoch().Validators[5].KeySince > 0 })
+}
+
+func floodWithPetitions(w *world, p *process) {
+	junk, noise := make([]byte, instruction.MaxAmendmentSize), rand.NewChaCha8([32]byte{})
+	var flood func()
+	flood = func() {
+		w.after(20*time.Millisecond, flood)
+		_, _ = noise.Read(junk)
+		o := &order{ownKey: spareSecret}
+		o.Instruction = instruction.Instruction{
+			Kind: instruction.Petition, By: instruction.Anyone, Key: instruction.Key(publicOf(spareSecret)), Ref: fmt.Sprint("junk ", w.now.Milliseconds()),
+			Expiry: dawn.Add(time.Hour).UnixMilli(), Signatures: []instruction.Signature{{Member: instruction.Anyone}},
+		}
+		o.Amendment = string(junk)
+		w.desks.sign(o)
+		p.post(false, func(now time.Time) { _ = p.ledger.Submit(now, [][]byte{o.encoded}, nil) })
+	}
+	flood()
+}
+
+// The operators ask for one more relay. The validator that it would be, with 5% of stake, is away. A change of stakes
+// that can never be ready waits too.
+func TestAChangeThatIsNotReadyHoldsUpNoUpgrade(t *testing.T) {
+	w := amendable(t, withRelays(5))
+	w.drop(stake.SetOf(5), true)
+	w.operators.addPhantom()
+	w.operators.amend(w.operators.approve(&epoch.Upgrade{Version: chain.FirstVersion, Parameters: withRelays(6)}))
+	expect(t, w, 2*time.Minute, "the upgrade is in force", func() bool { return w.operators.epoch().Parameters.MinimumRelays == 6 })
 }

@@ -218,7 +218,7 @@ func (c *amendmentCheck) screenOperators() error {
 		return fmt.Errorf("%w: its serial is %d, and must be above %d", epoch.ErrReplay, c.amendment.Serial, last)
 	case newcomersIn(c.amendment) > maxNewcomers:
 		return fmt.Errorf("one amendment can add %d validators at most", maxNewcomers)
-	case len(earlier) >= tracks[track].perChange || newcomersIn(earlier...)+newcomersIn(c.amendment) > maxNewcomers:
+	case len(earlier) >= perChange[track] || newcomersIn(earlier...)+newcomersIn(c.amendment) > maxNewcomers:
 		return fmt.Errorf("%w: wait for the operators' earlier amendment to start, or retract it", errNoRoom)
 	}
 	var named []epoch.Operator

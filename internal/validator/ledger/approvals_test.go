@@ -63,7 +63,8 @@ func TestOneOperatorCannotUndoWhatEnoughOthersApproved(t *testing.T) {
 		"by getting its new key in force first": func(c *council) {
 			c.changeKey(instruction.ReplaceKey, rogue)
 			c.expect(instruction.Settled, c.operatorKey(rogue, 1, 1))
-			c.idle(tracks[tableTrack].turn)
+			c.now += fullTurnIntervals * int64(genesis.DefaultParameters().BlockInterval)
+			c.idle(fullTurn)
 			c.complete()
 		},
 	} {

@@ -33,20 +33,19 @@ const (
 	trackCount
 )
 
-var tracks = [trackCount]struct {
-	// turn is for how many heights a change may wait to start while others wait behind it. A turn of 60 is well over
-	// the 28 heights or so for which consensus waits for stragglers, and over the time that a new relay takes to fetch
-	// the ledger.
-	turn uint64
-	// perChange bounds the amendments of one change.
-	perChange int
-}{
-	tableTrack: {60, maxTableAmendments},
-	ownTrack:   {60, maxOwnAmendments},
-	// An upgrade's turn is short. A validator that has the build is ready at once, and since an upgrade needs 90% of
-	// stake, no stragglers are left to wait for.
-	upgradeTrack: {12, 1},
-}
+// perChange bounds the amendments of one change, in each track.
+var perChange = [trackCount]int{tableTrack: maxTableAmendments, ownTrack: maxOwnAmendments, upgradeTrack: 1}
+
+// A turn is how long a change may wait to start while others wait behind it.
+const (
+	// A full turn lasts fullTurn heights, and fullTurnIntervals block intervals of the chain's time. That is well over
+	// the 13.5 intervals for which consensus waits for stragglers, and over the time that a new relay takes to fetch
+	// the ledger. Heights alone would not do, since full blocks make them come several times as fast.
+	fullTurn, fullTurnIntervals = 60, 20
+	// shortTurn is the heights of an upgrade that keeps the parameters. A validator that has the build is ready at
+	// once. An upgrade needs 90% of stake, and this one makes no new relay, so no stragglers are left to wait for.
+	shortTurn = 12
+)
 
 const (
 	// maxTableAmendments is how many amendments may wait in tableTrack. They all go into one change, so a further
@@ -105,10 +104,12 @@ type pendingAmendments struct {
 	*Succession
 	// waiting includes the amendments of a change until it starts.
 	waiting []*epoch.Amendment
-	// These describe the last change that was proposed: its number, its track, and the height at which it was proposed.
-	number uint32
-	track  track
-	since  uint64
+	// These describe the last change that was proposed: its number, its track, and the height and time at which it
+	// was proposed.
+	number    uint32
+	track     track
+	since     uint64
+	sinceTime int64
 	// serials has the highest serial that has left each track for good: see lastSerial.
 	serials [trackCount]uint64
 	// spent has, for each sender that has spent tries, the time at which it has them all back: see spendTry.
@@ -227,7 +228,7 @@ func isEvidence(amendment *epoch.Amendment) bool {
 // proposeChange makes a change from the next track that has amendments waiting, if no change is
 // proposed or the proposed one has had its turn. It comes after the block's instructions.
 func (x *execution) proposeChange() {
-	if a := x.amendments; a.Started || len(a.waiting) == 0 || a.Change != nil && !a.hasHadItsTurn(x.height) {
+	if a := x.amendments; a.Started || len(a.waiting) == 0 || a.Change != nil && !a.hasHadItsTurn(x.height, x.block.Time) {
 		return
 	}
 	own := x.ownPendingAmendments()
@@ -240,14 +241,21 @@ func (x *execution) proposeChange() {
 		own.track = (own.track + 1) % trackCount
 		if draft := own.draft(x.ledger.Scheme); draft.Len() > 0 {
 			own.Change, own.Next = draft.Finish()
-			own.number, own.since = own.Change.Number, x.height
+			own.number, own.since, own.sinceTime = own.Change.Number, x.height, x.block.Time
 			return
 		}
 	}
 }
 
-func (a *pendingAmendments) hasHadItsTurn(height uint64) bool {
-	return len(a.waiting) > len(a.Change.Amendments) && height >= a.since+tracks[a.track].turn
+func (a *pendingAmendments) hasHadItsTurn(height uint64, now int64) bool {
+	switch parameters := a.Epoch.Parameters; {
+	case len(a.waiting) == len(a.Change.Amendments):
+		return false
+	case a.track == upgradeTrack && a.Next.Parameters == parameters:
+		return height >= a.since+shortTurn
+	default:
+		return height >= a.since+fullTurn && now >= a.sinceTime+fullTurnIntervals*int64(parameters.BlockInterval)
+	}
 }
 
 func (a *pendingAmendments) inTrack(wanted track) []*epoch.Amendment {
@@ -262,7 +270,7 @@ func (a *pendingAmendments) draft(scheme chain.Scheme) *epoch.Draft {
 	// Evidence goes first, while the keys that signed it are still the culprit's.
 	evidence := slices.DeleteFunc(slices.Clone(candidates), func(amendment *epoch.Amendment) bool { return !isEvidence(amendment) })
 	for _, amendment := range append(evidence, slices.DeleteFunc(candidates, isEvidence)...) {
-		if draft.Len() == tracks[a.track].perChange {
+		if draft.Len() == perChange[a.track] {
 			break
 		}
 		add := draft.Add

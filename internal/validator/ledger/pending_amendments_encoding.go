@@ -21,7 +21,7 @@ func (e encoder) pendingAmendments(a *pendingAmendments) {
 	for _, amendment := range a.waiting {
 		e.sized(amendment.Append(nil))
 	}
-	e.numbers(uint64(a.number), uint64(a.track), a.since)
+	e.numbers(uint64(a.number), uint64(a.track), a.since, uint64(a.sinceTime))
 	e.numbers(a.serials[:]...)
 	e.times(a.spent)
 	e.times(a.answerable)
@@ -60,7 +60,7 @@ func (d *decoder) pendingAmendments() *pendingAmendments {
 		}
 		a.waiting = append(a.waiting, amendment)
 	}
-	a.number, a.track, a.since = uint32(d.number()), track(d.number()%uint64(trackCount)), d.number()
+	a.number, a.track, a.since, a.sinceTime = uint32(d.number()), track(d.number()%uint64(trackCount)), d.number(), int64(d.number())
 	for i := range a.serials {
 		a.serials[i] = d.number()
 	}

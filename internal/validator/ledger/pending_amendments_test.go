@@ -285,10 +285,11 @@ func TestAChangeCanBeRetractedUntilItStartsAndNeverComesBack(t *testing.T) {
 func TestAChangeThatIsNotReadyHoldsUpNoOther(t *testing.T) {
 	c := newCouncil(t, 4)
 	c.expect(instruction.Settled, c.upgrade())
-	c.idle(tracks[upgradeTrack].turn)
+	c.idle(shortTurn)
 	c.expect(instruction.Settled, c.setStake(0, 1000))
 	c.expect(instruction.Settled, c.rotate(1))
-	c.idle(tracks[tableTrack].turn - 1)
+	c.now += fullTurnIntervals * int64(genesis.DefaultParameters().BlockInterval)
+	c.idle(fullTurn - 1)
 	c.complete()
 	if now := c.Membership().Succession(); now.Epoch.Validators[1].KeySince == 0 || now.Epoch.Validators[0].Stake != 10 || now.Next.Version != 2 {
 		t.Errorf("%+v, then %+v", now.Epoch, now.Next)
@@ -435,7 +436,7 @@ func TestAmendmentsAgreeWithTheNaiveLedger(t *testing.T) {
 			}
 			c.run(block, instructions...)
 			if random.IntN(25) == 0 {
-				c.idle(tracks[c.tip().amendments.track].turn)
+				c.idle(map[bool]uint64{true: shortTurn, false: fullTurn}[c.tip().amendments.track == upgradeTrack])
 			}
 		}
 		if c.Membership().Succession().Epoch.Number == 0 {

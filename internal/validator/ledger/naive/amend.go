@@ -26,10 +26,11 @@ type PendingAmendments struct {
 	started bool
 	number  uint32
 	track   int
-	// age is the number of blocks since the last change was proposed.
-	age int
 	// serials are those that have been accepted in each track.
 	serials [3][]uint64
+	// proposedAt is when the last change was proposed, and age is the number of blocks since.
+	proposedAt int64
+	age        int
 	// fullAt is when each sender will have all its tries again, and replacedAt when each epoch came into force.
 	fullAt, replacedAt map[uint64]int64
 	// starts and retires are the next block's, and checks are this one's: Anyone's, and the others'.
@@ -245,10 +246,13 @@ func (a *PendingAmendments) withdraw(named []*epoch.Amendment) {
 	}
 }
 
-func (a *PendingAmendments) propose() {
+func (a *PendingAmendments) propose(now int64) {
 	a.age++
-	turn := map[int]int{table: 60, own: 60, upgrade: 12}[a.track]
-	if a.started || len(a.Waiting) == len(a.change) || a.Next != nil && a.age < turn {
+	turnOver := a.age >= 60 && now-a.proposedAt >= 20*int64(a.Epoch.Parameters.BlockInterval)
+	if a.track == upgrade && a.Next != nil && a.Next.Parameters == a.Epoch.Parameters {
+		turnOver = a.age >= 12
+	}
+	if a.started || len(a.Waiting) == len(a.change) || a.Next != nil && !turnOver {
 		return
 	}
 	if a.track == own {
@@ -264,7 +268,7 @@ func (a *PendingAmendments) propose() {
 			}
 		}
 		if change, next := draft.Finish(); draft.Len() > 0 {
-			a.change, a.Next, a.number, a.age = change.Amendments, next, change.Number, 0
+			a.change, a.Next, a.number, a.age, a.proposedAt = change.Amendments, next, change.Number, 0, now
 		}
 	}
 }
