@@ -54,12 +54,16 @@ func TestARelayThatIsFullSendsLeavesElsewhereUntilTheyHaveNobodyElse(t *testing.
 }
 
 func TestLeavesGoBackToFullRelaysWhenTheOthersDropTheirVotes(t *testing.T) {
-	w, small := steepWorld(t, 1)
-	w.expectLiars()
-	w.warmUp()
-	w.liars.launch(adversary.Plot{Accomplices: small}, small, adversary.WithholdVotes)
-	expectTransfer(t, w, 20*time.Second)
-	expectTransfer(t, w, promisedWait)
+	for _, later := range []time.Duration{0, 700 * time.Millisecond, 1400 * time.Millisecond} {
+		t.Run(later.String(), func(t *testing.T) {
+			w, small := steepWorld(t, 1)
+			w.expectLiars()
+			w.warmUp().run(later)
+			w.liars.launch(adversary.Plot{Accomplices: small}, small, adversary.WithholdVotes)
+			expectTransfer(t, w, promisedWait)
+			expectTransfer(t, w, promisedWait)
+		})
+	}
 }
 
 // Two cores have room for the usual leaves of these relays, but not for all those that come in an outage, or that an attacker can send.

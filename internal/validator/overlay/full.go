@@ -14,7 +14,7 @@ import (
 // So a relay whose machine is too small for the table takes only as many leaves as its cores can serve, and tells
 // other leaves that it is full. Those leaves draw again, and end up at smaller relays. If the smaller relays fail a
 // leaf, it goes back to the relays that were full, and insists on being served: at once if nobody else answers it,
-// and otherwise in a long stall.
+// and otherwise in a stall.
 //
 // The bound on a round of votes holds for machines that keep up with their messages, and such machines never turn a
 // leaf away.
@@ -23,10 +23,10 @@ const (
 	// leavesPerCore is how many leaves a relay serves for each core. They take about a quarter of a slow core when
 	// nothing fails, and twice that in a height that is overdue.
 	leavesPerCore = 64
-	// insistAfter is the number of resends, about 10 s, after which a leaf insists at full relays although its
-	// uplinks do answer. A height that is merely slow is over sooner, and would be made far slower if all the leaves
-	// came back.
-	insistAfter = 2 * roveEvery
+	// insistAfter is the number of resends, about 3.5 s, after which a leaf insists at full relays although its
+	// uplinks do answer. A height that is merely slow would be made far slower if all the leaves came back, so it is
+	// as late as the promise of 10 s allows.
+	insistAfter = roveEvery
 )
 
 // isFull reports whether this relay serves as many leaves as its cores allow. It is never true on a machine that
