@@ -11,6 +11,8 @@ The Lock rule bars those who ratified a child of a higher rival, and a validator
 
 **Test.** `TestATicketsClosingBlockThatCannotBeAttestedDoesNotStopTheChain`, `TestAValidatorThatRejoinsAfterATicketsBlockCountsInTheQuorum`, `TestAHeightEndsThoughItsParentCanNeverBeAttested`, `TestTheChainResumesAfterAPowerCutOnATipThatCanNeverBeAttested`
 
+`tidelab sim --rivals` adds the delays that found it, followed by an outage, and the loss of a validator's directory without its ledger node's. Without the fix, 4 of its first 30 seeds stop for good: `TestRivalClosingBlocksBeforeAnOutageBreakNoPromise`.
+
 ## Every wait, and what ends it
 
 This is an argument from reading the code, and no machine has checked it. Assume that an honest quorum is connected and has its records, and that enough of its ledger nodes work and agree.

@@ -52,6 +52,8 @@ type Options struct {
 	// Forgetful makes the ledger remember refs for only seconds, and has desks send signing times from both inside
 	// and outside that window.
 	Forgetful bool
+	// Rivals adds the loss of a validator's directory alone, and ends with delays that get rival blocks ratified.
+	Rivals bool
 	// Trace, if not nil, is told what happens, and with Messages every message.
 	Trace    io.Writer
 	Messages bool
@@ -108,6 +110,10 @@ func (o Options) Run(seed uint64) (result Result, err error) {
 		result.OutageWait = w.outage()
 		w.recover()
 	}
+	if w.Rivals {
+		w.raceIntoAnOutage()
+		w.recover()
+	}
 	w.audit()
 	result.Heights, result.Receipts, result.Unsealed = len(w.judge.leaves)-1, w.desks.receipts, w.judge.longestUnsealed
 	result.TooOld, result.Denied = w.desks.tooOld, len(w.desks.denied)
@@ -148,6 +154,9 @@ func (w *world) trouble() {
 	}
 	for len(kinds) < 10 && w.Liars {
 		kinds = append(kinds, pick(w.random, stormFaults...))
+	}
+	if w.Rivals {
+		kinds = append(kinds, loseValidatorDirectory)
 	}
 	var ends []func()
 	if w.Changes {
@@ -240,24 +249,32 @@ func (w *world) outage() time.Duration {
 	w.desks.longestWait = 0
 	w.desks.open()
 	w.run(w.upTo(4 * time.Second))
-	var away uint64
-	var releases []func()
-	for _, index := range w.random.Perm(len(w.machines)) {
-		m := w.machines[index]
-		if weight := w.weightOf(m); 10*(away+weight) <= 3*w.history.Current().Table.Total() {
-			w.note("OUTAGE of %v", m)
-			away += weight
-			releases = append(releases, pick(w.random, m.holdDown, m.holdWithoutPower)())
-		}
-	}
+	bringBack := w.takeAway(nil)
 	w.run(outageTime)
 	w.desks.close()
 	w.awaitAnswers(recoverWithin)
 	if w.desks.longestWait >= promisedWait {
 		w.fail("with 70%% of stake connected, %v waited %v", w.desks.slowest, w.desks.longestWait)
 	}
-	for _, release := range releases {
-		release()
-	}
+	bringBack()
 	return w.desks.longestWait
+}
+
+// takeAway stops as much of 30% of stake as it can, but not the machine that is spared, if any.
+func (w *world) takeAway(spared *machine) (bringBack func()) {
+	var away uint64
+	var releases []func()
+	for _, index := range w.random.Perm(len(w.machines)) {
+		m := w.machines[index]
+		if weight := w.weightOf(m); m != spared && 10*(away+weight) <= 3*w.history.Current().Table.Total() {
+			w.note("OUTAGE of %v", m)
+			away += weight
+			releases = append(releases, pick(w.random, m.holdDown, m.holdWithoutPower)())
+		}
+	}
+	return func() {
+		for _, release := range releases {
+			release()
+		}
+	}
 }

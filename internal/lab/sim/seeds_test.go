@@ -61,6 +61,12 @@ func TestForgettingRefsAmongTheFaultsBreaksNoPromise(t *testing.T) {
 	}
 }
 
+// About one seed in eight ends on a closing block that can't be attested, with a bare quorum.
+func TestRivalClosingBlocksBeforeAnOutageBreakNoPromise(t *testing.T) {
+	_, err := Each(0, 30, Options{Rivals: true}.Run)
+	must.Succeed(t, err)
+}
+
 func TestTheSameSeedGivesTheSameTrace(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(20) {

@@ -133,6 +133,7 @@ type delays struct {
 	extra                 time.Duration
 	lateness, duplication float64
 	grudge                grudge
+	race                  *race
 }
 
 // A grudge holds up every message about some statements, for some groups of machines. Random delays seldom do that,
@@ -152,6 +153,9 @@ func (w *world) delayOf(to *machine, channel peer.Channel, payload []byte) time.
 	}
 	if channel == peer.Consensus && w.delays.grudge.share > 0 {
 		delay += w.delays.grudge.against(to, payload)
+	}
+	if channel == peer.Consensus && w.delays.race != nil {
+		delay = max(delay, w.delays.race.against(to, payload)-w.now)
 	}
 	return delay
 }
