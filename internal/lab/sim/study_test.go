@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -156,5 +158,18 @@ func TestARetiredRelayLeavesThoughItSkipsAHeight(t *testing.T) {
 	result, err := study.Handover(2)
 	if err != nil || result.Waits.Quantile(1) >= promisedWait {
 		t.Fatalf("%v, %v", result, err)
+	}
+}
+
+// Few seeds cut off each relay just as the desk turns to it, and any change to the protocol moves them.
+func TestRelaysThatAreCutOffInTurnKeepThePromisedWait(t *testing.T) {
+	if openbug.MayFail(t, 91, "a transfer waited") {
+		return
+	}
+	study := Study{Stakes: must.Get(stake.Generate("equal", 40, 0)), Parameters: genesis.DefaultParameters(), Share: 0.3, Strategy: "flicker"}
+	result, err := study.Attack(56)
+	must.Succeed(t, err)
+	if worst := result.Waits.Quantile(1); worst >= promisedWait {
+		t.Errorf("a transfer waited %v", worst)
 	}
 }

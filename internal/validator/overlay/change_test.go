@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
@@ -264,4 +265,20 @@ func TestAFalseTransitionDoesNotFrameARelayThatLacksTheChange(t *testing.T) {
 	if asker.core.Block(block.Hash()) == nil || c.validators[relayC].router.core.Block(block.Hash()) != nil {
 		t.Error("the block must be taken by those who know it to be ratified, and by nobody else")
 	}
+}
+
+// The upgrade starts with 90% ready. The faulty d and e said that they were, and then fall silent. The other 70% is
+// honest and connected, but f lacks the new build.
+func TestAFalseReadyDoesNotStallTheChain(t *testing.T) {
+	if openbug.Fails(t, 94, "await abc settles the transfer") {
+		return
+	}
+	newCluster(t).mustPlay("a false Ready", `await all attested 4.* within=20s
+		upgrade abcde
+		change upgrade
+		await all sees abcde ready
+		run 20s
+		stop de
+		transfer
+		await abc settles the transfer`)
 }

@@ -1,0 +1,12 @@
+# A validator that starts with a wrong date, and is needed at once
+
+**Known issue.** If a validator starts with a clock that shows another date while the quorum can't do without it, transfers wait until its clock is set right. No protocol can avoid that and still keep what is sent after a day's end out of that day.
+
+Take three groups: S with 6% of stake, R with 64%, and 30% that is away. S has just started, and its clock shows Tuesday. R offers it a block of Monday, and no block is final without S.
+
+- **In one world it is Monday.** R is honest and right, and the clock of S is wrong. To keep the promise of 10 s, S must vote for the block.
+- **In the other it is Tuesday,** and the chain has stood still since Monday. S is right, and so is the 30%. R is 33% that is malicious and 31% whose clocks are a day slow. The block holds a sale that was sent after Monday's record time.
+  Honest clocks that are not slow hold 36%, so the promise about record times applies, and S must refuse.
+
+S has the same disk, the same clock and the same messages in both, so it does the same in both. A late transfer can still settle, and a coupon that was paid to the wrong holder can't be undone. So S refuses, and [says why](bug-73-wrong-clocks.md).
+[The same argument](clocks.md#no-protocol-can-do-without-an-assumption) holds for a clock that is slow.
