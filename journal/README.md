@@ -113,6 +113,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [6](bug-6-vouched-batches.md) | a batch that was vouched for was gone after a restart | mended |
 | [7](bug-7-two-builds-and-a-cut.md) | two builds and a cut of 3 s stopped the chain for good | mended |
 | [8](bug-8-old-disks-forked-the-chain.md) | old disks forked the chain, with no alarm | **open** |
+| [9](bug-9-clocks-that-jump.md) | six seconds of fast clocks made every transfer expire for two days | mended |
 | [10](bug-10-archive-loses-blocks.md) | an archive lost blocks that its peers had | mended |
 | [11](bug-11-guide-deletes-archives.md) | the guide to a bad upgrade deleted the archives | mended |
 | [12](bug-12-submit-overwrote-receipts.md) | `submit --receipts` overwrote and truncated receipts | mended |
@@ -176,10 +177,12 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [70](bug-70-a-relay-fills-the-log.md) | one relay wrote 15 GB a day to every log | mended |
 | [71](bug-71-what-a-revoked-key-could-still-do.md) | a revoked key still read later blocks, and a thief's serial blocked an operator's new key | mended |
 | [72](bug-72-denial-of-service.md) | nine ways to deny service | **open** |
+| [73](bug-73-wrong-clocks.md) | with 30% away, wrong clocks on 6% stopped all transfers | **open** |
 | [74](bug-74-replays-collapse-the-chain.md) | replays from 29% of stake leave most rows unanswered | **open** |
 | [75](bug-75-a-censor-holds-a-member-back.md) | a censor held a member to three transfers a block | **open** |
 | [76](bug-76-outlast-canvass.md) | `outlast-canvass` takes over 10 s | **open** |
 | [77](bug-77-collapse-on-crowded-machines.md) | mass returns on crowded machines, and too little bandwidth | **open** |
+| [78](bug-78-full-relays.md) | small relays that dropped votes took 12.7 s when the large ones were full | mended |
 | [79](bug-79-rejection-held-back.md) | two liars held back a rejection for ever, and an instruction that grew too old waited 16 s | mended |
 | [80](bug-80-ending-withheld.md) | two liars withheld a trade's ending, and TypeScript drew relays by number | **open** |
 | [81](bug-81-history-stops.md) | a history stopped for good where a quiet time turned busy | mended |
@@ -189,10 +192,13 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [85](bug-85-replay-at-start.md) | one power cut or flipped bit made an archive replay the whole chain before it started | mended |
 | [86](bug-86-file-for-each-block.md) | a new archive kept a file for every block | mended |
 | [87](bug-87-record-without-votes.md) | the signing record of a validator that didn't vote grew without end | mended |
+| [88](bug-88-turns-too-short.md) | full blocks, or a change that was never ready, kept other changes from starting | mended |
 | [89](bug-89-after-a-parameter-changes.md) | after a parameter changed, a relay asked for no checkpoint, or an observer could not repair a block | mended |
 | [90](bug-90-new-key-belonged-to-root.md) | `rotate-keys` as root took the validator offline | mended |
+| [91](bug-91-tricks-past-the-sum.md) | a forged ticket on a closing block, and other tricks that take the sum past 10 s | **open** |
 | [92](bug-92-too-few-batches-in-a-block.md) | the genesis allowed a `max_block_batches` that breaks the 10 s | mended |
 | [93](bug-93-no-resuming-by-itself.md) | the chain doesn't always resume by itself, or within 5 s | **open** |
+| [94](bug-94-false-ready-and-flat-tables.md) | a false Ready stalls the chain, and a flat table is slow to start or can be held up | **open** |
 | [95](bug-95-small-commands.md) | an amendment could not be cosigned offline, mistyped subcommands succeeded, and the guide's observer had the wrong home | mended |
 | [96](bug-96-planned-stops.md) | planned stops were reported as crashes | mended |
 | [97](bug-97-receipts-page-incomplete.md) | the page on receipts was not enough to write a verifier that refuses what ours does | mended |
@@ -203,4 +209,5 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [limit-copies-of-a-block](limit-copies-of-a-block.md) | Limit: a block can't be on more stake than an outage leaves |
 | [limit-lost-records](limit-lost-records.md) | Limit: a third of stake that has forgotten its votes can't safely resume |
 | [limit-snapshots-of-a-machine](limit-snapshots-of-a-machine.md) | Limit: a machine can't tell that all of it was rolled back |
+| [limit-started-with-a-wrong-date](limit-started-with-a-wrong-date.md) | A validator that starts with a wrong date, and is needed at once |
 | [limit-the-chains-time](limit-the-chains-time.md) | Limit: the chain's time can lag behind the clock |

@@ -276,7 +276,6 @@ func TestAFalseReadyDoesNotStallTheChain(t *testing.T) {
 	newCluster(t).mustPlay("a false Ready", `await all attested 4.* within=20s
 		upgrade abcde
 		change upgrade
-		await all sees abcde ready
 		run 20s
 		stop de
 		transfer
