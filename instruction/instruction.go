@@ -102,6 +102,9 @@ type Instruction struct {
 	// Record is a payout's record time, in Unix milliseconds. The payout goes to whoever holds the bond after the last
 	// block before that time. It is the start of the day after the record date, or zero to count the holders at once.
 	Record int64
+	// OtherOperators are those who approve a Repay besides Subject, in ascending order. They are among the terms, or an
+	// operator could put its signature in another's place on the way, and then end the repayment by revoking its key.
+	OtherOperators []uint64
 
 	// Signatures holds the sender's signature first, then the others in ascending order of member.
 	Signatures []Signature
@@ -119,7 +122,7 @@ func (in *Instruction) Sender() uint64 {
 }
 
 // Cosigner is the second member that must sign, if the kind has one and it is
-// not the sender itself. A Repay may need further operators.
+// not the sender itself. A Repay may have OtherOperators too: see Cosigners.
 func (in *Instruction) Cosigner() (member uint64, needed bool) {
 	switch in.Kind {
 	case DVP:
@@ -130,6 +133,16 @@ func (in *Instruction) Cosigner() (member uint64, needed bool) {
 		return in.Subject, in.Subject != in.From.Member
 	}
 	return 0, false
+}
+
+// Cosigners returns all the members besides the sender whom the terms name as signers, in ascending order.
+func (in *Instruction) Cosigners() []uint64 {
+	members := slices.Clone(in.OtherOperators)
+	if cosigner, needed := in.Cosigner(); needed {
+		members = append(members, cosigner)
+	}
+	slices.Sort(members)
+	return members
 }
 
 // IsSignedBy reports whether member is among the signers.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -23,10 +24,7 @@ func testKeys(member, version uint64) (Key, bool) {
 }
 
 func signed(in Instruction, others ...uint64) Instruction {
-	if cosigner, needed := in.Cosigner(); needed {
-		others = append(others, cosigner)
-	}
-	for _, member := range append(others, in.Sender()) {
+	for _, member := range slices.Concat(others, in.Cosigners(), []uint64{in.Sender()}) {
 		in.Sign(testChain, signerOf(member))
 	}
 	return in
@@ -73,6 +71,7 @@ func oneOfEachKind() []Instruction {
 		{Kind: Pay, From: from, To: to, Currency: "EUR", Amount: 2},
 		{Kind: Coupon, From: from, ISIN: isin, Quantity: 100, Currency: "EUR", Amount: 2, Record: 7, Schedule: Schedule{Due: 9, Wait: true}},
 		{Kind: Repay, From: from, ISIN: isin, Quantity: 1, Currency: "EUR", Amount: 100, Subject: 3},
+		{Kind: Repay, From: from, ISIN: isin, Quantity: 1, Currency: "EUR", Amount: 100, Subject: 3, OtherOperators: []uint64{0, 4}},
 	}
 	for i, in := range all {
 		in.Ref, in.Expiry = "ref "+in.Kind.String(), 1
@@ -239,5 +238,21 @@ func BenchmarkVerifyAll(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*size*2), "ns/signature")
 		})
+	}
+}
+
+// Otherwise an operator could put its own signature on a repayment, and then cancel that by revoking its key.
+func TestOnlyTheOperatorsThatARepaymentNamesCanSignIt(t *testing.T) {
+	sound := signed(Instruction{Kind: Repay, Ref: "R", Expiry: 1, From: Account{Member: 1, ID: "A"}, ISIN: "US0378331005", Quantity: 1,
+		Currency: "EUR", Amount: 1, Subject: 3, OtherOperators: []uint64{0}})
+	added, swapped, stripped := sound, sound, sound
+	added.Sign(testChain, signerOf(2))
+	stripped.Signatures = slices.DeleteFunc(slices.Clone(sound.Signatures), func(s Signature) bool { return s.Member == 0 })
+	swapped.Signatures = stripped.Signatures
+	swapped.Sign(testChain, signerOf(2))
+	for name, in := range map[string]Instruction{"sound": sound, "added": added, "swapped": swapped, "stripped": stripped} {
+		if _, err := Decode(in.Encode()); (err == nil) != (name == "sound") {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }

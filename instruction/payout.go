@@ -1,8 +1,11 @@
 package instruction
 
 import (
+	"encoding/binary"
 	"math/bits"
 	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
 // The kinds for accounts, cash and a bond's life.
@@ -14,7 +17,7 @@ const (
 	// Coupon pays interest on the bond ISIN, from its issuer's account From. Each holder gets Amount of Currency for
 	// every Quantity of the bond that it held at the Record time.
 	Coupon
-	// Repay is Coupon for the principal: it also destroys the bonds. Enough operators sign too, Subject among them,
+	// Repay is Coupon for the principal: it also destroys the bonds. Subject and the OtherOperators sign too,
 	// since the ledger can't tell whether the price is the one that the bond's terms promise.
 	Repay
 	// Interest says that the Coupon of issuer By, with the same ref, paid Amount to To for holding Quantity. Only the
@@ -50,22 +53,14 @@ func (k Kind) IsPayout() bool { return k == Coupon || k == Repay }
 // holder, uses up no ref, and can't be submitted.
 func (k Kind) IsProceeds() bool { return k == Interest || k == Principal }
 
-// Approvers returns the signatures of a Repay's operators, which are all but its sender's.
-func (in *Instruction) Approvers() []Signature {
-	if len(in.Signatures) > 0 && in.Signatures[0].Member == in.Sender() {
-		return in.Signatures[1:]
-	}
-	return in.Signatures
-}
-
-// ApproversLacking returns how many more operators must sign a Repay. Its issuer doesn't count towards their threshold.
+// ApproversLacking returns how many more operators a Repay must name. Its issuer doesn't count towards their threshold.
 // But if the issuer is an operator, all the others are enough: together they could replace every holder's key anyway.
 func (in *Instruction) ApproversLacking(operators []uint64, threshold uint32) int {
 	needed := max(int(threshold), 1)
 	if slices.Contains(operators, in.Sender()) {
 		needed = min(needed, len(operators)-1)
 	}
-	return max(needed-len(in.Approvers()), 0)
+	return max(needed-len(in.Cosigners()), 0)
 }
 
 // Entitlement returns what a payout pays for a holding. It rounds down, so nobody gains by spreading a holding over
@@ -101,8 +96,37 @@ func (in *Instruction) validatePayout() error {
 		return invalid("record", "must not be after the payment")
 	case s.Traded != 0 || s.Hold || s.Partial || s.Priority != Normal:
 		return invalid("schedule", "a %v can only be due, wait and give up", in.Kind)
+	case len(in.Cosigners()) >= MaxSignatures:
+		return invalid("other_operators", "at most %d operators can sign", MaxThreshold)
+	}
+	for i, member := range in.OtherOperators {
+		if member == in.Subject || member == in.Sender() || i > 0 && member <= in.OtherOperators[i-1] {
+			return invalid("other_operators", "member %d is named already, or is out of order", member)
+		}
 	}
 	return nil
+}
+
+// namesOperators is a bit of a Repay's first byte. It is set if the terms have OtherOperators.
+const namesOperators = 0x40
+
+func (in *Instruction) appendOtherOperators(b []byte) []byte {
+	if len(in.OtherOperators) > 0 {
+		b = binary.AppendUvarint(b, uint64(len(in.OtherOperators)))
+	}
+	for _, member := range in.OtherOperators {
+		b = binary.AppendUvarint(b, member)
+	}
+	return b
+}
+
+func (in *Instruction) readOtherOperators(r *wire.Reader) {
+	for range r.Count(MaxThreshold) {
+		in.OtherOperators = append(in.OtherOperators, r.Uvarint())
+	}
+	if len(in.OtherOperators) == 0 {
+		r.Fail("other operators are announced, and none is named")
+	}
 }
 
 func (in *Instruction) validateUnsignable() error {

@@ -124,7 +124,9 @@ func bitIf(set bool, bit byte) byte {
 // Scheduled reports whether the instruction has a schedule.
 func (in *Instruction) Scheduled() bool { return in.Schedule != Schedule{} }
 
-func (in *Instruction) kindByte() byte { return byte(in.Kind) | bitIf(in.Scheduled(), scheduled) }
+func (in *Instruction) kindByte() byte {
+	return byte(in.Kind) | bitIf(in.Scheduled(), scheduled) | bitIf(len(in.OtherOperators) > 0, namesOperators)
+}
 
 func (s *Schedule) append(b []byte) []byte {
 	flags := bitIf(s.Wait, waitBit) | bitIf(s.Hold, holdBit) | bitIf(s.Partial, partialBit) | bitIf(s.Matching != Matching{}, matchingBit)

@@ -3,6 +3,7 @@ package instruction
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
@@ -72,6 +73,9 @@ func (in *Instruction) ValidateUnsigned() error {
 		if field.set && uses&field.bit == 0 {
 			return invalid(field.name, "has no place in a %v", in.Kind)
 		}
+	}
+	if len(in.OtherOperators) > 0 && in.Kind != Repay {
+		return invalid("other_operators", "has no place in a %v", in.Kind)
 	}
 	return cmp.Or(in.checkGovernanceUnused(), in.validateUsedFields())
 }
@@ -146,8 +150,8 @@ func (in *Instruction) validateSigners() error {
 	others := in.Signatures[1:]
 	switch cosigner, needed := in.Cosigner(); {
 	case in.Kind == Repay:
-		if !in.IsSignedBy(cosigner) {
-			return invalid("signatures", "one must be that of member %d", cosigner)
+		if !slices.EqualFunc(others, in.Cosigners(), func(s Signature, member uint64) bool { return s.Member == member }) {
+			return invalid("signatures", "the others must be those of the members %v", in.Cosigners())
 		}
 	case needed:
 		if len(others) != 1 || others[0].Member != cosigner {

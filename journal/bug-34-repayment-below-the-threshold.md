@@ -4,10 +4,10 @@
 
 **Cause.** A repayment needed only the operator that its terms named.
 
-**Fix.** It needs [the operators' threshold](../docs/payouts.md#who-approves-a-repayment), not counting the issuer. With too few it has no authority, so nobody can use up its ref by taking a signature off. It is checked again when the operators change.
-Drafts, `repay`, `submit` and the TypeScript client take the further signatures.
+**Fix.** It needs [the operators' threshold](../docs/payouts.md#who-approves-a-repayment), not counting the issuer, and is checked again when the operators change. The terms name every approver.
+At first any operators could sign. But then one could put its signature in another's place on the way, and cancel the repayment by revoking its key, as in [bug 65](bug-65-operator-undoes-its-removal.md).
 
-**Cost.** A `REPAY` may have up to 16 signers, and its terms are as before. The operators' threshold is now 15 at most. A repayment that is not approved is rejected, where it used to be `not permitted`.
-The terms still name only one approver. So another operator, with a relay's help, can put its signature on a repayment and cancel it by revoking its key, until it is suspended. No asset moves. To close that, the terms would have to list all the approvers.
+**Cost.** A `REPAY` has a new optional field, `other_operators`, in its bytes, receipts, drafts and CSV files, and `--operator` may be repeated. One with a single approver is as before.
+The operators' threshold is now 15 at most. A repayment that is not approved is rejected, where it used to be `not permitted`.
 
-**Test.** `TestARepaymentNeedsTheOperatorsThreshold`, `TestARepaymentEndsWhenTheThresholdRisesAboveItsApprovers`, `TestARepaymentGathersTheOperatorsSignatures`
+**Test.** `TestARepaymentNeedsTheOperatorsThreshold`, `TestARepaymentEndsWhenTheThresholdRisesAboveItsApprovers`, `TestARepaymentGathersTheOperatorsSignatures`, `TestOnlyTheOperatorsThatARepaymentNamesCanSignIt`

@@ -92,9 +92,8 @@ func (f *forge) everyKind() (leaves [][]byte) {
 	for i, in := range oneOfEachKind() {
 		in.Expiry = 1_900_000_000_000
 		signers := []uint64{in.Sender()}
-		if cosigner, needed := in.Cosigner(); needed {
-			signers = append(signers, cosigner)
-		} else if in.Kind.ByOperators() {
+		signers = append(signers, in.Cosigners()...)
+		if in.Kind.ByOperators() {
 			signers = append(signers, 3, 0)
 		}
 		if in.Kind.IsProceeds() {
@@ -341,7 +340,7 @@ func oneOfEachKind() []instruction.Instruction {
 		{Kind: instruction.Open, Ref: "O", To: a, Unsolicited: true},
 		{Kind: instruction.Pay, Ref: "P", From: a, To: b, Currency: "USD", Amount: 7},
 		{Kind: instruction.Coupon, Ref: "CPN", From: a, ISIN: bond, Quantity: 100, Currency: "USD", Amount: 7, Record: 1_799_107_200_000, Schedule: instruction.Schedule{Wait: true}},
-		{Kind: instruction.Repay, Ref: "RPY", From: a, ISIN: bond, Quantity: 1, Currency: "USD", Amount: 100, Subject: 3},
+		{Kind: instruction.Repay, Ref: "RPY", From: a, ISIN: bond, Quantity: 1, Currency: "USD", Amount: 100, Subject: 3, OtherOperators: []uint64{0, 77}},
 		{Kind: instruction.Interest, Ref: "CPN", By: most, To: b, ISIN: bond, Quantity: 1, Currency: "USD"},
 		{Kind: instruction.Principal, Ref: "RPY", By: most, To: b, ISIN: bond, Quantity: 1, Currency: "USD", Amount: 100},
 		{Kind: instruction.Cancel, Ref: "C", By: 3, Target: "T-1"},

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -55,6 +56,7 @@ func Describe(in *instruction.Instruction) []Field {
 		add(true, Field{"target_sender", decimal(*in.TargetSender)})
 	}
 	add(in.Kind.HasSubject(), Field{"subject", decimal(in.Subject)})
+	add(len(in.OtherOperators) > 0, Field{"other_operators", strings.Trim(fmt.Sprint(in.OtherOperators), "[]")})
 	add(in.Key != instruction.Key{}, Field{"key", hex.EncodeToString(in.Key[:])})
 	add(in.BIC != "", Field{"bic", in.BIC})
 	add(in.Version != 0, Field{"version", decimal(in.Version)})

@@ -1,6 +1,9 @@
 package main
 
 import (
+	"slices"
+	"strconv"
+
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -30,14 +33,20 @@ func newCouponCommand() *cobra.Command {
 func newRepayCommand() *cobra.Command {
 	in := instruction.Instruction{Kind: instruction.Repay}
 	command := newPayoutCommand(&in, cobra.Command{
-		Use:   "repay " + payoutUsage + " --operator MEMBER",
+		Use:   "repay " + payoutUsage + " --operator MEMBER...",
 		Short: "Redeem a bond from all its holders, for cash",
 		Long: `Pay off a bond and take it out of every account. From the end of the record date it can't be moved.
 The first key must be that of its issuer. The holders don't sign, so enough operators do, to vouch
-for the price: write a --draft for them to cosign. The issuer doesn't count towards their threshold.`,
-		Example: "  tidewater repay --key issuer.key --ref M-1 --from 1/10 --isin US0378331005 --currency USD --amount 1000.00 --per 1000 \\\n    --record-date 2027-09-14 --payment-date 2027-09-15 --operator 3 --draft M-1.draft",
+for the price: name them, and write a --draft for them to cosign. The issuer doesn't count towards their threshold.`,
+		Example: "  tidewater repay --key issuer.key --ref M-1 --from 1/10 --isin US0378331005 --currency USD --amount 1000.00 --per 1000 \\\n    --record-date 2027-09-14 --payment-date 2027-09-15 --operator 3 --operator 5 --draft M-1.draft",
 	})
-	command.Flags().Uint64Var(&in.Subject, "operator", 0, "the `MEMBER` number of one of the operators who are to sign")
+	var named []uint64
+	command.Flags().Func("operator", "the `MEMBER` number of an operator who is to sign; repeat it for each", func(text string) error {
+		member, err := strconv.ParseUint(text, 10, 64)
+		named = append(named, member)
+		in.Subject, in.OtherOperators = named[0], slices.Sorted(slices.Values(named[1:]))
+		return err
+	})
 	cli.Require(command, "operator")
 	return command
 }

@@ -26,10 +26,10 @@ func TestABondsLife(t *testing.T) {
 	expect("submit coupon.csv --key 1.key", "1 open", "")
 	expect("status D --key 1.key --wait", "outcome settled", "")
 
-	expect("repay --ref R --operator 3"+terms, "", "member 3 must sign too")
-	expect("repay --ref R --operator 3 --key 3.key"+terms, "", "1 more of the operators must sign too")
-	expect("repay --ref R --operator 3 --key 3.key --key 2.key"+terms, "", "member 2 is not an operator")
-	expect("repay --ref R --operator 3 --key 3.key --key 0.key --timeout 1m"+terms, "outcome settled", "")
+	expect("repay --ref R --operator 3 --key 3.key"+terms, "", "names too few operators")
+	expect("repay --ref R --operator 3 --operator 2 --key 3.key --key 2.key"+terms, "", "member 2 is not an operator")
+	expect("repay --ref R --operator 3 --operator 0 --key 0.key"+terms, "", "member 3 must sign too")
+	expect("repay --ref R --operator 3 --operator 0 --key 3.key --key 0.key --timeout 1m"+terms, "outcome settled", "")
 	for _, movement := range []string{",0,USD,0.23,INTEREST,C,1,", ",0,USD,0.10,INTEREST,D,1,", ",0," + apitest.Bond + ",-1000000000,PRINCIPAL,R,1,", ",0,USD,0.56,,"} {
 		expect("statement --key 3.key", movement, "")
 	}
@@ -42,11 +42,11 @@ func TestABondsLife(t *testing.T) {
 func TestARepaymentGathersTheOperatorsSignatures(t *testing.T) {
 	_, expect := openDesk(t)
 	const terms = " --from 1/0 --currency EUR --amount 0.01 --per 1 --isin " + apitest.Bond
-	expect("repay --ref R --operator 3 --key 1.key --draft R.draft"+terms, "yet_to_sign member 3", "")
-	expect("cosign R.draft --key 3.key", "yet_to_sign 1 more of the operators", "")
+	expect("repay --ref R --operator 3 --operator 0 --key 1.key --draft R.draft"+terms, "subject 3 other_operators 0", "")
+	expect("cosign R.draft --key 3.key", "yet_to_sign member 0", "")
 	expect("cosign R.draft --submit", "", "must still sign")
 	expect("cosign R.draft --key 0.key --submit", "short of cash", "refused")
 
-	clitest.WriteText(t, ".", "repay.csv", "ref,kind,from_member,from_account,isin,quantity,currency,amount,subject\nS,REPAY,1,0,"+apitest.Bond+",1,EUR,0.01,3\n")
+	clitest.WriteText(t, ".", "repay.csv", "ref,kind,from_member,from_account,isin,quantity,currency,amount,subject,other_operators\nS,REPAY,1,0,"+apitest.Bond+",1,EUR,0.01,3,0\n")
 	expect("submit repay.csv --key 1.key --key 2.key --key 3.key --key 0.key", "short of cash", "did not settle")
 }

@@ -138,11 +138,6 @@ func (f *fileSubmission) read(path string) ([]bulk.Line, error) {
 	if err != nil {
 		return nil, fmt.Errorf("nothing was sent, since %s has faults:\n%w", path, err)
 	}
-	latest, err := f.loadEpoch()
-	if err != nil {
-		return nil, err
-	}
-	bulk.Approve(lines, signers, latest)
 	if strings.HasSuffix(f.receipts, receiptfile.Extension) {
 		f.allReceipts, err = receiptfile.Append(f.receipts)
 	} else if f.receipts != "" {

@@ -123,11 +123,7 @@ func toMinorUnits(fields map[string]string) error {
 }
 
 func (r *reading) signersOf(in *instruction.Instruction) (signers []instruction.Signer, _ error) {
-	members := []uint64{in.Sender()}
-	if cosigner, needed := in.Cosigner(); needed {
-		members = append(members, cosigner)
-	}
-	for _, member := range members {
+	for _, member := range append([]uint64{in.Sender()}, in.Cosigners()...) {
 		found := slices.IndexFunc(r.signers, func(s instruction.Signer) bool { return s.Member == member })
 		if found < 0 {
 			return nil, fmt.Errorf("member %d must sign this %v, and its key was not given", member, in.Kind)

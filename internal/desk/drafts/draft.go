@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -72,7 +73,6 @@ func (d *Draft) MarshalJSON() ([]byte, error) {
 
 // Sign adds a signature, unless that signature would make the instruction invalid.
 func (d *Draft) Sign(signer instruction.Signer) error {
-	cosigner, needed := d.Cosigner()
 	_, isOperator := d.Epoch.Operator(signer.Member)
 	approves := d.Kind == instruction.Repay && signer.Member != d.Sender()
 	switch {
@@ -80,7 +80,9 @@ func (d *Draft) Sign(signer instruction.Signer) error {
 		return fmt.Errorf("member %d is not an operator in epoch %d; if that is out of date, run `tidewater handovers`", signer.Member, d.Epoch.Number)
 	case d.Amendment() != nil:
 		d.approve(d.Amendment(), signer)
-	case !d.isOperators() && !approves && signer.Member != d.Sender() && (!needed || signer.Member != cosigner):
+	case d.Kind == instruction.Repay && d.ApproversLacking(d.Epoch.OperatorMembers(), d.Epoch.Threshold) > 0:
+		return fmt.Errorf("the repayment names too few operators: the threshold is %d in epoch %d, and its issuer doesn't count", d.Epoch.Threshold, d.Epoch.Number)
+	case !d.isOperators() && signer.Member != d.Sender() && !slices.Contains(d.Cosigners(), signer.Member):
 		return fmt.Errorf("the key is member %d's, and this %v is for member %d to send", signer.Member, d.Kind, d.Sender())
 	}
 	d.Instruction.Sign(d.Epoch.Chain, signer)
@@ -89,24 +91,13 @@ func (d *Draft) Sign(signer instruction.Signer) error {
 
 // Lacks says who has yet to sign, and is empty if the draft has all its signatures.
 func (d *Draft) Lacks() string {
-	if !d.IsSignedBy(d.Sender()) {
-		return fmt.Sprint("member ", d.Sender())
+	for _, member := range append([]uint64{d.Sender()}, d.Cosigners()...) {
+		if !d.IsSignedBy(member) {
+			return fmt.Sprint("member ", member)
+		}
 	}
-	if cosigner, needed := d.Cosigner(); needed && !d.IsSignedBy(cosigner) {
-		return fmt.Sprint("member ", cosigner)
-	}
-	if short := d.operatorsLacking(); short > 0 {
+	if short := int(d.Epoch.Threshold) - len(d.Signers()); d.isOperators() && short > 0 {
 		return fmt.Sprint(short, " more of the operators")
 	}
 	return ""
-}
-
-func (d *Draft) operatorsLacking() int {
-	switch {
-	case d.Kind == instruction.Repay:
-		return d.ApproversLacking(d.Epoch.OperatorMembers(), d.Epoch.Threshold)
-	case d.isOperators():
-		return int(d.Epoch.Threshold) - len(d.Signers())
-	}
-	return 0
 }

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -19,7 +20,8 @@ import (
 
 // Names lists the fields that an instruction's terms can have.
 var Names = append([]string{"ref", "stamp", "kind", "sender", "from_member", "from_account", "to_member", "to_account",
-	"isin", "quantity", "currency", "amount", "target", "subject", "key", "bic", "version", "serial", "role", "asset", "amendment", "unsolicited", "record", "target_sender"}, scheduleNames...)
+	"isin", "quantity", "currency", "amount", "target", "subject", "key", "bic", "version", "serial", "role", "asset", "amendment", "unsolicited", "record", "target_sender",
+	"other_operators"}, scheduleNames...)
 
 // Parse returns a valid, unsigned instruction. An empty field is an absent one. A transfer's sender follows from its
 // accounts. A kind that names its sender in By takes it from the field called sender, or from the sender argument if
@@ -36,7 +38,8 @@ func Parse(fields map[string]string, sender uint64, expiry int64) (instruction.I
 		To:   instruction.Account{Member: r.number("to_member"), ID: fields["to_account"]},
 		ISIN: fields["isin"], Quantity: r.number("quantity"), Currency: fields["currency"], Amount: r.number("amount"),
 		Subject: r.number("subject"), Key: r.key(), BIC: fields["bic"], Unsolicited: r.flag("unsolicited"), Record: r.time("record"),
-		Governance: instruction.Governance{Version: r.number("version"), Serial: r.number("serial"), Role: r.role(), Asset: fields["asset"], Amendment: r.amendment()},
+		OtherOperators: r.members("other_operators"),
+		Governance:     instruction.Governance{Version: r.number("version"), Serial: r.number("serial"), Role: r.role(), Asset: fields["asset"], Amendment: r.amendment()},
 	}
 	if fields["sender"] != "" {
 		sender = r.number("sender")
@@ -77,6 +80,19 @@ func (r *reader) number(name string) uint64 {
 		r.fail(name, "%q is not a whole number that fits in 64 bits", r.fields[name])
 	}
 	return number
+}
+
+// members reads numbers that have spaces between them, and sorts them.
+func (r *reader) members(name string) (members []uint64) {
+	for text := range strings.FieldsSeq(r.fields[name]) {
+		member, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			r.fail(name, "%q is not a member's number", text)
+		}
+		members = append(members, member)
+	}
+	slices.Sort(members)
+	return members
 }
 
 func (r *reader) time(name string) (unixMilli int64) {

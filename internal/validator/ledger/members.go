@@ -107,7 +107,7 @@ func (m *members) authorise(in *instruction.Instruction) error {
 	case in.Kind.ByOperators():
 		return cmp.Or(m.checkOperators(in.Signatures), checkThreshold(in, int(m.roles.OperatorThreshold)))
 	case in.Kind == instruction.Repay:
-		return cmp.Or(m.checkOperators(in.Approvers()), m.checkApprovers(in))
+		return cmp.Or(m.checkOperators(in.Signatures[1:]), m.checkApprovers(in))
 	}
 	return nil
 }
@@ -124,7 +124,7 @@ func (m *members) checkOperators(signatures []instruction.Signature) error {
 
 func (m *members) checkApprovers(repayment *instruction.Instruction) error {
 	if lacking := repayment.ApproversLacking(m.roles.Operators, m.roles.OperatorThreshold); lacking > 0 {
-		return &instruction.FieldError{Field: "signatures", Problem: fmt.Sprintf("%d more of the operators must sign", lacking)}
+		return &instruction.FieldError{Field: "signatures", Problem: fmt.Sprintf("%d more of the operators must be named, and sign", lacking)}
 	}
 	return nil
 }

@@ -148,7 +148,7 @@ func (x *execution) announce(in *prepared, body []byte) instruction.Outcome {
 
 // permitPayout returns the paying account, if all who signed still have their roles and none is suspended.
 func (x *execution) permitPayout(in *instruction.Instruction) (place, instruction.Outcome) {
-	if !x.signersHoldOffice(in) || in.Kind == instruction.Repay && x.members.checkOperators(in.Approvers()) != nil {
+	if !x.signersHoldOffice(in) || in.Kind == instruction.Repay && x.members.checkOperators(in.Signatures[1:]) != nil {
 		return place{}, instruction.NotPermitted
 	}
 	return x.locate(in.From)
@@ -163,8 +163,8 @@ func (x *execution) signersHoldOffice(in *instruction.Instruction) bool {
 
 // isApproved reports whether a repayment's approvers are all operators, and are enough.
 func (m *members) isApproved(repayment *instruction.Instruction) bool {
-	isStranger := func(approver instruction.Signature) bool { return !slices.Contains(m.roles.Operators, approver.Member) }
-	return !slices.ContainsFunc(repayment.Approvers(), isStranger) && repayment.ApproversLacking(m.roles.Operators, m.roles.OperatorThreshold) == 0
+	isStranger := func(approver uint64) bool { return !slices.Contains(m.roles.Operators, approver) }
+	return !slices.ContainsFunc(repayment.Cosigners(), isStranger) && repayment.ApproversLacking(m.roles.Operators, m.roles.OperatorThreshold) == 0
 }
 
 func (x *execution) dueTimeOf(payout *instruction.Instruction) int64 {

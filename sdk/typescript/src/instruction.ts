@@ -25,6 +25,8 @@ interface Fields {
   unsolicited: boolean;
   /** When a payout counts the holders, in milliseconds since 1970; 0 for at once. */
   record: bigint;
+  /** The operators who approve a REPAY besides its subject, in ascending order. Leave it out if there are none. */
+  otherOperators: bigint[];
   /** Of a member's key. */
   version: bigint;
   /** Of the operators' amendment. */
@@ -81,15 +83,15 @@ const kinds = {
 export type Kind = keyof typeof kinds;
 const kindNames = Object.keys(kinds) as Kind[];
 const oneSidedKinds: Kind[] = ["DELIVER", "RECEIVE", "DELIVER_FREE", "RECEIVE_FREE"];
-// These take as many operators' signatures as their threshold asks.
-const operatorKinds: Kind[] = ["ADMIT", "SUSPEND", "REINSTATE", "RETRACT", "APPOINT", "DISMISS", "ASSIGN", "ANNOUNCE_KEY", "RESTORE_KEY", "REPAY"];
+const operatorKinds: Kind[] = ["ADMIT", "SUSPEND", "REINSTATE", "RETRACT", "APPOINT", "DISMISS", "ASSIGN", "ANNOUNCE_KEY", "RESTORE_KEY"];
 
 /**
  * Terms are what a member asks for. The same terms never take effect twice. The signing time is when they
  * were first signed, in milliseconds since 1970: store it with the ref, since a retry must keep it.
  * Always give one: none means 1970, which is too old as soon as the network has forgotten anything.
  */
-export type Terms = { [K in Kind]: { kind: K; ref: string; stamp?: bigint; schedule?: Schedule } & Pick<Fields, (typeof kinds)[K]["fields"][number]> }[Kind];
+export type Terms = { [K in Kind]: { kind: K; ref: string; stamp?: bigint; schedule?: Schedule } & Pick<Fields, (typeof kinds)[K]["fields"][number]> & Optional<K> }[Kind];
+type Optional<K extends Kind> = K extends "REPAY" ? Partial<Pick<Fields, "otherOperators">> : unknown;
 
 export interface Signature {
   member: bigint;
@@ -130,6 +132,8 @@ export function signerFromFile(text: string): Signer {
 
 /** Set in the kind's byte when a schedule ends the terms. */
 const scheduled = 0x80;
+/** Set in a REPAY's byte when it names other operators. */
+const namesOperators = 0x40;
 const maxSigners = 16;
 const maxAmendmentSize = 60 << 10;
 const maxStamp = 253_402_300_799_999n;
@@ -201,6 +205,11 @@ const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
     check: (target) => checkRef(typeof target === "string" ? target : target.ref, "target"),
   },
   subject: member,
+  otherOperators: {
+    write: (members) => list(members, (each) => [varint(each)]),
+    read: (reader) => reader.list(maxSigners - 1, () => reader.varint()),
+    check: (members) => check(members.length > 0 && members.every((each, i) => i === 0 || each > members[i - 1]), "otherOperators must be some members, in ascending order"),
+  },
   version: { ...member, check: (version) => check(version > 0n, "version must be one more than that of the key that was lost") },
   serial: member,
   role: {
@@ -232,8 +241,10 @@ const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
 export const fieldsOf = (terms: Terms): Partial<Fields> => terms;
 
 function eachField<T>(terms: Terms, visit: (codec: Codec<any>, value: unknown) => T): T[] {
-  return kinds[terms.kind].fields.map((field) => visit(codecs[field], fieldsOf(terms)[field]));
+  return fieldNames(terms.kind, fieldsOf(terms).otherOperators !== undefined).map((field) => visit(codecs[field], fieldsOf(terms)[field]));
 }
+
+const fieldNames = (kind: Kind, hasOtherOperators: boolean): (keyof Fields)[] => [...kinds[kind].fields, ...(hasOtherOperators ? (["otherOperators"] as const) : [])];
 
 const isProceeds = (terms: Terms): terms is Extract<Terms, { kind: "INTEREST" | "PRINCIPAL" }> => kinds[terms.kind].signers.length === 0;
 
@@ -249,6 +260,7 @@ function checkTerms(terms: Terms): void {
   check(kindNames.includes(terms.kind), `kind ${terms.kind} is unknown`);
   const wanted: string[] = ["kind", "ref", ...kinds[terms.kind].fields];
   const optional = ["stamp", ...(wanted.includes("from") && (wanted.includes("to") || wanted.includes("record")) ? ["schedule"] : [])];
+  if (terms.kind === "REPAY") optional.push("otherOperators");
   // A field that was dropped in silence could turn a payment into a gift.
   for (const field of Object.keys(terms)) check(wanted.includes(field) || optional.includes(field), `${terms.kind} has no ${field}`);
   for (const field of wanted) check(field in terms, `${terms.kind} needs ${field}`);
@@ -260,13 +272,14 @@ function checkTerms(terms: Terms): void {
   if ("record" in terms) checkPayout(terms.record, terms.schedule ?? {});
   checkSchedule(terms.schedule ?? {}, wanted.includes("securities"), oneSidedKinds.includes(terms.kind));
   if (terms.schedule?.commonRef) checkRef(terms.schedule.commonRef, "commonRef");
-  const { by, target } = fieldsOf(terms);
+  const { by, target, subject, otherOperators = [] } = fieldsOf(terms);
+  check(otherOperators.every((each) => each !== subject && each !== sender(terms)), "otherOperators must not name the subject or the sender");
   check(typeof target !== "object" || target.sender !== by, "the target's sender must be left out for one's own instruction");
 }
 
 export function encodeTerms(terms: Terms): Uint8Array {
   const schedule = encodeSchedule(terms.schedule);
-  const kind = u8(kinds[terms.kind].byte | (schedule.length > 0 ? scheduled : 0));
+  const kind = u8(kinds[terms.kind].byte | (schedule.length > 0 ? scheduled : 0) | (fieldsOf(terms).otherOperators ? namesOperators : 0));
   return join([kind, sized(terms.ref), varint(terms.stamp ?? 0n), ...eachField(terms, (codec, value) => codec.write(value)), schedule]);
 }
 
@@ -275,7 +288,8 @@ export const sameTerms = (a: Terms, b: Terms): boolean => equal(encodeTerms(a), 
 
 function requiredSigners(terms: Terms): bigint[] {
   const fields = fieldsOf(terms);
-  return [...new Set(kinds[terms.kind].signers.map((field) => BigInt(field === "by" || field === "subject" ? fields[field]! : fields[field]!.member)))];
+  const named = kinds[terms.kind].signers.map((field) => BigInt(field === "by" || field === "subject" ? fields[field]! : fields[field]!.member));
+  return [...new Set([...named, ...(fields.otherOperators ?? [])])];
 }
 
 /** sender is the member that owns the ref. */
@@ -308,7 +322,7 @@ export function validate({ terms, expiry, signatures }: Body): void {
   const required = requiredSigners(terms);
   const members = signatures.map((signature) => signature.member);
   for (const member of required) check(members.includes(member), `member ${member} must sign`);
-  const most = operatorKinds.includes(terms.kind) ? maxSigners : required.length;
+  const most = operatorKinds.includes(terms.kind) ? maxSigners : Math.min(required.length, maxSigners);
   check(members.length <= most, `${terms.kind} takes at most ${most} signatures`);
   const [first, ...others] = members;
   const ordered = others.every((member, i) => member !== first && (i === 0 || member > others[i - 1]));
@@ -342,11 +356,12 @@ export const decodeBody = (bytes: Uint8Array): Body => Reader.whole(bytes, "the 
 
 export function readBody(reader: Reader): Body {
   const first = reader.u8();
-  const kind = kindNames.find((name) => kinds[name].byte === (first & ~scheduled));
+  const hasOtherOperators = (first & ~scheduled) === (kinds.REPAY.byte | namesOperators);
+  const kind = hasOtherOperators ? "REPAY" : kindNames.find((name) => kinds[name].byte === (first & ~scheduled));
   check(kind, "the instruction's kind is unknown");
   const ref = reader.text();
   const stamp = reader.varint();
-  const fields = Object.fromEntries(kinds[kind].fields.map((field) => [field, codecs[field].read(reader)]));
+  const fields = Object.fromEntries(fieldNames(kind, hasOtherOperators).map((field) => [field, codecs[field].read(reader)]));
   if (first & scheduled) fields.schedule = readSchedule(reader) as any;
   const expiry = reader.varint();
   const signatures = reader.list(maxSigners, () => ({ member: reader.varint(), keyVersion: reader.varint() }));

@@ -145,13 +145,13 @@ export function climb(leafHash: Uint8Array, { sides, siblings }: Path): Uint8Arr
 }
 
 function describe({ terms }: Body, standing: Standing, progress: Progress | undefined, block: FinalBlock): Record<string, string> {
-  const { from, to, securities, cash, target, subject, key, bic, unsolicited, record, version, serial, role, asset, amendment } = fieldsOf(terms);
+  const { from, to, securities, cash, target, subject, otherOperators, key, bic, unsolicited, record, version, serial, role, asset, amendment } = fieldsOf(terms);
   const values = {
     format, ...standing, kind: terms.kind, sender: sender(terms), ref: terms.ref,
     stamp: terms.stamp ? new Date(Number(terms.stamp)).toJSON() : undefined,
     from_member: from?.member, from_account: from?.account, to_member: to?.member, to_account: to?.account,
     ...securities, ...cash, ...(typeof target === "object" ? { target: target.ref, target_sender: target.sender } : { target }),
-    subject, key: key && toHex(key), bic: bic || undefined, version, serial, role, asset, amendment: amendment && toHex(amendment),
+    subject, other_operators: otherOperators?.join(" "), key: key && toHex(key), bic: bic || undefined, version, serial, role, asset, amendment: amendment && toHex(amendment),
     ...describeLifecycle(terms.schedule, progress),
     unsolicited, record: record ? new Date(Number(record)).toJSON() : undefined,
     height: block.height, iteration: block.iteration, block_hash: toHex(block.hash),

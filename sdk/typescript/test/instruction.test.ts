@@ -55,12 +55,16 @@ test("a key file's member and version are read exactly", () => {
   assert.deepEqual([member, keyVersion], [2n ** 64n - 1n, 2n]);
 });
 
-test("a repayment takes further operators' signatures, beside the one that it names", async () => {
+test("a repayment is signed by the operators that it names, and by no other", async () => {
   const repayment: Terms = {
-    kind: "REPAY", ref: "M-1", stamp: 1n, from: { member: 5n, account: "300" }, subject: 3n, record: 0n,
+    kind: "REPAY", ref: "M-1", stamp: 1n, from: { member: 5n, account: "300" }, subject: 3n, otherOperators: [2n], record: 0n,
     securities: { isin: "US0378331005", quantity: 1n }, cash: { currency: "USD", amount: 100n },
   };
-  const unnamed = await sign(chainId, { terms: repayment, expiry }, signer(5n), signer(2n));
-  assert.throws(() => validate(unnamed), /member 3 must sign/);
-  validate(decodeInstruction(encodeInstruction(await sign(chainId, unnamed, signer(3n)))));
+  const half = await sign(chainId, { terms: repayment, expiry }, signer(5n), signer(2n));
+  assert.throws(() => validate(half), /member 3 must sign/);
+  const whole = decodeInstruction(encodeInstruction(await sign(chainId, half, signer(3n))));
+  assert.deepEqual(whole.terms, repayment);
+  validate(whole);
+  const meddled = await sign(chainId, whole, signer(4n));
+  assert.throws(() => validate(meddled), /at most 3 signatures/);
 });

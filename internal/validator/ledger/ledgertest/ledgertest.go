@@ -63,8 +63,11 @@ func Holdings(hold func(account instruction.Account, asset string, quantity uint
 // Body encodes an instruction's body, naming the signers that it needs. The
 // versions of their keys are by member, and may be nil. others are the further operators who sign.
 func Body(in instruction.Instruction, versions map[uint64]uint64, others ...uint64) []byte {
-	if cosigner, needed := in.Cosigner(); needed {
-		others = slices.Compact(slices.Sorted(slices.Values(append(others, cosigner))))
+	if in.Kind == instruction.Repay {
+		in.OtherOperators = slices.DeleteFunc(slices.Clone(others), func(member uint64) bool { return member == in.Subject || member == in.Sender() })
+	}
+	if !in.Kind.ByOperators() {
+		others = in.Cosigners()
 	}
 	in.Signatures = nil
 	for _, member := range append([]uint64{in.Sender()}, others...) {
