@@ -12,7 +12,7 @@ groups:
       - alert: TidewaterAlarm
         expr: max_over_time(tidewater_alarm[5m]) == 1
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.instance }} has found a ratified block false, and has halted."}
+        annotations: {summary: "{{ $labels.instance }} has found a ratified block false, or two final blocks that conflict, and has halted."}
 
       # A ledger node whose alarm has gone off counts as missing too.
       - alert: TidewaterNoLedgerNode
