@@ -31,7 +31,7 @@ The rule to keep is that **a wait for a certificate needs a timeout unless every
 | for a block that is dated ahead | `isEarly` | an interval after the last block of transfers |
 | for a Request certificate | `keepPace` | everyone's wave has run out. No rule forbids Request, and it names no parent. A Sync brings a later wave's certificate. If a power cut has lost that, the waves are gone through again |
 | for the emergency block | `ratify` | the next wave. Once may forbid it to one who ratified the emergency block of another parent, but each wave has a new iteration. Lock never forbids a child of one's own tip, which is no higher an iteration than any that one attested. Seal forbids nothing above the tip |
-| for the closing block, with no timeout | `ratify`, `vouchForResults` | it is ratified. Lock and Seal are as above. Once forbids it only after another closing block of the same parent, which takes ledger nodes that disagree. A lost Execute vote is repeated, or signed again |
+| for the closing block, with no timeout | `ratify`, `vouchForResults` | it is ratified. Lock and Seal are as above. Once forbids it only after another closing block of the same parent, which takes ledger nodes that disagree, and relays then retry at a higher iteration (bug 7). A lost Execute vote is repeated, or signed again |
 | for the tip's header, a block's lists, or the change | `Missing` | a peer answers. It asks for ever, and each who ratified a block saved it first |
 | for its ledger node to execute the tip | `vouchForResults` | the batches come from those who signed Check. If all of those have lost them, [no timeout can help](../docs/security.md#who-checks-what) |
 | to sign after a start | `decideAdmission` | its nonce is in a block, or the chain has stood still for `readmissionWait`. Without a record it counts as offline |

@@ -167,9 +167,11 @@ func TestRelaysThatAreCutOffInTurnKeepThePromisedWait(t *testing.T) {
 		return
 	}
 	study := Study{Stakes: must.Get(stake.Generate("equal", 40, 0)), Parameters: genesis.DefaultParameters(), Share: 0.3, Strategy: "flicker"}
-	result, err := study.Attack(56)
-	must.Succeed(t, err)
-	if worst := result.Waits.Quantile(1); worst >= promisedWait {
-		t.Errorf("a transfer waited %v", worst)
+	for _, seed := range []uint64{56, 208, 265} {
+		result, err := study.Attack(seed)
+		must.Succeed(t, err)
+		if worst := result.Waits.Quantile(1); worst >= promisedWait {
+			t.Fatalf("with seed %d a transfer waited %v", seed, worst)
+		}
 	}
 }
