@@ -6,6 +6,6 @@
 
 **Fix.** A handshake may take 6 KiB, and a head 8 KiB in 100 fields. Meanwhile the connection takes places among those of [bug 48](bug-48-unread-answers.md), as many as the worst case needs. A certificate that is begun after the handshake is cut off too.
 
-**Cost.** A head could be 16 KiB. At most 512 handshakes are under way, and at most 256 connections of HTTP/1.1 are kept between requests: beyond that the oldest is closed.
+**Cost.** A node takes 1,024 connections, where it took 2,048, since each can hold 110 KiB of buffers. A head could be 16 KiB. At most 512 handshakes are under way, and at most 256 connections of HTTP/1.1 are kept between requests: beyond that the oldest is closed.
 
 **Test.** `TestAStrangersConnectionsHoldLittleMemory`

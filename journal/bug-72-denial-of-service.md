@@ -1,6 +1,6 @@
 # Bug 72: nine ways to deny service
 
-**Known issue.** [security.md](../docs/security.md) lists ways to deny service that are still open: to a member's pending instructions, lists and large statements, to a validator's change of keys, to evidence, to the TypeScript client, and to relays' memory. Let only validators reach the ports for peers, set the quotas to what your relays can hold, and run the TypeScript client in a worker.
+**Known issue.** [security.md](../docs/security.md) lists ways to deny service that are still open: to a member's lists and large statements, to a validator's change of keys, to evidence, to the TypeScript client, and to relays' memory. Let only validators reach the ports for peers, set the quotas to what your relays can hold, and run the TypeScript client in a worker.
 
 **How it showed.** By reading. Only the items with a test have been reproduced.
 
@@ -12,7 +12,7 @@
 |---|---|---|
 | 1 | A flood of calls at a port for peers evicts validators' handshakes | **Partly mended.** The address with the most handshakes loses its oldest. A flood from over 512 addresses, or from the caller's own, still evicts. Keep places for the addresses in the directory. |
 | 2 | A false handover blocks the TypeScript client's thread for 40 s | Open. Check the old table's seal before any new key, and yield between keys. |
-| 3 | Copies of a member's pending instruction use up its share of a node's watches | Open. Charge a copy to the address that sent it. |
+| 3 | Copies of a member's pending instruction use up its share of a node's watches | **Mended** with bug 51. |
 | 4 | Unmatched instructions bury their counterparty's lists and gateway | Open. Give each pair of members a quota. |
 | 5 | A statement of millions of positions outlasts the Go client's 30 s | Open. Allow that time for each page, and have the node seek to a page. |
 | 6 | Forged accusations use up a relay's eight checks in a height | Open. Remember who sent each of the two votes, and charge a failed check to the sender of the false one. |
@@ -22,4 +22,4 @@
 
 **Cost.** A ledger node on its own machine checks about six more signatures for each block of transfers, and every handover at each start.
 
-**Test.** 1: `TestAFloodOfCallsFromOneAddressEvictsNoOthersHandshake`. 7, expected to fail: `TestAThiefOfANetworkKeyCannotKeepItsValidatorFromReplacingIt`. 9: `TestALedgerNodeOnAnotherMachineBelievesNoCertificateOrHandoverWithoutAQuorum`.
+**Test.** 1: `TestAFloodOfCallsFromOneAddressEvictsNoOthersHandshake`. 3: `TestCopiesOfAMembersInstructionKeepNobodyOut`. 7, expected to fail: `TestAThiefOfANetworkKeyCannotKeepItsValidatorFromReplacingIt`. 9: `TestALedgerNodeOnAnotherMachineBelievesNoCertificateOrHandoverWithoutAQuorum`.

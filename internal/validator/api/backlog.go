@@ -19,8 +19,9 @@ const http2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 
 // The kinds of HTTP/2 frame that matter here, and the flag on a stream's last.
 const (
-	dataFrame, headersFrame, resetFrame, windowFrame = 0, 1, 3, 8
-	endsStream                                       = 1
+	dataFrame, headersFrame, resetFrame = 0, 1, 3
+	pingFrame, windowFrame              = 6, 8
+	endsStream                          = 1
 )
 
 // A backlog is what one connection makes the node hold outside its handlers.
@@ -43,6 +44,8 @@ type backlog struct {
 	// credit only widens the window, and widened says that it has been given.
 	unread  int
 	widened bool
+	// owed counts the frames that may have asked for a ping or a reset in answer, and have had none.
+	owed int
 }
 
 // change runs update under the mutex, and then takes or leaves places as needed.
@@ -71,8 +74,8 @@ func (b *backlog) needed() int {
 	return max(len(b.open)-b.handled, 0) + b.unread/placeBytes
 }
 
-// noteRead takes what the caller has sent, before net/http does.
-func (b *backlog) noteRead(data []byte) {
+// noteRead takes what the caller has sent, before net/http does. It reports false if too much is owed.
+func (b *backlog) noteRead(data []byte) (bearable bool) {
 	b.change(func() {
 		if rest := http2Preface[b.prefaced:]; rest != "" && !b.isHTTP1 {
 			size := min(len(rest), len(data))
@@ -82,7 +85,9 @@ func (b *backlog) noteRead(data []byte) {
 		if !b.isHTTP1 {
 			b.incoming.scan(data, b.noteIncoming)
 		}
+		bearable = b.owed <= maxOwed
 	})
+	return bearable
 }
 
 // noteWritten takes what the socket has taken for the caller.
@@ -101,11 +106,22 @@ func (b *backlog) noteIncoming(f frame) {
 	case f.kind == resetFrame:
 		delete(b.open, f.stream)
 	case f.kind == dataFrame:
+		if !b.open[f.stream] || b.unread+f.length > maxUnreadBytes {
+			b.owed++
+		}
 		b.unread = min(b.unread+f.length, maxUnreadBytes) // What is beyond the window is dropped.
+	case f.kind == pingFrame || f.stream != 0:
+		b.owed++
 	}
 }
 
 func (b *backlog) noteOutgoing(f frame) {
+	switch f.kind {
+	case pingFrame, resetFrame:
+		b.owed = max(b.owed-1, 0)
+	case dataFrame, headersFrame:
+		b.owed = 0 // These are sent only when no ping or reset waits.
+	}
 	switch {
 	case f.kind == resetFrame || f.kind <= headersFrame && f.flags&endsStream != 0:
 		delete(b.open, f.stream)

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/netip"
 	"sync"
@@ -93,7 +94,9 @@ func (c *connection) Read(into []byte) (int, error) {
 	default:
 	}
 	read, err := c.Conn.Read(into)
-	c.backlog.noteRead(into[:read])
+	if !c.backlog.noteRead(into[:read]) {
+		return 0, errors.Join(net.ErrClosed, c.hangUp())
+	}
 	return read, err
 }
 

@@ -103,11 +103,11 @@ func TestAStrangersConnectionsHoldLittleMemory(t *testing.T) {
 		attack
 		connections, mostMiB int
 	}{
-		"huge hellos":               {offering(32_000), 1000, 64},
-		"hellos that fit":           {offering(2800), 2000, 96},
-		"huge heads":                {sending("http/1.1", endlessHead(20_000)), 1000, 96},
-		"heads that fit":            {sending("http/1.1", endlessHead(12_000)), 1000, 96},
-		"heads in place of HTTP/2":  {sending("h2", endlessHead(12_000)), 1000, 96},
+		"huge hellos":               {offering(32_000), 256, 16},
+		"hellos that fit":           {offering(2800), 1000, 72},
+		"huge heads":                {sending("http/1.1", endlessHead(20_000)), 256, 16},
+		"heads that fit":            {sending("http/1.1", endlessHead(12_000)), 512, 96},
+		"heads in place of HTTP/2":  {sending("h2", endlessHead(12_000)), 512, 96},
 		"late certificates":         {sendingALateCertificate, 256, 16},
 		"unread answers":            {sending("h2", unreadRequests("")), 128, 64},
 		"unread errors of net/http": {sending("h2", unreadRequests("\x00\x07upgrade\x00")), 128, 64},

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -58,4 +59,19 @@ func TestNoCallerCanHoldARequestOpen(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A pipe has no buffer, so the node's first write waits for good, and all that the caller can write has been read.
+func TestACallerThatPingsAndReadsNothingIsHungUpOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const settings, ping = "\x00\x00\x00\x04\x00\x00\x00\x00\x00", "\x00\x00\x08\x06\x00\x00\x00\x00\x00anything"
+		caller, socket := net.Pipe()
+		defer caller.Close()
+		newOffice(t, 1).listener <- socket
+		caller.SetDeadline(time.Now().Add(time.Second))
+		sent, _ := caller.Write([]byte(http2Preface + settings + strings.Repeat(ping, 9000)))
+		if pings := sent / len(ping); pings > 2000 {
+			t.Errorf("the node has queued the answers to %d pings", pings)
+		}
+	})
 }
