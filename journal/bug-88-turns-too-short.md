@@ -7,6 +7,6 @@ An upgrade's was 12 heights, on the belief that it leaves no stragglers. But new
 
 **Fix.** A turn also lasts 20 block intervals of the chain's time, and an upgrade that changes a parameter gets a full turn. We didn't let the wait run on across proposals, since a new relay needs that time in one piece.
 
-**Cost.** New keys may wait a minute behind an upgrade of parameters that is not ready, where they waited 12 s. Format: a checkpoint has the time at which the change was proposed.
+**Cost.** New keys may wait a minute behind an upgrade of parameters that is not ready, where they waited 12 s. Format: a checkpoint with a proposed change has the time at which that was proposed.
 
 **Test.** `TestNewKeysComeIntoForceWhileBlocksAreFull`, `TestAChangeThatIsNotReadyHoldsUpNoUpgrade`

@@ -21,7 +21,7 @@ func (e encoder) pendingAmendments(a *pendingAmendments) {
 	for _, amendment := range a.waiting {
 		e.sized(amendment.Append(nil))
 	}
-	e.numbers(uint64(a.number), uint64(a.track), a.since, uint64(a.sinceTime))
+	e.numbers(uint64(a.number), uint64(a.track), a.since)
 	e.numbers(a.serials[:]...)
 	e.times(a.spent)
 	e.times(a.answerable)
@@ -32,7 +32,7 @@ func (e encoder) pendingAmendments(a *pendingAmendments) {
 		e.number(startedChange)
 		e.sized(a.Change.Append(nil))
 	default: // A proposed change's amendments are still in waiting, so their indexes are enough.
-		e.numbers(proposedChange, uint64(len(a.Change.Amendments)))
+		e.numbers(proposedChange, uint64(a.sinceTime), uint64(len(a.Change.Amendments)))
 		for _, amendment := range a.Change.Amendments {
 			e.number(slices.Index(a.waiting, amendment))
 		}
@@ -60,7 +60,7 @@ func (d *decoder) pendingAmendments() *pendingAmendments {
 		}
 		a.waiting = append(a.waiting, amendment)
 	}
-	a.number, a.track, a.since, a.sinceTime = uint32(d.number()), track(d.number()%uint64(trackCount)), d.number(), int64(d.number())
+	a.number, a.track, a.since = uint32(d.number()), track(d.number()%uint64(trackCount)), d.number()
 	for i := range a.serials {
 		a.serials[i] = d.number()
 	}
@@ -71,6 +71,7 @@ func (d *decoder) pendingAmendments() *pendingAmendments {
 	case startedChange:
 		a.Change, a.Started = decodeSized(d, epoch.ReadChange), true
 	default:
+		a.sinceTime = int64(d.number())
 		a.Change = d.proposedChange(a)
 	}
 	if d.err == nil {
