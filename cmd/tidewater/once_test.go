@@ -19,12 +19,13 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 var sequences = flag.Int("sequences", refsInAWorld, "how many random sequences of sending one ref to play; -parallel says how many networks run at once")
 
-const refsInAWorld, stepsInASequence = 25, 7
+const refsInAWorld, stepsInASequence = 25, 5
 
 // The real commands and the real gateway send each ref again and again, in random ways, to real nodes that forget refs
 // after a second. Whatever the desk says is true, and so no ref may move assets twice. That holds however the steps
@@ -40,7 +41,7 @@ func TestARefMovesAssetsAtMostOnceHoweverItIsSent(t *testing.T) {
 			played := w.play()
 			for quantity, heights := range w.movements() {
 				if moved.Add(1); len(heights) > 1 {
-					t.Errorf("a ref moved assets at the heights %v, after\n%s", heights, strings.Join(played[quantity-1].log, "\n"))
+					t.Errorf("a ref moved assets at the heights %v, after\n%s", heights, strings.Join(played[quantity-1].log, ""))
 				}
 			}
 		})
@@ -62,7 +63,7 @@ type world struct {
 
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{T: t, seed: seed, dir: t.TempDir(), stopGateway: func() {}}
-	w.chain = apitest.StartWithArchives(t, 4, 2+int(seed+1)%3, forgetful)
+	w.chain = apitest.StartWithArchives(t, 4, 2+int(seed%3/2), forgetful)
 	writeDeskFiles(t, w.chain, w.dir)
 	cash := instruction.Instruction{Kind: instruction.Fund, Ref: "cash", By: 2, To: instruction.Account{Member: 2, ID: "7"}, Currency: "USD", Amount: 1_000_000}
 	cash.Stamp, cash.Expiry = time.Now().Add(time.Hour).UnixMilli(), time.Now().Add(time.Hour).UnixMilli()
@@ -72,16 +73,22 @@ func newWorld(t *testing.T, seed uint64) *world {
 	return w
 }
 
-// nodes returns the flags of one of the ways in which a desk may be set up.
-func (w *world) nodes(random *rand.Rand) string {
-	named := func(n int) string { return w.chain.Genesis.Validators[n].Name + "@" + w.chain.Nodes[n].Address }
-	address := func(n int) string { return w.chain.Nodes[n].Address }
-	return " --genesis " + w.dir + "/genesis.json" + []string{
-		" --own-node " + named(1) + " --node " + address(2) + "," + address(3),
-		" --own-node " + named(0) + " --node " + address(3),
-		" --node " + address(0) + "," + address(1) + "," + address(2) + "," + address(3),
-		" --node " + address(2) + "," + address(3),
-	}[random.IntN(4)]
+// setUps are the ways in which a desk may be set up: with an own node or none, and with some others.
+var setUps = []struct {
+	own    int
+	others []int
+}{{-1, []int{0, 1, 2, 3}}, {1, []int{0, 2, 3}}, {1, []int{2, 3}}, {0, []int{3}}, {-1, []int{2, 3}}}
+
+// nodes returns the flags of one of the set-ups.
+func (w *world) nodes(setUp int) string {
+	flags := " --genesis " + w.dir + "/genesis.json"
+	if own := setUps[setUp].own; own >= 0 {
+		flags += ownNode(w.chain, own)
+	}
+	for _, other := range setUps[setUp].others {
+		flags += " --node " + w.chain.Nodes[other].Address
+	}
+	return flags
 }
 
 func (w *world) play() (played []*sequence) {
@@ -89,6 +96,11 @@ func (w *world) play() (played []*sequence) {
 	w.newSince = time.Now().Add(time.Second)
 	w.replaceGateway(random)
 	w.makeBlocks(time.Second)
+	for _, fault := range []func(*rand.Rand){w.cutOffArchive, w.stall, w.stall} {
+		if random.IntN(2) == 0 {
+			fault(random)
+		}
+	}
 	var desks sync.WaitGroup
 	for number := uint64(1); number <= refsInAWorld; number++ {
 		s := &sequence{world: w, random: rand.New(rand.NewPCG(w.seed, number)), ref: fmt.Sprint("R", number), quantity: number}
@@ -97,41 +109,64 @@ func (w *world) play() (played []*sequence) {
 	}
 	var over atomic.Bool
 	go func() { desks.Wait(); over.Store(true) }()
+	faults := someOf(random, w.cutOffArchive, w.stall, w.putTimeRight, w.loseGateway, w.loseGateway)
 	for !over.Load() {
-		w.misbehave(random)
-		w.makeBlocks(time.Duration(random.IntN(1200)) * time.Millisecond)
+		faults[random.IntN(len(faults))](random)
+		w.makeBlocks(time.Duration(500+random.IntN(3000)) * time.Millisecond)
 	}
-	w.makeBlocks(time.Second)
+	w.recoverOffice(random, played)
 	w.stopGateway()
 	return played
 }
 
+// recoverOffice loses the gateway once more. The back office is not sure what it has sent, and sends it all again.
+func (w *world) recoverOffice(random *rand.Rand, played []*sequence) {
+	w.putTimeRight(random)
+	w.loseGateway(random)
+	for range 3 {
+		for _, s := range played {
+			if s.posted {
+				s.sendMessage()
+			}
+		}
+		w.makeBlocks(1500 * time.Millisecond)
+	}
+}
+
 func (w *world) makeBlocks(length time.Duration) {
-	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(80 * time.Millisecond) {
 		w.chain.Step()
 	}
 }
 
-func (w *world) misbehave(random *rand.Rand) {
-	switch nodes := w.chain.Nodes; random.IntN(6) {
-	case 0, 1:
-		nodes[1].Fail(apitest.CutOff)
-	case 2: // The chain stalls, and the proposers then date their blocks as if it had not.
-		stall := time.Duration(random.IntN(2000)) * time.Millisecond
-		time.Sleep(stall)
-		w.chain.Lag += stall
-	case 3:
-		w.chain.Lag = 0
-	default: // At first the new gateway hears only from node 1.
-		nodes[0].Fail(apitest.Paused)
-		nodes[2].Fail(apitest.Paused)
-		nodes[3].Fail(apitest.Paused)
-		w.replaceGateway(random)
-		w.makeBlocks(300 * time.Millisecond)
-		nodes[0].Fail(apitest.None)
-		nodes[2].Fail(apitest.None)
-		nodes[3].Fail(apitest.Denying)
+// someOf returns two or more of the choices. A run that has only a few things to choose from is far more
+// likely to repeat them in the one order that does harm.
+func someOf[Choice any](random *rand.Rand, choices ...Choice) []Choice {
+	random.Shuffle(len(choices), func(i, j int) { choices[i], choices[j] = choices[j], choices[i] })
+	return choices[:2+random.IntN(len(choices)-1)]
+}
+
+func (w *world) cutOffArchive(*rand.Rand) { w.chain.Nodes[1].Fail(apitest.CutOff) }
+
+// stall stops the chain for a while. The proposers then date their blocks as if it had not stopped.
+func (w *world) stall(random *rand.Rand) {
+	length := time.Duration(random.IntN(2000)) * time.Millisecond
+	time.Sleep(length)
+	w.chain.Lag = min(w.chain.Lag+length, 1500*time.Millisecond)
+}
+
+func (w *world) putTimeRight(*rand.Rand) { w.chain.Lag = 0 }
+
+// loseGateway starts a new gateway, which at first hears only from node 1.
+func (w *world) loseGateway(random *rand.Rand) {
+	for _, n := range []int{0, 2, 3} {
+		w.chain.Nodes[n].Fail(apitest.Paused)
 	}
+	w.replaceGateway(random)
+	w.makeBlocks(600 * time.Millisecond)
+	w.chain.Nodes[0].Fail(apitest.None)
+	w.chain.Nodes[2].Fail(apitest.None)
+	w.chain.Nodes[3].Fail(apitest.Denying)
 }
 
 // replaceGateway loses the gateway's state, and starts another.
@@ -139,7 +174,8 @@ func (w *world) replaceGateway(random *rand.Rand) {
 	w.stopGateway()
 	dir := must.Get(os.MkdirTemp(w.dir, "gateway"))
 	must.Do(os.Mkdir(dir+"/inbox", 0o700))
-	line := "iso20022 gateway " + dir + " --key " + w.dir + "/1.key" + w.nodes(random)
+	// The first set-ups are the likeliest. With the others, one message that must wait holds up all the rest.
+	line := "iso20022 gateway " + dir + " --key " + w.dir + "/1.key" + w.nodes(random.IntN(1+random.IntN(len(setUps))))
 	if random.IntN(2) == 0 {
 		line += " --new-since " + w.newSince.Format(time.RFC3339Nano)
 	}
@@ -185,6 +221,8 @@ type sequence struct {
 	// drafts and signed are what has been written to be sent later.
 	drafts []string
 	signed [][]byte
+	// posted means that a gateway has been given the ref.
+	posted bool
 	log    []string
 }
 
@@ -192,16 +230,18 @@ func (s *sequence) play() {
 	s.pause()
 	s.began, s.exclusive = time.Now(), s.random.IntN(8) == 0
 	s.books = [2]string{s.newPath(), s.newPath()}
-	ways := []func(){s.sendPlainly, s.sendFile, s.draft, s.signOnly, s.cosign, s.sendWritten, s.sendWritten}
+	ways := []func(){s.sendPlainly, s.sendFile, s.draft, s.signOnly, s.cosign, s.sendWritten}
 	switch {
 	case s.exclusive:
 	case s.random.IntN(4) == 0:
-		ways = []func(){s.sendMessage, s.sendMessage, s.sendMistake}
+		s.sendMistake()
+		s.pause()
+		ways = []func(){s.sendMessage}
 	default:
-		ways = append(ways, s.sendMessage, s.sendMistake)
+		ways = someOf(s.random, append(ways, s.sendMessage, s.sendMistake)...)
 	}
 	for range stepsInASequence {
-		if !s.exclusive && s.random.IntN(3) == 0 {
+		if !s.exclusive && s.random.IntN(2) == 0 {
 			s.books[s.random.IntN(2)] = s.newPath()
 		}
 		ways[s.random.IntN(len(ways))]()
@@ -212,7 +252,20 @@ func (s *sequence) play() {
 	}
 }
 
-func (s *sequence) pause() { time.Sleep(time.Duration(s.random.IntN(1500)) * time.Millisecond) }
+// pause waits for a moment, or more often until the ledger has just forgotten all that has happened so far.
+func (s *sequence) pause() {
+	time.Sleep(time.Duration(s.random.IntN(200)) * time.Millisecond)
+	if s.random.IntN(3) == 0 {
+		return
+	}
+	remembered := func() replica.Span {
+		_, _, span, _ := s.chain.Nodes[0].Ledger().Search(1, s.ref, false)
+		return span
+	}
+	for soFar := remembered().Until; remembered().Since < soFar; {
+		time.Sleep(20 * time.Millisecond)
+	}
+}
 
 func (s *sequence) newPath() string { return must.Get(os.MkdirTemp(s.dir, s.ref+"-")) }
 
@@ -222,7 +275,11 @@ func (s *sequence) note(what ...any) {
 
 // run runs a command, which may well fail.
 func (s *sequence) run(line string) (output string, ok bool) {
-	line += s.nodes(s.random) + " --timeout 1s"
+	setUp := s.random.IntN(len(setUps))
+	if strings.Contains(line, "--new-since") && s.random.IntN(2) == 0 {
+		setUp = len(setUps) - 1 // That is what a desk without an archive says.
+	}
+	line += s.nodes(setUp) + " --timeout 2s"
 	output, err := runLine(s.Context(), line)
 	s.note(line, "->", err)
 	return output, err == nil
@@ -234,7 +291,7 @@ func (s *sequence) asSender() string {
 	if !s.exclusive {
 		book = s.books[s.random.IntN(2)]
 	}
-	if s.random.IntN(2) == 0 {
+	if s.random.IntN(3) > 0 {
 		flags += " --new-since " + s.began.Format(time.RFC3339Nano)
 	}
 	if s.random.IntN(4) == 0 {
@@ -320,5 +377,6 @@ func (s *sequence) post(account string) {
 	path := fmt.Sprint(s.inbox.Load(), "/", s.ref, "-", len(s.log))
 	must.Do(os.WriteFile(path, []byte(message), 0o600))
 	must.Do(os.Rename(path, path+".xml"))
+	s.posted = true
 	s.note("a message for the account", account, "is put in", path)
 }

@@ -187,6 +187,9 @@ func TestARefOfAnotherKindOfInstructionIsNoNewTxIdOnceTheNodesHaveForgottenIt(t 
 	o.horizon = o.now
 	o.sendAndSettle("a", o.delivery("S"))
 	o.expect(`sese.024.a REFE`)
+	if len(o.terms["S"]) > 0 {
+		t.Error("it was sent, and a ledger that had forgotten the ref would have settled it")
+	}
 }
 
 func TestATxIdThatAnotherMachineUsesWhileTheMessageIsOnItsWayIsNotSetFree(t *testing.T) {
