@@ -134,7 +134,9 @@ func (c *Client) verdict(s *submission, it *item, now time.Time) error {
 	if it.rejections == nil {
 		return nil
 	}
-	undecided := func(l *link) bool { return l.working && !it.rejecters.Has(l.validator) && !s.deferred.Has(l.validator) }
+	undecided := func(l *link) bool {
+		return l.working && !it.rejecters.Has(l.validator) && !s.deferred.Has(l.validator) && !s.failedBy.Has(l.validator)
+	}
 	isHeld := slices.ContainsFunc(s.copies, func(held relayCopy) bool { return undecided(held.link) })
 	// The desk's own node may keep the archive, and so know more than the others.
 	awaitsOwn := slices.ContainsFunc(c.links, func(l *link) bool {

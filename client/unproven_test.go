@@ -245,22 +245,29 @@ func TestTwoLiarsCannotHoldBackARejection(t *testing.T) {
 	chain.Step()
 	nodes := append(nodesOf(chain)[:5], startLiar(t, chain, 5, swallowing), startLiar(t, chain, 6, swallowing))
 	answers := make(chan error, 10)
-	var clients []*Client
 	for i := range cap(answers) { // Each client asks the relays in an order of its own.
 		c, in := warmClient(t, chain, nodes), chain.Transfer(i, 1)
 		in.To.Member, in.Signatures = 999, nil
 		must.Do(c.Submit(t.Context(), c.signed(in, []instruction.Signer{payer}), func(_ *receipt.Ending, err error) { answers <- err }))
-		clients = append(clients, c)
 	}
-	// Too few blocks are made for any copy to be withdrawn.
-	for range maxBlocks - 2 {
-		time.Sleep(passMargin + decisionTime)
-		chain.Step()
-	}
-	eventually(t, "all are answered", func() bool { return len(answers) == len(clients) })
-	for range clients {
+	chain.Run(testInterval)
+	eventually(t, "all are answered", func() bool { return len(answers) == cap(answers) })
+	for range cap(answers) {
 		if err := <-answers; !errors.As(err, new(*RejectedError)) {
 			t.Errorf("got %v", err)
+		}
+	}
+}
+
+func TestAHolderKeepsARejectionBackOnlyUntilABlockLeavesItOut(t *testing.T) {
+	c := offlineClient()
+	c.table.network.Table = must.Get(stake.NewTable([]uint64{1, 2}))
+	s := c.enqueue(t)
+	s.copies = []relayCopy{{link: c.links[0]}}
+	s.noteRejection(c.links[1], s.items[0], &RejectedError{})
+	for s.passes = range 2 {
+		if err := c.verdict(s, s.items[0], time.Now()); errors.As(err, new(*RejectedError)) != (s.passes > 0) {
+			t.Errorf("after %d blocks: %v", s.passes, err)
 		}
 	}
 }
