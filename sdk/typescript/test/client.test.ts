@@ -156,8 +156,10 @@ test("draws relays by stake, however many there are", () => {
   const table = makeTable(0, genesis.id, validators, { ...genesis.parameters, relay_stake_percent: 75, preferred_relays: 200 });
   const addresses = ["validator,api", ...validators.map((_, index) => `${index},https://v${index}`)].join("\n");
   const isFaulty = (node: string) => Number(node.slice("https://v".length)) >= honest.length;
-  const stranded = Array.from({ length: 200 }, () => relayNodes(table, addresses).slice(0, 10)).filter((first) => first.every(isFaulty)).length;
-  assert.ok(stranded <= 5, `${stranded} of 200 desks would ask only faulty relays in their first three rounds`);
+  const byNumber = table.relays.filter((relay) => relay >= honest.length).length / table.relays.length;
+  const drawn = Array.from({ length: 400 }, () => relayNodes(table, addresses)[0]).filter(isFaulty).length / 400;
+  // They hold at most two-fifths of the relays' stake.
+  assert.ok(byNumber > 0.65 && drawn < 0.55, `they are ${byNumber} of the relays, and come first for ${drawn} of the desks`);
 });
 
 test("asks for a statement until there is one, and no longer than its signal allows", async () => {
