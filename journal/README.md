@@ -202,6 +202,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [95](bug-95-small-commands.md) | an amendment could not be cosigned offline, mistyped subcommands succeeded, and the guide's observer had the wrong home | mended |
 | [96](bug-96-planned-stops.md) | planned stops were reported as crashes | mended |
 | [97](bug-97-receipts-page-incomplete.md) | the page on receipts was not enough to write a verifier that refuses what ours does | mended |
+| [98](bug-98-no-desk-was-answered.md) | on one run the chain went on, and no desk was answered | **open** |
 | [99](bug-99-retired-relay-left-unread.md) | a relay that had just retired was left unread | mended |
 
 | What no design can mend | |

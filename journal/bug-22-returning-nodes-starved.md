@@ -8,4 +8,14 @@
 
 We weighed standing back only while the chain moves. But a starved process is the last to learn that it has stopped, and one that is starved beside a moving chain still misses its 10 s.
 
+**Cost.** Those who return now compete with those who vote. In the simulator, on 2,000 validators, the worst wait of `tag-team` went from 3.57 to 3.94 s.
+On real processes it did no harm. These are three runs each, in turn, of `tail-stampede` on 500 validators and 32 cores, which is [too crowded](bug-77-collapse-on-crowded-machines.md) either way:
+
+| | Worst wait | Late rows, of 866,732 | The last of 200 votes again after |
+|---|---|---|---|
+| Before, `f8f380f5` | 33, 47, 36 s | 227,000, 273,000, 190,000 | 81, 74, 58 s |
+| After, `2533ca8c` | 27, 27, 23 s | 318,000, 179,000, 161,000 | 60, 46, 46 s |
+
+The first two runs before the change waited far longer for their machine's host than the others.
+
 **Test.** `TestANodeThatTheChainWaitsForHasThePriorityOfOneThatIsBack`. It failed with 10 and 15, as root.

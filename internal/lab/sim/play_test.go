@@ -61,6 +61,22 @@ func TestAWorkloadIsAnsweredInTimeThroughEveryKindOfOutageAndTheSameTwice(t *tes
 	}
 }
 
+// Each group leaves 15 s after the last has come back, so those who returned are needed.
+func TestDesksAreStillAnsweredAfterTheThirdGroupInTurnHasDroppedOut(t *testing.T) {
+	t.Parallel()
+	first, second, third := []int{0, 1, 8}, []int{2, 3, 4}, []int{5, 6, 7}
+	play := smallPlay(70*time.Second,
+		workload.Fault{At: 2_000, Action: workload.Kill, Validators: first, PowerLoss: true},
+		workload.Fault{At: 12_000, Action: workload.Restart, Validators: first},
+		workload.Fault{At: 27_000, Action: workload.Pause, Validators: second},
+		workload.Fault{At: 37_000, Action: workload.Resume, Validators: second},
+		workload.Fault{At: 52_000, Action: workload.Kill, Validators: third},
+	)
+	if got := must.Get(play.Run(1)); got.Late+got.Unanswered > 0 {
+		t.Errorf("%d rows are late and %d unanswered", got.Late, got.Unanswered)
+	}
+}
+
 func TestRowsAreAnsweredWhileStakesAndKeysChangeAndTheReturnIsTimed(t *testing.T) {
 	t.Parallel()
 	play, trace := smallPlay(30*time.Second,
