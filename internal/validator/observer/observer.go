@@ -66,14 +66,15 @@ type Observer struct {
 	applying sync.Mutex
 	state
 
-	// newDoubt is for new blocks, and repairDoubt for old ones.
-	newDoubt, repairDoubt doubt
+	// newDoubt is for new blocks. repairDoubts are for old ones, by height, since repairs go from gap to gap.
+	newDoubt     doubt
+	repairDoubts map[uint64]*doubt
 }
 
 // Open recovers the handovers and the ledger node. Whoever calls it must run that node's loop and jobs, and close it.
 func Open(config Config, clock func() time.Time) (_ *Observer, err error) {
 	ledger := config.Ledger
-	o := &Observer{config: config, history: ledger.History, log: ledger.Log}
+	o := &Observer{config: config, history: ledger.History, log: ledger.Log, repairDoubts: map[uint64]*doubt{}}
 	o.startedAt, o.movedAt = time.Now(), time.Now()
 	if o.handovers, err = roster.OpenHandovers(ledger.Files, ledger.Data, o.history, o.log); err != nil {
 		return nil, err

@@ -391,3 +391,20 @@ func TestAnObserverTakesLongProofsIfNobodyHasShorterOnes(t *testing.T) {
 	long := sending(pad(w.makeChain(forgery{}))...)
 	w.await(w.start(long, long, long), func(status ledgernode.Status) bool { return status.Final.Height == length })
 }
+
+// Repairs turn to another gap after each stream.
+func TestTwoBlocksWithLongProofsAreRepairedInTurn(t *testing.T) {
+	w := newWorld(t, 1)
+	messages := w.makeChain(forgery{})
+	o := w.start(sending(messages...))
+	w.await(o, func(status ledgernode.Status) bool { return status.Final.Height == length })
+	waiting := []*v1.FollowResponse{pad(messages)[0], pad(messages)[2]}
+	for range 8 {
+		waiting = slices.DeleteFunc(waiting, func(message *v1.FollowResponse) bool {
+			return o.observer.Restore(chain.ReadFinalBlock(wire.NewReader(message.Block)))
+		})
+	}
+	if len(waiting) > 0 {
+		t.Errorf("%d blocks are still in doubt after eight streams each", len(waiting))
+	}
+}

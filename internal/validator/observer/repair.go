@@ -1,6 +1,7 @@
 package observer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -52,10 +53,12 @@ func (o *Observer) restore(block *wholeBlock) error {
 	if err := replica.CheckOutcomes(block.FinalBlock, block.outcomes); err != nil {
 		return err
 	}
-	block, err := o.repairDoubt.resolve(block)
+	o.repairDoubts[block.Height] = cmp.Or(o.repairDoubts[block.Height], new(doubt))
+	block, err := o.repairDoubts[block.Height].resolve(block)
 	if err != nil {
 		return err
 	}
+	delete(o.repairDoubts, block.Height)
 	encoded := make([][]byte, len(block.batches))
 	for i, batch := range block.batches {
 		encoded[i] = batch.Signed()

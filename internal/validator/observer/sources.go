@@ -177,7 +177,7 @@ func (o *Observer) followRelays(ctx context.Context) error {
 		s := &stream{Observer: o, relay: source, next: before + 1, firstPatience: factor * o.patience()}
 		ended := s.run(ctx, func(block *wholeBlock) (err error) {
 			if block.Height > o.replica.Final().Height {
-				if block, err = o.newDoubt.resolve(block); err != nil {
+				if block, err = o.newDoubt.resolveInTurn(block, source.number, time.Now()); err != nil {
 					return err
 				}
 			}

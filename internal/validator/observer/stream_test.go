@@ -3,6 +3,7 @@ package observer
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -10,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
@@ -35,5 +37,20 @@ func TestAStreamHasRoomForTheBlocksOfAnyEpochAndNoMore(t *testing.T) {
 	}
 	if s.heldBytes < large || s.heldBytes > maxHeldBlocks*large+mempool.MaxSize {
 		t.Errorf("it gives up after %d bytes", s.heldBytes)
+	}
+}
+
+// Only two relays serve observers, and it takes a minute to try all the others.
+func TestALongProofIsTakenOnceEveryRelayHasHadItsTurn(t *testing.T) {
+	block := &wholeBlock{FinalBlock: chain.FinalBlock{Block: new(chain.Block), Finality: &chain.Finality{Headers: make([]chain.Header, 10)}}}
+	var d doubt
+	for _, opinion := range []struct {
+		from  stake.Index
+		after time.Duration
+		taken bool
+	}{{1, 0, false}, {1, time.Second, false}, {2, 30 * time.Second, false}, {1, time.Minute, true}, {2, time.Minute, true}} {
+		if _, err := d.resolveInTurn(block, opinion.from, time.Unix(0, 0).Add(opinion.after)); (err == nil) != opinion.taken {
+			t.Fatalf("%+v: %v", opinion, err)
+		}
 	}
 }

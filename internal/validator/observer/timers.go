@@ -22,6 +22,8 @@ const (
 	// secondChancePause is a further pause before a relay that has failed is tried again. That happens once every relay
 	// has failed, as in a stall or when the permit has lapsed.
 	secondChancePause = 500 * time.Millisecond
+	// doubtPatience is how long the streams that are under way have to bring a shorter proof than a relay has sent twice.
+	doubtPatience = 5 * time.Second
 	// liarRest is how long a relay is not used after it has sent something provably false.
 	liarRest = 10 * time.Minute
 

@@ -165,6 +165,9 @@ func (b bundle) scan(path string, read func(offset int64, r *wire.Reader) place)
 		return nil, false, err
 	}
 	defer file.Close()
+	if path == b.path { // The index lists only blocks that were synced, but here may be one whose sync failed.
+		disk.DropCache(file)
+	}
 	whole = file.Size() > 0
 	err = record.Salvage(file, func(offset int64, _ byte, payload []byte) error {
 		places = append(places, read(offset, wire.NewReader(payload)))

@@ -326,3 +326,15 @@ func TestAnyHarmToABundleCostsOnlyTheBlocksThatItHits(t *testing.T) {
 		})
 	}
 }
+
+// A bundle's first block has no index yet, so the next process looks for blocks in the file itself.
+func TestARepairWhoseSyncFailedIsNotTakenForDone(t *testing.T) {
+	files := &linuxDisk{Memory: disk.NewMemory(), path: "data/repaired/0000000000000001", failing: true, stubborn: true}
+	s := open(t, files, archive)
+	must.Succeed(t, errors.Join(s.LeaveGapTo(1), disk.Touch(files, files.path)))
+	if err := s.Repair(sample(1)); err == nil {
+		t.Fatal("the sync has not failed")
+	}
+	files.Kill()
+	expectGaps(t, scrub(open(t, files, archive)), Gap{1, 1})
+}
