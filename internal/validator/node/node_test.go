@@ -6,11 +6,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/validator/node"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -187,4 +190,26 @@ func TestTheReportedHeightDoesNotFallWhenOnlyOldDisksAreInReach(t *testing.T) {
 	n.sides.Store(nil)
 	restored.awaitVoting(reported)
 	emptied.awaitVoting(reported)
+}
+
+// With a quorum of its own, a validator can ratify a block and its closing block in one call. It must still find its
+// nonce in the first.
+func TestALoneValidatorIsSureOfItsHeightSoonAfterEachStart(t *testing.T) {
+	v := startNetwork(t, 1).validators[0]
+	for range 8 {
+		v.stop()
+		v.start()
+		var blocks uint64 // of transfers since the start, as counted before the status
+		v.await("sure", func(status *v1.GetNetworkResponse) bool {
+			if status.Final == nil && status.Voting && blocks > 8 {
+				t.Fatalf("it is unsure after %d blocks", blocks)
+			}
+			page := v.fetch(v.home.Listen.Admin, "/metrics")
+			blocks = 0
+			for _, count := range regexp.MustCompile(`\ntidewater_final_blocks_total\S+ (\d+)`).FindAllSubmatch(page, -1) {
+				blocks += must.Get(strconv.ParseUint(string(count[1]), 10, 64))
+			}
+			return status.Final != nil
+		})
+	}
 }
