@@ -10,11 +10,11 @@ Beyond that, a relay's status says which blocks its ledger node lacks, and [any 
 **Cost.** Slack. A ledger node that is down or behind now counts like stake that is offline. With 30% away at random, 79% of the remaining ledger nodes must keep up, where it was 70%. If all that is away is relays, it is 93%, where it was 82%. Of four equal relays it takes three.
 All validators must have the same threshold. Receipts and their verifiers are unchanged.
 
-In the simulator, on 2,000 validators, no row was late before or after. Each figure is one run. "After" also has [bug 22's fix](bug-22-returning-nodes-starved.md), which by itself gave `tag-team` 3.25 and 3.94 s.
+In the simulator, on 2,000 validators, no row was late before or after. Each figure is one run.
 
-| p99 and worst wait | Before, `cf174e89` | After, `9c09cd11` |
-|---|---|---|
-| `cutoff-whales` | 7.05 and 9.38 s | 7.96 and 9.39 s |
-| `tag-team` | 3.27 and 3.57 s | 3.31 and 4.14 s |
+| p99 and worst wait | At `cf174e89` | Just before the fix, `7ccbc150` | With it, `9c09cd11` |
+|---|---|---|---|
+| `cutoff-whales` | 7.05 and 9.38 s | 5.80 and 6.31 s | 7.96 and 9.39 s |
+| `tag-team` | 3.27 and 3.57 s | 3.25 and 3.94 s | 3.31 and 4.14 s |
 
 **Test.** `TestAReceiptOutlastsMaliciousStakeAndOneLostDisk`, `TestAReceiptOutlastsTheDiskOfTheLargestRelay`, `TestAReceiptOutlastsTheDisksOfTheOnlyLedgerNodesThatWorked`, `TestABackupGetsTheChainGoingWhenAllWhoCheckedItsBlocksLoseTheirDisks`, `TestAnObserversCopyGetsTheChainGoingWhenEveryLedgerIsLost`

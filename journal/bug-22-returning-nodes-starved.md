@@ -8,8 +8,9 @@
 
 We weighed standing back only while the chain moves. But a starved process is the last to learn that it has stopped, and one that is starved beside a moving chain still misses its 10 s.
 
-**Cost.** Those who return now compete with those who vote. In the simulator, on 2,000 validators, the worst wait of `tag-team` went from 3.57 to 3.94 s.
-On real processes it did no harm. These are three runs each, in turn, of `tail-stampede` on 500 validators and 32 cores, which is [too crowded](bug-77-collapse-on-crowded-machines.md) either way:
+**Cost.** Those who return now compete with those who vote. In the simulator, on 2,000 validators, the worst wait of `tag-team` went from 3.57 to 3.94 s, and that of `cutoff-whales` from 9.38 to 6.31 s.
+On a simulated computer that barely carries its load, with 48 validators on three cores, an outage went from no late row to 42,177.
+On real processes the worst waits were shorter. These are three runs each, in turn, of `tail-stampede` on 500 validators and 32 cores, which is [too crowded](bug-77-collapse-on-crowded-machines.md) either way:
 
 | | Worst wait | Late rows, of 866,732 | The last of 200 votes again after |
 |---|---|---|---|
