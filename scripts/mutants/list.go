@@ -547,6 +547,8 @@ var mutants = []mutant{
 		`if !each.passed.isEmpty() {`, `if false {`, []string{catchup}},
 	{"the first true proof is stored, however long", catchup + "/fetcher.go",
 		`reach = longReach(body)`, ``, []string{catchup}},
+	{"only the first proof of a listing is looked at for padding", catchup + "/blocks.go",
+		`withoutPadding(listed), nil`, `listed, nil`, []string{catchup}},
 	{"an import relies on pieces that are not synced", replica + "/exchange.go",
 		`err := r.store.SyncPieces(); err`, `err := r.store.Err(); err`, []string{replica}},
 	{"a fetched block's proof is not verified", catchup + "/blocks.go",

@@ -252,8 +252,14 @@ func bytesOnDisk(n *node) (size int) {
 
 // A proof of finality may have up to 16,384 headers, and any later seal makes a true one.
 func TestAPeerCannotPadTheProofsThatAnArchiveStores(t *testing.T) {
-	const heights = 600
-	c := newCluster(t, 4, store.Options{Archive: true})
+	t.Run("the first of a listing", func(t *testing.T) { expectNoPadding(newCluster(t, 4, store.Options{Archive: true}), 600, 599, 0) })
+	t.Run("the second", func(t *testing.T) {
+		expectNoPadding(foundCluster(t, 4, store.Options{Archive: true}, 1024), 100, 90, 1)
+	})
+}
+
+// expectNoPadding has a quick liar end each listing with a padded proof, after some that it leaves as they are.
+func expectNoPadding(c *cluster, heights, lastPadded, unpadded int) {
 	liar, honest, returning := c.nodes[0], c.nodes[1:3], c.nodes[3]
 	for len(c.finals) < heights {
 		c.extend(nil)
@@ -265,23 +271,26 @@ func TestAPeerCannotPadTheProofsThatAnArchiveStores(t *testing.T) {
 	}
 	seal := c.network.Certify(headers[heights-1].Statement(chain.Seal), 0, 1, 2) // Every validator has seen this one.
 	liar.conduct = func(request, reply message) *message {
-		if request.kind == askBlocks && reply.kind == answered && request.height < heights {
-			block := must.Get(decodeBlocks(reply.body))[0]
-			block.Final.Finality = &chain.Finality{Headers: headers[request.height-1:], Validation: block.Final.Validation, Seal: seal}
-			reply.body = block.Summary.Append(block.Final.Append(nil))
+		if at := int(request.height) + unpadded; request.kind == askBlocks && reply.kind == answered && at <= lastPadded && int(request.count) > unpadded {
+			listed := must.Get(decodeBlocks(reply.body))[:unpadded+1]
+			listed[unpadded].Final.Finality = &chain.Finality{Headers: headers[at-1:], Validation: listed[unpadded].Final.Validation, Seal: seal}
+			reply.body = nil
+			for _, block := range listed {
+				reply.body = block.Summary.Append(block.Final.Append(reply.body))
+			}
 		}
 		return &reply
 	}
 	c.reach(returning)
-	c.runUntil(10*time.Minute, func() bool { return returning.height() == heights && len(returning.Store.Gaps()) == 0 })
+	c.runUntil(10*time.Minute, func() bool { return int(returning.height()) == heights && len(returning.Store.Gaps()) == 0 })
 	var padded, longest int
-	for height := uint64(1); height <= heights; height++ {
+	for height := uint64(1); height <= uint64(heights); height++ {
 		if proof := must.Get(returning.Replica.Block(height)).Finality; len(proof.Headers) > 2 {
 			padded, longest = padded+1, max(longest, len(proof.Append(nil)))
 		}
 	}
 	if stored, usual := bytesOnDisk(returning), bytesOnDisk(honest[0]); stored > 3*usual || padded > 0 {
-		t.Fatalf("it stores %d bytes where its peers store %d; %d proofs of %d are padded, to up to %d bytes in place of %d",
+		c.Fatalf("it stores %d bytes where its peers store %d; %d proofs of %d are padded, to up to %d bytes in place of %d",
 			stored, usual, padded, heights, longest, len(c.finals[0].Finality.Append(nil)))
 	}
 }

@@ -286,6 +286,27 @@ func TestEveryBlockThatAPeerHasIsFetched(t *testing.T) {
 	}
 }
 
+// By the next pass, the peer may have pruned them.
+func TestOnePassFetchesTheBlocksThatItPassedOver(t *testing.T) {
+	const checkpoint, lost = 200, 6
+	c := newCluster(t, 4, store.Options{KeepHeights: 1000})
+	keeper, returning := c.nodes[0], c.nodes[3]
+	c.nodes[1].stop() // A crowd would not fetch a checkpoint.
+	c.nodes[2].stop()
+	for len(c.finals) < checkpoint+6 {
+		c.extend(nil)
+	}
+	c.follow(1, returning)
+	c.follow(len(c.finals), keeper)
+	refuse(unavailable, func(request message) bool { return request.patient && request.height <= lost }, keeper)
+	must.Succeed(t, c.catchUp(returning))
+	c.runUntil(time.Hour, func() bool { return returning.repairs.failed })
+	c.runUntil(time.Hour, func() bool { return len(returning.repairs.stretches) == 0 })
+	if gaps := returning.Store.Gaps(); !slices.Equal(gaps, []store.Gap{{First: 2, Last: lost}}) {
+		t.Fatalf("after a pass it lacks %v", gaps)
+	}
+}
+
 // The relays prune faster than the archive can fetch, as in a network that keeps only a few checkpoints' worth of blocks.
 func TestRelaysSpareWhatAnArchiveIsFetchingAndOnlyThat(t *testing.T) {
 	c := newCluster(t, 4, store.Options{KeepHeights: 80, SegmentSize: 2 << 10})
@@ -352,6 +373,9 @@ func TestANodeThatStartsFarBelowItsOwnBlocksReplaysThem(t *testing.T) {
 	}
 	if alone.restart(); alone.height() != 0 {
 		t.Fatalf("it replayed %d blocks before it was up", alone.height())
+	}
+	if offered := alone.server.holdings(); !holdsBlock(200)(offered) {
+		t.Errorf("meanwhile it offers its peers only %+v", offered)
 	}
 	must.Succeed(t, c.catchUp(alone))
 }
