@@ -64,7 +64,7 @@ func (v *canvass[Answer]) run(ctx context.Context, c *Client) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, v.wait+v.timeout)
 	defer cancel()
-	words := make(chan word[Answer])
+	words, floor := make(chan word[Answer]), c.floorNow()
 	v.patience = cmp.Or(v.patience, queryStagger)
 	v.slowAt = time.Now().Add(v.wait + v.patience)
 	for v.need != needNothing {
@@ -74,7 +74,7 @@ func (v *canvass[Answer]) run(ctx context.Context, c *Client) error {
 		}
 		for _, l := range links {
 			v.asked.Add(l.validator)
-			go askFor(ctx, l, words, v.ask)
+			go askFor(ctx, l, words, refusingNotBelow(floor, l, v.ask))
 		}
 		select {
 		case next := <-words:
@@ -167,11 +167,6 @@ func (v *canvass[Answer]) take(c *Client, next word[Answer]) {
 	}
 	c.mutex.Lock()
 	c.askLast(stake.SetOf(next.from), time.Now())
-	// A node that is behind may refuse a member, or a key, only because it has yet to hear of it.
-	isBehind := func(l *link) bool { return l.serving && l.validator == next.from && l.behind(c.final, time.Now()) }
-	if isRefusal(next.err) && slices.ContainsFunc(c.links, isBehind) {
-		next.err = fmt.Errorf("a node that is behind says %q", next.err.Error())
-	}
 	c.mutex.Unlock()
 	v.failures = append(v.failures, next.err)
 	if isRefusal(next.err) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -23,6 +24,13 @@ const timeless = math.MaxUint64
 
 // floor returns the highest height that the client has verified. The mutex is held.
 func (p *nodePool) floor() uint64 { return max(p.final, p.shown) }
+
+// floorNow is the same as floor, but takes the mutex itself.
+func (c *Client) floorNow() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.floor()
+}
 
 // noteProof raises the floor to the height of something that the client has verified.
 func (c *Client) noteProof(proof any) {
@@ -49,9 +57,7 @@ func (c *Client) noteProof(proof any) {
 // withFloor runs a query with the floor for its answers. It runs it again if the client finds meanwhile that it was behind.
 func withFloor[Answer any](c *Client, query func(floor uint64) (Answer, error)) (Answer, error) {
 	for {
-		c.mutex.Lock()
-		floor := c.floor()
-		c.mutex.Unlock()
+		floor := c.floorNow()
 		answer, err := query(floor)
 		c.mutex.Lock()
 		wasBehind := c.leapedTo > floor
@@ -80,6 +86,23 @@ func notBelow[Answer any](floor uint64, ask func(context.Context, *Connection) (
 				return none, errBehind(n, height, floor)
 			}
 		}
+	}
+}
+
+// refusingNotBelow is like notBelow, but for a refusal, as of a key that the node has yet to hear of. An error names no
+// height, so the node counts as being at the last block that it had sent on its link before it was asked.
+func refusingNotBelow[Answer any](floor uint64, l *link, ask func(context.Context, *Connection) (Answer, error)) func(context.Context, *Connection) (Answer, error) {
+	return func(ctx context.Context, n *Connection) (Answer, error) {
+		got, err := notBelow(floor, func(ctx context.Context, n *Connection) (got reply[Answer], height uint64, _ error) {
+			n.client.mutex.Lock()
+			height = l.height
+			n.client.mutex.Unlock()
+			if got.answer, got.err = ask(ctx, n); !isRefusal(got.err) {
+				height = timeless
+			}
+			return got, height, nil
+		})(ctx, n)
+		return got.answer, cmp.Or(err, got.err)
 	}
 }
 

@@ -76,6 +76,25 @@ func TestAReceiptFromAQueryOutdatesWhatIsOlder(t *testing.T) {
 	}
 }
 
+// The desk's own node is cut off, and has sent every block that any link has.
+func TestAKeyIsNotRefusedOnTheWordOfANodeThatHasYetToHearOfIt(t *testing.T) {
+	t.Parallel()
+	chain := startPaid(t, 4)
+	chain.Nodes[1].Fail(apitest.CutOff)
+	c := warmClient(t, chain, []Node{own(nodesOf(chain)[1])})
+	admit := &instruction.Instruction{Kind: instruction.Admit, Ref: "admit", Expiry: 1 << 50, Subject: 5, Key: ledgertest.Key(5, 0), BIC: "ALDRGB2LXXX"}
+	chain.Offer(c.signed(admit, []instruction.Signer{ledgertest.Signer(0, 0), ledgertest.Signer(3, 0)}).Encode())
+	chain.Step()
+	chain.Step()
+	newcomer := ledgertest.Signer(5, 0)
+	if _, _, err := c.Connect(nodesOf(chain)[0]).admission(testContext(t), newcomer, &v1.GetAdmissionRequest{Member: 5}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := c.Status(testContext(t), newcomer, "new"); isRefusal(err) || !errors.Is(err, ErrUnconfirmed) {
+		t.Errorf("the client has verified the admission, and now says %v", err)
+	}
+}
+
 // rejectAt has the desk's own node reject a submission's first item at a height, and returns the verdict.
 func (c *Client) rejectAt(s *submission, height uint64) error {
 	c.own, c.links = stake.SetOf(0), nil

@@ -27,9 +27,7 @@ func (c *Client) Governance(ctx context.Context) (*v1.GetGovernanceResponse, err
 // GlanceAtGovernance is like Governance, but takes one node's word. It is for a caller that polls, to learn when
 // Governance is worth calling.
 func (c *Client) GlanceAtGovernance(ctx context.Context) (*v1.GetGovernanceResponse, error) {
-	c.mutex.Lock()
-	seen := c.floor()
-	c.mutex.Unlock()
+	seen := c.floorNow()
 	return firstAnswer(ctx, c, listingTimeout, func(ctx context.Context, n *Connection) (*v1.GetGovernanceResponse, error) {
 		response, err := n.service.GetGovernance(ctx, &v1.GetGovernanceRequest{})
 		if err == nil && response.FinalHeight < seen {
@@ -70,9 +68,7 @@ func (n *Connection) evidence(ctx context.Context, validator uint32) ([]byte, er
 
 // Blocks returns some verified final blocks in order, starting at a height. It returns none if that is not final yet.
 func (c *Client) Blocks(ctx context.Context, from uint64) ([]*receipt.Block, error) {
-	c.mutex.Lock()
-	seen := c.floor()
-	c.mutex.Unlock()
+	seen := c.floorNow()
 	return firstAnswer(ctx, c, listingTimeout, func(ctx context.Context, n *Connection) (blocks []*receipt.Block, _ error) {
 		page, err := n.service.ListBlocks(ctx, &v1.ListBlocksRequest{FromHeight: from, Limit: blocksAtOnce})
 		if err == nil && len(page.Blocks) == 0 && from <= seen {

@@ -99,6 +99,7 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 	defer l.mutex.Unlock()
 	matches, tried := map[*session][]match{}, map[attempt]bool{}
 	var in instruction.Instruction
+	var unfollowed []*watch
 	for leaf := 0; leaf < outcomes.Len() && l.watches.count+l.followers.count > 0; leaf++ {
 		body, outcome := outcomes.Leaf(leaf)
 		// A holder's proceeds have their payout's sender and ref, but only the holder may see them.
@@ -109,8 +110,8 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 		for _, w := range l.takeAnswered(&in, body, outcome, tried) {
 			if l.sessions[w.session] {
 				matches[w.session] = append(matches[w.session], match{w.slot, leaf})
-				if !outcome.Ended() {
-					l.followers.add(w.name, follower{w.session, w.slot})
+				if !outcome.Ended() && !l.followers.add(w.name, follower{w.session, w.slot}) {
+					unfollowed = append(unfollowed, w)
 				}
 			}
 		}
@@ -118,6 +119,7 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 	for s := range l.sessions {
 		s.notify(notice{outcomes: outcomes, matches: matches[s]})
 	}
+	l.tellToAskAgain(unfollowed)
 	l.followers.dropEnded()
 	if height := outcomes.Final.Height; height%watchLife == 0 && height > 0 {
 		l.watches = l.watches.since(height - watchLife)
@@ -129,8 +131,13 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 func (l *waitingList) dropTooOld(tooOld func(stamp int64) bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.tellToAskAgain(l.watches.takeTooOld(tooOld))
+}
+
+// tellToAskAgain tells sessions, once for each submission, that they will hear no more of some instructions. The mutex is held.
+func (l *waitingList) tellToAskAgain(dropped []*watch) {
 	told := map[follower]bool{}
-	for _, w := range l.watches.takeTooOld(tooOld) {
+	for _, w := range dropped {
 		if whom := (follower{w.session, slot{submission: w.slot.submission}}); l.sessions[w.session] && !told[whom] {
 			told[whom] = true
 			w.session.notify(notice{submission: w.slot.submission, askAgain: true})

@@ -127,6 +127,25 @@ func TestASessionThatWillNotBeSentAnEndingIsToldToAskAgain(t *testing.T) {
 	}
 }
 
+func TestASessionThatFindsNoPlaceAtATradesFirstStepIsToldToAskAgain(t *testing.T) {
+	d := newDesk(t)
+	held := d.Transfer("held", 1)
+	held.Schedule.Hold = true
+	held = d.signedWith(0, held)
+	d.watchAll(slices.Repeat([]*instruction.Instruction{held}, 8))
+	stream := must.Get(d.Settle(d.ctx))
+	must.Do(stream.Send(&v1.SettleRequest{Submission: 7, Instructions: [][]byte{held.Encode()}}))
+	for must.Get(stream.Receive()).GetAcknowledgement() == nil {
+	}
+	d.finalize()
+	d.finalize()
+	for len(must.Get(stream.Receive()).GetFinal().GetReceipts()) == 0 {
+	}
+	if next := must.Get(stream.Receive()); next.GetAskAgain() != 7 {
+		t.Error("after its step the session hears of the next block, as if it were to be sent the ending")
+	}
+}
+
 // A retry under a replaced key has the admission check read its block. Here that takes for ever.
 func TestAMembersReadsOfOldBlocksHoldUpNobodyElse(t *testing.T) {
 	d := newDesk(t)

@@ -874,7 +874,7 @@ type SettleResponse_Final struct {
 }
 
 type SettleResponse_AskAgain struct {
-	// Some of the submission with this number has grown too old while it was pending. Send it again to have the answer.
+	// Some of the submission with this number has grown too old, or has had a step and can't be followed. Send it again.
 	AskAgain uint64 `protobuf:"varint,4,opt,name=ask_again,json=askAgain,proto3,oneof"`
 }
 
