@@ -20,36 +20,55 @@ type agreement[Answer any] struct {
 // block, so honest nodes differ if a block becomes final between their answers. More nodes are then asked, or the same
 // nodes again.
 //
-// The listing is never older than a block that the client has seen final.
-func agreed[Listing any](ctx context.Context, c *Client, ask func(context.Context, *Connection) (_ Listing, height uint64, _ error),
+// The listing is never older than a block that the client has seen final. ask is given an allowance (see pages.go),
+// which grows only when credible nodes have gone over it.
+func agreed[Listing any](ctx context.Context, c *Client, ask func(_ context.Context, _ *Connection, allowance int) (_ Listing, height uint64, _ error),
 	same func(a, b Listing) bool) (agreement[Listing], error) {
+	allowance := firstAllowance
 	return untilAnswered(ctx, func() (found agreement[Listing], _ error) {
 		seen, err := c.knownFinal(ctx)
 		if err != nil {
 			return found, err
 		}
-		askFresh := func(ctx context.Context, n *Connection) (Listing, error) {
-			listing, height, err := ask(ctx, n)
+		allowed := allowance
+		askFresh := func(ctx context.Context, n *Connection) (*Listing, error) {
+			listing, height, err := ask(ctx, n, allowed)
+			if err == errOverAllowance {
+				return nil, nil
+			}
 			if err == nil && height < seen {
 				err = errBehind(n, height, seen)
 			}
-			return listing, err
+			return &listing, err
 		}
-		var given []agreement[Listing]
-		hear := func(from stake.Index, listing Listing) need {
-			at := slices.IndexFunc(given, func(a agreement[Listing]) bool { return same(a.answer, listing) })
-			if at < 0 {
-				at, given = len(given), append(given, agreement[Listing]{answer: listing})
-			}
-			if given[at].nodes.Add(from); !c.believes(given[at].nodes) {
-				return needWitnesses
-			}
-			found = given[at]
-			return needNothing
+		listing, err := agreedOnce(ctx, c, askFresh, func(a, b *Listing) bool { return a == b || a != nil && b != nil && same(*a, *b) })
+		if err != nil {
+			return found, err
 		}
-		err = (&canvass[Listing]{timeout: listingTimeout, patience: listingPatience, ask: askFresh, hear: hear}).run(ctx, c)
-		return found, err
+		if listing.answer == nil {
+			allowance *= 4
+			return found, errOverAllowance
+		}
+		return agreement[Listing]{*listing.answer, listing.nodes}, nil
 	})
+}
+
+// agreedOnce asks each node at most once.
+func agreedOnce[Answer any](ctx context.Context, c *Client, ask func(context.Context, *Connection) (Answer, error), same func(a, b Answer) bool) (found agreement[Answer], _ error) {
+	var given []agreement[Answer]
+	hear := func(from stake.Index, answer Answer) need {
+		at := slices.IndexFunc(given, func(a agreement[Answer]) bool { return same(a.answer, answer) })
+		if at < 0 {
+			at, given = len(given), append(given, agreement[Answer]{answer: answer})
+		}
+		if given[at].nodes.Add(from); !c.believes(given[at].nodes) {
+			return needWitnesses
+		}
+		found = given[at]
+		return needNothing
+	}
+	err := (&canvass[Answer]{timeout: listingTimeout, patience: listingPatience, ask: ask, hear: hear}).run(ctx, c)
+	return found, err
 }
 
 // orPruned is a node's answer, or its word that it no longer has the block that the answer is in.

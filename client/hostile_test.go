@@ -61,6 +61,9 @@ func (s tamperedStream) Send(response any) error {
 }
 
 func (l *liar) ListPositions(ctx context.Context, request *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {
+	if l.positions != nil {
+		return l.positions(request), nil
+	}
 	return l.honest.ListPositions(asCaller(ctx), request)
 }
 

@@ -34,6 +34,8 @@ type lie struct {
 	watch    func(*v1.WatchOutcomesRequest)
 	page     func(*v1.WatchOutcomesResponse) error
 	blocks   func() error
+	// positions answers in the honest node's place.
+	positions func(*v1.ListPositionsRequest) *v1.ListPositionsResponse
 	// any is given every response of every kind, after the others.
 	any func(proto.Message)
 	// instead replaces a response by any number.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -200,8 +201,8 @@ type AccountStatement struct {
 // Positions returns the signer's positions as credible nodes give them. They are never older than a block
 // that this client has already seen final.
 func (c *Client) Positions(ctx context.Context, signer instruction.Signer) (AccountStatement, error) {
-	found, err := agreed(ctx, c, func(ctx context.Context, n *Connection) (AccountStatement, uint64, error) {
-		statement, err := n.Positions(ctx, signer)
+	found, err := agreed(ctx, c, func(ctx context.Context, n *Connection, allowance int) (AccountStatement, uint64, error) {
+		statement, err := n.positions(ctx, signer, allowance)
 		return statement, statement.Height, err
 	}, func(a, b AccountStatement) bool {
 		return a.Height == b.Height && slices.Equal(a.Positions, b.Positions)
@@ -214,12 +215,16 @@ func (c *Client) Positions(ctx context.Context, signer instruction.Signer) (Acco
 
 // Positions returns the signer's positions according to this node.
 func (n *Connection) Positions(ctx context.Context, signer instruction.Signer) (AccountStatement, error) {
+	return n.positions(ctx, signer, math.MaxInt)
+}
+
+func (n *Connection) positions(ctx context.Context, signer instruction.Signer, allowance int) (AccountStatement, error) {
 	ctx, err := n.as(ctx, signer)
 	if err != nil {
 		return AccountStatement{}, err
 	}
 	positions := []Position{}
-	height, err := readPages(func(token []byte) (page, int, error) {
+	height, err := readPages(allowance, func(token []byte) (page, int, error) {
 		response, err := n.service.ListPositions(ctx, &v1.ListPositionsRequest{PageToken: token})
 		for _, position := range response.GetPositions() {
 			if position.Account == "" || position.Asset == "" {

@@ -2,9 +2,12 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -24,44 +27,71 @@ func (c *Client) Statement(ctx context.Context, signer instruction.Signer, atLea
 			return nil, err
 		}
 	}
-	return inTurn(ctx, c, listingTimeout, func(ctx context.Context, n *Connection) (*receipt.Statement, error) {
-		return c.statementFrom(ctx, n, signer, atLeast)
-	})
+	query := &statementQuery{signer: signer, atLeast: atLeast}
+	query.allowance.Store(firstAllowance)
+	return inTurn(ctx, c, listingTimeout, query.ask)
 }
 
-func (c *Client) statementFrom(ctx context.Context, n *Connection, signer instruction.Signer, atLeast uint64) (*receipt.Statement, error) {
-	proof, list, err := n.readStatement(ctx, signer, atLeast)
+type statementQuery struct {
+	signer  instruction.Signer
+	atLeast uint64
+	// allowance is how much of a node's list is kept: see pages.go. It grows when a longer list turns out to be true.
+	allowance atomic.Int64
+}
+
+// A statementRead is what a node has sent. The list is cut short if it is over the allowance, but size and hash are of all of it.
+type statementRead struct {
+	proof, list []byte
+	size        int
+	hash        genesis.Hash
+}
+
+func (q *statementQuery) ask(ctx context.Context, n *Connection) (*receipt.Statement, error) {
+	read, err := q.read(ctx, n, int(q.allowance.Load()))
 	if err != nil {
 		return nil, err
 	}
-	statement, err := proven(ctx, n, func(proof []byte) (*receipt.Statement, error) { return c.receipts.OpenStatement(proof, list) }, proof)
-	if err == nil && (statement.Member != signer.Member || statement.Height < atLeast) {
+	verifier := n.client.receipts
+	if len(read.list) < read.size {
+		member, err := proven(ctx, n, func(proof []byte) (uint64, error) { return verifier.ListedMember(proof, read.hash) }, read.proof)
+		if err == nil && member == q.signer.Member {
+			q.allowance.Store(max(q.allowance.Load(), 2*int64(read.size)))
+		}
+		return nil, errors.Join(errOverAllowance, err)
+	}
+	statement, err := proven(ctx, n, func(proof []byte) (*receipt.Statement, error) { return verifier.OpenStatement(proof, read.list) }, read.proof)
+	if err == nil && (statement.Member != q.signer.Member || statement.Height < q.atLeast) {
 		return nil, fmt.Errorf("%w: the statement is another member's, or older than was asked for", ErrForged)
 	}
 	return statement, err
 }
 
-func (n *Connection) readStatement(ctx context.Context, signer instruction.Signer, atLeast uint64) (proof, list []byte, err error) {
-	ctx, err = n.as(ctx, signer)
+func (q *statementQuery) read(ctx context.Context, n *Connection, allowance int) (read statementRead, _ error) {
+	ctx, err := n.as(ctx, q.signer)
 	if err != nil {
-		return nil, nil, err
+		return read, err
 	}
-	for request := (&v1.GetStatementRequest{Height: atLeast}); len(list) <= maxListSize; {
+	hash := sha256.New()
+	for request := (&v1.GetStatementRequest{Height: q.atLeast}); read.size <= maxListSize; {
 		page, err := n.service.GetStatement(ctx, request)
 		if err != nil {
-			return nil, nil, err
+			return read, err
 		}
 		if page.Height == 0 {
-			return nil, nil, errNoStatementYet
+			return read, errNoStatementYet
 		}
 		if request.Skip == 0 {
-			proof = page.Proof
+			read.proof = page.Proof
 		}
-		list = append(list, page.Positions...)
+		hash.Write(page.Positions)
+		if read.size += len(page.Positions); read.size <= allowance {
+			read.list = append(read.list, page.Positions...)
+		}
 		if page.NextSkip == 0 {
-			return proof, list, nil
+			hash.Sum(read.hash[:0])
+			return read, nil
 		}
 		request = &v1.GetStatementRequest{Height: page.Height, Skip: page.NextSkip}
 	}
-	return nil, nil, fmt.Errorf("%w: the statement has no end", ErrForged)
+	return read, fmt.Errorf("%w: the statement has no end", ErrForged)
 }

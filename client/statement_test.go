@@ -3,15 +3,19 @@ package client
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -62,6 +66,30 @@ func TestAStatementIsProvenTrueAndComplete(t *testing.T) {
 		if _, err := c.receipts.VerifyStatement(forged); err == nil {
 			t.Fatalf("byte %d of %d can be changed", at, len(file))
 		}
+	}
+}
+
+func TestALongStatementIsKeptOnlyOnceItHasBeenFoundTrue(t *testing.T) {
+	t.Parallel()
+	chain := apitest.Start(t, 2, shortCheckpoints)
+	for range 12 {
+		chain.Step()
+	}
+	c, ctx := warmClient(t, chain, nodesOf(chain)), testContext(t)
+	liar := c.Connect(startLiar(t, chain, 1, lie{any: func(response proto.Message) {
+		if page, is := response.(*v1.GetStatementResponse); is {
+			page.Positions = make([]byte, 1<<20)
+		}
+	}}))
+	query, honest := &statementQuery{signer: payer, atLeast: 1}, c.Connect(nodesOf(chain)[0])
+	query.allowance.Store(1)
+	for _, n := range []*Connection{liar, liar, honest} {
+		if _, err := query.ask(ctx, n); !errors.Is(err, errOverAllowance) {
+			t.Fatalf("got %v", err)
+		}
+	}
+	if statement := must.Get(query.ask(ctx, honest)); len(statement.Positions) != 1 {
+		t.Errorf("got %v", statement.Positions)
 	}
 }
 

@@ -32,20 +32,20 @@ type OpenTrade struct {
 // asked to match: all of them, or if counterparty is not nil, those with that member.
 // They are never older than a block that this client has already seen final.
 func (c *Client) OpenTrades(ctx context.Context, signer instruction.Signer, counterparty *uint64) (OpenTrades, error) {
-	found, err := agreed(ctx, c, func(ctx context.Context, n *Connection) (OpenTrades, uint64, error) {
-		open, err := n.openTrades(ctx, signer, counterparty)
+	found, err := agreed(ctx, c, func(ctx context.Context, n *Connection, allowance int) (OpenTrades, uint64, error) {
+		open, err := n.openTrades(ctx, signer, counterparty, allowance)
 		return open, open.Height, err
 	}, func(a, b OpenTrades) bool { return reflect.DeepEqual(a, b) })
 	return found.answer, err
 }
 
-func (n *Connection) openTrades(ctx context.Context, signer instruction.Signer, counterparty *uint64) (OpenTrades, error) {
+func (n *Connection) openTrades(ctx context.Context, signer instruction.Signer, counterparty *uint64, allowance int) (OpenTrades, error) {
 	ctx, err := n.as(ctx, signer)
 	if err != nil {
 		return OpenTrades{}, err
 	}
 	var trades []OpenTrade
-	height, err := readPages(func(token []byte) (page, int, error) {
+	height, err := readPages(allowance, func(token []byte) (page, int, error) {
 		response, err := n.service.ListOpenTrades(ctx, &v1.ListOpenTradesRequest{Counterparty: counterparty, PageToken: token})
 		for _, listed := range response.GetTrades() {
 			trade, err := readOpenTrade(listed, signer.Member)

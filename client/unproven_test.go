@@ -341,3 +341,31 @@ func TestAnAnswerOfEmptyElementsIsNotDecoded(t *testing.T) {
 		}
 	}
 }
+
+// listOf has a node list so many pages of a megabyte, and count those that it sends.
+func listOf(pages int, sent *atomic.Int32) lie {
+	return lie{positions: func(request *v1.ListPositionsRequest) *v1.ListPositionsResponse {
+		sent.Add(1)
+		page := &v1.ListPositionsResponse{Height: 99, Positions: []*v1.Position{{Account: strings.Repeat("a", 1<<20), Asset: "EUR"}}}
+		if len(request.PageToken)+1 < pages {
+			page.NextPageToken = append(request.PageToken, 0)
+		}
+		return page
+	}}
+}
+
+func TestAListingIsKeptOnlyIfCredibleNodesSayThatItIsSoLong(t *testing.T) {
+	t.Parallel()
+	const pages = 10
+	chain := startPaid(t, 4)
+	var honest, lied atomic.Int32
+	nodes := []Node{startLiar(t, chain, 0, listOf(pages, &honest)), startLiar(t, chain, 1, listOf(pages, &honest)), startLiar(t, chain, 2, listOf(200, &lied))}
+	c := warmClient(t, chain, nodes)
+	makeLastResort(c, nodes[0])
+	if statement := must.Get(c.Positions(testContext(t), payer)); len(statement.Positions) != pages {
+		t.Errorf("got %d positions", len(statement.Positions))
+	}
+	if most := int32((1+4)*firstAllowance>>20 + 2); lied.Load() > most {
+		t.Errorf("the client read %d MiB from the liar, and not just %d", lied.Load(), most)
+	}
+}

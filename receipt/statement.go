@@ -55,8 +55,30 @@ func AppendStatementProof(out, finality []byte, rest genesis.Hash, leaf portfoli
 
 // OpenStatement verifies a statement's two parts, as the API gives them.
 func (v *Verifier) OpenStatement(proof, list []byte) (*Statement, error) {
+	statement, err := v.openProof(proof, sha256.Sum256(list))
+	if err != nil {
+		return nil, err
+	}
+	if statement.Positions, err = decodeList(list); err != nil {
+		return nil, fmt.Errorf("positions: %w", err)
+	}
+	return statement, nil
+}
+
+// ListedMember returns the member whose positions a proof shows to have a SHA-256. With it a caller can find out whether a long
+// list is true before it keeps any of it.
+func (v *Verifier) ListedMember(proof []byte, listHash genesis.Hash) (uint64, error) {
+	statement, err := v.openProof(proof, listHash)
+	if err != nil {
+		return 0, err
+	}
+	return statement.Member, nil
+}
+
+// openProof returns a statement that has yet to be given its positions.
+func (v *Verifier) openProof(proof []byte, listHash genesis.Hash) (*Statement, error) {
 	r := wire.NewReader(proof)
-	finality, rest, leaf := r.Bytes(MaxSize), chain.ReadHash(r), portfolio.Leaf{List: sha256.Sum256(list)}
+	finality, rest, leaf := r.Bytes(MaxSize), chain.ReadHash(r), portfolio.Leaf{List: listHash}
 	r.Fill(leaf.Salt[:])
 	leaf.Height, leaf.Time, leaf.Member = r.Uint64(), r.Uint64(), r.Uint64()
 	way := readPath(r)
@@ -75,11 +97,7 @@ func (v *Verifier) OpenStatement(proof, list []byte) (*Statement, error) {
 	if leaf.Height > witness.Height || leaf.Time > witness.Time {
 		return nil, errors.New("proof: the positions are dated after the block that proves them")
 	}
-	positions, err := decodeList(list)
-	if err != nil {
-		return nil, fmt.Errorf("positions: %w", err)
-	}
-	return &Statement{witness.ChainID, leaf.Member, leaf.Height, leaf.Time, positions, bytes.Clone(proof)}, nil
+	return &Statement{witness.ChainID, leaf.Member, leaf.Height, leaf.Time, nil, bytes.Clone(proof)}, nil
 }
 
 func decodeList(list []byte) ([]Position, error) {

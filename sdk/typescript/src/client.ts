@@ -6,7 +6,7 @@ import type { Genesis } from "./genesis.js";
 import { MissingHandover } from "./history.js";
 import { type Instruction, type Signer, encodeInstruction, sameTerms, sender, validate } from "./instruction.js";
 import { type Ending, type Receipt, type Step, Verifier } from "./receipt.js";
-import { type Statement, openStatement } from "./statement.js";
+import { type Statement, openProof, openStatement, readList } from "./statement.js";
 import { type OpenTrade, parseOpenTrade } from "./trades.js";
 import { type Speaker, Trust } from "./trust.js";
 import { check, fromBase64, join, toBase64, u32, u64 } from "./wire.js";
@@ -72,8 +72,8 @@ class Behind extends Error {
   override name = "Behind";
 }
 
-/** Listed is an open trade as a node gives it. */
-type Listed = Parameters<typeof parseOpenTrade>[0];
+/** A Listing is a node's open trades as JSON, which takes less memory than its objects. It is "" if they are over the allowance. */
+interface Listing { speaker: Speaker; answer: string }
 
 /** An instruction starts at two nodes, so that losing one costs no time. */
 const firstCopies = 2;
@@ -99,6 +99,10 @@ const lagMs = 300;
 const statementWaitMs = 150_000;
 /** Enough for a clock that is a little off. */
 const tokenLifeMs = 300_000;
+/** Room for a page of any listing, with the longest finality proof. */
+export const maxAnswerBytes = 8 << 20;
+/** How much of a node's pages is kept, until the true list is known to be longer. Otherwise one liar could fill the memory. */
+const firstAllowance = 32 << 20;
 
 const unconfirmed = "unconfirmed: that takes a node of your own, or nodes with a third of stake";
 
@@ -109,8 +113,14 @@ const sleep = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
 
 const fetchPost: Post = async (url, body, signal, headers) => {
   const response = await fetch(url, { method: "POST", headers: { "Content-Type": "application/json", ...headers }, body, signal });
-  if (!response.ok) throw new Error(`${response.status} ${await response.text()}`);
-  return response.text();
+  const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
+  let answer = "";
+  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+    answer += chunk.value;
+    if (answer.length > maxAnswerBytes) return reader.cancel().then(() => Promise.reject(new Error("its answer is too long")));
+  }
+  if (!response.ok) throw new Error(`${response.status} ${answer}`);
+  return answer;
 };
 
 /** Client believes proofs. Where there can be none, it believes the desk's own nodes, or nodes with a third of stake. */
@@ -225,14 +235,19 @@ export class Client {
       const headers = { Authorization: `Bearer ${await this.token(signer, from.validator)}` };
       return JSON.parse(await this.post(`${from.node}/tidewater.v1.DeskService/GetStatement`, JSON.stringify({ height: String(height), skip }), signal, headers));
     };
-    const pages = [await ask(atLeastHeight, 0)];
-    while (BigInt(pages[0].height ?? 0) === 0n) {
+    let first = await ask(atLeastHeight, 0);
+    while (BigInt(first.height ?? 0) === 0n) {
       await sleep(restMs);
-      pages[0] = await ask(atLeastHeight, 0);
+      first = await ask(atLeastHeight, 0);
     }
-    while (pages.at(-1).nextSkip) pages.push(await ask(pages[0].height, pages.at(-1).nextSkip));
-    const list = join(pages.map((page) => fromBase64(page.positions ?? "")));
-    const statement = await this.proven(from.node, signal, () => openStatement(this.verifier, fromBase64(pages[0].proof), list));
+    const proof = fromBase64(first.proof);
+    const read = (allowance: number) => readList(first, (skip) => ask(first.height, skip), allowance);
+    let list = await read(firstAllowance);
+    if (list.size > firstAllowance) { // So long a list is kept only once it has been found true.
+      await this.proven(from.node, signal, () => openProof(this.verifier, proof, list.hash));
+      list = await read(list.size);
+    }
+    const statement = await this.proven(from.node, signal, () => openStatement(this.verifier, proof, list.kept));
     check(statement.member === signer.member && statement.height >= atLeastHeight, "the statement is another member's, or older than was asked for");
     return statement;
   }
@@ -243,42 +258,50 @@ export class Client {
    * The list is never older than a block that the client has verified.
    */
   async openTrades(at: Archive | Archive[], signer: Signer, counterparty?: bigint, signal = AbortSignal.timeout(3 * waitMs)): Promise<OpenTrade[]> {
-    const said: { speaker: Speaker; answer: Listed[] }[] = [];
-    const others = new AbortController();
     const checkFresh = this.freshness();
-    const ask = (node: Archive, tries = 1): Promise<(typeof said)[number]> =>
-      this.openTradesAt(node, signer, counterparty, checkFresh, AbortSignal.any([signal, others.signal])).catch((error) => {
+    for (let allowance = firstAllowance; ; allowance *= 4) {
+      const trades = await this.agreedTrades([at].flat(), signal, (node, abort) => this.openTradesAt(node, signer, counterparty, allowance, checkFresh, abort));
+      if (trades) return JSON.parse(trades).map(parseOpenTrade);
+    }
+  }
+
+  private async agreedTrades(nodes: Archive[], signal: AbortSignal, list: (node: Archive, signal: AbortSignal) => Promise<Listing>): Promise<string> {
+    const said: Listing[] = [];
+    const others = new AbortController();
+    const ask = (node: Archive, tries = 1): Promise<Listing> =>
+      list(node, AbortSignal.any([signal, others.signal])).catch((error) => {
         if (!(error instanceof Behind) || tries === staleTries) throw error;
         return sleep(lagMs).then(() => ask(node, tries + 1));
       });
     const hear = async (node: Archive) => {
       said.push(await ask(node));
-      const trades = this.trust.agreed(said, (listed) => JSON.stringify(listed));
-      if (!trades) throw new Error(`${said.length} answered`);
+      const trades = this.trust.agreed(said, (listed) => listed);
+      if (trades === undefined) throw new Error(`${said.length} answered`);
       return trades;
     };
-    const trades = await Promise.any([at].flat().map(hear)).catch((failure: AggregateError) => {
+    const trades = await Promise.any(nodes.map(hear)).catch((failure: AggregateError) => {
       throw new Undecided(`${unconfirmed} (${failure.errors.join("; ")})`);
     });
     others.abort(answered);
-    return trades.map(parseOpenTrade);
+    return trades;
   }
 
-  private async openTradesAt(at: Archive, signer: Signer, counterparty: bigint | undefined, checkFresh: (height?: string) => void, signal: AbortSignal): Promise<{ speaker: Speaker; answer: Listed[] }> {
+  private async openTradesAt(at: Archive, signer: Signer, counterparty: bigint | undefined, allowance: number, checkFresh: (height?: string) => void, signal: AbortSignal): Promise<Listing> {
     const headers = { Authorization: `Bearer ${await this.token(signer, at.validator)}` };
     const speaker: Speaker = { node: at.node };
     const identified = (key: string) => check((speaker.key ??= key) === key, "another node answers for a later page");
-    const answer: Listed[] = [];
+    let listed = "";
     let pageToken: string | undefined;
     do {
       signal.throwIfAborted();
+      if (listed.length > allowance) return { speaker, answer: "" };
       const request = JSON.stringify({ counterparty: counterparty?.toString(), pageToken });
       const page = JSON.parse(await this.post(`${at.node}/tidewater.v1.DeskService/ListOpenTrades`, request, signal, headers, identified));
       checkFresh(page.height);
-      answer.push(...(page.trades ?? []));
+      if (page.trades?.length) listed += (listed && ",") + JSON.stringify(page.trades).slice(1, -1);
       pageToken = page.nextPageToken;
     } while (pageToken);
-    return { speaker, answer };
+    return { speaker, answer: `[${listed}]` };
   }
 
   private async token(signer: Signer, validator: number): Promise<string> {

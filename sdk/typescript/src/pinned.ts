@@ -3,15 +3,13 @@
 import type { IncomingMessage } from "node:http";
 import { request } from "node:https";
 import { type TLSSocket, connect } from "node:tls";
-import type { Post } from "./client.js";
+import { type Post, maxAnswerBytes } from "./client.js";
 import type { Genesis } from "./genesis.js";
 import { Verifier } from "./receipt.js";
 import type { Table } from "./table.js";
 import { toHex } from "./wire.js";
 
 const serverName = "validator.tidewater.invalid";
-/** Room for a receipt with the longest finality proof, or a page of handovers. */
-const maxAnswerBytes = 4 << 20;
 
 export { loadVerifier } from "./files.js";
 

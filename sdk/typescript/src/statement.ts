@@ -1,9 +1,10 @@
 // The proof that a list of a member's positions is true and complete: docs/receipts.md.
 
+import { sha256 } from "@noble/hashes/sha2.js";
 import { checkAccount, checkISIN } from "./instruction.js";
 import { parseObject } from "./json.js";
 import { type Verifier, checkClaims, climb, readPath } from "./receipt.js";
-import { Reader, check, equal, fromHex, hash, join, sized, toHex, u64, u8, varint } from "./wire.js";
+import { Reader, check, equal, fromBase64, fromHex, hash, join, sized, toHex, u64, u8, varint } from "./wire.js";
 
 /** The quantity is in minor units. */
 export interface Position { account: string; asset: string; quantity: bigint }
@@ -21,17 +22,37 @@ export interface Statement {
 const format = "tidewater statement 1";
 const saltSize = 16;
 
-/** openStatement takes the two parts as the API gives them. */
-export function openStatement(verifier: Verifier, proof: Uint8Array, list: Uint8Array): Statement {
+interface Page { positions?: string; nextSkip?: number }
+
+/** readList reads a list of positions to its end. It keeps at most an allowance of bytes, but the size and the hash are of all. */
+export async function readList(first: Page, next: (skip: number) => Promise<Page>, allowance: number): Promise<{ kept: Uint8Array; size: number; hash: Uint8Array }> {
+  const [hasher, kept] = [sha256.create(), [] as Uint8Array[]];
+  for (let page = first, size = 0; ; page = await next(page.nextSkip!)) {
+    const part = fromBase64(page.positions ?? "");
+    hasher.update(part);
+    size += part.length;
+    if (size <= allowance) kept.push(part);
+    if (!page.nextSkip) return { kept: join(kept), size, hash: hasher.digest() };
+  }
+}
+
+/** openProof verifies that a member's list of positions has a hash. */
+export function openProof(verifier: Verifier, proof: Uint8Array, listHash: Uint8Array): Pick<Statement, "member" | "height" | "timeMs"> {
   const { finality, rest, salt, height, timeMs, member, path } = Reader.whole(proof, "the proof", (reader) => ({
     finality: reader.sized(), rest: reader.hash(), salt: reader.take(saltSize),
     height: reader.u64(), timeMs: reader.u64(), member: reader.u64(), path: readPath(reader),
   }));
-  const root = climb(hash(u8(0), salt, u64(height), u64(timeMs), u64(member), hash(list)), path);
+  const root = climb(hash(u8(0), salt, u64(height), u64(timeMs), u64(member), listHash), path);
   const block = verifier.verifyBlock(finality);
   check(equal(hash("tidewater/state", rest, root), block.state), "the positions are not exactly those that the chain has for this member");
   // The leaf's height and time are its signers' word, and only those of the block are held to their table's term.
   check(height <= block.height && timeMs <= block.timeMs, "the positions are dated after the block that proves them");
+  return { member, height, timeMs };
+}
+
+/** openStatement takes the two parts as the API gives them. */
+export function openStatement(verifier: Verifier, proof: Uint8Array, list: Uint8Array): Statement {
+  const { member, height, timeMs } = openProof(verifier, proof, hash(list));
   const positions = decodeList(list);
   const file = {
     format, member: String(member), height: String(height), block_time: new Date(Number(timeMs)).toJSON(), chain_id: toHex(verifier.genesis.chainId),

@@ -1,10 +1,13 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { Client, Rejected, TooOld, Undecided, Verifier, relayNodes, signerFromSeed } from "../src/index.js";
+import { Client, Invalid, Rejected, TooOld, Undecided, Verifier, relayNodes, signerFromSeed } from "../src/index.js";
+import { readList } from "../src/statement.js";
 import { makeTable } from "../src/table.js";
-import { join, sized, toBase64, toHex } from "../src/wire.js";
+import { hash, join, sized, toBase64, toHex } from "../src/wire.js";
 import { cases, genesis } from "./files.js";
 
 const verifier = new Verifier(genesis);
@@ -104,6 +107,34 @@ test("lets no small node make up the list of open trades", async () => {
   const relays = keys.map((_, validator) => ({ node: `https://node/${validator}`, validator }));
   await assert.rejects(client.openTrades(relays.at(-1)!, signer), Undecided);
   assert.deepEqual(await client.openTrades(relays, signer), []);
+});
+
+test("keeps a long list of open trades only if credible nodes say that it is so long", async () => {
+  const page = { trades: [{ body: "", step: "x".repeat(4 << 20) }] };
+  const asked = new Map<string, number>();
+  const post = async (url: string, body: string) => {
+    const [{ host }, read] = [new URL(url), Number(JSON.parse(body).pageToken ?? 0) + 1];
+    asked.set(host, (asked.get(host) ?? 0) + 1);
+    return JSON.stringify(host === "own" && read === 10 ? {} : { ...page, nextPageToken: read < 100 ? String(read) : "" });
+  };
+  const client = new Client({ genesis, nodes: ["https://own"], own: ["https://own"], post });
+  await assert.rejects(client.openTrades({ node: "https://liar", validator: 0 }, signer), Undecided);
+  assert.equal(asked.get("liar"), 8);
+  await assert.rejects(client.openTrades({ node: "https://own", validator: 0 }, signer), Invalid); // It has read them all, and they are no trades.
+  assert.equal(asked.get("own"), 8 + 10);
+});
+
+test("hashes all of a list of positions, and keeps no more than its allowance", async () => {
+  const page = async (skip: number) => ({ positions: toBase64(Uint8Array.of(skip)), nextSkip: (skip + 1) % 3 });
+  assert.deepEqual(await readList(await page(0), page, 2), { kept: Uint8Array.of(0, 1), size: 3, hash: hash(Uint8Array.of(0, 1, 2)) });
+});
+
+test("stops reading an answer that is too long, with fetch too", async (t) => {
+  const server = createServer((_request, response) => response.end(" ".repeat(9 << 20) + "{}")).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  t.after(() => server.close().closeAllConnections());
+  const node = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  await assert.rejects(new Client({ genesis, nodes: [node] }).fetchHandovers(node), /too long/);
 });
 
 test("believes nothing unproved from below what it has verified", async () => {
