@@ -174,3 +174,14 @@ func TestWhatHasHadAStepIsNeverCalledRejected(t *testing.T) {
 	release(chain)
 	log.await(t, "step: on hold", "ending: settled")
 }
+
+func TestAQueryIsRunAgainIfTheClientFindsMeanwhileThatItWasBehind(t *testing.T) {
+	c, _ := startOffline(t, 2)
+	floor := must.Get(withFloor(c, func(floor uint64) (uint64, error) {
+		c.advance(&receipt.Block{Height: 31}, time.Now())
+		return floor, nil
+	}))
+	if floor != 31 {
+		t.Errorf("the answer may be from height %d", floor)
+	}
+}

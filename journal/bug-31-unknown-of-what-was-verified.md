@@ -8,4 +8,4 @@
 
 **Cost.** `GetStatusResponse` and `GetAdmissionResponse` gain `final_height`. A node that is behind is asked four times, over about a second.
 
-**Test.** `TestASettledRefIsNotUnknownOnTheWordOfARelayThatIsCutOff`, `TestAMemberIsNotDeniedOnTheWordOfARelayThatIsCutOff`, `TestAKeyIsNotRefusedOnTheWordOfANodeThatHasYetToHearOfIt`, `TestAReceiptFromAQueryOutdatesWhatIsOlder`, `TestWhatHasNoProofSaysAtWhichHeightItWasTrue`
+**Test.** `TestASettledRefIsNotUnknownOnTheWordOfARelayThatIsCutOff`, `TestAMemberIsNotDeniedOnTheWordOfARelayThatIsCutOff`, `TestAKeyIsNotRefusedOnTheWordOfANodeThatHasYetToHearOfIt`, `TestAReceiptFromAQueryOutdatesWhatIsOlder`, `TestAQueryIsRunAgainIfTheClientFindsMeanwhileThatItWasBehind`, `TestWhatHasNoProofSaysAtWhichHeightItWasTrue`
