@@ -86,6 +86,8 @@ type canvass struct {
 	askAgainAt, endsAt time.Time
 	// offers has what each relay has offered, until the canvass ends.
 	offers map[stake.Index][]chain.Hash
+	// holders has, for each of those batches, all the relays that offered it, even after it had come.
+	holders map[chain.Hash]stake.Set
 }
 
 // Canvass is called before this relay proposes. It asks every relay for the batches that this relay lacks, and that
@@ -93,7 +95,7 @@ type canvass struct {
 func (p *Pool) Canvass(now time.Time) {
 	p.now = now
 	roundTrip := longestRoundTrip + p.lag()
-	p.canvass = canvass{now.Add(2 * roundTrip), now.Add(3 * roundTrip), map[stake.Index][]chain.Hash{}}
+	p.canvass = canvass{now.Add(2 * roundTrip), now.Add(3 * roundTrip), map[stake.Index][]chain.Hash{}, map[chain.Hash]stake.Set{}}
 	m := message{kind: kindCanvass, stamp: p.random.Uint64()}
 	for digest, h := range p.held.byDigest {
 		if h.stage < ordered {
@@ -141,9 +143,16 @@ func (p *Pool) receiveCanvass(from stake.Index, m message) {
 }
 
 func (p *Pool) receiveOffer(from stake.Index, m message) {
-	m.digests = slices.DeleteFunc(m.digests, p.has)
-	if c := &p.canvass; len(m.digests) > 0 && p.now.Before(c.endsAt) && len(c.offers[from]) < p.limits.blockBatches {
-		c.offers[from] = append(c.offers[from], m.digests...)
+	if c := &p.canvass; p.now.Before(c.endsAt) && len(c.offers[from]) < p.limits.blockBatches {
+		for _, digest := range m.digests {
+			if !p.has(digest) {
+				c.offers[from] = append(c.offers[from], digest)
+			}
+			if holders, known := c.holders[digest]; known || !p.has(digest) {
+				holders.Add(from)
+				c.holders[digest] = holders
+			}
+		}
 	}
 	p.requestListed(from, m, func(digest chain.Hash) bool { return p.now.Sub(p.requests.of[digest].madeAt) >= minFetchWait })
 }
@@ -171,12 +180,17 @@ func (p *Pool) askAgainForOffers() {
 
 func (p *Pool) isUnchecked(digest chain.Hash) bool { return p.held.checked(digest) == nil }
 
-// endCanvass broadcasts the batches that the canvass brought in, and lets the proposal go ahead. Most relays may lack
+// endCanvass broadcasts the rare batches that the canvass brought in, and lets the proposal go ahead. Most relays lack
 // those batches, and are about to be asked to check a candidate that names them.
+//
+// A batch that relays with half of the relays' stake have offered is one that only the proposer had missed. After a
+// mass return that is the whole backlog, and a slow height has a dozen proposers, which would each send it to everyone.
 func (p *Pool) endCanvass() {
 	var batches []*Batch
+	table := p.config.Network.Table
+	half := table.Sum(stake.SetOf(p.config.Network.Relays()...)) / 2
 	for _, h := range p.held.pending() {
-		if len(batches) < maxRequests && slices.Contains(p.canvass.offers[h.source], h.Digest) {
+		if len(batches) < maxRequests && slices.Contains(p.canvass.offers[h.source], h.Digest) && table.Sum(p.canvass.holders[h.Digest]) <= half {
 			batches = append(batches, h.Batch)
 		}
 	}

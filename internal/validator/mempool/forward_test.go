@@ -232,6 +232,22 @@ func TestAProposerThatCanvassesGetsWhatEachRelayHoldsThoughALiarOffersItFirst(t 
 	}
 }
 
+// Six winners of tickets have each just come back, and lack the backlog that all the other relays have.
+func TestProposersThatCanvassSendNoRelayWhatItHas(t *testing.T) {
+	w := newStalledWorld(t, 30)
+	proposers, others := w.relays[:6], w.relays[6:]
+	backlog := w.plantMany(20, 100, others[0], others...)
+	w.run(second)
+	for _, n := range proposers {
+		n.do(func() { n.pool.Canvass(w.now) })
+	}
+	w.run(2 * second)
+	stats := others[1].pool.Stats()
+	if !proposers[0].has(backlog...) || stats.DuplicateBytes > 0 {
+		t.Errorf("a relay received %d KB, of which %d KB were copies", stats.ReceivedBytes>>10, stats.DuplicateBytes>>10)
+	}
+}
+
 // A liar can aim a batch at the last moment at which it counts against the proposer.
 func TestACanvassTurnsUpAllThatIsHeldAgainstItsProposer(t *testing.T) {
 	w := newStalledWorld(t, 60)
