@@ -6,6 +6,7 @@
 
 **Cause.** A batch costs its sender nothing. A relay takes twelve blocks' worth from others whatever its own speed, and reads and decodes even what it then drops. Honest proposers fill blocks with the replays, which frees the senders' room, and a full block is followed at once. So nothing limits the rate.
 
-**Fix.** None yet. [Rationing by sender](rationing.md) has the design, what was tried, and the steps.
+**Fix.** None yet. A prototype that limits each relay's rate by its stake, and names no batch without a fresh instruction, left no row late, with 7.2 s at worst. It needs clients that spread their load, and it can be evaded through forwarders.
+[Rationing by sender](rationing.md) has the design, the figures and the steps.
 
 **Test.** `TestReplaysCostOtherRelaysAtMostABlockInEachInterval`

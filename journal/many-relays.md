@@ -139,5 +139,5 @@ Can any design do without them? A forged block needs 37% of stake, so 37% must c
 
 - **A slow height still makes more work.** If the lowest ticket's block isn't validated within about a timeout, a dozen more are proposed and backed, two may be ratified, and ledger nodes execute both. That is what took the short stampede to 9.7 s.
   Waiting longer would give a faulty ticket that time too.
-- **Each of those proposers passes on what its canvass turned up.** In a backlog that is megabytes which nearly all relays have already. We think that it was most of the 880 MB of copies in the worst second of `blackouts`.
+- **Each of those proposers passes on what its canvass turned up.** In a backlog that is megabytes which nearly all relays have already. We think that it was most of the 880 MB of copies in the worst second of `blackouts`. [It now passes on only what is rare](rationing.md#slow-heights).
 - **A ledger node's return is bound by its machine's cores.** It takes about 3 s of a slow core after 33 s away. When one region returns, each of its machines has nearly three to catch up, and sixteen validators besides.
