@@ -1,15 +1,28 @@
 # Bug 9: six seconds of fast clocks made every transfer expire for two days
 
+**Known issue.** If over two-thirds of stake *starts* with fast clocks, or keeps them, the chain's time runs ahead, and trades settle and instructions expire early. If such a quorum's wrong clocks are set right while it runs, as after a pause of its virtual machines, it dates blocks by the old time for five minutes or more, even across a record time. So set the clock before starting a node, and restart one whose `ClockJumped` alert is for a correction.
+
 **How it showed.** The clocks of 70% of stake jumped two days ahead, and back after 6 s. Every later transfer was refused as expired, and every node said that it was healthy.
 
 **Cause.** A block may be dated as late as its voters' clocks allow, and the chain's time never goes back. Nodes followed the wall clock wherever it went, and never compared it with the chain.
 
 **Fix.** Package `steady` sees a jump of over 2 s against the monotonic clock, and counts on from the old time. The node says so in its status, with the alert `ClockJumped`.
-It takes the new time only when a final block doesn't fit the old one and is nearer the new, so a wrong clock that is put right needs no restart.
 A node whose final blocks are dated ahead of its clock, or for 10 s have been over 30 s behind it, has the condition `wrong_clock`. `/health` then answers 503.
 
-A node that *starts* with a wrong clock sees no jump, and a clock that is two days fast looks to it like a stall of two days. So if over two-thirds of stake starts with fast clocks, the chain's time [still runs ahead](clocks.md). Nodes with right clocks then say so.
+The first fix took the new time only when a final block didn't fit the old. So a quorum that was suspended, or whose clocks were set right while it ran, kept a wrong time for good, and the old blocks that end a stall could bear out a wrong jump back.
+Tokens, permits and signing times were still judged by the machine's clock. Now they go by the node's, which takes the new time:
 
-**Cost.** If a quorum's clocks were wrong from their start, or all were suspended together, the chain bears out the wrong time. Those nodes keep it until they are restarted, and their alert says so. The API has a new condition.
+- at once, if the machine was suspended (Linux says so), or no final block has yet fitted the old time;
+- when a final block is ahead of the old time, and nearer the new;
+- once the jump has lasted five minutes, and if it is forward, as long as it is large. So fast clocks gain the chain no more time than they have stayed wrong.
 
-**Test.** `TestClocksThatJumpNeitherStopTransfersNorRunTheChainsTimeAhead`, `TestANodeWhoseClockIsFarFromTheChainsTimeIsNotHealthyUntilItIsPutRight`, `TestAJumpIsReportedAndNotFollowed`
+**What is left.** Both take the stake of a quorum, counting an attacker's.
+
+- A node that *starts* with a clock that is two days fast has the same disk, clock and messages as one that starts after a power cut of two days, and must go on as that one does. The chain's time then [runs ahead](clocks.md). Nodes with right clocks say so.
+- A quorum whose clocks are put right together, as after a pause of their virtual machines, sees just what a quorum sees whose clocks go wrong together. While it doubts the jump it dates blocks by the old time, even across a day's end.
+  It could refuse every block that either time forbids. But then one needed validator whose clock jumped would stop all transfers, which is [bug 73](bug-73-wrong-clocks.md).
+
+**Cost.** A clock that was right to jump is followed later than it was. The API has a new condition. The bench's `clock` fault reaches the votes only with a restart, which the scenario `clocks-at-start` and the schedule `skewed-start` add.
+
+**Test.** `TestClocksThatJumpNeitherStopTransfersNorRunTheChainsTimeAhead`, `TestANodeWhoseClockIsFarFromTheChainsTimeIsNotHealthyUntilItIsPutRight`, `TestAJumpIsReportedAndNotFollowed`, `TestAJumpThatLastsIsFollowedThoughTheChainFitsTheOldTime`, `TestTheTimeOfASuspensionCountsAtOnce`.
+`TestAQuorumThatStartsWithFastClocksDoesNotRunTheChainsTimeAhead` and `TestAQuorumsClocksThatArePutRightAreFollowedAtOnce` are expected to fail.

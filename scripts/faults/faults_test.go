@@ -112,6 +112,7 @@ func TestSmallTrials(t *testing.T) {
 		{name: "drop-votes", flags: "--scenario drop-votes", demands: []demand{plays("dropped votes")}},
 		{name: "false-roll", flags: "--scenario false-roll --victims largest", demands: []demand{plays("called a false roll")}},
 		{name: "clocks", flags: "--scenario clocks --share 1"},
+		{name: "clocks-at-start", flags: "--scenario clocks-at-start --share 1"},
 		{name: "stampede-among-liars", demands: []demand{bansLiars, plays("flooded", "forged a vote", "forged history")}, faults: schedule(
 			workload.Fault{At: 1000, Action: workload.Kill, Validators: []int{3, 4}},
 			workload.Fault{At: 7000, Action: workload.Byzantine, Validators: liars[:1], Behaviour: workload.LieAndFlood},

@@ -68,6 +68,8 @@ func matrix(seeds int) []trial {
 	})
 	add("clocks", "--scenario clocks")
 	add("clocks-all", "--scenario clocks --share 1")
+	add("clocks-at-start", "--scenario clocks-at-start")
+	add("clocks-at-start-all", "--scenario clocks-at-start --share 1")
 	for seed := 1; seed <= seeds; seed++ {
 		add(fmt.Sprintf("random-%02d", seed), fmt.Sprintf("--scenario random --seed %d", seed))
 	}

@@ -32,6 +32,7 @@ const (
 	sim         = "internal/lab/sim"
 	socket      = "internal/validator/link/socket"
 	stake       = "internal/protocol/stake"
+	steady      = "internal/validator/steady"
 	store       = "internal/validator/store"
 )
 
@@ -151,6 +152,12 @@ var mutants = []mutant{
 		`c.runsAhead(offer.Block) || `, ``, []string{overlay, sim}},
 	{"a proposer moves on a time that is already ahead of its clock", consensus + "/dating.go",
 		`min(int64(c.nextOnGrid()), latest)`, `int64(c.nextOnGrid())`, []string{sim}},
+	{"a node follows every jump of its clock", steady + "/steady.go",
+		` && c.doubts(jump, now)`, ` && false`, []string{steady, node}},
+	{"a node keeps the time from before a suspension", steady + "/steady.go",
+		`c.slept-before <= maxStep`, `before <= c.slept`, []string{steady}},
+	{"a quorum keeps a wrong time for good", steady + "/steady.go",
+		` && now.Sub(c.jumpedAt) < max(leastDoubt, jump)`, ``, []string{steady}},
 	{"a block may be dated on a day that has ended", consensus + "/dating.go",
 		` || c.isBackdated(offer)`, ``, []string{overlay}},
 	{"a candidate after a stall keeps the time from before it", consensus + "/dating.go",

@@ -17,6 +17,7 @@ times the workload's rate, so 12,000 a second for the usual 3,000. Leaving the b
   boomerang  Stake changes hands, goes back and changes hands again, while each cut heals just as the next is made.
   turncoats  30% of both tables attacks during each of four changes, at first from astride a partition of the rest.
   skewed     The clocks of 30% are wrong by seconds and later by minutes, while another 30% is away during a change.
+  skewed-start  The same, and they restart whenever their clocks are set.
   unrest     Changes follow each other from 40 s to about 70 s, with no fault and no burst: for a real power cut at 55 s.
   brink      The most stake that leaves a quorum fails, and then one validator more. Changes are asked for in the stalls.
   logjam     Stalls pile up batches, which 70% must clear while the rest is away or fills blocks.
@@ -405,6 +406,13 @@ def skewed(table):
     return faults, []
 
 
+def skewed_start(table):
+    """A running node doesn't follow a jump of its clock, but one that starts does."""
+    faults, bursts = skewed(table)
+    restarts = [at(fault["at_ms"] / 1000, "restart", fault["validators"]) for fault in faults if fault["action"] == "clock"]
+    return faults + restarts, bursts
+
+
 def unrest(table):
     """The bench plays no fault that fell in a real power cut, so all but the last change are asked for well before it."""
     tables = Tables(table)
@@ -540,7 +548,7 @@ def due_ms(line):
 def main():
     schedules = {"baton": baton, "stalls": stalls, "crossfire": crossfire, "mute": mute, "stale": stale}
     schedules |= {"succession": succession, "succession-drop": succession_drop, "sleepers": sleepers, "blackouts": blackouts}
-    schedules |= {"boomerang": boomerang, "turncoats": turncoats, "skewed": skewed, "unrest": unrest}
+    schedules |= {"boomerang": boomerang, "turncoats": turncoats, "skewed": skewed, "skewed-start": skewed_start, "unrest": unrest}
     schedules |= {"brink": brink, "logjam": logjam, "siege": siege, "flicker": flicker, "amnesia": amnesia}
     seeded = {"random": drawn, "churn": churn}
     if len(sys.argv) < 3 or sys.argv[3:] not in ([], ["--no-bursts"]) or not (sys.argv[1] in schedules or sys.argv[1].partition("-")[0] in seeded):

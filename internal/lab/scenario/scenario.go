@@ -54,6 +54,7 @@ var Scenarios = []Scenario{
 	{"attacks", "the victims play seven attacks in turn, for a minute each (lasts over 7 minutes)", (*generator).attacks},
 	{"greedy-members", "ten more members together offer every relay 100,000 instructions a second", (*generator).greedyMembers},
 	{"clocks", "the victims' clocks are wrong by minutes, half ahead and half behind", (*generator).clocks},
+	{"clocks-at-start", "the same, and the victims restart at each change, since a running node doesn't follow a jump", (*generator).clocksAtStart},
 	{"burst", "no faults, but 15 s at the burst rate", (*generator).burst},
 	{"overload", "no faults, but the burst rate for as long as trouble lasts", (*generator).overload},
 	{"random", "a schedule drawn from the seed", (*generator).randomFaults},
@@ -236,16 +237,30 @@ func (g *generator) greedyMembers() error {
 }
 
 func (g *generator) clocks() error {
-	const wrongBy workload.Millis = 3 * 60_000
+	g.setClocksWrong(g.victims(g.Victims, g.Recipe.Share))
+	return nil
+}
+
+func (g *generator) clocksAtStart() error {
 	from, until := g.span()
 	victims := g.victims(g.Victims, g.Recipe.Share)
+	g.setClocksWrong(victims)
+	g.add(
+		workload.Fault{At: from, Action: workload.Restart, Validators: victims},
+		workload.Fault{At: until, Action: workload.Restart, Validators: victims},
+	)
+	return nil
+}
+
+func (g *generator) setClocksWrong(victims []int) {
+	const wrongBy workload.Millis = 3 * 60_000
+	from, until := g.span()
 	sides := g.halves(victims)
 	g.add(
 		workload.Fault{At: from, Action: workload.Clock, Validators: sides[0], Offset: wrongBy},
 		workload.Fault{At: from, Action: workload.Clock, Validators: sides[1], Offset: -wrongBy},
 		workload.Fault{At: until, Action: workload.Clock, Validators: victims},
 	)
-	return nil
 }
 
 func (g *generator) burst() error {

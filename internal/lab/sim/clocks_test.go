@@ -94,6 +94,18 @@ func TestAChainsTimeThatRanAheadWaitsForClocksThatAreSetRight(t *testing.T) {
 	expectLagBetween(t, w, 0, 6*time.Second)
 }
 
+// The simulator has no package steady, which changes nothing here: each node goes by the clock that it started with.
+func TestAQuorumThatStartsWithFastClocksDoesNotRunTheChainsTimeAhead(t *testing.T) {
+	if openbug.Fails(t, 9, "the chain's time is -4[78]h.* behind") {
+		return
+	}
+	w := twenty(t)
+	resetClocks(w, w.machines[:14], 48*time.Hour)
+	w.run(promisedWait)
+	resetClocks(w, w.machines[:14], 0)
+	expectLagBetween(t, w, -promisedWait, time.Minute)
+}
+
 // withOneWrongDate has a leaf with 5% of stake start with a clock that shows tomorrow. Later 30% drops out, so that
 // every quorum needs that leaf.
 func withOneWrongDate(t *testing.T) (w *world, wrong *machine) {

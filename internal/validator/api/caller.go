@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -36,7 +35,7 @@ func (s *Server) authorise(token access.Token) error {
 	if !known || member.KeyVersion != token.KeyVersion {
 		return unauthenticated(fmt.Errorf("member %d is unknown, or version %d is not its current key, perhaps because it has been replaced", token.Member, token.KeyVersion))
 	}
-	if err := token.Check(s.backend.Network.ID, member.Key, s.backend.Self, time.Now()); err != nil {
+	if err := token.Check(s.backend.Network.ID, member.Key, s.backend.Self, s.backend.Now()); err != nil {
 		return unauthenticated(err)
 	}
 	return nil

@@ -109,7 +109,7 @@ func (f *feed) admit() (err error) {
 	if !known {
 		return unauthenticated(fmt.Errorf("member %d has no key of version %d", f.permit.Member, f.permit.KeyVersion))
 	}
-	if err := f.permit.Check(key, time.Now()); err != nil {
+	if err := f.permit.Check(key, f.backend.Now()); err != nil {
 		return unauthenticated(err)
 	}
 	if err := f.checkStanding(); err != nil {

@@ -100,7 +100,7 @@ type Backend struct {
 	Evidence func() []chain.Evidence
 	// Interceptors, if any, wrap every call.
 	Interceptors []connect.Interceptor
-	// Now, if not nil, replaces the wall clock in the admission check.
+	// Now, if not nil, replaces the wall clock in the checks of signing times, tokens and permits.
 	Now func() time.Time
 }
 

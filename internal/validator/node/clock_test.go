@@ -25,6 +25,10 @@ func (v *validator) awaitCondition(condition v1.Condition) {
 // chain's time ahead.
 func TestClocksThatJumpNeitherStopTransfersNorRunTheChainsTimeAhead(t *testing.T) {
 	n := startNetwork(t, 3)
+	first := n.transfer("before").Height
+	for _, v := range n.validators {
+		v.awaitVoting(first + 2) // A clock that no block has fitted yet would be followed.
+	}
 	for _, v := range n.validators {
 		v.clockOffset.Store(int64(2 * day))
 		for i := range 2 {
@@ -46,6 +50,9 @@ func TestANodeWhoseClockIsFarFromTheChainsTimeIsNotHealthyUntilItIsPutRight(t *t
 	v.start()
 	v.awaitCondition(v1.Condition_CONDITION_WRONG_CLOCK)
 	v.awaitReason("ahead of this node's clock")
+	if _, err := v.api.Positions(t.Context(), n.member); err == nil || !strings.Contains(err.Error(), "the token lasts longer") {
+		t.Errorf("it doesn't judge tokens by the same clock: %v", err)
+	}
 	v.clockOffset.Store(0)
 	v.awaitCondition(v1.Condition_CONDITION_HEALTHY)
 }

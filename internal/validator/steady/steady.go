@@ -5,8 +5,13 @@
 // that showed a needed validator another date would have it refuse every block.
 //
 // A running process can see such a jump, since the machine's monotonic clock doesn't move with its wall clock. It then
-// counts on from the last time before the jump. But a jump may also be a wrong clock being put right. The chain tells
-// which: if its final blocks don't fit the old time, and are nearer the new one, the node takes the new one.
+// counts on from the last time before the jump. But a jump may also be a wrong clock being put right, and a node that
+// kept to the old time would then be wrong for good. So it takes the new time in four cases:
+//
+//   - No final block has ever fitted the old time, as when a machine sets its clock just after the node has started.
+//   - The machine was suspended, which stops the monotonic clock.
+//   - A final block is ahead of the old time, and nearer the new. One that is behind shows nothing: it may just be old.
+//   - The jump has lasted. If a quorum's clocks were wrong together, the chain fits their old time for ever.
 package steady
 
 import (
@@ -19,6 +24,9 @@ import (
 const (
 	// maxStep is the largest jump that is followed at once. It is the default clock tolerance.
 	maxStep = 2 * time.Second
+	// leastDoubt is how long a larger jump must last to be followed. One forward must also last as long as it is large,
+	// since the chain's time can't be taken back. So clocks that were wrong for an hour cost at most an hour.
+	leastDoubt = 5 * time.Minute
 	// usualAge is the oldest that a block is when it becomes final, while the chain keeps its promise.
 	usualAge = 10 * time.Second
 	// farAge is an age that takes more than a slow network to explain. The first blocks after a stall are older, so it
@@ -29,10 +37,17 @@ const (
 // A Clock is safe for concurrent use.
 type Clock struct {
 	read func() time.Time
+	// suspended returns how long the machine has been suspended in all.
+	suspended func() time.Duration
 
 	mutex sync.Mutex
 	// anchor is the last reading of the machine's clock that was believed.
 	anchor time.Time
+	// borneOut is set once a final block has fitted this clock.
+	borneOut bool
+	// jumpedAt is when the present jump was first seen, or zero. slept is what suspended returned last.
+	jumpedAt time.Time
+	slept    time.Duration
 	// lead is how far the last final block was dated ahead of this clock, and far is set if that is too far, either way.
 	lead time.Duration
 	far  bool
@@ -42,9 +57,11 @@ type Clock struct {
 
 // New returns a clock that starts at the machine's time. Times from read must have a monotonic reading, as those of
 // time.Now do, or no jump can be seen.
-func New(read func() time.Time) *Clock { return &Clock{read: read, anchor: read()} }
+func New(read func() time.Time) *Clock {
+	return &Clock{read: read, suspended: timeSuspended, anchor: read(), slept: timeSuspended()}
+}
 
-// Now returns the machine's time, less any jump that the chain has not borne out.
+// Now returns the machine's time, less any jump that is still in doubt.
 func (c *Clock) Now() time.Time {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -56,11 +73,20 @@ func (c *Clock) Now() time.Time {
 func (c *Clock) look() (now time.Time, jump time.Duration) {
 	machine := c.read()
 	now = c.anchor.Add(machine.Sub(c.anchor))
-	if jump = machine.Round(0).Sub(now); jump.Abs() > maxStep {
+	if jump = machine.Round(0).Sub(now); jump.Abs() > maxStep && c.doubts(jump, now) {
 		return now, jump
 	}
-	c.anchor = machine
+	c.anchor, c.jumpedAt = machine, time.Time{}
 	return machine, 0
+}
+
+func (c *Clock) doubts(jump time.Duration, now time.Time) bool {
+	if c.jumpedAt.IsZero() {
+		c.jumpedAt = now
+	}
+	before := c.slept
+	c.slept = c.suspended()
+	return c.borneOut && c.slept-before <= maxStep && now.Sub(c.jumpedAt) < max(leastDoubt, jump)
 }
 
 // Compare takes the time of a block that has just become final. tolerated is how far ahead of a right clock that may be.
@@ -69,9 +95,10 @@ func (c *Clock) Compare(dated time.Time, tolerated time.Duration) {
 	defer c.mutex.Unlock()
 	now, jump := c.look()
 	c.lead = dated.Sub(now)
-	if fits := -usualAge <= c.lead && c.lead <= tolerated; !fits && (c.lead-jump).Abs() < c.lead.Abs() {
+	if c.lead > tolerated && (c.lead-jump).Abs() < c.lead {
 		c.anchor, c.lead = c.read(), c.lead-jump
 	}
+	c.borneOut = c.borneOut || -usualAge <= c.lead && c.lead <= tolerated
 	if c.lead >= -farAge {
 		c.oldSince = time.Time{}
 	} else if c.oldSince.IsZero() {

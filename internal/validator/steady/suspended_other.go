@@ -1,0 +1,8 @@
+//go:build !linux
+
+package steady
+
+import "time"
+
+// timeSuspended can't tell here, so a suspension looks like any other jump.
+func timeSuspended() time.Duration { return 0 }
