@@ -45,10 +45,6 @@ const timesUnasked = 2
 // ownSums allows for a validator so large that its own vote is a certificate, before anyone else's has come.
 const ownSums = 4
 
-// proofChecks is what a machine is billed for a height that it missed altogether, and that its ledger node fetches in
-// bulk: the two certificates of the block's proof, which the judge verifies again.
-const proofChecks = 4
-
 // A budget fails a run in which an honest validator sends, reads or verifies more than the protocol allows.
 // The judge of every run also fails one in which it leaves an honest peer unread.
 type budget struct {
@@ -59,8 +55,6 @@ type budget struct {
 	seen    map[item]bool
 	checks  map[*machine]int
 	inboxes map[*link]*inbox
-	// heardAt is the chain's height when each machine last got any message of consensus.
-	heardAt map[*machine]uint64
 }
 
 // An inbox follows what has come on a link, and how much of that has been read.
@@ -92,11 +86,9 @@ type ballotOf struct {
 
 func holdToBudget(w *world) {
 	b := &budget{world: w, uses: map[item]*use{}, questions: map[[2]*machine]int{}, seen: map[item]bool{}, checks: map[*machine]int{}, inboxes: map[*link]*inbox{}}
-	b.heardAt = map[*machine]uint64{}
 	w.screen = func(from, to *process, arrived message) bool {
 		if decoded, err := overlay.Decode(arrived.payload); err == nil {
 			b.countSent(from, to, decoded, arrived.sentAt)
-			b.allowForMissedHeights(to.machine)
 			b.countChecks(from, to, decoded)
 		}
 		b.inboxOf(from, to)
@@ -178,14 +170,6 @@ func (b *budget) countRead(from, to *process, size int) {
 	if in.level > most.atOnce && !to.faulty {
 		b.fail("%v is over its budget: it has read %.0f messages too many from %v", to, in.level-most.atOnce, from)
 	}
-}
-
-// allowForMissedHeights lets a machine that was cut off for more than a pair of heights verify their proofs.
-func (b *budget) allowForMissedHeights(m *machine) {
-	if passed := b.judge.ratified - b.heardAt[m]; passed > 2 {
-		b.checks[m] += proofChecks * int(passed-2)
-	}
-	b.heardAt[m] = b.judge.ratified
 }
 
 // countChecks lets a validator verify each thing once, however often it comes. Only what is false costs more, and then its sender is banned.
