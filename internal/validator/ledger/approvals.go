@@ -32,12 +32,24 @@ func jointApprovals(original, copied *epoch.Amendment) []epoch.Approval {
 func (a *pendingAmendments) setApprovals(amendment *epoch.Amendment, approvals []epoch.Approval) {
 	a.dropProposalWith(itself(amendment))
 	index := slices.Index(a.waiting, amendment)
-	if len(approvals) < int(a.base().Threshold) {
+	if len(approvals) < a.thresholdAt(index) {
 		a.waiting = slices.Delete(a.waiting, index, index+1)
 		return
 	}
 	a.waiting[index] = new(*amendment)
 	a.waiting[index].Approvals = approvals
+}
+
+// thresholdAt returns how many approvals the amendment at an index of waiting needs. In the table track, a list of
+// operators that waits before it will have set the threshold.
+func (a *pendingAmendments) thresholdAt(index int) int {
+	threshold := a.base().Threshold
+	for _, earlier := range a.waiting[:index] {
+		if terms, appoints := earlier.Terms.(*epoch.SetOperators); appoints && trackOf(a.waiting[index]) == tableTrack {
+			threshold = terms.Threshold
+		}
+	}
+	return int(threshold)
 }
 
 // strikeApprovals takes some members' approvals off the operators' pending amendments.

@@ -90,6 +90,37 @@ func TestOneOperatorCannotUndoWhatEnoughOthersApproved(t *testing.T) {
 	}
 }
 
+// A new threshold waits, and so counts for the removal of the rogue, which waits behind it.
+func TestOneOperatorCannotUndoWhatWaitsBehindANewThreshold(t *testing.T) {
+	for _, test := range []struct {
+		present, next  uint32
+		honest, copied []uint64
+	}{
+		{2, 3, []uint64{0, 1, 2}, []uint64{rogue, 0, 1}},
+		{3, 2, []uint64{0, 1}, []uint64{rogue, 0, 1}},
+	} {
+		c := newCouncil(t, 4)
+		c.expect(instruction.Settled, c.approved(c.operators(test.present, 0, 1, 2, rogue), 0, 1))
+		c.complete()
+		threshold := c.approved(c.operators(test.next, 0, 1, 2, rogue), 0, 1, 2)
+		removal := c.approved(c.operators(2, 0, 1, 2), test.honest...)
+		c.expectLeaves(Block{}, append(only(threshold), c.copied(removal, test.copied...)), instruction.Settled, instruction.Settled)
+		if test.next < test.present {
+			c.expect(instruction.Settled, removal)
+		}
+		c.changeKey(instruction.RevokeKey, rogue)
+		if test.next > test.present {
+			c.expect(instruction.Settled, removal)
+		}
+		for c.Membership().Succession().Change != nil {
+			c.complete()
+		}
+		if got := c.Membership().Governance().Roles.Operators; slices.Contains(got, rogue) {
+			t.Errorf("from a threshold of %d to %d: the operators are %v", test.present, test.next, got)
+		}
+	}
+}
+
 func TestAKeyNeverComesBack(t *testing.T) {
 	c := newCouncil(t, 4)
 	c.expect(instruction.NotPermitted, instruction.Instruction{Kind: instruction.RevokeKey, By: rogue, Key: ledgertest.Key(rogue, 0)})

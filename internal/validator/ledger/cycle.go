@@ -213,7 +213,7 @@ func (x *execution) follow(c *candidates, from *trade) (work int) {
 				continue
 			}
 			brought[leg.to] = min(brought[leg.to]+leg.quantity, MaxPosition)
-			for t := range x.covered(leg.to, x.balance(leg.to)+brought[leg.to], &work) {
+			for t := range x.covered(queueHead(leg.to), x.balance(leg.to)+brought[leg.to], &work) {
 				c.add(from)
 				if c.add(t) {
 					reached = append(reached, t)

@@ -45,13 +45,23 @@ func (a *PendingAmendments) setApprovals(old *epoch.Amendment, approvals []epoch
 	a.withdraw([]*epoch.Amendment{old})
 }
 
+func (a *PendingAmendments) thresholdFor(amendment *epoch.Amendment) uint32 {
+	queue := a.inTrack(track(amendment))
+	for _, earlier := range slices.Backward(queue[:slices.Index(queue, amendment)]) {
+		if terms, is := earlier.Terms.(*epoch.SetOperators); is {
+			return terms.Threshold
+		}
+	}
+	return a.base().Threshold
+}
+
 // strike takes some operators' approvals off the waiting amendments.
 func (a *PendingAmendments) strike(struck func(member uint64) bool) {
 	for _, amendment := range a.ofOperators() {
 		left := slices.DeleteFunc(slices.Clone(amendment.Approvals), func(approval epoch.Approval) bool { return struck(approval.Member) })
 		switch {
 		case len(left) == len(amendment.Approvals):
-		case len(left) >= int(a.base().Threshold):
+		case len(left) >= int(a.thresholdFor(amendment)):
 			a.setApprovals(amendment, left)
 		default:
 			a.withdraw([]*epoch.Amendment{amendment})

@@ -142,11 +142,13 @@ func (n *Ledger) cycle() {
 }
 
 func (n *Ledger) netByPriority(candidates []*trade) {
-	others := slices.DeleteFunc(slices.Clone(candidates), n.isRival)
+	others := slices.DeleteFunc(slices.Clone(candidates), func(t *trade) bool { return n.isRival(t, candidates) })
 	n.net(others)
 	if len(others) < len(candidates) {
 		n.retry()
-		n.net(slices.DeleteFunc(candidates, func(t *trade) bool { return !slices.Contains(n.trades, t) || n.givesWayTo(t) != nil }))
+		n.net(slices.DeleteFunc(candidates, func(t *trade) bool {
+			return !slices.Contains(n.trades, t) || t.progress.Held != 0 || n.givesWayTo(t) != nil
+		}))
 	}
 }
 
@@ -160,10 +162,22 @@ func (t *trade) debits() (debited []position) {
 	return debited
 }
 
-func (n *Ledger) isRival(t *trade) bool {
+func (n *Ledger) isRival(t *trade, candidates []*trade) bool {
 	return slices.ContainsFunc(n.trades, func(other *trade) bool {
-		return other.isShort() && other.priority() > t.priority() && slices.Contains(t.debits(), other.lacks())
+		return other.isShort() && other.priority() > t.priority() && slices.Contains(t.debits(), other.lacks()) && n.couldCover(candidates, other)
 	})
+}
+
+func (n *Ledger) couldCover(candidates []*trade, short *trade) bool {
+	lacking := short.need - min(short.need, n.positions[short.lacks()])
+	for _, t := range candidates {
+		for _, leg := range t.legs() {
+			if leg.to == short.lacks() {
+				lacking -= min(lacking, leg.quantity)
+			}
+		}
+	}
+	return lacking == 0
 }
 
 // firstCovered returns the first short trade for which a position holds enough, or nil.
