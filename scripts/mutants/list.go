@@ -570,6 +570,8 @@ var mutants = []mutant{
 		`reach = longReach(body)`, ``, []string{catchup}},
 	{"only the first proof of a listing is looked at for padding", catchup + "/blocks.go",
 		`withoutPadding(listed), nil`, `listed, nil`, []string{catchup}},
+	{"a start gives up the segments of a volume that is away", store + "/recover.go",
+		`segment != last && t.unreadable`, `false`, []string{store}},
 	{"an import relies on pieces that are not synced", replica + "/exchange.go",
 		`err := r.store.SyncPieces(); err`, `err := r.store.Err(); err`, []string{replica}},
 	{"a fetched block's proof is not verified", catchup + "/blocks.go",

@@ -338,3 +338,49 @@ func TestARepairWhoseSyncFailedIsNotTakenForDone(t *testing.T) {
 	files.Kill()
 	expectGaps(t, scrub(open(t, files, archive)), Gap{1, 1})
 }
+
+// A networkDisk fails every read of the files from a path on, for as long as that path is set.
+type networkDisk struct {
+	*disk.Memory
+	awayFrom string
+}
+
+type awayFile struct{ disk.File }
+
+func (awayFile) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
+
+func (d *networkDisk) Open(path string) (disk.File, error) {
+	file, err := d.Memory.Open(path)
+	if err == nil && d.awayFrom != "" && path >= d.awayFrom {
+		file = awayFile{file}
+	}
+	return file, err
+}
+
+func TestReadErrorsThatPassCostNoOldBlock(t *testing.T) {
+	for name, meanwhile := range map[string]func(*Store, *networkDisk) *Store{
+		"a read": func(s *Store, _ *networkDisk) *Store {
+			s.tables = nil
+			_, _ = s.Block(100)
+			return s
+		},
+		"a start": func(s *Store, files *networkDisk) *Store {
+			files.Kill()
+			if s, err := Open(files, "data", archive); err == nil {
+				must.Succeed(t, errors.Join(s.LeaveGapTo(200), s.Close())) // as its checkpoint has it do
+			}
+			files.awayFrom = ""
+			return open(t, files, archive)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			files := &networkDisk{Memory: disk.NewMemory()}
+			s := open(t, files, archive)
+			must.Succeed(t, grow(s, 200))
+			files.awayFrom = "data/chain/0000000000000003"
+			s = meanwhile(s, files)
+			files.awayFrom = ""
+			expectGaps(t, scrub(s))
+		})
+	}
+}

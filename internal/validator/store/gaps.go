@@ -196,6 +196,7 @@ func (s *Store) Check(height uint64) error {
 }
 
 func (s *Store) check(height uint64) (size int, err error) {
+	s.forgetTablesLacking(height)
 	block, batches, err := s.readBlock(height, 0, math.MaxInt, anyBatch)
 	if errors.Is(err, ErrPruned) {
 		return 0, nil

@@ -60,6 +60,17 @@ func (r *segmentReader) locate(height uint64) (location, error) {
 	return table.locate(height)
 }
 
+// forgetTablesLacking drops the cached tables that have no place for a height. They may have been made while the disk could
+// not be read, and that may have passed.
+func (s *Store) forgetTablesLacking(height uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.tables = slices.DeleteFunc(s.tables, func(table blockTable) bool {
+		_, err := table.locate(height)
+		return table.covers(height) && err != nil
+	})
+}
+
 // findTable returns the table that covers a height below the tail's first.
 func (r *segmentReader) findTable(height uint64) (blockTable, error) {
 	above, err := r.firstAbove(height)

@@ -51,6 +51,10 @@ func (s *Store) recoverTail(segments []uint64) error {
 			return s.resume(t)
 		case t.first != 0:
 			return s.continueAfterDamage(t, last)
+		case segment != last && t.unreadable:
+			// This is more likely a volume that is away than a bad sector. Going on from an older segment would put the
+			// blocks of all the later ones out of reach for good.
+			return fmt.Errorf("%s has been left as it is: %w", s.path(segmentFolder, segment), ErrUnreadable)
 		}
 	}
 	return s.beginSegment(last+1, segmentHeader{first: 1, start: 1}, nil, nil)
@@ -110,6 +114,7 @@ func (s *Store) scanSegment(segment uint64) (*tail, error) {
 	}
 	defer file.Close()
 	disk.DropCache(file)
+	t.unreadable = errors.Is(record.ReadFull(file, make([]byte, record.HeaderSize), 0), ErrUnreadable)
 	if err := record.Salvage(file, t.replay, func(offset int64) { t.damaged = append(t.damaged, offset) }); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

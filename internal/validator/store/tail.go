@@ -36,9 +36,9 @@ type tail struct {
 	spared  int // how many batches the last eviction passed over, because they had been vouched for
 
 	// These are set by scanSegment. whole says that the header and the list of held batches were sound,
-	// and damaged has the offsets of the records that were not.
-	whole   bool
-	damaged []int64
+	// and damaged has the offsets of the records that were not. unreadable says that the disk can't read the header.
+	whole, unreadable bool
+	damaged           []int64
 
 	buffer          []byte
 	started, synced int64 // the file's size when write-back was last started, and when it was last synced
