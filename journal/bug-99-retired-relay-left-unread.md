@@ -4,8 +4,9 @@
 
 **Cause.** After a pause, v4 sent v1 about 120 messages, well within a relay's quota of 768. But v1 had just learnt of the handover that retired v4, and so charged them to a stranger's quota of 96.
 
-**Fix.** A peer keeps its quota for ten timeouts from its first message without the right to it, and then starts the lesser one afresh. With that, the same build passes the seed.
+**Fix.** A lesser quota fills a peer's bucket more slowly, but makes it no smaller.
+The first fix kept the old quota for ten timeouts, and then began the lesser one afresh. That forgave all that had been used, so a guest that came and went was read faster than either quota allows.
 
-**Cost.** A retired relay, or a leaf that is no longer served, may send at its old rate for 6 s more.
+**Cost.** A retired relay, or a leaf that is no longer served, may still save up for its old burst, at a stranger's rate.
 
-**Test.** `TestAPeerThatMayNotKnowOfItsLesserQuotaHasATimeOfGrace`
+**Test.** `TestAPeerThatMayNotKnowOfItsLesserQuotaMayStillSendAsMuchAtOnce`, `TestAPeerGainsNothingByChangingQuotas`

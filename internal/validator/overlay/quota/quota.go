@@ -19,8 +19,6 @@ const (
 	messageSize = 4 << 10
 	// deafTimeouts without a message from anyone show that this validator was paused or cut off. Peers repeat themselves sooner, even in a stall.
 	deafTimeouts = 10
-	// graceTimeouts is how long a peer keeps a quota from its first message without the right to it.
-	graceTimeouts = 10
 )
 
 // A Quota is a bucket's size, AtOnce, and what it regains with each height and each timeout. All are counted in
@@ -50,42 +48,25 @@ type bucket struct {
 	used   float64
 	at     time.Time
 	height uint64
-	// quota is the one that was last applied, and graceEnds is zero while the peer has the right to it.
-	quota     Quota
-	graceEnds time.Time
+	// atOnce is the largest that the peer has had. A lesser quota fills the bucket more slowly but makes it no smaller,
+	// since the peer may not know of it yet. A relay that has been paused may send 120 messages at once, which is more
+	// than a stranger may, before it reads the handover that retired it.
+	atOnce float64
 }
 
 // Charge counts a message of so many bytes, and returns how long the peer's next must wait.
 func (b *Buckets) Charge(peer stake.Index, size int, quota Quota, moment Moment) time.Duration {
 	b.hear(moment)
-	last := b.byPeer[peer].under(quota, moment)
-	quota = last.quota
-	perSecond := quota.PerTimeout / moment.Timeout.Seconds()
-	depth := quota.AtOnce + perSecond*b.deafFor.Seconds()
+	last := b.byPeer[peer]
+	atOnce, perSecond := max(quota.AtOnce, last.atOnce), quota.PerTimeout/moment.Timeout.Seconds()
+	depth := atOnce + perSecond*b.deafFor.Seconds()
 	earned := perSecond*max(0, moment.Now.Sub(last.at).Seconds()) + quota.PerHeight*float64(moment.Height-min(last.height, moment.Height))
 	cost := 1 + float64(size)/messageSize
 	used := max(0, last.used-earned) + cost
-	b.byPeer[peer] = bucket{used, moment.Now, moment.Height, quota, last.graceEnds}
+	b.byPeer[peer] = bucket{used, moment.Now, moment.Height, atOnce}
 	// The wait is capped at what this message cost. So a bucket that has just become shallower leaves no large debt
 	// to be waited out.
 	return time.Duration(min(max(0, used-depth), cost) / perSecond * float64(time.Second))
-}
-
-// under gives a bucket the quota that applies now. A lesser one applies only after a time of grace, since the peer may
-// not know yet. A relay that has been paused may send 120 messages at once, which is more than a stranger may, before
-// it reads the handover that retired it.
-func (b bucket) under(quota Quota, moment Moment) bucket {
-	if quota.AtOnce < b.quota.AtOnce {
-		if b.graceEnds.IsZero() {
-			b.graceEnds = moment.Now.Add(graceTimeouts * moment.Timeout)
-		}
-		if moment.Now.Before(b.graceEnds) {
-			return b
-		}
-		b.used = 0
-	}
-	b.quota, b.graceEnds = quota, time.Time{}
-	return b
 }
 
 func (b *Buckets) hear(moment Moment) {

@@ -91,7 +91,7 @@ func TestOnlyTheReadersOwnSilenceEarnsMoreThanTheDepth(t *testing.T) {
 func TestASpellWithALesserQuotaLeavesNoDebtAndEarnsNothing(t *testing.T) {
 	r := newReader()
 	r.gulp(1, tenASecond)
-	if wait := r.Charge(1, 0, Quota{AtOnce: 1, PerTimeout: 1}, r.Moment); wait != time.Second/10 {
+	if wait := r.Charge(1, 0, Quota{AtOnce: 1, PerTimeout: 1}, r.Moment); wait != time.Second {
 		t.Errorf("the next waits %v", wait)
 	}
 	if count := r.gulp(1, tenASecond); count != 0 {
@@ -99,16 +99,29 @@ func TestASpellWithALesserQuotaLeavesNoDebtAndEarnsNothing(t *testing.T) {
 	}
 }
 
-func TestAPeerThatMayNotKnowOfItsLesserQuotaHasATimeOfGrace(t *testing.T) {
-	r, lesser := newReader(), Quota{AtOnce: 3, PerTimeout: 0.1}
+func TestAPeerThatMayNotKnowOfItsLesserQuotaMayStillSendAsMuchAtOnce(t *testing.T) {
+	r := newReader()
 	r.Charge(1, 0, tenASecond, r.Moment)
-	for _, want := range []int{100, 3} {
-		for range 2 * graceTimeouts {
-			r.Now = r.Now.Add(time.Second)
-			r.Charge(2, 0, tenASecond, r.Moment)
+	for range 20 {
+		r.Now = r.Now.Add(time.Second)
+		r.Charge(2, 0, tenASecond, r.Moment)
+	}
+	if count := r.gulp(1, Quota{AtOnce: 3, PerTimeout: 0.1}); count != 100 {
+		t.Errorf("%d were read at once", count)
+	}
+}
+
+// A guest can come and go as it likes, and its quota changes each time.
+func TestAPeerGainsNothingByChangingQuotas(t *testing.T) {
+	r, lesser, read := newReader(), Quota{AtOnce: 25, PerTimeout: 0.5}, 0
+	began := r.Now
+	for range 10 {
+		read += r.gulp(1, tenASecond) + 1
+		for until := r.Now.Add(11 * time.Second); r.Now.Before(until); {
+			read += r.gulp(1, lesser) + 1
 		}
-		if count := r.gulp(1, lesser); count != want {
-			t.Errorf("%d were read at once, want %d", count, want)
-		}
+	}
+	if took := r.Now.Sub(began); float64(read) > tenASecond.AtOnce+tenASecond.PerTimeout*took.Seconds() {
+		t.Errorf("%d were read in %v", read, took)
 	}
 }
