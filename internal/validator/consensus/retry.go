@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"math"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
@@ -18,11 +19,12 @@ import (
 // longer than the one before. So a retry never shares an iteration with the closing block of a rival parent.
 const retryStep = 1024 * chain.WaveLength
 
-// retried returns a closing block's header, in the iteration after the highest that has two closing blocks, if any has.
+// retried returns a closing block's header, in the iteration after the highest in which its parent has two closing
+// blocks, if there is one.
 func (c *Core) retried(closing chain.Header) chain.Header {
-	h := c.height
-	for _, block := range h.validated {
-		if block.Parent == closing.Parent && len(h.validated.at(block.Iteration)) > 1 && block.Iteration <= math.MaxUint32-retryStep {
+	siblings := slices.DeleteFunc(slices.Clone(c.height.validated), func(block *offer) bool { return block.Parent != closing.Parent })
+	for _, block := range siblings {
+		if len(siblings.at(block.Iteration)) > 1 && block.Iteration <= math.MaxUint32-retryStep {
 			closing.Iteration = block.Iteration + retryStep
 		}
 	}

@@ -146,7 +146,7 @@ func (n *Node) certify(certificate *chain.Certificate) {
 		return
 	}
 	n.moved = true
-	if chain.IsClosing(certificate.Height) && forest.PlaceOf(before) == (forest.Place{Height: certificate.Height - 1, Iteration: certificate.Iteration}) {
+	if chain.IsClosing(certificate.Height) && forest.PlaceOf(before) == (forest.Place{Height: certificate.Height - 1, Iteration: certificate.ParentIteration}) {
 		n.parentOfClosing, n.closing = before, certificate
 	}
 }
@@ -281,7 +281,9 @@ func (n *Node) checkClosingBlock() {
 	if !executed {
 		return
 	}
-	if right := n.executions[n.parentOfClosing.Block].block.Closing(results); right.Hash() != n.closing.Block {
+	right := n.executions[n.parentOfClosing.Block].block.Closing(results)
+	right.Iteration = n.closing.Iteration // A retry's is above its parent's.
+	if right.Hash() != n.closing.Block {
 		n.raiseAlarm(fmt.Errorf("ratified block %d.%d (%v) does not have the results that its parent gives here", right.Height, right.Iteration, n.closing.Block))
 	}
 	n.parentOfClosing, n.closing = nil, nil

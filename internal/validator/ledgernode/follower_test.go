@@ -100,6 +100,22 @@ func TestALedgerNodeRaisesTheAlarmOnAFalseClosingBlockThatItIsNeverShown(t *test
 	}
 }
 
+func TestALedgerNodeChecksTheRetryOfAClosingBlockThatItIsNeverShown(t *testing.T) {
+	for _, isFalse := range []bool{false, true} {
+		f := newTestFollower(t)
+		block := f.child(f.Origin.Block, 0)
+		retry := f.child(block, 0)
+		retry.Iteration += 1 << 20
+		if isFalse {
+			retry.Results.State[0]++
+		}
+		f.tell(link.Validated{Block: block}, f.certified(block, chain.Ratify), f.certified(retry, chain.Seal))
+		if f.execute(block); f.halted() != isFalse {
+			t.Errorf("false results: %v; the alarm is %q", isFalse, f.alarm)
+		}
+	}
+}
+
 // A validator that has just stopped being a relay keeps only outlines, and may have its ledger node a moment longer.
 func TestALedgerNodeNeverExecutesAnOutline(t *testing.T) {
 	f := newTestFollower(t)
