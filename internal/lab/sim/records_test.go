@@ -21,7 +21,7 @@ func (w *world) runRegardless(length time.Duration) {
 
 // forkBySnapshots cuts off 30% of stake. The rest go on, and then 40% are put back to snapshots of their whole
 // machines, and reach only the first 30%. Nobody lies. It returns the 30% that are left alone with the first chain.
-func forkBySnapshots(t *testing.T) (w *world, abandoned []*machine) {
+func forkBySnapshots(t *testing.T, apart time.Duration) (w *world, abandoned []*machine) {
 	w = running(t, 10, slices.Repeat([]uint64{100}, 10)...)
 	behind, restored, abandoned := w.machines[:3], w.machines[3:7], w.machines[7:]
 	for _, m := range w.machines {
@@ -37,7 +37,7 @@ func forkBySnapshots(t *testing.T) (w *world, abandoned []*machine) {
 		m.side = 2
 		release()
 	}
-	w.runRegardless(30 * time.Second)
+	w.runRegardless(apart)
 	return w, abandoned
 }
 
@@ -46,7 +46,7 @@ func TestSnapshotsOfWholeMachinesDoNotForkTheChain(t *testing.T) {
 	if openbug.Fails(t, 8, "the chain has forked") {
 		return
 	}
-	w, abandoned := forkBySnapshots(t)
+	w, abandoned := forkBySnapshots(t, 30*time.Second)
 	first := abandoned[0].ledgerNode.ledger.Status().Final
 	if second, err := w.machines[0].ledgerNode.ledger.Replica().Outcomes(first.Height); err == nil && second.Final.Header != first.Header {
 		t.Errorf("the chain has forked at height %d or before", first.Height)
@@ -54,7 +54,7 @@ func TestSnapshotsOfWholeMachinesDoNotForkTheChain(t *testing.T) {
 }
 
 func TestThoseWhoSeeAFinalBlockThatConflictsWithTheirOwnRaiseTheAlarmAndStop(t *testing.T) {
-	w, abandoned := forkBySnapshots(t)
+	w, abandoned := forkBySnapshots(t, 30*time.Second)
 	for _, m := range w.machines {
 		m.side = 0
 	}
@@ -69,6 +69,20 @@ func TestThoseWhoSeeAFinalBlockThatConflictsWithTheirOwnRaiseTheAlarmAndStop(t *
 		}
 		if reason, _ := store.ReadAlarm(m.disk, dataDirectory); reason == "" {
 			t.Errorf("%v has saved no alarm", m)
+		}
+	}
+}
+
+// The other chain has gone so far that a checkpoint is the quickest way to it, and that would skip the conflict.
+func TestALedgerNodeThatFetchesACheckpointOfAnotherChainRaisesTheAlarm(t *testing.T) {
+	w, abandoned := forkBySnapshots(t, 150*time.Second)
+	for _, m := range w.machines {
+		m.side = 0
+	}
+	w.runRegardless(20 * time.Second)
+	for _, m := range abandoned {
+		if !errors.Is(m.process.engine.Status().Stopped, engine.ErrAlarm) {
+			t.Errorf("%v: %q", m, m.reason())
 		}
 	}
 }

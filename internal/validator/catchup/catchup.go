@@ -103,6 +103,8 @@ type syncSession struct {
 
 	blocks   blocks
 	snapshot *snapshotSync
+	// child is the request for the child of the last block before a snapshot sync: see watchForFork.
+	child *request
 	// weighed is the newest checkpoint that has been considered for a snapshot sync.
 	weighed uint64
 	// unstored is the last height that was sought in the store in vain.
@@ -242,6 +244,7 @@ func (s *syncSession) advance(now time.Time) {
 func (s *syncSession) end(now time.Time) {
 	s.abandonSnapshotSync()
 	s.dropBlocks()
+	s.fetcher.withdraw(s.child)
 	s.Service.session = nil
 	s.server.staged.Store(nil)
 	s.server.behind.Store(false)

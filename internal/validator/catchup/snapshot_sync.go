@@ -157,7 +157,31 @@ func (s *syncSession) weigh(now time.Time, snapshot *snapshotSync, manifest *rep
 	s.Logger.Info("fetching a checkpoint", "height", manifest.Height, "pieces", len(s.Replica.Lacks(manifest)))
 	snapshot.manifest, s.goal = manifest, max(s.goal, manifest.Height)
 	s.skipTo(now, manifest.Height+1)
+	s.watchForFork()
 	s.findWantedPieces(snapshot)
+}
+
+// watchForFork asks for the child of this ledger's final block, and raises the alarm if that has another parent. A
+// checkpoint doesn't show whether it descends from that block, so a snapshot sync could otherwise leave one final chain
+// for another unnoticed. The sync doesn't wait for the answer, since no peer may have the child any more.
+func (s *syncSession) watchForFork() {
+	own := s.Replica.Final()
+	next := own.Height + 1
+	if own.Height == 0 || !s.fetcher.claim(holdsBlock(next)) {
+		return
+	}
+	s.fetcher.withdraw(s.child)
+	s.child = s.fetcher.add(&request{
+		query: message{kind: askBlocks, height: next, count: 1}, servedBy: holdsBlock(next), cost: proofCost,
+		check: func(body []byte) (func(time.Time), error) {
+			listed, err := checkBlocks(s.Network, body, next, 1)
+			return func(time.Time) {
+				if parent := listed[0].Final.Parent; parent != own.Hash() {
+					s.Jobs.Start(job.Job{Lane: job.Ledger, Work: func() error { return chain.Fork(own.Height, own.Hash(), parent) }})
+				}
+			}, err
+		},
+	})
 }
 
 // costOfSnapshotSync estimates how long fetching and importing a checkpoint would take. That grows with the number of

@@ -66,3 +66,20 @@ func TestASealOfAnotherChainIsAForkAndNothingMoreIsFinal(t *testing.T) {
 		}
 	}
 }
+
+// A newcomer, or a validator that has lost its record, knows no final block but the origin.
+func TestTheKeysOfARetiredTableCannotHaltAValidator(t *testing.T) {
+	for name, heights := range map[string][]uint64{"a rival of the origin": {0}, "two rivals": {3, 3}, "a child of another origin": {1}} {
+		c := newTestCore(t, aLeaf)
+		c.chain.Change(10, c.chain.Rotate(0, "new"))
+		for i, height := range heights {
+			forged := &chain.Block{Header: c.chain.Header(chain.Alone(0), height)}
+			forged.Parent = chain.Hash{1, byte(i)}
+			c.forest.Add(forged)
+			_, _ = c.AddCertificate(1, c.chain.Certify(forged.Statement(chain.Seal)))
+		}
+		if c.finalize(); c.Status().Fork != nil {
+			t.Errorf("%s: %v", name, c.Status().Fork)
+		}
+	}
+}
