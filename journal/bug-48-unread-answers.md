@@ -6,6 +6,10 @@
 
 **Fix.** Counting in a handler would miss the errors that net/http answers by itself. So a connection does its own TLS, and watches the frames that pass. Each stream that is open and that no limiter counts, and each 32 KiB of unread bodies, takes one of 2,048 places. When those run out, the address that has the most loses the connection that has waited longest. A caller is hung up on once the answers to 1,024 of its pings or faulty frames are unwritten.
 
+The first fix missed that a caller who breaks the protocol can make the count differ from net/http's, so that 24 connections kept 6,000 answers. It could send resets that net/http no longer heeds, a malformed request with a high number before the true ones, or faults whose resets cross its requests. Now every request takes a place, a caller's reset frees it only once a newer stream is answered, and a reset for a fault frees none.
+
+Also, the 10 s did not hold once the socket was full, since HTTP/2 ends a stream by writing to it. A `Settle` stream could so keep 64 blocks' outcomes for good. Now a write that is stuck for 10 s ends the connection.
+
 **Cost.** A lock and a look at each frame's header. Plain HTTP at the TLS port is hung up on, where net/http used to say what was wrong.
 
-**Test.** `TestAStrangersConnectionsHoldLittleMemory`, `TestACallerThatPingsAndReadsNothingIsHungUpOn`, `TestADeskKeepsItsStreamWhileAStrangerAtItsAddressReadsNoAnswers`
+**Test.** `TestNoBreachOfHTTP2HidesUnreadAnswers`, `TestNoCallerCanHoldARequestOpen`, `TestAStrangersConnectionsHoldLittleMemory`, `TestACallerThatPingsAndReadsNothingIsHungUpOn`, `TestADeskKeepsItsStreamWhileAStrangerAtItsAddressReadsNoAnswers`

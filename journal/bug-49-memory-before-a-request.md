@@ -6,6 +6,8 @@
 
 **Fix.** A handshake may take 6 KiB, and a head 8 KiB in 100 fields. Meanwhile the connection takes places among those of [bug 48](bug-48-unread-answers.md), as many as the worst case needs. A certificate that is begun after the handshake is cut off too.
 
-**Cost.** A node takes 1,024 connections, where it took 2,048, since each can hold 110 KiB of buffers. A head could be 16 KiB. At most 512 handshakes are under way, and at most 256 connections of HTTP/1.1 are kept between requests: beyond that the oldest is closed.
+The first fix gave a head's places to every idle connection of HTTP/1.1 too. So 256 honest ones took all the places, and then any desk with a burst of calls could be hung up on. An idle connection now takes none. It can hide 4 KiB of a head behind its last request, which takes no more memory than the buffers of HTTP/2.
 
-**Test.** `TestAStrangersConnectionsHoldLittleMemory`
+**Cost.** A node takes 1,024 connections, where it took 2,048, since each can hold 110 KiB of buffers. A head could be 16 KiB. At most 512 handshakes are under way, and 256 heads of HTTP/1.1: beyond that the oldest is closed.
+
+**Test.** `TestConnectionsOfHTTP1ThatAreBetweenRequestsCrowdNobodyOut`, `TestAStrangersConnectionsHoldLittleMemory`

@@ -123,7 +123,7 @@ func (c *connection) begin(inProgress *limiter) (end func(), room bool) {
 	if !counted.grow(1) {
 		return nil, false
 	}
-	c.backlog.change(func() { c.backlog.handled++ })
+	c.backlog.change(func() { c.backlog.handled, c.backlog.heading = c.backlog.handled+1, false })
 	return func() {
 		c.backlog.change(func() { c.backlog.handled-- })
 		counted.release()

@@ -108,6 +108,7 @@ func TestAStrangersConnectionsHoldLittleMemory(t *testing.T) {
 		"huge heads":                {sending("http/1.1", endlessHead(20_000)), 256, 16},
 		"heads that fit":            {sending("http/1.1", endlessHead(12_000)), 512, 96},
 		"heads in place of HTTP/2":  {sending("h2", endlessHead(12_000)), 512, 96},
+		"heads behind a request":    {sending("http/1.1", append([]byte("GET /health HTTP/1.1\nHost: a\n\n"), endlessHead(4000)...)), 512, 48},
 		"late certificates":         {sendingALateCertificate, 256, 16},
 		"unread answers":            {sending("h2", unreadRequests("")), 128, 64},
 		"unread errors of net/http": {sending("h2", unreadRequests("\x00\x07upgrade\x00")), 128, 64},

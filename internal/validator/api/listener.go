@@ -27,6 +27,8 @@ func newHTTPServer(ctx context.Context, handler http.Handler) *http.Server {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true) // A connection does its own TLS, so that it can see what passes.
+	// HTTP/2 ends a stream whose time is up by writing to the caller. If that can't be done, only WriteByteTimeout ends it.
+	http2 := &http.HTTP2Config{MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: maxUnreadBytes, WriteByteTimeout: slowCaller}
 	return &http.Server{
 		Handler:                      limitHeaders(handler),
 		Protocols:                    protocols,
@@ -36,7 +38,7 @@ func newHTTPServer(ctx context.Context, handler http.Handler) *http.Server {
 		WriteTimeout:                 slowCaller,
 		IdleTimeout:                  idleTimeout,
 		MaxHeaderBytes:               maxHeaderBytes,
-		HTTP2:                        &http.HTTP2Config{MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: maxUnreadBytes},
+		HTTP2:                        http2,
 		DisableGeneralOptionsHandler: true,
 		// Otherwise any stranger's failed handshakes could fill the log.
 		ErrorLog: log.New(io.Discard, "", 0),

@@ -1,10 +1,12 @@
 package api
 
 import (
+	"encoding/binary"
 	"io"
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +14,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/gate"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
 )
+
+const emptySettings = "\x00\x00\x00\x04\x00\x00\x00\x00\x00"
 
 // A pipeListener accepts the connections that a test hands it.
 type pipeListener chan net.Conn
@@ -37,6 +41,7 @@ func TestNoCallerCanHoldARequestOpen(t *testing.T) {
 		"a page left unread":    "GET / HTTP/1.1\r\nHost: n\r\n\r\n",
 		"an answer left unread": "POST " + tidewaterv1connect.DeskServiceSubmitProcedure + " HTTP/1.1\r\nHost: n\r\n\r\n",
 		"a stream's unread end": "POST " + tidewaterv1connect.DeskServiceWatchBlocksProcedure + " HTTP/1.1\r\nHost: n\r\n\r\n",
+		"HTTP/2 left unread":    http2Preface + emptySettings + "\x00\x00\x03\x01\x05\x00\x00\x00\x01\x82\x87\x84", // GET /
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			answer := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -64,14 +69,87 @@ func TestNoCallerCanHoldARequestOpen(t *testing.T) {
 // A pipe has no buffer, so the node's first write waits for good, and all that the caller can write has been read.
 func TestACallerThatPingsAndReadsNothingIsHungUpOn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const settings, ping = "\x00\x00\x00\x04\x00\x00\x00\x00\x00", "\x00\x00\x08\x06\x00\x00\x00\x00\x00anything"
+		const ping = "\x00\x00\x08\x06\x00\x00\x00\x00\x00anything"
 		caller, socket := net.Pipe()
 		defer caller.Close()
 		newOffice(t, 1).listener <- socket
 		caller.SetDeadline(time.Now().Add(time.Second))
-		sent, _ := caller.Write([]byte(http2Preface + settings + strings.Repeat(ping, 9000)))
+		sent, _ := caller.Write([]byte(http2Preface + emptySettings + strings.Repeat(ping, 9000)))
 		if pings := sent / len(ping); pings > 2000 {
 			t.Errorf("the node has queued the answers to %d pings", pings)
 		}
 	})
+}
+
+func TestConnectionsOfHTTP1ThatAreBetweenRequestsCrowdNobodyOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, listener := newHTTPServer(t.Context(), limitPages(http.NotFoundHandler())), make(pipeListener)
+		go server.Serve(limit(listener, newLimiter(maxConnections), nil))
+		defer server.Close()
+		callers := make([]net.Conn, maxConnections)
+		for round := range 2 {
+			for i := range callers {
+				if round == 0 {
+					var socket net.Conn
+					callers[i], socket = net.Pipe()
+					listener <- socket
+				}
+				callers[i].Write([]byte("GET / HTTP/1.1\r\nHost: n\r\n\r\n"))
+				if _, err := callers[i].Read(make([]byte, 1024)); err != nil {
+					t.Fatalf("caller %d, in round %d: %v", i, round, err)
+				}
+			}
+		}
+	})
+}
+
+func frameOf(kind, flags byte, stream uint32, body string) string {
+	return string(binary.BigEndian.AppendUint32([]byte{0, 0, byte(len(body)), kind, flags}, stream)) + body
+}
+
+// onEveryStream returns a frame for each of the 250 streams that a connection may have.
+func onEveryStream(kind, flags byte, body string) (frames string) {
+	for stream := uint32(1); stream < 500; stream += 2 {
+		frames += frameOf(kind, flags, stream, body)
+	}
+	return frames
+}
+
+// A caller reads once after each of its writes, but takes no byte of any answer's body.
+func TestNoBreachOfHTTP2HidesUnreadAnswers(t *testing.T) {
+	const pushPromise, noWindow = 5, "\x00\x00\x06\x04\x00\x00\x00\x00\x00" + "\x00\x04\x00\x00\x00\x00"
+	requests := onEveryStream(headersFrame, 5, "\x82\x87\x84")
+	for name, sent := range map[string][]string{
+		"resets that net/http no longer heeds": {requests + frameOf(pushPromise, 4, 1, "\x00\x00\x00\x02") + onEveryStream(resetFrame, 0, "\x00\x00\x00\x08")},
+		"a bad request with a high number":     {frameOf(headersFrame, 5, 999, "\x00\x01A\x00") + requests},
+		"resets that cross their requests":     {onEveryStream(windowFrame, 0, "\x00\x00\x00\x00"), requests},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var kept atomic.Int64
+			server, listener := newHTTPServer(t.Context(), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				kept.Add(1)
+				defer kept.Add(-1)
+				w.Write(make([]byte, 8<<10))
+			})), make(pipeListener)
+			go server.Serve(limit(listener, newLimiter(maxConnections), nil))
+			defer server.Close()
+			for range 24 {
+				caller, socket := net.Pipe()
+				listener <- socket
+				caller.Write([]byte(http2Preface + noWindow))
+				caller.SetReadDeadline(time.Now().Add(time.Millisecond))
+				io.Copy(io.Discard, caller)
+				for _, frames := range sent {
+					caller.SetDeadline(time.Now().Add(time.Millisecond))
+					caller.Write([]byte(frames))
+					synctest.Wait()
+					caller.Read(make([]byte, 1<<16))
+					synctest.Wait()
+				}
+			}
+			if kept.Load() > maxBacklog {
+				t.Errorf("after %s, the node keeps %d answers that nobody reads", name, kept.Load())
+			}
+		})
+	}
 }
