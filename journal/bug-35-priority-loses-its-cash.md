@@ -7,11 +7,11 @@
 **Fix.** Whatever the ledger tries by itself first [gives way](../docs/lifecycle.md#rules) to the covered trades of higher priority, and a cycle retries before it nets. Retrying was not enough, since the cash may come from netting itself.
 So netting first leaves out the rivals of a trade with priority, and runs again with them after another retry. Leaving them out for good would let one hopeless trade stop a circle.
 The first fix had three faults. A retry between the two nettings could put a thief's trade on hold, and the second netting then settled it; now held trades are left out.
-A payer's hopeless trade of top priority made its other payments rivals, so their cash came only in the second netting, where value won; now a rival's betters must be within reach of the candidates' credits.
+If the payer had a trade of top priority too, its payment was a rival, and the cash came only in the second netting, where value won; now rivals are judged by the set that netting really picks, round after round.
 And a member's turns all went to a counterparty's endless trades of top priority; now, while retries have a backlog, it passes over such a trade.
-Value can still win over priority for cash that comes only in the second netting.
+A round keeps a rival only if nothing would settle without it, as in a circle. Value still decides once a very large cycle has used up its time for rounds.
 
-**Cost.** A cycle with rivals nets twice, which may find less value than netting once. A cycle may try about 3,000 more trades.
+**Cost.** A cycle with rivals nets in several steps, which may find less value than netting once, and take up to three times as long. A cycle may try about 5,000 more trades.
 
 **Test.** `TestTheTradeWithPriorityGetsTheCashHoweverItArrives`, `TestATradeThatWaitedForBondsLeavesTheCashToOneWithPriority`, `TestADueTradeWaitsWhileTheCycleHasNoTimeForThoseAheadOfIt`, `TestAgreesWithNaiveLedgerWhenTradesCompete`,
-`TestATradeThatIsPutOnHoldDuringACycleIsNotNetted`, `TestAMembersBacklogHoldsUpOnlyTheTradesThatItIsPartyTo`
+`TestTheTradeWithPriorityGetsTheCashThatACircleBrings`, `TestATradeThatIsPutOnHoldDuringACycleIsNotNetted`, `TestAMembersBacklogHoldsUpOnlyTheTradesThatItIsPartyTo`

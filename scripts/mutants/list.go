@@ -521,7 +521,7 @@ var mutants = []mutant{
 	{"a trade that a revocation has just put on hold is netted", ledger + "/priority.go",
 		` && t.held == 0`, ``, []string{ledger}},
 	{"a trade with priority loses its cash to netting", ledger + "/priority.go",
-		`x.creditsOf(candidates))`, `nil)`, []string{ledger}},
+		`x.withFewestRivals(picked, &work)`, `picked`, []string{ledger}},
 	{"a custodian's release lifts the hold of its other instruction", ledger + "/requests.go",
 		`if old.matched && sides == instruction.BothSides {`, `if false {`, []string{ledger}},
 	{"a trade falls due after its give-up time", ledger + "/matching.go",

@@ -69,11 +69,9 @@ type answer struct {
 
 func (o *order) String() string { return fmt.Sprintf("%v %q of member %d", o.Kind, o.Ref, o.Sender()) }
 
-// isTransfer reports whether the promise of a short wait covers the order. It doesn't cover operators' instructions,
-// repayments and amendments, which may lose their authority on the way and get no outcome.
-func (o *order) isTransfer() bool {
-	return !o.Kind.ByOperators() && o.Kind != instruction.Repay && o.Amendment == ""
-}
+// isTransfer reports whether the promise of a short wait covers the order. It doesn't cover operators' instructions
+// and amendments, which may lose their authority on the way and get no outcome.
+func (o *order) isTransfer() bool { return !o.Kind.ByOperators() && o.Amendment == "" }
 
 func newDesks(w *world) desks {
 	source := ledgertest.NewSource(w.random.Uint64())
@@ -181,7 +179,8 @@ func (d *desks) rejected(p *process, o *order, rejection error) {
 	case isAbout(rejection, "stamp") && p.ledger.Replica().TooOld(&o.Instruction):
 		d.denied = append(d.denied, o)
 		d.giveUpOn(o)
-	case !o.isTransfer() || isStranger(o.Sender()) || isStranger(o.From.Member) || isStranger(o.To.Member):
+	case !o.isTransfer() || isStranger(o.Sender()) || isStranger(o.From.Member) || isStranger(o.To.Member),
+		o.Kind == instruction.Repay && (isStranger(o.Subject) || isAbout(rejection, "signatures")): // It is not approved.
 		d.finish(o)
 	}
 }

@@ -142,14 +142,32 @@ func (n *Ledger) cycle() {
 }
 
 func (n *Ledger) netByPriority(candidates []*trade) {
-	others := slices.DeleteFunc(slices.Clone(candidates), func(t *trade) bool { return n.isRival(t, candidates) })
-	n.net(others)
-	if len(others) < len(candidates) {
+	for {
+		picked, before := n.pick(candidates), len(candidates)
+		others := slices.DeleteFunc(slices.Clone(picked), func(t *trade) bool { return n.isRival(t, picked) })
+		if len(others) == len(picked) {
+			break
+		}
+		n.net(n.fewestRivals(picked, others))
 		n.retry()
-		n.net(slices.DeleteFunc(candidates, func(t *trade) bool {
-			return !slices.Contains(n.trades, t) || t.progress.Held != 0 || n.givesWayTo(t) != nil
-		}))
+		candidates = slices.DeleteFunc(candidates, func(t *trade) bool { return !slices.Contains(n.trades, t) || t.progress.Held != 0 })
+		if len(candidates) == before {
+			break
+		}
 	}
+	n.net(slices.DeleteFunc(candidates, func(t *trade) bool { return n.givesWayTo(t) != nil }))
+}
+
+func (n *Ledger) fewestRivals(set, unrivalled []*trade) []*trade {
+	if part := n.pick(unrivalled); len(part) > 0 {
+		return part
+	}
+	for _, rival := range slices.DeleteFunc(slices.Clone(set), func(t *trade) bool { return slices.Contains(unrivalled, t) }) {
+		if part := n.pick(slices.DeleteFunc(slices.Clone(set), func(t *trade) bool { return t == rival })); len(part) > 0 {
+			set = part
+		}
+	}
+	return set
 }
 
 // debits returns the positions that a trade would take from.
@@ -162,15 +180,15 @@ func (t *trade) debits() (debited []position) {
 	return debited
 }
 
-func (n *Ledger) isRival(t *trade, candidates []*trade) bool {
+func (n *Ledger) isRival(t *trade, set []*trade) bool {
 	return slices.ContainsFunc(n.trades, func(other *trade) bool {
-		return other.isShort() && other.priority() > t.priority() && slices.Contains(t.debits(), other.lacks()) && n.couldCover(candidates, other)
+		return other.isShort() && other.priority() > t.priority() && slices.Contains(t.debits(), other.lacks()) && n.couldCover(set, other)
 	})
 }
 
-func (n *Ledger) couldCover(candidates []*trade, short *trade) bool {
+func (n *Ledger) couldCover(set []*trade, short *trade) bool {
 	lacking := short.need - min(short.need, n.positions[short.lacks()])
-	for _, t := range candidates {
+	for _, t := range set {
 		for _, leg := range t.legs() {
 			if leg.to == short.lacks() {
 				lacking -= min(lacking, leg.quantity)
@@ -247,16 +265,20 @@ func (n *Ledger) retry() {
 	}
 }
 
-// net shares package netting with the real ledger. It takes nothing on trust but the choice of trades.
-func (n *Ledger) net(candidates []*trade) {
+// pick shares package netting with the real ledger. We take nothing on trust but the choice of trades.
+func (n *Ledger) pick(candidates []*trade) (taken []*trade) {
 	slices.SortFunc(candidates, n.byPrecedence)
 	candidates, trades, balances := n.nettingProblem(candidates)
-	var taken []*trade
 	for i, take := range netting.Select(trades, balances, netting.Budget/20_000*len(trades)) {
 		if take {
 			taken = append(taken, candidates[i])
 		}
 	}
+	return taken
+}
+
+func (n *Ledger) net(candidates []*trade) {
+	taken := n.pick(candidates)
 	var overdrawn bool
 	n.noting(func() {
 		for _, t := range taken {
