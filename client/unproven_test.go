@@ -272,6 +272,16 @@ func TestAHolderKeepsARejectionBackOnlyUntilABlockLeavesItOut(t *testing.T) {
 	}
 }
 
+// Until a node has acknowledged something, its link has the number of validator 0.
+func TestANodeThatHoldsNoCopyCannotHaveAnotherPassedBy(t *testing.T) {
+	c := offlineClient()
+	s := c.enqueue(t)
+	c.submissions = map[uint64]*submission{s.number: s}
+	if c.onAskAgain(new(link), s.number); s.deferred.Has(0) {
+		t.Error("the client no longer waits for validator 0")
+	}
+}
+
 // The only relay takes it in, and no block ever gives it an outcome.
 func TestAnInstructionThatGrowsTooOldWhilePendingIsSoonAnswered(t *testing.T) {
 	t.Parallel()

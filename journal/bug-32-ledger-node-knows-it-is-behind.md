@@ -8,4 +8,4 @@
 
 **Cost.** A query that comes while a block is being written waits for it. A ledger node that runs over 2 s behind its validator answers no private query.
 
-**Test.** `TestANodeThatIsNotCurrentSaysNothingUnproved`, `TestAnAnswerIsNoOlderThanWhatTheNodeKnewToBeFinal`
+**Test.** `TestALedgerNodeThatLacksAFinalBlockGivesNoPositions`, `TestANodeThatIsNotCurrentSaysNothingUnproved`, `TestAnAnswerIsNoOlderThanWhatTheNodeKnewToBeFinal`

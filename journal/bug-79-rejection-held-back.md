@@ -4,8 +4,8 @@
 
 **Cause.** The client believed no rejection while any working relay held a copy and had not rejected it. Two liars' copies never ran out together. And an honest relay said nothing of an instruction that its block had dropped, so its copy counted for six blocks.
 
-**Fix.** A holder has its chance only until a block passes the submission over. From then on a credible rejection is the answer, and the submission goes to every connected relay. In TypeScript a holder has 6 s. A relay tells the stream when a pending instruction has grown too old, and the client sends it again.
+**Fix.** A holder has its chance only until a block passes the submission over. From then on a credible rejection is the answer, and the submission goes to every connected relay. In TypeScript a holder has 6 s. A relay tells the stream when a pending instruction has grown too old, and the client sends it again. The first fix took that word from any link, even one that had yet to show who it was, and so counted it as validator 0's. Now only a holder is heard.
 
 **Cost.** `SettleResponse` gains the event `ask_again`. A submission that some relay has rejected, and that a block has left out, is checked by all the connected relays.
 
-**Test.** `TestTwoLiarsCannotHoldBackARejection`, `TestAnInstructionThatGrowsTooOldWhilePendingIsSoonAnswered`, sdk/typescript/test/client.test.ts
+**Test.** `TestTwoLiarsCannotHoldBackARejection`, `TestANodeThatHoldsNoCopyCannotHaveAnotherPassedBy`, `TestAnInstructionThatGrowsTooOldWhilePendingIsSoonAnswered`, sdk/typescript/test/client.test.ts

@@ -240,6 +240,8 @@ func (p prefixed) Write(line []byte) (int, error) {
 type fallibleDisk struct {
 	disk.OS
 	full, broken atomic.Bool
+	// stuck holds every sync up while it is locked.
+	stuck sync.RWMutex
 }
 
 func (d *fallibleDisk) Create(path string) (disk.File, error) { return d.wrap(d.OS.Create(path)) }
@@ -266,6 +268,8 @@ func (f fallibleFile) Write(data []byte) (int, error) {
 }
 
 func (f fallibleFile) Sync() error {
+	f.disk.stuck.RLock()
+	defer f.disk.stuck.RUnlock()
 	if f.disk.broken.Load() {
 		return syscall.EIO
 	}

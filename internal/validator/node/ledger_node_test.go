@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/node"
@@ -52,6 +54,25 @@ func TestALedgerNodeWithAnAlarmHaltsAlone(t *testing.T) {
 	v.await("halted", func(status *v1.GetNetworkResponse) bool { return strings.Contains(status.Reason, "ALARM") })
 	n.transfer("needs its vote")
 	v.awaitOwn("0")
+}
+
+// The chain stalls before the ledger is so far behind that it counts as catching up.
+func TestALedgerNodeThatLacksAFinalBlockGivesNoPositions(t *testing.T) {
+	n := startNetworkOf(t, []uint64{1, 1, 1, 1}, func(p *genesis.Parameters) { p.BlockInterval = 1000 })
+	v := n.validators[0]
+	v.ledgerDisk.stuck.Lock()
+	defer v.ledgerDisk.stuck.Unlock()
+	v.awaitOwn("1") // Its ledger may have had that block already.
+	v.awaitOwn("1")
+	n.validators[1].stop()
+	n.validators[2].stop()
+	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+		if statement, err := v.api.Positions(t.Context(), n.member); connect.CodeOf(err) == connect.CodeUnavailable {
+			return
+		} else if time.Since(began) > patience {
+			t.Fatalf("its validator is at height %s, and it answers %v, %v", v.metric("final_height"), statement, err)
+		}
+	}
 }
 
 // moveLedgerNode gives a stopped validator's ledger node a home of its own, without the validator's key.
