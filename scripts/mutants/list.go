@@ -214,6 +214,8 @@ var mutants = []mutant{
 		`min(s.final, dispensable)`, `s.final`, []string{engine}},
 	{"the signing record forgets votes above its last final block", engine + "/record.go",
 		`min(s.final, dispensable)`, `dispensable`, []string{engine}},
+	{"a proof takes its results from a retry that is only attested", forest + "/forest.go",
+		` && !isRetry(f.attested)`, ``, []string{forest}},
 	{"any attested block makes a sealed one final", forest + "/forest.go",
 		` || proof.Attestation != nil && path.Blocks[0].Hash() != f.seal.Block`, ``, []string{forest}},
 	{"a table that is not proven attests for a proof", forest + "/forest.go",

@@ -119,3 +119,21 @@ func TestPruningKeepsEveryBlockThatAProofCouldStillReach(t *testing.T) {
 		t.Errorf("with a seal, %d blocks are left", len(kept))
 	}
 }
+
+// Two builds have certified two closing blocks, and one of those may have a quorum that nobody has heard of yet.
+func TestNoProofTakesItsResultsFromARetryThatCanStillBeReplaced(t *testing.T) {
+	f, blocks := grow(1)
+	retry := child(blocks[1], 1<<20)
+	later := child(retry, 0)
+	f.Add(retry)
+	f.Add(later)
+	f.Certify(certificate(chain.Seal, blocks[1]))
+	f.Certify(certificate(chain.Attest, retry))
+	if proof, _ := f.NextFinality(0); proof != nil {
+		t.Error("an attested retry makes a proof, though its parent's first closing block would beat it")
+	}
+	f.Certify(certificate(chain.Seal, later))
+	if proof, _ := f.NextFinality(0); proof == nil {
+		t.Error("a later seal makes no proof")
+	}
+}
