@@ -1,5 +1,7 @@
 # Bug 37: an instruction that was first sent after its expiry settled
 
+**Known issue.** While the chain's time lags, an instruction that is first sent after its expiry can still settle, if it reaches a relay that is faulty or has a slow clock. So don't send one to get a definite answer unless you can bear its settling.
+
 **How it showed.** With 25% of stake away and 15% on clocks two minutes slow, the chain's time was 39 s behind. A transfer that was first sent 20 s after its expiry, to get a definite answer, settled.
 
 **Cause.** Only a block's time decides what has expired, and a relay batched whatever passed the admission check.
@@ -13,4 +15,5 @@ A client that waits long tries other relays, and so may well reach such a one.
 **Cost.** The receipt comes only when the chain's time has passed the expiry. In a healthy chain that adds a block, for an instruction that expired in the last 3 s or so. In one that lags it adds the lag.
 A relay whose clock is fast holds back what is about to expire. It doesn't say that the instruction is replicated, so the client turns to another relay.
 
-**Test.** `TestAnInstructionThatIsFirstSentAfterItsExpiryGetsThatOutcomeThoughTheChainsTimeLags`, `TestWhatIsTooLateByTheClockIsBatchedOnlyOnceTheChainAgrees`
+**Test.** `TestAnInstructionThatIsFirstSentAfterItsExpiryGetsThatOutcomeThoughTheChainsTimeLags`, `TestWhatIsTooLateByTheClockIsBatchedOnlyOnceTheChainAgrees`.
+`TestAnInstructionThatIsFirstSentAfterItsExpiryGetsThatOutcomeFromARelayWithASlowClock` is expected to fail.

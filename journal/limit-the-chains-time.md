@@ -5,10 +5,13 @@
 **The lag.** [clocks.md](clocks.md#no-protocol-can-do-without-an-assumption) has the argument. After a power cut at noon, validators S with 16% of stake read noon on their clocks, and all the others that are connected say 12:02. Either S is slow, or the others are fast and faulty.
 S sees the same in both worlds, and no block is final without it. If S accepts 12:02, trades settle early in the second world, which can't be undone. So S refuses, and in the first world the chain's time lags.
 
-**The late instruction.** In the same two worlds, a desk gives a relay of S an instruction that expires at 12:01. In the second world it is in time, and with 70% of stake connected it must settle within 10 s.
-So S batches it, and the honest validators whose clocks say 12:02 let its block pass. Each of them sees the same in the first world, and so it settles there too, a minute late.
+**The late instruction.** The second world promises no receipt, since too little of its stake is honest and connected. So take a third: it is noon, and the others, with 57%, are all honest and have fast clocks. The 27% that is away has right clocks, so every assumption of the promises holds.
+A desk gives a relay of S an instruction that expires at 12:01. It is in time, and must settle within 10 s. So S batches it, and the validators whose clocks say 12:02 let its block pass.
+Each of them sees the same in the first world, and so it settles there too, a minute late. A faulty relay need only do what that relay of S does.
+
+The argument covers only a quorum that needs S, and not a lag that faulty proposers alone have caused.
 
 What can be done is done: a relay whose own clock says that an instruction is too late [doesn't batch it](bug-37-settled-after-its-expiry.md).
 
-We weighed having such relays refuse any block that holds it, which gives up the 10 s in the second world. It would stop nothing that 37% of stake, slow or faulty, chose to check. And a block takes a batch whole,
+We weighed having such relays refuse any block that holds it, which gives up the 10 s in the third world. It would stop nothing that 37% of stake, slow or faulty, chose to check. And a block takes a batch whole,
 so whenever the chain's time lagged, one instruction that expired on its way would hold up all the others in its batch.

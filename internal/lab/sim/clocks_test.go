@@ -53,14 +53,27 @@ func TestTheChainsTimeKeepsUpWhileAQuorumHasRightClocks(t *testing.T) {
 	expectLagBetween(t, w, 0, 6*time.Second)
 }
 
-// Every quorum needs a slow clock, so the chain's time lags. The desk's relays have right clocks.
 func TestAnInstructionThatIsFirstSentAfterItsExpiryGetsThatOutcomeThoughTheChainsTimeLags(t *testing.T) {
 	w := twenty(t)
+	sendAfterItsExpiry(t, w, w.machines[8:15])
+}
+
+func TestAnInstructionThatIsFirstSentAfterItsExpiryGetsThatOutcomeFromARelayWithASlowClock(t *testing.T) {
+	if openbug.Fails(t, 37, `its outcome is "settled"`) {
+		return
+	}
+	w := twenty(t)
+	sendAfterItsExpiry(t, w, w.machines[:3])
+}
+
+// sendAfterItsExpiry has every quorum need the first three relays, whose clocks are slow, so that the chain's time lags.
+// The desk then sends to some relays what expired 20 s ago.
+func sendAfterItsExpiry(t *testing.T, w *world, relays []*machine) {
 	resetClocks(w, w.machines[:3], -2*time.Minute)
 	w.run(promisedWait)
 	comeBack := w.drop(stake.SetOf(3, 4, 5, 6, 7), true)
 	expect(t, w, 5*time.Minute, "the chain's time lags", func() bool { return chainLag(w) > 35*time.Second })
-	copy(w.load.entries[:], slices.Concat(w.machines[8:15], w.machines[8:15]))
+	copy(w.load.entries[:], slices.Concat(relays, relays))
 	late := w.load.newTransfer()
 	late.Expiry, late.encoded = dawn.Add(w.now-20*time.Second).UnixMilli(), nil
 	w.desks.sign(&late.order)
