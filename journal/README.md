@@ -141,7 +141,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [34](bug-34-repayment-below-the-threshold.md) | an issuer and one operator could take every holder's bonds for nothing | mended |
 | [35](bug-35-priority-loses-its-cash.md) | a trade of top priority lost its cash to a normal one | **open** |
 | [36](bug-36-settled-after-its-give-up.md) | a trade settled 32 hours after its give-up time | mended |
-| [37](bug-37-settled-after-its-expiry.md) | an instruction that was first sent after its expiry settled | mended |
+| [37](bug-37-settled-after-its-expiry.md) | an instruction that was first sent after its expiry settled | **open** |
 | [38](bug-38-lapsed-instructions-hide-a-match.md) | two sides with the same terms stayed unmatched | mended |
 | [39](bug-39-long-csv-lines-cut-short.md) | a holding of `25,000,000` was read as 25 | mended |
 | [40](bug-40-cosigner-not-shown-an-upgrade.md) | a cosigner was not shown all that an upgrade changes | mended |

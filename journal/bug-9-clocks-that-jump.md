@@ -1,6 +1,6 @@
 # Bug 9: six seconds of fast clocks made every transfer expire for two days
 
-**Known issue.** If over two-thirds of stake *starts* with fast clocks, or keeps them, the chain's time runs ahead, and trades settle and instructions expire early. If such a quorum's wrong clocks are set right while it runs, as after a pause of its virtual machines, it dates blocks by the old time for five minutes or more, even across a record time. So set the clock before starting a node, and restart one whose `ClockJumped` alert is for a correction.
+**Known issue.** If over two-thirds of stake *starts* with fast clocks, or keeps them, the chain's time runs ahead, and trades settle and instructions expire early. If such a quorum's wrong clocks are set right while it runs, as after a pause of its virtual machines, it dates blocks by the old time for five minutes or more, even across a record time. An observer that starts with a slow clock can be made by a lying relay to give positions that are as old as the clock is slow. So set the clock before starting a node, and restart one whose `ClockJumped` alert is for a correction.
 
 **How it showed.** The clocks of 70% of stake jumped two days ahead, and back after 6 s. Every later transfer was refused as expired, and every node said that it was healthy.
 
@@ -10,19 +10,20 @@
 A node whose final blocks are dated ahead of its clock, or for 10 s have been over 30 s behind it, has the condition `wrong_clock`. `/health` then answers 503.
 
 The first fix took the new time only when a final block didn't fit the old. So a quorum that was suspended, or whose clocks were set right while it ran, kept a wrong time for good, and the old blocks that end a stall could bear out a wrong jump back.
-Tokens, permits and signing times were still judged by the machine's clock. Now they go by the node's, which takes the new time:
+Tokens, permits, signing times and an observer's start were still judged by the machine's clock. Now they go by the node's, which takes the new time:
 
 - at once, if the machine was suspended (Linux says so), or no final block has yet fitted the old time;
 - when a final block is ahead of the old time, and nearer the new;
 - once the jump has lasted five minutes, and if it is forward, as long as it is large. So fast clocks gain the chain no more time than they have stayed wrong.
 
-**What is left.** Both take the stake of a quorum, counting an attacker's.
+**What is left.** The first two take the stake of a quorum, counting an attacker's.
 
 - A node that *starts* with a clock that is two days fast has the same disk, clock and messages as one that starts after a power cut of two days, and must go on as that one does. The chain's time then [runs ahead](clocks.md). Nodes with right clocks say so.
 - A quorum whose clocks are put right together, as after a pause of their virtual machines, sees just what a quorum sees whose clocks go wrong together. While it doubts the jump it dates blocks by the old time, even across a day's end.
   It could refuse every block that either time forbids. But then one needed validator whose clock jumped would stop all transfers, which is [bug 73](bug-73-wrong-clocks.md).
+- An observer has only its clock to tell it that a block is new. A nonce of its own in a block would do without, as a validator's does. That has not been tried.
 
 **Cost.** A clock that was right to jump is followed later than it was. The API has a new condition. The bench's `clock` fault reaches the votes only with a restart, which the scenario `clocks-at-start` and the schedule `skewed-start` add.
 
-**Test.** `TestClocksThatJumpNeitherStopTransfersNorRunTheChainsTimeAhead`, `TestANodeWhoseClockIsFarFromTheChainsTimeIsNotHealthyUntilItIsPutRight`, `TestAJumpIsReportedAndNotFollowed`, `TestAJumpThatLastsIsFollowedThoughTheChainFitsTheOldTime`, `TestTheTimeOfASuspensionCountsAtOnce`.
-`TestAQuorumThatStartsWithFastClocksDoesNotRunTheChainsTimeAhead` and `TestAQuorumsClocksThatArePutRightAreFollowedAtOnce` are expected to fail.
+**Test.** `TestClocksThatJumpNeitherStopTransfersNorRunTheChainsTimeAhead`, `TestANodeWhoseClockIsFarFromTheChainsTimeIsNotHealthyUntilItIsPutRight`, `TestAJumpIsReportedAndNotFollowed`, `TestAJumpThatLastsIsFollowedThoughTheChainFitsTheOldTime`, `TestTheTimeOfASuspensionCountsAtOnce`, `TestAnObserverWhoseSlowClockIsSetRightIsNotSureOfAnOldChain`.
+`TestAQuorumThatStartsWithFastClocksDoesNotRunTheChainsTimeAhead`, `TestAnObserverWithASlowClockIsNotSureOfAnOldChain` and `TestAQuorumsClocksThatArePutRightAreFollowedAtOnce` are expected to fail.

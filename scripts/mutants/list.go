@@ -156,6 +156,8 @@ var mutants = []mutant{
 		` && c.doubts(jump, now)`, ` && false`, []string{steady, node}},
 	{"a node keeps the time from before a suspension", steady + "/steady.go",
 		`c.slept-before <= maxStep`, `before <= c.slept`, []string{steady}},
+	{"an observer goes by a start that its clock has since put right", observer + "/standing.go",
+		`now.Add(-now.Sub(o.startedAt))`, `o.startedAt`, []string{observer}},
 	{"a quorum keeps a wrong time for good", steady + "/steady.go",
 		` && now.Sub(c.jumpedAt) < max(leastDoubt, jump)`, ``, []string{steady}},
 	{"a block may be dated on a day that has ended", consensus + "/dating.go",

@@ -56,6 +56,7 @@ type Observer struct {
 	config  Config
 	history *epoch.History
 	log     *slog.Logger
+	clock   func() time.Time
 
 	node      *ledgernode.Node
 	replica   *replica.Replica
@@ -74,8 +75,8 @@ type Observer struct {
 // Open recovers the handovers and the ledger node. Whoever calls it must run that node's loop and jobs, and close it.
 func Open(config Config, clock func() time.Time) (_ *Observer, err error) {
 	ledger := config.Ledger
-	o := &Observer{config: config, history: ledger.History, log: ledger.Log, repairDoubts: map[uint64]*doubt{}}
-	o.startedAt, o.movedAt = time.Now(), time.Now()
+	o := &Observer{config: config, history: ledger.History, log: ledger.Log, clock: clock, repairDoubts: map[uint64]*doubt{}}
+	o.startedAt, o.movedAt = clock(), time.Now()
 	if o.handovers, err = roster.OpenHandovers(ledger.Files, ledger.Data, o.history, o.log); err != nil {
 		return nil, err
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
@@ -37,6 +38,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/observer"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
+	"github.com/tidewater-clearing/tidewater/internal/validator/steady/steadytest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -55,6 +57,7 @@ type world struct {
 	t       *testing.T
 	opening []byte
 	files   *disk.Memory
+	clock   func() time.Time
 }
 
 func newWorld(t *testing.T, relays int) *world {
@@ -64,7 +67,7 @@ func newWorld(t *testing.T, relays int) *world {
 	network := chaintest.New(t, slices.Repeat([]uint64{1}, relays), ledgertest.Found, func(file *genesis.File) {
 		file.Opening, file.Time = hash, uint64(time.Now().Add(-time.Hour).UnixMilli())
 	})
-	w := &world{Network: network, t: t, opening: opening.Bytes(), files: disk.NewMemory()}
+	w := &world{Network: network, t: t, opening: opening.Bytes(), files: disk.NewMemory(), clock: time.Now}
 	must.Do(disk.WriteFile(w.files, "opening", w.opening))
 	return w
 }
@@ -181,7 +184,7 @@ func (w *world) start(feeds ...tidewaterv1connect.FeedServiceHandler) *running {
 		w.t.Cleanup(func() { server.Close() })
 		config.Founders = append(config.Founders, epoch.Addresses{API: "https://" + listener.Addr().String()})
 	}
-	o := must.Get(observer.Open(config, time.Now))
+	o := must.Get(observer.Open(config, w.clock))
 	r.Node, r.observer = o.LedgerNode(), o
 	var group sync.WaitGroup
 	group.Go(func() { must.Do(o.Run(ctx)) })
@@ -230,6 +233,30 @@ func TestAFalseBlockIsNeverShownThoughAllStakeSignedIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// replayToASlowClock starts an observer whose clock is two hours slow. A relay then replays to it the chain of an hour
+// ago, by when the clock is off by wrongBy.
+func replayToASlowClock(t *testing.T, wrongBy time.Duration) {
+	w, offset := newWorld(t, 1), new(atomic.Int64)
+	offset.Store(int64(-2 * time.Hour))
+	w.clock = func() time.Time { return steadytest.Shift(time.Now(), time.Duration(offset.Load())) }
+	old := w.makeChain(forgery{})
+	o := w.start(feed(func() []*v1.FollowResponse { offset.Store(int64(wrongBy)); return old }))
+	if status := w.await(o, hasEnded); !status.Unsure {
+		t.Errorf("it takes the old ledger for the present one: %+v", status)
+	}
+}
+
+func TestAnObserverWhoseSlowClockIsSetRightIsNotSureOfAnOldChain(t *testing.T) {
+	replayToASlowClock(t, 0)
+}
+
+func TestAnObserverWithASlowClockIsNotSureOfAnOldChain(t *testing.T) {
+	if openbug.MayFail(t, 9, "it takes the old ledger for the present one") {
+		return
+	}
+	replayToASlowClock(t, -2*time.Hour)
 }
 
 func TestTwoFinalChainsRaiseTheAlarm(t *testing.T) {

@@ -64,16 +64,17 @@ func (o *Observer) noteRelayStatus(message *v1.FollowResponse, final chain.Final
 func (o *Observer) noteBlock(block *wholeBlock) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	dated, wasCaughtUp := time.UnixMilli(int64(block.Time)), o.caughtUp
+	now, dated, wasCaughtUp := o.clock(), time.UnixMilli(int64(block.Time)), o.caughtUp
 	o.proven, o.movedAt, o.trouble, o.alarmReported = block.FinalBlock, time.Now(), "", false
 	// Blocks become final two at a time, a block of transfers and its closing block. So a relay that is up to two
 	// heights ahead has nothing much newer.
 	if newest := block.relayHeight <= block.Height+2; newest {
 		o.caughtUp = true
-	} else if time.Since(dated) > staleAge {
+	} else if now.Sub(dated) > staleAge {
 		o.caughtUp = false
 	}
-	if o.freshAt == 0 && o.caughtUp && dated.After(o.startedAt.Add(o.parameters().ClockTolerance.Duration())) {
+	start := now.Add(-now.Sub(o.startedAt)) // By the clock as it is now, which may have been set right since.
+	if o.freshAt == 0 && o.caughtUp && dated.After(start.Add(o.parameters().ClockTolerance.Duration())) {
 		o.freshAt = block.Height
 	}
 	if o.caughtUp && !wasCaughtUp {
