@@ -23,10 +23,8 @@ type membership struct {
 	relay bool
 	// asksRetired is set while this node lacks old blocks that only a retired validator's archive may have.
 	asksRetired bool
-	// unlinked is true for the peers whose links have broken or could not be made. isolated is what isIsolated said at
-	// the last final block.
+	// unlinked is true for the peers whose links have broken or could not be made.
 	unlinked map[stake.Index]bool
-	isolated bool
 }
 
 func (n *Node) openMembership() error {
