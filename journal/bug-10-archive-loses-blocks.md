@@ -6,8 +6,9 @@
 
 **Fix.** It repairs from the oldest block up. After a skip that ends in a success it goes back over the heights that it passed. Each pass also starts afresh where peers say that their blocks begin, and at a random height.
 The order alone doesn't help if peers prune faster than the archive fetches, as in that seed. So an archive tells its peers the lowest height that it needs, and they put off pruning it. A snapshot sync ends the pass that is under way, so that the new gap doesn't wait for it.
+The first fix missed that a pass over an old history can take months. Signatures of newer blocks waited behind it until the relays had pruned them, and the first pass after a start was planned before any peer had said what it holds. Now all that relays have goes first, the first pass waits 3 s, and blocks that were just replayed go ahead of the pass that is under way.
 A block that the node never had is `ErrMissing`, and the API answers `unavailable` for any gap, where it said `internal`.
 
 **Cost.** A relay's history can grow to twice `keep_blocks`, or by 1,024 heights if that is more, and any relay can cause that by claiming to be an archive. The request for holdings uses two fields that were empty. An archive that is away for longer than the relays keep blocks still needs another archive.
 
-**Test.** `TestAnArchiveFetchesBlocksBeforeTheOthersPruneThem`, `TestEveryBlockThatAPeerHasIsFetched`, `TestOnePassFetchesTheBlocksThatItPassedOver`, `TestRelaysSpareWhatAnArchiveIsFetchingAndOnlyThat`, `TestAnArchivesWordPutsOffPruningOnlySoFar`
+**Test.** `TestAnArchiveFetchesBlocksBeforeTheOthersPruneThem`, `TestEveryBlockThatAPeerHasIsFetched`, `TestOnePassFetchesTheBlocksThatItPassedOver`, `TestSignaturesThatRelaysWillPruneDoNotWaitForTheOldHistory`, `TestRelaysSpareWhatAnArchiveIsFetchingAndOnlyThat`, `TestAnArchivesWordPutsOffPruningOnlySoFar`

@@ -246,6 +246,7 @@ func (s *syncSession) end(now time.Time) {
 	s.dropBlocks()
 	s.fetcher.withdraw(s.child)
 	s.Service.session = nil
+	s.repairs.hurry(store.Gap{First: s.from + 1, Last: s.height()})
 	s.server.staged.Store(nil)
 	s.server.behind.Store(false)
 	s.Logger.Info("caught up", "from", s.from, "to", s.height(), "took", now.Sub(s.began))

@@ -95,6 +95,9 @@ func (r *repairs) advance(now time.Time) {
 
 // look reads a little more of the history for damage, and begins a pass of repairs if one is due.
 func (r *repairs) look(now time.Time) {
+	if r.passAt.IsZero() { // The first pass waits for peers to say what they hold.
+		r.passAt = now.Add(repairRest)
+	}
 	scrub, idle := !now.Before(r.scrubAt), len(r.stretches)+len(r.underWay) == 0
 	var scrubbed bool
 	var gaps, unsigned []store.Gap
@@ -120,17 +123,33 @@ func (r *repairs) look(now time.Time) {
 	})
 }
 
-// plan lists the stretches of a pass. Missing blocks go before missing signatures, and an archive takes a block without its
-// signatures only after it has failed to get the block with them.
+// plan lists the stretches of a pass. What relays have goes first, since they may prune it.
 func (r *repairs) plan(gaps, unsigned []store.Gap) {
-	for _, part := range r.fetcher.divide(gaps) {
+	claimedGaps, otherGaps := r.fetcher.divide(gaps)
+	claimedUnsigned, otherUnsigned := r.fetcher.divide(unsigned)
+	r.addStretches(claimedGaps, claimedUnsigned)
+	r.addStretches(otherGaps, otherUnsigned)
+}
+
+// addStretches puts missing blocks before missing signatures. An archive takes a block without its signatures only after
+// it has failed to get the block with them.
+func (r *repairs) addStretches(gaps, unsigned []store.Gap) {
+	for _, part := range gaps {
 		if r.Archive {
 			r.stretches = append(r.stretches, &stretch{Gap: part, signed: true})
 		}
 		r.stretches = append(r.stretches, &stretch{Gap: part})
 	}
-	for _, part := range r.fetcher.divide(unsigned) {
+	for _, part := range unsigned {
 		r.stretches = append(r.stretches, &stretch{Gap: part, signed: true})
+	}
+}
+
+// hurry has an archive fetch the signatures of the blocks that it has just replayed. The pass that is under way may last
+// longer than relays keep them.
+func (r *repairs) hurry(replayed store.Gap) {
+	if r.Archive && len(r.stretches) > 0 {
+		r.stretches = slices.Insert(r.stretches, 0, &stretch{Gap: replayed, signed: true})
 	}
 }
 

@@ -307,6 +307,41 @@ func TestOnePassFetchesTheBlocksThatItPassedOver(t *testing.T) {
 	}
 }
 
+// The old blocks trickle in from an archive that is no longer a relay. The new blocks' signatures are only on a relay that
+// will soon prune them.
+func TestSignaturesThatRelaysWillPruneDoNotWaitForTheOldHistory(t *testing.T) {
+	c := newCluster(t, 4, store.Options{KeepHeights: 10, SegmentSize: 2 << 10})
+	former, relay, fresh := c.nodes[0], c.nodes[1], c.nodes[3]
+	c.nodes[2].stop()
+	for _, n := range []*node{former, fresh} {
+		n.options = archive
+		n.restart()
+	}
+	for len(c.finals) < 300 {
+		c.extend(nil)
+	}
+	c.follow(300, former, relay)
+	former.conduct = func(_, reply message) *message {
+		former.post(c.now.Add(2*time.Second), func(time.Time) { former.Send(fresh.index, reply.encode()) })
+		return nil
+	}
+	follow := func() { fresh.Follow(c.now, c.network.Network, []stake.Index{1, 2, 3}) }
+	follow()
+	for _, restarts := range []bool{false, false, true} {
+		c.extend(transfers(5))
+		c.follow(len(c.finals), relay)
+		must.Succeed(t, c.catchUp(fresh))
+		if restarts {
+			fresh.restart()
+			follow()
+		}
+		c.run(30 * time.Second)
+		if _, err := fresh.Replica.SignedBatches(uint64(len(c.finals))); err != nil || len(fresh.Store.Gaps()) == 0 {
+			t.Fatalf("with the gaps %v: %v", fresh.Store.Gaps(), err)
+		}
+	}
+}
+
 // The relays prune faster than the archive can fetch, as in a network that keeps only a few checkpoints' worth of blocks.
 func TestRelaysSpareWhatAnArchiveIsFetchingAndOnlyThat(t *testing.T) {
 	c := newCluster(t, 4, store.Options{KeepHeights: 80, SegmentSize: 2 << 10})

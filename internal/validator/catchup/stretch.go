@@ -41,9 +41,8 @@ func (s *stretch) take() (height uint64, passed *stretch) {
 
 // divide cuts gaps into the parts at which a pass starts trying afresh, so that blocks are found which lie between others
 // that nobody has. It cuts where peers say that their blocks begin. They list only their largest gap, so it also cuts at a
-// random height. The parts that some peer claims come first, and otherwise the oldest.
-func (s *sources) divide(gaps []store.Gap) []store.Gap {
-	var claimed, others []store.Gap
+// random height. It returns the parts that some relay claims apart from the others, each oldest first.
+func (s *sources) divide(gaps []store.Gap) (claimed, others []store.Gap) {
 	for _, gap := range gaps {
 		for _, cut := range s.cuts(gap) {
 			part := store.Gap{First: gap.First, Last: cut - 1}
@@ -54,7 +53,7 @@ func (s *sources) divide(gaps []store.Gap) []store.Gap {
 			}
 		}
 	}
-	return append(claimed, others...)
+	return claimed, others
 }
 
 // cuts returns the heights at which the parts of a gap end, each just beyond its part, in order.
