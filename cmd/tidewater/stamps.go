@@ -41,7 +41,7 @@ func (b *stampBook) stamper(keyPath string, chainID genesis.Hash, c *client.Clie
 	if directory == "" {
 		directory = filepath.Dir(keyPath)
 	}
-	return stamps.Stamper{Book: stamps.In(directory, chainID), Client: c, Signers: signers, NewSince: b.newSince, Renew: b.renew || b.postdate, Exclusive: b.postdate}
+	return stamps.Stamper{Book: stamps.In(directory, chainID), Client: c, Signers: signers, NewSince: b.newSince, Renew: b.renew, Exclusive: b.postdate}
 }
 
 // A signing is a draft that awaits its signing time. It has already been signed once, to find its faults before

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/stamps"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
 )
 
@@ -213,4 +214,25 @@ func TestAnAmendmentIsCosignedWithoutAnArchiveAndOffline(t *testing.T) {
 		node.Fail(apitest.Killed)
 	}
 	expect("cosign second --key 1.key --timeout 2s", "yet_to_sign nobody", "")
+}
+
+// The first copy may yet settle, and be forgotten while a postdated one still can.
+func TestARefThatWasSignedBeforeIsNotPostdatedUnawares(t *testing.T) {
+	chain := apitest.StartWithArchives(t, 2, 2, forgetful)
+	expect, flags := openDeskOn(t, chain), " "+fiveOfTheBond+ownNode(chain, 0)
+	expect("transfer --ref A --draft first"+flags, "", "")
+	expect("transfer --ref A --draft second --postdate"+flags, "", "both could settle")
+	expect("transfer --ref A --draft second --postdate --renew"+flags, "yet_to_sign nobody", "")
+	expect("transfer --ref A --draft second --postdate"+flags, "yet_to_sign nobody", "")
+}
+
+func TestTheSendersWordForOnePostdatedDraftDoesNotCoverTheNext(t *testing.T) {
+	chain := apitest.StartWithArchives(t, 2, 2, forgetful)
+	expect, archive := openDeskOn(t, chain), ownNode(chain, 0)
+	lapsed := fmt.Sprintf("1 %d \"A\" postdated\n", time.Now().Add(-time.Minute).UnixMilli())
+	must.Do(os.WriteFile(string(stamps.In(".", chain.ID)), []byte(lapsed), 0o600))
+	expect("transfer --ref A --draft A.draft --postdate --from 1/0 --to 2/7 --quantity 5 --currency USD --amount 1 --key 2.key --isin "+apitest.Bond+newBook(t), "", "")
+	expect("cosign A.draft --key 1.key --renew"+archive, "", "with --postdate")
+	expect("cosign A.draft --key 1.key"+archive, "", "add --renew")
+	expect("cosign A.draft --key 1.key --renew --postdate"+archive, "yet_to_sign nobody", "")
 }

@@ -180,13 +180,18 @@ func (s *submission) write(command *cobra.Command, draft *drafts.Draft) error {
 // stampUnsent gives a signing time to an instruction that is sent later, and so needs the network only to ask about
 // its ref.
 func (s *submission) stampUnsent(command *cobra.Command, in *instruction.Instruction) error {
-	offline := time.Now().UnixMilli()
+	now := time.Now().UnixMilli()
+	offline := now
 	use := func(ctx context.Context, stamper stamps.Stamper) error { return stamper.Stamp(ctx, in) }
 	if s.postdate {
 		offline = latestStamp(in.Expiry)
 		use = func(ctx context.Context, stamper stamps.Stamper) error { return stamper.Postdate(ctx, in, offline) }
 	}
-	return s.consult(command, s.signing.stamper, in, "add --stamp "+time.UnixMilli(offline).UTC().Format(time.RFC3339)+", which needs no network", use)
+	err := s.consult(command, s.signing.stamper, in, "add --stamp "+time.UnixMilli(offline).UTC().Format(time.RFC3339)+", which needs no network", use)
+	if keptOld := s.stamp.IsZero() && !s.renew && in.Stamp <= now; err == nil && s.postdate && keptOld {
+		return fmt.Errorf("--postdate: this ref was signed before, with the stamp %s, and both could settle. If you are sure that no copy with that stamp can still get in, add --renew", formatTime(in.Stamp))
+	}
+	return err
 }
 
 func (s *submission) sign(in instruction.Instruction, signers []instruction.Signer) (_ *drafts.Draft, err error) {

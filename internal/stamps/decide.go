@@ -32,6 +32,9 @@ var (
 type Request struct {
 	// Began is when the desk first asked, and Now is the present, both by the desk's clock.
 	Began, Now time.Time
+	// NewSince is the desk's word that the ref was not signed before this time. If that has yet to come, the ref waits
+	// for it: to sign any sooner would make the word false for a later run.
+	NewSince time.Time
 	// Wanted is the only signing time that will do, such as that of a draft which others have signed. It is 0 if any
 	// will do.
 	Wanted int64
@@ -54,7 +57,7 @@ func Decide(use client.Use, r Request) (stamp int64, _ error) {
 		return use.By.Stamp, nil
 	case !use.Known():
 		return 0, ErrMayBeUsed
-	case until < max(r.Began.UnixMilli(), min(r.Wanted, now)):
+	case until < max(r.Began.UnixMilli(), r.NewSince.UnixMilli(), min(r.Wanted, now)):
 		return 0, fmt.Errorf("it is shown to be new only until %s: %w", use.NewUntil.UTC().Format(time.RFC3339), ErrBehind)
 	case r.Wanted == 0:
 		return min(now, until), nil

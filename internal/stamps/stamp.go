@@ -41,6 +41,7 @@ func (s Stamper) Stamp(ctx context.Context, all ...*instruction.Instruction) err
 }
 
 // Postdate is Stamp for an instruction that must not become too old before a time in the future. That takes Exclusive.
+// A ref that is in the book keeps its signing time, unless Renew is set.
 func (s Stamper) Postdate(ctx context.Context, in *instruction.Instruction, stamp int64) error {
 	return s.stamp(ctx, stamp, in)
 }
@@ -128,15 +129,12 @@ func (s Stamper) doubtOf(e *entry, now time.Time) doubt {
 }
 
 func (s Stamper) question(e, noted *entry, wanted int64, now time.Time) question {
-	q := question{e, Request{Began: now, Wanted: wanted, Exclusive: s.Exclusive}, s.NewSince}
-	if s.NewSince.After(now) {
-		q.Began = s.NewSince // To sign any sooner would make the desk's word false, should it run the command again.
-	}
+	q := question{e, Request{Began: now, NewSince: s.NewSince, Wanted: wanted, Exclusive: s.Exclusive}, s.NewSince}
 	if noted == nil {
 		return q
 	}
 	e.replaces = true
-	q.Exclusive = q.Exclusive || noted.doubt == postdated
+	q.Exclusive = q.Exclusive || noted.doubt == postdated && noted.stamp == wanted
 	if signed := time.UnixMilli(noted.stamp); signed.Before(q.since) {
 		q.since = signed // The book knows better than the desk's word.
 	}

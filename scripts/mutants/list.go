@@ -28,6 +28,7 @@ const (
 	receipt     = "receipt"
 	replica     = "internal/validator/replica"
 	roster      = "internal/validator/roster"
+	stamps      = "internal/stamps"
 	signing     = "internal/validator/store/signing"
 	sim         = "internal/lab/sim"
 	socket      = "internal/validator/link/socket"
@@ -486,6 +487,16 @@ var mutants = []mutant{
 		`x.memory.TooOld(p.Stamp) || `, ``, []string{ledger}},
 	{"a gateway takes a TxId for new that no node remembers", gateway + "/messages.go",
 		`case earlier != nil && earlier.Correctable:`, `case earlier != nil && earlier.Correctable || !said.Known():`, []string{gateway}},
+	{"a ref is signed although the nodes that show it to be new are behind", stamps + "/decide.go",
+		`case until < max(r.Began.UnixMilli(), `, `case false && until < max(r.Began.UnixMilli(), `, []string{gateway}},
+	{"a gateway sends a TxId before the time since which the member says that it is new", gateway + "/messages.go",
+		`g.stamp(a, use, g.NewSince)`, `g.stamp(a, use, time.Time{})`, []string{gateway}},
+	{"a gateway frees a TxId whose rejected instruction it did not send", gateway + "/receipts.go",
+		`isTrade && source.Kind != "" && iso20022`, `isTrade && iso20022`, []string{gateway}},
+	{"a gateway judges a failure by a block that it learnt before", gateway + "/sending.go",
+		`case a.err != nil && !e.sending.failed:`, `case false:`, []string{gateway}},
+	{"a gateway that has lost its journal starts afresh", gateway + "/gateway.go",
+		`g.folders.checkCounts(g.Progress); err != nil`, `g.folders.checkCounts(g.Progress); err != nil && false`, []string{gateway}},
 	{"a refused reuse settles once the first use is forgotten", ledger + "/once.go",
 		`x.log(user)`, ``, []string{ledger}},
 	{"a postdated ref is forgotten as soon as its time has come", ledger + "/postdated.go",

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -181,4 +183,65 @@ func TestReceiptsThatTakeLongerThanATurnAreFetchedOnceWhileMessagesGoOn(t *testi
 	o.turn()
 	o.collect()
 	o.expect(`sese.025 100`)
+}
+
+// To send a TxId before the time of --new-since would make the member's word false for the next gateway.
+func TestAGatewayWaitsForANewSinceThatHasYetToCome(t *testing.T) {
+	o := inMemory(t)
+	newSince := o.now.Add(20 * time.Second)
+	for _, root := range []string{"first", "afresh"} {
+		o.root, o.horizon = root, o.now
+		o.restart()
+		o.gateway.NewSince = newSince
+		o.send("a", o.delivery("S"))
+		for range 5 {
+			o.step()
+			o.turn()
+		}
+	}
+	o.settle()
+	if stamped := len(o.terms["S"]); stamped != 1 {
+		t.Errorf("it was stamped %d times", stamped)
+	}
+}
+
+func TestInstructionsWhoseRepliesWaitBehindAFloodDoNotCloseTheInbox(t *testing.T) {
+	o := inMemory(t)
+	for i := range 3*turnSize + 1 {
+		o.offer(o.purchase(fmt.Sprint("P", i), 1))
+	}
+	o.send("a", o.sale("S"))
+	o.turn()
+	o.turn()
+	slices.Reverse(o.pool) // So the sale's receipt comes after the flood's.
+	o.step()
+	o.gateway.unanswered = slices.Repeat(o.gateway.unanswered, maxUnanswered)
+	o.send("b", o.request(cancel, "S"))
+	o.turn()
+	o.turn()
+	if len(o.terms) != 2 {
+		t.Error("the cancellation waits, though every instruction has its receipt")
+	}
+}
+
+// The flood has put the gateway behind by more than the nodes in reach remember.
+func TestALongFloodDoesNotHoldUpTheInboxOfAGatewayWithoutAnArchive(t *testing.T) {
+	if openbug.Fails(t, 60, "still in the inbox") {
+		return
+	}
+	o := vouchedFor(t)
+	for i := range 3*turnSize + 1 {
+		o.offer(o.purchase(fmt.Sprint("P", i), 1))
+	}
+	o.step()
+	o.step()
+	o.horizon = o.now
+	o.send("a", o.sale("S"))
+	for range 3 {
+		o.step()
+		o.turn()
+	}
+	if len(o.terms) != 1 {
+		t.Error("the sale is still in the inbox")
+	}
 }

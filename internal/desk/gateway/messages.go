@@ -28,7 +28,8 @@ type arrival struct {
 // a party is, or whether a TxId is new, that message and those behind it wait for the next turn.
 func (g *Gateway) readMessages(ctx context.Context) (trouble, err error) {
 	_, names, err := g.folders.list(inboxFolder, claimedPrefix, g.Progress.Read)
-	if len(g.unanswered) >= maxUnanswered {
+	room := maxUnanswered - g.withoutReceipt()
+	if room <= 0 {
 		return nil, err
 	}
 	arrivals := make([]arrival, len(names))
@@ -39,7 +40,7 @@ func (g *Gateway) readMessages(ctx context.Context) (trouble, err error) {
 		}
 	}
 	past, trouble := g.askAboutThePast(ctx, arrivals)
-	for i := 0; i < len(arrivals) && trouble == nil && len(g.unanswered) < maxUnanswered; i++ {
+	for i := 0; i < min(len(arrivals), room) && trouble == nil; i++ {
 		trouble = g.take(arrivals[i], past)
 		if trouble == nil {
 			g.Progress.Read, g.read = arrivals[i].number, append(g.read, arrivals[i].name)
@@ -136,7 +137,7 @@ func (g *Gateway) takeInstruction(a arrival, past map[string]client.Use) (troubl
 	default:
 		// If the TxId can't be shown to be new, the message waits. A rejection would invite the back office to send the
 		// trade under another TxId, and it might then settle twice.
-		if in.Stamp, trouble = g.stamp(a, use); trouble != nil {
+		if in.Stamp, trouble = g.stamp(a, use, g.NewSince); trouble != nil {
 			return g.adviseOn(in.Ref, trouble)
 		}
 		g.enterTrade(a, in, earlier)
@@ -157,12 +158,12 @@ func (g *Gateway) useOf(earlier *entry, said client.Use) client.Use {
 }
 
 // stamp returns the signing time for a message, from what is known of its ref.
-func (g *Gateway) stamp(a arrival, use client.Use) (int64, error) {
-	now := g.now()
-	if began := g.firstSeen[a.number]; began.Before(now) {
-		return stamps.Decide(use, stamps.Request{Began: began, Now: now})
+func (g *Gateway) stamp(a arrival, use client.Use, newSince time.Time) (int64, error) {
+	request := stamps.Request{Began: g.firstSeen[a.number], Now: g.now(), NewSince: newSince}
+	if request.Began.After(request.Now) { // The clock has been put back.
+		request.Began = request.Now
 	}
-	return stamps.Decide(use, stamps.Request{Began: now, Now: now}) // The clock may have been put back.
+	return stamps.Decide(use, request)
 }
 
 func (g *Gateway) adviseOn(id string, trouble error) error {
@@ -179,7 +180,7 @@ func (g *Gateway) takeRequests(a arrival) (trouble error) {
 	if trouble != nil {
 		return trouble
 	}
-	stamp, trouble := g.stamp(a, stamps.MadeUp(g.now()))
+	stamp, trouble := g.stamp(a, stamps.MadeUp(g.now()), time.Time{})
 	if trouble != nil {
 		return trouble
 	}

@@ -42,6 +42,17 @@ func (s *sending) hasReceipt() bool {
 	return s != nil && s.answer.Load() != nil && s.answer.Load().err == nil
 }
 
+// withoutReceipt counts the instructions that are still on their way. Those that only wait for the history to be read
+// don't count, since another member can keep that behind.
+func (g *Gateway) withoutReceipt() (count int) {
+	for _, e := range g.unanswered {
+		if !e.sending.hasReceipt() {
+			count++
+		}
+	}
+	return count
+}
+
 // send hands the client the committed instructions that it has not been given yet. Two instructions that are on their
 // way at once may reach the ledger in either order. So an instruction waits for the receipt of any earlier instruction
 // about the same trade.
