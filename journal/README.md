@@ -164,7 +164,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [57](bug-57-restart-loaded-junk.md) | a restart loaded gigabytes of junk, and charged it to honest relays | mended |
 | [58](bug-58-typescript-token-to-any-leaf.md) | the TypeScript client gave a member's token and instructions to any leaf | mended |
 | [59](bug-59-a-bad-address.md) | any validator's bad address kept every observer from starting | mended |
-| [60](bug-60-stopped-gateway.md) | any member could stop another's gateway | mended |
+| [60](bug-60-stopped-gateway.md) | any member could stop another's gateway | **open** |
 | [61](bug-61-answer-of-empty-elements.md) | one relay's answer took a desk or an observer to gigabytes | mended |
 | [62](bug-62-observer-grows-in-a-stall.md) | in a stall, one relay grew an observer's memory without end | mended |
 | [63](bug-63-padded-proofs.md) | one relay padded the proofs that others store and serve | mended |

@@ -69,3 +69,12 @@ func TestAFileThatCannotBeReadExactlyIsRefused(t *testing.T) {
 	clitest.WriteText(t, dir, "stakes.csv", "validator,stake\n0,2,500\n")
 	clitest.Self.Fail(t, dir, "set-stake --genesis genesis.json --key desk.key --stakes stakes.csv --draft stakes.draft", "line 2")
 }
+
+// Without quotes, a script's variable that is not set leaves no word at all, and its flag takes the next for its value.
+func TestAFlagIsNotTakenForTheValueOfAnother(t *testing.T) {
+	_, expect := openDesk(t)
+	expect("transfer --ref --sign-only "+fiveOfTheBond, "", "is another flag")
+	expect("transfer --ref A --receipt --hold "+fiveOfTheBond, "", "is another flag")
+	expect("transfer --ref A --stamps --draft=A.draft "+fiveOfTheBond, "", "is another flag")
+	expect("transfer --ref --A-- "+fiveOfTheBond, "outcome settled", "")
+}

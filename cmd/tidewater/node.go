@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -101,6 +102,9 @@ overridden, together with all malicious stake, stays below a third.`,
 			if err != nil {
 				return err
 			}
+			if err := refuseRoot(directory); err != nil {
+				return err
+			}
 			if err := node.OverrideRecord(home); err != nil {
 				return err
 			}
@@ -111,4 +115,13 @@ overridden, together with all malicious stake, stays below a third.`,
 	command.Flags().StringVar(&directory, "home", ".", "the validator's home directory")
 	command.Flags().BoolVar(&accepted, "accept-the-risk", false, "count this validator's stake within the faulty third")
 	return command
+}
+
+// refuseRoot fails if root is about to write in another user's home, since that user could not open the files.
+func refuseRoot(home string) error {
+	directory, err := os.Stat(home)
+	if err == nil && os.Geteuid() == 0 && directory.Sys().(*syscall.Stat_t).Uid != 0 {
+		return fmt.Errorf("%s belongs to another user: run this as that user, or the validator could not read its record", home)
+	}
+	return err
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"io"
 	"os"
 	"os/exec"
@@ -84,5 +85,14 @@ func TestANodeThatTheChainWaitsForHasThePriorityOfOneThatIsBack(t *testing.T) {
 	}
 	if got, want := niceness(awaitChild(t, validator.Process.Pid, 0)), min(usual+5, 19); got != want {
 		t.Errorf("its ledger node's niceness is %d, and not %d", got, want)
+	}
+}
+
+// Only root can give a home away. For anyone else, the home is their own.
+func TestRootMakesNoRecordThatTheValidatorCouldNotRead(t *testing.T) {
+	home, _ := firstValidatorOf(t, 1)
+	must.Succeed(t, os.Chown(home, cmp.Or(os.Geteuid(), 65534), -1))
+	if _, err := runLine(t.Context(), "override-record --accept-the-risk --home "+home); (err != nil) != (os.Geteuid() == 0) {
+		t.Errorf("as user %d: %v", os.Geteuid(), err)
 	}
 }

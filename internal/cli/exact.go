@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"regexp"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -13,15 +14,16 @@ import (
 //   - pflag reads whole numbers as Go does, so 0500 would be 320. Here they are decimal, and nothing else.
 //   - An empty value is mostly a script's variable that was not set. Taken for a flag that was left out, --draft ""
 //     would send the instruction.
+//   - Without quotes such a variable leaves no word, and pflag takes the next flag for the value. So --ref --sign-only
+//     would send it too.
 func ReadExactly(command *cobra.Command) {
 	command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
 		switch flag.Value.Type() {
 		case "int", "int32", "int64", "uint", "uint8", "uint16", "uint32", "uint64":
 			flag.Value = decimal{flag.Value}
 		case "string", "func":
-			if flag.DefValue == "" { // With another default, an empty value is not taken for none.
-				flag.Value = filled{flag.Value}
-			}
+			// With another default, an empty value is not taken for none.
+			flag.Value = filled{flag.Value, command, flag.DefValue != ""}
 		}
 	})
 	for _, below := range command.Commands() {
@@ -41,11 +43,19 @@ func (d decimal) Set(text string) error {
 	return d.Value.Set(parts[1] + parts[2])
 }
 
-type filled struct{ pflag.Value }
+type filled struct {
+	pflag.Value
+	command    *cobra.Command
+	mayBeEmpty bool
+}
 
 func (f filled) Set(text string) error {
-	if text == "" {
+	if text == "" && !f.mayBeEmpty {
 		return errors.New("the value is empty; give one, or leave the flag out")
+	}
+	name, _, _ := strings.Cut(text, "=")
+	if name, dashed := strings.CutPrefix(name, "--"); dashed && f.command.Flag(name) != nil {
+		return errors.New("that is another flag, so the value is missing")
 	}
 	return f.Value.Set(text)
 }

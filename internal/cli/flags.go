@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -42,10 +43,15 @@ func (p *ParameterFlags) Parameters() (genesis.Parameters, error) {
 	return parameters, err
 }
 
+var plainValue = regexp.MustCompile(`^([0-9]+|true|false)$`)
+
 // SetParameters applies settings of the form NAME=VALUE, and validates the result.
 func SetParameters(parameters *genesis.Parameters, settings []string) error {
 	for _, setting := range settings {
 		name, value, _ := strings.Cut(setting, "=")
+		if !plainValue.MatchString(value) { // JSON would take null for no change, and stop reading at a brace.
+			return fmt.Errorf("--parameter %s: expected a name, =, and a whole number, true or false", setting)
+		}
 		if err := ChangeParameters(parameters, fmt.Sprintf("{%q: %s}", name, value)); err != nil {
 			return fmt.Errorf("--parameter %s: %w", setting, err)
 		}

@@ -21,12 +21,12 @@ var flush = (*os.File).Sync
 // WriteFile is Replace for contents that are in memory.
 func WriteFile(path string, data []byte) error { return Replace(path, writing(data)) }
 
-// Replace writes a file, or replaces one with another that is no less private. It follows a symbolic link. What is no
+// Replace writes a file, or replaces one with another of the same owner and mode. It follows a symbolic link. What is no
 // file, such as a pipe or /dev/stdout, is only written to.
 func Replace(path string, write func(io.Writer) error) error {
 	old, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return place(path, 0o644, write, os.Rename)
+		return place(path, 0o644, buffered(write), os.Rename)
 	} else if err != nil {
 		return err
 	}
@@ -40,22 +40,31 @@ func Replace(path string, write func(io.Writer) error) error {
 	if path, err = filepath.EvalSymlinks(path); err != nil {
 		return err
 	}
-	return place(path, old.Mode().Perm(), write, os.Rename)
+	return place(path, 0o600, func(draft *os.File) error {
+		// Either may be refused: only root can give a file away, and some file systems have no owners or modes.
+		_, _ = giveToOwnerOf(old, draft), draft.Chmod(old.Mode().Perm())
+		return buffered(write)(draft)
+	}, os.Rename)
 }
 
 // CreateSecret writes a file that only its owner may read. It never replaces one. The owner is that of the file like,
 // or the caller if like is nil.
 func CreateSecret(path string, data []byte, like fs.FileInfo) error {
-	return place(path, 0o600, writing(data), func(draft, path string) error {
+	return place(path, 0o600, func(draft *os.File) error {
 		if like != nil {
-			if owner := like.Sys().(*syscall.Stat_t); int(owner.Uid) != os.Geteuid() {
-				if err := os.Lchown(draft, int(owner.Uid), int(owner.Gid)); err != nil {
-					return err
-				}
+			if err := giveToOwnerOf(like, draft); err != nil {
+				return err
 			}
 		}
-		return renameIfFree(draft, path)
-	})
+		return writing(data)(draft)
+	}, renameIfFree)
+}
+
+func giveToOwnerOf(like fs.FileInfo, file *os.File) error {
+	if owner := like.Sys().(*syscall.Stat_t); int(owner.Uid) != os.Geteuid() {
+		return file.Chown(int(owner.Uid), int(owner.Gid))
+	}
+	return nil
 }
 
 // renameIfFree goes by a link, which unlike a rename fails if the name is taken. A file system that has no links, as on
@@ -77,15 +86,21 @@ func writing(data []byte) func(io.Writer) error {
 	}
 }
 
+func buffered(write func(io.Writer) error) func(*os.File) error {
+	return func(file *os.File) error {
+		buffer := bufio.NewWriter(file)
+		return errors.Join(write(buffer), buffer.Flush())
+	}
+}
+
 // place writes a draft beside path, and has move give it that name once it is whole and on the disk.
-func place(path string, mode fs.FileMode, write func(io.Writer) error, move func(draft, path string) error) error {
+func place(path string, mode fs.FileMode, fill func(draft *os.File) error, move func(draft, path string) error) error {
 	draft, err := os.OpenFile(filepath.Join(filepath.Dir(path), ".unfinished-"+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return &fs.PathError{Op: "write", Path: path, Err: errors.Unwrap(err)}
 	}
 	defer os.Remove(draft.Name())
-	buffered := bufio.NewWriter(draft)
-	if err := errors.Join(write(buffered), buffered.Flush(), flush(draft), draft.Close()); err != nil {
+	if err := errors.Join(fill(draft), flush(draft), draft.Close()); err != nil {
 		return err
 	}
 	if err := move(draft.Name(), path); err != nil {

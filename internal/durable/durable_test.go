@@ -1,12 +1,14 @@
 package durable
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
@@ -69,5 +71,15 @@ func TestALinkOrADeviceIsWrittenThroughAndNotReplaced(t *testing.T) {
 	}
 	if held := must.Get(os.ReadFile("proof")); string(held) != "new" {
 		t.Errorf("it holds %q", held)
+	}
+}
+
+// Only root can give a file away. For anyone else, all files are their own.
+func TestAFileThatIsReplacedKeepsItsOwnerAndItsMode(t *testing.T) {
+	defer syscall.Umask(syscall.Umask(0o077))
+	path, owner := filepath.Join(t.TempDir(), "handovers"), cmp.Or(os.Geteuid(), 65534)
+	must.Succeed(t, errors.Join(WriteFile(path, nil), os.Chown(path, owner, -1), os.Chmod(path, 0o640), WriteFile(path, []byte("new"))))
+	if got := must.Get(os.Stat(path)); int(got.Sys().(*syscall.Stat_t).Uid) != owner || got.Mode().Perm() != 0o640 {
+		t.Errorf("it belongs to %d, with the mode %o", got.Sys().(*syscall.Stat_t).Uid, got.Mode().Perm())
 	}
 }

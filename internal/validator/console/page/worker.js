@@ -27,7 +27,7 @@ async function listHandovers(body) {
 async function examine(bytes) {
   const text = new TextDecoder().decode(bytes);
   if (!isGenesis(text)) return { receipt: await verify(bytes) };
-  verifier = new Verifier(parseGenesis(text));
+  verifier = new Verifier(parseGenesis(new TextDecoder("utf-8", { fatal: true }).decode(bytes)));
   return { chainId: Array.from(verifier.genesis.chainId, (byte) => byte.toString(16).padStart(2, "0")).join("") };
 }
 
