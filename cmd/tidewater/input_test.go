@@ -31,6 +31,7 @@ func TestAFlagWithAnEmptyValueIsRefused(t *testing.T) {
 	transfer := "transfer --key 1.key --ref A --from 1/0 --to 2/7 --quantity 5 --isin " + apitest.Bond
 	expect("deliver --key 1.key --ref A --from 1/0 --to 2/7 --quantity 5 --currency= --amount= --isin "+apitest.Bond, "", "is empty")
 	expect(transfer+" --draft=", "", "is empty")
+	expect(transfer+" --hold=", "", "is empty")
 	expect("status A --key 1.key", "status unknown", "")
 }
 
@@ -77,4 +78,13 @@ func TestAFlagIsNotTakenForTheValueOfAnother(t *testing.T) {
 	expect("transfer --ref A --receipt --hold "+fiveOfTheBond, "", "is another flag")
 	expect("transfer --ref A --stamps --draft=A.draft "+fiveOfTheBond, "", "is another flag")
 	expect("transfer --ref --A-- "+fiveOfTheBond, "outcome settled", "")
+}
+
+func TestAFlagThatSaysToSendNothingIsNeverPassedOver(t *testing.T) {
+	for _, unsent := range []string{"--draft K.draft", "--sign-only"} {
+		_, err := runLine(t.Context(), "replace-key --key old.key --new-key new.key --ref K --operator-only "+unsent)
+		if err == nil || !strings.Contains(err.Error(), "none of the others") {
+			t.Errorf("with %s: %v", unsent, err)
+		}
+	}
 }

@@ -46,6 +46,7 @@ that is in force. If you were interrupted, or did not send from here, run it aga
 	command.Flags().BoolVar(&r.operatorOnly, "operator-only", false, "the member's key has been replaced already")
 	cli.Require(command, "new-key")
 	r.addFlags(command, settlesAtOnce)
+	command.MarkFlagsMutuallyExclusive("operator-only", "draft", "sign-only") // An operator's new key is always sent at once.
 	return command
 }
 

@@ -21,7 +21,7 @@ func ReadExactly(command *cobra.Command) {
 		switch flag.Value.Type() {
 		case "int", "int32", "int64", "uint", "uint8", "uint16", "uint32", "uint64":
 			flag.Value = decimal{flag.Value}
-		case "string", "func":
+		case "string", "func", "boolfunc":
 			// With another default, an empty value is not taken for none.
 			flag.Value = filled{flag.Value, command, flag.DefValue != ""}
 		}
