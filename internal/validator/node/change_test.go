@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/lab/next"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -57,14 +58,16 @@ func (v *validator) awaitEpoch(number uint32) {
 	})
 }
 
-// join starts a newcomer that has only the genesis, its key and one address. It borrows the observer's ports.
+// join starts a newcomer that has only the genesis, its key and one address.
 func (n *network) join() (*validator, epoch.Newcomer) {
-	spare, err := config.Load(n.cluster.ObserverHome(0))
+	first, claim, err := devnet.ReservePorts()
 	n.check(err)
+	n.Cleanup(func() { claim.Close() })
+	port := func(offset int) string { return fmt.Sprint("127.0.0.1:", first+offset) }
 	dir, home, key := n.TempDir(), config.Default(), config.ValidatorKey{Vote: config.NewSeed(), Network: config.NewSeed()}
-	home.Paths = config.Paths{Key: filepath.Join(dir, "validator.key"), Genesis: spare.Paths.Genesis, Data: "data"}
-	home.Listen, home.Peers.Join = config.Listen{Peer: spare.Listen.Admin, API: spare.Listen.API}, []string{n.validators[0].home.Listen.Peer}
-	home.Ledger.Peer, home.Ledger.Admin = spare.Ledger.Peer, ""
+	home.Paths = config.Paths{Key: filepath.Join(dir, "validator.key"), Genesis: n.cluster.GenesisPath(), Data: "data"}
+	home.Listen, home.Peers.Join = config.Listen{Peer: port(0), API: port(1)}, []string{n.validators[0].home.Listen.Peer}
+	home.Ledger.Peer, home.Ledger.Admin = port(3), ""
 	n.check(key.Write(home.Paths.Key))
 	public, err := founding.Init(dir, home)
 	n.check(err)
