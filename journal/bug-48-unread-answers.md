@@ -8,8 +8,10 @@
 
 The first fix missed that a caller who breaks the protocol can make the count differ from net/http's, so that 24 connections kept 6,000 answers. It could send resets that net/http no longer heeds, a malformed request with a high number before the true ones, or faults whose resets cross its requests. Now every request takes a place, a caller's reset frees it only once a newer stream is answered, and a reset for a fault frees none.
 
+That made a desk's cancelled calls pile up: of 40 desks that had each cancelled 64, eight lost their streams. So a reset also frees its place once it has cancelled a handler.
+
 Also, the 10 s did not hold once the socket was full, since HTTP/2 ends a stream by writing to it. A `Settle` stream could so keep 64 blocks' outcomes for good. Now a write that is stuck for 10 s ends the connection.
 
 **Cost.** A lock and a look at each frame's header. Plain HTTP at the TLS port is hung up on, where net/http used to say what was wrong.
 
-**Test.** `TestNoBreachOfHTTP2HidesUnreadAnswers`, `TestNoCallerCanHoldARequestOpen`, `TestAStrangersConnectionsHoldLittleMemory`, `TestACallerThatPingsAndReadsNothingIsHungUpOn`, `TestADeskKeepsItsStreamWhileAStrangerAtItsAddressReadsNoAnswers`
+**Test.** `TestACallerKeepsItsConnectionHoweverManyCallsItCancels`, `TestNoBreachOfHTTP2HidesUnreadAnswers`, `TestNoCallerCanHoldARequestOpen`, `TestAStrangersConnectionsHoldLittleMemory`, `TestACallerThatPingsAndReadsNothingIsHungUpOn`, `TestADeskKeepsItsStreamWhileAStrangerAtItsAddressReadsNoAnswers`

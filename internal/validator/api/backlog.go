@@ -43,7 +43,8 @@ type backlog struct {
 	open               map[uint32]bool
 	newest             uint32
 	// resets has, for each open stream that the caller has reset, the stream that was then the newest. net/http ignores a
-	// caller that has broken the protocol, so a reset frees no place until a newer stream has been answered.
+	// caller that has broken the protocol, so a reset frees no place until a handler has been cancelled, or a newer stream
+	// has been answered.
 	resets []uint32
 	// unread is the bytes of requests' bodies that the node has not given the caller credit for again. The first
 	// credit only widens the window, and widened says that it has been given.
@@ -104,6 +105,11 @@ func (b *backlog) noteWritten(data []byte) {
 			b.outgoing.scan(data, b.noteOutgoing)
 		}
 	})
+}
+
+// noteCancelled says that a handler has returned whose stream net/http had already ended.
+func (b *backlog) noteCancelled() {
+	b.change(func() { b.resets = b.resets[min(1, len(b.resets)):] })
 }
 
 func (b *backlog) noteIncoming(f frame) {

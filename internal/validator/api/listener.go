@@ -30,7 +30,7 @@ func newHTTPServer(ctx context.Context, handler http.Handler) *http.Server {
 	// HTTP/2 ends a stream whose time is up by writing to the caller. If that can't be done, only WriteByteTimeout ends it.
 	http2 := &http.HTTP2Config{MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: maxUnreadBytes, WriteByteTimeout: slowCaller}
 	return &http.Server{
-		Handler:                      limitHeaders(handler),
+		Handler:                      noteCancels(limitHeaders(handler)),
 		Protocols:                    protocols,
 		BaseContext:                  func(net.Listener) context.Context { return ctx },
 		ConnContext:                  withConnection,
@@ -54,6 +54,15 @@ func (s *Server) ServePlain(ctx context.Context, listener net.Listener, pages ht
 		return err
 	}
 	return nil
+}
+
+// noteCancels tells a connection's backlog of each request that was cancelled before its handler returned.
+func noteCancels(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if next.ServeHTTP(w, r); r.Context().Err() != nil {
+			connectionOf(r.Context()).backlog.noteCancelled()
+		}
+	})
 }
 
 // limitHeaders refuses a request with more header fields than any caller needs. Parsed, an empty field takes 25 times

@@ -153,3 +153,25 @@ func TestNoBreachOfHTTP2HidesUnreadAnswers(t *testing.T) {
 		})
 	}
 }
+
+// A client that asks several nodes cancels the calls that lose, so a slow node may answer none of them.
+func TestACallerKeepsItsConnectionHoweverManyCallsItCancels(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+		server, listener := newHTTPServer(t.Context(), limitPages(slow)), make(pipeListener)
+		go server.Serve(limit(listener, newLimiter(maxConnections), nil))
+		defer server.Close()
+		caller, socket := net.Pipe()
+		listener <- socket
+		go io.Copy(io.Discard, caller)
+		caller.Write([]byte(http2Preface + emptySettings))
+		for call := range uint32(2 * maxBacklog) {
+			for _, sent := range []string{frameOf(headersFrame, 5, 2*call+1, "\x82\x87\x84"), frameOf(resetFrame, 0, 2*call+1, "\x00\x00\x00\x08")} {
+				if _, err := caller.Write([]byte(sent)); err != nil {
+					t.Fatalf("after %d cancelled calls: %v", call, err)
+				}
+				synctest.Wait()
+			}
+		}
+	})
+}
