@@ -6,4 +6,6 @@
 
 **Fix.** It must also hold that row's vote key, or a former one.
 
-**Test.** `TestAValidatorKeepsItsPlaceWhenAnotherTakesItsLeakedKey`
+The first fix missed a thief with both secrets of a key that the victim holds and has never used. Then two rows fit. So a validator now keeps its index in `data/index`, and stays in that row while it fits. If it loses its data directory, it takes the first row that fits, so destroy the file of any key that has leaked.
+
+**Test.** `TestAValidatorKeepsItsPlaceWhenAnotherTakesItsLeakedKey`, `TestAValidatorKeepsItsPlaceWhenAnotherTakesAKeyThatItNeverUsed`

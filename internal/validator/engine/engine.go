@@ -52,10 +52,10 @@ type Config struct {
 	// ReadKeys returns the validator's keys, oldest first, and at least one. It is called
 	// again, off the loop, when the chain names a key that the validator lacks.
 	ReadKeys func() ([]roster.Key, error)
-	// Self is the validator's index, and is used only if none of its keys is in the table. Give roster.Nobody, or the
-	// index from a MovedError.
-	Self     stake.Index
-	Versions replica.Versions
+	// Self is the validator's index, unless its keys are only in another row of the table. Give roster.Nobody, or the
+	// index from a MovedError. LastSelf is its index when it last ran, which decides if several rows have its keys.
+	Self, LastSelf stake.Index
+	Versions       replica.Versions
 	// Seed must be secret, and new at every start.
 	Seed [32]byte
 	// Founders are the addresses of the validators in the genesis. If they are nil, the validator asks for them at the

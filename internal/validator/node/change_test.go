@@ -241,3 +241,26 @@ func TestAValidatorKeepsItsPlaceWhenAnotherTakesItsLeakedKey(t *testing.T) {
 	victim.start()
 	victim.awaitVoting(n.transfer("after its restart").Height + 1)
 }
+
+// The thief has both secrets of a key that the victim made and never used. The victim ends with that key's file and a
+// newer one, so neither the genesis nor the order of its keys shows which row is its own.
+func TestAValidatorKeepsItsPlaceWhenAnotherTakesAKeyThatItNeverUsed(t *testing.T) {
+	n := startNetwork(t, 3)
+	thief, victim, witness := n.validators[0], n.validators[1], n.validators[2]
+	n.amend(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 0}, {Validator: 2, Amount: 3}}})
+	witness.awaitEpoch(1)
+	first := victim.firstKey()
+	stolen, _, err := config.AddValidatorKey(victim.home.Paths.Key)
+	n.check(err)
+	n.askAsValidator(0, thief.firstKey(), stolen, epoch.Addresses{})
+	victim.awaitEpoch(2)
+	fresh, _, err := config.AddValidatorKey(victim.home.Paths.Key)
+	n.check(err)
+	n.askAsValidator(1, first, fresh, epoch.Addresses{})
+	victim.awaitEpoch(3)
+	victim.awaitVoting(n.transfer("after the theft").Height + 1)
+	victim.stop()
+	n.check(os.Remove(victim.home.Paths.Key))
+	victim.start()
+	victim.awaitVoting(n.transfer("after its restart").Height + 1)
+}

@@ -85,16 +85,19 @@ func (v *validator) openEngine() error {
 	}
 	v.makeTransport(v.network.ID, v.keys[0].Network)
 	v.wire()
+	last := roster.ReadIndex(v.FS, v.data)
 	settings := engine.Config{
-		History: v.history, ReadKeys: v.readKeys, Self: v.self, Versions: v.Versions, Founders: founders, Join: v.Home.Peers.Join,
+		History: v.history, ReadKeys: v.readKeys, Self: v.self, LastSelf: last, Versions: v.Versions, Founders: founders, Join: v.Home.Peers.Join,
 		Files: v.FS, Data: v.data, Transport: &v.loop.outgoing, Jobs: &v.loop.lanes, Listener: v, Log: v.log, Cores: runtime.GOMAXPROCS(0),
 	}
 	rand.Read(settings.Seed[:])
 	if v.engine, err = engine.Open(settings, v.clock.Now); err != nil {
 		return err
 	}
-	v.self = v.engine.Status().Self
-	return nil
+	if v.self = v.engine.Status().Self; v.self == last {
+		return nil
+	}
+	return roster.WriteIndex(v.FS, v.data, v.self)
 }
 
 func (v *validator) assemble() {

@@ -5,6 +5,7 @@
 //	handovers     the proofs of all past changes, on disk
 //	introduction  how a node that nobody will talk to yet learns who the validators are
 //	founders      the addresses that the genesis lacks
+//	index         which validator a node was when it last ran
 //
 // Nothing here decides a vote. A roster that is out of date costs time and no more.
 package roster
@@ -56,12 +57,20 @@ func (e Epochs) all() []*epoch.Epoch {
 }
 
 // Identify finds the validator that one of the keys belongs to. A network key alone doesn't show that: once a leaked
-// one has been replaced, its thief can put it in a row of its own. A vote key can't be taken over like that.
-func (e Epochs) Identify(keys []Key) (stake.Index, bool) {
+// one has been replaced, its thief can put it in a row of its own. A vote key can be taken over like that only if it has
+// never been used. Then two rows fit, so the rows that the validator has had are tried first.
+func (e Epochs) Identify(keys []Key, had ...stake.Index) (stake.Index, bool) {
+	fits := func(entry *epoch.Validator) bool {
+		return find(keys, entry) != nil && slices.ContainsFunc(keys, func(key Key) bool { return key.Vote == entry.VoteKey || entry.Had(key.Vote) })
+	}
+	for _, index := range had {
+		if slices.ContainsFunc(e.entries(index), fits) {
+			return index, true
+		}
+	}
 	for _, each := range e.all() {
 		for index := range each.Validators {
-			entry := &each.Validators[index]
-			if find(keys, entry) != nil && slices.ContainsFunc(keys, func(key Key) bool { return key.Vote == entry.VoteKey || entry.Had(key.Vote) }) {
+			if fits(&each.Validators[index]) {
 				return stake.Index(index), true
 			}
 		}
