@@ -5,8 +5,8 @@
 **Cause.** The parameter could be as low as 1, though every busy relay needs a place in every block.
 
 **Fix.** It must be 256 at least, with which no row was late in the simulator. That is checked wherever a genesis file is written or read, and by the `--parameter` of every command, including `upgrade`.
-The simulator still shrinks the list, to fill blocks cheaply, so the ledger's own rule for an upgrade is as it was. Operators who sign one that they have made with other tools can still choose less, as they can choose blocks ten minutes apart.
+The first fix missed an upgrade that is made with other tools. Now the ledger refuses it too. Only a network that has fewer places already may ask for fewer, and only the simulator can found one, which it does to fill blocks cheaply.
 
-**Cost.** A genesis file with a lower value is refused.
+**Cost.** A genesis file or an upgrade with a lower value is refused.
 
-**Test.** `TestAGenesisMustLeaveRoomInABlockForEveryRelaysBatch`, `TestNoFlagSetsTooFewBatchesInABlock`
+**Test.** `TestAGenesisMustLeaveRoomInABlockForEveryRelaysBatch`, `TestNoFlagSetsTooFewBatchesInABlock`, `TestABadAmendmentGetsItsErrorAndChangesNothing`

@@ -285,6 +285,7 @@ func (o *operators) upgrade() {
 	terms := &epoch.Upgrade{Version: o.epoch().Version, Parameters: o.epoch().Parameters, Height: o.judge.highest + o.random.Uint64N(16)}
 	p := &terms.Parameters
 	p.BlockInterval, p.MaxBlockBatches = pick[genesis.Milliseconds](o.random, 1500, 2000), pick[uint32](o.random, 16, 1024)
+	p.MaxBlockBatches = max(p.MaxBlockBatches, min(o.epoch().Parameters.MaxBlockBatches, genesis.MinBlockBatches))
 	p.CheckpointInterval, p.MinimumRelays = pick[uint32](o.random, 4, 6, 8, 32), p.MinimumRelays+pick[uint32](o.random, 0, 0, 2)
 	if o.chance(0.7) {
 		terms.Version = next.Version()

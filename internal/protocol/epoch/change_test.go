@@ -113,7 +113,8 @@ type badAmendment struct {
 }
 
 func (w world) badTables() []badAmendment {
-	taken := w.Newcomer("validator-2", 0)
+	taken, cramped := w.Newcomer("validator-2", 0), w.Parameters
+	cramped.MaxBlockBatches = genesis.MinBlockBatches - 1
 	return []badAmendment{
 		{"no proof", w.admit(func(n *epoch.Newcomer) { n.Proof = bls.Sum{} }), epoch.ErrNoProof},
 		{"another key's proof", w.admit(func(n *epoch.Newcomer) { n.Proof = taken.Proof }), epoch.ErrNoProof},
@@ -132,6 +133,7 @@ func (w world) badTables() []badAmendment {
 		{"stake for a convict", w.ordered(stakes(1, 1, 1, 1)), epoch.ErrInvalid},
 		{"a version that falls", w.ordered(&epoch.Upgrade{Parameters: w.Parameters}), epoch.ErrInvalid},
 		{"parameters out of range", w.ordered(&epoch.Upgrade{Version: 1}), epoch.ErrInvalid},
+		{"too few batches in a block", w.ordered(&epoch.Upgrade{Version: 1, Parameters: cramped}), epoch.ErrInvalid},
 		{"no operators", w.ordered(&epoch.SetOperators{Threshold: 1}), epoch.ErrInvalid},
 		{"operators that share a key", w.Approve(&epoch.ReplaceOperatorKey{Member: 0, Key: keyOf(member(2, 0))}, member(0, 0)), epoch.ErrKeyUsed},
 	}

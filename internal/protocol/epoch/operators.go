@@ -121,7 +121,11 @@ func (u *Upgrade) apply(next *Epoch, serial uint64) error {
 	if u.Version < next.Version {
 		return fmt.Errorf("%w: version %d is before the present one, %d", ErrInvalid, u.Version, next.Version)
 	}
-	if err := u.Parameters.Validate(); err != nil {
+	validate := u.Parameters.ValidateForUse
+	if next.Parameters.ValidateForUse() != nil { // Only a simulation can have begun with such parameters.
+		validate = u.Parameters.Validate
+	}
+	if err := validate(); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	next.Version, next.Parameters, next.UpgradeSerial = u.Version, u.Parameters, serial
