@@ -81,3 +81,18 @@ func TestTheOnlyHolderOfARatifiedBlocksBatchFindsItBehindAnyJunk(t *testing.T) {
 	holder.do(func() { holder.pool.Ratified(w.now, []*chain.Block{block}) })
 	w.until(100*ms, "it holds the block, and says so", func() bool { return holder.pool.Holds(block) == chain.Held && holder.changes > 0 })
 }
+
+// Damage has set its ledger back, to before the block that brought a member's new key.
+func TestAStoredBatchIsReadAgainOnceItsKeyIsKnown(t *testing.T) {
+	w := newStalledWorld(t, 2)
+	holder, gone := w.relays[0], w.relays[1]
+	gone.paused = true
+	payload, digest := w.batchOf(gone, w.makeUp(1, newKey))
+	_ = holder.PutBatch(digest, payload[1:])
+	parent, block := w.blockOf(1), w.blockOf(2, digest)
+	holder.do(func() { holder.pool.Ratified(w.now, []*chain.Block{parent, block}) })
+	w.run(second)
+	holder.knowsNewKey = true
+	holder.do(func() { holder.finalize(parent) })
+	w.until(maxFetchWait+second, "it holds the block", func() bool { return holder.pool.Holds(block) == chain.Held })
+}
