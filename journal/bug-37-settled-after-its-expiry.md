@@ -14,6 +14,7 @@ A client that waits long tries other relays, and so may well reach such a one.
 
 **Cost.** The receipt comes only when the chain's time has passed the expiry. In a healthy chain that adds a block, for an instruction that expired in the last 3 s or so. In one that lags it adds the lag.
 A relay whose clock is fast holds back what is about to expire. It doesn't say that the instruction is replicated, so the client turns to another relay.
+What is held back counts in its member's share at that relay. So while the chain's time lags, a desk that sends many late instructions can have its timely ones turned away as overloaded.
 
 **Test.** `TestAnInstructionThatIsFirstSentAfterItsExpiryGetsThatOutcomeThoughTheChainsTimeLags`, `TestWhatIsTooLateByTheClockIsBatchedOnlyOnceTheChainAgrees`.
 `TestAnInstructionThatIsFirstSentAfterItsExpiryGetsThatOutcomeFromARelayWithASlowClock` is expected to fail.

@@ -66,6 +66,18 @@ Some hundreds of faulty senders' tiny copies would leave an honest batcher two o
 
 With signed lanes `isPadded`, `repack`, `fairRank`, `chargesBeside`, the accounts for replays and the exception for tickets can all go.
 
+## Holes in this design
+
+These are argued, and not played.
+
+- **Skip and lanes contradict each other.** Skip leaves out a batch that adds nothing fresh, and a lane owes it a place whatever it holds. Excusing such a batch brings back [relays' disagreement about what is fresh](bug-101-stale-verdicts-on-replays.md). So skip may apply only beyond the lanes' shares, and faulty lanes then fill their 40% of every block.
+- **A third party can fill an honest lane.** Whoever has overheard a member's waiting instructions can submit them to relays that lack them, and members' own keys can fill any relay's lane. The attacker need fill only the 16 lanes that a victim's desks use, so a member's share must hold within each lane. At 30 KB a second among 180 members, that is about one transfer.
+- **The lowest serials are the batcher's to choose.** A liar can sign a lower serial after the canvass, or two batches with one serial. The rule is safe only if a judge counts a batch from when it came, and the order is total, by serial and then digest.
+  An honest batcher's serial comes from its clock, which can go back at a restart.
+- **"Have been final" needs a memory that relays share.** A pool remembers 16,384 digests, and none after a restart or a checkpoint. A censor could fill an honest lane with that batcher's old signed batches, whose serials are the lowest. A batch must sign a height, and count for only a few after it.
+- **A proposer must check what it owes in time.** Today a liar can show a batch early to the judges, and late to the proposer behind much else. So the checks must go by lanes too, lowest serial first.
+- **Buckets fill in a stall, and blocks don't empty them.** A rate bounds what is read but not what is held, so the room must stay beside it, with both of its faults.
+
 ## What it costs
 
 - **A desk gets no more than its relays' lanes.** With 200 equal relays a lane is 30 KB a second, or about 220 transfers, and a client's pool of 16 has 3,500. The client now prefers a few near relays, and turns to others only when it is refused.

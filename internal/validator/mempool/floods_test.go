@@ -102,3 +102,35 @@ func TestRelaysThatAreShortOfBandwidthSettleHalfOfWhatTheirLinesCarry(t *testing
 		t.Errorf("%d a second got into blocks, and %.0f%% of the batches that arrived were copies", rate, 100*w.wasted())
 	}
 }
+
+// A member's transfers reach the judge just before a final block replaces their key, and the proposer after it. A
+// liar's replays fill the proposer's block.
+func TestWhatAFinalBlockHasMadeVoidIsNotHeldAgainstAProposer(t *testing.T) {
+	if openbug.Fails(t, 101, "refuses the honest candidate") {
+		return
+	}
+	w := newStalledWorld(t, 3, smallBlocks)
+	proposer, judge, liar := w.relays[0], w.relays[1], w.relays[2]
+	void, junk := w.makeUpForAll(1), w.settled(1)
+	payload, _ := w.batchOf(liar, void...)
+	liar.sendTo(payload, judge)
+	w.run(second)
+	for _, one := range void {
+		one.final = true
+	}
+	w.everywhere(func(n *node) { n.finalize(w.blockOf(1)) })
+	for range 20 {
+		payload, _ := w.batchOf(judge, junk...)
+		liar.sendTo(payload, proposer, judge)
+	}
+	w.run(2 * second)
+	proposer.do(func() { proposer.pool.Canvass(w.now) })
+	w.run(500 * ms)
+	block := w.blockOf(2, proposer.pool.Select(w.now, nil)...)
+	if judge.pool.Holds(block) != chain.Held {
+		t.Fatal("the candidate's batches have not arrived")
+	}
+	if judge.pool.Censors(block, nil, w.now.Add(-600*ms)) {
+		t.Error("the judge refuses the honest candidate")
+	}
+}
