@@ -9,6 +9,9 @@ Checks go in the order of the senders that a batch claims, and one short forgery
 **Fix.** Keys change only with a final block. So a relay whose batch fails is barred until the next one: its unchecked batches are dropped, and no more are taken unless a block names them.
 That covers two siblings. A banned relay's waiting forgeries were all still checked. And a candidate that named such batches had them fetched and checked again at every try, ahead of the rest.
 
-**Cost.** A relay that is a block behind, just as a member first uses a new key, drops that batcher's batches until it has the block. It gets them again from an announcement, or when a block names them.
+The first fix let a liar get honest blocks refused. It sent the proposer a batch that the others had long held, behind one that fails. The canvass listed it as present, and then it was dropped.
+So a canvass lists only checked batches, and a batch that another relay offers is kept. If that one fails too, whoever offered it is barred.
 
-**Test.** `TestBatchesWithAnUnknownKeyDoNotStarveTheChecksOfOthers`, `TestACandidateWithAnUnknownKeyIsCheckedOnceForEachFinalBlock`, `TestABannedRelaysWaitingForgeriesAreNotChecked`
+**Cost.** A proposer that is behind with its checks gets longer offers. A relay that is a block behind, just as a member first uses a new key, drops that batcher's batches until it has the block. It gets them again from an announcement, or when a block names them.
+
+**Test.** `TestBatchesWithAnUnknownKeyDoNotStarveTheChecksOfOthers`, `TestACandidateWithAnUnknownKeyIsCheckedOnceForEachFinalBlock`, `TestABannedRelaysWaitingForgeriesAreNotChecked`, `TestAFailedBatchTakesNoneWithItThatTheProposerOwes`, `TestAnAccomplicesOfferGetsNoMoreFailingBatchesChecked`

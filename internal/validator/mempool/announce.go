@@ -86,7 +86,7 @@ type canvass struct {
 	askAgainAt, endsAt time.Time
 	// offers has what each relay has offered, until the canvass ends.
 	offers map[stake.Index][]chain.Hash
-	// holders has, for each of those batches, all the relays that offered it, even after it had come.
+	// holders has, for each offered batch that was missing or unchecked, all the relays that offered it.
 	holders map[chain.Hash]stake.Set
 }
 
@@ -98,7 +98,7 @@ func (p *Pool) Canvass(now time.Time) {
 	p.canvass = canvass{now.Add(2 * roundTrip), now.Add(3 * roundTrip), map[stake.Index][]chain.Hash{}, map[chain.Hash]stake.Set{}}
 	m := message{kind: kindCanvass, stamp: p.random.Uint64()}
 	for digest, h := range p.held.byDigest {
-		if h.stage < ordered {
+		if h.stage == pending { // An unchecked batch may yet be dropped with its sender's others: see reject.
 			m.fingerprints = append(m.fingerprints, fingerprint(m.stamp, digest))
 		}
 	}
@@ -148,7 +148,7 @@ func (p *Pool) receiveOffer(from stake.Index, m message) {
 			if !p.has(digest) {
 				c.offers[from] = append(c.offers[from], digest)
 			}
-			if holders, known := c.holders[digest]; known || !p.has(digest) {
+			if holders, known := c.holders[digest]; known || !p.has(digest) || p.isBeingChecked(digest) {
 				holders.Add(from)
 				c.holders[digest] = holders
 			}
@@ -179,6 +179,15 @@ func (p *Pool) askAgainForOffers() {
 }
 
 func (p *Pool) isUnchecked(digest chain.Hash) bool { return p.held.checked(digest) == nil }
+
+func (p *Pool) isBeingChecked(digest chain.Hash) bool {
+	return p.held.byDigest[digest] != nil && p.isUnchecked(digest)
+}
+
+// isOffered reports whether a relay that is not barred has offered a batch to the present canvass.
+func (p *Pool) isOffered(digest chain.Hash) bool {
+	return slices.ContainsFunc(slices.Collect(p.canvass.holders[digest].All()), func(relay stake.Index) bool { return !p.intake.barred[relay] })
+}
 
 // endCanvass broadcasts the rare batches that the canvass brought in, and lets the proposal go ahead. Most relays lack
 // those batches, and are about to be asked to check a candidate that names them.

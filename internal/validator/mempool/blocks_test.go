@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -143,6 +144,43 @@ func TestACandidateWithAnUnknownKeyIsCheckedOnceForEachFinalBlock(t *testing.T) 
 	behind.knowsNewKey = true
 	behind.do(func() { behind.finalize(w.blockOf(1)) })
 	w.until(300*ms, "it is held", func() bool { return behind.pool.Holds(candidate) == chain.Held })
+}
+
+// The judge has had a sound batch for long. The proposer gets it just as it canvasses, behind one that fails its check.
+func TestAFailedBatchTakesNoneWithItThatTheProposerOwes(t *testing.T) {
+	for _, slowness := range []time.Duration{0, 12} { // The check fails before the offer comes, or after.
+		w := newStalledWorld(t, 3)
+		proposer, judge, liar := w.relays[0], w.relays[1], w.relays[2]
+		owed, _ := w.batchOf(liar, w.makeUp(1, sound))
+		liar.sendTo(owed, judge)
+		w.run(2 * second)
+		proposer.slowness = slowness
+		w.plant(liar, 1000, newKey, proposer)
+		liar.sendTo(owed, proposer)
+		w.run(liar.delay(proposer.index) + ms)
+		liar.paused = true
+		proposer.do(func() { proposer.pool.Canvass(w.now) })
+		w.run(500 * ms)
+		if judge.pool.Censors(w.blockOf(1, proposer.pool.Select(w.now, nil)...), nil, w.now.Add(-600*ms)) {
+			t.Errorf("with a slowness of %d, the honest candidate is refused", slowness)
+		}
+	}
+}
+
+func TestAnAccomplicesOfferGetsNoMoreFailingBatchesChecked(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	proposer, accomplice, liar := w.relays[0], w.relays[1], w.relays[2]
+	proposer.slowness = 10
+	proposer.do(func() { proposer.pool.Canvass(w.now) })
+	offer := message{kind: kindOffer}
+	for range 60 {
+		offer.digests = append(offer.digests, w.plant(liar, 1000, newKey, proposer))
+	}
+	w.run(70 * ms)
+	accomplice.sendTo(offer.encode(), proposer)
+	if w.run(20 * second); proposer.checked > 20_000 {
+		t.Errorf("it checked %d instructions", proposer.checked)
+	}
 }
 
 func TestABannedRelaysWaitingForgeriesAreNotChecked(t *testing.T) {
