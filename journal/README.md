@@ -205,6 +205,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [98](bug-98-no-desk-was-answered.md) | on one run the chain went on, and no desk was answered | **open** |
 | [99](bug-99-retired-relay-left-unread.md) | a relay that had just retired was left unread | mended |
 | [100](bug-100-a-lone-validators-nonce.md) | a validator with a quorum of its own reported no final block for up to a minute | mended |
+| [101](bug-101-stale-verdicts-on-replays.md) | relays that disagree about a replay refuse an honest block | **open** |
+| [102](bug-102-every-copy-of-an-answer-verified.md) | a returning ledger node verified every copy of an answer | mended |
 | [104](bug-104-two-tests-shared-a-port.md) | two tests shared a fixed port, so `make test` failed now and then | mended |
 
 | What no design can mend | |

@@ -45,6 +45,10 @@ const timesUnasked = 2
 // ownSums allows for a validator so large that its own vote is a certificate, before anyone else's has come.
 const ownSums = 4
 
+// checksInAProof are the certificates of a final block. A ledger node that catches up in bulk gets them by no message of
+// consensus, and may verify as many as the chain has.
+const checksInAProof = 3
+
 // A budget fails a run in which an honest validator sends, reads or verifies more than the protocol allows.
 // The judge of every run also fails one in which it leaves an honest peer unread.
 type budget struct {
@@ -174,7 +178,8 @@ func (b *budget) countRead(from, to *process, size int) {
 
 // countChecks lets a validator verify each thing once, however often it comes. Only what is false costs more, and then its sender is banned.
 func (b *budget) countChecks(from, to *process, message overlay.Message) {
-	if done := to.bill.Count[costs.VoteChecks]; done > b.checks[to.machine]+ownSums && !to.faulty && b.judge.bans == 0 {
+	caughtUp := min(to.proofChecks, checksInAProof*int(b.judge.ratified))
+	if done := to.bill.Count[costs.VoteChecks] - caughtUp; done > b.checks[to.machine]+ownSums && !to.faulty && b.judge.bans == 0 {
 		b.fail("%v has verified %d signatures, and has had reason to verify %d", to, done, b.checks[to.machine])
 	}
 	about, _ := adversary.Subject(message)

@@ -68,8 +68,11 @@ func (p *process) compute(thread *cores.Thread, left time.Duration, then func())
 // work does a job, spends what the meter has charged for it, and waits for its syncs.
 func (p *process) work(thread *cores.Thread, begun job.Job) {
 	var err error
-	syncs := p.disk.syncs
+	syncs, checks := p.disk.syncs, p.bill.Count[costs.VoteChecks]
 	spent := p.metered(func() { err = begun.Work() })
+	if begun.Lane == job.Check && p == p.machine.ledgerNode {
+		p.proofChecks += p.bill.Count[costs.VoteChecks] - checks
+	}
 	if err != nil {
 		p.exit(fmt.Errorf("in a job: %w", err))
 		return

@@ -35,7 +35,10 @@ type request struct {
 
 	// overdueAt is when the request may be put to another peer.
 	overdueAt time.Time
-	checking  int
+	// checking counts the answers that have come and are not yet dealt with. They are checked one at a time, since the
+	// first usually ends the request. nextChecks start the checks of the others.
+	checking   int
+	nextChecks []func()
 	// doubt is set once a true answer has come.
 	doubt *doubt
 	ended bool
@@ -232,7 +235,14 @@ func (f *fetcher) check(r *request, from *source, body []byte) {
 	if r.ended {
 		return
 	}
-	r.checking++
+	if r.checking++; r.checking > 1 {
+		r.nextChecks = append(r.nextChecks, func() { f.startCheck(r, from, body) })
+	} else {
+		f.startCheck(r, from, body)
+	}
+}
+
+func (f *fetcher) startCheck(r *request, from *source, body []byte) {
 	var accept func(time.Time)
 	var lie error
 	var reach uint64
@@ -252,6 +262,10 @@ func (f *fetcher) check(r *request, from *source, body []byte) {
 			f.link(from.peer, false)
 		} else if !r.ended {
 			f.consider(now, r, from, reach, accept)
+		}
+		if len(r.nextChecks) > 0 && !r.ended {
+			r.nextChecks[0]()
+			r.nextChecks = r.nextChecks[1:]
 		}
 		f.changed(now)
 	}})
