@@ -11,4 +11,6 @@ A block that the node never had is `ErrMissing`, and the API answers `unavailabl
 
 **Cost.** A relay's history can grow to twice `keep_blocks`, or by 1,024 heights if that is more, and any relay can cause that by claiming to be an archive. The request for holdings uses two fields that were empty. An archive that is away for longer than the relays keep blocks still needs another archive.
 
+The first fix made a pass that fails twice as long, and retired archives were asked only after a whole pass. They are now asked at the first failure: `TestAnArchiveAsksFurtherPeersAsSoonAsItGivesUpOnABlock`.
+
 **Test.** `TestAnArchiveFetchesBlocksBeforeTheOthersPruneThem`, `TestEveryBlockThatAPeerHasIsFetched`, `TestOnePassFetchesTheBlocksThatItPassedOver`, `TestSignaturesThatRelaysWillPruneDoNotWaitForTheOldHistory`, `TestRelaysSpareWhatAnArchiveIsFetchingAndOnlyThat`, `TestAnArchivesWordPutsOffPruningOnlySoFar`

@@ -65,8 +65,8 @@ type Config struct {
 	// Applied is called on the loop with the blocks that catching up has made final, in
 	// order. They are on disk. After a snapshot sync, the first is the checkpoint's.
 	Applied func(now time.Time, finals []chain.FinalBlock)
-	// Lacking, if not nil, is told before each pass of repairs whether the previous pass failed to get some block. It
-	// returns further peers that may have the block.
+	// Lacking, if not nil, is told when a repair fails to get a block, and before each pass of repairs whether one did in
+	// the previous pass. It returns further peers that may have the block.
 	Lacking func(lacking bool) []stake.Index
 	Logger  *slog.Logger
 	// ExtraPieces is for the simulator, whose ledger stands for a larger one. In choosing between a snapshot sync and

@@ -118,7 +118,8 @@ func (r *repairs) look(now time.Time) {
 		}
 		if idle && !now.Before(r.passAt) {
 			r.plan(gaps, unsigned)
-			r.widenSearch()
+			r.widenSearch(r.failed && len(r.stretches) > 0)
+			r.failed = false
 		}
 	})
 }
@@ -153,11 +154,10 @@ func (r *repairs) hurry(replayed store.Gap) {
 	}
 }
 
-func (r *repairs) widenSearch() {
+func (r *repairs) widenSearch(lacking bool) {
 	if r.Lacking != nil {
-		r.fetcher.invite(r.Lacking(r.failed && len(r.stretches) > 0))
+		r.fetcher.invite(r.Lacking(lacking))
 	}
-	r.failed = false
 }
 
 func (r *repairs) beginNext(s *stretch) {
@@ -290,6 +290,7 @@ func (r *repairs) keep(each *repair) error {
 func (r *repairs) giveUp(now time.Time, each *repair) {
 	if each.stretch.skip == 0 {
 		r.Logger.Warn("no peer delivers a block that the history lacks", "height", each.height, "with_signatures", each.stretch.signed)
+		r.widenSearch(true)
 	}
 	r.fetcher.withdraw(each.request)
 	each.stretch.skip, r.passAt, r.failed = min(2*each.stretch.skip+1, store.EndOfTime), now.Add(repairRest), true

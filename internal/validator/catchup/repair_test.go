@@ -286,6 +286,28 @@ func TestEveryBlockThatAPeerHasIsFetched(t *testing.T) {
 	}
 }
 
+// A pass over a long gap that nobody fills takes minutes.
+func TestAnArchiveAsksFurtherPeersAsSoonAsItGivesUpOnABlock(t *testing.T) {
+	c := newCluster(t, 4, archive)
+	keeper, returning := c.nodes[0], c.nodes[3]
+	c.nodes[1].stop() // A crowd would not fetch a checkpoint.
+	c.nodes[2].stop()
+	for len(c.finals) < 206 {
+		c.extend(nil)
+	}
+	c.follow(len(c.finals), keeper)
+	refuse(unavailable, func(request message) bool { return request.patient && request.kind != askHoldings }, keeper)
+	widened := false
+	returning.Lacking = func(lacking bool) []stake.Index {
+		widened = widened || lacking
+		return nil
+	}
+	must.Succeed(t, c.catchUp(returning))
+	if !c.runUntil(repairRest+2*stuckAfter, func() bool { return widened }) {
+		t.Errorf("it lacks %v, and has asked nobody else", returning.Store.Gaps())
+	}
+}
+
 // By the next pass, the peer may have pruned them.
 func TestOnePassFetchesTheBlocksThatItPassedOver(t *testing.T) {
 	const checkpoint, lost = 200, 6
