@@ -75,7 +75,7 @@ func (l *Ledger) IsLongCycleDue() bool {
 
 func (x *execution) cycle() {
 	r := x.ownRegister()
-	r.lastCycle = x.block.Time
+	r.lastCycle, x.leastNeeds = x.block.Time, map[positionKey]*leastNeeds{}
 	due := x.takeTimetable()
 	slices.SortFunc(due, byPrecedence)
 	// Netting picks trades by value, and could give another trade what a trade with priority needs. So the due trades
@@ -85,9 +85,10 @@ func (x *execution) cycle() {
 		due = due[1:]
 	}
 	x.retry(hurriedRetryWork * x.ledger.Limits.Work)
-	x.netByPriority(x.gather(due))
+	putOff := x.net(x.gather(due))
 	for _, t := range due {
-		if r.trade(t.number) != nil {
+		// A trade that doesn't wait has only one try. So if netting has put it off, it stays due until its time is up.
+		if r.trade(t.number) != nil && (t.wait || !putOff[t.number] || x.block.Time > t.lapse) {
 			x.tryDue(t)
 		}
 	}

@@ -84,6 +84,8 @@ func (t *trade) all(is func(instruction.Schedule) bool) bool {
 	return is(t.sides[0].Schedule) && is(t.sides[len(t.sides)-1].Schedule)
 }
 
+func (t *trade) waits() bool { return t.all(func(s instruction.Schedule) bool { return s.Wait }) }
+
 func (t *trade) priority() instruction.Priority {
 	return max(t.sides[0].Schedule.Priority, t.sides[len(t.sides)-1].Schedule.Priority)
 }
@@ -249,7 +251,7 @@ func (n *Ledger) try(t *trade, partial bool) (instruction.Outcome, instruction.M
 		n.noting(func() { outcome = n.settle(part) })
 	}
 	var moved instruction.Movement
-	switch waits := t.all(func(s instruction.Schedule) bool { return s.Wait }); {
+	switch waits := t.waits(); {
 	case outcome == instruction.Settled:
 		moved = instruction.Movement{Quantity: part.Quantity, Amount: part.Amount}
 		total.Quantity, total.Amount = total.Quantity+part.Quantity, total.Amount+part.Amount

@@ -130,44 +130,18 @@ func (n *Ledger) cycle() {
 		n.tryDue(due[0])
 	}
 	n.retry()
+	var putOff []*trade
 	if len(due) > 0 || n.changedSinceSweep {
-		n.changedSinceSweep = false
-		n.netByPriority(append(n.where((*trade).isShort), due...))
+		var taken []*trade
+		taken, putOff = n.pick(append(n.where((*trade).isShort), due...))
+		n.changedSinceSweep = len(putOff) > 0
+		n.net(taken)
 	}
 	for _, t := range due {
-		if slices.Contains(n.trades, t) {
+		if slices.Contains(n.trades, t) && (t.waits() || !slices.Contains(putOff, t) || n.now > n.lapse(t)) {
 			n.tryDue(t)
 		}
 	}
-}
-
-func (n *Ledger) netByPriority(candidates []*trade) {
-	for {
-		picked, before := n.pick(candidates), len(candidates)
-		others := slices.DeleteFunc(slices.Clone(picked), func(t *trade) bool { return n.isRival(t, picked) })
-		if len(others) == len(picked) {
-			break
-		}
-		n.net(n.fewestRivals(picked, others))
-		n.retry()
-		candidates = slices.DeleteFunc(candidates, func(t *trade) bool { return !slices.Contains(n.trades, t) || t.progress.Held != 0 })
-		if len(candidates) == before {
-			break
-		}
-	}
-	n.net(slices.DeleteFunc(candidates, func(t *trade) bool { return n.givesWayTo(t) != nil }))
-}
-
-func (n *Ledger) fewestRivals(set, unrivalled []*trade) []*trade {
-	if part := n.pick(unrivalled); len(part) > 0 {
-		return part
-	}
-	for _, rival := range slices.DeleteFunc(slices.Clone(set), func(t *trade) bool { return slices.Contains(unrivalled, t) }) {
-		if part := n.pick(slices.DeleteFunc(slices.Clone(set), func(t *trade) bool { return t == rival })); len(part) > 0 {
-			set = part
-		}
-	}
-	return set
 }
 
 // debits returns the positions that a trade would take from.
@@ -180,22 +154,15 @@ func (t *trade) debits() (debited []position) {
 	return debited
 }
 
-func (n *Ledger) isRival(t *trade, set []*trade) bool {
-	return slices.ContainsFunc(n.trades, func(other *trade) bool {
-		return other.isShort() && other.priority() > t.priority() && slices.Contains(t.debits(), other.lacks()) && n.couldCover(set, other)
-	})
-}
-
-func (n *Ledger) couldCover(set []*trade, short *trade) bool {
-	lacking := short.need - min(short.need, n.positions[short.lacks()])
-	for _, t := range set {
-		for _, leg := range t.legs() {
-			if leg.to == short.lacks() {
-				lacking -= min(lacking, leg.quantity)
+func (n *Ledger) claimsOn(t *trade) (claims netting.Claims) {
+	for i, leg := range t.legs() {
+		for _, other := range n.where((*trade).isShort) {
+			if need := int64(other.need); leg.quantity > 0 && other.lacks() == leg.from && other.priority() > t.priority() && (claims[i] == 0 || need < claims[i]) {
+				claims[i] = need
 			}
 		}
 	}
-	return lacking == 0
+	return claims
 }
 
 // firstCovered returns the first short trade for which a position holds enough, or nil.
@@ -266,19 +233,26 @@ func (n *Ledger) retry() {
 }
 
 // pick shares package netting with the real ledger. We take nothing on trust but the choice of trades.
-func (n *Ledger) pick(candidates []*trade) (taken []*trade) {
+func (n *Ledger) pick(candidates []*trade) (taken, putOff []*trade) {
 	slices.SortFunc(candidates, n.byPrecedence)
 	candidates, trades, balances := n.nettingProblem(candidates)
-	for i, take := range netting.Select(trades, balances, netting.Budget/20_000*len(trades)) {
+	var claims []netting.Claims
+	for _, t := range candidates {
+		claims = append(claims, n.claimsOn(t))
+	}
+	budget := netting.Budget / 20_000 * len(trades)
+	picked := netting.Select(trades, balances, budget)
+	for i, take := range netting.GiveWay(trades, balances, picked, claims, budget) {
 		if take {
 			taken = append(taken, candidates[i])
+		} else if picked[i] {
+			putOff = append(putOff, candidates[i])
 		}
 	}
-	return taken
+	return taken, putOff
 }
 
-func (n *Ledger) net(candidates []*trade) {
-	taken := n.pick(candidates)
+func (n *Ledger) net(taken []*trade) {
 	var overdrawn bool
 	n.noting(func() {
 		for _, t := range taken {

@@ -90,6 +90,14 @@ func FuzzNothingIsOverdrawnWhateverTheBudget(f *testing.F) {
 		if _, sound := settle(trades, balances, func(number int) bool { return selected[number] }); !sound {
 			t.Errorf("with %d steps, the selection overdraws or overflows a position", budget)
 		}
+		claims := make([]Claims, len(trades))
+		for number := range claims {
+			claims[number][random.IntN(2)] = random.Int64N(2) * random.Int64N(1<<random.IntN(63))
+		}
+		kept := GiveWay(trades, balances, selected, claims, budget)
+		if _, sound := settle(trades, balances, func(number int) bool { return kept[number] }); !sound {
+			t.Errorf("with %d steps, giving way overdraws a position", budget)
+		}
 	})
 }
 
