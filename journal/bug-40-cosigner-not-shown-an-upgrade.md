@@ -5,6 +5,7 @@
 **Cause.** An upgrade sets every parameter, and its description listed only those that differed from the reader's own epoch.
 
 **Fix.** The description gives every parameter: first those that differ, and then the others, with the number of the epoch that they were compared with.
+The first fix missed `cosign --json`, which gave an amendment only as bytes. It now has `amendment_in_words` too.
 
 **Cost.** An upgrade takes a line for each parameter, also in `tidewater governance` and the console.
 

@@ -50,11 +50,11 @@ func TestOperatorsProposeAndRetract(t *testing.T) {
 func TestACosignerIsShownEveryParameterOfAnUpgrade(t *testing.T) {
 	c, expect := openDesk(t)
 	expect("upgrade --parameter uplinks=3 --key 0.key --draft next", "", "")
-	shown := expect("cosign next", "change uplinks from 4 to 3", "")
+	shown, asJSON := expect("cosign next", "change uplinks from 4 to 3", ""), expect("cosign next --json", "change uplinks from 4 to 3", "")
 	var parameters map[string]json.RawMessage
 	must.Succeed(t, json.Unmarshal(must.Get(json.Marshal(c.Genesis.Parameters)), &parameters))
 	for name, value := range parameters {
-		if name != "uplinks" && !strings.Contains(shown, fmt.Sprintf("set %s to %s,", name, value)) {
+		if words := fmt.Sprintf("set %s to %s,", name, value); name != "uplinks" && !(strings.Contains(shown, words) && strings.Contains(asJSON, words)) {
 			t.Errorf("%s is not shown", name)
 		}
 	}
