@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -97,7 +98,7 @@ func refusingNotBelow[Answer any](floor uint64, l *link, ask func(context.Contex
 			n.client.mutex.Lock()
 			height = l.height
 			n.client.mutex.Unlock()
-			if got.answer, got.err = ask(ctx, n); !isRefusal(got.err) {
+			if got.answer, got.err = ask(ctx, n); !isRefusal(got.err) || errors.Is(got.err, ErrPruned) {
 				height = timeless
 			}
 			return got, height, nil

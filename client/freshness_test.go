@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -92,6 +93,14 @@ func TestAKeyIsNotRefusedOnTheWordOfANodeThatHasYetToHearOfIt(t *testing.T) {
 	}
 	if _, err := c.Status(testContext(t), newcomer, "new"); isRefusal(err) || !errors.Is(err, ErrUnconfirmed) {
 		t.Errorf("the client has verified the admission, and now says %v", err)
+	}
+	if _, err := c.Authorisation(testContext(t), newcomer, 5, "new"); isRefusal(err) {
+		t.Errorf("of an authorisation it says %v", err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), queryStagger) // It goes on asking.
+	defer cancel()
+	if _, err := c.Statement(ctx, newcomer, 1); isRefusal(err) {
+		t.Errorf("of a statement it says %v", err)
 	}
 }
 

@@ -57,14 +57,14 @@ func firstAnswer[Answer any](ctx context.Context, c *Client, timeout time.Durati
 	links, err := c.working(ctx)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	last := reply[Answer]{err: err}
+	last, floor := reply[Answer]{err: err}, c.floorNow()
 	replies := make(chan reply[Answer], len(links))
 	for asked, failed := 0, 0; failed < len(links); {
 		if asked < len(links) {
-			connection := links[asked].connection
+			l := links[asked]
 			asked++
 			go func() {
-				answer, err := ask(ctx, connection)
+				answer, err := refusingNotBelow(floor, l, ask)(ctx, l.connection)
 				replies <- reply[Answer]{answer, err}
 			}()
 		}
@@ -86,7 +86,7 @@ func firstAnswer[Answer any](ctx context.Context, c *Client, timeout time.Durati
 func inTurn[Answer any](ctx context.Context, c *Client, timeout time.Duration, ask func(context.Context, *Connection) (Answer, error)) (none Answer, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	words := make(chan word[Answer])
+	words, floor := make(chan word[Answer]), c.floorNow()
 	var awaited, refused stake.Set
 	var failure error
 	for turn := 0; ; turn++ {
@@ -102,7 +102,7 @@ func inTurn[Answer any](ctx context.Context, c *Client, timeout time.Duration, a
 			go askFor(ctx, l, words, func(ctx context.Context, n *Connection) (Answer, error) {
 				ctx, cancel := context.WithTimeout(ctx, timeout)
 				defer cancel()
-				return ask(ctx, n)
+				return refusingNotBelow(floor, l, ask)(ctx, n)
 			})
 		}
 		select {

@@ -242,13 +242,15 @@ export class Client {
     }
     const proof = fromBase64(first.proof);
     const read = (allowance: number) => readList(first, (skip) => ask(first.height, skip), allowance);
+    const checkWanted = ({ member, height }: { member: bigint; height: bigint }) =>
+      check(member === signer.member && height >= atLeastHeight, "the statement is another member's, or older than was asked for");
     let list = await read(firstAllowance);
     if (list.size > firstAllowance) { // So long a list is kept only once it has been found true.
-      await this.proven(from.node, signal, () => openProof(this.verifier, proof, list.hash));
+      checkWanted(await this.proven(from.node, signal, () => openProof(this.verifier, proof, list.hash)));
       list = await read(list.size);
     }
     const statement = await this.proven(from.node, signal, () => openStatement(this.verifier, proof, list.kept));
-    check(statement.member === signer.member && statement.height >= atLeastHeight, "the statement is another member's, or older than was asked for");
+    checkWanted(statement);
     return statement;
   }
 
