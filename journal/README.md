@@ -208,6 +208,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [101](bug-101-stale-verdicts-on-replays.md) | relays that disagree about a replay refuse an honest block | **open** |
 | [102](bug-102-every-copy-of-an-answer-verified.md) | a returning ledger node verified every copy of an answer | mended |
 | [104](bug-104-two-tests-shared-a-port.md) | two tests shared a fixed port, so `make test` failed now and then | mended |
+| [105](bug-105-crashed-ledger-nodes-in-an-outage.md) | in an outage, a few ledger nodes that are down stop transfers | **open** |
 
 | What no design can mend | |
 |---|---|

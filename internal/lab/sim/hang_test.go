@@ -60,6 +60,25 @@ func TestALedgerNodeInAnEndlessLoopIsReplaced(t *testing.T) {
 	expectTransfer(t, w, time.Minute)
 }
 
+// The validators that are connected hold 70% of stake, and the ledger nodes that run hold 65%.
+func TestTransfersAreOnTimeThoughASmallLedgerNodeKeepsCrashingInAnOutage(t *testing.T) {
+	if openbug.Fails(t, 105, "a transfer is confirmed") {
+		return
+	}
+	w := running(t, 4, 30, 35, 30, 5)
+	w.drop(stake.SetOf(0), true)
+	var crash func()
+	crash = func() {
+		if ledgerNode := w.machines[3].ledgerNode; ledgerNode != nil {
+			ledgerNode.end(false)
+		}
+		w.after(10*time.Millisecond, crash)
+	}
+	crash()
+	w.run(5 * time.Second)
+	expectTransfer(t, w, promisedWait)
+}
+
 // The validators that are connected hold 70% of stake, and the ledger nodes that keep up hold 34%.
 func TestTransfersAreOnTimeThoughANeededLedgerNodeIsVerySlow(t *testing.T) {
 	if openbug.Fails(t, 83, "a transfer is confirmed") {
