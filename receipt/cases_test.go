@@ -36,7 +36,7 @@ func TestSharedCases(t *testing.T) {
 	const genesisPath, casesPath = "testdata/cases/genesis.json", "testdata/cases/receipts.json"
 	if *update {
 		f := newForge(t, "cases")
-		for _, add := range []func(){f.kinds, f.shapes, f.closingBlocks, f.quorums, f.signatures, f.inclusions, f.files, f.spellings} {
+		for _, add := range []func(){f.kinds, f.shapes, f.closingBlocks, f.attestedChildren, f.quorums, f.signatures, f.inclusions, f.files, f.spellings} {
 			add()
 		}
 		text, err := json.MarshalIndent(f.cases, "", " ")
@@ -207,6 +207,28 @@ func (f *forge) closingBlocks() {
 	f.addProof("a block of transfers with an execute certificate", forged, func(p *chain.Finality) {
 		p.Validation = f.Certify(f.block.Statement(chain.Execute))
 	})
+}
+
+// A quorum may honestly sign all of these. But only a child that nothing can replace proves its parent's results.
+func (f *forge) attestedChildren() {
+	add := func(name string, genuine bool, height uint64, iteration uint32, later ...uint32) {
+		f.addProof(name, genuine, func(p *chain.Finality) {
+			f.rebuild(func(h *chain.Header) { h.Height, h.Iteration, h.Contents = height, iteration, chain.ContentsHash(nil) })(p)
+			last := &chain.Block{Header: p.Headers[0]}
+			p.Headers, p.Seal = p.Headers[:1], f.Certify(last.Statement(chain.Seal))
+			for _, iteration := range later {
+				last = f.Child(last, f.child.Results)
+				last.Iteration = iteration
+				p.Headers = append(p.Headers, last.Header)
+			}
+			p.Attestation = f.Certify(last.Statement(chain.Attest))
+		})
+	}
+	add("an attested closing block in its parent's iteration", genuine, 1, 3, 3)
+	add("an attested retry of a closing block", forged, 1, 3, 3+1<<20)
+	add("an attested block of transfers in iteration 0", genuine, 2, 3, 0)
+	add("an attested block of transfers in its parent's iteration", forged, 2, 3, 3)
+	add("an attested grandchild", forged, 1, 0, 0, 0)
 }
 
 func (f *forge) quorums() {

@@ -32,7 +32,7 @@ type Finality struct {
 	// Seal makes the block irrevocable. Usually it is a seal of the last header. It then seals the block as an
 	// ancestor, and also serves as the attestation of a later block, which finality needs.
 	Seal *Certificate
-	// Attestation attests the last header. It is there only if Seal is of the first header, and is nil otherwise.
+	// Attestation attests the second and last header. It is there only if Seal is of the first header, and is nil otherwise.
 	Attestation *Certificate
 }
 
@@ -101,10 +101,22 @@ func (f *Finality) verifyShape() error {
 	if f.Attestation != nil && f.Attestation.Statement != last.Statement(Attest) {
 		return errors.New("not final: the later block is not attested")
 	}
+	if f.Attestation != nil && (len(f.Headers) > 2 || !IsFirstChild(f.Attestation.Statement)) {
+		return errors.New("not final: the block that records its results can still be replaced")
+	}
 	if f.Seal == nil || f.Seal.Statement != sealed.Statement(Seal) {
 		return errors.New("not final: the block is not sealed")
 	}
 	return nil
+}
+
+// IsFirstChild reports whether a block has the lowest iteration that a child of its parent can have. If its parent is
+// irrevocable, an attestation then makes it so too, since only a lower iteration can replace an attested block.
+//
+// A proof takes its results from the final block's child. Two builds may give two children different results, so a
+// child that can still be replaced proves nothing.
+func IsFirstChild(block Statement) bool {
+	return block.Iteration == 0 || IsClosing(block.Height) && block.Iteration == block.ParentIteration
 }
 
 // Append appends the proof's encoding.

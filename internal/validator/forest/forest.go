@@ -210,15 +210,13 @@ func (f *Forest) Fork() error {
 // that block. The proof is nil if it can prove no block.
 //
 // A proof must stay valid for anyone who has the handovers. So it may use an attestation only if two things hold. The
-// attested block must be the sealed block's own child. And the table that attested it must be proven by a handover, as
-// the tables up to latestEpoch are. Any other attestation may belong to a fork whose table never takes over.
-//
-// Nor does it use the attestation of a retry. A proof takes its results from the child, and a retry that is only
-// attested can still be replaced by a closing block of the same parent with other results.
+// attested block must be the sealed block's first child (see chain.IsFirstChild), which nothing can replace. And the
+// table that attested it must be proven by a handover, as the tables up to latestEpoch are. Any other attestation may
+// belong to a fork whose table never takes over.
 func (f *Forest) NextFinality(latestEpoch uint32) (*chain.Finality, Path) {
 	next, proof := f.final.Height+1, chain.Finality{Seal: f.seal}
 	switch sealed := f.SealedHeight(); {
-	case sealed == next && f.attested.Height == next+1 && f.attested.Electorate.Epoch() <= latestEpoch && !isRetry(f.attested):
+	case sealed == next && f.attested.Height == next+1 && f.attested.Electorate.Epoch() <= latestEpoch && chain.IsFirstChild(f.attested.Statement):
 		proof.Attestation = f.attested
 	case sealed <= next:
 		return nil, Path{}
@@ -232,8 +230,4 @@ func (f *Forest) NextFinality(latestEpoch uint32) (*chain.Finality, Path) {
 		proof.Headers = append(proof.Headers, block.Header)
 	}
 	return &proof, path
-}
-
-func isRetry(certificate *chain.Certificate) bool {
-	return chain.IsClosing(certificate.Height) && certificate.Iteration > certificate.ParentIteration
 }

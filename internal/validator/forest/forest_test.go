@@ -121,19 +121,23 @@ func TestPruningKeepsEveryBlockThatAProofCouldStillReach(t *testing.T) {
 }
 
 // Two builds have certified two closing blocks, and one of those may have a quorum that nobody has heard of yet.
-func TestNoProofTakesItsResultsFromARetryThatCanStillBeReplaced(t *testing.T) {
-	f, blocks := grow(1)
-	retry := child(blocks[1], 1<<20)
-	later := child(retry, 0)
-	f.Add(retry)
-	f.Add(later)
-	f.Certify(certificate(chain.Seal, blocks[1]))
-	f.Certify(certificate(chain.Attest, retry))
-	if proof, _ := f.NextFinality(0); proof != nil {
-		t.Error("an attested retry makes a proof, though its parent's first closing block would beat it")
-	}
-	f.Certify(certificate(chain.Seal, later))
-	if proof, _ := f.NextFinality(0); proof == nil {
-		t.Error("a later seal makes no proof")
+// The child of height 2 is the retry of a closing block, and that of height 3 a block of transfers.
+func TestNoProofTakesItsResultsFromAChildThatCanStillBeReplaced(t *testing.T) {
+	for height, iteration := range map[int]uint32{1: 1 << 20, 2: 1} {
+		f, blocks := grow(height)
+		f.SetFinal(chain.FinalBlock{Block: blocks[height-1]})
+		attested := child(blocks[height], iteration)
+		later := child(attested, iteration)
+		f.Add(attested)
+		f.Add(later)
+		f.Certify(certificate(chain.Seal, blocks[height]))
+		f.Certify(certificate(chain.Attest, attested))
+		if proof, _ := f.NextFinality(0); proof != nil {
+			t.Errorf("block %d.%d makes a proof, though a lower iteration would beat it", attested.Height, iteration)
+		}
+		f.Certify(certificate(chain.Seal, later))
+		if proof, _ := f.NextFinality(0); proof == nil {
+			t.Error("a later seal makes no proof")
+		}
 	}
 }

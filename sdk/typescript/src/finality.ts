@@ -32,6 +32,7 @@ export function verifyFinality(chainId: Uint8Array, history: History, proof: Uin
   }));
   checkChain(headers);
   const [first, last] = [headers[0], headers.at(-1)!];
+  check(!attestation || (headers.length === 2 && isFirstChild(last)), "the block that records the results can still be replaced");
   check(first.timeMs <= maxTime, "the block is dated after the year 9999");
   // Only the final block's time counts. An attested child may be replaced by one that is dated earlier.
   const electorateOf = (header: Header) => history.electorateOf({ ...header, timeMs: first.timeMs });
@@ -52,6 +53,11 @@ function validationKind({ height, iteration, contents }: Header): Quorum["kind"]
   if (iteration % waveLength !== waveLength - 1) return "validate";
   check(empty, "an emergency block is not empty");
   return "request";
+}
+
+/** isFirstChild reports whether a block has the lowest iteration that a child of its parent can have. */
+function isFirstChild({ height, iteration, parentIteration }: Header): boolean {
+  return iteration === 0 || (height % 2n === 0n && iteration === parentIteration);
 }
 
 function checkChain(headers: Header[]): void {
