@@ -10,12 +10,12 @@ That ends the case above, but not the bug. Two certificates need have only 8.3% 
 Letting a relay sign only one result would be worse: two halves that disagree could then never come to agree.
 
 So a closing height now has retries. A relay that has seen two closing blocks of one iteration signs Execute for a higher iteration, and in a stall relays show each other theirs. No signing rule changes, and `spec/checks/retrying.smt2` proves that none bars a retry.
-Relays must see both blocks, and leaves show none. So a retry doesn't come while only leaves and faulty relays hold one of the two. That takes a wrong certificate, and so over a third of stake that is faulty or flawed.
 
-The first fix missed three things. A receipt could rest on a retry that was only attested, which the other build's closing block could then replace: see [bug 103](bug-103-receipts-on-a-replaceable-child.md).
+The first fix missed four things. A faulty relay could show one of the two blocks to leaves alone, and so stop the chain for good, since leaves showed relays no blocks. A leaf that has both now does.
+A receipt could rest on a retry that was only attested, which the other build's closing block could then replace: see [bug 103](bug-103-receipts-on-a-replaceable-child.md).
 Closing blocks of rival parents can share an iteration with one build, and that too led to a retry. And a ledger node didn't check a retry's results by its certificate alone, as it does another closing block's.
 
 **Cost.** The slack of bug 1. A closing block's iteration may be a multiple of 2^20 above its parent's. A stall at a closing height costs one more empty block in each answer to a Sync.
 Verifiers of receipts still ask only `check_stake_percent` of an Execute certificate, since the seal's honest signers asked for the rest.
 
-**Test.** `TestTwoBuildsAndAShortCutDoNotStopTheChainForGood`, `TestLedgerNodesThatSignUnderTwoBuildsDoNotStopTheChainForGood`, `TestNoTwoGroupsOfLedgerNodesBothMakeACertificate`, `TestOnlyTwoClosingBlocksOfOneParentLeadToARetry`, `TestALedgerNodeChecksTheRetryOfAClosingBlockThatItIsNeverShown`
+**Test.** `TestTwoBuildsAndAShortCutDoNotStopTheChainForGood`, `TestLedgerNodesThatSignUnderTwoBuildsDoNotStopTheChainForGood`, `TestNoTwoGroupsOfLedgerNodesBothMakeACertificate`, `TestAClosingBlockThatOnlyLeavesHoldLeadsToARetry`, `TestOnlyTwoClosingBlocksOfOneParentLeadToARetry`, `TestALedgerNodeChecksTheRetryOfAClosingBlockThatItIsNeverShown`

@@ -310,7 +310,7 @@ var mutants = []mutant{
 	{"one unit short of its share certifies Execute in a proof", chain + "/network.go",
 		`n.Parameters.CheckStakePercent) }`, `n.Parameters.CheckStakePercent) - 1 }`, []string{receipt}},
 	{"a closing block that two builds have certified gets no retry", consensus + "/retry.go",
-		`len(siblings.at(block.Iteration)) > 1`, `false`, []string{sim}},
+		`c.IsDisputed(block.Block)`, `false`, []string{sim}},
 	{"a checkpoint of another chain raises no alarm", catchup + "/snapshot_sync.go",
 		`parent != own.Hash()`, `false`, []string{sim}},
 	{"a copy of a signing record counts as the record", signing + "/signing.go",

@@ -22,9 +22,8 @@ const retryStep = 1024 * chain.WaveLength
 // retried returns a closing block's header, in the iteration after the highest in which its parent has two closing
 // blocks, if there is one.
 func (c *Core) retried(closing chain.Header) chain.Header {
-	siblings := slices.DeleteFunc(slices.Clone(c.height.validated), func(block *offer) bool { return block.Parent != closing.Parent })
-	for _, block := range siblings {
-		if len(siblings.at(block.Iteration)) > 1 && block.Iteration <= math.MaxUint32-retryStep {
+	for _, block := range c.childrenOf(closing.Parent) {
+		if c.IsDisputed(block.Block) && block.Iteration <= math.MaxUint32-retryStep {
 			closing.Iteration = block.Iteration + retryStep
 		}
 	}
@@ -35,4 +34,13 @@ func (c *Core) retried(closing chain.Header) chain.Header {
 // the peer's may be another. That is so in a stall, for the blocks of the latest retry.
 func (c *Core) mayBeDisputed(block *offer) bool {
 	return chain.IsClosing(block.Height) && c.isStalled() && len(c.height.validated.at(block.Iteration+retryStep)) == 0
+}
+
+// IsDisputed reports whether a block is one of two closing blocks here that have the same parent and iteration.
+func (c *Core) IsDisputed(block *chain.Block) bool {
+	return chain.IsClosing(block.Height) && len(c.childrenOf(block.Parent).at(block.Iteration)) > 1
+}
+
+func (c *Core) childrenOf(parent chain.Hash) offers {
+	return slices.DeleteFunc(slices.Clone(c.height.validated), func(block *offer) bool { return block.Parent != parent })
 }

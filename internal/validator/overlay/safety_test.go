@@ -364,3 +364,24 @@ func TestAForgedReminderIsNotBelieved(t *testing.T) {
 		t.Errorf("the offences are %v, and its standing is %v", effects.Offences, victim.Status().Standing)
 	}
 }
+
+// d has made a second certificate, as it can after a bad upgrade. It shows that block to the leaves alone, and falls
+// silent. The other relays are no quorum without the leaves, whom the Once rule bars from the relays' block.
+func TestAClosingBlockThatOnlyLeavesHoldLeadsToARetry(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("", "await all final 3.0\nstop d\nawait abcef signs ratify 5.*")
+	var rival *chain.Block
+	for _, block := range c.blocks {
+		if block.Height == 5 && c.validators[4].router.core.Block(block.Hash()) != nil {
+			rival = &chain.Block{Header: block.Closing(chain.Results{State: chain.Hash{1}})}
+		}
+	}
+	c.validate(rival)
+	for leaf := range c.group("ef").All() {
+		c.post(packet{from: 3, to: leaf, message: &Validated{rival}})
+	}
+	c.mustPlay("", "await abcef final 7.*")
+	if !slices.Contains(c.validators[4].signed, rival.Statement(chain.Ratify)) || c.finalHeaders[6].Results == rival.Results {
+		t.Error("the leaves didn't ratify the rival, or it is final")
+	}
+}
