@@ -207,6 +207,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [100](bug-100-a-lone-validators-nonce.md) | a validator with a quorum of its own reported no final block for up to a minute | mended |
 | [101](bug-101-stale-verdicts-on-replays.md) | relays that disagree about a replay refuse an honest block | **open** |
 | [102](bug-102-every-copy-of-an-answer-verified.md) | a returning ledger node verified every copy of an answer | mended |
+| [103](bug-103-receipts-on-a-replaceable-child.md) | a receipt could rest on a block that was then replaced | mended |
 | [104](bug-104-two-tests-shared-a-port.md) | two tests shared a fixed port, so `make test` failed now and then | mended |
 | [105](bug-105-crashed-ledger-nodes-in-an-outage.md) | in an outage, a few ledger nodes that are down stop transfers | **open** |
 

@@ -13,8 +13,10 @@ A validator that lacks the blocks between skips over the conflict, and can't see
 
 The first fix missed a ledger node that fetches a checkpoint, as it does once the chains have been apart for a minute or two. It now also asks for the child of its own final block, if some peer such as an archive still has that, and compares the parent.
 And one seal with a retired table's keys could halt any newcomer, or any validator that had lost its record. A validator now takes no retired table's seal for a fork.
+The second fix missed that the same keys could halt a validator through its lagging ledger node, or by first giving it a forged final block with which the true chain then conflicted. A conflict is now a fork only if neither side rests on a retired table's seal.
+A ledger node that replays into any other conflict halts alone, as it does for false results. So a true fork halts no validator once a handover has retired the table of either side.
 
 **Cost.** A validator that is moved to another disk, or whose file system doesn't keep inode numbers, votes again only once the chain has moved. If a third or more come back on copies, the chain [stalls until operators override](limit-lost-records.md), where it used to go on at the risk of a fork.
 The log's first record is 16 bytes longer, the link has the report `Forked`, and a validator may leave `data/alarm`.
 
-**Test.** `TestACopyOfTheLogKeepsItsVotesButNothingThatVouchesForThem`, `TestASigningRecordThatIsPutBackFromABackupCountsAsLost`, `TestThoseWhoSeeAFinalBlockThatConflictsWithTheirOwnRaiseTheAlarmAndStop`, `TestASealOfAnotherChainIsAForkAndNothingMoreIsFinal`, `TestAForkThatALedgerNodeHasSeenHaltsItsValidatorAcrossRestarts`, `TestALedgerNodeThatFetchesACheckpointOfAnotherChainRaisesTheAlarm`, `TestTheKeysOfARetiredTableCannotHaltAValidator`. `TestSnapshotsOfWholeMachinesDoNotForkTheChain` is expected to fail.
+**Test.** `TestACopyOfTheLogKeepsItsVotesButNothingThatVouchesForThem`, `TestASigningRecordThatIsPutBackFromABackupCountsAsLost`, `TestThoseWhoSeeAFinalBlockThatConflictsWithTheirOwnRaiseTheAlarmAndStop`, `TestASealOfAnotherChainIsAForkAndNothingMoreIsFinal`, `TestAForkThatALedgerNodeHasSeenHaltsItsValidatorAcrossRestarts`, `TestALedgerNodeThatFetchesACheckpointOfAnotherChainRaisesTheAlarm`, `TestTheKeysOfARetiredTableCannotHaltAValidator`, `TestABlockThatARetiredTableHasForgedCannotHaltAValidatorLater`, `TestARetiredTablesBlockShowsALaggingNodeNoFork`. `TestSnapshotsOfWholeMachinesDoNotForkTheChain` is expected to fail.

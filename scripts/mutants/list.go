@@ -311,6 +311,8 @@ var mutants = []mutant{
 		`n.Parameters.CheckStakePercent) }`, `n.Parameters.CheckStakePercent) - 1 }`, []string{receipt}},
 	{"a closing block that two builds have certified gets no retry", consensus + "/retry.go",
 		`c.IsDisputed(block.Block)`, `false`, []string{sim}},
+	{"a retired table's seal shows a fork", chain + "/finality.go",
+		`seal != nil && n.hasRetired(seal.Electorate)`, `false`, []string{consensus, catchup}},
 	{"a checkpoint of another chain raises no alarm", catchup + "/snapshot_sync.go",
 		`parent != own.Hash()`, `false`, []string{sim}},
 	{"a copy of a signing record counts as the record", signing + "/signing.go",

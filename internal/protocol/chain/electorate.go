@@ -77,6 +77,15 @@ func (n *Network) For(electorate Electorate) (*Network, error) {
 	return n.Directory.Network(electorate)
 }
 
+// hasRetired reports whether a handover has left an electorate behind.
+func (n *Network) hasRetired(electorate Electorate) bool {
+	if n.Directory == nil {
+		return false
+	}
+	term, err := n.Directory.Term(electorate)
+	return term.Before > 0 || errors.Is(err, ErrOutOfTerm)
+}
+
 func (n *Network) verifyTerm(electorate Electorate, height, time uint64) error {
 	if n.Directory == nil {
 		_, err := n.For(electorate)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
@@ -21,6 +22,13 @@ var ErrFork = errors.New("two final blocks conflict")
 // Fork returns the ErrFork for a node that has one final block at a height, and has been shown that another is final.
 func Fork(height uint64, own, rival Hash) error {
 	return fmt.Errorf("%w: height %d is %v here, and %v in another chain", ErrFork, height, own, rival)
+}
+
+// CanShowFork reports whether a conflict between the blocks that these seals make irrevocable would be a fork. It would
+// not if a handover has retired the table of any. Whoever gathers old keys can forge such a seal, and could otherwise halt
+// every node that lags. A nil seal stands for that of the origin.
+func (n *Network) CanShowFork(seals ...*Certificate) bool {
+	return !slices.ContainsFunc(seals, func(seal *Certificate) bool { return seal != nil && n.hasRetired(seal.Electorate) })
 }
 
 // Finality proves that a block is final, and what executing it did.
@@ -71,8 +79,7 @@ func (f *Finality) Verify(network *Network) error {
 		return err
 	}
 	for i := range f.Headers {
-		// Every header is checked with the final block's time, not its own. A child that is only attested may yet be
-		// replaced by a block that is dated earlier.
+		// Every header is checked with the final block's time, since that is the only time that the proof is shown for.
 		if err := network.verifyTerm(f.Headers[i].Electorate, f.Headers[i].Height, f.Header().Time); err != nil {
 			return err
 		}
@@ -145,6 +152,14 @@ func ReadFinality(r *wire.Reader) *Finality {
 type FinalBlock struct {
 	*Block
 	Finality *Finality
+}
+
+// Seal returns the seal in the block's proof, or nil for the origin.
+func (b FinalBlock) Seal() *Certificate {
+	if b.Finality == nil {
+		return nil
+	}
+	return b.Finality.Seal
 }
 
 // Verify checks the proof, and that it is of this block.

@@ -3,6 +3,7 @@ package catchup
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -313,5 +314,29 @@ func TestLongProofsAreTakenIfNobodyHasShorterOnes(t *testing.T) {
 	must.Succeed(t, c.catchUp(c.nodes[3]))
 	if banned, listings := c.nodes[3].banned.Len(), asked(askBlocks, c.nodes); banned > 0 || listings > heights/2 {
 		t.Fatalf("it banned %d peers, and asked for %d listings", banned, listings)
+	}
+}
+
+// Every peer has another chain, which the table of the genesis has signed. That shows a fork only while the table is in
+// force, since the alarm for a fork halts the validator too.
+func TestARetiredTablesBlockShowsALaggingNodeNoFork(t *testing.T) {
+	for _, retired := range []bool{false, true} {
+		for _, reached := range []int{3, 200} { // near enough to replay, and so far that a checkpoint is quicker
+			c := newCluster(t, 4, store.Options{Archive: true})
+			lagging := c.nodes[0]
+			own := c.network.Child(c.network.Origin.Block, lagging.Replica.Results())
+			lagging.finalize(c.network.Finalize(own, c.network.Child(own, lagging.execute(own, nil))))
+			c.follow(reached, c.nodes[1:]...)
+			if retired {
+				c.network.Change(1000, c.network.Rotate(0, "new"))
+			}
+			want := chain.ErrFork
+			if retired {
+				want = map[int]error{3: replica.ErrDiverged, 200: nil}[reached]
+			}
+			if err := c.catchUp(lagging); !errors.Is(lagging.failure, want) || want == nil && lagging.Active() {
+				t.Errorf("retired is %t, and catching up to height %d gives: %v", retired, reached, err)
+			}
+		}
 	}
 }

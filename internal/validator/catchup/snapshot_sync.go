@@ -176,7 +176,7 @@ func (s *syncSession) watchForFork() {
 		check: func(body []byte) (func(time.Time), error) {
 			listed, err := checkBlocks(s.Network, body, next, 1)
 			return func(time.Time) {
-				if parent := listed[0].Final.Parent; parent != own.Hash() {
+				if parent := listed[0].Final.Parent; parent != own.Hash() && s.Network.CanShowFork(own.Seal(), listed[0].Final.Seal()) {
 					s.Jobs.Start(job.Job{Lane: job.Ledger, Work: func() error { return chain.Fork(own.Height, own.Hash(), parent) }})
 				}
 			}, err

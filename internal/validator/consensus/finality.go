@@ -20,7 +20,7 @@ const (
 // descendant. It skips any final blocks that this validator has missed, since a validator has no ledger to apply them
 // to.
 func (c *Core) finalize() {
-	if seal := c.forest.Seal(); seal != nil && !c.isRetired(seal.Electorate) {
+	if c.network.CanShowFork(c.forest.Final().Seal(), c.forest.Seal()) {
 		c.fork = cmp.Or(c.fork, c.forest.Fork())
 	}
 	if c.fork != nil {
@@ -66,7 +66,7 @@ func (c *Core) learnFinal(final chain.FinalBlock) {
 // dropped unverified. It is verified here only if it names another block than one that is known to be irrevocable.
 func (c *Core) noticeRivalSeal(seal *chain.Certificate) (news bool, err error) {
 	own, known := c.forest.Irrevocable(seal.Height)
-	if !known || own == seal.Block || c.isRetired(seal.Electorate) {
+	if !known || own == seal.Block || !c.network.CanShowFork(c.forest.Final().Seal(), c.forest.Seal(), seal) {
 		return false, nil
 	}
 	if err := c.network.VerifyCertificate(seal); err != nil {
@@ -74,12 +74,6 @@ func (c *Core) noticeRivalSeal(seal *chain.Certificate) (news bool, err error) {
 	}
 	c.fork = chain.Fork(seal.Height, own, seal.Block)
 	return true, nil
-}
-
-// isRetired reports whether a handover has left an electorate behind. Its seals then show no fork. Otherwise whoever
-// gathered old keys could halt every validator that starts from an old final block, as a newcomer does from the origin.
-func (c *Core) isRetired(electorate chain.Electorate) bool {
-	return electorate.Epoch() < c.history.Latest().Number
 }
 
 func (c *Core) adoptFinality(finality *chain.Finality) {

@@ -83,3 +83,24 @@ func TestTheKeysOfARetiredTableCannotHaltAValidator(t *testing.T) {
 		}
 	}
 }
+
+// The forged block is within the old table's term, so it passes for final. The true chain then conflicts with it.
+func TestABlockThatARetiredTableHasForgedCannotHaltAValidatorLater(t *testing.T) {
+	for _, sealed := range []uint64{9, 10} {
+		c := newTestCore(t, aRelay)
+		forged := &chain.Block{Header: c.chain.Header(chain.Alone(0), 8)}
+		forged.Contents = chain.ContentsHash(nil)
+		forged.Validation = c.chain.Certify(c.chain.ValidationFor(&forged.Header))
+		c.chain.Change(10, c.chain.Rotate(0, "new"))
+		c.forest.SetFinal(c.chain.Finalize(forged, c.chain.Child(forged, chain.Results{})))
+		c.forest.Certify(c.forest.Final().Finality.Seal)
+		genuine := &chain.Block{Header: c.chain.Header(chain.Jointly(1), 9)}
+		for c.forest.Add(genuine); genuine.Height < sealed; c.forest.Add(genuine) {
+			genuine = c.chain.Child(genuine, chain.Results{})
+		}
+		_, err := c.AddCertificate(1, c.chain.Certify(genuine.Statement(chain.Seal)))
+		if c.finalize(); err != nil || c.Status().Fork != nil {
+			t.Errorf("a seal of height %d: %v, %v", sealed, err, c.Status().Fork)
+		}
+	}
+}

@@ -248,13 +248,22 @@ func (r *Replica) replay(blocks []PastBlock, from provenance) error {
 			continue
 		}
 		if block.Final.Height == own.block.Height+1 && block.Final.Parent != own.hash {
-			return chain.Fork(own.block.Height, own.hash, block.Final.Parent)
+			return r.conflictWith(block.Final)
 		}
 		if _, err := r.execute(block.Final.Block, block.Contents, &block.Summary); err != nil {
 			return err
 		}
 	}
 	return r.finalize(finals, from)
+}
+
+// conflictWith returns the error for a final block of the next height that has another parent than the final block here.
+func (r *Replica) conflictWith(next chain.FinalBlock) error {
+	own := r.Final()
+	if r.network.CanShowFork(own.Seal(), next.Seal()) {
+		return chain.Fork(own.Height, own.Hash(), next.Parent)
+	}
+	return fmt.Errorf("%w, unless a retired table has forged it: height %d is %v here, and %v there", ErrDiverged, own.Height, own.Hash(), next.Parent)
 }
 
 func (r *Replica) finalize(finals []chain.FinalBlock, from provenance) error {

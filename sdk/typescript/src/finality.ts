@@ -34,7 +34,7 @@ export function verifyFinality(chainId: Uint8Array, history: History, proof: Uin
   const [first, last] = [headers[0], headers.at(-1)!];
   check(!attestation || (headers.length === 2 && isFirstChild(last)), "the block that records the results can still be replaced");
   check(first.timeMs <= maxTime, "the block is dated after the year 9999");
-  // Only the final block's time counts. An attested child may be replaced by one that is dated earlier.
+  // Only the final block's time counts.
   const electorateOf = (header: Header) => history.electorateOf({ ...header, timeMs: first.timeMs });
   // The last first, so that a history that is too short is told all that it lacks.
   for (const header of headers.toReversed()) electorateOf(header);
