@@ -9,6 +9,8 @@
 
 The first fix missed two ways to a postdated copy without the sender's word. `--postdate` silently replaced an ordinary signing time in the book, though a copy with that time might still get in: it now takes `--renew` as well. And the word for one draft was taken to cover the next. `cosign` also told the sender to add `--anew`, which asks no node, where `--renew` does.
 
+The second missed two runs with `--renew` at once, of which one postdates. Each replaced what the other had just put in the book, so both copies could settle. A renewal now replaces only the signing time that it had read.
+
 **Cost.** Without `--postdate`, a draft may be too old after the window, which is ten minutes on a busy network. It was good for a day. The command says by when to submit it. A desk that gives `--postdate`, `--stamp` or `--anew` and breaks its word can still pay twice. To need no word, the ledger would have to reserve a ref when it is drafted.
 
-**Test.** `TestARefThatWasSignedBeforeIsNotPostdatedUnawares`, `TestTheSendersWordForOnePostdatedDraftDoesNotCoverTheNext`, `TestATransferThatWasOnceDraftedSettlesOnlyOnce`, `TestARefMovesAssetsAtMostOnceHoweverItIsSent`
+**Test.** `TestTwoRunsThatRenewARefAtOnceAgreeOnItsStamp`, `TestARefThatWasSignedBeforeIsNotPostdatedUnawares`, `TestTheSendersWordForOnePostdatedDraftDoesNotCoverTheNext`, `TestATransferThatWasOnceDraftedSettlesOnlyOnce`, `TestARefMovesAssetsAtMostOnceHoweverItIsSent`

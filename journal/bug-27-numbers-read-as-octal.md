@@ -8,6 +8,6 @@
 
 Going through the other flags found a sibling. An empty value counted as a flag that was left out, so with a script's variable unset, `--draft ""` sent the instruction. An empty value is now refused.
 
-The first fix missed the same variable without quotes: `--ref --sign-only` took the second flag for the ref, and sent the instruction. A value that names one of the command's flags is now refused. So is `--parameter NAME=null`, which changed nothing and said nothing, and `--hold=`, which did not hold. And `replace-key --operator-only` passed over `--draft` and `--sign-only`, and sent the amendment.
+The first fix missed the same variable without quotes: `--ref --sign-only` took the second flag for the ref, and sent the instruction. A value that names one of the command's flags is now refused. So is `--parameter NAME=null`, which changed nothing and said nothing, and `--hold=`, which did not hold. And `replace-key --operator-only` passed over `--draft` and `--sign-only`, and sent the amendment. The second fix missed flags that take lists: `--node --sign-only` sent the instruction through another node.
 
 **Test.** `TestAFlagThatSaysToSendNothingIsNeverPassedOver`, `TestAFlagIsNotTakenForTheValueOfAnother`, `TestAParameterWithoutAPlainValueIsRefused`, `TestANumberWithALeadingZeroIsDecimal`, `TestAFlagWithAnEmptyValueIsRefused` and `TestEveryCommandReadsItsNumbersAsDecimalAndRefusesStrayWords`

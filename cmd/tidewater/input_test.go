@@ -77,6 +77,7 @@ func TestAFlagIsNotTakenForTheValueOfAnother(t *testing.T) {
 	expect("transfer --ref --sign-only "+fiveOfTheBond, "", "is another flag")
 	expect("transfer --ref A --receipt --hold "+fiveOfTheBond, "", "is another flag")
 	expect("transfer --ref A --stamps --draft=A.draft "+fiveOfTheBond, "", "is another flag")
+	expect("transfer --ref A --node --sign-only "+fiveOfTheBond, "", "is another flag")
 	expect("transfer --ref --A-- "+fiveOfTheBond, "outcome settled", "")
 }
 

@@ -24,6 +24,9 @@ func ReadExactly(command *cobra.Command) {
 		case "string", "func", "boolfunc":
 			// With another default, an empty value is not taken for none.
 			flag.Value = filled{flag.Value, command, flag.DefValue != ""}
+		case "stringSlice", "stringArray":
+			flag.Value = filled{flag.Value, command, true}
+			flag.DefValue = strings.TrimPrefix(flag.DefValue, "[]") // Or the help would give an empty list as the default.
 		}
 	})
 	for _, below := range command.Commands() {

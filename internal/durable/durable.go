@@ -21,8 +21,8 @@ var flush = (*os.File).Sync
 // WriteFile is Replace for contents that are in memory.
 func WriteFile(path string, data []byte) error { return Replace(path, writing(data)) }
 
-// Replace writes a file, or replaces one with another of the same owner and mode. It follows a symbolic link. What is no
-// file, such as a pipe or /dev/stdout, is only written to.
+// Replace writes a file, or replaces one with another of the same owner, group and mode. It follows a symbolic link.
+// What is no file, such as a pipe or /dev/stdout, is only written to.
 func Replace(path string, write func(io.Writer) error) error {
 	old, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -41,8 +41,9 @@ func Replace(path string, write func(io.Writer) error) error {
 		return err
 	}
 	return place(path, 0o600, func(draft *os.File) error {
-		// Either may be refused: only root can give a file away, and some file systems have no owners or modes.
-		_, _ = giveToOwnerOf(old, draft), draft.Chmod(old.Mode().Perm())
+		// Each may be refused: only root can give a file away, and some file systems have no owners or modes.
+		group := int(old.Sys().(*syscall.Stat_t).Gid)
+		_, _, _ = draft.Chown(-1, group), giveToOwnerOf(old, draft), draft.Chmod(old.Mode().Perm())
 		return buffered(write)(draft)
 	}, os.Rename)
 }

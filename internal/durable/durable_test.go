@@ -83,3 +83,15 @@ func TestAFileThatIsReplacedKeepsItsOwnerAndItsMode(t *testing.T) {
 		t.Errorf("it belongs to %d, with the mode %o", got.Sys().(*syscall.Stat_t).Uid, got.Mode().Perm())
 	}
 }
+
+// A file of root's that a service reads through its group.
+func TestAFileOfTheCallersOwnKeepsItsGroup(t *testing.T) {
+	path, group := filepath.Join(t.TempDir(), "handovers"), os.Getegid()
+	if os.Geteuid() == 0 {
+		group = 65534
+	}
+	must.Succeed(t, errors.Join(WriteFile(path, nil), os.Chown(path, -1, group), WriteFile(path, []byte("new"))))
+	if got := must.Get(os.Stat(path)).Sys().(*syscall.Stat_t).Gid; int(got) != group {
+		t.Errorf("its group is %d, and was %d", got, group)
+	}
+}

@@ -51,6 +51,9 @@ type entry struct {
 	doubt doubt
 	// replaces means that this signing time takes the place of the book's.
 	replaces bool
+	// renews is what the book had when the nodes were asked. This signing time takes its place, but not that of another
+	// run's that has come since: if one of the two were postdated, both could settle.
+	renews *entry
 }
 
 // assign gives each entry whose ref is in the book the book's signing time, unless the entry replaces that. It notes
@@ -90,7 +93,8 @@ func (e *entry) overrules(noted *entry) bool {
 	if noted.doubt == unasked && e.doubt != unasked {
 		return true
 	}
-	return e.replaces && (e.stamp != noted.stamp || e.doubt != noted.doubt && e.doubt != unasked)
+	replaces := e.replaces || e.renews != nil && e.renews.stamp == noted.stamp
+	return replaces && (e.stamp != noted.stamp || e.doubt != noted.doubt && e.doubt != unasked)
 }
 
 // lookUp returns what the book has for each entry's ref, or nil.

@@ -23,15 +23,15 @@ func TestARefKeepsItsFirstStampUnlessAnotherIsChosen(t *testing.T) {
 		entry
 		want int64
 	}{
-		{entry{Name{1, awkward}, 10, "", false}, 10},
-		{entry{Name{1, awkward}, 20, "", false}, 10},
-		{entry{Name{2, awkward}, 30, "", false}, 30},
-		{entry{Name{1, awkward}, 40, "", true}, 40},
-		{entry{Name{1, awkward}, 50, "", false}, 40},
-		{entry{Name{3, awkward}, 60, unasked, false}, 60},
-		{entry{Name{3, awkward}, 70, unasked, false}, 60},
-		{entry{Name{3, awkward}, 80, postdated, false}, 80},
-		{entry{Name{3, awkward}, 90, "", false}, 80},
+		{entry{Name{1, awkward}, 10, "", false, nil}, 10},
+		{entry{Name{1, awkward}, 20, "", false, nil}, 10},
+		{entry{Name{2, awkward}, 30, "", false, nil}, 30},
+		{entry{Name{1, awkward}, 40, "", true, nil}, 40},
+		{entry{Name{1, awkward}, 50, "", false, nil}, 40},
+		{entry{Name{3, awkward}, 60, unasked, false, nil}, 60},
+		{entry{Name{3, awkward}, 70, unasked, false, nil}, 60},
+		{entry{Name{3, awkward}, 80, postdated, false, nil}, 80},
+		{entry{Name{3, awkward}, 90, "", false, nil}, 80},
 	} {
 		if got := book.stampOf(step.entry); got != step.want {
 			t.Errorf("%+v got %d", step, got)

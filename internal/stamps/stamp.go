@@ -133,7 +133,7 @@ func (s Stamper) question(e, noted *entry, wanted int64, now time.Time) question
 	if noted == nil {
 		return q
 	}
-	e.replaces = true
+	e.renews = noted
 	q.Exclusive = q.Exclusive || noted.doubt == postdated && noted.stamp == wanted
 	if signed := time.UnixMilli(noted.stamp); signed.Before(q.since) {
 		q.since = signed // The book knows better than the desk's word.
