@@ -150,9 +150,9 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [43](bug-43-typescript-authorisation-and-coupon.md) | TypeScript accepted an authorisation with no signer, and wrote a coupon's receipt that Go refused | mended |
 | [44](bug-44-verify-accepted-unproven-text.md) | `verify` accepted text that was not the proven text, values of the wrong type, and progress on kinds that have none | mended |
 | [45](bug-45-member-0-owns-opening-assets.md) | member 0 could issue any opening bond that had no issuer | mended |
-| [46](bug-46-empty-submissions.md) | a stranger's empty submissions held up all receipts | mended |
+| [46](bug-46-empty-submissions.md) | a stranger's empty submissions held up all receipts | **open** |
 | [47](bug-47-large-certificates.md) | a stranger's handshakes took 10 GB on the ports for peers | mended |
-| [48](bug-48-unread-answers.md) | a stranger's unread HTTP/2 requests took 9 GB | mended |
+| [48](bug-48-unread-answers.md) | a stranger's unread HTTP/2 requests took 9 GB | **open** |
 | [49](bug-49-memory-before-a-request.md) | a stranger took 1 GB at the API before any request began | mended |
 | [50](bug-50-a-connection-that-cannot-be-closed.md) | one idle connection kept a node from stopping, coming back or becoming a relay | mended |
 | [51](bug-51-copies-fill-the-watches.md) | copies of an instruction that gets no outcome shut desks out of every relay | mended |

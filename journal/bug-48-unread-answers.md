@@ -1,5 +1,7 @@
 # Bug 48: a stranger's unread HTTP/2 requests took 9 GB
 
+**Known issue.** When over 2,048 calls or 512 handshakes reach a node at the same moment, it may hang up on honest callers, where it should only refuse their calls. The clients send their instructions again by themselves, but a question can fail, and must be asked again.
+
 **How it showed.** 128 connections that sent 2.4 MB and read nothing held 567 MiB, and one address may have 2,048.
 
 **Cause.** Each connection may have 250 requests, and an answer that is not read keeps its goroutine for 10 s. The limiters counted a request only while its handler ran, and never one that was refused.
@@ -12,6 +14,7 @@ That made a desk's cancelled calls pile up: of 40 desks that had each cancelled 
 
 Also, the 10 s did not hold once the socket was full, since HTTP/2 ends a stream by writing to it. A `Settle` stream could so keep 64 blocks' outcomes for good. Now a write that is stuck for 10 s ends the connection.
 
-**Cost.** A lock and a look at each frame's header. Plain HTTP at the TLS port is hung up on, where net/http used to say what was wrong.
+**Cost.** Honest bursts are hung up on too. When 180 connections of one address each made 64 calls at once, 12 of them were cut, and before the fix none. Of 900 simultaneous handshakes 30 were cut. Go clients in such a burst lost none of 720 transfers, and the worst wait was 2.5 s, against 1.7 s. What is left to try is to read more slowly from a connection that has many places.
+A lock and a look at each frame's header. Plain HTTP at the TLS port is hung up on, where net/http used to say what was wrong.
 
-**Test.** `TestACallerKeepsItsConnectionHoweverManyCallsItCancels`, `TestNoBreachOfHTTP2HidesUnreadAnswers`, `TestNoCallerCanHoldARequestOpen`, `TestAStrangersConnectionsHoldLittleMemory`, `TestACallerThatPingsAndReadsNothingIsHungUpOn`, `TestADeskKeepsItsStreamWhileAStrangerAtItsAddressReadsNoAnswers`
+**Test.** `TestACallerKeepsItsConnectionHoweverManyCallsItCancels`, `TestNoBreachOfHTTP2HidesUnreadAnswers`, `TestNoCallerCanHoldARequestOpen`, `TestAStrangersConnectionsHoldLittleMemory`, `TestACallerThatPingsAndReadsNothingIsHungUpOn`, `TestADeskKeepsItsStreamWhileAStrangerAtItsAddressReadsNoAnswers`, and for what is open `TestNobodyIsHungUpOnForAnHonestBurstOfCalls`

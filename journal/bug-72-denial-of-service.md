@@ -1,8 +1,8 @@
 # Bug 72: nine ways to deny service
 
-**Known issue.** [security.md](../docs/security.md) lists ways to deny service that are still open: to a member's lists and large statements, to a validator's change of keys, to evidence, to the TypeScript client, and to relays' memory. Let only validators reach the ports for peers, set the quotas to what your relays can hold, and run the TypeScript client in a worker.
+**Known issue.** [security.md](../docs/security.md) lists ways to deny service that are still open: to a member's lists and large statements, to a validator's change of keys, to evidence, and to relays' memory. Let only validators reach the ports for peers, and set the quotas to what your relays can hold. A false handover can block the TypeScript client's thread for a second or two.
 
-**How it showed.** By reading. Only the items with a test have been reproduced.
+**How it showed.** By reading. The tests of items 5 and 8 show only their causes.
 
 **Cause.** In each, work or room is charged to nobody, or to a name that is merely claimed.
 
@@ -11,7 +11,7 @@
 | | Item | State |
 |---|---|---|
 | 1 | A flood of calls at a port for peers evicts validators' handshakes | **Partly mended.** The address with the most handshakes loses its oldest. A flood from over 512 addresses, or from the caller's own, still evicts. Keep places for the addresses in the directory. |
-| 2 | A false handover blocks the TypeScript client's thread for 40 s | Open. Check the old table's seal before any new key, and yield between keys. |
+| 2 | A false handover blocks the TypeScript client's thread for 40 s | **Partly mended.** It checks at most 32 keys, as many as a true change has, where it checked 1,024 and more. Yield between keys. |
 | 3 | Copies of a member's pending instruction use up its share of a node's watches | **Mended** with bug 51. |
 | 4 | Unmatched instructions bury their counterparty's lists and gateway | Open. Give each pair of members a quota. |
 | 5 | A statement of millions of positions outlasts the Go client's 30 s | Open. Allow that time for each page, and have the node seek to a page. |
@@ -22,4 +22,5 @@
 
 **Cost.** A ledger node on its own machine checks about six more signatures for each block of transfers, and every handover at each start.
 
-**Test.** 1: `TestAFloodOfCallsFromOneAddressEvictsNoOthersHandshake`. 3: `TestCopiesOfAMembersInstructionKeepNobodyOut`. 7, expected to fail: `TestAThiefOfANetworkKeyCannotKeepItsValidatorFromReplacingIt`. 9: `TestALedgerNodeOnAnotherMachineBelievesNoCertificateOrHandoverWithoutAQuorum`.
+**Test.** 1: `TestAFloodOfCallsFromOneAddressEvictsNoOthersHandshake`. 2: sdk/typescript/test/handovers.test.ts. 3: `TestCopiesOfAMembersInstructionKeepNobodyOut`. 9: `TestALedgerNodeOnAnotherMachineBelievesNoCertificateOrHandoverWithoutAQuorum`.
+Expected to fail are 4: `TestOneMembersUnmatchedInstructionsDoNotBuryAnothersTrade`, 5: `TestAPageOfAStatementIsMadeWithoutReadingTheWholeBook`, 6: `TestForgedAccusationsHideNoTrueOne`, 7: `TestAThiefOfANetworkKeyCannotKeepItsValidatorFromReplacingIt`, and 8: `TestTheDefaultQuotasLeaveRoomForEveryMember`.

@@ -28,7 +28,7 @@ type arrival struct {
 }
 
 // isTurnedAway reports whether the answer is one that only a node that is current may give.
-func (a arrival) isTurnedAway() bool { return a.rejection != nil || a.tooOld }
+func (a *arrival) isTurnedAway() bool { return a.rejection != nil || a.tooOld }
 
 // A submission is instructions that are taken in together.
 type submission struct {
@@ -47,7 +47,7 @@ var errFlooding = errors.New("more is waiting for a block than the relays can ch
 
 // admit checks instructions, answers retries from the ledger, and hands the
 // rest to the pool. If it fails, the node is overloaded and has kept nothing.
-func (s *Server) admit(ctx context.Context, sent submission) ([]arrival, error) {
+func (s *Server) admit(ctx context.Context, sent submission) ([]*arrival, error) {
 	present := slices.DeleteFunc(slices.Clone(sent.encoded), sent.isPlaceholder)
 	if s.hasNoRoomFor(ctx, present) { // This is checked before the signatures, which are most of the work.
 		return nil, errFlooding
@@ -62,7 +62,7 @@ func (s *Server) admit(ctx context.Context, sent submission) ([]arrival, error) 
 	var fresh [][]byte
 	var answered []*watch
 	for _, w := range watches {
-		if a := &arrivals[w.slot.index]; s.recall(a) || a.tooOld {
+		if a := arrivals[w.slot.index]; s.recall(a) || a.tooOld {
 			w.open, answered = a.final && a.place.Open, append(answered, w)
 		} else {
 			fresh = append(fresh, w.encoded)
@@ -70,7 +70,7 @@ func (s *Server) admit(ctx context.Context, sent submission) ([]arrival, error) 
 	}
 	s.waiting.remove(answered)
 	for _, w := range watches {
-		a := &arrivals[w.slot.index]
+		a := arrivals[w.slot.index]
 		a.unwatched = w.unwatched && !a.tooOld && (!a.final || a.place.Open)
 	}
 	replicated := func() {
@@ -128,15 +128,16 @@ func (s *Server) check(ctx context.Context, encoded [][]byte) ([]error, error) {
 
 // sortOut returns an arrival for every instruction of a submission, and a watch for each instruction that is not
 // rejected. faults has a fault, or nil, for each instruction that is not a placeholder.
-func (s *Server) sortOut(sent submission, faults []error) ([]arrival, []*watch) {
+func (s *Server) sortOut(sent submission, faults []error) ([]*arrival, []*watch) {
 	height, now := s.backend.Ledger.Final().Height, s.backend.Now().UnixMilli()
-	arrivals, watches := make([]arrival, len(sent.encoded)), make([]*watch, 0, len(faults))
+	// Placeholders share one blank arrival, since an arrival has hundreds of bytes, and a placeholder takes two to send.
+	arrivals, watches := slices.Repeat([]*arrival{new(arrival)}, len(sent.encoded)), make([]*watch, 0, len(faults))
 	for i, encoded := range sent.encoded {
 		if sent.isPlaceholder(encoded) {
 			continue
 		}
-		a, fault := &arrivals[i], faults[0]
-		faults = faults[1:]
+		a, fault := new(arrival), faults[0]
+		arrivals[i], faults = a, faults[1:]
 		if a.instruction.Parse(encoded) != nil {
 			a.instruction = instruction.Instruction{} // Not even its ref is safe to repeat in the answer.
 		}
@@ -190,7 +191,7 @@ func (s *Server) Submit(ctx context.Context, request *v1.SubmitRequest) (*v1.Sub
 		return nil, err
 	}
 	statuses, err := s.await(ctx, request.WaitMs, request.StepsAfterHeight, len(arrivals), func(i int, last *v1.InstructionStatus) (*v1.InstructionStatus, error) {
-		a := &arrivals[i]
+		a := arrivals[i]
 		switch {
 		case a.rejection != nil:
 			return &v1.InstructionStatus{Ref: a.instruction.Ref, Stage: v1.Stage_STAGE_REJECTED, Rejection: a.rejection}, nil
@@ -208,7 +209,7 @@ func (s *Server) Submit(ctx context.Context, request *v1.SubmitRequest) (*v1.Sub
 
 // admitWhenCurrent is like admit, but turns nothing away unless the node is current. It returns the final height at
 // which the instructions were judged, or 0 if the node was not current.
-func (s *Server) admitWhenCurrent(ctx context.Context, sent submission) ([]arrival, uint64, error) {
+func (s *Server) admitWhenCurrent(ctx context.Context, sent submission) ([]*arrival, uint64, error) {
 	for current := s.checkCurrent() == nil; ; current = true {
 		height := s.backend.Ledger.Final().Height
 		arrivals, err := s.admit(ctx, sent)
@@ -217,7 +218,7 @@ func (s *Server) admitWhenCurrent(ctx context.Context, sent submission) ([]arriv
 			return nil, 0, overloaded(err.Error())
 		case current:
 			return arrivals, height, nil
-		case !slices.ContainsFunc(arrivals, arrival.isTurnedAway):
+		case !slices.ContainsFunc(arrivals, (*arrival).isTurnedAway):
 			return arrivals, 0, nil
 		}
 		if err := s.awaitCurrent(); err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
@@ -189,5 +190,31 @@ func TestEvidenceComesInPages(t *testing.T) {
 		if page := must.Get(d.ListEvidence(d.ctx, &v1.ListEvidenceRequest{Skip: skip})); len(page.Evidence) != want || page.More != (skip == 0) {
 			t.Errorf("after %d come %d, and more is %v", skip, len(page.Evidence), page.More)
 		}
+	}
+}
+
+// A gateway takes its member's open trades in the order of this listing.
+func TestOneMembersUnmatchedInstructionsDoNotBuryAnothersTrade(t *testing.T) {
+	if openbug.Fails(t, 72, "is not on the first page") {
+		return
+	}
+	d := newDesk(t)
+	deliver := func(from uint64, ref string) {
+		in := instruction.Instruction{
+			Kind: instruction.Deliver, Ref: ref, Expiry: 1 << 50, ISIN: apitest.Bond, Quantity: 1, Currency: "EUR", Amount: 1,
+			From: instruction.Account{Member: from, ID: "0"}, To: instruction.Account{Member: 2, ID: "7"},
+		}
+		in.Sign(d.ID, ledgertest.Signer(from, 0))
+		d.Offer(in.Encode())
+	}
+	for number := range 2100 {
+		deliver(1, fmt.Sprint(number))
+	}
+	deliver(3, "honest")
+	d.Step()
+	d.Step()
+	page := must.Get(d.ListOpenTrades(d.as(2), new(v1.ListOpenTradesRequest)))
+	if !slices.ContainsFunc(page.Trades, func(open *v1.OpenTrade) bool { return open.Fields["ref"] == "honest" }) {
+		t.Errorf("the honest member's trade is not on the first page, which has %d", len(page.Trades))
 	}
 }

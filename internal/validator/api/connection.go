@@ -82,12 +82,7 @@ func (c *connection) Read(into []byte) (int, error) {
 	if err := c.secure(); err != nil {
 		return 0, err
 	}
-	if pause, _ := c.account.waits(); pause > 0 {
-		select {
-		case <-time.After(pause):
-		case <-c.closed:
-		}
-	}
+	c.pauseForRefusals(nil)
 	select {
 	case <-c.closed: // TLS may still hold a thousand requests.
 		return 0, net.ErrClosed
@@ -98,6 +93,17 @@ func (c *connection) Read(into []byte) (int, error) {
 		return 0, errors.Join(net.ErrClosed, c.hangUp())
 	}
 	return read, err
+}
+
+// pauseForRefusals waits for as long as the connection is not to be read, unless done is closed first: see refusals.go.
+func (c *connection) pauseForRefusals(done <-chan struct{}) {
+	if pause, _ := c.account.waits(); pause > 0 {
+		select {
+		case <-time.After(pause):
+		case <-c.closed:
+		case <-done:
+		}
+	}
 }
 
 func (c *connection) Write(data []byte) (int, error) {

@@ -9,15 +9,21 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/gate/gatetest"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
 )
 
 // http2Opening begins a connection whose caller will take no byte of any answer's body.
@@ -212,5 +218,69 @@ func TestSubmissionsOfNothingButPlaceholdersSlowTheirConnection(t *testing.T) {
 	}
 	if took := time.Since(began); took < time.Second {
 		t.Errorf("600 were taken in %v", took)
+	}
+}
+
+// The pool holds the first submission until all have been sent. A slow machine can only make this take longer, which passes.
+func TestRefusedSubmissionsAreSlowedThoughTheyHaveAllArrived(t *testing.T) {
+	d, sent := newDesk(t), make(chan struct{})
+	d.Nodes[0].AtPool = func([][]byte) { <-sent }
+	stream := must.Get(d.Settle(d.ctx))
+	for range 450 {
+		must.Do(stream.Send(&v1.SettleRequest{Submission: 1, Instructions: [][]byte{{1}}}))
+	}
+	must.Get(d.GetNetwork(d.ctx, new(v1.GetNetworkRequest))) // Now the node has read all that came before it.
+	began := time.Now()
+	close(sent)
+	for range 450 {
+		for must.Get(stream.Receive()).GetAcknowledgement() == nil {
+		}
+	}
+	if took := time.Since(began); took < time.Second {
+		t.Errorf("450 were taken in %v", took)
+	}
+}
+
+func TestAPlaceholderTakesLittleMemory(t *testing.T) {
+	const submissions, each = 100, 1024
+	d := newDesk(t)
+	stream, request := must.Get(d.Settle(d.ctx)), &v1.SettleRequest{Submission: 1, Instructions: make([][]byte, each)}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for range submissions {
+		must.Do(stream.Send(request))
+		for must.Get(stream.Receive()).GetAcknowledgement() == nil {
+		}
+	}
+	runtime.ReadMemStats(&after)
+	if taken := (after.TotalAlloc - before.TotalAlloc) / submissions / each; taken > 300 {
+		t.Errorf("a placeholder takes %d bytes", taken)
+	}
+}
+
+// The calls are over twenty times what a node has room for, so most are rightly refused.
+func TestNobodyIsHungUpOnForAnHonestBurstOfCalls(t *testing.T) {
+	if openbug.MayFail(t, 48, "calls lost their connection") {
+		return
+	}
+	d, start := newDesk(t), make(chan struct{})
+	var calls sync.WaitGroup
+	var lost atomic.Int64
+	for range 180 {
+		transport := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}
+		node := tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: transport}, "https://"+d.Nodes[0].Address, connect.WithGRPC())
+		must.Get(node.GetNetwork(d.ctx, new(v1.GetNetworkRequest)))
+		for range 64 {
+			calls.Go(func() {
+				<-start
+				if _, err := node.GetNetwork(d.ctx, new(v1.GetNetworkRequest)); err != nil && !connect.IsWireError(err) {
+					lost.Add(1)
+				}
+			})
+		}
+	}
+	close(start)
+	if calls.Wait(); lost.Load() > 0 {
+		t.Errorf("%d calls lost their connection", lost.Load())
 	}
 }

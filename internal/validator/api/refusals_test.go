@@ -12,6 +12,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -103,6 +104,26 @@ func TestHangingUpClearsNoDebt(t *testing.T) {
 		defer stop()
 		o.flood(ctx, true)()
 		if o.refused.Load() > 300 {
+			t.Errorf("%d calls were refused in a second", o.refused.Load())
+		}
+	})
+}
+
+func TestManyConnectionsGetAnAddressNoMoreRefusals(t *testing.T) {
+	if openbug.Fails(t, 46, "were refused in a second") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		o := newOffice(t, maxConnections)
+		ctx, stop := context.WithTimeout(t.Context(), time.Second)
+		defer stop()
+		for range 16 {
+			node := o.caller(false)
+			for range 400 {
+				o.callWithoutAToken(ctx, node)
+			}
+		}
+		if o.refused.Load() > 3000 {
 			t.Errorf("%d calls were refused in a second", o.refused.Load())
 		}
 	})

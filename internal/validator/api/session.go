@@ -84,6 +84,7 @@ func (s *Server) read(desk *session, stream *connect.BidiStream[v1.SettleRequest
 	call := callOf(desk.ctx)
 	for desk.ctx.Err() == nil {
 		call.held.release()
+		connectionOf(desk.ctx).pauseForRefusals(desk.ctx.Done()) // net/http may have read 20,000 requests already.
 		request, err := stream.Receive()
 		if err != nil {
 			return err
@@ -126,13 +127,13 @@ func (s *Server) receive(desk *session, request *v1.SettleRequest, acknowledgeme
 		acknowledgement.Retry = retryLater(err.Error(), overloadPause)
 		return nil
 	}
-	if catchingUp != nil && slices.ContainsFunc(arrivals, func(a arrival) bool { return a.rejection != nil }) {
+	if catchingUp != nil && slices.ContainsFunc(arrivals, func(a *arrival) bool { return a.rejection != nil }) {
 		return catchingUp
 	}
 	retries := map[uint64][]match{}
 	acknowledgement.Rejections = map[uint32]*v1.FieldError{}
 	for i := range arrivals {
-		switch a, index := &arrivals[i], uint32(i); {
+		switch a, index := arrivals[i], uint32(i); {
 		case a.isTurnedAway() && !current: // A block that this node lacks may hold the signer's key, and the outcome.
 			acknowledgement.AskAgain = append(acknowledgement.AskAgain, index)
 		case a.rejection != nil:
@@ -152,7 +153,7 @@ func (s *Server) receive(desk *session, request *v1.SettleRequest, acknowledgeme
 }
 
 // answerRetries sends the receipts of the retries, which are grouped by height, or notes that they have been pruned.
-func (s *Server) answerRetries(desk *session, arrivals []arrival, retries map[uint64][]match, acknowledgement *v1.Acknowledgement) error {
+func (s *Server) answerRetries(desk *session, arrivals []*arrival, retries map[uint64][]match, acknowledgement *v1.Acknowledgement) error {
 	for _, height := range slices.Sorted(maps.Keys(retries)) {
 		var leaves []int
 		for _, retry := range retries[height] {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"reflect"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/naive"
 )
@@ -413,3 +415,55 @@ var founding = sync.OnceValue(func() *genesis.File {
 	file, _, _ := world()
 	return file
 })
+
+// A relay needs 2 GB with a million trades waiting.
+func TestTheDefaultQuotasLeaveRoomForEveryMember(t *testing.T) {
+	if openbug.Fails(t, 72, "can use up all assets") {
+		return
+	}
+	const members = 180
+	limits := limitsOf(new(genesis.Settlement))
+	if members*limits.AssetsMade > limits.Assets {
+		t.Errorf("%d issuers can use up all assets", limits.Assets/limits.AssetsMade+1)
+	}
+	if open := members * int64(limits.Open); open > 1<<22 {
+		t.Errorf("the members can keep %d trades in every relay's memory", open)
+	}
+}
+
+type countingReader struct {
+	io.ReaderAt
+	count int
+}
+
+func (r *countingReader) ReadAt(into []byte, offset int64) (int, error) {
+	read, err := r.ReaderAt.ReadAt(into, offset)
+	r.count += read
+	return read, err
+}
+
+// Otherwise a statement's time grows with the square of its length, and millions of positions outlast a client's 30 s.
+func TestAPageOfAStatementIsMadeWithoutReadingTheWholeBook(t *testing.T) {
+	if openbug.Fails(t, 72, "for one position") {
+		return
+	}
+	file, holdings, _ := world()
+	const positions = 200_000
+	member := holdings[0].Account.Member
+	for number := range positions {
+		holdings = append(holdings, Holding{instruction.Account{Member: member, ID: fmt.Sprint("client ", number)}, holdings[0].Asset, 1})
+	}
+	var opening bytes.Buffer
+	file.Opening = must.Get(WriteOpening(&opening, holdings))
+	encoded := encode(must.Get(Open(file, bytes.NewReader(opening.Bytes()), int64(opening.Len()))).Snapshot())
+	disk := &countingReader{ReaderAt: bytes.NewReader(encoded)}
+	stored := must.Get(OpenSnapshot(io.NewSectionReader(disk, 0, int64(len(encoded)))))
+	book := stored.Books[slices.IndexFunc(stored.Books, func(book BookSummary) bool { return book.Member == member })]
+	disk.count = 0
+	if _, _, err := stored.List(book, positions, 1); err != nil {
+		t.Fatal(err)
+	}
+	if disk.count > len(encoded)/2 {
+		t.Errorf("%d bytes of %d were read for one position", disk.count, len(encoded))
+	}
+}

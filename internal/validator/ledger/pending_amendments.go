@@ -53,6 +53,7 @@ const (
 	maxTableAmendments = 16
 	// These bound the time that checking one change takes. Every validator checks it at the same moment, and a small one may have only
 	// an eighth of a core. There, 16 amendments with two pairing checks each, or 32 new validators with one each, take half a second.
+	// The TypeScript client refuses a change with over 32 vote keys.
 	maxOwnAmendments, maxNewcomers = 16, 32
 )
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
@@ -384,4 +385,18 @@ func TestAClosingBlockThatOnlyLeavesHoldLeadsToARetry(t *testing.T) {
 	if !slices.Contains(c.validators[4].signed, rival.Statement(chain.Ratify)) || c.finalHeaders[6].Results == rival.Results {
 		t.Error("the leaves didn't ratify the rival, or it is final")
 	}
+}
+
+func TestForgedAccusationsHideNoTrueOne(t *testing.T) {
+	if openbug.Fails(t, 72, "await b proves that f broke once") {
+		return
+	}
+	c := newCluster(t)
+	c.mustPlay("begin", "hold ratify 5.0 from=abce\nhold ratify 6.1\nawait all attested 5.1\nforge ratify 5.0 from=f to=b\nrun 50ms")
+	for rival := range byte(2 * maxAccusations) {
+		forged := c.forgeVote(parseStep("forge ratify 5.0 as=e"), 3)
+		forged.Statement.Block[1] += rival
+		c.post(packet{from: 3, to: 1, message: forged})
+	}
+	c.mustPlay("d has forged votes of e", "run 50ms\nforge rival ratify 5.0 from=f to=b\nawait b proves that f broke once")
 }

@@ -71,6 +71,8 @@ export interface Change { epoch: number; base: Uint8Array; amendments: Uint8Arra
 const maxAmendments = 1024;
 const maxValidators = 16_384;
 const maxOperators = 64;
+/** No ledger makes a change with more. Each takes some 40 ms to check, before the seal can show the change to be false. */
+const maxNewKeys = 32;
 
 export function readChange(reader: Reader): Change {
   const [epoch, base, amendments] = [reader.u32(), reader.hash(), reader.list(maxAmendments, reader.sized)];
@@ -79,7 +81,7 @@ export function readChange(reader: Reader): Change {
 }
 
 /** A Draft is a table while a change is being made to it. Its rows are replaced, never modified. */
-interface Draft { validators: Validator[]; parameters: Parameters }
+interface Draft { validators: Validator[]; parameters: Parameters; keysRead: number }
 
 /**
  * applyChange gives the table that a change would make. It leaves the amendments' authority to the seal that
@@ -87,7 +89,7 @@ interface Draft { validators: Validator[]; parameters: Parameters }
  */
 export function applyChange(base: Table, change: Change): Table {
   check(equal(change.base, base.id) && change.epoch > base.epoch, `the handover to epoch ${change.epoch} does not follow epoch ${base.epoch}`);
-  const draft = { validators: [...base.validators], parameters: base.parameters };
+  const draft = { validators: [...base.validators], parameters: base.parameters, keysRead: 0 };
   for (const amendment of change.amendments) {
     const { kind, terms } = Reader.whole(amendment, "an amendment", readAmendment);
     Reader.whole(terms, "an amendment", (reader) => amend[kind](draft, reader));
@@ -108,7 +110,7 @@ const skipOperator = (terms: Reader) => terms.take(8 + 32);
 
 const amend: Record<number, (draft: Draft, terms: Reader) => void> = {
   1: function setStakes(draft, terms) {
-    terms.list(maxValidators, () => draft.validators.push({ name: terms.text(), stake: terms.varint(), ...readKeys(terms) }));
+    terms.list(maxValidators, () => draft.validators.push({ name: terms.text(), stake: terms.varint(), ...readKeys(draft, terms) }));
     terms.list(maxValidators, () => update(draft, Number(terms.varint()), { stake: terms.varint() }));
   },
   2: function setOperators(_, terms) {
@@ -120,7 +122,7 @@ const amend: Record<number, (draft: Draft, terms: Reader) => void> = {
     draft.parameters = Object.fromEntries(parameterNames.map((name) => [name, name === "roll_call" ? Number(terms.flag()) : terms.u32()])) as Parameters;
   },
   4: function rotateKeys(draft, terms) {
-    update(draft, Number(terms.varint()), readKeys(terms));
+    update(draft, Number(terms.varint()), readKeys(draft, terms));
   },
   5: function replaceOperatorKey(_, terms) {
     skipOperator(terms);
@@ -138,7 +140,8 @@ const amend: Record<number, (draft: Draft, terms: Reader) => void> = {
 export const statementSize = 53;
 const voteSignatureSize = 96;
 
-function readKeys(terms: Reader): Omit<Validator, "name" | "stake"> {
+function readKeys(draft: Draft, terms: Reader): Omit<Validator, "name" | "stake"> {
+  check(++draft.keysRead <= maxNewKeys, `a change has over ${maxNewKeys} vote keys`);
   const [voteKey, proofOfPossession, networkKey] = [terms.take(96), terms.take(48), terms.take(32)];
   const [, api] = [terms.text(), terms.text(), terms.text(), terms.text()]; // for peers, for desks, the region, and for ledger nodes
   checkPossession({ name: `with the new key ${toHex(voteKey).slice(0, 16)}`, voteKey, proofOfPossession });

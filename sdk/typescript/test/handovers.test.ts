@@ -5,6 +5,8 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { Client, Invalid, MissingHandover, Verifier, parseGenesis, relayNodes, verifyAuthorisation, verifyStatement } from "../src/index.js";
 import { loadVerifier } from "../src/pinned.js";
+import { applyChange } from "../src/table.js";
+import { join as joinBytes, sized, u64, u8, varint } from "../src/wire.js";
 import { genesis, genesisText, inRepository } from "./files.js";
 
 /** The Go verifier takes the same steps. */
@@ -78,4 +80,13 @@ test("a client asks the node whose receipt names a later table", async () => {
   const post = async (url: string) => JSON.stringify(url.endsWith("/Submit") ? { statuses: [{ stage: "STAGE_FINAL", receipt: compact }] } : { handovers });
   const signatures = instruction.signatures.map((signer) => ({ ...signer, signature: new Uint8Array(64) }));
   assert.equal((await new Client({ genesis, nodes: ["https://node"], post }).submit({ ...instruction, signatures })).block.height, 99n);
+});
+
+test("a false handover can't have the client check more keys than a true one", () => {
+  const { voteKey, proofOfPossession, networkKey } = genesis.validators[0];
+  const terms = joinBytes([varint(0), voteKey, proofOfPossession, networkKey, new Uint8Array(4)]);
+  const rotation = joinBytes([u8(4), u64(1), sized(terms), varint(0), new Uint8Array(96)]);
+  const withKeys = (count: number) => () => applyChange(genesis, { epoch: 1, base: genesis.id, id: genesis.id, amendments: Array(count).fill(rotation) });
+  assert.doesNotThrow(withKeys(32));
+  assert.throws(withKeys(1024), /over 32 vote keys/);
 });
