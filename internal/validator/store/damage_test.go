@@ -384,3 +384,21 @@ func TestReadErrorsThatPassCostNoOldBlock(t *testing.T) {
 		})
 	}
 }
+
+// One bad sector is enough if the last segment has lost its header in some other way.
+func TestBadSectorsAtTheHeadsOfTheLastSegmentsStopNoStart(t *testing.T) {
+	files := disk.NewMemory()
+	must.Succeed(t, grow(open(t, files, archive), 200))
+	files.Kill()
+	names := must.Get(files.List("data/chain"))
+	for _, name := range names[len(names)-2:] {
+		files.MakeUnreadable("data/chain/"+name, 0)
+	}
+	s := open(t, files, archive)
+	kept := s.Height()
+	must.Succeed(t, s.LeaveGapTo(200))
+	if kept == 0 {
+		t.Error("the earlier blocks are gone")
+	}
+	expectGaps(t, scrub(s), Gap{kept + 1, 200})
+}

@@ -54,7 +54,7 @@ func (s *Store) recoverTail(segments []uint64) error {
 		case segment != last && t.unreadable:
 			// This is more likely a volume that is away than a bad sector. Going on from an older segment would put the
 			// blocks of all the later ones out of reach for good.
-			return fmt.Errorf("%s has been left as it is: %w", s.path(segmentFolder, segment), ErrUnreadable)
+			return fmt.Errorf("%s has been left as it is: %w. If that lasts, move it and the later files aside", s.path(segmentFolder, segment), ErrUnreadable)
 		}
 	}
 	return s.beginSegment(last+1, segmentHeader{first: 1, start: 1}, nil, nil)
@@ -114,11 +114,15 @@ func (s *Store) scanSegment(segment uint64) (*tail, error) {
 	}
 	defer file.Close()
 	disk.DropCache(file)
-	t.unreadable = errors.Is(record.ReadFull(file, make([]byte, record.HeaderSize), 0), ErrUnreadable)
+	t.unreadable = isUnreadable(file, 0) && isUnreadable(file, file.Size()-1)
 	if err := record.Salvage(file, t.replay, func(offset int64) { t.damaged = append(t.damaged, offset) }); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return t, nil
+}
+
+func isUnreadable(file disk.File, offset int64) bool {
+	return errors.Is(record.ReadFull(file, make([]byte, 1), offset), ErrUnreadable)
 }
 
 // replay takes in one sound record of the segment.

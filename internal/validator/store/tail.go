@@ -36,7 +36,7 @@ type tail struct {
 	spared  int // how many batches the last eviction passed over, because they had been vouched for
 
 	// These are set by scanSegment. whole says that the header and the list of held batches were sound,
-	// and damaged has the offsets of the records that were not. unreadable says that the disk can't read the header.
+	// and damaged has the offsets of the records that were not. unreadable says that the disk can read neither end.
 	whole, unreadable bool
 	damaged           []int64
 
