@@ -7,6 +7,9 @@
 **Fix.** Once a relay has 1,024 tallies, a peer keeps its part only in its last 6 whose statements are not known to be real. That holds for tallies that accomplices share too.
 A statement is real if its block or candidate is here, or this relay has signed it.
 
+The first fix missed messages that claim every leaf's vote. Within the quotas of 150 relays, the search for evidence among those took a whole core. Withdrawing one ballot from a tally that others had filled took 0.7 ms.
+And in a stall they could have filled 2.5 GB. Now no vote is looked for unless an accusation would be checked, a withdrawal goes by sets of signers, and the limit of 6 also holds for a peer that has sent over 8,192 ballots.
+
 **Cost.** During such an attack, a collector that is behind may drop an honest relay's oldest votes for blocks that it has yet to see. They come again with the repeats.
 
-**Test.** `TestACrowdOfRelaysOpensFewTallies`
+**Test.** `TestACrowdOfRelaysOpensFewTallies`, `TestARelayKeepsFewMadeUpBallots`, `TestNoVoteIsLookedForOnceNoAccusationWouldBeChecked`, `TestRemovingAPartReadsNoOtherPartsBallots`

@@ -90,3 +90,40 @@ func TestACrowdOfRelaysOpensFewTallies(t *testing.T) {
 		}
 	}
 }
+
+// stuffedRelay returns a relay to which another has sent, for as many made-up blocks as it may, a vote of every leaf.
+func stuffedRelay(t *testing.T) *Router {
+	const relays, leaves, liar = 40, 300, 1
+	network := chaintest.New(t, append(slices.Repeat([]uint64{1000}, relays), slices.Repeat([]uint64{1}, leaves)...), func(file *genesis.File) {
+		file.Parameters.MinimumRelays = relays
+	})
+	now := time.UnixMilli(int64(network.Genesis.Time))
+	relay := New(Config{Config: consensus.Config{History: network.History, Keyring: network.Keyring}, Health: new(health.View)}, now)
+	ballots := make([]Ballot, leaves)
+	for i := range ballots {
+		ballots[i].Signer = stake.Index(relays + i)
+	}
+	for _, count := range []int{1, leaves} { // All the tallies are open before any is filled.
+		for n := range byte(maxTalliesPerPeer) {
+			relay.Receive(now, liar, &Votes{Statement: chain.Statement{Kind: chain.Ratify, Height: 1, Block: chain.Hash{n}}, Ballots: ballots[:count]})
+		}
+	}
+	return relay
+}
+
+func TestARelayKeepsFewMadeUpBallots(t *testing.T) {
+	if kept := stuffedRelay(t).relay.ballotsFrom(1); kept == 0 || kept > manyBallots {
+		t.Errorf("it keeps %d", kept)
+	}
+}
+
+// Each search goes through a tally, so 1,800 ballots in one message would take milliseconds.
+func TestNoVoteIsLookedForOnceNoAccusationWouldBeChecked(t *testing.T) {
+	relay := stuffedRelay(t)
+	for _, rival := range relay.relay.tallies {
+		rival.Tally = nil // so that a search panics
+	}
+	last := relay.relay.tallies[len(relay.relay.tallies)-1]
+	last.rivals = []chain.Statement{last.statement} // The others may have been withdrawn.
+	relay.seekEvidence(last, Ballot{Signer: 40})
+}

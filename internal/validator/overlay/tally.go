@@ -24,6 +24,9 @@ const (
 	// relay doesn't know to be real. Each new statement is compared with every tally, so 150 relays that kept 96 each
 	// would leave the relay no time to vote.
 	maxUnknown = 6
+	// The same goes for a peer whose parts have manyBallots in all. A relay may claim to carry every leaf's vote, so
+	// in a stall 150 relays could otherwise fill gigabytes.
+	manyBallots = 8192
 )
 
 // A tally is the votes for one statement, and what this relay has done about them.
@@ -77,7 +80,11 @@ func (r *Router) receiveVotes(from stake.Index, votes *Votes) (quorum bool, err 
 	if fromLeaf {
 		return r.countLeafVote(from, votes), nil
 	}
-	return r.count(from, votes), nil
+	quorum = r.count(from, votes)
+	if r.relay.ballotsFrom(from) > manyBallots {
+		r.withdrawUnknown(from)
+	}
+	return quorum, nil
 }
 
 // hasItsHeader reports whether votes have the right header or rightly have none. Execute votes, and Check votes for
@@ -186,12 +193,23 @@ func (r *Router) openPart(t *tally, source stake.Index) {
 	}
 	s.touched[source] = append(s.touched[source], t)
 	if len(s.tallies) > manyTallies {
-		unknown := slices.DeleteFunc(slices.Clone(s.touched[source]), r.isReal)
-		s.withdraw(source, unknown[:max(0, len(unknown)-maxUnknown)]...)
+		r.withdrawUnknown(source)
 	}
 	if len(s.touched[source]) > maxTalliesPerPeer {
 		s.withdraw(source, s.touched[source][0])
 	}
+}
+
+func (r *Router) withdrawUnknown(source stake.Index) {
+	unknown := slices.DeleteFunc(slices.Clone(r.relay.touched[source]), r.isReal)
+	r.relay.withdraw(source, unknown[:max(0, len(unknown)-maxUnknown)]...)
+}
+
+func (s *relay) ballotsFrom(source stake.Index) (count int) {
+	for _, t := range s.touched[source] {
+		count += len(t.SentBy(source))
+	}
+	return count
 }
 
 // isReal reports whether a tally's statement is known here not to be made up.

@@ -106,15 +106,17 @@ func (t *Tally) count(signer stake.Index) {
 	t.signers.Add(signer)
 }
 
-// Remove undoes all that a peer has sent.
+// Remove undoes all that a peer has sent. It goes by the others' sets and not their ballots, which may be 150 copies of
+// every leaf's.
 func (t *Tally) Remove(source stake.Index) {
 	delete(t.bySource, source)
 	t.parts = slices.DeleteFunc(t.parts, func(p *part) bool { return p.source == source })
-	t.signers, t.weight = nil, stake.Weight{}
+	t.signers = nil
 	for _, part := range t.parts {
-		for _, ballot := range part.ballots {
-			t.count(ballot.Signer)
-		}
+		t.signers.AddAll(part.signers)
+	}
+	if t.IsWeighed() {
+		t.weight = stake.Weigh(t.scale, t.signers)
 	}
 }
 

@@ -50,6 +50,18 @@ func TestAVoteThatComesFromTwoPeersCountsOnce(t *testing.T) {
 	}
 }
 
+// Made-up votes can have a relay remove a part with each message, while the other parts hold 100,000 ballots.
+func TestRemovingAPartReadsNoOtherPartsBallots(t *testing.T) {
+	p := newPoll(t)
+	p.Weigh()
+	p.send(0, 0, 2, 3, 4, 5, 6, 7)
+	p.send(1, 1, 2)
+	p.parts[0].ballots = nil
+	if p.Remove(1); !p.HasQuorum() || p.Signers().Len() != 7 {
+		t.Errorf("the signers are %v", p.Signers())
+	}
+}
+
 func TestVotesThatCameBeforeTheWeighingCountFromThen(t *testing.T) {
 	p := newPoll(t)
 	p.send(0, 0, 1, 2, 3, 4, 5, 6)
