@@ -1,6 +1,6 @@
 # Bug 73: with 30% away, wrong clocks on 6% stopped all transfers
 
-**Known issue.** A validator that is *started* with a wrong clock, or whose clock has drifted or long been wrong, refuses blocks while it shows another date than the rest, and transfers wait if the quorum needs it. Its `/health` and the alerts `WrongClock` and `RefusesDates` say so: set its clock right, and restart it if they go on.
+**Known issue.** A validator that is *started* with a wrong clock, or whose clock has jumped forward, drifted or long been wrong, refuses blocks while it shows another date than the rest, and transfers wait if the quorum needs it. Its `/health` and the alerts `WrongClock` and `RefusesDates` say so: set its clock right, and restart it if they go on.
 
 **How it showed.** With one clock a day fast, nothing was confirmed for as long as the outage lasted. With one 30 s fast or slow, transfers waited 32 to 35 s at a day's end. No status named a clock.
 
@@ -8,12 +8,13 @@
 
 **Fix.** In part. No rule about dates has changed.
 
-- A clock that goes wrong while its node runs [is not followed for five minutes or more](bug-9-clocks-that-jump.md), in which its alert fires. Those three runs now have a worst wait of 3.2 s.
+- A clock that goes wrong while its node runs [is not followed for five minutes or more](bug-9-clocks-that-jump.md), in which its alert fires. So one that jumps back, or forward within the day, holds up nothing.
+  Ignoring a jump into a later day as well gave those three runs a worst wait of 3.2 s. But such a jump may be a clock that is put right after a pause, and a sale then counted as before a record time that had passed. So that validator refuses the earlier day's blocks, as it always did.
 - A validator whose clock made it refuse the last height's winner, or a block that would have beaten it, says so in its status and has an alert. One whose clock is far from the chain's time is not healthy, so its operator is paged before any outage needs it.
 
-What is left is a validator that starts with a wrong clock. If it starts during the outage, [nothing can help](limit-started-with-a-wrong-date.md). If it has seen the chain move without it, the design below would. It is not built.
+What is left is a validator that starts with a wrong clock, or whose clock jumps into a later day. If that happens during the outage, [nothing can help](limit-started-with-a-wrong-date.md). If it has seen the chain move without it, the design below would. It is not built.
 
-**Test.** `TestOneValidatorThatStartedWithAnotherDateDoesNotStopTransfersInAnOutage` is expected to fail. `TestAValidatorThatRefusesBlocksForTheirDateSaysSo` and `TestClocksThatJumpNeitherStopTransfersNorRunTheChainsTimeAhead` pass.
+**Test.** `TestOneValidatorThatStartedWithAnotherDateDoesNotStopTransfersInAnOutage` is expected to fail. `TestAValidatorThatRefusesBlocksForTheirDateSaysSo` and `TestAClockThatJumpsBackIsReportedAndStopsNoTransfer` pass.
 
 ## What would weaken a promise
 

@@ -1,6 +1,6 @@
 # Bug 9: six seconds of fast clocks made every transfer expire for two days
 
-**Known issue.** If over two-thirds of stake *starts* with fast clocks, or keeps them, the chain's time runs ahead, and trades settle and instructions expire early. If such a quorum's wrong clocks are set right while it runs, as after a pause of its virtual machines, it dates blocks by the old time for five minutes or more, even across a record time. An observer that starts with a slow clock can be made by a lying relay to give positions that are as old as the clock is slow. So set the clock before starting a node, and restart one whose `ClockJumped` alert is for a correction.
+**Known issue.** If over two-thirds of stake *starts* with fast clocks, or keeps them, the chain's time runs ahead, and trades settle and instructions expire early. If such a quorum's wrong clocks are set right while it runs, as after a pause of its virtual machines, it dates blocks by the old time for five minutes or more, so trades end late, and transfers wait if a day has ended meanwhile. An observer that starts with a slow clock can be made by a lying relay to give positions that are as old as the clock is slow. So set the clock before starting a node, and restart one whose `ClockJumped` alert is for a correction.
 
 **How it showed.** The clocks of 70% of stake jumped two days ahead, and back after 6 s. Every later transfer was refused as expired, and every node said that it was healthy.
 
@@ -16,14 +16,16 @@ Tokens, permits, signing times and an observer's start were still judged by the 
 - when a final block is ahead of the old time, and nearer the new;
 - once the jump has lasted five minutes, and if it is forward, as long as it is large. So fast clocks gain the chain no more time than they have stayed wrong.
 
+While a jump was in doubt, a node still voted by the old time alone. So after a pause across a day's end, a quorum whose clocks had been set right took a new sale for one of the day before. Following every jump had never done that.
+Now a validator refuses a block of a day that has ended by either time, and dates its own by the earlier. And a suspension excuses only a jump as long as itself, since three of a second each used to excuse any.
+
 **What is left.** The first two take the stake of a quorum, counting an attacker's.
 
 - A node that *starts* with a clock that is two days fast has the same disk, clock and messages as one that starts after a power cut of two days, and must go on as that one does. The chain's time then [runs ahead](clocks.md). Nodes with right clocks say so.
-- A quorum whose clocks are put right together, as after a pause of their virtual machines, sees just what a quorum sees whose clocks go wrong together. While it doubts the jump it dates blocks by the old time, even across a day's end.
-  It could refuse every block that either time forbids. But then one needed validator whose clock jumped would stop all transfers, which is [bug 73](bug-73-wrong-clocks.md).
+- A quorum whose clocks are put right together, as after a pause of their virtual machines, sees just what a quorum sees whose clocks go wrong together. While it doubts a jump forward, the chain's time is behind within the day, and no transfer is taken once either time shows a later day.
 - An observer has only its clock to tell it that a block is new. A nonce of its own in a block would do without, as a validator's does. That has not been tried.
 
-**Cost.** A clock that was right to jump is followed later than it was. The API has a new condition. The bench's `clock` fault reaches the votes only with a restart, which the scenario `clocks-at-start` and the schedule `skewed-start` add.
+**Cost.** A clock that was right to jump is followed later than it was. After a quorum's pause across a day's end, transfers wait until that day is over by the old time too, or the nodes are restarted. The API has a new condition. The bench's `clock` fault reaches the votes only with a restart, which the scenario `clocks-at-start` and the schedule `skewed-start` add.
 
-**Test.** `TestClocksThatJumpNeitherStopTransfersNorRunTheChainsTimeAhead`, `TestANodeWhoseClockIsFarFromTheChainsTimeIsNotHealthyUntilItIsPutRight`, `TestAJumpIsReportedAndNotFollowed`, `TestAJumpThatLastsIsFollowedThoughTheChainFitsTheOldTime`, `TestTheTimeOfASuspensionCountsAtOnce`, `TestAnObserverWhoseSlowClockIsSetRightIsNotSureOfAnOldChain`.
+**Test.** `TestClocksThatJumpToAnotherDayNeitherBackdateNorRunTheChainsTimeAhead`, `TestNoBlockIsDatedOnADayThatHasEndedByAClockThatIsInDoubt`, `TestTheChainsTimeWaitsAtOnceForClocksThatAreSetBack`, `TestANodeWhoseClockIsFarFromTheChainsTimeIsNotHealthyUntilItIsPutRight`, `TestAJumpIsReportedAndNotFollowed`, `TestAJumpThatLastsIsFollowedThoughTheChainFitsTheOldTime`, `TestTheTimeOfASuspensionCountsAtOnce`, `TestAnObserverWhoseSlowClockIsSetRightIsNotSureOfAnOldChain`.
 `TestAQuorumThatStartsWithFastClocksDoesNotRunTheChainsTimeAhead`, `TestAnObserverWithASlowClockIsNotSureOfAnOldChain` and `TestAQuorumsClocksThatArePutRightAreFollowedAtOnce` are expected to fail.

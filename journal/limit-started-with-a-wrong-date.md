@@ -10,3 +10,5 @@ Take three groups: S with 6% of stake, R with 64%, and 30% that is away. S has j
 
 S has the same disk, the same clock and the same messages in both, so it does the same in both. A late transfer can still settle, and a coupon that was paid to the wrong holder can't be undone. So S refuses, and [says why](bug-73-wrong-clocks.md).
 [The same argument](clocks.md#no-protocol-can-do-without-an-assumption) holds for a clock that is slow.
+
+It also holds if the clock of S jumps to Tuesday while S runs. In the second world S was then paused with the 31%, and is the first to have its clock put right.

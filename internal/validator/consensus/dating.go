@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
 // The ledger knows no time but that of its blocks, and a block's proposer chooses that time. A time that is ahead
@@ -17,6 +18,16 @@ import (
 // The lower bound is the day, and not the clock itself, because a block that is merely slow to arrive looks just like
 // a backdated block. With the clock as the bound, a network on which every block takes 3 s to reach the leaves would
 // refuse them all. With the day, that network loses only the last block of each day.
+
+// timeBounds returns the core's time and the machine's, in order. They differ while a jump of the machine's clock is in
+// doubt, and then either may be right. So a block is dated by the earlier, and counts as backdated by the later.
+func (c *Core) timeBounds() (earliest, latest time.Time) {
+	if c.machineTime == nil {
+		return c.clock.Now, c.clock.Now
+	}
+	own, machine := c.clock.Now.Round(0), c.machineTime().Round(0) // Their monotonic readings would hide the jump.
+	return timer.Earlier(own, machine), timer.Later(own, machine)
+}
 
 // isMisdated reports whether a block's time forbids a vote for it. It notes those that this validator's clock forbids.
 func (c *Core) isMisdated(offer *offer) bool {
@@ -54,7 +65,7 @@ func (c *Core) isEarly(block *chain.Block) bool {
 // hold instructions that were sent after that day. A block without a proposer holds no instructions, and is never
 // refused, so a height can always end whatever the clocks say.
 func (c *Core) isBackdated(offer *offer) bool {
-	tolerated := offer.arrivedAt.Add(-c.network.Parameters.ClockTolerance.Duration())
+	tolerated := offer.sentBy.Add(-c.network.Parameters.ClockTolerance.Duration())
 	return c.network.ValidationFor(&offer.Header).Kind == chain.Validate && int64(offer.Time) < c.startOfDay(tolerated)
 }
 
@@ -69,12 +80,13 @@ func (c *Core) startOfDay(at time.Time) int64 {
 // There are three exceptions. After a stall the time jumps to one interval before the clock. A full block
 // is dated an interval back, so that the next opens at once and a backlog drains. And no block is dated yesterday.
 func (c *Core) blockTime(iteration uint32, full bool) uint64 {
-	latest := c.clock.Now.UnixMilli()
+	now, _ := c.timeBounds()
+	latest := now.UnixMilli()
 	overdue := latest - c.timers.interval.Milliseconds()
 	if full {
 		latest = overdue
 	}
-	dated := max(int64(c.forest.TipBlock().Time), min(int64(c.nextOnGrid()), latest), c.startOfDay(c.clock.Now))
+	dated := max(int64(c.forest.TipBlock().Time), min(int64(c.nextOnGrid()), latest), c.startOfDay(now))
 	if c.yieldsToSlowClocks(iteration) {
 		return uint64(dated)
 	}

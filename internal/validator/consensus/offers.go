@@ -19,8 +19,9 @@ type offer struct {
 	from stake.Index
 	// whole is set unless only its outline is here.
 	whole bool
-	// arrivedAt is when the block was first seen here. Every instruction in the block was sent before then.
-	arrivedAt time.Time
+	// arrivedAt is when a candidate came. sentBy is the latest that the true time may have been when the block was
+	// first seen here. Every instruction in the block was sent before then.
+	arrivedAt, sentBy time.Time
 
 	// chosen is set once it is the block's turn to be voted on: see turns.go. asked is set once the ledger node has
 	// been told so.

@@ -26,7 +26,7 @@ func (e *Engine) openConsensus(now time.Time) error {
 	}
 	config := consensus.Config{
 		History: c.History, Self: e.self, Keyring: e.signers, Supports: c.Versions.Supports, Background: e.inBackground,
-		Records: records, Seed: e.seedFor("consensus"), Breach: c.Breach,
+		Records: records, Seed: e.seedFor("consensus"), Breach: c.Breach, MachineTime: c.MachineTime,
 	}
 	e.final = newestFinal(e.network.Origin, records)
 	e.router = overlay.New(overlay.Config{Config: config, Health: &e.health, Near: e.roster.Near(e.self), DrawWith: e.drawWith, Cores: c.Cores}, now)

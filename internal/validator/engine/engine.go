@@ -64,6 +64,8 @@ type Config struct {
 	Join     []string
 	// Cores is as in overlay.Config.
 	Cores int
+	// MachineTime is as in consensus.Config.
+	MachineTime func() time.Time
 
 	Files disk.FS
 	// Data is the directory for all that the validator writes.

@@ -21,24 +21,46 @@ func (v *validator) awaitCondition(condition v1.Condition) {
 	v.await(condition.String(), func(status *v1.GetNetworkResponse) bool { return status.Condition == condition })
 }
 
-// Of three validators a quorum needs all. So one that went by its clock would stop transfers, and three would run the
-// chain's time ahead.
-func TestClocksThatJumpNeitherStopTransfersNorRunTheChainsTimeAhead(t *testing.T) {
+// startSteadyNetwork starts three validators, of which a quorum needs all, and lets a block fit their clocks.
+func startSteadyNetwork(t *testing.T) *network {
 	n := startNetwork(t, 3)
 	first := n.transfer("before").Height
 	for _, v := range n.validators {
-		v.awaitVoting(first + 2) // A clock that no block has fitted yet would be followed.
+		v.awaitVoting(first + 2)
 	}
+	return n
+}
+
+func TestAClockThatJumpsBackIsReportedAndStopsNoTransfer(t *testing.T) {
+	n := startSteadyNetwork(t)
+	v := n.validators[0]
+	v.clockOffset.Store(int64(-2 * day))
+	for i := range 4 {
+		n.transfer(fmt.Sprint(i))
+	}
+	if v.awaitReason("has jumped 48h0m0s back"); v.metric("clock_jumped") != "1" {
+		t.Error("no alert would fire")
+	}
+}
+
+// The validators can't tell whether their clocks have gone wrong, or have been set right after a pause of two days. So
+// no date would be safe to give a transfer.
+func TestClocksThatJumpToAnotherDayNeitherBackdateNorRunTheChainsTimeAhead(t *testing.T) {
+	n := startSteadyNetwork(t)
 	for _, v := range n.validators {
 		v.clockOffset.Store(int64(2 * day))
-		for i := range 2 {
-			if ahead := time.Until(time.UnixMilli(int64(n.transfer(fmt.Sprint(v.number, " ", i)).Time))); ahead > time.Minute {
-				t.Fatalf("a block is dated %v ahead", ahead)
-			}
-		}
+	}
+	for _, v := range n.validators {
 		if v.awaitReason("has jumped 48h0m0s forward"); v.metric("clock_jumped") != "1" {
 			t.Error("no alert would fire")
 		}
+		v.awaitReason("refusing blocks for their date")
+	}
+	for _, v := range n.validators {
+		v.clockOffset.Store(0)
+	}
+	if ahead := time.Until(time.UnixMilli(int64(n.transfer("after").Time))); ahead > time.Minute {
+		t.Errorf("a block is dated %v ahead", ahead)
 	}
 }
 

@@ -89,6 +89,7 @@ func (v *validator) openEngine() error {
 	settings := engine.Config{
 		History: v.history, ReadKeys: v.readKeys, Self: v.self, LastSelf: last, Versions: v.Versions, Founders: founders, Join: v.Home.Peers.Join,
 		Files: v.FS, Data: v.data, Transport: &v.loop.outgoing, Jobs: &v.loop.lanes, Listener: v, Log: v.log, Cores: runtime.GOMAXPROCS(0),
+		MachineTime: v.Now,
 	}
 	rand.Read(settings.Seed[:])
 	if v.engine, err = engine.Open(settings, v.clock.Now); err != nil {

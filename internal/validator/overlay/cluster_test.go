@@ -75,6 +75,8 @@ type validator struct {
 	cannotCatchUp bool
 	signed        []chain.Statement // in all its lives
 	status        Status
+	// jump is how far its machine's clock is from the time that it keeps to.
+	jump time.Duration
 
 	disk, backup disk
 }
@@ -176,7 +178,7 @@ func (v *validator) boot() {
 	v.starts, v.status, v.ledger, v.reported = v.starts+1, Status{}, nil, 0
 	config := consensus.Config{
 		History: v.founding.Fork(), Self: v.self, Keyring: v, Supports: v.supports,
-		Records: v.disk.records, Seed: stake.Seed{byte(v.self), v.starts},
+		Records: v.disk.records, Seed: stake.Seed{byte(v.self), v.starts}, MachineTime: func() time.Time { return v.now.Add(v.jump) },
 	}
 	for _, record := range v.disk.records {
 		v.learnHandover(config.History, record)

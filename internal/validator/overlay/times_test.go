@@ -58,6 +58,33 @@ func TestNoValidatorRatifiesANewBlockOfADayThatHasEnded(t *testing.T) {
 	}
 }
 
+// The machines were paused over the day's end, and their clocks have been set right. The two that are still slow go on
+// proposing blocks of the day that has ended, and have 40% of stake to vote for them.
+func TestNoBlockIsDatedOnADayThatHasEndedByAClockThatIsInDoubt(t *testing.T) {
+	c := newClusterWithDays(t, time.Minute)
+	c.mustPlay("pause", "await all attested 4.*")
+	for _, v := range c.validators[2:] {
+		v.jump = time.Minute
+	}
+	c.mustPlay("pause", "transfer")
+	if dated := c.dateOfTransfer(2 * time.Minute); dated < time.Minute {
+		t.Errorf("sent after the day's end, and dated %v", dated)
+	}
+}
+
+func TestTheChainsTimeWaitsAtOnceForClocksThatAreSetBack(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("back", "await all attested 4.*")
+	reached := c.now.Sub(c.start)
+	for _, v := range c.validators {
+		v.jump = -time.Minute
+	}
+	c.mustPlay("back", "run 6s\ntransfer")
+	if dated := c.dateOfTransfer(10 * time.Second); dated > reached {
+		t.Errorf("the time has run on from %v to %v", reached, dated)
+	}
+}
+
 func TestABlockThatWasSeenBeforeTheDayEndedIsRatifiedAfterIt(t *testing.T) {
 	c := newClusterWithDays(t, 20*time.Second)
 	c.mustPlay("stall", "await all attested 4.*\ntransfer\nhold validate\nhold request\nrun 30s\nheal validate")

@@ -12,6 +12,9 @@
 //   - The machine was suspended, which stops the monotonic clock.
 //   - A final block is ahead of the old time, and nearer the new. One that is behind shows nothing: it may just be old.
 //   - The jump has lasted. If a quorum's clocks were wrong together, the chain fits their old time for ever.
+//
+// Until then either time may be right. So consensus reads the machine's clock too, and refuses a block of a day that
+// has ended by either.
 package steady
 
 import (
@@ -86,7 +89,8 @@ func (c *Clock) doubts(jump time.Duration, now time.Time) bool {
 	}
 	before := c.slept
 	c.slept = c.suspended()
-	return c.borneOut && c.slept-before <= maxStep && now.Sub(c.jumpedAt) < max(leastDoubt, jump)
+	woke := 0 < jump && jump <= c.slept-before+maxStep
+	return c.borneOut && !woke && now.Sub(c.jumpedAt) < max(leastDoubt, jump)
 }
 
 // Compare takes the time of a block that has just become final. tolerated is how far ahead of a right clock that may be.

@@ -86,6 +86,19 @@ func TestTheTimeOfASuspensionCountsAtOnce(t *testing.T) {
 	}
 }
 
+func TestShortSuspensionsExcuseNoLaterJump(t *testing.T) {
+	for _, jump := range []time.Duration{day, -day} {
+		m := running(0)
+		for range 3 {
+			m.asleep += time.Second
+			m.follow(1, m.asleep-time.Second)
+		}
+		if m.offset = jump; m.wrongBy() != 0 {
+			t.Errorf("it is wrong by %v", m.wrongBy())
+		}
+	}
+}
+
 // A virtual machine's clocks stand still while it is paused, so nothing tells it that time has passed.
 func TestAJumpForwardIsFollowedOnceTheChainIsAheadOfTheOldTime(t *testing.T) {
 	m := running(-time.Hour)
@@ -108,7 +121,7 @@ func TestAJumpThatLastsIsFollowedThoughTheChainFitsTheOldTime(t *testing.T) {
 	}
 }
 
-// Until it does, a quorum of such nodes dates blocks wrongly, though every machine's clock is right.
+// Until it does, a quorum of such nodes dates blocks too early within the day, and makes none after it, though every machine's clock is right.
 func TestAQuorumsClocksThatArePutRightAreFollowedAtOnce(t *testing.T) {
 	if openbug.Fails(t, 9, "it is still wrong by") {
 		return
