@@ -25,7 +25,7 @@ Now a validator refuses a block of a day that has ended by either time, and date
 - A quorum whose clocks are put right together, as after a pause of their virtual machines, sees just what a quorum sees whose clocks go wrong together. While it doubts a jump forward, the chain's time is behind within the day, and no transfer is taken once either time shows a later day.
 - An observer has only its clock to tell it that a block is new. A nonce of its own in a block would do without, as a validator's does. That has not been tried.
 
-**Cost.** A clock that was right to jump is followed later than it was. After a quorum's pause across a day's end, transfers wait until that day is over by the old time too, or the nodes are restarted. The API has a new condition. The bench's `clock` fault reaches the votes only with a restart, which the scenario `clocks-at-start` and the schedule `skewed-start` add.
+**Cost.** Transfers wait while a quorum's clocks show a later day: in one run with the six seconds above, the worst wait was 10.4 s. A clock that was right to jump is followed later than it was. After a quorum's pause across a day's end, transfers wait until that day is over by the old time too, or the nodes are restarted. The API has a new condition. The bench's `clock` fault reaches the votes only with a restart, which the scenario `clocks-at-start` and the schedule `skewed-start` add.
 
 **Test.** `TestClocksThatJumpToAnotherDayNeitherBackdateNorRunTheChainsTimeAhead`, `TestNoBlockIsDatedOnADayThatHasEndedByAClockThatIsInDoubt`, `TestTheChainsTimeWaitsAtOnceForClocksThatAreSetBack`, `TestANodeWhoseClockIsFarFromTheChainsTimeIsNotHealthyUntilItIsPutRight`, `TestAJumpIsReportedAndNotFollowed`, `TestAJumpThatLastsIsFollowedThoughTheChainFitsTheOldTime`, `TestTheTimeOfASuspensionCountsAtOnce`, `TestAnObserverWhoseSlowClockIsSetRightIsNotSureOfAnOldChain`.
 `TestAQuorumThatStartsWithFastClocksDoesNotRunTheChainsTimeAhead`, `TestAnObserverWithASlowClockIsNotSureOfAnOldChain` and `TestAQuorumsClocksThatArePutRightAreFollowedAtOnce` are expected to fail.
