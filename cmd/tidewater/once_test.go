@@ -30,6 +30,7 @@ const refsInAWorld, stepsInASequence = 25, 5
 // The real commands and the real gateway send each ref again and again, in random ways, to real nodes that forget refs
 // after a second. Whatever the desk says is true, and so no ref may move assets twice. That holds however the steps
 // happen to be timed, so a busy machine can't fail the test, and a seed repeats the choices but not the timing.
+// The first world stalls, the second begins before its --new-since, and the third is steady: -sequences 75 plays all three.
 func TestARefMovesAssetsAtMostOnceHoweverItIsSent(t *testing.T) {
 	t.Parallel()
 	var moved atomic.Int64
@@ -73,6 +74,9 @@ func newWorld(t *testing.T, seed uint64) *world {
 	return w
 }
 
+// steady reports whether the chain never stalls. Only then do several commands in a row get their signing times.
+func (w *world) steady() bool { return w.seed%4 == 2 }
+
 // setUps are the ways in which a desk may be set up: with an own node or none, and with some others.
 var setUps = []struct {
 	own    int
@@ -93,7 +97,14 @@ func (w *world) nodes(setUp int) string {
 
 func (w *world) play() (played []*sequence) {
 	random := rand.New(rand.NewPCG(w.seed, 0))
-	w.newSince = time.Now().Add(time.Second)
+	for number := uint64(1); number <= refsInAWorld; number++ {
+		played = append(played, &sequence{world: w, random: rand.New(rand.NewPCG(w.seed, number)), ref: fmt.Sprint("R", number), quantity: number})
+	}
+	if w.seed%2 == 1 {
+		w.beginEarly(random, played[:2])
+	} else {
+		w.newSince = time.Now().Add(time.Second)
+	}
 	w.replaceGateway(random)
 	w.makeBlocks(time.Second)
 	for _, fault := range []func(*rand.Rand){w.cutOffArchive, w.stall, w.stall} {
@@ -102,9 +113,7 @@ func (w *world) play() (played []*sequence) {
 		}
 	}
 	var desks sync.WaitGroup
-	for number := uint64(1); number <= refsInAWorld; number++ {
-		s := &sequence{world: w, random: rand.New(rand.NewPCG(w.seed, number)), ref: fmt.Sprint("R", number), quantity: number}
-		played = append(played, s)
+	for _, s := range played {
 		desks.Go(s.play)
 	}
 	var over atomic.Bool
@@ -117,6 +126,18 @@ func (w *world) play() (played []*sequence) {
 	w.recoverOffice(random, played)
 	w.stopGateway()
 	return played
+}
+
+// beginEarly has the back office send some refs to one gateway after another, whose --new-since has yet to come.
+func (w *world) beginEarly(random *rand.Rand, early []*sequence) {
+	w.newSince = time.Now().Add(6 * time.Second)
+	for range 2 {
+		w.startGateway(w.nodes(len(setUps)-1-random.IntN(2)) + " --new-since " + w.newSince.Format(time.RFC3339Nano))
+		for _, s := range early {
+			s.sendMessage()
+		}
+		w.makeBlocks(3 * time.Second)
+	}
 }
 
 // recoverOffice loses the gateway once more. The back office is not sure what it has sent, and sends it all again.
@@ -150,6 +171,9 @@ func (w *world) cutOffArchive(*rand.Rand) { w.chain.Nodes[1].Fail(apitest.CutOff
 
 // stall stops the chain for a while. The proposers then date their blocks as if it had not stopped.
 func (w *world) stall(random *rand.Rand) {
+	if w.steady() {
+		return
+	}
 	length := time.Duration(random.IntN(2000)) * time.Millisecond
 	time.Sleep(length)
 	w.chain.Lag = min(w.chain.Lag+length, 1500*time.Millisecond)
@@ -171,14 +195,19 @@ func (w *world) loseGateway(random *rand.Rand) {
 
 // replaceGateway loses the gateway's state, and starts another.
 func (w *world) replaceGateway(random *rand.Rand) {
+	// The first set-ups are the likeliest. With the others, one message that must wait holds up all the rest.
+	flags := w.nodes(random.IntN(1 + random.IntN(len(setUps))))
+	if random.IntN(2) == 0 {
+		flags += " --new-since " + w.newSince.Format(time.RFC3339Nano)
+	}
+	w.startGateway(flags)
+}
+
+func (w *world) startGateway(flags string) {
 	w.stopGateway()
 	dir := must.Get(os.MkdirTemp(w.dir, "gateway"))
 	must.Do(os.Mkdir(dir+"/inbox", 0o700))
-	// The first set-ups are the likeliest. With the others, one message that must wait holds up all the rest.
-	line := "iso20022 gateway " + dir + " --key " + w.dir + "/1.key" + w.nodes(random.IntN(1+random.IntN(len(setUps))))
-	if random.IntN(2) == 0 {
-		line += " --new-since " + w.newSince.Format(time.RFC3339Nano)
-	}
+	line := "iso20022 gateway " + dir + " --key " + w.dir + "/1.key" + flags
 	ctx, cancel := context.WithCancel(w.Context())
 	var running sync.WaitGroup
 	running.Go(func() {
@@ -218,6 +247,8 @@ type sequence struct {
 	books [2]string
 	// exclusive means that the desk postdates, and keeps its word by using one book alone.
 	exclusive bool
+	// withArchive means that the desk always asks an archive that keeps up.
+	withArchive bool
 	// drafts and signed are what has been written to be sent later.
 	drafts []string
 	signed [][]byte
@@ -228,11 +259,20 @@ type sequence struct {
 
 func (s *sequence) play() {
 	s.pause()
-	s.began, s.exclusive = time.Now(), s.random.IntN(8) == 0
+	s.began, s.exclusive = time.Now(), s.random.IntN(8) == 0 && !s.posted
+	if s.posted {
+		s.began = s.newSince
+	}
 	s.books = [2]string{s.newPath(), s.newPath()}
 	ways := []func(){s.sendPlainly, s.sendFile, s.draft, s.signOnly, s.cosign, s.sendWritten}
 	switch {
+	case s.steady() && s.random.IntN(3) == 0:
+		s.exclusive = true
+		s.postdateASecondCopy()
 	case s.exclusive:
+	case s.steady() && s.random.IntN(3) == 0:
+		s.letAPostdatedDraftLapse()
+		ways = []func(){s.sendPlainly, s.cosign}
 	case s.random.IntN(4) == 0:
 		s.sendMistake()
 		s.pause()
@@ -250,6 +290,27 @@ func (s *sequence) play() {
 	for len(s.drafts)+len(s.signed) > 0 {
 		s.sendWritten()
 	}
+}
+
+// postdateASecondCopy tries to, while the first is not yet too old, and then sends the first.
+func (s *sequence) postdateASecondCopy() {
+	s.withArchive = true
+	s.signOnlyAs(s.onFirstMachine())
+	s.signOnlyAs(s.onFirstMachine() + " --postdate")
+	s.sendWritten()
+	s.pause()
+}
+
+// letAPostdatedDraftLapse gives the desk's word for a moment, and then asks it to renew the ref for the buyer's draft.
+func (s *sequence) letAPostdatedDraftLapse() {
+	s.withArchive = true
+	s.run(s.transfer() + s.onFirstMachine() + " --postdate --expires-in 2s --sign-only")
+	time.Sleep(2 * time.Second)
+	s.cosignAs(s.newPath()+" --postdate", s.onFirstMachine()+" --renew")
+}
+
+func (s *sequence) onFirstMachine() string {
+	return " --key " + s.dir + "/1.key --stamps " + s.books[0]
 }
 
 // pause waits for a moment, or more often until the ledger has just forgotten all that has happened so far.
@@ -279,6 +340,9 @@ func (s *sequence) run(line string) (output string, ok bool) {
 	if strings.Contains(line, "--new-since") && s.random.IntN(2) == 0 {
 		setUp = len(setUps) - 1 // That is what a desk without an archive says.
 	}
+	if s.withArchive {
+		setUp = len(setUps) - 2
+	}
 	line += s.nodes(setUp) + " --timeout 2s"
 	output, err := runLine(s.Context(), line)
 	s.note(line, "->", err)
@@ -304,12 +368,17 @@ func (s *sequence) transfer() string {
 	return fmt.Sprintf("transfer --ref %s --from 1/0 --to 2/7 --isin %s --quantity %d", s.ref, apitest.Bond, s.quantity)
 }
 
-// unsent returns the flag with which an exclusive desk writes its first instruction.
-func (s *sequence) unsent() string {
-	if s.exclusive && len(s.log) == 0 {
-		return " --postdate"
+// asWriter is asSender for what is sent later, which an exclusive desk mostly postdates. With --renew as well, it would
+// be saying that no earlier copy can get in, which it knows only at first.
+func (s *sequence) asWriter() string {
+	flags := s.asSender()
+	switch {
+	case s.exclusive && len(s.log) == 0:
+		return flags + " --postdate"
+	case s.exclusive && len(s.log) > 0 && s.random.IntN(3) > 0:
+		return strings.Replace(flags, " --renew", "", 1) + " --postdate"
 	}
-	return ""
+	return flags
 }
 
 func (s *sequence) sendPlainly() { s.run(s.transfer() + s.asSender()) }
@@ -323,13 +392,15 @@ func (s *sequence) sendFile() {
 
 func (s *sequence) draft() {
 	path := filepath.Join(s.newPath(), "draft")
-	if _, ok := s.run(s.transfer() + s.asSender() + s.unsent() + " --draft " + path); ok {
+	if _, ok := s.run(s.transfer() + s.asWriter() + " --draft " + path); ok {
 		s.drafts = append(s.drafts, path)
 	}
 }
 
-func (s *sequence) signOnly() {
-	if output, ok := s.run(s.transfer() + s.asSender() + s.unsent() + " --sign-only"); ok {
+func (s *sequence) signOnly() { s.signOnlyAs(s.asWriter()) }
+
+func (s *sequence) signOnlyAs(sender string) {
+	if output, ok := s.run(s.transfer() + sender + " --sign-only"); ok {
 		var request struct{ Instructions [][]byte }
 		must.Do(json.Unmarshal([]byte(output), &request))
 		s.signed = append(s.signed, request.Instructions...)
@@ -338,12 +409,15 @@ func (s *sequence) signOnly() {
 
 // cosign has the buyer write a draft, and the sender sign it. The buyer may share the sender's book, or try to postdate.
 func (s *sequence) cosign() {
+	s.cosignAs([]string{s.newPath(), s.newPath() + " --postdate", s.books[0]}[s.random.IntN(3)], s.asWriter())
+}
+
+func (s *sequence) cosignAs(buyer, sender string) {
 	path := filepath.Join(s.newPath(), "draft")
-	buyer := []string{s.newPath(), s.newPath() + " --postdate", s.books[0]}[s.random.IntN(3)]
 	if _, ok := s.run(s.transfer() + " --currency USD --amount 0.01 --key " + s.dir + "/2.key --draft " + path + " --stamps " + buyer); !ok {
 		return
 	}
-	if _, ok := s.run("cosign " + path + s.asSender()); ok {
+	if _, ok := s.run("cosign " + path + sender); ok {
 		s.drafts = append(s.drafts, path)
 	}
 }
