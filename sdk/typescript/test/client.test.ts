@@ -7,7 +7,7 @@ import { setTimeout } from "node:timers/promises";
 import { Client, Invalid, Rejected, TooOld, Undecided, Verifier, relayNodes, signerFromSeed } from "../src/index.js";
 import { readList } from "../src/statement.js";
 import { makeTable } from "../src/table.js";
-import { hash, join, sized, toBase64, toHex } from "../src/wire.js";
+import { hash, join, sized, toBase64, toHex, u64, u8 } from "../src/wire.js";
 import { cases, genesis } from "./files.js";
 
 const verifier = new Verifier(genesis);
@@ -204,6 +204,21 @@ test("asks for a statement until there is one, and no longer than its signal all
     };
     await assert.rejects(new Client({ genesis, nodes: ["https://node"], post }).statement({ node: "https://node", validator: 0 }, signer, 1n, stop.signal), /enough/);
   }
+});
+
+test("doesn't read a very long list again if its proof is another member's", async (t) => {
+  const [page, pages] = [new Uint8Array(1 << 20), 33];
+  const [rest, salt, heading] = [new Uint8Array(32), new Uint8Array(16), join([u64(1n), u64(0n), u64(signer.member + 1n)])];
+  const state = hash("tidewater/state", rest, hash(u8(0), salt, heading, hash(new Uint8Array(pages * page.length))));
+  const [proof, positions] = [toBase64(join([sized(""), rest, salt, heading, u8(0), u8(0)])), toBase64(page)];
+  let asked = 0;
+  const post = async (_url: string, body: string) => {
+    assert.ok(++asked <= pages, "it reads the list again, to keep it");
+    return JSON.stringify({ height: "1", proof, positions, nextSkip: (JSON.parse(body).skip + 1) % pages });
+  };
+  const client = new Client({ genesis, nodes: ["https://node"], post });
+  t.mock.method(client.verifier, "verifyBlock", () => ({ ...ours.block, state }));
+  await assert.rejects(client.statement({ node: "https://node", validator: 0 }, signer), /another member's/);
 });
 
 test("is undecided when it is told to stop", async () => {
