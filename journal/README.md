@@ -139,7 +139,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [32](bug-32-ledger-node-knows-it-is-behind.md) | a ledger node that knew it was behind went on answering | mended |
 | [33](bug-33-late-but-settled.md) | the gateway rejected as LATE what had settled | mended |
 | [34](bug-34-repayment-below-the-threshold.md) | an issuer and one operator could take every holder's bonds for nothing | mended |
-| [35](bug-35-priority-loses-its-cash.md) | a trade of top priority lost its cash to a normal one | mended |
+| [35](bug-35-priority-loses-its-cash.md) | a trade of top priority lost its cash to a normal one | **open** |
 | [36](bug-36-settled-after-its-give-up.md) | a trade settled 32 hours after its give-up time | mended |
 | [37](bug-37-settled-after-its-expiry.md) | an instruction that was first sent after its expiry settled | **open** |
 | [38](bug-38-lapsed-instructions-hide-a-match.md) | two sides with the same terms stayed unmatched | mended |
@@ -210,6 +210,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [103](bug-103-receipts-on-a-replaceable-child.md) | a receipt could rest on a block that was then replaced | mended |
 | [104](bug-104-two-tests-shared-a-port.md) | two tests shared a fixed port, so `make test` failed now and then | mended |
 | [105](bug-105-crashed-ledger-nodes-in-an-outage.md) | in an outage, a few ledger nodes that are down stop transfers | **open** |
+| [106](bug-106-hopeless-payment-hides-a-circle.md) | a payment that can't be covered hides a circle of payments | **open** |
 
 | What no design can mend | |
 |---|---|

@@ -575,6 +575,8 @@ var mutants = []mutant{
 		`x.disownAmendmentsOf(p.By)`, ``, []string{ledger}},
 	{"a trade with priority loses its cash to netting", ledger + "/net.go",
 		`x.settleTogether(set, taken)`, `x.settleTogether(set, picked)`, []string{ledger}},
+	{"netting leaves out a rival that the trade with priority needs", ledger + "/netting/give_way.go",
+		`wasCovered && s.net[position] < r.claim`, `wasCovered && false`, []string{ledger + "/netting"}},
 	{"a due trade fails because netting has put it off", ledger + "/cycle.go",
 		`!putOff[t.number]`, `len(putOff) >= 0`, []string{ledger}},
 	{"a due trade overlooks one with priority that has just become short", ledger + "/priority.go",

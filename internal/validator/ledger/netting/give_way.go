@@ -1,11 +1,15 @@
 package netting
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // Select goes by value. So its set may spend what it brings to a position, although a trade of higher priority is
 // waiting for just that. A trade of the set that would do so is a rival. Rivals are left out, with all that depends on
 // them. But in a circle the position would get nothing without the rival. That rival stays, or else one hopeless trade
-// with priority could stop a circle for good.
+// with priority could stop a circle for good. And if the position ends up with too little even so, all its rivals stay,
+// or else a member with a hopeless trade and many circles would settle only one of them in each cycle.
 
 // Claims has, for the securities and for the cash of a trade, the least that a trade of higher priority needs of the
 // position which that leg debits. It has 0 if no such trade is waiting.
@@ -25,7 +29,7 @@ type thinning struct {
 	// debits has, for each position, the trades that may be dropped if it is overdrawn, in order of priority.
 	debits [][]int
 	spare  int
-	// dropped is the trail of the rival in hand. shortened has a position for each trade that it has cut off debits.
+	// dropped is the trail of the position in hand. shortened has a position for each trade that it has cut off debits.
 	dropped   []int
 	shortened []int32
 }
@@ -57,12 +61,33 @@ func GiveWay(trades []Trade, balances []int64, taken []bool, claims []Claims, bu
 			s.noteDebits(number)
 		}
 	}
-	for number := range slices.Backward(trades) {
-		if s.isRival(number) {
-			s.tryWithout(number)
-		}
+	positions, rivals := s.contested()
+	for _, position := range positions {
+		s.makeRoom(position, rivals[position])
 	}
 	return s.taken
+}
+
+// A rival is a trade, with the claim on one position that it debits.
+type rival struct {
+	number int
+	claim  int64
+}
+
+// contested returns the positions that rivals debit, and the rivals of each. Both have the last rival first.
+func (s *thinning) contested() (positions []int32, rivals map[int32][]rival) {
+	rivals = map[int32][]rival{}
+	for number, trade := range slices.Backward(s.trades) {
+		for i, leg := range trade.legs() {
+			if r := (rival{number, s.claims[number][i]}); s.competes(r, leg.From) {
+				if rivals[leg.From] == nil {
+					positions = append(positions, leg.From)
+				}
+				rivals[leg.From] = append(rivals[leg.From], r)
+			}
+		}
+	}
+	return positions, rivals
 }
 
 func (s *thinning) noteDebits(number int) {
@@ -73,16 +98,14 @@ func (s *thinning) noteDebits(number int) {
 	}
 }
 
-func (s *thinning) isRival(number int) bool { return s.taken[number] && s.isOutranked(number) }
+func (s *thinning) isRival(number int) bool {
+	legs, claims := s.trades[number].legs(), s.claims[number]
+	return s.competes(rival{number, claims[0]}, legs[0].From) || s.competes(rival{number, claims[1]}, legs[1].From)
+}
 
-// isOutranked reports whether the set meets a claim on a position that a trade debits.
-func (s *thinning) isOutranked(number int) bool {
-	for i, leg := range s.trades[number].legs() {
-		if claim := s.claims[number][i]; claim > 0 && s.gross[leg.From] >= claim {
-			return true
-		}
-	}
-	return false
+// competes reports whether a trade is in the set, and the set meets the claim on a position that it debits.
+func (s *thinning) competes(r rival, position int32) bool {
+	return s.taken[r.number] && r.claim > 0 && s.gross[position] >= r.claim
 }
 
 // flip takes a trade into the set, or out of it.
@@ -98,22 +121,38 @@ func (s *thinning) flip(number int) {
 	}
 }
 
+// makeRoom tries the set without each of a position's rivals. It takes them all again if that leaves too little for any claim.
+func (s *thinning) makeRoom(position int32, rivals []rival) {
+	s.dropped, s.shortened = s.dropped[:0], s.shortened[:0]
+	least := int64(math.MaxInt64)
+	for _, r := range rivals {
+		if least = min(least, r.claim); s.competes(r, position) {
+			s.tryWithout(r, position)
+		}
+	}
+	if s.net[position] < least && len(s.shortened) <= ownSteps*len(rivals) {
+		s.restore(0, 0)
+	}
+}
+
 // tryWithout drops a rival, and then the last debit of any overdrawn position, until there is none. It takes them all
-// again if the claim on the rival is no longer met.
-func (s *thinning) tryWithout(rival int) {
-	s.flip(rival)
-	s.dropped, s.shortened = append(s.dropped[:0], rival), s.shortened[:0]
-	for next := 0; next < len(s.dropped); next++ {
+// again if the claim on the rival is no longer met, or if the position was left with enough for it and no longer is.
+func (s *thinning) tryWithout(r rival, position int32) {
+	dropped, shortened, wasCovered := len(s.dropped), len(s.shortened), s.net[position] >= r.claim
+	s.flip(r.number)
+	s.dropped = append(s.dropped, r.number)
+	for next := dropped; next < len(s.dropped); next++ {
 		for _, leg := range s.trades[s.dropped[next]].legs() {
 			for s.net[leg.To] < 0 {
 				s.dropLastDebit(leg.To)
 			}
 		}
-		if len(s.shortened) <= ownSteps+s.spare && !s.isOutranked(rival) {
-			s.spare -= max(len(s.shortened)-ownSteps, 0)
-			s.restore()
+		if s.gross[position] < r.claim && s.tryRestore(dropped, shortened) {
 			return
 		}
+	}
+	if wasCovered && s.net[position] < r.claim {
+		s.tryRestore(dropped, shortened)
 	}
 }
 
@@ -126,11 +165,24 @@ func (s *thinning) dropLastDebit(position int32) {
 	}
 }
 
-func (s *thinning) restore() {
-	for _, number := range s.dropped {
+// tryRestore restores one rival's part of the trail, unless that has taken too many steps.
+func (s *thinning) tryRestore(dropped, shortened int) bool {
+	beyond := max(len(s.shortened)-shortened-ownSteps, 0)
+	if beyond > s.spare {
+		return false
+	}
+	s.spare -= beyond
+	s.restore(dropped, shortened)
+	return true
+}
+
+// restore goes back to where the trail had the given lengths.
+func (s *thinning) restore(dropped, shortened int) {
+	for _, number := range s.dropped[dropped:] {
 		s.flip(number)
 	}
-	for _, position := range s.shortened {
+	for _, position := range s.shortened[shortened:] {
 		s.debits[position] = s.debits[position][:len(s.debits[position])+1]
 	}
+	s.dropped, s.shortened = s.dropped[:dropped], s.shortened[:shortened]
 }
