@@ -72,7 +72,7 @@ func TestTransfersAreOnTimeThoughASmallLedgerNodeKeepsCrashingInAnOutage(t *test
 		if ledgerNode := w.machines[3].ledgerNode; ledgerNode != nil {
 			ledgerNode.end(false)
 		}
-		w.after(10*time.Millisecond, crash)
+		w.after(100*time.Microsecond, crash) // In a longer life it may, by luck, vouch for a block.
 	}
 	crash()
 	w.run(5 * time.Second)
