@@ -6,8 +6,8 @@
 
 **Fix.** A restart loads the newest batches, as far as one quota has room, charges them to no relay, and looks up which instructions are replays. That alone would be unsafe, since a ratified block may name an older batch that no other honest relay has.
 So every fetch also reads the relay's own store, as it makes its first request.
-The first fix read it only once, and so lost a batch whose key the ledger had yet to reach. It is read again after each final block.
+The first fix read it only once, and so lost a batch whose key the ledger had yet to reach. Reading it once for each final block still lost one whose key came during its check. So it is read again whenever one of the block's batches has been dropped.
 
 **Cost.** A restart looks up each instruction that it loads. Restored batches are kept for 4 rounds and not 16, and a relay lists one of its own again only once a desk has sent it an instruction in that batch. Desks do, since the restart has ended their streams.
 
-**Test.** `TestARestartLoadsOnlyTheNewestBatchesThatThereIsRoomFor`, `TestARestartChargesNoRelayForTheBatchesThatNameIt`, `TestTheOnlyHolderOfARatifiedBlocksBatchFindsItBehindAnyJunk`, `TestAStoredBatchIsReadAgainOnceItsKeyIsKnown`
+**Test.** `TestARestartLoadsOnlyTheNewestBatchesThatThereIsRoomFor`, `TestARestartChargesNoRelayForTheBatchesThatNameIt`, `TestTheOnlyHolderOfARatifiedBlocksBatchFindsItBehindAnyJunk`, `TestAStoredBatchIsReadAgainOnceItsKeyIsKnown`, `TestAStoredBatchIsReadAgainIfItsKeyCameDuringItsCheck`

@@ -57,9 +57,9 @@ type fetch struct {
 	answered, failed stake.Set
 	// room is how many more bytes may come before the block is known to be too large.
 	room int
-	// searchAt is the final height from which to ask this relay's own store, or to ask it again: what it has may have
-	// been dropped for a key that a later block brings. See stored.go.
-	searchAt uint64
+	// searchedStore says that this relay's own store has been asked, and none of the block's batches has been dropped
+	// since: see stored.go.
+	searchedStore bool
 	// tries counts the tries so far. missed is how many batches were missing at the last try.
 	tries, missed int
 	// repeats is how many repeated requests this fetch has earned, beyond the relay's own limit on those: see
@@ -144,8 +144,8 @@ func (p *Pool) ask(f *fetch) {
 	}
 	missing := p.takeStock(f)
 	f.askedAt, f.askAt = p.now, p.now.Add(min(minFetchWait<<min(f.tries/triesPerDoubling, 8)+2*p.lag(), maxFetchWait))
-	if len(missing) > 0 && p.chain.final >= f.searchAt {
-		f.searchAt = p.chain.final + 1
+	if len(missing) > 0 && !f.searchedStore {
+		f.searchedStore = true
 		p.searchStore(f, missing)
 	}
 	if len(missing) == 0 || len(p.others) == 0 {

@@ -96,3 +96,25 @@ func TestAStoredBatchIsReadAgainOnceItsKeyIsKnown(t *testing.T) {
 	holder.do(func() { holder.finalize(parent) })
 	w.until(maxFetchWait+second, "it holds the block", func() bool { return holder.pool.Holds(block) == chain.Held })
 }
+
+// The key comes while the stored batch is being checked, and just then the store is searched for the block's other batch.
+func TestAStoredBatchIsReadAgainIfItsKeyCameDuringItsCheck(t *testing.T) {
+	w := newStalledWorld(t, 2)
+	holder, gone := w.relays[0], w.relays[1]
+	gone.paused, holder.slowness = true, 300
+	var transfers []*transfer
+	for range 1000 {
+		transfers = append(transfers, w.makeUp(1, newKey))
+	}
+	stored, digest := w.batchOf(gone, transfers...)
+	late, other := w.batchOf(gone, w.makeUp(2, sound))
+	_ = holder.PutBatch(digest, stored[1:])
+	parent, block := w.blockOf(1), w.blockOf(2, digest, other)
+	holder.do(func() { holder.pool.Ratified(w.now, []*chain.Block{parent, block}) })
+	w.until(second, "the check begins", func() bool { return holder.pool.intake.verifications > 0 })
+	holder.do(func() { holder.finalize(parent) })
+	w.until(time.Minute, "the check fails", func() bool { return !holder.pool.has(digest) })
+	holder.knowsNewKey, holder.slowness = true, 1
+	gone.sendTo(late, holder)
+	w.until(maxFetchWait+second, "it holds the block", func() bool { return holder.pool.Holds(block) == chain.Held })
+}
