@@ -630,7 +630,7 @@ var mutants = []mutant{
 	{"the first true proof is stored, however long", catchup + "/fetcher.go",
 		`reach = longReach(body)`, ``, []string{catchup}},
 	{"only the first proof of a listing is looked at for padding", catchup + "/blocks.go",
-		`withoutPadding(listed), nil`, `listed, nil`, []string{catchup}},
+		`listed = withoutPadding(listed)`, ``, []string{catchup}},
 	{"a start gives up the segments of a volume that is away", store + "/recover.go",
 		`segment != last && t.unreadable`, `false`, []string{store}},
 	{"an import relies on pieces that are not synced", replica + "/exchange.go",

@@ -45,8 +45,7 @@ const timesUnasked = 2
 // ownSums allows for a validator so large that its own vote is a certificate, before anyone else's has come.
 const ownSums = 4
 
-// checksInAProof are the certificates of a final block. A ledger node that catches up in bulk gets them by no message of
-// consensus, and may verify as many as the chain has.
+// checksInAProof are the certificates of a final block.
 const checksInAProof = 3
 
 // A budget fails a run in which an honest validator sends, reads or verifies more than the protocol allows.
@@ -59,6 +58,8 @@ type budget struct {
 	seen    map[item]bool
 	checks  map[*machine]int
 	inboxes map[*link]*inbox
+	// proved has the statements whose certificates each machine has verified to catch up in bulk.
+	proved map[*machine]map[string]bool
 }
 
 // An inbox follows what has come on a link, and how much of that has been read.
@@ -98,7 +99,16 @@ func holdToBudget(w *world) {
 		b.inboxOf(from, to)
 		return true
 	}
-	w.onRead = b.countRead
+	b.proved = map[*machine]map[string]bool{}
+	w.onRead, w.onProof = b.countRead, b.allowProof
+}
+
+// allowProof lets a machine verify once each certificate that it fetches in bulk, which no message of consensus brings.
+func (b *budget) allowProof(m *machine, statement []byte) {
+	if b.proved[m] == nil {
+		b.proved[m] = map[string]bool{}
+	}
+	b.proved[m][string(statement)] = true
 }
 
 func (b *budget) countSent(from, to *process, message overlay.Message, at time.Duration) {
@@ -178,7 +188,7 @@ func (b *budget) countRead(from, to *process, size int) {
 
 // countChecks lets a validator verify each thing once, however often it comes. Only what is false costs more, and then its sender is banned.
 func (b *budget) countChecks(from, to *process, message overlay.Message) {
-	caughtUp := min(to.proofChecks, checksInAProof*int(b.judge.ratified))
+	caughtUp := min(len(b.proved[to.machine]), checksInAProof*int(b.judge.ratified))
 	if done := to.bill.Count[costs.VoteChecks] - caughtUp; done > b.checks[to.machine]+ownSums && !to.faulty && b.judge.bans == 0 {
 		b.fail("%v has verified %d signatures, and has had reason to verify %d", to, done, b.checks[to.machine])
 	}

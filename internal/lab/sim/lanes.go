@@ -68,11 +68,12 @@ func (p *process) compute(thread *cores.Thread, left time.Duration, then func())
 // work does a job, spends what the meter has charged for it, and waits for its syncs.
 func (p *process) work(thread *cores.Thread, begun job.Job) {
 	var err error
-	syncs, checks := p.disk.syncs, p.bill.Count[costs.VoteChecks]
-	spent := p.metered(func() { err = begun.Work() })
-	if begun.Lane == job.Check && p == p.machine.ledgerNode {
-		p.proofChecks += p.bill.Count[costs.VoteChecks] - checks
+	syncs := p.disk.syncs
+	if onProof := p.world.onProof; onProof != nil && begun.Lane == job.Check && p == p.machine.ledgerNode {
+		p.world.meter.OnSum = func(statement []byte) { onProof(p.machine, statement) }
 	}
+	spent := p.metered(func() { err = begun.Work() })
+	p.world.meter.OnSum = nil
 	if err != nil {
 		p.exit(fmt.Errorf("in a job: %w", err))
 		return

@@ -33,6 +33,8 @@ type Network struct {
 	// old and next are the two epochs of a joint electorate. Otherwise both are the electorate's one epoch.
 	old, next *Membership
 	*schedule
+	// signed, if not nil, says by their encodings which certificates have sound signatures: see Remembering.
+	signed map[string]bool
 }
 
 // NewNetwork returns the network of a genesis file. That network knows no later table: for those, use epoch.NewHistory.
@@ -171,24 +173,41 @@ func (n *Network) VerifyCertificate(certificate *Certificate) error {
 	return n.verifyCertificate(certificate, (*Network).Threshold)
 }
 
+// Remembering returns a copy that verifies each certificate's signature only once. It is for one goroutine at a time and
+// one short task, such as the proofs of neighbouring blocks, which share certificates.
+func (n *Network) Remembering() *Network {
+	remembering := *n
+	remembering.signed = map[string]bool{}
+	return &remembering
+}
+
 func (n *Network) verifyCertificate(certificate *Certificate, threshold func(*Network, Statement) stake.Weight) error {
 	if err := n.verifyTerm(certificate.Electorate, certificate.Height, 0); err != nil {
 		return err
 	}
-	n, err := n.For(certificate.Electorate)
+	own, err := n.For(certificate.Electorate)
 	if err != nil {
 		return err
 	}
-	if !n.Votable(certificate.Statement) || !certificate.Signers.Within(n.Table.Len()) || certificate.Kind == Ready && certificate.Block != n.Epoch {
+	if !own.Votable(certificate.Statement) || !certificate.Signers.Within(own.Table.Len()) || certificate.Kind == Ready && certificate.Block != own.Epoch {
 		return fmt.Errorf("the %s certificate is malformed", certificate.Kind)
 	}
-	if !stake.Weigh(n.Scale(certificate.Statement), certificate.Signers).Reaches(threshold(n, certificate.Statement)) {
+	if !stake.Weigh(own.Scale(certificate.Statement), certificate.Signers).Reaches(threshold(own, certificate.Statement)) {
 		return fmt.Errorf("the %s certificate is short of a quorum", certificate.Kind)
 	}
-	if !n.VerifySigners(certificate) {
+	if !n.verifySignersOnce(certificate) {
 		return fmt.Errorf("the %s certificate has a wrong signature, or is from another chain", certificate.Kind)
 	}
 	return nil
+}
+
+func (n *Network) verifySignersOnce(certificate *Certificate) bool {
+	if n.signed == nil {
+		return n.VerifySigners(certificate)
+	}
+	encoded := string(certificate.Append(nil))
+	n.signed[encoded] = n.signed[encoded] || n.VerifySigners(certificate)
+	return n.signed[encoded]
 }
 
 // VerifySigners reports whether the certificate's signers signed it, however few they are.

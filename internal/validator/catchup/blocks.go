@@ -104,11 +104,11 @@ func (s *syncSession) requestListing(first uint64, slots []slot) {
 	if taken := slices.IndexFunc(slots, func(each slot) bool { return each.block != nil || each.isAsked() }); taken >= 0 {
 		slots = slots[:taken]
 	}
-	count := len(slots)
+	count, network := len(slots), s.Network.Remembering() // A request's answers are checked one at a time.
 	listing := s.fetcher.add(&request{
 		query: message{kind: askBlocks, height: first, count: uint32(count)}, servedBy: holdsBlock(first), cost: time.Duration(count) * proofCost,
 		check: func(body []byte) (func(time.Time), error) {
-			listed, err := checkBlocks(s.Network, body, first, count)
+			listed, err := checkBlocks(network, body, first, count)
 			if err != nil {
 				return nil, err
 			}
@@ -130,6 +130,7 @@ func checkBlocks(network *chain.Network, body []byte, first uint64, count int) (
 	if err != nil {
 		return nil, err
 	}
+	listed = withoutPadding(listed)
 	for i, block := range listed {
 		if block.Final.Height != first+uint64(i) || i >= count {
 			return nil, errors.New("it sent blocks that were not asked for")
@@ -141,7 +142,7 @@ func checkBlocks(network *chain.Network, body []byte, first uint64, count int) (
 			return nil, err
 		}
 	}
-	return withoutPadding(listed), nil
+	return listed, nil
 }
 
 // heldBatches returns those of a block's batches that the mempool has stored. Batches that have arrived since catching
