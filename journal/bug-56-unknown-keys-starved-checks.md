@@ -10,8 +10,8 @@ Checks go in the order of the senders that a batch claims, and one short forgery
 That covers two siblings. A banned relay's waiting forgeries were all still checked. And a candidate that named such batches had them fetched and checked again at every try, ahead of the rest.
 
 The first fix let a liar get honest blocks refused. It sent the proposer a batch that the others had long held, behind one that fails. The canvass listed it as present, and then it was dropped.
-So a canvass lists only checked batches, and a batch that another relay offers is kept. If that one fails too, whoever offered it is barred.
+So a canvass lists only checked batches, and a batch that another relay offers is kept. If that one fails too, whoever offered it is barred. The offers are remembered until the next canvass, since a liar could otherwise end this one early and have the batch dropped after all.
 
 **Cost.** A proposer that is behind with its checks gets longer offers. A relay that is a block behind, just as a member first uses a new key, drops that batcher's batches until it has the block. It gets them again from an announcement, or when a block names them.
 
-**Test.** `TestBatchesWithAnUnknownKeyDoNotStarveTheChecksOfOthers`, `TestACandidateWithAnUnknownKeyIsCheckedOnceForEachFinalBlock`, `TestABannedRelaysWaitingForgeriesAreNotChecked`, `TestAFailedBatchTakesNoneWithItThatTheProposerOwes`, `TestAnAccomplicesOfferGetsNoMoreFailingBatchesChecked`
+**Test.** `TestBatchesWithAnUnknownKeyDoNotStarveTheChecksOfOthers`, `TestACandidateWithAnUnknownKeyIsCheckedOnceForEachFinalBlock`, `TestABannedRelaysWaitingForgeriesAreNotChecked`, `TestAFailedBatchTakesNoneWithItThatTheProposerOwes`, `TestAnOfferedBatchIsKeptAfterTheCanvassHasEnded`, `TestAnAccomplicesOfferGetsNoMoreFailingBatchesChecked`

@@ -204,6 +204,6 @@ func (p *Pool) endCanvass() {
 		}
 	}
 	p.broadcast(batches, nil)
-	p.canvass = canvass{}
+	p.canvass = canvass{holders: p.canvass.holders} // Some of the offered batches may still wait for their check: see reject.
 	p.config.Changed(p.now)
 }

@@ -167,6 +167,36 @@ func TestAFailedBatchTakesNoneWithItThatTheProposerOwes(t *testing.T) {
 	}
 }
 
+// The liar offers a sound batch too. That comes at once, so the canvass is over before the check fails.
+func TestAnOfferedBatchIsKeptAfterTheCanvassHasEnded(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	proposer, judge, liar := w.relays[0], w.relays[1], w.relays[2]
+	owed, digest := w.batchOf(liar, w.makeUp(1, sound))
+	liar.sendTo(owed, judge)
+	w.run(2 * second)
+	liar.paused = true
+	proposer.do(func() { proposer.pool.Canvass(w.now) })
+	bait, baitsDigest := w.batchOf(liar, w.makeUp(2, sound))
+	proposer.do(func() {
+		proposer.pool.Receive(w.now, liar.index, message{kind: kindOffer, digests: []chain.Hash{baitsDigest}}.encode())
+		proposer.pool.Receive(w.now, liar.index, bait)
+	})
+	w.run(ms)
+	proposer.slowness = 25
+	var failing []*transfer
+	for range 1000 {
+		failing = append(failing, w.makeUp(1, newKey))
+	}
+	payload, _ := w.batchOf(liar, failing...)
+	proposer.do(func() {
+		proposer.pool.Receive(w.now, liar.index, payload)
+		proposer.pool.Receive(w.now, liar.index, owed)
+	})
+	if w.run(500 * ms); proposer.pool.Get(digest) == nil {
+		t.Error("the proposer has dropped a batch that it owes a place")
+	}
+}
+
 func TestAnAccomplicesOfferGetsNoMoreFailingBatchesChecked(t *testing.T) {
 	w := newStalledWorld(t, 3)
 	proposer, accomplice, liar := w.relays[0], w.relays[1], w.relays[2]
