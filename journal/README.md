@@ -158,7 +158,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [51](bug-51-copies-fill-the-watches.md) | copies of an instruction that gets no outcome shut desks out of every relay | mended |
 | [52](bug-52-idle-calls-take-every-place.md) | one member's idle calls stopped every TypeScript desk, and `Await` | mended |
 | [53](bug-53-repeated-candidate.md) | small relays stalled the chain by repeating one candidate | mended |
-| [54](bug-54-made-up-votes.md) | small relays filled the voting loop with made-up votes | mended |
+| [54](bug-54-made-up-votes.md) | small relays filled the voting loop with made-up votes | **open** |
 | [55](bug-55-old-replays-used-a-members-share.md) | one relay shut a member out by replaying its old instructions | mended |
 | [56](bug-56-unknown-keys-starved-checks.md) | batches with an unknown key starved all honest checks | mended |
 | [57](bug-57-restart-loaded-junk.md) | a restart loaded gigabytes of junk, and charged it to honest relays | mended |
@@ -168,7 +168,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [61](bug-61-answer-of-empty-elements.md) | one relay's answer took a desk or an observer to gigabytes | mended |
 | [62](bug-62-observer-grows-in-a-stall.md) | in a stall, one relay grew an observer's memory without end | mended |
 | [63](bug-63-padded-proofs.md) | one relay padded the proofs that others store and serve | mended |
-| [64](bug-64-a-leaked-network-key.md) | a leaked network key took its validator offline after it had been replaced | mended |
+| [64](bug-64-a-leaked-network-key.md) | a leaked network key took its validator offline after it had been replaced | **open** |
 | [65](bug-65-operator-undoes-its-removal.md) | one operator could undo its own removal | mended |
 | [66](bug-66-others-use-up-a-quota.md) | others could use up a member's quota of positions | mended |
 | [67](bug-67-decoy-evidence.md) | a decoy hid the evidence against a validator that signed twice | mended |

@@ -8,13 +8,13 @@
 
 **Fix.** In part. No rule about dates has changed.
 
-- A clock that goes wrong while its node runs [is not followed for five minutes or more](bug-9-clocks-that-jump.md), in which its alert fires. So one that jumps back, or forward within the day, holds up nothing.
+- A clock that goes wrong while its node runs [is not followed for five minutes or more](bug-9-clocks-that-jump.md), in which its alert fires. So one that jumps back holds up nothing. One that jumps forward holds up nothing until it shows the next day: with 30 s, transfers still wait 32 s at a day's end.
   Ignoring a jump into a later day as well gave those three runs a worst wait of 3.2 s. But such a jump may be a clock that is put right after a pause, and a sale then counted as before a record time that had passed. So that validator refuses the earlier day's blocks, as it always did.
 - A validator whose clock made it refuse the last height's winner, or a block that would have beaten it, says so in its status and has an alert. One whose clock is far from the chain's time is not healthy, so its operator is paged before any outage needs it.
 
 What is left is a validator that starts with a wrong clock, or whose clock jumps into a later day. If that happens during the outage, [nothing can help](limit-started-with-a-wrong-date.md). If it has seen the chain move without it, the design below would. It is not built.
 
-**Test.** `TestOneValidatorThatStartedWithAnotherDateDoesNotStopTransfersInAnOutage` is expected to fail. `TestAValidatorThatRefusesBlocksForTheirDateSaysSo` and `TestAClockThatJumpsBackIsReportedAndStopsNoTransfer` pass.
+**Test.** `TestOneValidatorThatStartedWithAnotherDateDoesNotStopTransfersInAnOutage` and `TestANeededClockThatJumpsToALaterDayStopsNoTransfer` are expected to fail. `TestAValidatorThatRefusesBlocksForTheirDateSaysSo`, `TestNeededClocksThatJumpBackStopNoTransferAtADaysEnd` and `TestAClockThatJumpsBackIsReportedAndStopsNoTransfer` pass.
 
 ## What would weaken a promise
 

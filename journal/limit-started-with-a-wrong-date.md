@@ -1,6 +1,6 @@
 # A validator that starts with a wrong date, and is needed at once
 
-**Known issue.** If a validator starts with a clock that shows another date while the quorum can't do without it, transfers wait until its clock is set right. No protocol can avoid that and still keep what is sent after a day's end out of that day.
+**Known issue.** If a validator starts with a clock that shows another date, or its clock jumps into a later day, while the quorum can't do without it, transfers wait until its clock is set right. No protocol can avoid that and still keep what is sent after a day's end out of that day.
 
 Take three groups: S with 6% of stake, R with 64%, and 30% that is away. S has just started, and its clock shows Tuesday. R offers it a block of Monday, and no block is final without S.
 

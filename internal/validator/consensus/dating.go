@@ -20,7 +20,7 @@ import (
 // refuse them all. With the day, that network loses only the last block of each day.
 
 // timeBounds returns the core's time and the machine's, in order. They differ while a jump of the machine's clock is in
-// doubt, and then either may be right. So a block is dated by the earlier, and counts as backdated by the later.
+// doubt, and then either may be right. So a block is dated and paced by the earlier, and is backdated by the later.
 func (c *Core) timeBounds() (earliest, latest time.Time) {
 	if c.machineTime == nil {
 		return c.clock.Now, c.clock.Now

@@ -122,8 +122,10 @@ func (c *Core) nextSlot() time.Time {
 	now, h := c.clock.Now, c.height
 	slot := h.enteredAt.Add(c.timers.interval)
 	if tip := c.forest.TipBlock(); tip != nil {
+		// This goes by the clock that dates blocks, or every height would open at once while that clock is the earlier.
 		// Adding to now keeps now's monotonic clock reading, if it has one.
-		slot = timer.Earlier(slot, now.Add(time.UnixMilli(int64(tip.Time)).Add(c.timers.interval).Sub(now)))
+		dating, _ := c.timeBounds()
+		slot = timer.Earlier(slot, now.Add(time.UnixMilli(int64(tip.Time)).Add(c.timers.interval).Sub(dating)))
 	}
 	if !h.lastSlot.IsZero() {
 		slot = timer.Earlier(slot, h.lastSlot.Add(c.timers.interval+c.timers.maxSlip()))

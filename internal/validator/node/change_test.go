@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/lab/next"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
@@ -20,6 +21,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/founding"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
@@ -242,9 +244,9 @@ func TestAValidatorKeepsItsPlaceWhenAnotherTakesItsLeakedKey(t *testing.T) {
 	victim.awaitVoting(n.transfer("after its restart").Height + 1)
 }
 
-// The thief has both secrets of a key that the victim made and never used. The victim ends with that key's file and a
-// newer one, so neither the genesis nor the order of its keys shows which row is its own.
-func TestAValidatorKeepsItsPlaceWhenAnotherTakesAKeyThatItNeverUsed(t *testing.T) {
+// stealAnUnusedKey has a thief take both secrets of a key that the victim made and never used. The victim ends, stopped,
+// with that key's file and a newer one, so neither the genesis nor the order of its keys shows which row is its own.
+func stealAnUnusedKey(t *testing.T) (victim *validator) {
 	n := startNetwork(t, 3)
 	thief, victim, witness := n.validators[0], n.validators[1], n.validators[2]
 	n.amend(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 0}, {Validator: 2, Amount: 3}}})
@@ -261,6 +263,27 @@ func TestAValidatorKeepsItsPlaceWhenAnotherTakesAKeyThatItNeverUsed(t *testing.T
 	victim.awaitVoting(n.transfer("after the theft").Height + 1)
 	victim.stop()
 	n.check(os.Remove(victim.home.Paths.Key))
+	return victim
+}
+
+func TestAValidatorKeepsItsPlaceWhenAnotherTakesAKeyThatItNeverUsed(t *testing.T) {
+	victim := stealAnUnusedKey(t)
 	victim.start()
-	victim.awaitVoting(n.transfer("after its restart").Height + 1)
+	victim.awaitVoting(victim.transfer("after its restart").Height + 1)
+}
+
+func TestAValidatorThatHasLostItsIndexDoesNotTakeAThiefsPlace(t *testing.T) {
+	if openbug.MayFail(t, 64, "it takes itself for validator 0") {
+		return
+	}
+	victim := stealAnUnusedKey(t)
+	victim.check(os.Remove(filepath.Join(victim.home.Paths.Data, "index")))
+	victim.start()
+	self := roster.Nobody
+	for deadline := time.Now().Add(patience); self == roster.Nobody && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		self = roster.ReadIndex(victim.disk, victim.home.Paths.Data)
+	}
+	if self != 1 {
+		t.Errorf("it takes itself for validator %d", self)
+	}
 }

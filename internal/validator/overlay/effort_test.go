@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
@@ -91,8 +92,9 @@ func TestACrowdOfRelaysOpensFewTallies(t *testing.T) {
 	}
 }
 
-// stuffedRelay returns a relay to which another has sent, for as many made-up blocks as it may, a vote of every leaf.
-func stuffedRelay(t *testing.T) *Router {
+// stuffedRelay returns a relay to which another has sent, for as many blocks as it may, a made-up vote of every leaf.
+// The blocks are made up too, unless they are real.
+func stuffedRelay(t *testing.T, real bool) *Router {
 	const relays, leaves, liar = 40, 300, 1
 	network := chaintest.New(t, append(slices.Repeat([]uint64{1000}, relays), slices.Repeat([]uint64{1}, leaves)...), func(file *genesis.File) {
 		file.Parameters.MinimumRelays = relays
@@ -105,21 +107,37 @@ func stuffedRelay(t *testing.T) *Router {
 	}
 	for _, count := range []int{1, leaves} { // All the tallies are open before any is filled.
 		for n := range byte(maxTalliesPerPeer) {
-			relay.Receive(now, liar, &Votes{Statement: chain.Statement{Kind: chain.Ratify, Height: 1, Block: chain.Hash{n}}, Ballots: ballots[:count]})
+			statement := chain.Statement{Kind: chain.Ratify, Height: 1, Block: chain.Hash{n}}
+			if real {
+				block := &chain.Block{Header: chain.Header{Height: 1, Iteration: uint32(n), Parent: network.Origin.Hash()}}
+				relay.core.AdoptBlock(liar, block)
+				statement = block.Statement(chain.Ratify)
+			}
+			relay.Receive(now, liar, &Votes{Statement: statement, Ballots: ballots[:count]})
 		}
 	}
 	return relay
 }
 
 func TestARelayKeepsFewMadeUpBallots(t *testing.T) {
-	if kept := stuffedRelay(t).relay.ballotsFrom(1); kept == 0 || kept > manyBallots {
+	if kept := stuffedRelay(t, false).relay.ballotsFrom(1); kept == 0 || kept > manyBallots {
+		t.Errorf("it keeps %d", kept)
+	}
+}
+
+// A long stall can leave a relay with that many blocks of one height.
+func TestARelayKeepsFewMadeUpBallotsForRealBlocks(t *testing.T) {
+	if openbug.Fails(t, 54, "it keeps 28800") {
+		return
+	}
+	if kept := stuffedRelay(t, true).relay.ballotsFrom(1); kept > manyBallots {
 		t.Errorf("it keeps %d", kept)
 	}
 }
 
 // Each search goes through a tally, so 1,800 ballots in one message would take milliseconds.
 func TestNoVoteIsLookedForOnceNoAccusationWouldBeChecked(t *testing.T) {
-	relay := stuffedRelay(t)
+	relay := stuffedRelay(t, false)
 	for _, rival := range relay.relay.tallies {
 		rival.Tally = nil // so that a search panics
 	}

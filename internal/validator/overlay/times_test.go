@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -83,6 +84,59 @@ func TestTheChainsTimeWaitsAtOnceForClocksThatAreSetBack(t *testing.T) {
 	if dated := c.dateOfTransfer(10 * time.Second); dated > reached {
 		t.Errorf("the time has run on from %v to %v", reached, dated)
 	}
+}
+
+// A height opens an interval after its parent's time, and that time stands still.
+func TestClocksThatAreSetBackDoNotHurryTheChain(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("back", "await all attested 4.*")
+	before := len(c.final)
+	for _, v := range c.validators {
+		v.jump = -time.Minute
+	}
+	c.mustPlay("back", "run 6s")
+	if made := len(c.final) - before; made > 8 {
+		t.Errorf("%d heights in three intervals", made)
+	}
+}
+
+// transferAfterJumps has 30% of stake vanish, so that a quorum needs b, c, d and f. The clocks of some then jump, and
+// transfers must be on time until after the first day, of 20 s, has ended.
+func transferAfterJumps(t *testing.T, names string, jump time.Duration) {
+	c := newClusterWithDays(t, 20*time.Second)
+	c.mustPlay("jump", "await all attested 4.*\nstop ae")
+	for _, name := range names {
+		c.validators[name-'a'].jump = jump
+	}
+	for c.now.Sub(c.start) < 26*time.Second {
+		c.mustPlay("jump", "transfer")
+		c.dateOfTransfer(10 * time.Second)
+	}
+}
+
+func TestNeededClocksThatJumpBackStopNoTransferAtADaysEnd(t *testing.T) {
+	transferAfterJumps(t, "bf", -48*time.Hour)
+}
+
+func TestANeededClockThatJumpsToALaterDayStopsNoTransfer(t *testing.T) {
+	if openbug.Fails(t, 73, "the transfer is not final after 10s") {
+		return
+	}
+	transferAfterJumps(t, "f", 48*time.Hour)
+}
+
+func TestAllClocksThatJumpToALaterDayStopNoTransfer(t *testing.T) {
+	if openbug.Fails(t, 9, "the transfer is not final after 10s") {
+		return
+	}
+	transferAfterJumps(t, "bcdf", 48*time.Hour)
+}
+
+func TestAllClocksThatJumpBackStopNoTransferAtADaysEnd(t *testing.T) {
+	if openbug.Fails(t, 9, "the transfer is not final after 10s") {
+		return
+	}
+	transferAfterJumps(t, "bcdf", -48*time.Hour)
 }
 
 func TestABlockThatWasSeenBeforeTheDayEndedIsRatifiedAfterIt(t *testing.T) {
