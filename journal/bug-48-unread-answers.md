@@ -1,6 +1,6 @@
 # Bug 48: a stranger's unread HTTP/2 requests took 9 GB
 
-**Known issue.** When over 2,048 calls or 512 handshakes reach a node at the same moment, it may hang up on honest callers, where it should only refuse their calls. The clients send their instructions again by themselves, but a question can fail, and must be asked again.
+**Known issue.** When over 2,048 calls or 512 handshakes reach a node at the same moment, it may hang up on honest callers, where it should only refuse their calls. The clients send their instructions again by themselves, but a question can fail, and must be asked again. A stranger who breaks the protocol of HTTP/2 may also still hide 125 unread answers on each connection from that limit, for some seconds. Let only members reach the API.
 
 **How it showed.** 128 connections that sent 2.4 MB and read nothing held 567 MiB, and one address may have 2,048.
 
@@ -11,6 +11,7 @@
 The first fix missed that a caller who breaks the protocol can make the count differ from net/http's, so that 24 connections kept 6,000 answers. It could send resets that net/http no longer heeds, a malformed request with a high number before the true ones, or faults whose resets cross its requests. Now every request takes a place, a caller's reset frees it only once a newer stream is answered, and a reset for a fault frees none.
 
 That made a desk's cancelled calls pile up: of 40 desks that had each cancelled 64, eight lost their streams. So a reset also frees its place once it has cancelled a handler.
+That is open to abuse, since the count can't tell which stream a handler had. One whose stream the node itself ended, and which is slow to return, frees the place of a reset that net/http never heeded. `TestHandlersThatAreSlowToReturnHideNoUnreadAnswers` shows it, with a handler of its own, and is expected to fail.
 
 Also, the 10 s did not hold once the socket was full, since HTTP/2 ends a stream by writing to it. A `Settle` stream could so keep 64 blocks' outcomes for good. Now a write that is stuck for 10 s ends the connection.
 

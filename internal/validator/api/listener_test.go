@@ -11,11 +11,15 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/gate"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
 )
 
 const emptySettings = "\x00\x00\x00\x04\x00\x00\x00\x00\x00"
+
+// No caller may send a pushPromise. noWindow is settings that let no byte of an answer's body be sent.
+const pushPromise, noWindow = 5, "\x00\x00\x06\x04\x00\x00\x00\x00\x00" + "\x00\x04\x00\x00\x00\x00"
 
 // A pipeListener accepts the connections that a test hands it.
 type pipeListener chan net.Conn
@@ -117,7 +121,6 @@ func onEveryStream(kind, flags byte, body string) (frames string) {
 
 // A caller reads once after each of its writes, but takes no byte of any answer's body.
 func TestNoBreachOfHTTP2HidesUnreadAnswers(t *testing.T) {
-	const pushPromise, noWindow = 5, "\x00\x00\x06\x04\x00\x00\x00\x00\x00" + "\x00\x04\x00\x00\x00\x00"
 	requests := onEveryStream(headersFrame, 5, "\x82\x87\x84")
 	for name, sent := range map[string][]string{
 		"resets that net/http no longer heeds": {requests + frameOf(pushPromise, 4, 1, "\x00\x00\x00\x02") + onEveryStream(resetFrame, 0, "\x00\x00\x00\x08")},
@@ -152,6 +155,43 @@ func TestNoBreachOfHTTP2HidesUnreadAnswers(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The caller has the node end half of its streams, breaks the protocol, and resets the other half, which net/http no
+// longer heeds. The handlers of the first half return only then.
+func TestHandlersThatAreSlowToReturnHideNoUnreadAnswers(t *testing.T) {
+	if openbug.Fails(t, 48, "answers that nobody reads") {
+		return
+	}
+	var faults, resets string
+	for stream := uint32(1); stream < 250; stream += 2 {
+		faults, resets = faults+frameOf(dataFrame, 0, stream, ""), resets+frameOf(resetFrame, 0, stream+250, "\x00\x00\x00\x08")
+	}
+	synctest.Test(t, func(t *testing.T) {
+		var kept atomic.Int64
+		server, listener := newHTTPServer(t.Context(), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			kept.Add(1)
+			w.Write(make([]byte, 8<<10))
+			kept.Add(-1)
+			time.Sleep(time.Millisecond)
+		})), make(pipeListener)
+		go server.Serve(limit(listener, newLimiter(maxConnections), nil))
+		defer time.Sleep(time.Second)
+		defer server.Close()
+		for range 48 {
+			caller, socket := net.Pipe()
+			listener <- socket
+			go io.Copy(io.Discard, caller)
+			for _, frames := range []string{http2Preface + noWindow, onEveryStream(headersFrame, 5, "\x82\x87\x84"), faults, frameOf(pushPromise, 4, 1, "\x00\x00\x00\x02") + resets} {
+				caller.Write([]byte(frames))
+				synctest.Wait()
+			}
+			time.Sleep(2 * time.Millisecond)
+		}
+		if kept.Load() > maxBacklog {
+			t.Errorf("the node keeps %d answers that nobody reads", kept.Load())
+		}
+	})
 }
 
 // A client that asks several nodes cancels the calls that lose, so a slow node may answer none of them.
