@@ -3,9 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
-	"regexp"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -237,22 +235,4 @@ func TestTheSendersWordForOnePostdatedDraftDoesNotCoverTheNext(t *testing.T) {
 	expect("cosign A.draft --key 1.key --renew"+archive, "", "with --postdate")
 	expect("cosign A.draft --key 1.key"+archive, "", "add --renew")
 	expect("cosign A.draft --key 1.key --renew --postdate"+archive, "yet_to_sign nobody", "")
-}
-
-// Both runs use one book, so the word of the one that postdates is true. The other has read the book, and waits.
-func TestTwoRunsThatRenewARefAtOnceAgreeOnItsStamp(t *testing.T) {
-	chain := apitest.StartWithArchives(t, 2, 2, forgetful)
-	expect, renew := openDeskOn(t, chain), "transfer --ref A --renew "+fiveOfTheBond+ownNode(chain, 0)
-	must.Do(os.WriteFile(string(stamps.In(".", chain.ID)), []byte("1 1000 \"A\"\n"), 0o600))
-	var slow sync.WaitGroup
-	slow.Go(func() {
-		expect(renew+" --new-since "+time.Now().Add(1500*time.Millisecond).Format(time.RFC3339Nano)+" --draft slow", "", "")
-	})
-	time.Sleep(300 * time.Millisecond)
-	expect(renew+" --postdate --draft quick", "", "")
-	slow.Wait()
-	stamp := regexp.MustCompile(`"stamp":.*`).FindString
-	if one, other := stamp(expect("cosign slow --json", "stamp", "")), stamp(expect("cosign quick --json", "stamp", "")); one != other {
-		t.Errorf("both could settle: %s and %s", one, other)
-	}
 }

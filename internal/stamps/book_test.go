@@ -4,8 +4,11 @@ import (
 	"os"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 )
 
@@ -74,4 +77,26 @@ func FuzzParseLine(f *testing.F) {
 			t.Fatal(e)
 		}
 	})
+}
+
+// Both runs read the book before either writes it. One postdates, so with two signing times both copies could settle.
+func TestTwoRunsThatRenewARefAtOnceAgreeOnItsStamp(t *testing.T) {
+	in, later := &instruction.Instruction{Ref: "A"}, time.Now().Add(time.Hour).UnixMilli()
+	name := Name{in.Sender(), in.Ref}
+	for _, wanted := range [][]int64{{0, later}, {later, 0}} {
+		book := In(t.TempDir(), genesis.Hash{})
+		old := book.stampOf(entry{Name: name, stamp: 1000})
+		var runs []entry
+		for _, stamp := range wanted {
+			s := Stamper{Book: book, Signers: []instruction.Signer{{Member: name.Sender}}, Renew: true, Exclusive: stamp != 0}
+			entries, questions, err := s.fromBook(stamp, in)
+			must.Succeed(t, err)
+			_, err = s.decide(questions, map[Name]client.Use{name: MadeUp(time.Now())})
+			must.Succeed(t, err)
+			runs = append(runs, entries...)
+		}
+		if first, second := book.stampOf(runs[0]), book.stampOf(runs[1]); first == old || second != first {
+			t.Errorf("runs that wanted %v in place of %d got %d and %d", wanted, old, first, second)
+		}
+	}
 }

@@ -504,7 +504,7 @@ var mutants = []mutant{
 	{"a ref is signed although the nodes that show it to be new are behind", stamps + "/decide.go",
 		`case until < max(r.Began.UnixMilli(), `, `case false && until < max(r.Began.UnixMilli(), `, []string{gateway}},
 	{"a renewal replaces the signing time that another run has just noted", stamps + "/book.go",
-		` && e.renews.stamp == noted.stamp`, ``, []string{"cmd/tidewater"}},
+		` && e.renews.stamp == noted.stamp`, ``, []string{stamps}},
 	{"a gateway sends a TxId before the time since which the member says that it is new", gateway + "/messages.go",
 		`g.stamp(a, use, g.NewSince)`, `g.stamp(a, use, time.Time{})`, []string{gateway}},
 	{"a gateway frees a TxId whose rejected instruction it did not send", gateway + "/receipts.go",
