@@ -76,17 +76,23 @@ def is_validated(record, header, validation):
     return validation.statement == statement_of(VALIDATE, header) and 3 * sum(seats[signer] for signer in validation.signers) > 2 * seats.total()
 
 
+def is_first_child(header):
+    """Any other attested child can still be replaced, by one that records other outcomes."""
+    return header.iteration == 0 or header.height % 2 == 0 and header.iteration == header.parent_iteration
+
+
 @cache
 def read_finality(record, text):
     """Return the headers, the sealers, and whether the proof has the shape and the stake that finality needs."""
     reader = Reader(bytes.fromhex(text))
     headers = [reader.header() for _ in range(reader.varint())]
     validation, seal = reader.certificate(), reader.certificate()
-    needed = [(seal, statement_of(SEAL, headers[-1]))]
-    if reader.read(1) == b"\1":
+    needed, has_attestation = [(seal, statement_of(SEAL, headers[-1]))], reader.read(1) == b"\1"
+    if has_attestation:
         needed = [(seal, statement_of(SEAL, headers[0])), (reader.certificate(), statement_of(ATTEST, headers[-1]))]
     is_final = (
         len(headers) >= 2
+        and (not has_attestation or len(headers) == 2 and is_first_child(headers[1]))
         and all((child.parent, child.height) == (parent.hash, parent.height + 1) for parent, child in itertools.pairwise(headers))
         and all(header.electorate == record.term_of(header.height).electorate for header in headers if header.height <= record.highest_final)
         and all(given.statement == statement and is_quorum(share(record.term_of(statement[1]), given.signers)) for given, statement in needed)

@@ -33,6 +33,12 @@
     (assert (and (attested a) (final b) (distinct a b) (= (height a) (height b))))
     (check-sat) (include "model/show.smt2")
   (pop)
+
+  (echo "found: with every rule, a sealed block's attested child replaced, so not every such child proves its results")
+  (push)
+    (assert (and (attested a) (sealed (parent a)) (final b) (distinct a b) (= (height a) (height b))))
+    (check-sat) (include "model/show.smt2")
+  (pop)
 (pop)
 
 (assert (and (final a) (final b) (not (one-final-chain a b))))

@@ -67,6 +67,14 @@
 (assert (forall ((b Block)) (extends-every-lower-seal b)))
 (assert (forall ((b Block)) (ancestors-form-a-line b)))
 
+; A proof takes a block's results from its child, and two builds may give two children different results.
+(echo "proved: an attested child of a sealed block stays, if no child of that block is ratified in a lower iteration")
+(push)
+  (assert (forall ((b Block)) (ancestors-have-ratified-children b)))
+  (assert (not (first-child-stays a b)))
+  (check-sat)
+(pop)
+
 (echo "proved: no two irrevocable blocks share a height")
 (push) (assert (not (one-irrevocable-per-height a b))) (check-sat) (pop)
 

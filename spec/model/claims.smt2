@@ -15,6 +15,13 @@
 (define-fun iteration-0-stays ((a Block) (b Block)) Bool
   (=> (and (attested a) (= (iteration a) 0) (final b) (= (height a) (height b)))
       (= a b)))
+(define-fun first-child ((a Block)) Bool
+  (forall ((sibling Block))
+    (=> (and (ratified sibling) (= (height sibling) (height a)) (= (parent sibling) (parent a)))
+        (>= (iteration sibling) (iteration a)))))
+(define-fun first-child-stays ((a Block) (b Block)) Bool
+  (=> (and (attested a) (sealed (parent a)) (first-child a) (final b) (= (height a) (height b)))
+      (= a b)))
 (define-fun one-final-chain ((a Block) (b Block)) Bool
   (=> (and (final a) (final b))
       (or (extends a b) (extends b a))))
