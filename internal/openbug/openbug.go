@@ -1,8 +1,8 @@
 // Package openbug marks a test as expected to fail, because it shows a bug that is not mended yet.
 // The test says what should hold, as any other does, and begins with the mark:
 //
-//	func TestAHistoryGoesOnAfterAQuietTime(t *testing.T) {
-//		if openbug.Fails(t, 81, "the history stops") {
+//	func TestWhatShouldHold(t *testing.T) {
+//		if openbug.Fails(t, bugNumber, "how it fails today") {
 //			return
 //		}
 //		...
