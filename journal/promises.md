@@ -46,6 +46,22 @@ In the simulator, the first 66 s of the first made no row late, with 32 batches 
 
 **Not shown.** Only three attested blocks were replaced, each by a lower iteration: one in `logjam` at `928cd7d`, and one in each trial. None was in `flicker`. The exact replay was skipped in the first `siege`, since rows went unanswered.
 
+## After the numbered bugs' first fixes
+
+An independent check played 57 runs of real processes on one machine, with 18 to 100 validators, on commits from `d399b7e8` to `1e78fa21`. Most cases ran once, and before the last of those. These broke a promise:
+
+| Case | What happened | Why |
+|---|---|---|
+| 36% of stake is rolled back with its files' identities, and reaches only those who were cut off | Two final chains. Only 3 nodes of 30 raised the alarm, 32 s after the cut healed | [8](bug-8-old-disks-forked-the-chain.md) |
+| Relays with 49.6% lose their ledgers while the others are cut off | 460 receipts lost their block, and the chain stopped. With 39% nothing broke | [A limit](limit-copies-of-a-block.md) |
+| 36% returns on empty or copied disks | It stalls, and no longer forks | [A limit](limit-lost-records.md) |
+| 70% starts with fast clocks | Instructions expire early | [9](bug-9-clocks-that-jump.md) |
+| 70% of clocks jump for 6 s | A wait of 10.2 s | [9](bug-9-clocks-that-jump.md) |
+| A needed validator's clock shows another date | Waits of 32 to 48 s | [73](bug-73-wrong-clocks.md) |
+| Ledger nodes are very slow, or one keeps crashing, in an outage | Waits of 38 and 35 s | [83](bug-83-slow-ledger-nodes.md), [105](bug-105-crashed-ledger-nodes-in-an-outage.md) |
+
+The other cases kept every promise, among them `siege` at 3,000 transfers a second (6.6 s at worst), `logjam`, `skewed` and `sleepers`. Nothing ran on 2,000 validators.
+
 ## With ledger nodes as processes of their own
 
 Someone who had written none of the system played nine schedules at `dfae353`, each once, on new stake tables. They ran on one machine of 32 cores, at load averages of 22 to 64.
