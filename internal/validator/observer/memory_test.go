@@ -16,7 +16,7 @@ import (
 
 func TestAMessageOfEmptyBatchesIsNotDecoded(t *testing.T) {
 	w := newWorld(t, 1)
-	o := w.start(sending(&v1.FollowResponse{Batches: make([][]byte, 1<<14)}))
+	o := w.start(sending(&v1.FollowResponse{Batches: make([][]byte, 1<<20)}))
 	// On a busy machine a try may end for being late, which shows nothing either way.
 	w.await(o, func(status ledgernode.Status) bool {
 		return strings.Contains(status.Reason(), frugal.ErrTooManyElements.Error())
