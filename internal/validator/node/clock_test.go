@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -72,7 +74,13 @@ func TestANodeWhoseClockIsFarFromTheChainsTimeIsNotHealthyUntilItIsPutRight(t *t
 	v.start()
 	v.awaitCondition(v1.Condition_CONDITION_WRONG_CLOCK)
 	v.awaitReason("ahead of this node's clock")
-	if _, err := v.api.Positions(t.Context(), n.member); err == nil || !strings.Contains(err.Error(), "the token lasts longer") {
+	// A node that has just restarted answers nothing until it has seen the chain move.
+	var err error
+	v.await("answering", func(*v1.GetNetworkResponse) bool {
+		_, err = v.api.Positions(t.Context(), n.member)
+		return connect.CodeOf(err) != connect.CodeUnavailable
+	})
+	if err == nil || !strings.Contains(err.Error(), "the token lasts longer") {
 		t.Errorf("it doesn't judge tokens by the same clock: %v", err)
 	}
 	v.clockOffset.Store(0)
