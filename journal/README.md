@@ -211,6 +211,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [104](bug-104-two-tests-shared-a-port.md) | two tests shared a fixed port, so `make test` failed now and then | mended |
 | [105](bug-105-crashed-ledger-nodes-in-an-outage.md) | in an outage, a few ledger nodes that are down stop transfers | **open** |
 | [106](bug-106-hopeless-payment-hides-a-circle.md) | a payment that can't be covered hides a circle of payments | **open** |
+| [107](bug-107-no-receipt-as-a-permit-changes.md) | a desk got no receipt through an observer whose permit was changing | **open** |
 
 | What no design can mend | |
 |---|---|

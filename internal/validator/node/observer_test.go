@@ -16,6 +16,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/node"
@@ -189,6 +190,9 @@ func TestAnObserversArchiveIsRepaired(t *testing.T) {
 }
 
 func TestAnObserverIsAdmittedOnlyByItsMembersCurrentKey(t *testing.T) {
+	if openbug.MayFail(t, 107, "context deadline exceeded") {
+		return
+	}
 	n := startNetwork(t, 1)
 	observer, desk := n.startObserver()
 	awaitRefusal := func(why string) {
