@@ -15,19 +15,16 @@ import (
 //
 // Such a submission is sent again if those relays fail. In case the present ones are withholding an ending, it also goes
 // to one more relay each second, until those that hold it are credible or the whole pool does.
-// There may be a million such items, and a relay must check each item's
-// signatures again. So they are sent again at a pace that leaves the relays free for new instructions.
+// There may be a million such items, and a relay must check each item's signatures again. So such a precaution goes only
+// to a relay that is idle, and the relays' own speed sets a pace that leaves them free for new instructions.
 
 const (
 	// awaitingPerReview is how many of the submissions that await settlement one review looks at.
 	awaitingPerReview = 1024
 	// resendsPerReview is how many items one review may send again, on average: 5,000 a second.
 	resendsPerReview = 128
-	// spareCost slows down the resends that are only a precaution. If a working relay has an item already, sending the
-	// item to another counts as 16 items against resendsPerReview.
-	spareCost = 16
-	// widenCost takes the place of spareCost while all the relays that have the item may be liars.
-	widenCost = 4
+	// renewalCost slows down renewals, which never end: each item counts as 16 against resendsPerReview.
+	renewalCost = 16
 )
 
 // A settlementWatch holds the submissions that are awaiting settlement. They stay in submissionTracker.submissions too.
@@ -93,8 +90,8 @@ func (t *submissionTracker) awaitSettlement(s *submission, now time.Time) {
 }
 
 // reviewAwaiting looks at the next few submissions that are awaiting settlement. It drops the items that callers have
-// given up on, and sends a submission again if no working relay has it. A submission that a working relay does have may
-// be renewed, but that is only a precaution, so it is done only while none of resendsPerReview has been spent.
+// given up on, and sends a submission again if no working relay has it, or if all that have it may be liars. Any other
+// may be renewed, but only while none of resendsPerReview has been spent.
 func (c *Client) reviewAwaiting(answers []answer, now time.Time) []answer {
 	c.resends = min(c.resends+resendsPerReview, resendsPerReview)
 	spare := c.resends == resendsPerReview
@@ -116,10 +113,9 @@ func (c *Client) reviewAwaiting(answers []answer, now time.Time) []answer {
 			if c.resends > 0 && c.sendCopy(s, now) {
 				c.resends, spare = c.resends-s.awaitingSettlement, false
 			}
-		case spare && c.lacksHonestHolder(s, now) && c.sendCopy(s, now):
-			c.resends, spare = c.resends-widenCost*s.awaitingSettlement, false
+		case c.lacksHonestHolder(s, now) && c.sendCopy(s, now):
 		case spare && c.renew(s, now):
-			c.resends, spare = c.resends-spareCost*s.awaitingSettlement, false
+			c.resends, spare = c.resends-renewalCost*s.awaitingSettlement, false
 		}
 	}
 	return answers
@@ -158,4 +154,10 @@ func (c *Client) submitAfresh(s *submission, it *item) {
 	s.awaitingSettlement--
 	c.forgetIfDone(s)
 	c.add(&item{ctx: it.ctx, encoded: it.encoded, done: it.done, steps: it.steps, stepped: it.stepped, releasedSlot: true}, route{})
+}
+
+// isFollowed reports whether a working relay owes the endings of a submission that waits for nothing else. Any further
+// copy is then only a precaution.
+func (s *submission) isFollowed() bool {
+	return s.outstanding == 0 && slices.ContainsFunc(s.copies, relayCopy.live)
 }

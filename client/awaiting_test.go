@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
-	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
@@ -193,12 +192,9 @@ func TestAnOpenTradeSoonGoesToRelaysOfWhichOneMustBeHonest(t *testing.T) {
 	}
 }
 
-// A desk has opened a day's trades at once, and any of them may settle in the next block.
-func TestManyOpenTradesSoonGoToRelaysOfWhichOneMustBeHonest(t *testing.T) {
-	if openbug.Fails(t, 80, "only at relays that may all lie") {
-		return
-	}
-	c, began := offlineClient(), time.Now()
+// openTrades gives a client of seven equal relays 30,000 open trades, each at two of them.
+func openTrades(t *testing.T, now time.Time) *Client {
+	c := offlineClient()
 	c.table.network.Table = must.Get(stake.NewTable(slices.Repeat([]uint64{1}, 7)))
 	c.crowdOfLinks(7)
 	for range 300 {
@@ -206,12 +202,35 @@ func TestManyOpenTradesSoonGoToRelaysOfWhichOneMustBeHonest(t *testing.T) {
 		for len(s.items) < 100 {
 			s.items, s.outstanding = append(s.items, &item{ctx: t.Context()}), s.outstanding+1
 		}
-		c.sendCopy(s, began)
-		c.sendCopy(s, began)
+		c.sendCopy(s, now)
+		c.sendCopy(s, now)
 		for _, it := range s.items {
 			c.noteOpen(nil, s, it)
 		}
 	}
+	return c
+}
+
+func TestCopiesOfOpenTradesLeaveRoomForNewInstructions(t *testing.T) {
+	began := time.Now()
+	c := openTrades(t, began)
+	for _, l := range c.links {
+		l.unacknowledged = nil
+	}
+	for range 100 {
+		c.reviewAwaiting(nil, began.Add(2*widenTime))
+	}
+	for _, l := range c.links {
+		if l.unreplicated > window/4 {
+			t.Errorf("relay %d has %d copies to check before anything new", l.validator, l.unreplicated)
+		}
+	}
+}
+
+// A desk has opened a day's trades at once, and any of them may settle in the next block.
+func TestManyOpenTradesSoonGoToRelaysOfWhichOneMustBeHonest(t *testing.T) {
+	began := time.Now()
+	c := openTrades(t, began)
 	for after := time.Duration(0); after < 10*time.Second; after += reviewInterval {
 		for _, l := range c.links {
 			l.unreplicated, l.unacknowledged, l.outgoing = 0, nil, make(chan *v1.SettleRequest, maxUnacknowledged)
