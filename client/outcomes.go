@@ -47,6 +47,25 @@ const firstBlocksAtOnce, maxBlocksAtOnce, receiptsAtOnce = 4, 128, 4096
 
 // History is like Outcomes, but stops after the block at height last.
 func (c *Client) History(ctx context.Context, signer instruction.Signer, from Cursor, last uint64, each func(*receipt.Receipt, Cursor) error) error {
+	return c.readHistory(ctx, subject{signer: signer}, from, last, each)
+}
+
+// SentHistory is like History, but only of the instructions that the signer has sent. So no other member can make it slow.
+func (c *Client) SentHistory(ctx context.Context, signer instruction.Signer, from Cursor, last uint64, each func(*receipt.Receipt, Cursor) error) error {
+	return c.readHistory(ctx, subject{signer, true}, from, last, each)
+}
+
+// A subject says whose outcomes a history has, and which.
+type subject struct {
+	signer   instruction.Signer
+	onlySent bool
+}
+
+func (s subject) covers(in *instruction.Instruction) bool {
+	return in.Concerns(s.signer.Member) && (!s.onlySent || in.Sender() == s.signer.Member)
+}
+
+func (c *Client) readHistory(ctx context.Context, of subject, from Cursor, last uint64, each func(*receipt.Receipt, Cursor) error) error {
 	if from.Height == 0 {
 		known, err := untilAnswered(ctx, func() (uint64, error) { return c.knownFinal(ctx) })
 		if err != nil {
@@ -59,7 +78,7 @@ func (c *Client) History(ctx context.Context, signer instruction.Signer, from Cu
 		if err != nil {
 			return err
 		}
-		read := &stretch{client: c, signer: signer, from: from, last: min(last, final, from.Height+blocks-1)}
+		read := &stretch{client: c, subject: of, from: from, last: min(last, final, from.Height+blocks-1)}
 		receipts, err := untilAnswered(ctx, func() ([]*receipt.Receipt, error) { return read.try(ctx) })
 		if err != nil {
 			return err
@@ -104,8 +123,8 @@ func (c *Client) awaitFinal(ctx context.Context, height uint64) (uint64, error) 
 // A stretch is a query for a member's outcomes in a range of blocks. The blocks are known to be final, so a node that
 // doesn't list them soon is at fault. If they were not, a silent node might just have nothing to say yet.
 type stretch struct {
+	subject
 	client *Client
-	signer instruction.Signer
 	from   Cursor
 	last   uint64
 	// doublings is how often the time allowed has been doubled.
@@ -169,7 +188,7 @@ func (s *stretch) fromNode(ctx context.Context, n *Connection, last uint64) (rec
 	if err != nil {
 		return nil, err
 	}
-	stream, err := n.service.WatchOutcomes(call, &v1.WatchOutcomesRequest{FromHeight: s.from.Height})
+	stream, err := n.service.WatchOutcomes(call, &v1.WatchOutcomesRequest{FromHeight: s.from.Height, OnlySent: s.onlySent})
 	if err != nil {
 		return nil, err
 	}
@@ -185,7 +204,7 @@ func (s *stretch) fromNode(ctx context.Context, n *Connection, last uint64) (rec
 		}
 		for _, inclusion := range page.Inclusions {
 			r, err := block.Open(inclusion)
-			if err != nil || !r.Instruction.Concerns(s.signer.Member) {
+			if err != nil || !s.covers(&r.Instruction) {
 				return nil, errors.Join(ErrForged, err)
 			}
 			if cursor.before(r) {

@@ -335,6 +335,19 @@ func TestAHistoryGoesOnWhenAQuietTimeIsFollowedByABusyOne(t *testing.T) {
 	}
 }
 
+func TestASentHistoryHasNothingThatOthersHaveSent(t *testing.T) {
+	t.Parallel()
+	chain := startPaid(t, 1)
+	c := warmClient(t, chain, nodesOf(chain))
+	for member, want := range map[uint64]int{1: 2, 2: 0} {
+		got := 0
+		count := func(*receipt.Receipt, Cursor) error { got++; return nil }
+		if err := c.SentHistory(testContext(t), ledgertest.Signer(member, 0), Cursor{Height: 1}, 1, count); err != nil || got != want {
+			t.Errorf("member %d has sent %d, not %d: %v", member, got, want, err)
+		}
+	}
+}
+
 func TestAnAnswerOfEmptyElementsIsNotDecoded(t *testing.T) {
 	t.Parallel()
 	chain := startPaid(t, 1)

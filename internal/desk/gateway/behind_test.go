@@ -11,7 +11,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
-	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -226,9 +225,6 @@ func TestInstructionsWhoseRepliesWaitBehindAFloodDoNotCloseTheInbox(t *testing.T
 
 // The flood has put the gateway behind by more than the nodes in reach remember.
 func TestALongFloodDoesNotHoldUpTheInboxOfAGatewayWithoutAnArchive(t *testing.T) {
-	if openbug.Fails(t, 60, "still in the inbox") {
-		return
-	}
 	o := vouchedFor(t)
 	for i := range 3*turnSize + 1 {
 		o.offer(o.purchase(fmt.Sprint("P", i), 1))
@@ -243,5 +239,29 @@ func TestALongFloodDoesNotHoldUpTheInboxOfAGatewayWithoutAnArchive(t *testing.T)
 	}
 	if len(o.terms) != 1 {
 		t.Error("the sale is still in the inbox")
+	}
+}
+
+// The ref was used behind the flood, in a block that the gateway has not read and the nodes have forgotten.
+func TestARefThatIsUsedBehindALongFloodIsNoNewTxId(t *testing.T) {
+	for turnsBefore := range 5 {
+		o := vouchedFor(t)
+		for i := range 3*turnSize + 1 {
+			o.offer(o.purchase(fmt.Sprint("P", i), 1))
+		}
+		o.step()
+		o.offer(pay("S"))
+		o.step()
+		o.step()
+		o.horizon = o.now
+		o.send("a", o.sale("other"))
+		for range turnsBefore {
+			o.step()
+			o.turn()
+		}
+		o.sendAndSettle("b", o.sale("S"))
+		if len(o.terms["S"]) > 0 || len(o.terms["other"]) != 1 {
+			t.Errorf("after %d turns, it sent the used ref %d times and a new one %d times", turnsBefore, len(o.terms["S"]), len(o.terms["other"]))
+		}
 	}
 }

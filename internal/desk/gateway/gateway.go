@@ -61,6 +61,7 @@ const (
 type Network interface {
 	Final(context.Context) (*receipt.Block, error)
 	History(ctx context.Context, signer instruction.Signer, from client.Cursor, last uint64, each func(*receipt.Receipt, client.Cursor) error) error
+	SentHistory(ctx context.Context, signer instruction.Signer, from client.Cursor, last uint64, each func(*receipt.Receipt, client.Cursor) error) error
 	SubmitForFirst(context.Context, *instruction.Instruction, func(*receipt.Receipt, error), ...client.SubmitOption) error
 	Uses(ctx context.Context, signer instruction.Signer, refs []string, since time.Time) (map[string]client.Use, error)
 	Statement(ctx context.Context, signer instruction.Signer, atLeast uint64) (*receipt.Statement, error)
@@ -94,6 +95,7 @@ type Gateway struct {
 	// final is the newest block that is known to be final.
 	final   *receipt.Block
 	reading reading
+	ahead   lookahead
 	// opened is when this process took its first turn. firstSeen is when it first read each message that still waits.
 	opened    time.Time
 	firstSeen map[uint64]time.Time

@@ -73,10 +73,17 @@ func (g *Gateway) askAboutThePast(ctx context.Context, arrivals []arrival) (_ ma
 		}
 	}
 	since := g.repeatsCountFrom()
-	if since >= g.Progress.Began {
-		since = max(since, g.reading.until)
+	if since < g.Progress.Began {
+		return g.Network.Uses(ctx, g.Signer, refs, time.UnixMilli(since))
 	}
-	return g.Network.Uses(ctx, g.Signer, refs, time.UnixMilli(since))
+	uses, trouble := g.usesBeyondEntries(ctx, refs, since)
+	if trouble != nil || !slices.ContainsFunc(refs, func(ref string) bool { return !uses[ref].Known() }) {
+		return uses, trouble
+	}
+	if trouble := g.lookAhead(ctx); trouble != nil {
+		return nil, trouble
+	}
+	return g.usesBeyondEntries(ctx, refs, since)
 }
 
 // repeatsCountFrom returns the time since which a TxId may have been signed, and would now be a repeat.

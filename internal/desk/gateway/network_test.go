@@ -126,6 +126,15 @@ func (n *network) History(_ context.Context, signer instruction.Signer, from cli
 	return nil
 }
 
+func (n *network) SentHistory(ctx context.Context, signer instruction.Signer, from client.Cursor, last uint64, each func(*receipt.Receipt, client.Cursor) error) error {
+	return n.History(ctx, signer, from, last, func(r *receipt.Receipt, after client.Cursor) error {
+		if r.Instruction.Sender() != signer.Member {
+			return nil
+		}
+		return each(r, after)
+	})
+}
+
 func (n *network) SubmitForFirst(_ context.Context, in *instruction.Instruction, done func(*receipt.Receipt, error), _ ...client.SubmitOption) error {
 	if n.turnAway != nil {
 		return n.turnAway

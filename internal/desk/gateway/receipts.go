@@ -157,7 +157,7 @@ func (g *Gateway) entryOf(r *receipt.Receipt) *entry {
 	in := &r.Instruction
 	name := g.nameOf(in.Ref)
 	e := g.Entries.rows[name]
-	usedRef := r.Outcome != instruction.RefUsed && r.Outcome != instruction.Expired && !in.Kind.IsProceeds()
+	usedRef := usesRef(r)
 	if usedRef && e != nil && !e.answered() && e.instruction().Ref == in.Ref && !e.instruction().SameTerms(in) {
 		// Ours can never settle now. If it were left to become too old, its rejection would set the TxId free.
 		g.refuse(e, faultOf("REFE", repeatsTxID+"it is in the ledger."))
@@ -174,6 +174,11 @@ func (g *Gateway) entryOf(r *receipt.Receipt) *entry {
 	}
 	g.setEntry(name, e)
 	return e
+}
+
+// usesRef reports whether a receipt's instruction has taken its sender's ref.
+func usesRef(r *receipt.Receipt) bool {
+	return r.Outcome != instruction.RefUsed && r.Outcome != instruction.Expired && !r.Instruction.Kind.IsProceeds()
 }
 
 func (g *Gateway) outcomeOf(id string) instruction.Outcome {

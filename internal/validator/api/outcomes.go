@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
@@ -160,7 +161,7 @@ func (s *Server) WatchOutcomes(ctx context.Context, request *v1.WatchOutcomesReq
 		if err := cmp.Or(s.awaitHeight(ctx, height), s.authorise(token)); err != nil {
 			return err
 		}
-		page, err := s.outcomesPage(token.Member, height, int(skip))
+		page, err := s.outcomesPage(token.Member, height, int(skip), request.OnlySent)
 		if err != nil {
 			return err
 		}
@@ -187,7 +188,7 @@ func (s *Server) awaitHeight(ctx context.Context, height uint64) error {
 
 // outcomesPage returns a page of a member's outcomes in one block. It asks for the block afresh at each
 // page, so that a caller who is slow to read keeps only that page in memory, and not the whole block.
-func (s *Server) outcomesPage(member, height uint64, skip int) (*v1.WatchOutcomesResponse, error) {
+func (s *Server) outcomesPage(member, height uint64, skip int, onlySent bool) (*v1.WatchOutcomesResponse, error) {
 	outcomes, err := s.backend.Ledger.OutcomesFor(member, height)
 	if err != nil {
 		return nil, storeError(height, err)
@@ -195,7 +196,10 @@ func (s *Server) outcomesPage(member, height uint64, skip int) (*v1.WatchOutcome
 	leaves, final := outcomes.Concerning(member), outcomes.Final
 	page := &v1.WatchOutcomesResponse{Block: describe(v1.Stage_STAGE_FINAL, &final.Header), Finality: final.Finality.Append(nil), NextHeight: height + 1}
 	for ; skip < len(leaves) && len(page.Inclusions) < receiptsPerMessage; skip++ {
-		page.Inclusions = append(page.Inclusions, inclusion(&outcomes.Excerpt, leaves[skip]))
+		body, _ := outcomes.Leaf(leaves[skip])
+		if sender, _ := instruction.NameOf(body); sender == member || !onlySent {
+			page.Inclusions = append(page.Inclusions, inclusion(&outcomes.Excerpt, leaves[skip]))
+		}
 	}
 	if skip < len(leaves) {
 		page.NextHeight, page.NextSkip = height, uint32(skip)

@@ -1474,7 +1474,9 @@ type WatchOutcomesRequest struct {
 	// Where to start; 0 is the next final block. To resume, repeat the last next_height.
 	FromHeight uint64 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
 	// How many outcomes of that block to skip. To resume, repeat the last next_skip.
-	Skip          uint32 `protobuf:"varint,2,opt,name=skip,proto3" json:"skip,omitempty"`
+	Skip uint32 `protobuf:"varint,2,opt,name=skip,proto3" json:"skip,omitempty"`
+	// Leaves out the outcomes of other members' instructions.
+	OnlySent      bool `protobuf:"varint,3,opt,name=only_sent,json=onlySent,proto3" json:"only_sent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1521,6 +1523,13 @@ func (x *WatchOutcomesRequest) GetSkip() uint32 {
 		return x.Skip
 	}
 	return 0
+}
+
+func (x *WatchOutcomesRequest) GetOnlySent() bool {
+	if x != nil {
+		return x.OnlySent
+	}
+	return false
 }
 
 // WatchOutcomesResponse holds a member's outcomes in one final block, in order.
@@ -3257,11 +3266,12 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x06fields\x18\x0f \x03(\v2..tidewater.v1.GetAdmissionResponse.FieldsEntryR\x06fields\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"K\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"h\n" +
 	"\x14WatchOutcomesRequest\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12\x12\n" +
-	"\x04skip\x18\x02 \x01(\rR\x04skip\"\xef\x01\n" +
+	"\x04skip\x18\x02 \x01(\rR\x04skip\x12\x1b\n" +
+	"\tonly_sent\x18\x03 \x01(\bR\bonlySent\"\xef\x01\n" +
 	"\x15WatchOutcomesResponse\x12)\n" +
 	"\x05block\x18\x01 \x01(\v2\x13.tidewater.v1.BlockR\x05block\x12\x1a\n" +
 	"\bfinality\x18\x02 \x01(\fR\bfinality\x12\x1e\n" +
