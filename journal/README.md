@@ -164,7 +164,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [57](bug-57-restart-loaded-junk.md) | a restart loaded gigabytes of junk, and charged it to honest relays | mended |
 | [58](bug-58-typescript-token-to-any-leaf.md) | the TypeScript client gave a member's token and instructions to any leaf | mended |
 | [59](bug-59-a-bad-address.md) | any validator's bad address kept every observer from starting | mended |
-| [60](bug-60-stopped-gateway.md) | any member could stop another's gateway | **open** |
+| [60](bug-60-stopped-gateway.md) | any member could stop another's gateway | mended |
 | [61](bug-61-answer-of-empty-elements.md) | one relay's answer took a desk or an observer to gigabytes | mended |
 | [62](bug-62-observer-grows-in-a-stall.md) | in a stall, one relay grew an observer's memory without end | mended |
 | [63](bug-63-padded-proofs.md) | one relay padded the proofs that others store and serve | mended |
@@ -184,7 +184,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [77](bug-77-collapse-on-crowded-machines.md) | mass returns on crowded machines, and too little bandwidth | **open** |
 | [78](bug-78-full-relays.md) | small relays that dropped votes took 12.7 s when the large ones were full | mended |
 | [79](bug-79-rejection-held-back.md) | two liars held back a rejection for ever, and an instruction that grew too old waited 16 s | mended |
-| [80](bug-80-ending-withheld.md) | two liars withheld a trade's ending, and TypeScript drew relays by number | **open** |
+| [80](bug-80-ending-withheld.md) | two liars withheld a trade's ending, and TypeScript drew relays by number | mended |
 | [81](bug-81-history-stops.md) | a history stopped for good where a quiet time turned busy | mended |
 | [82](bug-82-typescript-statement.md) | TypeScript's `statement` never waited, or outlived its signal | mended |
 | [83](bug-83-slow-ledger-nodes.md) | a ledger node that is very slow, or in an endless loop, stops transfers | **open** |
@@ -211,7 +211,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [104](bug-104-two-tests-shared-a-port.md) | two tests shared a fixed port, so `make test` failed now and then | mended |
 | [105](bug-105-crashed-ledger-nodes-in-an-outage.md) | in an outage, a few ledger nodes that are down stop transfers | **open** |
 | [106](bug-106-hopeless-payment-hides-a-circle.md) | a payment that can't be covered hides a circle of payments | **open** |
-| [107](bug-107-no-receipt-as-a-permit-changes.md) | a desk got no receipt through an observer whose permit was changing | **open** |
+| [107](bug-107-no-receipt-as-a-permit-changes.md) | a desk got no receipt through an observer whose permit was changing | mended |
 
 | What no design can mend | |
 |---|---|

@@ -1,11 +1,12 @@
 # Bug 107: a desk got no receipt through an observer whose permit was changing
 
-**Known issue.** A desk that uses only an observer may get no receipt for an instruction that it sends as the observer's permit ends or is renewed. Ask a relay for that receipt.
+**How it showed.** Once, in a run of the whole suite, a test waited a minute in vain for the receipt of the instruction that replaces the permit's key. It did not show again in 120 runs on busy cores.
 
-**How it showed.** Once, in a run of the whole suite, a test waited a minute in vain for the receipt of the instruction that replaces the permit's key.
+**Cause.** A relay sent the block that ends a permit only on a stream that was open already. An observer gives up a stream that is late, and every stream after a minute or two. If it was between streams, no relay would admit it again, and its desk waited for good.
+Breaking the stream at that moment gives the same symptom every time. We infer that this is what happened in that run, which left no trace of its streams.
 
-**Cause.** Not traced, and we don't know whether it is older than [bug 32's](README.md#bugs) and bug 71's fixes. An observer stops answering when its permit ends, and perhaps does so before it has given the last block's receipts.
+**Fix.** A relay admits a permit that has ended if the observer is under 180 heights behind and still lacks that block. It sends no later block, as before.
 
-**Fix.** None has been tried.
+**Cost.** For about three minutes, a key that has been replaced can still read those of the last 180 blocks that came before its end. A stream that was open could already be read for as long.
 
-**Test.** `TestAnObserverIsAdmittedOnlyByItsMembersCurrentKey`, unchanged but for its mark. While it has that mark, none of its checks can fail the suite.
+**Test.** `TestAnObserverWithNoStreamOpenStillGivesTheReceiptThatEndsItsPermit`, `TestAPermitThatHasEndedGetsOnlyTheNewestBlocksUpToItsEnd`, `TestAnObserverIsAdmittedOnlyByItsMembersCurrentKey`

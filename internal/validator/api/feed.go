@@ -112,7 +112,7 @@ func (f *feed) admit() (err error) {
 	if err := f.permit.Check(key, f.backend.Now()); err != nil {
 		return unauthenticated(err)
 	}
-	if err := f.checkStanding(); err != nil {
+	if err := f.checkStanding(); err != nil && !f.resumesBeforeItsEnd() {
 		return err
 	}
 	f.share = f.feeds.join(f.permit.Member)
@@ -120,6 +120,14 @@ func (f *feed) admit() (err error) {
 		return overloaded("it has no place for another observer, or another of this member's")
 	}
 	return nil
+}
+
+// resumesBeforeItsEnd reports whether the observer had nearly all blocks, and lacks the one that ended its permit. Its
+// stream may have broken just then, and its desk waits for that block's receipts.
+func (f *feed) resumesBeforeItsEnd() bool {
+	ledger, from := f.backend.Ledger, f.request.FromHeight
+	last, _ := ledger.StandingEnded(f.permit.Member, f.permit.KeyVersion)
+	return from <= last && ledger.Final().Height < from+resumableHeights
 }
 
 func (f *feed) checkStanding() error {

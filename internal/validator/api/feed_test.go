@@ -143,3 +143,31 @@ func TestASlowReaderGetsNoBlockAfterTheOneThatEndedItsPermit(t *testing.T) {
 		}
 	}
 }
+
+func TestAPermitThatHasEndedGetsOnlyTheNewestBlocksUpToItsEnd(t *testing.T) {
+	const last = 3
+	c := apitest.Start(t, 1)
+	ending := instruction.Instruction{Kind: instruction.RevokeKey, By: 2, Key: ledgertest.Key(2, 1), Ref: "end", Expiry: time.Now().Add(time.Hour).UnixMilli()}
+	ending.Sign(c.ID, ledgertest.Signer(2, 0))
+	ending.Sign(c.ID, ledgertest.Signer(2, 0))
+	for height := 1; height <= last+180; height++ {
+		if height == last {
+			c.Offer(ending.Encode())
+		}
+		c.Step()
+		want, known := map[int]int{last + 2: last, last + 180: 0}[height]
+		if !known {
+			continue
+		}
+		blocks := 0
+		stream, _ := follow(t.Context(), c, permitOf(c.ID, 2, 0, time.Hour).Credential(observerKey, 0))
+		for stream.Receive() {
+			if stream.Msg().Block != nil {
+				blocks++
+			}
+		}
+		if blocks != want || connect.CodeOf(stream.Err()) != connect.CodeUnauthenticated {
+			t.Errorf("at height %d, %d blocks were sent, and then: %v", height, blocks, stream.Err())
+		}
+	}
+}

@@ -16,7 +16,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/node"
@@ -190,9 +189,6 @@ func TestAnObserversArchiveIsRepaired(t *testing.T) {
 }
 
 func TestAnObserverIsAdmittedOnlyByItsMembersCurrentKey(t *testing.T) {
-	if openbug.MayFail(t, 107, "context deadline exceeded") {
-		return
-	}
 	n := startNetwork(t, 1)
 	observer, desk := n.startObserver()
 	awaitRefusal := func(why string) {
@@ -244,6 +240,25 @@ func TestAnObserverThatMissedTheEndOfItsPermitAnswersNoDesk(t *testing.T) {
 
 	n.settleAt(n.client, &instruction.Instruction{Kind: instruction.Reinstate, By: 1, Ref: "reinstate", Expiry: expiry.UnixMilli(), Subject: 2}, n.member)
 	observer.await("back", func(status *v1.GetNetworkResponse) bool { return status.Final.GetHeight() > suspension.Height })
+}
+
+func TestAnObserverWithNoStreamOpenStillGivesTheReceiptThatEndsItsPermit(t *testing.T) {
+	n := startNetwork(t, 1)
+	observer, desk := n.startObserver()
+	cut := n.cutOffFromRelays(observer)
+	observer.start()
+	observer.awaitFinal()
+	cut.Store(true)
+	observer.awaitStalled()
+
+	next := config.ObserverKey{Network: config.NewSeed()}
+	replacement := &instruction.Instruction{Kind: instruction.ReplaceKey, By: 1, Ref: "replace", Expiry: time.Now().Add(time.Hour).UnixMilli(), Key: instruction.Key(next.Public())}
+	replacement.Sign(desk.ChainID(), n.member)
+	go func() {
+		defer cut.Store(false)
+		n.client.Transfer(t.Context(), replacement)
+	}()
+	n.settleAt(desk, replacement)
 }
 
 // cutOffFromRelays stops an observer and the only validator, and starts that again with a switch that breaks every feed.
