@@ -1,6 +1,6 @@
 # Bug 72: nine ways to deny service
 
-**Known issue.** [security.md](../docs/security.md) lists ways to deny service that are still open: to a member's lists and large statements, to a validator's change of keys, to evidence, and to relays' memory. Let only validators reach the ports for peers, and set the quotas to what your relays can hold. A false handover can block the TypeScript client's thread for a second or two.
+**Known issue.** [security.md](../docs/security.md) lists ways to deny service that are still open: to a member's lists and large statements, to a validator's change of keys, to evidence, and to relays' memory. Let only validators reach the ports for peers, and set the quotas to what your relays can hold.
 
 **How it showed.** By reading. The tests of items 5 and 8 show only their causes.
 
@@ -11,7 +11,7 @@
 | | Item | State |
 |---|---|---|
 | 1 | A flood of calls at a port for peers evicts validators' handshakes | **Partly mended.** The address with the most handshakes loses its oldest. A flood from over 512 addresses, or from the caller's own, still evicts. Keep places for the addresses in the directory. |
-| 2 | A false handover blocks the TypeScript client's thread for 40 s | **Partly mended.** It checks at most 32 keys, as many as a true change has, where it checked 1,024 and more. Yield between keys. |
+| 2 | A false handover blocks the TypeScript client's thread for 40 s | **Mended.** It checks at most 32 keys, as many as a true change has, and lets other work run after each. The nodes that it fetches from take turns. |
 | 3 | Copies of a member's pending instruction use up its share of a node's watches | **Mended** with bug 51. |
 | 4 | Unmatched instructions bury their counterparty's lists and gateway | Open. Give each pair of members a quota. |
 | 5 | A statement of millions of positions outlasts the Go client's 30 s | Open. Allow that time for each page, and have the node seek to a page. |

@@ -106,6 +106,16 @@ const firstAllowance = 32 << 20;
 
 const unconfirmed = "unconfirmed: that takes a node of your own, or nodes with a third of stake";
 
+/** unlessAborted waits for some work, but no longer than a signal allows. */
+function unlessAborted(work: Promise<void>, signal: AbortSignal): Promise<void> {
+  return new Promise((resolve, reject) => {
+    const abort = () => reject(signal.reason);
+    if (signal.aborted) abort();
+    signal.addEventListener("abort", abort);
+    work.then(resolve, reject).finally(() => signal.removeEventListener("abort", abort));
+  });
+}
+
 /** Why calls are aborted once another has brought the answer. */
 const answered = new Error("the search has ended");
 
@@ -132,6 +142,8 @@ export class Client {
   private readonly addresses?: string;
   private linedUpFor = -1;
   private searchedAt = -Infinity;
+  /** Each node's last fetch of handovers, for which its next waits. So a liar gets no more turns at the slow checks than any other. */
+  private readonly fetches = new Map<string, Promise<void>>();
   private readonly post: Post;
   private readonly trust: Trust;
   private readonly patienceMs: number;
@@ -161,7 +173,13 @@ export class Client {
 
   /** fetchHandovers takes in all that a node has. The client does so by itself whenever it needs one. */
   async fetchHandovers(node: string, signal = AbortSignal.timeout(waitMs)): Promise<void> {
-    await this.verifier.history.fetch((request) => this.post(`${node}/tidewater.v1.DeskService/ListHandovers`, request, signal));
+    const fetch = () => {
+      signal.throwIfAborted();
+      return this.verifier.history.fetch((request) => this.post(`${node}/tidewater.v1.DeskService/ListHandovers`, request, signal));
+    };
+    const fetched = (this.fetches.get(node) ?? Promise.resolve()).then(fetch, fetch);
+    this.fetches.set(node, fetched);
+    await unlessAborted(fetched, signal);
     this.followTable();
   }
 

@@ -28,6 +28,7 @@ export const epochOf = (electorate: number): number => Math.ceil(electorate / 2)
 /** History only grows. A table that it has seen retire proves nothing about later blocks. */
 export class History {
   private readonly entries: Entry[];
+  private lastTurn = Promise.resolve();
 
   /** The highest height that has been verified as final. An answer that has no proof counts only if it is no older. */
   verifiedHeight = 0n;
@@ -46,21 +47,29 @@ export class History {
 
   /** extend checks handovers, oldest first, and adds those that are new. If one is false, those before it stay. */
   extend(handovers: Uint8Array[]): void {
+    Array.from(this.extending(handovers));
+  }
+
+  /** extending does the work of extend, and yields before each slow check. */
+  private *extending(handovers: Uint8Array[]): Generator<void> {
     const before = this.latest;
     try {
-      for (const handover of handovers) this.add(handover);
+      for (const handover of handovers) yield* this.adding(handover);
     } finally {
       if (this.latest !== before) this.onExtend?.();
     }
   }
 
-  private add(handover: Uint8Array): void {
+  private *adding(handover: Uint8Array): Generator<void> {
     const { change, header, seal } = Reader.whole(handover, "a handover", (reader) => (
       { change: readChange(reader), header: readHeader(reader), seal: readCertificate(reader) }
     ));
-    if (this.entries.some(({ table }) => equal(table.id, change.id))) return;
+    const isKnown = () => this.entries.some(({ table }) => equal(table.id, change.id));
+    if (isKnown()) return;
     const last = this.entries.at(-1)!;
-    const table = applyChange(last.table, change);
+    const table = yield* applyChange(last.table, change);
+    if (isKnown()) return; // Another node has given it meanwhile.
+    check(last === this.entries.at(-1), `another handover follows epoch ${last.table.epoch}`);
     check(header.electorate === 2 * table.epoch - 1, "the handover's block is not voted on by both tables");
     check(header.height > last.height, "the handover's block does not come after the last one's");
     verifyCertificate(this.genesis.chainId, [last.table, table], seal, "seal", header);
@@ -88,9 +97,15 @@ export class History {
     for (let had; had !== this.latest;) {
       had = this.latest;
       const page = JSON.parse(await ask(JSON.stringify({ afterEpoch: had.epoch })));
-      this.extend((page.handovers ?? []).map(({ proof }: { proof: string }) => fromBase64(proof)));
+      const handovers = (page.handovers ?? []).map(({ proof }: { proof: string }) => fromBase64(proof));
+      for (const _ of this.extending(handovers)) await this.nextTurn();
       if (!page.more) return;
     }
+  }
+
+  /** nextTurn lets the thread do all else that is due. Fetches take turns, so it does that after every slow check. */
+  private nextTurn(): Promise<void> {
+    return (this.lastTurn = this.lastTurn.then(() => new Promise((resolve) => setTimeout(resolve))));
   }
 
   /** electorateOf gives the table that votes on a header, or the two. It throws unless the header is within their term. */

@@ -81,18 +81,23 @@ export function readChange(reader: Reader): Change {
 }
 
 /** A Draft is a table while a change is being made to it. Its rows are replaced, never modified. */
-interface Draft { validators: Validator[]; parameters: Parameters; keysRead: number }
+interface Draft { validators: Validator[]; parameters: Parameters; newKeys: Pick<Validator, "name" | "voteKey" | "proofOfPossession">[] }
 
 /**
  * applyChange gives the table that a change would make. It leaves the amendments' authority to the seal that
  * follows. But it checks every proof of possession, since a key without one could forge that very seal.
+ * Those checks are slow, so it yields before each.
  */
-export function applyChange(base: Table, change: Change): Table {
+export function* applyChange(base: Table, change: Change): Generator<void, Table> {
   check(equal(change.base, base.id) && change.epoch > base.epoch, `the handover to epoch ${change.epoch} does not follow epoch ${base.epoch}`);
-  const draft = { validators: [...base.validators], parameters: base.parameters, keysRead: 0 };
+  const draft: Draft = { validators: [...base.validators], parameters: base.parameters, newKeys: [] };
   for (const amendment of change.amendments) {
     const { kind, terms } = Reader.whole(amendment, "an amendment", readAmendment);
     Reader.whole(terms, "an amendment", (reader) => amend[kind](draft, reader));
+  }
+  for (const key of draft.newKeys) {
+    yield;
+    checkPossession(key);
   }
   return makeTable(change.epoch, change.id, draft.validators, draft.parameters);
 }
@@ -141,10 +146,10 @@ export const statementSize = 53;
 const voteSignatureSize = 96;
 
 function readKeys(draft: Draft, terms: Reader): Omit<Validator, "name" | "stake"> {
-  check(++draft.keysRead <= maxNewKeys, `a change has over ${maxNewKeys} vote keys`);
+  check(draft.newKeys.length < maxNewKeys, `a change has over ${maxNewKeys} vote keys`);
   const [voteKey, proofOfPossession, networkKey] = [terms.take(96), terms.take(48), terms.take(32)];
   const [, api] = [terms.text(), terms.text(), terms.text(), terms.text()]; // for peers, for desks, the region, and for ledger nodes
-  checkPossession({ name: `with the new key ${toHex(voteKey).slice(0, 16)}`, voteKey, proofOfPossession });
+  draft.newKeys.push({ name: `with the new key ${toHex(voteKey).slice(0, 16)}`, voteKey, proofOfPossession });
   return { voteKey, proofOfPossession, networkKey, api: api || undefined };
 }
 

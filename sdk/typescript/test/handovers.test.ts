@@ -5,8 +5,8 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { Client, Invalid, MissingHandover, Verifier, parseGenesis, relayNodes, verifyAuthorisation, verifyStatement } from "../src/index.js";
 import { loadVerifier } from "../src/pinned.js";
-import { applyChange } from "../src/table.js";
-import { join as joinBytes, sized, u64, u8, varint } from "../src/wire.js";
+import { applyChange, readChange } from "../src/table.js";
+import { Reader, join as joinBytes, list, sized, toBase64, u32, u64, u8, varint } from "../src/wire.js";
 import { genesis, genesisText, inRepository } from "./files.js";
 
 /** The Go verifier takes the same steps. */
@@ -82,11 +82,29 @@ test("a client asks the node whose receipt names a later table", async () => {
   assert.equal((await new Client({ genesis, nodes: ["https://node"], post }).submit({ ...instruction, signatures })).block.height, 99n);
 });
 
-test("a false handover can't have the client check more keys than a true one", () => {
+/** A rotation gives validator 0 the keys that it has. */
+function rotation(): Uint8Array {
   const { voteKey, proofOfPossession, networkKey } = genesis.validators[0];
   const terms = joinBytes([varint(0), voteKey, proofOfPossession, networkKey, new Uint8Array(4)]);
-  const rotation = joinBytes([u8(4), u64(1), sized(terms), varint(0), new Uint8Array(96)]);
-  const withKeys = (count: number) => () => applyChange(genesis, { epoch: 1, base: genesis.id, id: genesis.id, amendments: Array(count).fill(rotation) });
+  return joinBytes([u8(4), u64(1), sized(terms), varint(0), new Uint8Array(96)]);
+}
+
+test("a false handover can't have the client check more keys than a true one", () => {
+  const withKeys = (count: number) => () => [...applyChange(genesis, { epoch: 1, base: genesis.id, id: genesis.id, amendments: Array(count).fill(rotation()) })];
   assert.doesNotThrow(withKeys(32));
   assert.throws(withKeys(1024), /over 32 vote keys/);
+});
+
+test("timers run between the checks of false handovers' keys, however many calls fetch them", async (t) => {
+  const [keys, calls] = [8, 3];
+  const genuine = Buffer.from(JSON.parse(savedByGo).handovers[0], "hex");
+  const { epoch, amendments } = readChange(new Reader(genuine, "a handover"));
+  const headerAndSeal = genuine.subarray(4 + genesis.id.length + list(amendments, (each) => [sized(each)]).length);
+  const proof = toBase64(joinBytes([u32(epoch), genesis.id, list(Array(keys).fill(rotation()), (each) => [sized(each)]), headerAndSeal]));
+  const client = new Client({ genesis, nodes: ["https://node"], post: async () => JSON.stringify({ handovers: [{ proof }] }) });
+  let ticks = 0;
+  const ticking = setInterval(() => ticks++);
+  t.after(() => clearInterval(ticking));
+  await Promise.all(Array.from({ length: calls }, () => assert.rejects(client.fetchHandovers("https://node", t.signal), Invalid)));
+  assert.ok(ticks >= (keys * calls) / 2, `timers ran ${ticks} times while ${keys * calls} keys were checked`);
 });
