@@ -147,13 +147,12 @@ func (s *Server) WatchBlocks(ctx context.Context, _ *v1.WatchBlocksRequest, stre
 
 // firstReports opens a stream with an attested block and then the newest final block, so that even a watcher who comes
 // late sees why that block is final. A node that has just restarted knows attestations only from the final block's
-// proof. It reports the proof's later block only if that block is sealed, because a block that is merely attested may
-// have been replaced since.
+// proof, whose last block nothing can replace.
 func (s *Server) firstReports() (reports []report) {
 	final := s.final()
 	if header, found := s.reports.highestAttested(); found && header.Height > final.Height {
 		reports = append(reports, report{v1.Stage_STAGE_ATTESTED, header})
-	} else if proof := final.Finality; proof != nil && proof.Attestation == nil {
+	} else if proof := final.Finality; proof != nil {
 		reports = append(reports, report{v1.Stage_STAGE_ATTESTED, proof.Headers[len(proof.Headers)-1]})
 	}
 	return append(reports, report{v1.Stage_STAGE_FINAL, final.Header})

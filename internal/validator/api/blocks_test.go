@@ -15,3 +15,12 @@ func TestAReplacedBlockIsNotReportedAfterItsReplacement(t *testing.T) {
 		t.Errorf("reported %+v", reports)
 	}
 }
+
+func TestANodeThatHasJustStartedReportsTheAttestedBlockThatMakesItsFinalOneFinal(t *testing.T) {
+	parent, child := chain.Header{Height: 6}, chain.Header{Height: 7}
+	final := chain.FinalBlock{Block: &chain.Block{Header: parent}, Finality: &chain.Finality{Headers: []chain.Header{parent, child}, Attestation: new(chain.Certificate)}}
+	s := Server{backend: Backend{Status: func() Status { return Status{Final: final} }}}
+	if reports := s.firstReports(); len(reports) != 2 || reports[0].header != child || reports[1].header != parent {
+		t.Errorf("reported %+v", reports)
+	}
+}
