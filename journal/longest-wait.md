@@ -38,7 +38,8 @@ Most of what the sum leaves out comes from one fact. With 30% of stake, an attac
 
 We found no set of these that brings every combination under 10 s. A longer emergency wait might have made failed waves dearer. In eight seeds each of eight strategies on 300 validators, the worst wait was 8.91 s with 1.5 s of it, and 7.85 s with 2.1 s.
 
-One doubt remains. `TestABlockThatIsSlowToExecuteIsNotFollowedByAnEmptyOne` passes with its own chain id, but failed with four of ten others that we tried. So a closing block that is slow to execute can probably still cost one empty block.
+One doubt remains. `TestABlockThatIsSlowToExecuteIsNotFollowedByAnEmptyOne` passes with its own chain id, but failed with four of ten others that we tried. We have since traced one of 13 such chain ids in 30. Every ledger node was busy for 8 s as a height of transfers opened, so none could check a candidate, and that height ended empty.
+The next block of transfers was final 0.07 s after the empty one. Waiting for a busy ledger node instead would let a slow one hold up emergency mode, so we left it.
 
 ## Fewer appeals
 

@@ -240,17 +240,19 @@ func TestABatchThatOnlyOneMemberHoldsDoesNotStopTransfers(t *testing.T) {
 // The quorum needs every leaf, and each has to find the one relay in three that
 // passes votes on. They used to leave it again, each at its own time.
 func TestLeavesWithOneUplinkStayWithTheOnlyGoodRelay(t *testing.T) {
+	t.Parallel()
 	parameters := genesis.DefaultParameters()
 	parameters.MinimumRelays, parameters.Uplinks, parameters.Collectors = 3, 1, 1
 	stakes := append([]uint64{460, 200, 133}, slices.Repeat([]uint64{23}, 9)...)
-	w := unstarted(t, parameters, stakes...)
-	w.expectLiars()
-	w.liars.launch(adversary.Plot{Accomplices: stake.SetOf(1)}, stake.SetOf(1), adversary.ShowSecretLate)
-	w.warmUp()
-	w.drop(stake.SetOf(2), false)
-	expectTransfer(t, w, 3*promisedWait)
-	for range 10 {
-		expectTransfer(t, w, promisedWait)
+	for seed := range uint64(6) {
+		w := must.Get(Study{Stakes: stakes, Parameters: parameters}.world(seed))
+		w.expectLiars()
+		w.liars.launch(adversary.Plot{Accomplices: stake.SetOf(1)}, stake.SetOf(1), adversary.ShowSecretLate)
+		w.warmUp()
+		w.drop(stake.SetOf(2), false)
+		for range 11 {
+			expectTransfer(t, w, promisedWait)
+		}
 	}
 }
 

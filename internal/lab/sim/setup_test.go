@@ -56,8 +56,6 @@ func expectTransfer(t *testing.T, w *world, within time.Duration) {
 	expect(t, w, within, "a transfer is confirmed", func() bool { return sent.confirmedAt != 0 })
 }
 
-func (m *machine) isVoting() bool { return m.process != nil && m.process.engine.Status().Voting }
-
 // stepUntil stops at the very event that makes a condition hold.
 func (w *world) stepUntil(done func() bool) {
 	for end := w.now + time.Minute; !done() && w.step(end); {

@@ -64,6 +64,8 @@ type Stall struct {
 	Traffic Traffic
 	// ResumedIn runs from their return until every waiting transfer is confirmed.
 	ResumedIn time.Duration
+	// QuorumIn runs from their return until the first of them votes, which makes a quorum.
+	QuorumIn time.Duration
 }
 
 // Stall drops exactly a third of all stake, for a minute plus length. It checks that nothing is attested, that memory
@@ -93,6 +95,10 @@ func (s Study) Stall(seed uint64, length time.Duration) (stall Stall, err error)
 	}
 	returnedAt, waiting := w.now, w.load.submittedBetween(0, w.now)
 	restart()
+	w.runUntil(patience, func() bool {
+		return slices.ContainsFunc(w.machines, func(m *machine) bool { return victims.Has(m.index) && m.isVoting() })
+	})
+	stall.QuorumIn = w.now - returnedAt
 	if !w.runUntil(patience, func() bool { return allConfirmed(waiting) }) {
 		w.fail("the chain has not resumed")
 	}

@@ -98,9 +98,12 @@ func TestAThirdLessOneUnitKeepsConfirming(t *testing.T) {
 }
 
 func TestExactlyAThirdStallsInFlatMemoryAndResumes(t *testing.T) {
-	stall, err := smallStudy(t, 16).Stall(0, 2*time.Minute)
-	if err != nil || stall.ResumedIn >= promisedWait {
-		t.Fatalf("%+v, %v", stall, err)
+	study := smallStudy(t, 16)
+	for seed, length := range []time.Duration{2 * time.Minute, 10 * time.Second, 10 * time.Second, 10 * time.Second} {
+		stall, err := study.Stall(uint64(seed), length)
+		if err != nil || stall.ResumedIn >= promisedWait || stall.ResumedIn-stall.QuorumIn >= 5*time.Second {
+			t.Errorf("seed %d: %+v, %v", seed, stall, err)
+		}
 	}
 }
 
