@@ -1,6 +1,7 @@
 ; What the relays' share of stake buys. They have the ledger nodes, and a Check or Execute certificate needs
-; all their stake but the third that a quorum can spare. All stake is 1, and any group of signers splits it into
-; these sums. A relay is gone if it is offline, or has lost its disk.
+; all the core relays' stake but the third that a quorum can spare, and over half of all relays' stake. All stake is 1,
+; and any group of signers splits it into these sums. A relay is gone if it is offline, has lost its disk, or has a
+; ledger node that is down or slow.
 
 (declare-const live-signers Real)   (declare-const live-others Real)   ; honest relays
 (declare-const gone-signers Real)   (declare-const gone-others Real)   ; honest relays
@@ -17,9 +18,32 @@
 (define-fun signers () Real (+ live-signers gone-signers faulty-signers leaf-signers faulty-leaves))
 (assert (= (+ relays leaf-signers leaf-others faulty-leaves) 1))
 
-; Relays are added until this is at least check_stake_percent, which is over a third.
-(define-fun check-share () Real (- relays (/ 1 3)))
-(assert (> check-share (/ 1 3)))
+; The core is the largest relays, and the others are the reserve. Relays are added to the core until its copies are at
+; least check_stake_percent, which is over a third.
+(declare-const core Real)
+(define-fun copies () Real (- core (/ 1 3)))
+(assert (and (<= core relays) (> copies (/ 1 3))))
+
+; Over half is half and one unit of stake. The unit is so small that it fits in the core's excess over two-thirds.
+(declare-const unit Real)
+(assert (and (> unit 0) (<= unit (- (/ core 2) (/ 1 3)))))
+(define-fun over-half () Real (+ (/ relays 2) unit))
+(define-fun check-share () Real (ite (> copies over-half) copies over-half))
+
+(echo "proved: a reserve never lowers the share, and with no reserve the core's copies are the share")
+(push) (assert (or (< check-share copies) (and (= core relays) (distinct check-share copies)))) (check-sat) (pop)
+
+(echo "proved: nor does a reserve ever lower the stake that may be gone")
+(push) (assert (< (- relays check-share) (/ 1 3))) (check-sat) (pop)
+
+(echo "proved: with a core of 75% among relays of 92%, a certificate can be made with 30% away and 15.9% more down")
+(push) (assert (and (= core 0.75) (= relays 0.92) (< unit 0.001) (<= (+ faulty gone) 0.459) (< live check-share))) (check-sat) (pop)
+
+(echo "found: with no reserve, 30% away and 3.4% more down leave too few")
+(push) (assert (and (= core relays 0.75) (= faulty 0) (= gone 0.334) (< live check-share))) (check-sat) (pop)
+
+(echo "proved: no share that is over half of the ledger nodes' stake can do without half of them")
+(push) (declare-const any Real) (assert (and (> any (/ relays 2)) (>= gone (/ relays 2)) (>= live any))) (check-sat) (pop)
 
 (push)
   (assert (< (+ faulty gone) (/ 1 3)))
@@ -31,8 +55,8 @@
   (echo "proved: with under a third faulty or gone, the other ledger nodes can make a certificate")
   (push) (assert (< live check-share)) (check-sat) (pop)
 
-  (echo "found: and they may fall short of any larger share, so no protocol can ask for more copies")
-  (push) (declare-const more Real) (assert (and (> more check-share) (< live more))) (check-sat) (pop)
+  (echo "found: the core may fall short of any larger share, so no protocol can ask it for more copies")
+  (push) (declare-const more Real) (assert (and (= core relays) (> more check-share) (< live more))) (check-sat) (pop)
 (pop)
 
 ; Two certificates have 2 x check-share - relays in common. So two builds get one each only if that much signs for both.
