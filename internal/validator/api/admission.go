@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -180,11 +179,14 @@ func (s *Server) recall(a *arrival) bool {
 
 // Submit implements the schema. It needs no token: whoever holds a signed instruction may see its receipt.
 func (s *Server) Submit(ctx context.Context, request *v1.SubmitRequest) (*v1.SubmitResponse, error) {
-	if err := cmp.Or(checkCount("instructions", len(request.Instructions)), s.checkServing()); err != nil {
+	if err := checkCount("instructions", len(request.Instructions)); err != nil {
 		return nil, err
 	}
 	if err := reserve(ctx, request.WaitMs, len(request.Instructions)); err != nil {
 		return nil, err
+	}
+	if refusal := s.checkServing(); refusal != nil {
+		return s.answerEnded(ctx, request.Instructions, refusal)
 	}
 	arrivals, height, err := s.admitWhenCurrent(ctx, submission{encoded: request.Instructions})
 	if err != nil {
@@ -205,6 +207,35 @@ func (s *Server) Submit(ctx context.Context, request *v1.SubmitRequest) (*v1.Sub
 		return &v1.InstructionStatus{Ref: a.instruction.Ref, Stage: v1.Stage_STAGE_PENDING}, nil
 	})
 	return &v1.SubmitResponse{Statuses: statuses, FinalHeight: height}, err
+}
+
+// answerEnded is Submit for a node that is behind, as it may be for as long as a stall lasts. No later block changes how
+// an instruction has ended, so it gives their receipts if it has them all. Otherwise it returns the refusal.
+func (s *Server) answerEnded(ctx context.Context, encoded [][]byte, refusal error) (*v1.SubmitResponse, error) {
+	if !s.holds(1) {
+		return nil, refusal
+	}
+	faults, err := s.check(ctx, encoded)
+	if err != nil {
+		return nil, refusal
+	}
+	arrivals, sound := s.sortOut(submission{encoded: encoded}, faults)
+	connectionOf(ctx).account.chargeSubmission(len(sound), len(faults)-len(sound))
+	response := new(v1.SubmitResponse)
+	for _, a := range arrivals {
+		if a.rejection != nil || a.pruned || !s.recall(a) {
+			return nil, refusal
+		}
+		status := s.finalStatus(nameOf(&a.instruction), a.place, nil)
+		if status.Receipt == nil {
+			return nil, refusal
+		}
+		if err := hold(ctx, receiptSize(status)); err != nil {
+			return nil, err
+		}
+		response.Statuses = append(response.Statuses, status)
+	}
+	return response, nil
 }
 
 // admitWhenCurrent is like admit, but turns nothing away unless the node is current. It returns the final height at

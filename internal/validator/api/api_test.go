@@ -186,6 +186,41 @@ func expectNoStaleAnswer(t *testing.T, fault apitest.Fault) {
 	}
 }
 
+// In a stall for want of a lost block, every node stays behind.
+func TestANodeThatIsBehindGivesTheBlocksAndReceiptsThatItHolds(t *testing.T) {
+	for _, fault := range []apitest.Fault{apitest.CatchingUp, apitest.MakingSure} {
+		d := newDesk(t)
+		settled, forged := d.Transfer("ref", 1), d.Transfer("ref", 1)
+		forged.Signatures[0].Bytes[0] ^= 1
+		d.submit(0, settled)
+		d.finalize()
+		final := must.Get(d.GetNetwork(d.ctx, &v1.GetNetworkRequest{})).Final.Height
+		d.Nodes[0].Fail(fault)
+
+		if page, err := d.ListBlocks(d.ctx, &v1.ListBlocksRequest{FromHeight: 1, Limit: 256}); err != nil || uint64(len(page.Blocks)) != final {
+			t.Errorf("%s: of %d blocks it lists %v, %v", fault, final, page, err)
+		}
+		submit := func(encoded ...[]byte) (*v1.SubmitResponse, error) {
+			return d.Submit(d.ctx, &v1.SubmitRequest{Instructions: encoded})
+		}
+		answer, err := submit(settled.Encode())
+		if err != nil || answer.FinalHeight != 0 {
+			t.Fatalf("%s: a retry gets %v, %v", fault, answer, err)
+		}
+		d.verify(answer.Statuses[0].Receipt)
+		for name, err := range map[string]error{
+			"the next block":           failureOf(d.ListBlocks(d.ctx, &v1.ListBlocksRequest{FromHeight: final + 1})),
+			"a forged retry":           failureOf(submit(forged.Encode())),
+			"a retry and another":      failureOf(submit(settled.Encode(), d.Transfer("new", 1).Encode())),
+			"a key that may be stolen": failureOf(d.GetStatus(d.as(1), &v1.GetStatusRequest{Refs: []string{"ref"}})),
+		} {
+			if connect.CodeOf(err) != connect.CodeUnavailable {
+				t.Errorf("%s: %s gets %v", fault, name, err)
+			}
+		}
+	}
+}
+
 // Its notices of new keys, and its final height, might be those of an old disk.
 func TestANodeThatHasNotSeenTheChainMoveDoesNotSayWhoGoverns(t *testing.T) {
 	d := newDesk(t)
@@ -213,7 +248,7 @@ func TestANodeWithNothingLeftToFetchSettlesButSaysNothingUnproved(t *testing.T) 
 	for rejectionErr == nil && response.GetAcknowledgement() == nil {
 		response, rejectionErr = stream.Receive()
 	}
-	_, submitErr := d.Submit(d.ctx, &v1.SubmitRequest{Instructions: [][]byte{sound.Encode()}})
+	_, submitErr := d.Submit(d.ctx, &v1.SubmitRequest{Instructions: [][]byte{d.Transfer("new", 1).Encode()}})
 	_, statusErr := d.GetStatus(d.as(1), &v1.GetStatusRequest{Refs: []string{"ref"}})
 	_, positionsErr := d.ListPositions(d.as(1), &v1.ListPositionsRequest{})
 	_, blocksErr := d.ListBlocks(d.ctx, &v1.ListBlocksRequest{})

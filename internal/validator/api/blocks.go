@@ -187,19 +187,17 @@ func (s *Server) ListBlocks(ctx context.Context, request *v1.ListBlocksRequest) 
 	if request.Limit > blocksPerPage {
 		return nil, invalid("limit", "must be at most %d", blocksPerPage)
 	}
-	check := s.awaitCurrent // "This is the newest block" and "that one is not final yet" are only the node's word.
-	if from := request.FromHeight; from > 0 && from <= s.backend.Ledger.Final().Height {
-		check = s.checkSure
-	}
-	if err := check(); err != nil {
-		return nil, err
+	if !s.holds(request.FromHeight) { // "This is the newest block" and "that one is not final yet" are only the node's word.
+		if err := s.awaitCurrent(); err != nil {
+			return nil, err
+		}
 	}
 	limit, final := uint64(max(request.Limit, 1)), s.backend.Ledger.Final().Height
 	response, size := new(v1.ListBlocksResponse), 0
 	for height := cmp.Or(request.FromHeight, final-min(limit, final)+1); height <= final && uint64(len(response.Blocks)) < limit && size < maxPageBytes; height++ {
 		block, err := s.backend.Ledger.Block(height)
 		if err != nil {
-			return nil, storeError(height, err)
+			return nil, cmp.Or(s.checkSure(), storeError(height, err))
 		}
 		proven := &v1.ProvenBlock{Block: describe(v1.Stage_STAGE_FINAL, &block.Header), Finality: block.Finality.Append(nil)}
 		if err := hold(ctx, proto.Size(proven)); err != nil {

@@ -54,8 +54,14 @@ func (s *Server) status() Status { return s.Qualify(s.backend.Status()) }
 
 // A node must never answer from a stale ledger, but answers differ in how much harm that could do. So each call makes
 // one of four checks, from the strictest down. A position, a rejection or "this ref is unknown" is believed on the
-// node's word, and needs awaitCurrent or checkCurrent. A report of a block needs checkSure. A receipt is true however
-// old the node's ledger is, and needs only checkServing or checkSettling.
+// node's word, and needs awaitCurrent or checkCurrent. A report of the newest block needs checkSure. Taking an
+// instruction needs only checkServing or checkSettling. A final block or a receipt is true however old the node's ledger
+// is, and a node gives any that it holds.
+
+// holds reports whether the ledger has reached a height above 0, and the node has not halted.
+func (s *Server) holds(height uint64) bool {
+	return height > 0 && height <= s.backend.Ledger.Final().Height && !s.status().Halted
+}
 
 // awaitCurrent is like checkCurrent, but gives the ledger lagTime to reach the height that is known to be final now.
 func (s *Server) awaitCurrent() error {
@@ -89,7 +95,7 @@ func (s *Server) checkSure() error {
 	return s.checkServing()
 }
 
-// checkServing fails while the node is catching up, or has halted. It is enough for taking instructions and giving receipts.
+// checkServing fails while the node is catching up, or has halted. It is enough for taking instructions.
 func (s *Server) checkServing() error {
 	switch status := s.status(); {
 	case status.Halted:
