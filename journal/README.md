@@ -212,6 +212,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [105](bug-105-crashed-ledger-nodes-in-an-outage.md) | in an outage, a few ledger nodes that are down stop transfers | **open** |
 | [106](bug-106-hopeless-payment-hides-a-circle.md) | a payment that can't be covered hides a circle of payments | **open** |
 | [107](bug-107-no-receipt-as-a-permit-changes.md) | a desk got no receipt through an observer whose permit was changing | mended |
+| [108](bug-108-old-blocks-withheld-in-a-stall.md) | in a stall for a lost block, no node gave the blocks and receipts that it had | mended |
 
 | What no design can mend | |
 |---|---|

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,6 +62,43 @@ func TestALedgerNodeInAnEndlessLoopIsReplaced(t *testing.T) {
 	expectTransfer(t, w, time.Minute)
 }
 
+// briefLife is too short for a ledger node to vouch for a block, even by luck.
+const briefLife = 100 * time.Microsecond
+
+// keepCrashing ends the machine's ledger node again and again, for some time.
+func (m *machine) keepCrashing(every, length time.Duration) {
+	if m.ledgerNode != nil {
+		m.ledgerNode.end(false)
+	}
+	if length > every {
+		m.world.after(every, func() { m.keepCrashing(every, length-every) })
+	}
+}
+
+// Fifteen of twenty are relays. Six of them are away, and the others need the ledger node of the seventh.
+func TestAStallForWantOfALedgerNodeIsBlamedOnIt(t *testing.T) {
+	for name, life := range map[string]time.Duration{"it never vouches": briefLife, "it vouches now and then": 250 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			w := running(t, 4, slices.Repeat([]uint64{5}, 20)...)
+			w.drop(stake.SetOf(0, 1, 2, 3, 4, 5), true)
+			w.run(promisedWait)
+			w.machines[6].keepCrashing(life, 15*time.Second)
+			named := false
+			for end := w.now + 25*time.Second; w.now < end; w.run(10 * time.Millisecond) {
+				for _, m := range w.machines[7:] {
+					if reason := m.process.engine.Status().Reason(); strings.Contains(reason, "a third of the stake") {
+						t.Fatalf("%v says: %s", m, reason)
+					}
+				}
+				named = named || strings.Contains(w.machines[7].ledgerNode.ledger.Status().Reason(), "out of reach: 1, of which validator 6")
+			}
+			if !named {
+				t.Error("no status names the ledger node")
+			}
+		})
+	}
+}
+
 // The validators that are connected hold 70% of stake, and the ledger nodes that run hold 65%.
 func TestTransfersAreOnTimeThoughASmallLedgerNodeKeepsCrashingInAnOutage(t *testing.T) {
 	if openbug.Fails(t, 105, "a transfer is confirmed") {
@@ -67,14 +106,7 @@ func TestTransfersAreOnTimeThoughASmallLedgerNodeKeepsCrashingInAnOutage(t *test
 	}
 	w := running(t, 4, 30, 35, 30, 5)
 	w.drop(stake.SetOf(0), true)
-	var crash func()
-	crash = func() {
-		if ledgerNode := w.machines[3].ledgerNode; ledgerNode != nil {
-			ledgerNode.end(false)
-		}
-		w.after(100*time.Microsecond, crash) // In a longer life it may, by luck, vouch for a block.
-	}
-	crash()
+	w.machines[3].keepCrashing(briefLife, time.Hour)
 	w.run(5 * time.Second)
 	expectTransfer(t, w, promisedWait)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
 	"github.com/tidewater-clearing/tidewater/internal/validator/link"
 	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
@@ -37,6 +38,13 @@ type Status struct {
 	// These are for Reason.
 	gap, lacking store.Gap
 	seated       bool
+	unreached    unreached
+}
+
+// unreached counts the relays that answered the last roll call, but whose ledger nodes are out of reach.
+type unreached struct {
+	count   int
+	largest stake.Index
 }
 
 // currency is how a ledger node knows whether it is up to date, and so may answer desks.
@@ -97,7 +105,7 @@ func (n *Node) assess() Status {
 	status := Status{
 		Condition: n.standing.Condition, Relay: n.relay, Observer: n.config.Observer, Unsure: !n.isSure() || n.halted(), Fetched: fetched && n.standing.Connected,
 		Final: n.final, Alarm: n.alarm, Validator: n.standing, Roster: n.roster, Electorate: n.electorate(), gap: n.gap, lacking: n.lackingInStall(), seated: seated,
-		LacksArchive: n.catchUp.LacksArchive(),
+		LacksArchive: n.catchUp.LacksArchive(), unreached: n.unreachedInStall(),
 	}
 	switch {
 	case n.halted():
@@ -117,6 +125,22 @@ func (n *Node) lackingInStall() store.Gap {
 		return store.Gap{}
 	}
 	return store.Gap{First: n.executed + 1, Last: n.tipHeight()}
+}
+
+// unreachedInStall returns zero unless the chain stands still.
+func (n *Node) unreachedInStall() (u unreached) {
+	if !n.relay || n.standing.Condition != condition.Stalled {
+		return u
+	}
+	table := n.electorate().Table
+	for _, relay := range n.roster.Relays {
+		if n.rollCall.Present.Has(relay) && n.unlinked[relay] {
+			if u.count++; u.count == 1 || table.Of(relay) > table.Of(u.largest) {
+				u.largest = relay
+			}
+		}
+	}
+	return u
 }
 
 // firstGap returns an archive's lowest gap, or zero if there is none or this is no archive. It may wait for the disk,
@@ -139,6 +163,9 @@ func (s Status) Reason() string {
 	case s.lacking != store.Gap{}:
 		return fmt.Sprintf("%s; this ledger node lacks blocks %d to %d, and if no other has them, one must be given a copy: see \"Lost blocks\" in the operator's guide",
 			theirs, s.lacking.First, s.lacking.Last)
+	case s.Condition == condition.Stalled && s.unreached.count > 0:
+		return fmt.Sprintf("%s; relays that answered the last roll call, but whose ledger nodes are out of reach: %d, of which validator %d is the largest",
+			theirs, s.unreached.count, s.unreached.largest)
 	case s.Condition == condition.Repairing:
 		own := fmt.Sprintf("blocks %d to %d of the archive are damaged or missing, and it is asking its peers for them", s.gap.First, s.gap.Last)
 		return strings.TrimSuffix(own+"; "+theirs, "; ")

@@ -29,7 +29,7 @@ func (d *drought) qualify(status api.Status, now time.Time) api.Status {
 	confirming := status.Condition == api.Healthy || status.Condition == api.Emergency
 	if began := d.began.Load(); confirming && began != nil && now.Sub(*began) > longestDrought {
 		status.Condition = api.Stalled
-		status.Reason = strings.TrimSuffix("the chain moves, but only by empty blocks: ledger nodes can't reach each other, or refuse every candidate; "+status.Reason, "; ")
+		status.Reason = strings.TrimSuffix("the chain moves, but only by empty blocks: ledger nodes are down, can't reach each other, or refuse every candidate; "+status.Reason, "; ")
 	}
 	return status
 }
