@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
@@ -94,10 +93,12 @@ func TestACrowdOfRelaysOpensFewTallies(t *testing.T) {
 
 // stuffedRelay returns a relay to which another has sent, for as many blocks as it may, a made-up vote of every leaf.
 // The blocks are made up too, unless they are real.
-func stuffedRelay(t *testing.T, real bool) *Router {
-	const relays, leaves, liar = 40, 300, 1
+func stuffedRelay(t *testing.T, real bool) *Router { return stuffedAmong(t, 40, real) }
+
+func stuffedAmong(t *testing.T, relays int, real bool) *Router {
+	const leaves, liar = 300, 1
 	network := chaintest.New(t, append(slices.Repeat([]uint64{1000}, relays), slices.Repeat([]uint64{1}, leaves)...), func(file *genesis.File) {
-		file.Parameters.MinimumRelays = relays
+		file.Parameters.MinimumRelays = uint32(relays)
 	})
 	now := time.UnixMilli(int64(network.Genesis.Time))
 	relay := New(Config{Config: consensus.Config{History: network.History, Keyring: network.Keyring}, Health: new(health.View)}, now)
@@ -127,10 +128,14 @@ func TestARelayKeepsFewMadeUpBallots(t *testing.T) {
 
 // A long stall can leave a relay with that many blocks of one height.
 func TestARelayKeepsFewMadeUpBallotsForRealBlocks(t *testing.T) {
-	if openbug.Fails(t, 54, "it keeps 28800") {
-		return
+	if kept := stuffedRelay(t, true).relay.ballotsFrom(1); kept == 0 || kept > manyBallots {
+		t.Errorf("it keeps %d", kept)
 	}
-	if kept := stuffedRelay(t, true).relay.ballotsFrom(1); kept > manyBallots {
+}
+
+// Each of four relays carries the votes of all 300 leaves.
+func TestARelayWithManyLeavesLosesNoneOfTheirBallots(t *testing.T) {
+	if kept := stuffedAmong(t, 4, true).relay.ballotsFrom(1); kept != 300*maxTalliesPerPeer {
 		t.Errorf("it keeps %d", kept)
 	}
 }

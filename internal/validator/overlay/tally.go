@@ -24,8 +24,8 @@ const (
 	// relay doesn't know to be real. Each new statement is compared with every tally, so 150 relays that kept 96 each
 	// would leave the relay no time to vote.
 	maxUnknown = 6
-	// The same goes for a peer whose parts have manyBallots in all. A relay may claim to carry every leaf's vote, so
-	// in a stall 150 relays could otherwise fill gigabytes.
+	// A relay may claim to carry every leaf's vote, so in a stall 150 relays could fill gigabytes. So a relay's parts
+	// may have manyBallots in all, or more if it has many leaves: see trimParts.
 	manyBallots = 8192
 )
 
@@ -81,10 +81,21 @@ func (r *Router) receiveVotes(from stake.Index, votes *Votes) (quorum bool, err 
 		return r.countLeafVote(from, votes), nil
 	}
 	quorum = r.count(from, votes)
-	if r.relay.ballotsFrom(from) > manyBallots {
-		r.withdrawUnknown(from)
-	}
+	r.trimParts(from, network)
 	return quorum, nil
+}
+
+// trimParts withdraws a relay's oldest parts while they have too many ballots, beginning with those for statements that
+// may be made up. Verifying them would be no bound, since the attacker may have the keys of all the leaves.
+//
+// There is room for twice the relay's usual leaves in each of maxTalliesPerPeer tallies. A relay that served all who
+// are entitled to it would have about four times the usual number, and so keep its parts in the last 48.
+func (r *Router) trimParts(source stake.Index, network *chain.Network) {
+	s, room := r.relay, max(manyBallots, 2*network.LeavesOf(source)*maxTalliesPerPeer)
+	for s.ballotsFrom(source) > room {
+		unknown := slices.IndexFunc(s.touched[source], func(t *tally) bool { return !r.isReal(t) })
+		s.withdraw(source, s.touched[source][max(0, unknown)])
+	}
 }
 
 // hasItsHeader reports whether votes have the right header or rightly have none. Execute votes, and Check votes for
