@@ -17,4 +17,4 @@ Verifying large parts would not have done, since the attacker may hold every lea
 **Cost.** During such an attack, a collector that is behind may drop an honest relay's oldest votes for blocks that it has yet to see. They come again with the repeats.
 A relay that carries four times its usual leaves has its votes kept for 48 statements at least, where it was 96.
 
-**Test.** `TestACrowdOfRelaysOpensFewTallies`, `TestARelayKeepsFewMadeUpBallots`, `TestNoVoteIsLookedForOnceNoAccusationWouldBeChecked`, `TestRemovingAPartReadsNoOtherPartsBallots`, `TestARelayKeepsFewMadeUpBallotsForRealBlocks`, `TestARelayWithManyLeavesLosesNoneOfTheirBallots`
+**Test.** `TestACrowdOfRelaysOpensFewTallies`, `TestARelayKeepsFewMadeUpBallots`, `TestNoVoteIsLookedForOnceNoAccusationWouldBeChecked`, `TestRemovingAPartReadsNoOtherPartsBallots`, `TestARelayKeepsFewMadeUpBallotsForRealBlocks`, `TestARelayWithManyLeavesHasRoomForMoreBallots`

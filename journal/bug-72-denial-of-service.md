@@ -1,6 +1,6 @@
 # Bug 72: nine ways to deny service
 
-**Known issue.** [security.md](../docs/security.md) lists ways to deny service that are still open: to a member's lists and large statements, to a validator's change of keys, to evidence, and to relays' memory. Let only validators reach the ports for peers, and set the quotas to what your relays can hold.
+**Known issue.** [security.md](../docs/security.md) lists ways to deny service that are still open: to a member's lists and large statements, to a validator's change of keys, and to relays' memory. Let only validators reach the ports for peers, and set the quotas to what your relays can hold.
 
 **How it showed.** By reading. The tests of items 5 and 8 show only their causes.
 
@@ -15,7 +15,7 @@
 | 3 | Copies of a member's pending instruction use up its share of a node's watches | **Mended** with bug 51. |
 | 4 | Unmatched instructions bury their counterparty's lists and gateway | Open. Give each pair of members a quota. |
 | 5 | A statement of millions of positions outlasts the Go client's 30 s | Open. Allow that time for each page, and have the node seek to a page. |
-| 6 | Forged accusations use up a relay's eight checks in a height | Open. Remember who sent each of the two votes, and charge a failed check to the sender of the false one. |
+| 6 | Forged accusations use up a relay's eight checks in a height | **Mended.** A failed check expels the sender of the false vote, and only true accusations count. A tally is compared with all that conflict with it, where four made-up ones could take the places of the true one. |
 | 7 | A thief of a network key uses up its validator's tries | Open. Keep the tries for failed checks apart from those for new keys, and once they are spent, check that validator's petitions in the places for "anyone". |
 | 8 | The default quotas allow gigabytes, and 32 issuers can use up all assets | Open. Derive the quotas from one budget and the number of members. |
 | 9 | The link's key is enough to give a remote ledger node a false chain | **Mended.** It checks every certificate and handover. |
@@ -23,4 +23,5 @@
 **Cost.** A ledger node on its own machine checks about six more signatures for each block of transfers, and every handover at each start.
 
 **Test.** 1: `TestAFloodOfCallsFromOneAddressEvictsNoOthersHandshake`. 2: sdk/typescript/test/handovers.test.ts. 3: `TestCopiesOfAMembersInstructionKeepNobodyOut`. 9: `TestALedgerNodeOnAnotherMachineBelievesNoCertificateOrHandoverWithoutAQuorum`.
-Expected to fail are 4: `TestOneMembersUnmatchedInstructionsDoNotBuryAnothersTrade`, 5: `TestAPageOfAStatementIsMadeWithoutReadingTheWholeBook`, 6: `TestForgedAccusationsHideNoTrueOne`, 7: `TestAThiefOfANetworkKeyCannotKeepItsValidatorFromReplacingIt`, and 8: `TestTheDefaultQuotasLeaveRoomForEveryMember`.
+6: `TestForgedAccusationsHideNoTrueOne`, `TestMadeUpVotesThatComeFirstHideNoEvidence`, `TestForgedAccusationsCostOneCheckAndABan`.
+Expected to fail are 4: `TestOneMembersUnmatchedInstructionsDoNotBuryAnothersTrade`, 5: `TestAPageOfAStatementIsMadeWithoutReadingTheWholeBook`, 7: `TestAThiefOfANetworkKeyCannotKeepItsValidatorFromReplacingIt`, and 8: `TestTheDefaultQuotasLeaveRoomForEveryMember`.

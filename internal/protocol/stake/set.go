@@ -1,6 +1,7 @@
 package stake
 
 import (
+	"encoding/binary"
 	"iter"
 	"math/bits"
 	"slices"
@@ -54,6 +55,22 @@ func (s Set) HasAll(other Set) bool {
 		}
 	}
 	return true
+}
+
+// Shared yields the validators that are in both sets, in rising order. It is quick to find that there are none.
+func (s Set) Shared(other Set) iter.Seq[Index] {
+	return func(yield func(Index) bool) {
+		for i, size := 0, min(len(s), len(other)); i < size; i++ {
+			for i+8 < size && binary.LittleEndian.Uint64(s[i:])&binary.LittleEndian.Uint64(other[i:]) == 0 {
+				i += 8
+			}
+			for members := s[i] & other[i]; members != 0; members &= members - 1 {
+				if !yield(Index(i*8 + bits.TrailingZeros8(members))) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Len returns the number of validators in the set.

@@ -78,6 +78,14 @@ func TestBadTables(t *testing.T) {
 	}
 }
 
+func TestTwoSetsShareWhoeverIsInBoth(t *testing.T) {
+	for shared := range Index(300) {
+		if got := slices.Collect(SetOf(shared, 301, 400).Shared(SetOf(shared, 302, 400, 900))); !slices.Equal(got, []Index{shared, 400}) {
+			t.Errorf("they share %v, and not %d and 400", got, shared)
+		}
+	}
+}
+
 func TestSet(t *testing.T) {
 	set := SetOf(9, 0, 9)
 	set.AddAll(SetOf(3, 16))

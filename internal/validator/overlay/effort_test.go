@@ -133,9 +133,9 @@ func TestARelayKeepsFewMadeUpBallotsForRealBlocks(t *testing.T) {
 	}
 }
 
-// Each of four relays carries the votes of all 300 leaves.
-func TestARelayWithManyLeavesLosesNoneOfTheirBallots(t *testing.T) {
-	if kept := stuffedAmong(t, 4, true).relay.ballotsFrom(1); kept != 300*maxTalliesPerPeer {
+// Each of 22 relays has 54 leaves as a rule.
+func TestARelayWithManyLeavesHasRoomForMoreBallots(t *testing.T) {
+	if kept := stuffedAmong(t, 22, true).relay.ballotsFrom(1); kept <= manyBallots || kept > 2*54*maxTalliesPerPeer {
 		t.Errorf("it keeps %d", kept)
 	}
 }
@@ -144,9 +144,16 @@ func TestARelayWithManyLeavesLosesNoneOfTheirBallots(t *testing.T) {
 func TestNoVoteIsLookedForOnceNoAccusationWouldBeChecked(t *testing.T) {
 	relay := stuffedRelay(t, false)
 	for _, rival := range relay.relay.tallies {
-		rival.Tally = nil // so that a search panics
+		rival.Tally, rival.suspect = nil, true // so that a search panics
 	}
-	last := relay.relay.tallies[len(relay.relay.tallies)-1]
-	last.rivals = []chain.Statement{last.statement} // The others may have been withdrawn.
-	relay.seekEvidence(last, Ballot{Signer: 40})
+	relay.relay.accusations = maxAccusations
+	relay.seekEvidence()
+}
+
+func TestForgedAccusationsCostOneCheckAndABan(t *testing.T) {
+	relay, checks := stuffedRelay(t, false), 0
+	relay.network().Keys = countingKeys{relay.network().Keys, &checks}
+	if effects := relay.Tick(relay.Deadline()); checks != 1 || len(effects.Offences) != 1 || len(effects.Evidence) > 0 {
+		t.Errorf("%d checks, the offences %v and the evidence %v", checks, effects.Offences, effects.Evidence)
+	}
 }

@@ -1,48 +1,82 @@
 package overlay
 
 import (
+	"slices"
+
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-const (
-	// maxRivals bounds the statements that a vote is compared with for evidence.
-	maxRivals = 4
-	// maxAccusations bounds the evidence verified at one height.
-	maxAccusations = 8
-)
+// A validator that has votes in two tallies which conflict is a suspect. Nobody has checked those votes, and a relay
+// can make up any leaf's. So a check ends in one of two ways: the suspect is accused, or the peer that sent the false
+// vote is expelled with all that it has sent. Only the first counts towards maxAccusations, and so no forgery hides
+// a true accusation.
 
-// seekEvidence looks for the same signer in the tallies that conflict with this one. Finding a vote means going through
-// a tally, and one message may have thousands of made-up ballots. So it is done only if an accusation would be checked.
-func (r *Router) seekEvidence(t *tally, ballot Ballot) {
-	for _, statement := range t.rivals {
-		evidence := chain.Evidence{First: chain.Vote{Statement: statement, Signer: ballot.Signer}, Second: ballot.Vote(t.statement)}
-		if !r.mayAccuse(evidence) {
+// maxAccusations bounds the suspects that are accused at one height. Further suspects wait for the next.
+const maxAccusations = 8
+
+// noteSuspects marks a tally that has just gained signers, if any of its signers is a suspect.
+func (r *Router) noteSuspects(t *tally) {
+	if t.suspect {
+		return
+	}
+	if _, _, t.suspect = r.findSuspect(t); t.suspect {
+		r.clock.WakeAt(r.clock.Now)
+	}
+}
+
+// findSuspect returns a signer of a tally that has not been accused, and a conflicting tally in which it has a vote too.
+// It goes by sets of signers alone, since one message may have thousands of made-up ballots.
+func (r *Router) findSuspect(t *tally) (suspect stake.Index, rival *tally, found bool) {
+	for _, rival := range r.relay.tallies {
+		if _, broken := chain.Breach(t.statement, rival.statement); !broken {
 			continue
 		}
-		if rival := r.relay.byStatement[statement]; rival != nil {
-			var signed bool
-			if evidence.First, signed = rival.VoteOf(ballot.Signer); signed {
-				r.accuse(evidence)
+		accused := r.accusedBy(chain.Evidence{First: chain.Vote{Statement: rival.statement}, Second: chain.Vote{Statement: t.statement}})
+		for signer := range t.Signers().Shared(rival.Signers()) {
+			if !accused.Has(signer) {
+				return signer, rival, true
 			}
 		}
 	}
+	return 0, nil, false
 }
 
-// accuse reports evidence if it is sound, once for each validator until the table changes.
-func (r *Router) accuse(evidence chain.Evidence) {
-	if !r.mayAccuse(evidence) {
-		return
+// seekEvidence checks the suspects' votes, and rests after each that is false.
+func (r *Router) seekEvidence() {
+	for r.relay.accusations < maxAccusations {
+		place := slices.IndexFunc(r.relay.tallies, func(t *tally) bool { return t.suspect })
+		if place < 0 || !r.mayCheckLeaves() {
+			return
+		}
+		t := r.relay.tallies[place]
+		suspect, rival, found := r.findSuspect(t)
+		if t.suspect = found; found {
+			r.checkSuspect(suspect, rival, t)
+		}
 	}
-	r.relay.accusations++
-	if _, err := evidence.Verify(r.network()); err == nil {
-		r.accusedBy(evidence).Add(evidence.First.Signer)
+}
+
+func (r *Router) checkSuspect(suspect stake.Index, first, second *tally) {
+	var both [2]chain.Vote
+	for i, t := range []*tally{first, second} {
+		var source stake.Index
+		if both[i], source = t.VoteOf(suspect); !t.VerifyEach([]Ballot{{Signer: suspect, Signature: both[i].Signature}}) {
+			r.expel(source)
+			r.restFromLeaves()
+			return
+		}
+	}
+	r.accuse(chain.Evidence{First: both[0], Second: both[1]})
+}
+
+// accuse reports evidence whose votes have been verified, once for each validator until the table changes.
+func (r *Router) accuse(evidence chain.Evidence) {
+	if accused := r.accusedBy(evidence); !accused.Has(evidence.First.Signer) {
+		accused.Add(evidence.First.Signer)
+		r.relay.accusations++
 		r.effects.Evidence = append(r.effects.Evidence, evidence)
 	}
-}
-
-func (r *Router) mayAccuse(evidence chain.Evidence) bool {
-	return r.relay.accusations < maxAccusations && !r.accusedBy(evidence).Has(evidence.First.Signer)
 }
 
 // accusedBy returns who has been reported on such evidence. Votes under a change that has no handover yet may never

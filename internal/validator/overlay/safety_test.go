@@ -6,10 +6,11 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 )
 
 // The first seal after a long unsealed run reaches everyone while they execute their
@@ -388,10 +389,8 @@ func TestAClosingBlockThatOnlyLeavesHoldLeadsToARetry(t *testing.T) {
 }
 
 func TestForgedAccusationsHideNoTrueOne(t *testing.T) {
-	if openbug.Fails(t, 72, "await b proves that f broke once") {
-		return
-	}
 	c := newCluster(t)
+	c.faulty = stake.SetOf(relayD)
 	c.mustPlay("begin", "hold ratify 5.0 from=abce\nhold ratify 6.1\nawait all attested 5.1\nforge ratify 5.0 from=f to=b\nrun 50ms")
 	for rival := range byte(2 * maxAccusations) {
 		forged := c.forgeVote(parseStep("forge ratify 5.0 as=e"), 3)
@@ -399,4 +398,30 @@ func TestForgedAccusationsHideNoTrueOne(t *testing.T) {
 		c.post(packet{from: 3, to: 1, message: forged})
 	}
 	c.mustPlay("d has forged votes of e", "run 50ms\nforge rival ratify 5.0 from=f to=b\nawait b proves that f broke once")
+}
+
+// The made-up statements come before the true ones, and the first copy of one of f's votes is false.
+func TestMadeUpVotesThatComeFirstHideNoEvidence(t *testing.T) {
+	network := chaintest.New(t, append(slices.Repeat([]uint64{1000}, 4), slices.Repeat([]uint64{1}, 20)...), func(file *genesis.File) {
+		file.Parameters.MinimumRelays = 4
+	})
+	now := time.UnixMilli(int64(network.Genesis.Time))
+	relay := New(Config{Config: consensus.Config{History: network.History, Keyring: network.Keyring}, Health: new(health.View)}, now)
+	ratify := func(n byte) chain.Statement {
+		return chain.Statement{Kind: chain.Ratify, Height: 1, Block: chain.Hash{n}}
+	}
+	for n := range byte(10) {
+		relay.Receive(now, relayC, &Votes{Statement: ratify(10 + n), Ballots: []Ballot{{Signer: stake.Index(10 + n)}}})
+	}
+	relay.Receive(now, relayD, &Votes{Statement: ratify(0), Ballots: []Ballot{{Signer: leafF}}})
+	for n := range byte(2) {
+		relay.Receive(now, relayB, votesOf(consensus.Vote{Vote: network.Vote(ratify(n), leafF)}))
+	}
+	first, second := relay.Tick(now), relay.Tick(now.Add(forgeryRest))
+	if len(first.Offences) != 1 || first.Offences[0].Peer != relayD || len(second.Offences) > 0 || len(second.Evidence) != 1 {
+		t.Fatalf("the offences are %v and %v, and the evidence is %v", first.Offences, second.Offences, second.Evidence)
+	}
+	if _, err := second.Evidence[0].Verify(network.Network); err != nil {
+		t.Error(err)
+	}
 }

@@ -46,8 +46,8 @@ type tally struct {
 	reported   int
 	reportedIn uint64
 	reportAt   time.Time
-	// rivals are the statements that nobody may sign along with this one.
-	rivals []chain.Statement
+	// suspect is set if one of its signers may also have a vote in a tally that conflicts with it: see evidence.go.
+	suspect bool
 	forwarding
 }
 
@@ -114,7 +114,7 @@ func (r *Router) count(from stake.Index, votes *Votes) (quorum bool) {
 	t := r.tallyOf(votes.Statement)
 	t.header = votes.Header
 	r.openPart(t, from)
-	hadQuorum := t.HasQuorum()
+	hadQuorum, signers := t.HasQuorum(), t.Signers().Len()
 	answersFor := from == r.self || r.relay.served.Has(from) && !t.network.IsRelay(from) && t.network.IsRelay(r.self)
 	for _, ballot := range votes.Ballots {
 		if r.addBallot(t, from, ballot) && answersFor {
@@ -123,6 +123,9 @@ func (r *Router) count(from stake.Index, votes *Votes) (quorum bool) {
 		if r.resends.count > 0 {
 			t.Refresh(from, ballot.Signer)
 		}
+	}
+	if t.Signers().Len() > signers {
+		r.noteSuspects(t)
 	}
 	return t.HasQuorum() && !hadQuorum
 }
@@ -165,13 +168,12 @@ func (r *Router) countSetAside() {
 	}
 }
 
-// addBallot adds a ballot to its sender's part of a tally, and reports whether it was new there. It also looks for
-// evidence against the signer, and remembers the sender's own vote for a Reminder.
+// addBallot adds a ballot to its sender's part of a tally, and reports whether it was new there. It also remembers the
+// sender's own vote for a Reminder.
 func (r *Router) addBallot(t *tally, from stake.Index, ballot Ballot) bool {
 	if !t.Add(from, ballot) {
 		return false
 	}
-	r.seekEvidence(t, ballot)
 	if ballot.Signer == from && consensus.IsRecorded(t.statement.Kind) && t.statement.Height >= r.relay.latest[from].Height {
 		r.relay.latest[from] = ballot.Vote(t.statement)
 	}
@@ -186,12 +188,6 @@ func (r *Router) tallyOf(statement chain.Statement) *tally {
 	network := r.electorateOf(statement)
 	t := &tally{Tally: votes.NewTally(statement, network), statement: statement, network: network}
 	r.weigh(t)
-	for _, other := range s.tallies {
-		if _, broken := chain.Breach(statement, other.statement); broken && len(t.rivals) < maxRivals {
-			t.rivals = append(t.rivals, other.statement)
-			other.rivals = appendBounded(other.rivals, maxRivals, statement)
-		}
-	}
 	s.tallies, s.byStatement[statement] = append(s.tallies, t), t
 	return t
 }

@@ -128,13 +128,10 @@ func (t *Tally) SentBy(source stake.Index) []Ballot {
 	return nil
 }
 
-// VoteOf returns a signer's vote, which nobody has checked.
-func (t *Tally) VoteOf(signer stake.Index) (vote chain.Vote, found bool) {
-	if !t.signers.Has(signer) {
-		return vote, false
-	}
-	ballots := t.parts[slices.IndexFunc(t.parts, func(p *part) bool { return p.signers.Has(signer) })].ballots
-	return ballots[slices.IndexFunc(ballots, func(ballot Ballot) bool { return ballot.Signer == signer })].Vote(t.statement), true
+// VoteOf returns a signer's vote, which nobody has checked, and the first peer that sent it. The signer must be among Signers.
+func (t *Tally) VoteOf(signer stake.Index) (vote chain.Vote, source stake.Index) {
+	part := t.parts[slices.IndexFunc(t.parts, func(p *part) bool { return p.signers.Has(signer) })]
+	return part.ballots[slices.IndexFunc(part.ballots, func(ballot Ballot) bool { return ballot.Signer == signer })].Vote(t.statement), part.source
 }
 
 // Refresh notes that a peer has just sent a signer's ballot, for the first time or again.

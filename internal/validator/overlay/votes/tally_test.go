@@ -106,7 +106,7 @@ func TestOnlyCopiesThatAnotherPeerStillRepeatsAreDropped(t *testing.T) {
 	if kept := p.SentBy(0); len(kept) != 1 || kept[0].Signer != 3 {
 		t.Errorf("the peer that fell silent keeps %d ballots", len(kept))
 	}
-	if vote, found := p.VoteOf(4); !found || !p.network.VerifyVote(vote) {
+	if vote, source := p.VoteOf(4); source != 1 || !p.network.VerifyVote(vote) {
 		t.Error("the vote that moved is lost")
 	}
 }
