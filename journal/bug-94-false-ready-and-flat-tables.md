@@ -1,16 +1,19 @@
 # Bug 94: a false Ready stalls the chain, and a flat table is slow to start or can be held up
 
-**Known issue.** If faulty stake says that it is ready for a change and then falls silent, the chain stalls until the honest validators that lack the new build or key have it. So upgrade or retire all but 3% of stake before you ask for a version. A table of over 365 equal stakes can take 25 s or more to start, and an attacker can hold it up for a minute.
+**Known issue.** A table of over 365 equal stakes can take 25 s or more to start, while its relays dial each other. Send no transfers until then.
 
 **How it showed.** An upgrade starts with 90% ready. Then 30% of stake, all of which had signed Ready, falls silent. 70% is honest and connected, but a seventh of that can't follow, and nothing is confirmed.
-On 2,000 equal stakes in the simulator, the first rows waited 13.8 s while 1,407 relays dialled each other. The minute is [by arithmetic](../docs/protocol.md#flat-stake-tables).
+On 2,000 equal stakes in the simulator, the first rows waited 13.8 s while 1,407 relays dialled each other. By arithmetic, an attacker that owned the stand-ins for the anchors could hold one round up for a minute.
 
-**Cause.** Nothing tells a false Ready from a true one, and a change that has started can't be withdrawn. On a flat table the stand-ins for the anchors are drawn in public, so an attacker can own them all.
+**Cause.** Nothing tells a false Ready from a true one, so 90% left too little to spare. On a flat table the stand-ins were drawn from the height, so an attacker could pick its validators to suit the draw. And every relay links to every other.
 
-**Fix.** None has been built. These were weighed by argument.
+**Fix.**
 
-- Asking 96.7% for an upgrade would end the stall, since 70% can spare the rest. But 3.4% of stake could then block every upgrade. For a change of keys or stakes it would break the promise that a change takes effect with 70% connected.
-- Better, and next to try: count as stragglers those who vote on blocks and don't sign Ready, and have relays refuse to start an upgrade while those hold over 3.3%, unless the operators' amendment says to go on without them. Absent stake then blocks nothing, and a veto can be overruled.
-- For a flat table, draw the stand-ins from the parent's seal or a ticket, which nobody knows a height ahead. That defeats an attacker who picks its victims, and leaves one with a fixed 30% only its luck.
+- **A false Ready is mended.** A new version needs all stake but the 3.3% that 70% can spare. `spec/checks/readiness.smt2` proves that this is enough, and that nothing less is. New keys need no such rule, since a validator signs with them to ask for them. For new relays that are slow to fetch the ledger, [a limit](limit-slow-new-relays.md) is left.
+- **The hold-up is mended.** The stand-ins are drawn from the last closing block's hash. A faulty proposer can still [try out blocks](../docs/protocol.md#flat-stake-tables), which by arithmetic buys it one repeat or two, where it had six.
+- **The slow start is open, and nothing has been built.** With 2,000 equal stakes the ledger share needs 1,407 relays, and a computer with 11 of them makes 16,000 ends of connections. So it is bound by the cores, and dialling in another order would not do.
+  What is left to try is [no full mesh for small relays](many-relays.md#fewer-relays-with-fewer-leaves), which is a third role.
 
-**Test.** `TestAFalseReadyDoesNotStallTheChain` is expected to fail. The flat table has no test: the run that shows it takes 16 GB.
+**Cost.** Over 3.3% of stake that is away or unwilling now blocks a new version, where it took 10%, until the operators retire it. All validators must have the same threshold and the same draw.
+
+**Test.** `TestAFalseReadyDoesNotStallTheChain`, the story `upgrade`, `TestTheStandInsOfAFlatTableAreNotKnownBeforeTheLastClosingBlock`. `TestARelayOfAFlatTableStartsWithFewLinks` is expected to fail, and shows only the slow start's cause.

@@ -141,8 +141,9 @@ func newUpgradeCommand() *cobra.Command {
 	command := p.command(cobra.Command{
 		Use:   "upgrade --key FILE [--version NUMBER] [--parameter NAME=VALUE]... [--height HEIGHT]",
 		Short: "Ask for a protocol version or for other parameters",
-		Long: "Ask for a protocol version, for parameters, or for both. They take effect at the height, or once 90% of stake\n" +
-			"supports them if that is later. What you leave out stays as it is now, so this asks the network even for a draft." + amendmentHelp,
+		Long: "Ask for a protocol version, for parameters, or for both. They take effect at the height, or later once enough stake\n" +
+			"is ready: 96.7% for a new version, and otherwise 90%. What you leave out stays as it is now, so this asks the\n" +
+			"network even for a draft." + amendmentHelp,
 		Example: "  tidewater upgrade --key operator-a.key --version 2 --height 1200000 --draft version-2.draft",
 		Args:    cobra.NoArgs,
 	}, func(command *cobra.Command, _ []string) (epoch.Terms, error) {

@@ -105,7 +105,9 @@ func (s *State) progress(ctx context.Context, c *client.Client) *Progress {
 		return nil
 	}
 	progress := &Progress{Number: s.Change.Number, Started: s.Started, Needs: "over two-thirds of both tables"}
-	if s.Next.Upgrade {
+	if s.Next.Version != s.Epoch.Version {
+		progress.Needs = fmt.Sprintf("96.7%%, and height %d", s.Next.EarliestHeight)
+	} else if s.Next.Upgrade {
 		progress.Needs = fmt.Sprintf("%d%%, and height %d", chain.UpgradePercent, s.Next.EarliestHeight)
 	}
 	network, _ := c.Network(ctx) // If this fails, the rest is still worth showing.

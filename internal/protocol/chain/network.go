@@ -110,6 +110,8 @@ func (n *Network) Threshold(statement Statement) stake.Weight {
 		return stake.Both(stake.Quorum(uint64(n.Parameters.CommitteeSeats)))
 	case statement.Kind.NeedsLedger():
 		return n.ledgerThreshold()
+	case statement.Kind == Ready && n.next.Version != n.old.Version:
+		return n.Table.Threshold(func(total uint64) uint64 { return total - Slack(total) })
 	case statement.Kind == Ready && n.next.Upgrade:
 		old, next := n.Table.Columns()
 		return stake.Weight{Old: stake.Quorum(old.Total()), New: stake.Percent(next.Total(), UpgradePercent)}

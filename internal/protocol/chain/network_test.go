@@ -213,26 +213,26 @@ func TestEachRoundOfAPairHasCollectorsOfItsOwn(t *testing.T) {
 // Equal stakes have the most anchors for their relays.
 func TestNobodyStandsInForTheAnchorsOfUpTo256Relays(t *testing.T) {
 	network := chaintest.New(t, slices.Repeat([]uint64{1}, 365))
-	if len(network.Relays()) < 256 || !slices.Equal(network.AnchorsOf(7, 0), network.Anchors()) {
-		t.Errorf("%d relays turn to %v", len(network.Relays()), network.AnchorsOf(7, 0))
+	if len(network.Relays()) < 256 || !slices.Equal(network.AnchorsOf(chain.Hash{7}, 0), network.Anchors()) {
+		t.Errorf("%d relays turn to %v", len(network.Relays()), network.AnchorsOf(chain.Hash{7}, 0))
 	}
 }
 
 func TestTheStandInsForManyAnchorsDoubleUntilItIsTheAnchorsTurn(t *testing.T) {
 	network := chaintest.New(t, slices.Repeat([]uint64{1}, 400))
-	if !slices.Equal(network.AnchorsOf(7, 0), network.AnchorsOf(8, 0)) || slices.Equal(network.AnchorsOf(7, 0), network.AnchorsOf(9, 0)) {
-		t.Error("they are not drawn for one pair of heights")
+	if slices.Equal(network.AnchorsOf(chain.Hash{7}, 0), network.AnchorsOf(chain.Hash{9}, 0)) {
+		t.Error("they are not drawn afresh after each closing block")
 	}
 	var earlier stake.Set
 	for repeats, want := range []int{16, 32, 64, 128} {
-		standIns := stake.SetOf(network.AnchorsOf(7, repeats)...)
-		if standIns.Len() != want || !standIns.HasAll(earlier) || slices.ContainsFunc(network.AllCollectors(7), standIns.Has) {
-			t.Errorf("after %d repeats they are %v", repeats, network.AnchorsOf(7, repeats))
+		standIns := stake.SetOf(network.AnchorsOf(chain.Hash{7}, repeats)...)
+		if standIns.Len() != want || !standIns.HasAll(earlier) {
+			t.Errorf("after %d repeats they are %v", repeats, network.AnchorsOf(chain.Hash{7}, repeats))
 		}
 		earlier = standIns
 	}
 	for _, repeats := range []int{4, 5, 1000} {
-		if !slices.Equal(network.AnchorsOf(7, repeats), network.Anchors()) {
+		if !slices.Equal(network.AnchorsOf(chain.Hash{7}, repeats), network.Anchors()) {
 			t.Errorf("after %d repeats they are still not the anchors", repeats)
 		}
 	}

@@ -4,17 +4,28 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
 const (
-	// UpgradePercent is the share of stake that must be ready for a new version or new parameters. Validators that are
-	// not ready are as good as offline after the upgrade, so the share is well over a quorum.
+	// promisedPercent is the share of stake that the product promises is enough to keep the chain going, if it is
+	// honest and connected, whatever the other stake does.
+	promisedPercent = 70
+	// UpgradePercent is the share of stake that must be ready for new parameters. A new version needs more: see Slack.
 	UpgradePercent = 90
 	// ReadyHeights is for how many heights a Ready certificate can be used to start a change. Validators keep signing
 	// Ready afresh, so stake that has since gone offline, or gone back to an older build, stops counting.
 	ReadyHeights = 8
 )
+
+// Slack returns how much of a total stake the promised 70% can spare, and still be a quorum: 3.3%.
+//
+// A new version starts only once no more than that is not ready. A validator without the new build can't vote under it,
+// and the 30% that may fall silent can all be among those who said that they were ready.
+func Slack(total uint64) uint64 {
+	return max(stake.Percent(total, promisedPercent), stake.Quorum(total)) - stake.Quorum(total)
+}
 
 // A Transition proves a proposer's right to name another electorate as its header's Next. A change has two transitions:
 // from the old epoch to the joint electorate, and from that to the new epoch.

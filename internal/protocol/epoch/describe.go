@@ -27,7 +27,7 @@ func (a *Amendment) Describe(base *Epoch) (lines []string) {
 			say("make member %d an operator, with the key %x", operator.Member, operator.Key[:])
 		}
 	case *Upgrade:
-		say("run protocol version %d, from height %d or once %d%% of stake is ready, whichever is later", terms.Version, terms.Height, chain.UpgradePercent)
+		say("run protocol version %d, from height %d or once enough stake is ready, whichever is later", terms.Version, terms.Height)
 		lines = append(lines, describeParameters(base, terms.Parameters)...)
 	case *RotateKeys:
 		say("give %s the network key %x%s, and the vote key %x…", named(base, int(terms.Validator)), terms.NetworkKey[:], located(terms.Addresses), terms.VoteKey[:8])

@@ -105,7 +105,7 @@ func readReplaceOperatorKey(r *wire.Reader) Terms {
 }
 
 // An Upgrade sets the protocol version and all of the parameters. A change that contains an Upgrade starts only once
-// chain.UpgradePercent of the new table's stake is ready.
+// chain.UpgradePercent of the new table's stake is ready, or all but chain.Slack if the version is new.
 type Upgrade struct {
 	byOperators
 	// Version never falls, since what a later version has written may mean nothing to an earlier version.

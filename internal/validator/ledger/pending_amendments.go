@@ -43,7 +43,7 @@ const (
 	// the ledger. Heights alone would not do, since full blocks make them come several times as fast.
 	fullTurn, fullTurnIntervals = 60, 20
 	// shortTurn is the heights of an upgrade that keeps the parameters. A validator that has the build is ready at
-	// once. An upgrade needs 90% of stake, and this one makes no new relay, so no stragglers are left to wait for.
+	// once. An upgrade needs at least 90% of stake, and this one makes no new relay, so no stragglers are left to wait for.
 	shortTurn = 12
 )
 

@@ -140,16 +140,16 @@ func (v *validator) expectUnsupported() {
 func TestAVersionWaitsForItsStakeAndStopsThoseThatCannotFollow(t *testing.T) {
 	n := startNetwork(t, 3)
 	first, second, last := n.validators[0], n.validators[1], n.validators[2]
-	n.amend(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 75}, {Validator: 1, Amount: 20}, {Validator: 2, Amount: 5}}})
+	n.amend(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 75}, {Validator: 1, Amount: 22}, {Validator: 2, Amount: 3}}})
 	last.awaitEpoch(1)
 	n.amend(&epoch.Upgrade{Version: next.Version(), Parameters: n.cluster.Genesis.Parameters})
 	awaitReady := func(stake uint64) {
 		last.await(fmt.Sprint("told that ", stake, " is ready"), func(status *v1.GetNetworkResponse) bool {
-			return status.Proposal.GetStakeReady() == stake && status.Proposal.GetStakeNeeded() == 90 && status.Version == 1
+			return status.Proposal.GetStakeReady() == stake && status.Proposal.GetStakeNeeded() == 97 && status.Version == 1
 		})
 	}
 	second.restartWith(next.Versions())
-	awaitReady(20)
+	awaitReady(22)
 	second.restartWith(nil)
 	first.restartWith(next.Versions())
 	awaitReady(75)

@@ -5,8 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 )
 
 // sentBy runs for a while, and returns what a validator has sent meanwhile.
@@ -150,5 +154,39 @@ func TestAFaultyProposerCostsCrowdedValidatorsNoMoreTime(t *testing.T) {
 	}
 	if took[1] > took[0]+100*time.Millisecond {
 		t.Errorf("the block took until %v, and until %v when they were crowded", took[0], took[1])
+	}
+}
+
+// An attacker that could foresee the stand-ins of a height would need under 5% of stake to be all of them.
+func TestTheStandInsOfAFlatTableAreNotKnownBeforeTheLastClosingBlock(t *testing.T) {
+	network := chaintest.New(t, slices.Repeat([]uint64{1}, 400))
+	now := time.UnixMilli(int64(network.Genesis.Time))
+	askedAfter := func(closing chain.Hash) stake.Set {
+		config := consensus.Config{Self: network.Relays()[0], History: network.History, Keyring: network.Keyring}
+		relay := New(Config{Config: config, Health: new(health.View)}, now)
+		relay.Receive(now, network.Relays()[1], &Certified{network.Certify(chain.Statement{Kind: chain.Ratify, Height: 2, Block: closing})})
+		relay.ask()
+		return stake.SetOf(relay.takeEffects().Send[0].To...)
+	}
+	first, second := askedAfter(chain.Hash{1}), askedAfter(chain.Hash{2})
+	if both := slices.Collect(first.Shared(second)); first.Len() != 16 || second.Len() != 16 || len(both) > 4 {
+		t.Errorf("it asks %d or %d relays, and %v whatever the block", first.Len(), second.Len(), both)
+	}
+}
+
+// Each peer that it greets costs a handshake. A run that shows the wait for those takes 2,000 validators and 16 GB.
+func TestARelayOfAFlatTableStartsWithFewLinks(t *testing.T) {
+	if openbug.Fails(t, 94, "it greets [0-9]+ peers") {
+		return
+	}
+	network := chaintest.New(t, slices.Repeat([]uint64{1}, 600))
+	now := time.UnixMilli(int64(network.Genesis.Time))
+	config := consensus.Config{Self: network.Relays()[0], History: network.History, Keyring: network.Keyring}
+	effects, greeted := New(Config{Config: config, Health: new(health.View)}, now).Tick(now), stake.Set{}
+	for _, envelope := range slices.Concat(effects.Send, effects.SendAfterSave) {
+		greeted.AddAll(stake.SetOf(envelope.To...))
+	}
+	if greeted.Len() > 256 {
+		t.Errorf("it greets %d peers", greeted.Len())
 	}
 }

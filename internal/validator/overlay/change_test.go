@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
-	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
@@ -267,12 +266,9 @@ func TestAFalseTransitionDoesNotFrameARelayThatLacksTheChange(t *testing.T) {
 	}
 }
 
-// The upgrade starts with 90% ready. The faulty d and e said that they were, and then fall silent. The other 70% is
-// honest and connected, but f lacks the new build.
+// 90% is ready for an upgrade. The faulty d and e said that they were, and then fall silent. The other 70% is honest and
+// connected, but f lacks the new build.
 func TestAFalseReadyDoesNotStallTheChain(t *testing.T) {
-	if openbug.Fails(t, 94, "await abc settles the transfer") {
-		return
-	}
 	newCluster(t).mustPlay("a false Ready", `await all attested 4.* within=20s
 		upgrade abcde
 		change upgrade
@@ -280,4 +276,21 @@ func TestAFalseReadyDoesNotStallTheChain(t *testing.T) {
 		stop de
 		transfer
 		await abc settles the transfer`)
+}
+
+// The change makes a relay of e, which is slow to fetch the ledger. The faulty a and f say that they are ready, and fall
+// silent once the others have stopped waiting for e. See journal/limit-slow-new-relays.md.
+func TestAfterAFalseReadyTheChainWaitsOnlyUntilANewRelayHasTheLedger(t *testing.T) {
+	newCluster(t).mustPlay("a false Ready", `await all attested 4.* within=20s
+		slow e
+		change a=24 b=19 c=19 d=12 e=20 f=6
+		run 20s
+		refute all joint
+		await abcd in epoch 1 within=20s
+		stop af
+		transfer
+		run 10s
+		refute bcd settles the transfer
+		quick e
+		await bcd settles the transfer`)
 }
