@@ -1,6 +1,6 @@
 # Bug 72: nine ways to deny service
 
-**Known issue.** [security.md](../docs/security.md) lists ways to deny service that are still open: to a member's lists and large statements, to a validator's change of keys, and to relays' memory. Let only validators reach the ports for peers, and set the quotas to what your relays can hold.
+**Known issue.** [security.md](../docs/security.md) lists ways to deny service that are still open: to a member's lists and large statements, and to relays' memory. Let only validators reach the ports for peers, and set the quotas to what your relays can hold.
 
 **How it showed.** By reading. The tests of items 5 and 8 show only their causes.
 
@@ -16,12 +16,13 @@
 | 4 | Unmatched instructions bury their counterparty's lists and gateway | Open. Give each pair of members a quota. |
 | 5 | A statement of millions of positions outlasts the Go client's 30 s | Open. Allow that time for each page, and have the node seek to a page. |
 | 6 | Forged accusations use up a relay's eight checks in a height | **Mended.** A failed check expels the sender of the false vote, and only true accusations count. A tally is compared with all that conflict with it, where four made-up ones could take the places of the true one. |
-| 7 | A thief of a network key uses up its validator's tries | Open. Keep the tries for failed checks apart from those for new keys, and once they are spent, check that validator's petitions in the places for "anyone". |
+| 7 | A thief of a network key uses up its validator's tries | **Mended.** New keys have tries of their own, which only the vote key can spend. Once the others are spent, they are checked in the places for "anyone". A thief can still flood those, and a relay's admission checks, so an operator may hand the keys in too. |
 | 8 | The default quotas allow gigabytes, and 32 issuers can use up all assets | Open. Derive the quotas from one budget and the number of members. |
 | 9 | The link's key is enough to give a remote ledger node a false chain | **Mended.** It checks every certificate and handover. |
 
 **Cost.** A ledger node on its own machine checks about six more signatures for each block of transfers, and every handover at each start.
+For item 7, snapshots have one more list, and one operator can bring back a validator's retracted keys within a week of their signing.
 
 **Test.** 1: `TestAFloodOfCallsFromOneAddressEvictsNoOthersHandshake`. 2: sdk/typescript/test/handovers.test.ts. 3: `TestCopiesOfAMembersInstructionKeepNobodyOut`. 9: `TestALedgerNodeOnAnotherMachineBelievesNoCertificateOrHandoverWithoutAQuorum`.
-6: `TestForgedAccusationsHideNoTrueOne`, `TestMadeUpVotesThatComeFirstHideNoEvidence`, `TestForgedAccusationsCostOneCheckAndABan`.
-Expected to fail are 4: `TestOneMembersUnmatchedInstructionsDoNotBuryAnothersTrade`, 5: `TestAPageOfAStatementIsMadeWithoutReadingTheWholeBook`, 7: `TestAThiefOfANetworkKeyCannotKeepItsValidatorFromReplacingIt`, and 8: `TestTheDefaultQuotasLeaveRoomForEveryMember`.
+6: `TestForgedAccusationsHideNoTrueOne`, `TestMadeUpVotesThatComeFirstHideNoEvidence`, `TestForgedAccusationsCostOneCheckAndABan`. 7: `TestAThiefOfANetworkKeyCannotKeepItsValidatorFromReplacingIt`, `TestAnOperatorCanHandInTheKeysThatAThiefCrowdsOut`.
+Expected to fail are 4: `TestOneMembersUnmatchedInstructionsDoNotBuryAnothersTrade`, 5: `TestAPageOfAStatementIsMadeWithoutReadingTheWholeBook`, and 8: `TestTheDefaultQuotasLeaveRoomForEveryMember`.

@@ -18,7 +18,7 @@ import (
 
 func newRotateKeysCommand() *cobra.Command {
 	var d delivery
-	var dir string
+	var dir, key string
 	var keepKeys bool
 	var addresses epoch.Addresses
 	command := &cobra.Command{
@@ -28,7 +28,8 @@ func newRotateKeysCommand() *cobra.Command {
 Run it on the validator's machine, as its user or as root. The node finds the new file by itself, and keeps voting.
 
 Back up the new file at once. Destroy the old one only when this has said that the new keys are in force.
-A validator can do this eight times in a row, and then once a day.`,
+A validator can do this eight times in a row, and then once a day. If a thief has its network key, and
+sends so much in its name that this is refused, have an operator send it with --key.`,
 		Example: "  tidewater rotate-keys --home /var/lib/tidewater\n  tidewater rotate-keys --home /var/lib/tidewater --keep-keys --peer north2.example:7400",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -41,12 +42,13 @@ A validator can do this eight times in a row, and then once a day.`,
 			}
 			d.findFrom(command, dir, home)
 			return d.run(command, func(ctx context.Context, c *client.Client) error {
-				return d.rotate(ctx, command, c, home.Paths.Key, !keepKeys, addresses)
+				return d.rotate(ctx, command, c, home.Paths.Key, key, !keepKeys, addresses)
 			})
 		},
 	}
 	command.Flags().StringVar(&dir, "home", "", "the validator's home `DIR`")
 	command.Flags().BoolVar(&keepKeys, "keep-keys", false, "change only the addresses")
+	command.Flags().StringVar(&key, "key", "", "send it as the operator with this key `FILE`")
 	addAddressFlags(command, &addresses)
 	cli.Require(command, "home")
 	d.addFlags(command)
@@ -63,7 +65,7 @@ func (d *desk) findFrom(command *cobra.Command, dir string, home config.Home) {
 	}
 }
 
-func (d *delivery) rotate(ctx context.Context, command *cobra.Command, c *client.Client, keyring string, newKeys bool, to epoch.Addresses) error {
+func (d *delivery) rotate(ctx context.Context, command *cobra.Command, c *client.Client, keyring, operator string, newKeys bool, to epoch.Addresses) error {
 	now, err := governance.Read(ctx, c)
 	if err != nil {
 		return err
@@ -71,6 +73,11 @@ func (d *delivery) rotate(ctx context.Context, command *cobra.Command, c *client
 	rotation, err := governance.Rotate(now, keyring, newKeys, to)
 	if err != nil {
 		return err
+	}
+	if operator != "" {
+		if rotation.Sender, err = readSigner(operator); err != nil {
+			return err
+		}
 	}
 	if newKeys {
 		command.PrintErrf("The new keys of validator %d are in %s.\n", rotation.Validator, rotation.KeyFile)

@@ -18,16 +18,17 @@ import (
 // file of handovers for ever. So both checks and changes are rationed. An honest relay admits no bad amendment, so the
 // limits on failed checks are for the amendments that a dishonest relay puts in a block.
 const (
-	// Each sender has a budget of maxTries tries, and gets one try back every tryInterval. It spends a try each time
-	// that it replaces its keys, and on each amendment of its own that fails the full check.
+	// Each sender has a budget of maxTries tries, and gets one try back every tryInterval. It spends a try on each
+	// amendment of its own that fails the full check, and an operator on each new key too. A validator's new keys come
+	// out of a second such budget, which only its vote key can spend. Whoever steals its network key can spend the first.
 	maxTries, tryInterval = 8, 24 * time.Hour
 	// checksPerBlock is how many amendments one block checks in full, not counting those that operators send. So many
 	// checks take about 50 ms, for which the block's receipts wait, and accept amendments faster than changes can take
 	// them in. A sender's tries run out, so nobody can use up all the checks for long.
 	checksPerBlock = 16
-	// anyonesChecksPerBlock is how many petitions from instruction.Anyone one block checks in full, on top of
-	// checksPerBlock. That sender has no tries to run out of, so a flood in its name could otherwise use up
-	// checksPerBlock for ever.
+	// anyonesChecksPerBlock is how many petitions one block checks in full that have no try to pay with, on top of
+	// checksPerBlock: those of instruction.Anyone, and the new keys of a validator that has no try left. A flood of
+	// those could otherwise use up checksPerBlock for ever.
 	anyonesChecksPerBlock = 4
 	// admissionsPerBlock is how many of one sender's amendments a relay checks between two final blocks.
 	admissionsPerBlock = 8
@@ -83,14 +84,17 @@ func (x *execution) amend(p *prepared) instruction.Outcome {
 		return instruction.LimitReached
 	case err == nil && c.addsNothing(): // It takes no check, or anyone could use them all up with copies.
 		return instruction.Settled
-	case errors.Is(err, errNoRoom) || err == nil && !x.takeCheck(p.By):
+	case errors.Is(err, errNoRoom) || err == nil && !x.takeCheck(c):
 		return instruction.TooManyChanges
 	case err != nil:
 		return instruction.AmendmentRefused
 	}
-	failed, own, track := c.verify() != nil, x.ownPendingAmendments(), trackOf(c.amendment)
-	if p.By != instruction.Anyone && (failed || track == ownTrack && !isEvidence(c.amendment)) {
-		own.spendTry(p.By, x.block.Time)
+	failed, own := c.verify() != nil, x.ownPendingAmendments()
+	_, replacesKey := c.amendment.Terms.(*epoch.ReplaceOperatorKey)
+	if rotation, rotates := c.amendment.Terms.(*epoch.RotateKeys); rotates && !failed {
+		own.rotated.spend(uint64(rotation.Validator), c.now)
+	} else if (failed || replacesKey) && c.canPay() {
+		own.spent.spend(p.By, c.now)
 	}
 	switch {
 	case failed:
@@ -110,11 +114,11 @@ func (c *amendmentCheck) addsNothing() bool {
 
 // takeCheck counts one full check of an amendment against the block's limit, and reports whether the limit allows it.
 // Operators' amendments are not counted.
-func (x *execution) takeCheck(sender uint64) bool {
+func (x *execution) takeCheck(c *amendmentCheck) bool {
 	switch {
-	case slices.Contains(x.members.roles.Operators, sender):
+	case slices.Contains(x.members.roles.Operators, c.sender):
 		return true
-	case sender == instruction.Anyone:
+	case !c.canPay():
 		x.anyonesChecks++
 		return x.anyonesChecks <= anyonesChecksPerBlock
 	}
@@ -122,18 +126,34 @@ func (x *execution) takeCheck(sender uint64) bool {
 	return x.checks <= checksPerBlock
 }
 
-// spendTry takes one of a sender's tries. We keep no count, but only the time at which the sender will have all 8 tries
-// back, and each try moves that time on by a day. While that time is over 7 days away, the sender has no try left.
-func (a *pendingAmendments) spendTry(sender uint64, now int64) {
-	a.spent[sender] = max(a.spent[sender], now) + tryInterval.Milliseconds()
+// canPay reports whether the sender has a try with which to pay for a check that fails.
+func (c *amendmentCheck) canPay() bool {
+	return c.sender != instruction.Anyone && !c.amendments.spent.isUsedUp(c.sender, c.now)
+}
+
+// tries has, for each who has spent any, the time at which it will have all 8 back. Each try moves that time on by a
+// day. While that time is over 7 days away, it has no try left.
+type tries map[uint64]int64
+
+func (t tries) spend(who uint64, now int64) { t[who] = max(t[who], now) + tryInterval.Milliseconds() }
+
+func (t tries) isUsedUp(who uint64, now int64) bool {
+	return t[who] > now+(maxTries-1)*tryInterval.Milliseconds()
+}
+
+// isOwnRotation reports whether the amendment is new keys for the validator that sends it.
+func (c *amendmentCheck) isOwnRotation() bool {
+	terms, rotates := c.amendment.Terms.(*epoch.RotateKeys)
+	return rotates && c.sender == instruction.ValidatorSender(uint32(terms.Validator)) && c.sender != instruction.Anyone
 }
 
 // screen decodes the amendment, and makes the checks that cost next to nothing.
 func (c *amendmentCheck) screen(encoded string) (err error) {
-	if c.amendments.spent[c.sender] > c.now+(maxTries-1)*tryInterval.Milliseconds() {
+	c.amendment, err = epoch.DecodeAmendment([]byte(encoded))
+	if c.amendments.spent.isUsedUp(c.sender, c.now) && (err != nil || !c.isOwnRotation()) {
 		return errNoTries
 	}
-	if c.amendment, err = epoch.DecodeAmendment([]byte(encoded)); err != nil {
+	if err != nil {
 		return err
 	}
 	if terms, convicts := c.amendment.Terms.(*epoch.Convict); convicts {
@@ -168,12 +188,15 @@ func (c *amendmentCheck) screenEvidence(terms *epoch.Convict) error {
 	return nil
 }
 
-// screenRotation screens a validator's new keys. Only that validator may hand them in, or anyone could
-// bring back an amendment that was retracted.
+// screenRotation screens a validator's new keys. If anyone could hand them in, anyone could bring back an amendment
+// that was retracted. But an operator may, since a thief of the validator's network key can crowd out all that is sent
+// in the validator's name, and an operator's amendments are always checked.
 func (c *amendmentCheck) screenRotation(terms *epoch.RotateKeys) error {
 	switch {
-	case c.sender != instruction.ValidatorSender(uint32(terms.Validator)) || c.sender == instruction.Anyone:
-		return fmt.Errorf("only validator %d can send it", terms.Validator)
+	case !c.isOwnRotation() && !slices.Contains(c.members.roles.Operators, c.sender):
+		return fmt.Errorf("only validator %d can send it, or an operator", terms.Validator)
+	case c.amendments.rotated.isUsedUp(uint64(terms.Validator), c.now):
+		return errNoTries
 	case anyWaiting(c.amendments, func(other *epoch.RotateKeys) bool { return other.Validator == terms.Validator }):
 		return fmt.Errorf("%w: new keys for validator %d are waiting already", errNoRoom, terms.Validator)
 	case anyWaiting(c.amendments, func(other *epoch.RotateKeys) bool {

@@ -113,8 +113,8 @@ type pendingAmendments struct {
 	sinceTime int64
 	// serials has the highest serial that has left each track for good: see lastSerial.
 	serials [trackCount]uint64
-	// spent has, for each sender that has spent tries, the time at which it has them all back: see spendTry.
-	spent map[uint64]int64
+	// spent are the senders' tries, and rotated the validators' tries for new keys: see maxTries.
+	spent, rotated tries
 	// answerable has, for each recent epoch, the time until which the keys that it replaced can still convict their validators.
 	answerable map[uint64]int64
 }
@@ -123,7 +123,8 @@ type pendingAmendments struct {
 func (x *execution) ownPendingAmendments() *pendingAmendments {
 	if x.amendments == x.parent.amendments {
 		own := *x.amendments
-		own.waiting, own.spent, own.answerable = slices.Clone(own.waiting), stillToCome(own.spent, x.block.Time), stillToCome(own.answerable, x.block.Time)
+		own.waiting, own.answerable = slices.Clone(own.waiting), stillToCome(own.answerable, x.block.Time)
+		own.spent, own.rotated = stillToCome(own.spent, x.block.Time), stillToCome(own.rotated, x.block.Time)
 		x.amendments = &own
 	}
 	return x.amendments

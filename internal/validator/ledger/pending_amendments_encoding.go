@@ -24,6 +24,7 @@ func (e encoder) pendingAmendments(a *pendingAmendments) {
 	e.numbers(uint64(a.number), uint64(a.track), a.since)
 	e.numbers(a.serials[:]...)
 	e.times(a.spent)
+	e.times(a.rotated)
 	e.times(a.answerable)
 	switch {
 	case a.Change == nil:
@@ -64,7 +65,7 @@ func (d *decoder) pendingAmendments() *pendingAmendments {
 	for i := range a.serials {
 		a.serials[i] = d.number()
 	}
-	a.spent, a.answerable = d.times(), d.times()
+	a.spent, a.rotated, a.answerable = d.times(), d.times(), d.times()
 	switch d.number() {
 	case noChange:
 		return a

@@ -15,7 +15,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/standin"
 	"github.com/tidewater-clearing/tidewater/internal/must"
-	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -461,12 +460,34 @@ func TestReplacingAKeyAgainAndAgainIsNoEscapeEither(t *testing.T) {
 
 // The thief has only the validator's network key, which signs its petitions, and a relay that puts them in blocks.
 func TestAThiefOfANetworkKeyCannotKeepItsValidatorFromReplacingIt(t *testing.T) {
-	if openbug.Fails(t, 72, "limit reached") {
-		return
-	}
 	c := newCouncil(t, 4)
 	for range maxTries {
 		c.run(Block{}, c.accuse(1, c.signerOf(2), instruction.ValidatorSender(0)))
 	}
 	c.expect(instruction.Settled, c.rotate(0))
+}
+
+// The thief sends new keys without the vote key's consent, ahead of the true ones in every block, and to every relay.
+func TestAnOperatorCanHandInTheKeysThatAThiefCrowdsOut(t *testing.T) {
+	c := newCouncil(t, 4)
+	forgeries := func() (forged []instruction.Instruction) {
+		for range maxTries + anyonesChecksPerBlock {
+			amendment := must.Get(epoch.DecodeAmendment([]byte(c.rotate(0).Amendment)))
+			amendment.Serial++
+			forged = append(forged, c.carry(amendment, instruction.ValidatorSender(0)))
+		}
+		return forged
+	}
+	c.run(Block{}, forgeries()...)
+	if got := c.run(Block{}, append(forgeries(), c.rotate(1))...); got[anyonesChecksPerBlock] != instruction.TooManyChanges || got[len(got)-1] != instruction.Settled {
+		t.Errorf("the thief's checks have no bound, or keep another validator out: %v", got)
+	}
+	for _, forged := range forgeries() {
+		c.rejection(forged)
+	}
+	byOperator := c.carry(must.Get(epoch.DecodeAmendment([]byte(c.rotate(0).Amendment))), 0)
+	must.Succeed(t, c.Membership().checkAmendment(&byOperator))
+	if got := c.run(Block{}, append(forgeries(), byOperator)...); got[len(got)-1] != instruction.Settled {
+		t.Error(got)
+	}
 }
