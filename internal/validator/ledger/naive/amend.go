@@ -31,8 +31,9 @@ type PendingAmendments struct {
 	// proposedAt is when the last change was proposed, and age is the number of blocks since.
 	proposedAt int64
 	age        int
-	// fullAt is when each sender will have all its tries again, and replacedAt when each epoch came into force.
-	fullAt, replacedAt map[uint64]int64
+	// fullAt is when each sender will have all its tries again, and keysFullAt the same of each validator's tries for new
+	// keys. replacedAt is when each epoch came into force.
+	fullAt, keysFullAt, replacedAt map[uint64]int64
 	// starts and retires are the next block's, and checks are this one's: Anyone's, and the others'.
 	starts  uint32
 	retires bool
@@ -93,7 +94,7 @@ func (n *Ledger) Before(starts uint32, retires bool) *Ledger {
 
 func (n *Ledger) followHeader(now int64) {
 	a := &n.Amendments
-	a.fullAt, a.replacedAt, a.checks = maps.Clone(a.fullAt), maps.Clone(a.replacedAt), map[bool]int{}
+	a.fullAt, a.keysFullAt, a.replacedAt, a.checks = maps.Clone(a.fullAt), maps.Clone(a.keysFullAt), maps.Clone(a.replacedAt), map[bool]int{}
 	if a.retires && a.started {
 		a.replacedAt[uint64(a.Next.Number)] = now
 		a.Epoch, a.Next, a.change, a.started = a.Next, nil, nil, false
@@ -118,14 +119,30 @@ func (a *PendingAmendments) mayPetition(in instruction.Instruction) bool {
 	return in.By == instruction.Anyone
 }
 
-func (n *Ledger) amend(in instruction.Instruction, now int64) instruction.Outcome {
-	a, anyone := &n.Amendments, in.By == instruction.Anyone
-	amendment, err := epoch.DecodeAmendment([]byte(in.Amendment))
-	if a.fullAt[in.By]-now > 7*day {
-		return instruction.LimitReached
+// rekeyed returns the validator, as a sender, to which an amendment gives new keys.
+func rekeyed(amendment *epoch.Amendment) (validator uint64, rekeys bool) {
+	if amendment == nil {
+		return 0, false
 	}
-	if err != nil || !convicts(amendment) && math.Abs(float64(amendment.Serial)-float64(now)) > 7*day {
+	terms, rekeys := amendment.Terms.(*epoch.RotateKeys)
+	if !rekeys {
+		return 0, false
+	}
+	return instruction.ValidatorSender(uint32(terms.Validator)), true
+}
+
+func (n *Ledger) amend(in instruction.Instruction, now int64) instruction.Outcome {
+	a := &n.Amendments
+	amendment, err := epoch.DecodeAmendment([]byte(in.Amendment))
+	validator, rekeys := rekeyed(amendment)
+	spent, byOperator := a.fullAt[in.By]-now > 7*day, slices.Contains(n.roles.Operators, in.By)
+	switch {
+	case spent && (err != nil || !rekeys || validator != in.By):
+		return instruction.LimitReached
+	case err != nil, !convicts(amendment) && math.Abs(float64(amendment.Serial)-float64(now)) > 7*day, rekeys && validator != in.By && !byOperator:
 		return instruction.AmendmentRefused
+	case rekeys && a.keysFullAt[validator]-now > 7*day:
+		return instruction.LimitReached
 	}
 	if refusal := n.screen(in.By, amendment); refusal != 0 {
 		return refusal
@@ -134,25 +151,33 @@ func (n *Ledger) amend(in instruction.Instruction, now int64) instruction.Outcom
 	if original != nil && len(further(amendment, original)) == 0 {
 		return instruction.Settled
 	}
-	if !slices.Contains(n.roles.Operators, in.By) {
+	anyone := spent || in.By == instruction.Anyone
+	if !byOperator {
 		a.checks[anyone]++
 		if a.checks[anyone] > map[bool]int{true: 4, false: 16}[anyone] {
 			return instruction.TooManyChanges
 		}
 	}
 	passes := a.passes(amendment, now)
-	if !anyone && (!passes || track(amendment) == own && !convicts(amendment)) {
+	if _, forOperator := amendment.Terms.(*epoch.ReplaceOperatorKey); !anyone && (!passes || forOperator) {
 		a.fullAt[in.By] = max(a.fullAt[in.By], now) + day
 	}
 	if !passes {
 		return instruction.AmendmentRefused
 	}
+	if rekeys {
+		a.keysFullAt[validator] = max(a.keysFullAt[validator], now) + day
+	}
+	a.accept(amendment, original)
+	return instruction.Settled
+}
+
+func (a *PendingAmendments) accept(amendment, original *epoch.Amendment) {
 	if original != nil {
 		a.setApprovals(original, append(further(amendment, original), original.Approvals...))
 	} else {
 		a.Waiting, a.serials[track(amendment)] = append(slices.Clone(a.Waiting), amendment), append(slices.Clip(a.serials[track(amendment)]), amendment.Serial)
 	}
-	return instruction.Settled
 }
 
 func (n *Ledger) screen(sender uint64, amendment *epoch.Amendment) instruction.Outcome {
@@ -165,7 +190,6 @@ func (n *Ledger) screen(sender uint64, amendment *epoch.Amendment) instruction.O
 			refused = refused || int(other.Terms.(*epoch.Convict).Evidence.First.Signer) == culprit
 		}
 	case *epoch.RotateKeys:
-		refused = sender != instruction.ValidatorSender(uint32(terms.Validator))
 		for _, waiting := range n.Amendments.Waiting {
 			other, rotates := waiting.Terms.(*epoch.RotateKeys)
 			noRoom = noRoom || rotates && other.Validator == terms.Validator
