@@ -21,8 +21,8 @@
 | 9 | The link's key is enough to give a remote ledger node a false chain | **Mended.** It checks every certificate and handover. |
 
 **Cost.** A ledger node on its own machine checks about six more signatures for each block of transfers, and every handover at each start.
-For item 7, snapshots have one more list, and one operator can bring back a validator's retracted keys within a week of their signing.
+For item 7, snapshots have two more lists, and `rotate-keys` has the flag `--key`.
 
 **Test.** 1: `TestAFloodOfCallsFromOneAddressEvictsNoOthersHandshake`. 2: sdk/typescript/test/handovers.test.ts. 3: `TestCopiesOfAMembersInstructionKeepNobodyOut`. 9: `TestALedgerNodeOnAnotherMachineBelievesNoCertificateOrHandoverWithoutAQuorum`.
-6: `TestForgedAccusationsHideNoTrueOne`, `TestMadeUpVotesThatComeFirstHideNoEvidence`, `TestForgedAccusationsCostOneCheckAndABan`. 7: `TestAThiefOfANetworkKeyCannotKeepItsValidatorFromReplacingIt`, `TestAnOperatorCanHandInTheKeysThatAThiefCrowdsOut`.
+6: `TestForgedAccusationsHideNoTrueOne`, `TestMadeUpVotesThatComeFirstHideNoEvidence`, `TestForgedAccusationsCostOneCheckAndABan`. 7: `TestAThiefOfANetworkKeyCannotKeepItsValidatorFromReplacingIt`, `TestAnOperatorCanHandInTheKeysThatAThiefCrowdsOut`, `TestAnOperatorCannotBringBackKeysThatWereRetracted`.
 Expected to fail are 4: `TestOneMembersUnmatchedInstructionsDoNotBuryAnothersTrade`, 5: `TestAPageOfAStatementIsMadeWithoutReadingTheWholeBook`, and 8: `TestTheDefaultQuotasLeaveRoomForEveryMember`.

@@ -92,7 +92,7 @@ func (x *execution) amend(p *prepared) instruction.Outcome {
 	failed, own := c.verify() != nil, x.ownPendingAmendments()
 	_, replacesKey := c.amendment.Terms.(*epoch.ReplaceOperatorKey)
 	if rotation, rotates := c.amendment.Terms.(*epoch.RotateKeys); rotates && !failed {
-		own.rotated.spend(uint64(rotation.Validator), c.now)
+		own.noteRotation(uint64(rotation.Validator), c.amendment.Serial, c.now)
 	} else if (failed || replacesKey) && c.canPay() {
 		own.spent.spend(p.By, c.now)
 	}
@@ -125,6 +125,15 @@ func (x *execution) takeCheck(c *amendmentCheck) bool {
 	x.checks++
 	return x.checks <= checksPerBlock
 }
+
+// noteRotation records that a validator's new keys were accepted.
+func (a *pendingAmendments) noteRotation(validator, serial uint64, now int64) {
+	a.rotated.spend(validator, now)
+	a.keysLapse[validator] = max(a.keysLapse[validator], lapseOf(serial))
+}
+
+// lapseOf returns the first time at which an amendment with a serial is too old to be accepted.
+func lapseOf(serial uint64) int64 { return int64(serial) + serialReach.Milliseconds() + 1 }
 
 // canPay reports whether the sender has a try with which to pay for a check that fails.
 func (c *amendmentCheck) canPay() bool {
@@ -188,15 +197,17 @@ func (c *amendmentCheck) screenEvidence(terms *epoch.Convict) error {
 	return nil
 }
 
-// screenRotation screens a validator's new keys. If anyone could hand them in, anyone could bring back an amendment
-// that was retracted. But an operator may, since a thief of the validator's network key can crowd out all that is sent
-// in the validator's name, and an operator's amendments are always checked.
+// screenRotation screens a validator's new keys. That validator hands them in, or an operator does: a thief of the
+// validator's network key can crowd out all that is sent in its name, and an operator's amendments are always checked.
+// An operator's must be newer than any that were accepted, or it could bring back what the others have retracted.
 func (c *amendmentCheck) screenRotation(terms *epoch.RotateKeys) error {
 	switch {
 	case !c.isOwnRotation() && !slices.Contains(c.members.roles.Operators, c.sender):
 		return fmt.Errorf("only validator %d can send it, or an operator", terms.Validator)
 	case c.amendments.rotated.isUsedUp(uint64(terms.Validator), c.now):
 		return errNoTries
+	case !c.isOwnRotation() && lapseOf(c.amendment.Serial) <= c.amendments.keysLapse[uint64(terms.Validator)]:
+		return fmt.Errorf("%w: keys for validator %d with that serial or a later one were accepted", epoch.ErrReplay, terms.Validator)
 	case anyWaiting(c.amendments, func(other *epoch.RotateKeys) bool { return other.Validator == terms.Validator }):
 		return fmt.Errorf("%w: new keys for validator %d are waiting already", errNoRoom, terms.Validator)
 	case anyWaiting(c.amendments, func(other *epoch.RotateKeys) bool {

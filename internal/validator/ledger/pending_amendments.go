@@ -115,6 +115,8 @@ type pendingAmendments struct {
 	serials [trackCount]uint64
 	// spent are the senders' tries, and rotated the validators' tries for new keys: see maxTries.
 	spent, rotated tries
+	// keysLapse has, for each validator, the time at which the last of its accepted new keys get too old to send again.
+	keysLapse map[uint64]int64
 	// answerable has, for each recent epoch, the time until which the keys that it replaced can still convict their validators.
 	answerable map[uint64]int64
 }
@@ -125,6 +127,7 @@ func (x *execution) ownPendingAmendments() *pendingAmendments {
 		own := *x.amendments
 		own.waiting, own.answerable = slices.Clone(own.waiting), stillToCome(own.answerable, x.block.Time)
 		own.spent, own.rotated = stillToCome(own.spent, x.block.Time), stillToCome(own.rotated, x.block.Time)
+		own.keysLapse = stillToCome(own.keysLapse, x.block.Time)
 		x.amendments = &own
 	}
 	return x.amendments

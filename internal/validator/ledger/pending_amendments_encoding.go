@@ -25,6 +25,7 @@ func (e encoder) pendingAmendments(a *pendingAmendments) {
 	e.numbers(a.serials[:]...)
 	e.times(a.spent)
 	e.times(a.rotated)
+	e.times(a.keysLapse)
 	e.times(a.answerable)
 	switch {
 	case a.Change == nil:
@@ -65,7 +66,7 @@ func (d *decoder) pendingAmendments() *pendingAmendments {
 	for i := range a.serials {
 		a.serials[i] = d.number()
 	}
-	a.spent, a.rotated, a.answerable = d.times(), d.times(), d.times()
+	a.spent, a.rotated, a.keysLapse, a.answerable = d.times(), d.times(), d.times(), d.times()
 	switch d.number() {
 	case noChange:
 		return a

@@ -491,3 +491,12 @@ func TestAnOperatorCanHandInTheKeysThatAThiefCrowdsOut(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestAnOperatorCannotBringBackKeysThatWereRetracted(t *testing.T) {
+	c := newCouncil(t, 4)
+	rotation := c.rotate(0)
+	c.expect(instruction.Settled, rotation)
+	c.expect(instruction.Settled, retraction(0))
+	c.expect(instruction.AmendmentRefused, c.carry(must.Get(epoch.DecodeAmendment([]byte(rotation.Amendment))), 0))
+	c.expect(instruction.Settled, c.carry(must.Get(epoch.DecodeAmendment([]byte(c.rotate(0).Amendment))), 0))
+}
