@@ -158,7 +158,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [51](bug-51-copies-fill-the-watches.md) | copies of an instruction that gets no outcome shut desks out of every relay | mended |
 | [52](bug-52-idle-calls-take-every-place.md) | one member's idle calls stopped every TypeScript desk, and `Await` | mended |
 | [53](bug-53-repeated-candidate.md) | small relays stalled the chain by repeating one candidate | mended |
-| [54](bug-54-made-up-votes.md) | small relays filled the voting loop with made-up votes | **open** |
+| [54](bug-54-made-up-votes.md) | small relays filled the voting loop with made-up votes | mended |
 | [55](bug-55-old-replays-used-a-members-share.md) | one relay shut a member out by replaying its old instructions | mended |
 | [56](bug-56-unknown-keys-starved-checks.md) | batches with an unknown key starved all honest checks | mended |
 | [57](bug-57-restart-loaded-junk.md) | a restart loaded gigabytes of junk, and charged it to honest relays | mended |
@@ -218,6 +218,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 |---|---|
 | [limit-copies-of-a-block](limit-copies-of-a-block.md) | Limit: a block can't be on more stake than an outage leaves |
 | [limit-lost-records](limit-lost-records.md) | Limit: a third of stake that has forgotten its votes can't safely resume |
+| [limit-slow-new-relays](limit-slow-new-relays.md) | Limit: a change can't wait for every new relay |
 | [limit-snapshots-of-a-machine](limit-snapshots-of-a-machine.md) | Limit: a machine can't tell that all of it was rolled back |
 | [limit-started-with-a-wrong-date](limit-started-with-a-wrong-date.md) | A validator that starts with a wrong date, and is needed at once |
 | [limit-the-chains-time](limit-the-chains-time.md) | Limit: the chain's time can lag behind the clock |

@@ -28,6 +28,8 @@ type PendingAmendments struct {
 	track   int
 	// serials are those that have been accepted in each track.
 	serials [3][]uint64
+	// everAccepted has all of validators' new keys, retracted or not.
+	everAccepted []*epoch.Amendment
 	// proposedAt is when the last change was proposed, and age is the number of blocks since.
 	proposedAt int64
 	age        int
@@ -143,6 +145,8 @@ func (n *Ledger) amend(in instruction.Instruction, now int64) instruction.Outcom
 		return instruction.AmendmentRefused
 	case rekeys && a.keysFullAt[validator]-now > 7*day:
 		return instruction.LimitReached
+	case rekeys && validator != in.By && a.hasAccepted(validator, amendment.Serial):
+		return instruction.AmendmentRefused
 	}
 	if refusal := n.screen(in.By, amendment); refusal != 0 {
 		return refusal
@@ -166,10 +170,18 @@ func (n *Ledger) amend(in instruction.Instruction, now int64) instruction.Outcom
 		return instruction.AmendmentRefused
 	}
 	if rekeys {
-		a.keysFullAt[validator] = max(a.keysFullAt[validator], now) + day
+		a.keysFullAt[validator], a.everAccepted = max(a.keysFullAt[validator], now)+day, append(slices.Clip(a.everAccepted), amendment)
 	}
 	a.accept(amendment, original)
 	return instruction.Settled
+}
+
+// hasAccepted reports whether a validator has had new keys with this serial or a higher one.
+func (a *PendingAmendments) hasAccepted(validator, serial uint64) bool {
+	return slices.ContainsFunc(a.everAccepted, func(old *epoch.Amendment) bool {
+		of, _ := rekeyed(old)
+		return of == validator && old.Serial >= serial
+	})
 }
 
 func (a *PendingAmendments) accept(amendment, original *epoch.Amendment) {
