@@ -322,7 +322,7 @@ var mutants = []mutant{
 	{"a copy of a signing record counts as the record", signing + "/signing.go",
 		`malformed != nil || !actual.Matches(written)`, `malformed != nil || false && !actual.Matches(written)`, []string{signing}},
 	{"a seal of another chain above the final block raises no alarm", consensus + "/finality.go",
-		`cmp.Or(c.fork, c.forest.Fork())`, `cmp.Or(c.fork, nil)`, []string{consensus}},
+		`c.noteFork(c.forest.Fork())`, `c.noteFork(nil)`, []string{consensus}},
 	{"half the seats validate", chain + "/network.go",
 		`stake.Quorum(uint64(n.Parameters.CommitteeSeats))`, `uint64(n.Parameters.CommitteeSeats)/2 + 1`, []string{chain, receipt}},
 	{"an Execute certificate validates a block with contents", chain + "/network.go",

@@ -122,10 +122,6 @@ func (j *judge) electorate(p *process, name chain.Electorate) *chain.Network {
 
 // stopped ends a process whose engine can't go on. A newcomer starts again at once, as a node does, knowing its index.
 func (p *process) stopped(cause error) {
-	if errors.Is(cause, engine.ErrAlarm) { // It stays up to show its alarm, as a node does.
-		p.world.fail("%v stops: %v", p, cause)
-		return
-	}
 	moved, isMoved := errors.AsType[*engine.MovedError](cause)
 	if !isMoved {
 		p.exit(cause)

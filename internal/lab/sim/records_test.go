@@ -23,6 +23,10 @@ func (w *world) runRegardless(length time.Duration) {
 // machines, and reach only the first 30%. Nobody lies. It returns the 30% that are left alone with the first chain.
 func forkBySnapshots(t *testing.T, apart time.Duration) (w *world, abandoned []*machine) {
 	w = running(t, 10, slices.Repeat([]uint64{100}, 10)...)
+	return w, w.forkBySnapshots(apart)
+}
+
+func (w *world) forkBySnapshots(apart time.Duration) (abandoned []*machine) {
 	behind, restored, abandoned := w.machines[:3], w.machines[3:7], w.machines[7:]
 	for _, m := range w.machines {
 		m.side, m.backup = 1, m.disk.Backup()
@@ -38,7 +42,7 @@ func forkBySnapshots(t *testing.T, apart time.Duration) (w *world, abandoned []*
 		release()
 	}
 	w.runRegardless(apart)
-	return w, abandoned
+	return abandoned
 }
 
 // journal/limit-snapshots-of-a-machine.md says why nothing can prevent this.
@@ -67,7 +71,7 @@ func TestThoseWhoSeeAFinalBlockThatConflictsWithTheirOwnRaiseTheAlarmAndStop(t *
 			m.holdDown()()
 			w.runRegardless(5 * time.Second)
 		}
-		if reason, _ := store.ReadAlarm(m.disk, dataDirectory); reason == "" {
+		if reason, _, _ := store.ReadAlarm(m.disk, dataDirectory); reason == "" {
 			t.Errorf("%v has saved no alarm", m)
 		}
 	}
@@ -85,6 +89,60 @@ func TestALedgerNodeThatFetchesACheckpointOfAnotherChainRaisesTheAlarm(t *testin
 			t.Errorf("%v: %q", m, m.reason())
 		}
 	}
+}
+
+// expectAllToHalt makes the network whole, and fails unless every validator and ledger node soon halts with a true proof.
+func expectAllToHalt(t *testing.T, w *world) {
+	t.Helper()
+	for _, m := range w.machines {
+		m.side = 0
+	}
+	w.runRegardless(10 * time.Second)
+	for _, m := range w.machines {
+		if m.process == nil {
+			continue
+		}
+		status := m.process.engine.Status()
+		if status.Fork == nil || status.Fork.Verify(m.process.history.First()) != nil || status.Voting || m.servesDesks() {
+			t.Errorf("%v has not halted: %q", m, m.reason())
+		} else if status.Relay && m.ledgerNode != nil && m.ledgerNode.ledger.Status().Fork == nil {
+			t.Errorf("the ledger node of %v has no proof for observers", m)
+		}
+	}
+}
+
+// Either chain may be the longer one.
+func TestEveryNodeOfBothChainsHaltsOnceTheNetworkIsWhole(t *testing.T) {
+	for _, apart := range []time.Duration{9 * time.Second, 13 * time.Second, 30 * time.Second} {
+		t.Run(apart.String(), func(t *testing.T) {
+			w := running(t, 10, append(slices.Repeat([]uint64{100}, 10), 1, 1, 1, 1)...)
+			w.forkBySnapshots(apart)
+			expectAllToHalt(t, w)
+		})
+	}
+}
+
+func TestValidatorsThatWereAwayAreShownTheForkByOthersThatHaveRestarted(t *testing.T) {
+	w := running(t, 10, append(slices.Repeat([]uint64{100}, 10), 1, 1)...)
+	w.forkBySnapshots(30 * time.Second)
+	relay, leaf := w.machines[0].holdDown(), w.machines[11].holdDown()
+	expectAllToHalt(t, w)
+	for _, m := range w.machines[1:11] {
+		m.holdDown()()
+	}
+	w.runRegardless(time.Minute)
+	relay()
+	leaf()
+	expectAllToHalt(t, w)
+}
+
+// The leaves skip from one chain to the other, and have no blocks by which to see that.
+func TestAForkIsFoundWhenOnlyLeavesAreLeftOfTheFirstChain(t *testing.T) {
+	w := running(t, 10, append(slices.Repeat([]uint64{100}, 10), 1, 1)...)
+	for _, relay := range w.forkBySnapshots(30 * time.Second)[:3] {
+		relay.holdDown()
+	}
+	expectAllToHalt(t, w)
 }
 
 // journal/limit-lost-records.md says why it would not be safe to go on.

@@ -53,6 +53,8 @@ type Directory interface {
 	// Network and Term fail with ErrUnknownElectorate or ErrOutOfTerm.
 	Network(Electorate) (*Network, error)
 	Term(Electorate) (Term, error)
+	// Current returns the network of the latest table that a handover proves.
+	Current() *Network
 }
 
 // A Term bounds the heights and times of the blocks that an electorate can have voted on. Each end is the block of a

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
@@ -15,21 +14,6 @@ const MaxFinalityHeaders = 1 << 14
 
 // usualFinalityHeaders is enough for a proof unless several heights in a row went unsealed.
 const usualFinalityHeaders = 6
-
-// ErrFork means that the promise of finality is broken: a third of stake or more is malicious, or has forgotten its votes.
-var ErrFork = errors.New("two final blocks conflict")
-
-// Fork returns the ErrFork for a node that has one final block at a height, and has been shown that another is final.
-func Fork(height uint64, own, rival Hash) error {
-	return fmt.Errorf("%w: height %d is %v here, and %v in another chain", ErrFork, height, own, rival)
-}
-
-// CanShowFork reports whether a conflict between the blocks that these seals make irrevocable would be a fork. It would
-// not if a handover has retired the table of any. Whoever gathers old keys can forge such a seal, and could otherwise halt
-// every node that lags. A nil seal stands for that of the origin.
-func (n *Network) CanShowFork(seals ...*Certificate) bool {
-	return !slices.ContainsFunc(seals, func(seal *Certificate) bool { return seal != nil && n.hasRetired(seal.Electorate) })
-}
 
 // Finality proves that a block is final, and what executing it did.
 type Finality struct {

@@ -57,6 +57,9 @@ type feed struct {
 
 // Follow implements the schema.
 func (s *Server) Follow(ctx context.Context, request *v1.FollowRequest, stream *connect.ServerStream[v1.FollowResponse]) (err error) {
+	if status := s.backend.Status(); status.Fork != nil { // The proof is no secret, so it takes no permit.
+		return cmp.Or(stream.Send(&v1.FollowResponse{Fork: status.Fork.Append(nil)}), error(connect.NewError(connect.CodeDataLoss, errors.New(status.Reason))))
+	}
 	if !s.backend.ServesObservers {
 		return connect.NewError(connect.CodeFailedPrecondition, errors.New("this node serves no observers"))
 	}

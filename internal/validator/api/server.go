@@ -62,6 +62,8 @@ type Status struct {
 	// Halted means that the node answers nothing about the chain. Stopped is set too if the reason is that it can't
 	// follow the chain, and not that it has raised an alarm.
 	Halted, Stopped bool
+	// Fork is the proof, if the node has halted for a fork. Observers are shown it.
+	Fork *chain.Fork
 	// Electorate is the electorate that votes now. Nil means that of the genesis.
 	Electorate *chain.Network
 	// Proposal is the change that is proposed, if any. Versions are the protocol versions that this build supports.

@@ -328,7 +328,7 @@ func TestARetiredTablesBlockShowsALaggingNodeNoFork(t *testing.T) {
 			lagging.finalize(c.network.Finalize(own, c.network.Child(own, lagging.execute(own, nil))))
 			c.follow(reached, c.nodes[1:]...)
 			if retired {
-				c.network.Change(1000, c.network.Rotate(0, "new"))
+				c.network.RetireKeys(1000)
 			}
 			want := chain.ErrFork
 			if retired {

@@ -176,8 +176,8 @@ func (s *syncSession) watchForFork() {
 		check: func(body []byte) (func(time.Time), error) {
 			listed, err := checkBlocks(s.Network, body, next, 1)
 			return func(time.Time) {
-				if parent := listed[0].Final.Parent; parent != own.Hash() && s.Network.CanShowFork(own.Seal(), listed[0].Final.Seal()) {
-					s.Jobs.Start(job.Job{Lane: job.Ledger, Work: func() error { return chain.Fork(own.Height, own.Hash(), parent) }})
+				if fork := chain.FindFork(own.Lineage(), listed[0].Final.Lineage()); fork != nil && s.Network.AreCredible(fork.Lower, fork.Higher) {
+					s.Jobs.Start(job.Job{Lane: job.Ledger, Work: func() error { return fork }})
 				}
 			}, err
 		},

@@ -20,9 +20,7 @@ const (
 // descendant. It skips any final blocks that this validator has missed, since a validator has no ledger to apply them
 // to.
 func (c *Core) finalize() {
-	if c.network.CanShowFork(c.forest.Final().Seal(), c.forest.Seal()) {
-		c.fork = cmp.Or(c.fork, c.forest.Fork())
-	}
+	c.noteFork(c.forest.Fork())
 	if c.fork != nil {
 		return
 	}
@@ -37,6 +35,9 @@ func (c *Core) finalize() {
 			break
 		}
 		final := chain.FinalBlock{Block: path.Blocks[0].Outline(), Finality: proof}
+		if !path.Whole {
+			c.effects.Landmark = cmp.Or(c.effects.Landmark, c.forest.Final().Seal())
+		}
 		c.effects.Final = append(c.effects.Final, final)
 		c.forest.SetFinal(final)
 	}
@@ -65,15 +66,22 @@ func (c *Core) learnFinal(final chain.FinalBlock) {
 // noticeRivalSeal looks for a fork in a seal that is no higher than the one that is held. Such a seal is otherwise
 // dropped unverified. It is verified here only if it names another block than one that is known to be irrevocable.
 func (c *Core) noticeRivalSeal(seal *chain.Certificate) (news bool, err error) {
-	own, known := c.forest.Irrevocable(seal.Height)
-	if !known || own == seal.Block || !c.network.CanShowFork(c.forest.Final().Seal(), c.forest.Seal(), seal) {
+	fork := c.forest.ForkWith(seal)
+	if fork == nil {
 		return false, nil
 	}
 	if err := c.network.VerifyCertificate(seal); err != nil {
 		return false, err
 	}
-	c.fork = chain.Fork(seal.Height, own, seal.Block)
-	return true, nil
+	c.noteFork(fork)
+	return c.fork != nil, nil
+}
+
+// noteFork takes a conflict between two verified seals, or nil.
+func (c *Core) noteFork(fork *chain.Fork) {
+	if c.fork == nil && fork != nil && c.network.AreCredible(fork.Lower, fork.Higher) {
+		c.fork = fork
+	}
 }
 
 func (c *Core) adoptFinality(finality *chain.Finality) {

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -61,7 +60,7 @@ func TestASealOfAnotherChainIsAForkAndNothingMoreIsFinal(t *testing.T) {
 			t.Errorf("height %d: a seal without a quorum gives %v and %v", height, err, c.Status().Fork)
 		}
 		_, err := c.AddCertificate(1, c.chain.Certify(seal))
-		if c.finalize(); err != nil || !errors.Is(c.Status().Fork, chain.ErrFork) || c.Status().Final != 1 {
+		if c.finalize(); err != nil || c.Status().Fork == nil || c.Status().Fork.Verify(c.chain.Network) != nil || c.Status().Final != 1 {
 			t.Errorf("height %d: %v, %+v", height, err, c.Status())
 		}
 	}
@@ -71,7 +70,7 @@ func TestASealOfAnotherChainIsAForkAndNothingMoreIsFinal(t *testing.T) {
 func TestTheKeysOfARetiredTableCannotHaltAValidator(t *testing.T) {
 	for name, heights := range map[string][]uint64{"a rival of the origin": {0}, "two rivals": {3, 3}, "a child of another origin": {1}} {
 		c := newTestCore(t, aLeaf)
-		c.chain.Change(10, c.chain.Rotate(0, "new"))
+		c.chain.RetireKeys(10)
 		for i, height := range heights {
 			forged := &chain.Block{Header: c.chain.Header(chain.Alone(0), height)}
 			forged.Parent = chain.Hash{1, byte(i)}
@@ -91,7 +90,7 @@ func TestABlockThatARetiredTableHasForgedCannotHaltAValidatorLater(t *testing.T)
 		forged := &chain.Block{Header: c.chain.Header(chain.Alone(0), 8)}
 		forged.Contents = chain.ContentsHash(nil)
 		forged.Validation = c.chain.Certify(c.chain.ValidationFor(&forged.Header))
-		c.chain.Change(10, c.chain.Rotate(0, "new"))
+		c.chain.RetireKeys(10)
 		c.forest.SetFinal(c.chain.Finalize(forged, c.chain.Child(forged, chain.Results{})))
 		c.forest.Certify(c.forest.Final().Finality.Seal)
 		genuine := &chain.Block{Header: c.chain.Header(chain.Jointly(1), 9)}

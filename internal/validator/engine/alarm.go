@@ -4,40 +4,162 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+	"github.com/tidewater-clearing/tidewater/internal/validator/link"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
 
-// A validator raises the alarm when it or its ledger node sees two final blocks that conflict. Desks may hold receipts
-// of both chains, and no program can tell which to keep. So the validator stops signing and answering, and leaves a
-// file that halts it again at every start, until someone has looked into the matter and removed that file.
+// A validator raises the alarm when it has the proof of a fork. Desks may hold receipts of both chains, and no program
+// can tell which to keep. So the validator and its ledger node stop signing and answering, and the proof is saved in a
+// file that halts them again at every start, until someone has looked into the matter and removed that file.
+//
+// Only a few nodes are placed to see a fork for themselves. So a validator that has halted stays up, and shows the proof
+// to its peers at once, and then to whoever speaks to it. Nobody's word counts, not even that of its own ledger node.
+//
+// A validator that was away may not know that a table has retired, and then that table's keys can forge a proof. So one
+// that has halted goes on asking for introductions, and starts again if their handovers discredit the proof.
 
-// alarmCost is what saving an alarm takes of a processor, for the simulator.
-const alarmCost = 100 * time.Microsecond
+// What saving an alarm and checking a proof take of a processor, for the simulator.
+const alarmCost, forkCost = 100 * time.Microsecond, 4 * time.Millisecond
+
+// showPause is the least time between two copies of the proof to one peer.
+const showPause = time.Second
 
 // ErrAlarm is in Status.Stopped if the validator has raised the alarm.
 var ErrAlarm = errors.New("ALARM")
 
-func (e *Engine) raiseAlarm(reason string) {
+type alarm struct {
+	// fork is the proof for which the validator has halted, or nil.
+	fork    *chain.Fork
+	shownAt map[stake.Index]time.Time
+	// checking are the peers whose proofs wait to be checked. discredited are those that have sent one that failed, and
+	// get no second try. asked are those that have been asked for the handovers that their proofs need.
+	checking, discredited, asked map[stake.Index]bool
+}
+
+func newAlarm() alarm {
+	return alarm{shownAt: map[stake.Index]time.Time{}, checking: map[stake.Index]bool{}, discredited: map[stake.Index]bool{}, asked: map[stake.Index]bool{}}
+}
+
+// lookForFork takes from a peer's message what consensus has no use for: a proof, a landmark, or a seal by a table that
+// has handed over here, and has gone on voting there.
+func (e *Engine) lookForFork(from stake.Index, message overlay.Message) {
+	switch message := message.(type) {
+	case *overlay.Forked:
+		e.checkFork(from, message.Proof)
+	case *overlay.Landmark:
+		if e.isFollowed() && !e.alarm.discredited[from] {
+			e.ledger.Send(link.Landmark{Seal: message.Seal, From: from})
+		}
+	case *overlay.Certified:
+		if own := e.final.Lineage(); own.Seal != nil && message.Certificate.Electorate < own.Seal.Electorate {
+			e.checkFork(from, chain.FindFork(own, chain.Lineage{Seal: message.Certificate}))
+		}
+	}
+}
+
+// checkFork raises the alarm if there is a proof, and it is true. It checks off the loop, since an old table is slow to rebuild.
+func (e *Engine) checkFork(from stake.Index, fork *chain.Fork) {
+	a := &e.alarm
+	if fork == nil || a.checking[from] || a.discredited[from] {
+		return
+	}
+	a.checking[from] = true
+	var err error
+	e.start(job.Job{Lane: job.Upkeep, Cost: forkCost, Work: func() error {
+		err = fork.Verify(e.network)
+		return nil
+	}, Done: func(now time.Time) {
+		delete(a.checking, from)
+		switch addresses := e.roster.Addresses(from); {
+		case err == nil:
+			e.raiseAlarm(now, fork)
+		case !errors.Is(err, chain.ErrUnknownElectorate):
+			a.discredited[from] = true
+			e.config.Log.Warn("what should show a fork does not", "from", from, "error", err)
+		case !a.asked[from] && len(addresses) > 0:
+			a.asked[from] = true
+			e.ask(addresses[0].Peer)
+		}
+	}})
+}
+
+func (e *Engine) raiseAlarm(now time.Time, fork *chain.Fork) {
 	if e.halted() {
 		return
 	}
 	c := &e.config
-	e.stopForAlarm(reason)
-	c.Jobs.Start(job.Job{Lane: job.Record, Cost: alarmCost, Work: func() error { return store.WriteAlarm(c.Files, c.Data, reason) }})
+	e.haltFor(fork.Error(), fork)
+	c.Jobs.Start(job.Job{Lane: job.Record, Cost: alarmCost, Work: func() error {
+		return errors.Join(store.WriteFork(c.Files, c.Data, fork), e.handovers.Save())
+	}})
+	e.showFork(now, e.router.Neighbours()...)
+	e.tellFork()
 }
 
 // recallAlarm halts a validator that raised the alarm in an earlier run.
 func (e *Engine) recallAlarm() error {
-	reason, err := store.ReadAlarm(e.config.Files, e.config.Data)
+	reason, fork, err := store.ReadAlarm(e.config.Files, e.config.Data)
 	if reason != "" {
-		e.stopForAlarm(reason)
+		e.haltFor(reason, fork)
 	}
 	return err
 }
 
-func (e *Engine) stopForAlarm(reason string) {
-	e.stop(fmt.Errorf("%w: %s; once that is explained, remove %s", ErrAlarm, reason, filepath.Join(e.config.Data, store.AlarmFile)))
+// haltFor is stop for an alarm. It keeps the link to the ledger node, and drops whatever waits in the outbox.
+func (e *Engine) haltFor(reason string, fork *chain.Fork) {
+	e.stopped = fmt.Errorf("%w: %s; once that is explained, remove %s", ErrAlarm, reason, e.alarmPath())
+	e.alarm.fork, e.outbox.saving, e.outbox.next = fork, nil, nil
+}
+
+func (e *Engine) alarmPath() string { return filepath.Join(e.config.Data, store.AlarmFile) }
+
+// showFork sends peers the proof, if the validator has halted for one.
+func (e *Engine) showFork(now time.Time, peers ...stake.Index) {
+	a := &e.alarm
+	peers = slices.DeleteFunc(peers, func(to stake.Index) bool { return now.Before(a.shownAt[to].Add(showPause)) })
+	if a.fork == nil || len(peers) == 0 {
+		return
+	}
+	payload := (&overlay.Forked{Proof: a.fork}).Append(nil)
+	for _, to := range peers {
+		a.shownAt[to] = now
+		e.config.Transport.Send(to, peer.Consensus, payload)
+	}
+}
+
+// tellFork halts the ledger node, which then shows the proof to observers.
+func (e *Engine) tellFork() {
+	if e.ledger != nil && e.alarm.fork != nil {
+		e.ledger.Send(link.Forked{Proof: e.alarm.fork, From: e.self})
+	}
+}
+
+// reviewFork withdraws the alarm if the handovers that are now known show that retired keys could have made its proof.
+// The validator then starts afresh, since it has dropped votes and records that consensus takes for saved.
+func (e *Engine) reviewFork() {
+	fork, c, withdrawn := e.alarm.fork, &e.config, false
+	c.Jobs.Start(job.Job{Lane: job.Record, Cost: alarmCost, Work: func() error {
+		if withdrawn = !e.network.AreCredible(fork.Lower, fork.Higher); !withdrawn {
+			return nil
+		}
+		if err := e.handovers.Save(); err != nil {
+			return err
+		}
+		return store.SetAlarmAside(c.Files, c.Data)
+	}, Done: func(time.Time) {
+		if withdrawn && e.alarm.fork != nil {
+			c.Log.Warn("the alarm is withdrawn", "reason", chain.ErrRetiredKeys)
+			e.alarm.fork, e.stopped = nil, &MovedError{e.self}
+			e.closeLedgerLink()
+			e.publish()
+		}
+	}})
 }

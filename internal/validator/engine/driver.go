@@ -64,6 +64,7 @@ func (e *Engine) receiveConsensus(now time.Time, from stake.Index, payload []byt
 		e.config.Transport.Ban(from, err.Error())
 		return
 	}
+	e.lookForFork(from, message)
 	e.carryOut(now, e.router.Receive(now, from, message))
 	if wait := e.router.Charge(from, len(payload)); wait > 0 {
 		e.config.Transport.Pause(from, wait)
@@ -75,7 +76,7 @@ func (e *Engine) receiveConsensus(now time.Time, from stake.Index, payload []byt
 func (e *Engine) carryOut(now time.Time, effects overlay.Effects) {
 	e.noteStatus(now, e.router.Status())
 	if fork := e.core.Fork; fork != nil {
-		e.raiseAlarm(fork.Error())
+		e.raiseAlarm(now, fork)
 		return
 	}
 	e.send(now, effects.Send)

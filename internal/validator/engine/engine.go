@@ -93,6 +93,7 @@ type Engine struct {
 	health        health.View
 	router        *overlay.Router
 	outbox        outbox
+	alarm         alarm
 	// ledger is nil while there is no link to a ledger node.
 	ledger   *ledgerNode
 	evidence *evidence
@@ -118,7 +119,7 @@ type Engine struct {
 
 // Open locks the data directory and recovers what is in it, and then reads the clock. Call Tick next.
 func Open(config Config, clock func() time.Time) (*Engine, error) {
-	e := &Engine{config: config, network: config.History.First(), stale: true}
+	e := &Engine{config: config, network: config.History.First(), alarm: newAlarm(), stale: true}
 	e.introductions.random = rand.New(rand.NewChaCha8(e.seedFor("introductions")))
 	if err := e.open(clock); err != nil {
 		return nil, errors.Join(err, e.Close())
@@ -157,7 +158,13 @@ func (e *Engine) Close() (err error) {
 
 // Receive takes a message from an authenticated peer, and owns its payload. Batches and catching up are for ledger nodes.
 func (e *Engine) Receive(now time.Time, from stake.Index, channel peer.Channel, payload []byte) {
-	if e.halted() || e.idle || channel != peer.Consensus || e.roster.HasRetired(from) {
+	if e.idle || channel != peer.Consensus || e.roster.HasRetired(from) {
+		return
+	}
+	if e.halted() {
+		if !overlay.IsForked(payload) {
+			e.showFork(now, from)
+		}
 		return
 	}
 	e.receiveConsensus(now, from, payload)
@@ -166,6 +173,9 @@ func (e *Engine) Receive(now time.Time, from stake.Index, channel peer.Channel, 
 
 // Link says that a connection to a peer was made, or that it broke or could not be made.
 func (e *Engine) Link(now time.Time, other stake.Index, up bool) {
+	if e.halted() && up {
+		e.showFork(now, other)
+	}
 	if e.halted() || e.idle {
 		return
 	}
@@ -183,6 +193,7 @@ func (e *Engine) Link(now time.Time, other stake.Index, up bool) {
 // Tick acts on the time. Call it by Deadline.
 func (e *Engine) Tick(now time.Time) {
 	if e.halted() {
+		e.settle(now)
 		return
 	}
 	e.absences.catchUp(now, e.logAbsence)
@@ -200,9 +211,9 @@ func (e *Engine) SlowDown(factor float64) {
 // Deadline returns when the engine next needs a Tick, or zero if it never will. Any call or job may change it.
 func (e *Engine) Deadline() time.Time {
 	switch {
-	case e.halted():
+	case e.isSilent():
 		return time.Time{}
-	case e.idle:
+	case e.idle || e.halted():
 		return e.introductions.askAt
 	}
 	return timer.FirstDeadline(e.router.Deadline(), e.introductions.askAt)
@@ -219,7 +230,7 @@ func (e *Engine) settle(now time.Time) {
 		}
 		e.followRoster(now)
 	}
-	if !e.halted() {
+	if !e.isSilent() {
 		e.askIfLost(now)
 	}
 	e.publish()
@@ -236,6 +247,9 @@ func (e *Engine) start(slow job.Job) {
 }
 
 func (e *Engine) halted() bool { return e.stopped != nil }
+
+// isSilent reports whether the validator has halted for anything but a fork, and so has no more to do with its peers.
+func (e *Engine) isSilent() bool { return e.halted() && e.alarm.fork == nil }
 
 // stop halts a validator that can't go on. Unlike an alarm, this leaves no file, so the next start tries
 // again.

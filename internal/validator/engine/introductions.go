@@ -56,6 +56,8 @@ type introductions struct {
 func (e *Engine) askIfLost(now time.Time) {
 	in, pause, age := &e.introductions, askPause, now.Sub(time.UnixMilli(int64(e.final.Time)))
 	switch {
+	case e.halted():
+		pause = stalledAskPause
 	case e.idle || !e.core.Connected || e.config.Founders == nil:
 	// The peers that have answered may have been away just as long.
 	case e.core.NonceAt == 0 && in.asked-in.hurried < firstAsks && age > freshAge:
@@ -127,14 +129,14 @@ func (e *Engine) takesAddressesFrom(address string) bool {
 // seconds to refute. A validator that asks in a stall has votes to repeat, so it checks answers off the loop.
 func (e *Engine) Introduced(address string, answer []byte) {
 	in := &e.introductions
-	if e.halted() || in.unchecked == maxUnchecked {
+	if e.isSilent() || in.unchecked == maxUnchecked {
 		return
 	}
 	in.unchecked++
 	var introduction roster.Introduction
 	var err error
 	history, known := e.config.History, max(e.core.Final, e.told.height)
-	e.start(job.Job{Lane: job.Table, Work: func() error {
+	e.config.Jobs.Start(job.Job{Lane: job.Table, Work: func() error {
 		introduction, err = roster.DecodeIntroduction(answer)
 		if err != nil {
 			return nil
@@ -148,11 +150,15 @@ func (e *Engine) Introduced(address string, answer []byte) {
 		return nil
 	}, Done: func(now time.Time) {
 		in.unchecked--
-		if err != nil {
+		switch {
+		case e.alarm.fork != nil:
+			e.reviewFork()
+		case err != nil:
 			e.config.Log.Warn("an introduction is of no use", "from", address, "error", err)
-			return
+		case !e.halted():
+			e.takeIntroduction(now, address, introduction)
 		}
-		e.takeIntroduction(now, address, introduction)
+		e.settle(now)
 	}})
 }
 

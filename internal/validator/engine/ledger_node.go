@@ -43,6 +43,7 @@ func (e *Engine) Attach(now time.Time, to LedgerLink) {
 	e.ledger = attached
 	e.tellTable(now)
 	e.afterSaves(now, func(time.Time) { attached.greeted = true })
+	e.tellFork()
 	e.settle(now)
 }
 
@@ -85,26 +86,22 @@ func (e *Engine) closeLedgerLink() {
 
 // Hear takes the reports that have come from the ledger node. It may modify their slice.
 func (e *Engine) Hear(now time.Time, reports ...link.Report) {
-	if e.ledger == nil || e.halted() {
+	if e.ledger == nil {
 		return
-	}
-	for _, report := range reports {
-		if forked, found := report.(link.Forked); found {
-			e.raiseAlarm(forked.Reason)
-			e.settle(now)
-			return
-		}
 	}
 	others := slices.DeleteFunc(reports, func(report link.Report) bool { return report == link.Pong{} })
 	if len(others) < len(reports) {
 		e.ledger.owesPong = false
 	}
-	if len(others) == 0 || !e.roster.IsRelay(e.self) {
+	if len(others) == 0 || e.halted() || !e.roster.IsRelay(e.self) {
 		return
 	}
 	for _, report := range others {
-		if progress, is := report.(link.Progress); is {
-			e.ledger.headway, e.ledger.isolated = e.ledger.headway+1, progress.Isolated
+		switch report := report.(type) {
+		case link.Progress:
+			e.ledger.headway, e.ledger.isolated = e.ledger.headway+1, report.Isolated
+		case link.Forked:
+			e.checkFork(report.From, report.Proof)
 		}
 	}
 	if !e.ledger.following {

@@ -179,31 +179,24 @@ func (f *Forest) pathTo(hash chain.Hash, height uint64) (path Path) {
 	return path
 }
 
-// Irrevocable names the block of a height, if that is the height of the final block or of the highest seal.
-func (f *Forest) Irrevocable(height uint64) (block chain.Hash, known bool) {
-	if f.seal != nil && height == f.seal.Height {
-		return f.seal.Block, true
+// Fork returns the proof that the highest seal is of another chain than the final block, or nil. It can tell only if
+// the blocks between the two are here.
+func (f *Forest) Fork() *chain.Fork {
+	own, highest := f.final.Lineage(), chain.Lineage{Seal: f.seal}
+	if own.Seal == nil || f.seal == nil || f.seal.Block == own.Seal.Block {
+		return nil
 	}
-	return f.finalHash, height == f.final.Height
+	for block := f.blocks[f.seal.Block]; block != nil && block.Height > own.Seal.Height; block = f.blocks[block.Parent] {
+		highest.Headers = append(highest.Headers, block.Header)
+	}
+	slices.Reverse(highest.Headers)
+	return chain.FindFork(own, highest)
 }
 
-// Fork returns a chain.ErrFork if the highest seal is of a chain that doesn't have the final block. It can tell only
-// if the blocks between the two are here.
-func (f *Forest) Fork() error {
-	if f.seal == nil || f.seal.Height < f.final.Height {
-		return nil
-	}
-	hash := f.seal.Block
-	for height := f.seal.Height; height > f.final.Height; height-- {
-		if f.blocks[hash] == nil {
-			return nil
-		}
-		hash = f.blocks[hash].Parent
-	}
-	if hash == f.finalHash {
-		return nil
-	}
-	return chain.Fork(f.final.Height, f.finalHash, hash)
+// ForkWith returns the proof that a seal conflicts with the final block or with the highest seal, or nil.
+func (f *Forest) ForkWith(seal *chain.Certificate) *chain.Fork {
+	rival := chain.Lineage{Seal: seal}
+	return cmp.Or(chain.FindFork(f.final.Lineage(), rival), chain.FindFork(chain.Lineage{Seal: f.seal}, rival))
 }
 
 // NextFinality returns a proof of finality for the lowest block that it can prove final, and a path that starts with

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -20,9 +19,10 @@ import (
 //
 // Only the ledger node halts. Its validator goes on voting, as any validator without a ledger node does, but signs no
 // more Check or Execute votes. The exception is a fork, a final block that conflicts with this node's own. The
-// validator may have skipped past that, and its votes would build on one of the two chains. So it is told, and halts too.
+// validator may have skipped past that, so it is sent the proof, and halts too. It may also have the proof first, and
+// then the node halts on its word, and leaves the file to it.
 
-// alarmCost is what saving an alarm takes of a processor, for the simulator.
+// alarmCost is what saving an alarm, or comparing a landmark, takes of a processor, for the simulator.
 const alarmCost = 100 * time.Microsecond
 
 func (n *Node) halted() bool { return n.alarm != "" || n.stopped != nil }
@@ -33,27 +33,48 @@ func (n *Node) raiseAlarm(cause error) {
 	if n.halted() {
 		return
 	}
-	n.alarm = cause.Error()
-	path, reason := filepath.Join(n.config.Data, store.AlarmFile), n.alarm
-	n.config.Log.Error("ALARM: a ratified block is false, and this ledger node has halted", "reason", n.alarm, "file", path)
-	n.config.Jobs.Start(job.Job{Lane: job.Record, Cost: alarmCost, Work: func() error {
-		return store.WriteAlarm(n.config.Files, n.config.Data, reason)
+	c, reason := &n.config, cause.Error()
+	fork, _ := errors.AsType[*chain.Fork](cause)
+	n.alarm, n.fork = reason, fork
+	c.Log.Error("ALARM: a ratified block is false, and this ledger node has halted", "reason", reason, "file", filepath.Join(c.Data, store.AlarmFile))
+	c.Jobs.Start(job.Job{Lane: job.Record, Cost: alarmCost, Work: func() error {
+		if fork != nil {
+			return store.WriteFork(c.Files, c.Data, fork)
+		}
+		return store.WriteAlarm(c.Files, c.Data, reason)
 	}})
 	n.reportFork()
 }
 
-// isFork goes by the reason's words, since those are all that the alarm's file keeps.
-func isFork(alarm string) bool { return strings.HasPrefix(alarm, chain.ErrFork.Error()) }
-
 // reportFork tells the validator if the alarm is for a fork. Nothing else is reported after an alarm.
 func (n *Node) reportFork() {
-	if !n.config.Observer && isFork(n.alarm) {
-		n.config.Report(link.Forked{Reason: n.alarm})
+	if !n.config.Observer && n.fork != nil {
+		n.config.Report(link.Forked{Proof: n.fork, From: n.self})
 	}
 }
 
-// AwaitsValidator reports whether the node has halted for a fork, and so needs its link until the validator has heard.
-func (s Status) AwaitsValidator() bool { return !s.Observer && isFork(s.Alarm) }
+// AwaitsValidator reports whether the node has halted for a fork, and so stays up for as long as its link does.
+func (s Status) AwaitsValidator() bool { return !s.Observer && s.Fork != nil }
+
+// compareLandmark looks for a fork between a peer's old seal and the block that this node has at that height. Checking
+// the proof is left to the validator, which knows what the peer's word is worth.
+func (n *Node) compareLandmark(landmark link.Landmark) {
+	if n.comparing[landmark.From] || landmark.Seal.Height > n.final.Height {
+		return
+	}
+	n.comparing[landmark.From] = true
+	var fork *chain.Fork
+	jobs{n}.Start(job.Job{Lane: job.Serve, Cost: alarmCost, Work: func() error {
+		if own, err := n.replica.Block(landmark.Seal.Height); err == nil { // If not, another relay may have it.
+			fork = chain.FindFork(own.Lineage(), chain.Lineage{Seal: landmark.Seal})
+		}
+		return nil
+	}, Done: func(time.Time) {
+		if delete(n.comparing, landmark.From); fork != nil {
+			n.report(link.Forked{Proof: fork, From: landmark.From})
+		}
+	}})
+}
 
 func (n *Node) foundFalse(ratified *chain.Block, fault error) {
 	n.raiseAlarm(fmt.Errorf("ratified block %d.%d (%v): %w", ratified.Height, ratified.Iteration, ratified.Hash(), fault))

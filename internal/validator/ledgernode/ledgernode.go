@@ -138,6 +138,9 @@ type Node struct {
 	// reason.
 	alarm   string
 	stopped error
+	// fork is the proof, if the alarm is for a fork. comparing are the peers whose landmarks are being looked up.
+	fork      *chain.Fork
+	comparing map[stake.Index]bool
 	// gap is the first gap in an archive's history, or zero.
 	gap      store.Gap
 	rollCall link.RollCall
@@ -149,6 +152,7 @@ type Node struct {
 // time, and reads the clock once recovery is done. Call Tick next.
 func Open(config Config, clock func() time.Time) (_ *Node, err error) {
 	n := &Node{config: config, network: config.History.First(), pings: pings{runner: config.Jobs, answer: config.Report}}
+	n.comparing = map[stake.Index]bool{}
 	n.evidence.Store(new([]chain.Evidence))
 	if err := n.openMembership(); err != nil {
 		return nil, err
@@ -169,7 +173,7 @@ func Open(config Config, clock func() time.Time) (_ *Node, err error) {
 
 func (n *Node) openLedger() (err error) {
 	c := &n.config
-	if n.alarm, err = store.ReadAlarm(c.Files, c.Data); err != nil {
+	if n.alarm, n.fork, err = store.ReadAlarm(c.Files, c.Data); err != nil {
 		return err
 	}
 	settings := replica.Config{
@@ -263,6 +267,10 @@ func (n *Node) take(now time.Time, notice link.Notice) {
 		n.config.Listener.Attested(notice.Header)
 	case link.RollCall:
 		n.rollCall = notice
+	case link.Landmark:
+		n.compareLandmark(notice)
+	case link.Forked:
+		n.alarm, n.fork = notice.Proof.Error(), notice.Proof
 	case link.Caught:
 		n.evidence.Store(new(chain.WithProof(n.Evidence(), notice.Proof)))
 	default:

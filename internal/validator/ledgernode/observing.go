@@ -57,6 +57,12 @@ func (n *Node) FoundFalse(now time.Time, block *chain.Block, fault error) {
 	n.settle(now)
 }
 
+// FoundFork raises the alarm for a proof that has been verified.
+func (n *Node) FoundFork(now time.Time, fork *chain.Fork) {
+	n.raiseAlarm(fork)
+	n.settle(now)
+}
+
 // checkElectorate checks that a block was voted on by the electorate that the ledger says is in force. Handovers alone
 // show only what a quorum signed. Only the ledger shows that the operators' amendments were really executed, and not
 // withdrawn.

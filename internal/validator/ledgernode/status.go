@@ -27,8 +27,9 @@ type Status struct {
 	LacksArchive bool
 	// Final is the newest block on its disk.
 	Final chain.FinalBlock
-	// Alarm says why it has halted.
+	// Alarm says why it has halted. Fork is the proof, if it has halted for a fork.
 	Alarm string
+	Fork  *chain.Fork
 	// Validator is what the node's validator last said of itself. On an observer, package observer supplies it.
 	Validator link.Standing
 	// Roster says who is who, and Electorate who votes now.
@@ -104,7 +105,7 @@ func (n *Node) assess() Status {
 	n.caughtUp = usable && (n.caughtUp || fetched && n.standing.Condition != condition.CatchingUp)
 	status := Status{
 		Condition: n.standing.Condition, Relay: n.relay, Observer: n.config.Observer, Unsure: !n.isSure() || n.halted(), Fetched: fetched && n.standing.Connected,
-		Final: n.final, Alarm: n.alarm, Validator: n.standing, Roster: n.roster, Electorate: n.electorate(), gap: n.gap, lacking: n.lackingInStall(), seated: seated,
+		Final: n.final, Alarm: n.alarm, Fork: n.fork, Validator: n.standing, Roster: n.roster, Electorate: n.electorate(), gap: n.gap, lacking: n.lackingInStall(), seated: seated,
 		LacksArchive: n.catchUp.LacksArchive(), unreached: n.unreachedInStall(),
 	}
 	switch {
@@ -158,6 +159,8 @@ func (n *Node) firstGap() store.Gap {
 func (s Status) Reason() string {
 	theirs := s.Validator.Reason
 	switch {
+	case s.Fork != nil:
+		return "ALARM: this node has halted, because " + s.Alarm
 	case s.Alarm != "":
 		return "ALARM: this ledger node has halted, because the chain and its own ledger disagree: " + s.Alarm
 	case s.lacking != store.Gap{}:

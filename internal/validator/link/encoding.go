@@ -39,6 +39,7 @@ const (
 	wantKind
 	pongKind
 	forkedKind
+	landmarkKind
 )
 
 // maxReasonLength is far more than any reason takes.
@@ -71,6 +72,10 @@ func AppendNotice(out []byte, notice Notice, now time.Time) []byte {
 		return n.Proof.Append(append(out, caughtKind))
 	case Ping:
 		return append(out, pingKind)
+	case Landmark:
+		return appendIndex(n.Seal.Append(append(out, landmarkKind)), n.From)
+	case Forked:
+		return AppendReport(out, n)
 	}
 	panic("a notice has no encoding")
 }
@@ -102,6 +107,10 @@ func ReadNotice(r *wire.Reader, now time.Time) Notice {
 		return Caught{Proof: chain.ReadEvidence(r)}
 	case pingKind:
 		return Ping{}
+	case landmarkKind:
+		return Landmark{Seal: chain.ReadCertificate(r), From: readIndex(r)}
+	case forkedKind:
+		return readForked(r)
 	}
 	r.Fail("not a notice")
 	return nil
@@ -124,7 +133,7 @@ func AppendReport(out []byte, report Report) []byte {
 	case Pong:
 		return append(out, pongKind)
 	case Forked:
-		return wire.AppendBytes(append(out, forkedKind), r.Reason)
+		return appendIndex(r.Proof.Append(append(out, forkedKind)), r.From)
 	}
 	panic("a report has no encoding")
 }
@@ -146,7 +155,7 @@ func ReadReport(r *wire.Reader) Report {
 	case pongKind:
 		return Pong{}
 	case forkedKind:
-		return Forked{Reason: string(r.Bytes(maxReasonLength))}
+		return readForked(r)
 	}
 	r.Fail("not a report")
 	return nil
@@ -190,6 +199,8 @@ func readStanding(r *wire.Reader) Standing {
 	}
 	return s
 }
+
+func readForked(r *wire.Reader) Forked { return Forked{Proof: chain.ReadFork(r), From: readIndex(r)} }
 
 func readResults(r *wire.Reader) chain.Results {
 	return chain.Results{Outcomes: chain.ReadHash(r), State: chain.ReadHash(r), Change: chain.ReadHash(r)}

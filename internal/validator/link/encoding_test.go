@@ -28,15 +28,16 @@ func examples(t testing.TB) (notices []Notice, reports []Report) {
 		Finality: &chain.Finality{Headers: []chain.Header{block.Header, block.Closing(results)}, Validation: seal, Seal: seal},
 	}
 	vote := chain.Vote{Statement: seal.Statement, Signer: 2}
+	forked := Forked{&chain.Fork{Lower: seal, Higher: seal, Between: []chain.Header{block.Header}}, 2}
 	notices = []Notice{
 		Validated{block, 3, true}, Certified{seal, 2}, Check{block, 1, sentAt.Add(-time.Second)}, Check{Candidate: block}, Canvass{}, Select{hash}, Ping{},
 		Table{2, ed25519.NewKeyFromSeed(hash[:]), []epoch.Addresses{{Peer: "a:1", API: "a:2", Region: "east", Ledger: "a:4"}}, []*epoch.Handover{{Change: change, Header: block.Header, Seal: seal}}, true, change},
 		Standing{condition.Stalled, "why", true, false, 1, 2, 3, 4, 5, true}, Opening{sentAt.Add(time.Second), 1},
-		Attested{block.Header}, RollCall{7, stake.SetOf(1, 3)}, Caught{chain.Evidence{First: vote, Second: vote}},
+		Attested{block.Header}, RollCall{7, stake.SetOf(1, 3)}, Caught{chain.Evidence{First: vote, Second: vote}}, Landmark{seal, 3}, forked,
 	}
 	reports = []Report{
 		Progress{true, final, false}, Progress{false, chain.FinalBlock{Block: new(chain.Block)}, true}, Executed{hash, 7, results, change},
-		Verdict{hash, true}, Selection{hash, []chain.Hash{hash}, true}, Want{hash, 7}, Pong{}, Forked{"why"},
+		Verdict{hash, true}, Selection{hash, []chain.Hash{hash}, true}, Want{hash, 7}, Pong{}, forked,
 	}
 	return notices, reports
 }

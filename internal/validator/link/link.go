@@ -13,7 +13,8 @@
 //	    | <-------------- Selection ------------ |
 //	    | --- Ping ----------------------------> |   do you still work?
 //	    | <-------------- Pong ----------------- |
-//	    | <-------------- Forked --------------- |   two final blocks conflict: stop
+//	    | --- Landmark ------------------------> |   is this peer's old block on our chain?
+//	    | <-------------- Forked --------------> |   two final blocks conflict: stop
 //
 // Neither ever waits for the other. A validator whose ledger node is slow, stale or dead goes on voting, but signs no
 // Check or Execute. Messages arrive in order, or else the link is made afresh. A new link starts with a Progress, and
@@ -112,8 +113,20 @@ type Want struct {
 // A Pong answers Ping, once the ledger node has finished all the jobs that it had when the Ping arrived.
 type Pong struct{}
 
-// Forked says that the ledger node has seen a final block which conflicts with its own, and has halted.
-type Forked struct{ Reason string }
+// Forked carries the proof of a fork. A ledger node reports one that it has found, and its validator checks that. A
+// validator sends the one for which it has halted, and then its ledger node halts too.
+type Forked struct {
+	Proof *chain.Fork
+	// From is the validator that answers for the proof: the sender of a Landmark, or else this one.
+	From stake.Index
+}
+
+// A Landmark is a peer's seal of an old block, and is the one certificate that comes unverified. If the ledger has another
+// block at that height, the answer is Forked.
+type Landmark struct {
+	Seal *chain.Certificate
+	From stake.Index
+}
 
 func (Validated) notice() {}
 func (Certified) notice() {}
@@ -121,6 +134,8 @@ func (Check) notice()     {}
 func (Canvass) notice()   {}
 func (Select) notice()    {}
 func (Ping) notice()      {}
+func (Landmark) notice()  {}
+func (Forked) notice()    {}
 
 func (Progress) report()  {}
 func (Executed) report()  {}

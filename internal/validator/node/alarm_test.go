@@ -7,7 +7,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/validator/node"
@@ -69,17 +74,93 @@ func TestOnlyRemovingTheAlarmsFileLetsALedgerNodeGoOn(t *testing.T) {
 	n.transfer("after")
 }
 
+// forkBy returns two seals of one height, each by these validators of the genesis.
+func (n *network) forkBy(signers ...*validator) *chain.Fork {
+	network := must.Get(epoch.NewHistory(n.cluster.Genesis, chain.BLS())).First()
+	seal := func(block byte) *chain.Certificate {
+		certificate := &chain.Certificate{Statement: chain.Statement{Kind: chain.Seal, Height: 2, Block: chain.Hash{block}}}
+		var signatures []bls.Signature
+		for _, v := range signers {
+			certificate.Signers.Add(stake.Index(v.number))
+			signatures = append(signatures, bls.NewSecretKey(v.firstKey().Vote).Sign(network.Message(certificate.Statement)))
+		}
+		certificate.Sum, _ = network.Keys.Add(signatures)
+		return certificate
+	}
+	return &chain.Fork{Lower: seal(1), Higher: seal(2)}
+}
+
+func (v *validator) awaitFork() {
+	v.Helper()
+	v.await("halted for a fork", func(status *v1.GetNetworkResponse) bool {
+		_, err := os.Stat(filepath.Join(v.home.Paths.Data, store.AlarmFile))
+		return err == nil && strings.Contains(status.Reason, "ALARM") && strings.Contains(status.Reason, "two final blocks conflict") && status.Final == nil
+	})
+}
+
+// stopHalted is stop for a node that may end with its alarm.
+func (v *validator) stopHalted() {
+	v.cancel()
+	if err := <-v.ended; err != nil && !strings.Contains(err.Error(), engine.ErrAlarm.Error()) {
+		v.Error(err)
+	}
+}
+
+func TestOneValidatorsProofOfAForkHaltsEveryValidatorAndObserver(t *testing.T) {
+	n := startNetwork(t, 4)
+	observer, _ := n.startObserver()
+	first := n.validators[0]
+	first.stop()
+	n.check(store.WriteFork(disk.OS{}, first.home.Paths.Data, n.forkBy(n.validators[1:]...)))
+	first.start()
+	all := append([]*validator{observer}, n.validators...)
+	for _, v := range all {
+		v.awaitFork()
+	}
+	for _, v := range all {
+		v.stopHalted()
+	}
+}
+
+// The liar shows its proof to every peer, and to the observer.
+func TestAProofOfAForkThatLacksAQuorumHaltsNobodyElse(t *testing.T) {
+	n := startNetwork(t, 4)
+	liar := n.validators[0]
+	liar.stop()
+	n.check(store.WriteFork(disk.OS{}, liar.home.Paths.Data, n.forkBy(n.validators[:2]...)))
+	liar.start()
+	liar.awaitFork()
+	_, desk := n.startObserver()
+	for _, ref := range []string{"first", "second", "third"} {
+		n.settleAt(desk, n.instruction(ref))
+	}
+	liar.stopHalted()
+}
+
+// Validator 3 sleeps while the others replace their keys, and is then shown what their old keys have forged.
+func TestAValidatorWithdrawsAnAlarmThatRetiredKeysHaveCaused(t *testing.T) {
+	n := startNetwork(t, 4)
+	sleeper, forged := n.validators[3], n.forkBy(n.validators[:3]...)
+	sleeper.stop()
+	for _, v := range n.validators[:3] {
+		fresh, _, err := config.AddValidatorKey(v.home.Paths.Key)
+		n.check(err)
+		n.askAsValidator(stake.Index(v.number), v.firstKey(), fresh, epoch.Addresses{})
+		v.awaitEpoch(uint32(v.number) + 1)
+	}
+	n.check(store.WriteFork(disk.OS{}, sleeper.home.Paths.Data, forged))
+	sleeper.start()
+	sleeper.awaitVoting(n.transfer("after its return").Height + 1)
+}
+
 func TestAForkThatALedgerNodeHasSeenHaltsItsValidatorAcrossRestarts(t *testing.T) {
 	n := startNetwork(t, 1)
 	v := n.validators[0]
 	v.stop()
-	n.check(store.WriteAlarm(disk.OS{}, v.home.Ledger.Data, chain.Fork(7, chain.Hash{1}, chain.Hash{2}).Error()))
+	n.check(store.WriteFork(disk.OS{}, v.home.Ledger.Data, n.forkBy(v)))
 	for _, alarmed := range []string{v.home.Ledger.Data, v.home.Paths.Data} {
 		v.start()
-		v.await("halted", func(status *v1.GetNetworkResponse) bool {
-			_, err := os.Stat(filepath.Join(v.home.Paths.Data, store.AlarmFile))
-			return err == nil && strings.Contains(status.Reason, "validator has stopped: ALARM: two final blocks conflict") && status.Final == nil
-		})
+		v.awaitFork()
 		if v.metric("voting") != "0" || v.metric("alarm") != "1" {
 			t.Errorf("voting is %s, and alarm %s", v.metric("voting"), v.metric("alarm"))
 		}

@@ -183,7 +183,7 @@ func (l *ledgerNode) followValidator(ctx context.Context) (err error) {
 	for notices := l.early; err == nil; notices, err = l.link.Receive() {
 		l.loop.urgently(func(now time.Time) { l.node.Notify(now, notices...) })
 	}
-	if ctx.Err() != nil || l.node.Status().Alarm != "" {
+	if status := l.node.Status(); ctx.Err() != nil || status.Alarm != "" && !status.AwaitsValidator() {
 		return nil // The node is ending for another reason, which is reported elsewhere.
 	}
 	return err

@@ -47,7 +47,7 @@ func (l *ledgerProcess) assemble(backend api.Backend, versionOf func(stake.Index
 
 // follow runs the node with its source of blocks and any other parts. It returns when ctx ends, when a part or the disk
 // fails, or alarmTime after an alarm. An alarm stops the source at once. For a relay that closes the link, so the
-// validator knows that it has no ledger node to rely on. After a fork the validator halts too, and closes the link itself.
+// validator knows that it has no ledger node to rely on. After a fork it runs for as long as the link lasts, to show observers the proof.
 func (l *ledgerProcess) follow(ctx context.Context, source func(context.Context) error, parts ...func(context.Context) error) error {
 	defer func() { l.log.Info("stopped", "final", l.node.Status().Final.Height) }()
 	l.loop.start(l.node, func() (bool, error) { return l.node.Status().Alarm != "", l.node.Err() })
@@ -68,6 +68,9 @@ func (l *ledgerProcess) follow(ctx context.Context, source func(context.Context)
 func (l *ledgerProcess) watch(ctx context.Context) error {
 	if halted, err := l.loop.wait(ctx); !halted {
 		return err
+	}
+	if l.node.Status().AwaitsValidator() {
+		return nil
 	}
 	return l.soundAlarm(ctx)
 }

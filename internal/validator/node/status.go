@@ -27,7 +27,7 @@ func (v *validator) describe() api.Status {
 	return v.withClock(api.Status{
 		Condition: apiConditions[status.Condition], Reason: v.withShortage(status.Reason()), Voting: status.Voting, StakePresent: status.Present,
 		CatchUp: api.Progress{Height: status.Final, Target: status.Target},
-		Unsure:  status.Unsure, Halted: status.Stopped != nil, Stopped: status.Stopped != nil && !errors.Is(status.Stopped, engine.ErrAlarm), Final: status.Newest,
+		Unsure:  status.Unsure, Halted: status.Stopped != nil, Stopped: status.Stopped != nil && !errors.Is(status.Stopped, engine.ErrAlarm), Final: status.Newest, Fork: status.Fork,
 		Electorate: status.Electorate, Proposal: v.describeProposal(status.Roster.Proposed, status.Final, status.ReadyStake), Versions: v.versions,
 	})
 }
@@ -39,7 +39,7 @@ func (l *ledgerProcess) describe() api.Status {
 	return l.withClock(api.Status{
 		Condition: apiConditions[status.Condition], Reason: l.withShortage(status.Reason()), Voting: validator.Voting && !halted, StakePresent: validator.Present,
 		CatchUp: api.Progress{Height: final, Target: max(final, validator.Final)},
-		Unsure:  status.Unsure, Fetched: status.Fetched, KnownFinal: validator.Final, Halted: halted, Stopped: halted && status.Alarm == "", Final: status.Final,
+		Unsure:  status.Unsure, Fetched: status.Fetched, KnownFinal: validator.Final, Halted: halted, Stopped: halted && status.Alarm == "", Final: status.Final, Fork: status.Fork,
 		Electorate: status.Electorate, Proposal: l.describeProposal(status.Roster.Proposed, final, validator.Ready), Versions: l.versions,
 	})
 }

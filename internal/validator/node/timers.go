@@ -7,6 +7,8 @@ const (
 	// alarmTime is how long a node that has halted goes on serving its status and metrics
 	// before it exits, so that monitoring which looks every 15 s is sure to see why.
 	alarmTime = 30 * time.Second
+	// forkReviewInterval is how often a validator that has halted for a fork looks whether it has withdrawn the alarm.
+	forkReviewInterval = 200 * time.Millisecond
 	// A ledger node that has ended is started again after a pause, which doubles from the shortest to the longest as
 	// long as each ledger node ends within steadyLife. Even the longest pause leaves a ledger node time to be back
 	// within 10 s.

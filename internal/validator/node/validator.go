@@ -126,17 +126,23 @@ func (v *validator) review() (halted bool, err error) {
 	return status.Stopped != nil, nil
 }
 
-// watchEngine ends the validator when a job fails, or some time after the engine has halted.
+// watchEngine ends the validator when a job fails, or some time after the engine has halted. One that has halted for a
+// fork stays up, to show its peers the proof.
 func (v *validator) watchEngine(ctx context.Context) error {
 	if halted, err := v.loop.wait(ctx); !halted {
 		return err
 	}
-	stopped := v.engine.Status().Stopped
-	if _, moved := errors.AsType[*engine.MovedError](stopped); !moved {
-		v.log.Error("this validator can't follow the chain, and has stopped", "reason", stopped)
+	status := v.engine.Status()
+	if _, moved := errors.AsType[*engine.MovedError](status.Stopped); moved {
+		return status.Stopped
+	}
+	v.log.Error("this validator can't follow the chain, and has stopped", "reason", status.Stopped)
+	if status.Fork == nil {
 		linger(ctx)
 	}
-	return stopped
+	for v.engine.Status().Fork != nil && sleep(ctx, forkReviewInterval) {
+	}
+	return v.engine.Status().Stopped
 }
 
 // close stops the validator and releases its files and ports. It ignores errors: whatever matters was synced before

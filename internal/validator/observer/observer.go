@@ -9,6 +9,7 @@
 //	stream     turning one relay's messages into whole, proven blocks
 //	blocks     checking their signatures, and handing them to the ledger node
 //	handovers  following the stake table as it changes
+//	fork       halting when a relay shows that the chain has forked
 //	standing   telling the ledger node whether it may answer desks
 //	forward    passing desks' submissions on to relays
 //	repair     fetching damaged blocks again

@@ -187,7 +187,7 @@ func (o *Observer) followRelays(ctx context.Context) error {
 		if failure == nil && s.next == before+1 && (failedBefore || errors.Is(ended, errOtherKey)) {
 			failure = o.lookForRelays(ctx, source)
 		}
-		if failure != nil {
+		if failure = cmp.Or(failure, o.heedFork(ctx, source, ended)); failure != nil {
 			return failure
 		}
 		o.streamEnded(source, s.next > before+1 && !errors.Is(ended, errLongProof), ended)

@@ -122,6 +122,10 @@ func (s *stream) open(ctx context.Context) (*connect.ServerStreamForClient[v1.Fo
 
 // receive returns the block that a message completes, if any.
 func (s *stream) receive(ctx context.Context, message *v1.FollowResponse) (block *wholeBlock, err error) {
+	if len(message.Fork) > 0 {
+		fork, err := chain.DecodeFork(message.Fork)
+		return nil, cmp.Or(err, error(fork)) // It has yet to be verified: see heedFork.
+	}
 	if err := s.hold(message.Batches); err != nil {
 		return nil, err
 	}

@@ -260,8 +260,8 @@ func (r *Replica) replay(blocks []PastBlock, from provenance) error {
 // conflictWith returns the error for a final block of the next height that has another parent than the final block here.
 func (r *Replica) conflictWith(next chain.FinalBlock) error {
 	own := r.Final()
-	if r.network.CanShowFork(own.Seal(), next.Seal()) {
-		return chain.Fork(own.Height, own.Hash(), next.Parent)
+	if fork := chain.FindFork(own.Lineage(), next.Lineage()); fork != nil && r.network.AreCredible(fork.Lower, fork.Higher) {
+		return fork
 	}
 	return fmt.Errorf("%w, unless a retired table has forged it: height %d is %v here, and %v there", ErrDiverged, own.Height, own.Hash(), next.Parent)
 }

@@ -97,8 +97,10 @@ type FollowResponse struct {
 	Block    []byte `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
 	Outcomes []byte `protobuf:"bytes,3,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// The relay's newest final height, and the stake at its last roll call. These are only its word.
-	FinalHeight   uint64 `protobuf:"varint,4,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
-	StakePresent  uint64 `protobuf:"varint,5,opt,name=stake_present,json=stakePresent,proto3" json:"stake_present,omitempty"`
+	FinalHeight  uint64 `protobuf:"varint,4,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
+	StakePresent uint64 `protobuf:"varint,5,opt,name=stake_present,json=stakePresent,proto3" json:"stake_present,omitempty"`
+	// The proof of a fork, from a relay that has halted for it. The stream then ends.
+	Fork          []byte `protobuf:"bytes,6,opt,name=fork,proto3" json:"fork,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +170,13 @@ func (x *FollowResponse) GetStakePresent() uint64 {
 	return 0
 }
 
+func (x *FollowResponse) GetFork() []byte {
+	if x != nil {
+		return x.Fork
+	}
+	return nil
+}
+
 var File_tidewater_v1_feed_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_feed_proto_rawDesc = "" +
@@ -179,13 +188,14 @@ const file_tidewater_v1_feed_proto_rawDesc = "" +
 	"credential\x12\x1f\n" +
 	"\vfrom_height\x18\x02 \x01(\x04R\n" +
 	"fromHeight\x12#\n" +
-	"\rwith_outcomes\x18\x03 \x01(\bR\fwithOutcomes\"\xa4\x01\n" +
+	"\rwith_outcomes\x18\x03 \x01(\bR\fwithOutcomes\"\xb8\x01\n" +
 	"\x0eFollowResponse\x12\x18\n" +
 	"\abatches\x18\x01 \x03(\fR\abatches\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\fR\x05block\x12\x1a\n" +
 	"\boutcomes\x18\x03 \x01(\fR\boutcomes\x12!\n" +
 	"\ffinal_height\x18\x04 \x01(\x04R\vfinalHeight\x12#\n" +
-	"\rstake_present\x18\x05 \x01(\x04R\fstakePresent2T\n" +
+	"\rstake_present\x18\x05 \x01(\x04R\fstakePresent\x12\x12\n" +
+	"\x04fork\x18\x06 \x01(\fR\x04fork2T\n" +
 	"\vFeedService\x12E\n" +
 	"\x06Follow\x12\x1b.tidewater.v1.FollowRequest\x1a\x1c.tidewater.v1.FollowResponse0\x01BHZFgithub.com/tidewater-clearing/tidewater/proto/tidewater/v1;tidewaterv1b\x06proto3"
 

@@ -2,6 +2,7 @@ package chaintest
 
 import (
 	"crypto/ed25519"
+	"fmt"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -77,4 +78,13 @@ func (n *Network) Header(electorate chain.Electorate, height uint64) chain.Heade
 		Height: height, Time: n.Origin.Time + height*uint64(n.Parameters.BlockInterval),
 		Contents: chain.ContentsHash(nil), Electorate: electorate, Next: electorate,
 	}
+}
+
+// RetireKeys replaces the keys of every validator of the genesis, by a handover at a height.
+func (n *Network) RetireKeys(height uint64) {
+	var rotations []*epoch.Amendment
+	for validator := range stake.Index(n.Table.Len()) {
+		rotations = append(rotations, n.Rotate(validator, fmt.Sprint("successor-", validator)))
+	}
+	n.Change(height, rotations...)
 }
