@@ -37,7 +37,7 @@ func Rotate(s *State, keyring string, newKeys bool, to epoch.Addresses) (*Rotati
 	rotation := &Rotation{Validator: validator, Sender: instruction.Signer{Member: instruction.ValidatorSender(uint32(validator)), Secret: present.Network.Ed25519()}}
 	next := present
 	if newKeys {
-		if next, rotation.KeyFile, err = config.AddValidatorKey(keyring); err != nil {
+		if next, rotation.KeyFile, err = config.AddValidatorKey(keyring, validator); err != nil {
 			return nil, err
 		}
 	}
@@ -52,12 +52,13 @@ func Rotate(s *State, keyring string, newKeys bool, to epoch.Addresses) (*Rotati
 	return rotation, nil
 }
 
-// identify finds the key in a keyring that is in an epoch's table, and the validator that it belongs to.
+// identify finds the key in a keyring that is in its own row of an epoch's table, and the validator that it belongs to.
 func identify(table *epoch.Epoch, keyring string) (stake.Index, config.ValidatorKey, error) {
 	keys, err := config.ReadKeyring(keyring)
-	for _, key := range keys {
+	for _, key := range slices.Backward(keys) {
 		public := bls.NewSecretKey(key.Vote).Public()
-		if index := slices.IndexFunc(table.Validators, func(v epoch.Validator) bool { return v.VoteKey == public }); index >= 0 {
+		index := slices.IndexFunc(table.Validators, func(v epoch.Validator) bool { return v.VoteKey == public })
+		if index >= 0 && table.Owns(stake.Index(index), public, key.Purpose) {
 			return stake.Index(index), key, nil
 		}
 	}

@@ -243,6 +243,7 @@ func (o *operators) rotate(validator stake.Index) {
 	m, row := o.holders()[validator], &o.epoch().Validators[validator]
 	present := m.keys[slices.IndexFunc(m.keys, func(key roster.Key) bool { return key.Vote == row.VoteKey })]
 	key, public := o.newKey()
+	key.Purpose = epoch.Replacing(validator)
 	m.keys = append(m.keys, key)
 	if m.twin != nil {
 		m.twin.keys = m.keys

@@ -125,6 +125,32 @@ func (v *Validator) Had(key bls.PublicKey) bool {
 	return slices.ContainsFunc(v.FormerKeys, func(former FormerKey) bool { return former.Key == key })
 }
 
+// A Purpose says which row of the table a vote key was drawn for, and is kept with its secret. Whoever steals a key that
+// has never been used can put it in a row of their own, so the table alone doesn't show whose it is.
+type Purpose struct {
+	// Replaces is false for a validator's first key, which is drawn before it has a row.
+	Replaces  bool
+	Validator stake.Index
+}
+
+// Replacing returns the purpose of a validator's later keys.
+func Replacing(validator stake.Index) Purpose { return Purpose{true, validator} }
+
+// Owns reports whether a row has or had a vote key, and is the row that the key was drawn for. A first key is for the
+// row that began with it.
+func (e *Epoch) Owns(validator stake.Index, key bls.PublicKey, purpose Purpose) bool {
+	row, err := e.row(validator)
+	switch {
+	case err != nil:
+		return false
+	case purpose.Replaces:
+		return purpose.Validator == validator && (row.VoteKey == key || row.Had(key))
+	case len(row.FormerKeys) == 0:
+		return row.VoteKey == key
+	}
+	return len(row.FormerKeys) < MaxFormerKeys && row.FormerKeys[0].Key == key
+}
+
 // isPrintable keeps what goes into logs and onto terminals free of control characters.
 func isPrintable(text string) bool {
 	return utf8.ValidString(text) && !strings.ContainsFunc(text, unicode.IsControl)

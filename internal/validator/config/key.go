@@ -14,6 +14,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/durable"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // maxKeyFileBytes bounds what is read from a file that should hold a key.
@@ -47,6 +49,8 @@ type ValidatorKey struct {
 	Vote Seed
 	// Network derives the Ed25519 key that authenticates connections.
 	Network Seed
+	// Purpose is zero for a validator's first key.
+	Purpose epoch.Purpose
 }
 
 // MemberKey holds the secret with which a member signs instructions.
@@ -75,12 +79,13 @@ const (
 
 // keyFile is the JSON on disk, for any kind of key.
 type keyFile struct {
-	Kind    string  `json:"kind"`
-	Member  *uint64 `json:"member,omitempty"`
-	Version uint64  `json:"version,omitempty"`
-	Signing string  `json:"signing_secret,omitempty"`
-	Vote    string  `json:"vote_secret,omitempty"`
-	Network string  `json:"network_secret,omitempty"`
+	Kind      string       `json:"kind"`
+	Member    *uint64      `json:"member,omitempty"`
+	Version   uint64       `json:"version,omitempty"`
+	Validator *stake.Index `json:"validator,omitempty"`
+	Signing   string       `json:"signing_secret,omitempty"`
+	Vote      string       `json:"vote_secret,omitempty"`
+	Network   string       `json:"network_secret,omitempty"`
 }
 
 // ReadValidatorKey reads a validator's key file. It fails if other users have access to the file.
@@ -120,7 +125,11 @@ func (k ObserverKey) Write(path string) error {
 func (k ValidatorKey) Write(path string) error { return k.file().write(path, nil) }
 
 func (k ValidatorKey) file() keyFile {
-	return keyFile{Kind: validatorKind, Vote: hex.EncodeToString(k.Vote[:]), Network: hex.EncodeToString(k.Network[:])}
+	file := keyFile{Kind: validatorKind, Vote: hex.EncodeToString(k.Vote[:]), Network: hex.EncodeToString(k.Network[:])}
+	if k.Purpose.Replaces {
+		file.Validator = &k.Purpose.Validator
+	}
+	return file
 }
 
 // Write saves the key for its owner's eyes only. It never replaces a file.
@@ -178,6 +187,9 @@ func parseValidatorKey(text []byte) (key ValidatorKey, err error) {
 	file, err := parseKeyFile(text, validatorKind)
 	if err != nil {
 		return key, err
+	}
+	if file.Validator != nil {
+		key.Purpose = epoch.Replacing(*file.Validator)
 	}
 	err = errors.Join(key.Vote.parse("vote_secret", file.Vote), key.Network.parse("network_secret", file.Network))
 	return key, err

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // A validator's keyring is the file that its configuration names, and any others that have the same name
@@ -32,9 +35,9 @@ func ReadKeyring(path string) ([]ValidatorKey, error) {
 	return keys, nil
 }
 
-// AddValidatorKey draws a new key, and returns once it is safely in the keyring. It belongs to the owner of the
+// AddValidatorKey draws a new key for a validator, and returns once it is safely in the keyring. It belongs to the owner of the
 // newest key, so that the validator can read it even if root has made it.
-func AddValidatorKey(path string) (key ValidatorKey, file string, err error) {
+func AddValidatorKey(path string, validator stake.Index) (key ValidatorKey, file string, err error) {
 	numbers, err := keyNumbers(path)
 	if err != nil {
 		return key, "", err
@@ -44,7 +47,7 @@ func AddValidatorKey(path string) (key ValidatorKey, file string, err error) {
 	if err != nil {
 		return key, "", err
 	}
-	key, file = ValidatorKey{Vote: NewSeed(), Network: NewSeed()}, keyPath(path, newest+1)
+	key, file = ValidatorKey{Vote: NewSeed(), Network: NewSeed(), Purpose: epoch.Replacing(validator)}, keyPath(path, newest+1)
 	return key, file, key.file().write(file, like)
 }
 

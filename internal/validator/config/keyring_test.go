@@ -17,7 +17,7 @@ func TestAKeyringGrowsInOrderAndDoesNotMissDestroyedKeys(t *testing.T) {
 	must.Succeed(t, want[0].Write(path))
 	must.Succeed(t, os.WriteFile(path+".2.77.unfinished", []byte("{"), 0o600))
 	for range 10 {
-		key, _, err := AddValidatorKey(path)
+		key, _, err := AddValidatorKey(path, 7)
 		must.Succeed(t, err)
 		want = append(want, key)
 	}
@@ -35,7 +35,7 @@ func TestANewKeyBelongsToTheOwnerOfTheLast(t *testing.T) {
 	path, owner := filepath.Join(t.TempDir(), "validator.key"), cmp.Or(os.Geteuid(), 65534)
 	must.Succeed(t, ValidatorKey{}.Write(path))
 	must.Succeed(t, os.Chown(path, owner, -1))
-	_, added, err := AddValidatorKey(path)
+	_, added, err := AddValidatorKey(path, 7)
 	must.Succeed(t, err)
 	if got := must.Get(os.Stat(added)).Sys().(*syscall.Stat_t).Uid; int(got) != owner {
 		t.Errorf("the validator's user is %d, and its new key belongs to %d", owner, got)

@@ -53,9 +53,9 @@ type Config struct {
 	// again, off the loop, when the chain names a key that the validator lacks.
 	ReadKeys func() ([]roster.Key, error)
 	// Self is the validator's index, unless its keys are only in another row of the table. Give roster.Nobody, or the
-	// index from a MovedError. LastSelf is its index when it last ran, which decides if several rows have its keys.
-	Self, LastSelf stake.Index
-	Versions       replica.Versions
+	// index from a MovedError.
+	Self     stake.Index
+	Versions replica.Versions
 	// Seed must be secret, and new at every start.
 	Seed [32]byte
 	// Founders are the addresses of the validators in the genesis. If they are nil, the validator asks for them at the

@@ -64,7 +64,7 @@ func (e *Engine) openMembership() (err error) {
 		c.Founders = roster.ReadFounders(c.Files, c.Data)
 	}
 	e.roster, e.self = roster.New(c.History, c.Founders), c.Self
-	if listed, found := e.roster.Identify(keys, c.Self, c.LastSelf); found {
+	if listed, found := e.roster.Identify(keys); found {
 		e.self = listed
 	}
 	return nil
@@ -164,7 +164,7 @@ func (e *Engine) handedOver(now time.Time, next *roster.Roster) {
 }
 
 func (e *Engine) applyRoster(now time.Time) {
-	if listed, found := e.roster.Identify(e.keys, e.self); found && listed != e.self {
+	if listed, found := e.roster.Identify(e.keys); found && listed != e.self {
 		e.afterSaves(now, func(time.Time) { e.stop(&MovedError{listed}) })
 	}
 	wasIdle := e.idle

@@ -143,7 +143,7 @@ func TestAValidatorWithdrawsAnAlarmThatRetiredKeysHaveCaused(t *testing.T) {
 	sleeper, forged := n.validators[3], n.forkBy(n.validators[:3]...)
 	sleeper.stop()
 	for _, v := range n.validators[:3] {
-		fresh, _, err := config.AddValidatorKey(v.home.Paths.Key)
+		fresh, _, err := config.AddValidatorKey(v.home.Paths.Key, stake.Index(v.number))
 		n.check(err)
 		n.askAsValidator(stake.Index(v.number), v.firstKey(), fresh, epoch.Addresses{})
 		v.awaitEpoch(uint32(v.number) + 1)

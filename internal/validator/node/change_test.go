@@ -13,7 +13,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/lab/next"
-	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
@@ -48,7 +47,7 @@ func carrying(kind instruction.Kind, by uint64, amendment *epoch.Amendment) *ins
 func (n *network) rotate() {
 	n.Helper()
 	v := n.validators[0]
-	key, _, err := config.AddValidatorKey(v.home.Paths.Key)
+	key, _, err := config.AddValidatorKey(v.home.Paths.Key, stake.Index(v.number))
 	n.check(err)
 	n.askAsValidator(0, v.firstKey(), key, epoch.Addresses{})
 }
@@ -232,7 +231,7 @@ func TestAValidatorKeepsItsPlaceWhenAnotherTakesItsLeakedKey(t *testing.T) {
 	n.amend(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 0}, {Validator: 2, Amount: 3}}})
 	witness.awaitEpoch(1)
 	own, leaked := thief.firstKey(), victim.firstKey()
-	fresh, _, err := config.AddValidatorKey(victim.home.Paths.Key)
+	fresh, _, err := config.AddValidatorKey(victim.home.Paths.Key, stake.Index(victim.number))
 	n.check(err)
 	n.askAsValidator(1, leaked, fresh, epoch.Addresses{})
 	victim.awaitEpoch(2)
@@ -252,11 +251,11 @@ func stealAnUnusedKey(t *testing.T) (victim *validator) {
 	n.amend(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 0}, {Validator: 2, Amount: 3}}})
 	witness.awaitEpoch(1)
 	first := victim.firstKey()
-	stolen, _, err := config.AddValidatorKey(victim.home.Paths.Key)
+	stolen, _, err := config.AddValidatorKey(victim.home.Paths.Key, stake.Index(victim.number))
 	n.check(err)
 	n.askAsValidator(0, thief.firstKey(), stolen, epoch.Addresses{})
 	victim.awaitEpoch(2)
-	fresh, _, err := config.AddValidatorKey(victim.home.Paths.Key)
+	fresh, _, err := config.AddValidatorKey(victim.home.Paths.Key, stake.Index(victim.number))
 	n.check(err)
 	n.askAsValidator(1, first, fresh, epoch.Addresses{})
 	victim.awaitEpoch(3)
@@ -272,18 +271,14 @@ func TestAValidatorKeepsItsPlaceWhenAnotherTakesAKeyThatItNeverUsed(t *testing.T
 	victim.awaitVoting(victim.transfer("after its restart").Height + 1)
 }
 
-func TestAValidatorThatHasLostItsIndexDoesNotTakeAThiefsPlace(t *testing.T) {
-	if openbug.MayFail(t, 64, "it takes itself for validator 0") {
-		return
-	}
-	victim := stealAnUnusedKey(t)
-	victim.check(os.Remove(filepath.Join(victim.home.Paths.Data, "index")))
-	victim.start()
-	self := roster.Nobody
-	for deadline := time.Now().Add(patience); self == roster.Nobody && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
-		self = roster.ReadIndex(victim.disk, victim.home.Paths.Data)
-	}
-	if self != 1 {
-		t.Errorf("it takes itself for validator %d", self)
+// Without its handovers, it sees the table in which only the thief's row has one of its keys.
+func TestAValidatorThatHasLostItsDataDoesNotTakeAThiefsPlace(t *testing.T) {
+	for _, lost := range []string{"", roster.HandoverDirectory + "/0000000003"} {
+		t.Run("data/"+lost, func(t *testing.T) {
+			victim := stealAnUnusedKey(t)
+			victim.check(os.RemoveAll(filepath.Join(victim.home.Paths.Data, lost)))
+			victim.start()
+			victim.awaitVoting(victim.transfer("after its restart").Height + 1)
+		})
 	}
 }

@@ -68,7 +68,7 @@ func (v *validator) readKeys() (keys []roster.Key, err error) {
 	keyring, err := config.ReadKeyring(v.Home.Paths.Key)
 	for _, key := range keyring {
 		vote := bls.NewSecretKey(key.Vote)
-		keys = append(keys, roster.Key{Vote: vote.Public(), Signer: vote, Network: key.Network.Ed25519()})
+		keys = append(keys, roster.Key{Vote: vote.Public(), Signer: vote, Network: key.Network.Ed25519(), Purpose: key.Purpose})
 	}
 	return keys, err
 }
@@ -85,9 +85,8 @@ func (v *validator) openEngine() error {
 	}
 	v.makeTransport(v.network.ID, v.keys[0].Network)
 	v.wire()
-	last := roster.ReadIndex(v.FS, v.data)
 	settings := engine.Config{
-		History: v.history, ReadKeys: v.readKeys, Self: v.self, LastSelf: last, Versions: v.Versions, Founders: founders, Join: v.Home.Peers.Join,
+		History: v.history, ReadKeys: v.readKeys, Self: v.self, Versions: v.Versions, Founders: founders, Join: v.Home.Peers.Join,
 		Files: v.FS, Data: v.data, Transport: &v.loop.outgoing, Jobs: &v.loop.lanes, Listener: v, Log: v.log, Cores: runtime.GOMAXPROCS(0),
 		MachineTime: v.Now,
 	}
@@ -95,10 +94,8 @@ func (v *validator) openEngine() error {
 	if v.engine, err = engine.Open(settings, v.clock.Now); err != nil {
 		return err
 	}
-	if v.self = v.engine.Status().Self; v.self == last {
-		return nil
-	}
-	return roster.WriteIndex(v.FS, v.data, v.self)
+	v.self = v.engine.Status().Self
+	return nil
 }
 
 func (v *validator) assemble() {

@@ -5,7 +5,6 @@
 //	handovers     the proofs of all past changes, on disk
 //	introduction  how a node that nobody will talk to yet learns who the validators are
 //	founders      the addresses that the genesis lacks
-//	index         which validator a node was when it last ran
 //
 // Nothing here decides a vote. A roster that is out of date costs time and no more.
 package roster
@@ -37,6 +36,7 @@ type Key struct {
 	Vote    bls.PublicKey
 	Signer  chain.Signer
 	Network ed25519.PrivateKey
+	Purpose epoch.Purpose
 }
 
 // Epochs are the epochs, up to three, whose validators a node talks to at one moment.
@@ -56,22 +56,15 @@ func (e Epochs) all() []*epoch.Epoch {
 	return slices.DeleteFunc([]*epoch.Epoch{e.Latest, e.Proposed, e.Outgoing}, func(each *epoch.Epoch) bool { return each == nil })
 }
 
-// Identify finds the validator that one of the keys belongs to. A network key alone doesn't show that: once a leaked
-// one has been replaced, its thief can put it in a row of its own. A vote key can be taken over like that only if it has
-// never been used. Then two rows fit, so the rows that the validator has had are tried first.
-func (e Epochs) Identify(keys []Key, had ...stake.Index) (stake.Index, bool) {
-	fits := func(entry *epoch.Validator) bool {
-		return find(keys, entry) != nil && slices.ContainsFunc(keys, func(key Key) bool { return key.Vote == entry.VoteKey || entry.Had(key.Vote) })
-	}
-	for _, index := range had {
-		if slices.ContainsFunc(e.entries(index), fits) {
-			return index, true
-		}
-	}
-	for _, each := range e.all() {
-		for index := range each.Validators {
-			if fits(&each.Validators[index]) {
-				return stake.Index(index), true
+// Identify finds the validator that the keys belong to, going by the newest that any row owns. A network key doesn't show
+// that: once a leaked one has been replaced, its thief can put it in a row of its own.
+func (e Epochs) Identify(keys []Key) (stake.Index, bool) {
+	for _, key := range slices.Backward(keys) {
+		for _, each := range e.all() {
+			for index := range stake.Index(len(each.Validators)) {
+				if each.Owns(index, key.Vote, key.Purpose) {
+					return index, true
+				}
 			}
 		}
 	}

@@ -32,7 +32,7 @@ func setStakes(n *chaintest.Network, terms *epoch.SetStakes) *epoch.Amendment {
 
 func keyOf(n *chaintest.Network, name string) Key {
 	vote, network := n.Secrets(name)
-	return Key{vote.Public(), vote, network}
+	return Key{vote.Public(), vote, network, epoch.Purpose{}}
 }
 
 func TestWhoJoinsIsLetInEarlyAndWhoLeavesIsKeptLate(t *testing.T) {
