@@ -15,6 +15,9 @@ import (
 // would lack the validator's later votes. A copy that is noticed loses its Floor, and so counts as lost.
 const SigningDirectory = "signing"
 
+// noteSuffix turns the data directory's path into that of the signing record's note, which lies beside the directory.
+const noteSuffix = ".signing-note"
+
 // signingRecord keeps the core's records on disk. Once the engine is open, only jobs of the Record lane use it.
 type signingRecord struct {
 	log *signing.Log
@@ -24,7 +27,7 @@ type signingRecord struct {
 }
 
 func openSigningRecord(files disk.FS, data string) (*signingRecord, []consensus.Record, signing.Condition, error) {
-	log, found, err := signing.Open(files, filepath.Join(data, SigningDirectory))
+	log, found, err := signing.Open(files, filepath.Join(data, SigningDirectory), filepath.Clean(data)+noteSuffix)
 	if err != nil {
 		return nil, nil, found.Condition, err
 	}

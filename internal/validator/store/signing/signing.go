@@ -11,7 +11,7 @@
 // longer knows what it was.
 //
 // An old copy of both files would look sound too. So the log begins with the identity of its own file, which a copy
-// doesn't share: see disk.Identity.
+// doesn't share: see disk.Identity. witnesses.go is for an old log that comes back as the very same file.
 package signing
 
 import (
@@ -45,7 +45,7 @@ const (
 	Missing Condition = iota
 	// Corrupt means that something that was synced can't be read back.
 	Corrupt
-	// Copied means that the log is sound, but is not the file that was written, and so may lack any number of later
+	// Copied means that the log is sound, but is not the file that was last written, and so may lack any number of later
 	// records. Its pinned records have been dropped for good.
 	Copied
 	// Intact means that all that was synced and not forgotten was read back.
@@ -66,7 +66,7 @@ type Found struct {
 const maxForgottenBytes = 256 << 10
 
 const (
-	kindDropped byte = iota + 1 // opens the log with a count of the records that were once written but have been dropped, and the file's identity
+	kindDropped byte = iota + 1 // opens the log with a count of the records that were once written but have been dropped, and then identities
 	kindPlain
 	kindPinned
 	kindMark
@@ -82,19 +82,25 @@ type Log struct {
 	written    uint64    // records ever appended
 	unsynced   []byte
 	forgotten  int // bytes on disk that are no longer needed
+	witnesses  witnesses
+	held       identities // by the log that was found
 	copied     bool
 	failure    error
 }
 
 // Open reads the log in a directory, and repairs a torn tail. A missing or
 // corrupt log stays as it is until a Sync with records replaces it, so that a
-// restart can't make it look intact.
-func Open(files disk.FS, directory string) (*Log, Found, error) {
+// restart can't make it look intact. notePath is for a small file of the log's, which should be far from the directory.
+func Open(files disk.FS, directory, notePath string) (*Log, Found, error) {
 	if err := files.MakeDirectory(directory); err != nil {
 		return nil, Found{}, err
 	}
-	l := &Log{fs: files, directory: directory}
-	err := l.load()
+	witnesses, err := findWitnesses(files, directory, notePath)
+	if err != nil {
+		return nil, Found{}, fmt.Errorf("signing log: %w", err)
+	}
+	l := &Log{fs: files, directory: directory, witnesses: witnesses}
+	err = l.load()
 	if err == nil {
 		found := Found{Condition: Intact, Records: slices.Clone(l.records)}
 		if l.copied {
@@ -103,7 +109,7 @@ func Open(files disk.FS, directory string) (*Log, Found, error) {
 		return l, found, nil
 	}
 	l.Close()
-	l = &Log{fs: files, directory: directory}
+	l = &Log{fs: files, directory: directory, witnesses: witnesses}
 	switch {
 	case errors.Is(err, record.ErrCorrupt):
 		return l, Found{Condition: Corrupt}, nil
@@ -144,8 +150,17 @@ func (l *Log) load() error {
 	if end == 0 || l.written < mark || torn && end < l.log.Size() {
 		return record.ErrCorrupt
 	}
-	if l.copied {
+	if l.copied = l.copied || l.witnesses.contradict(l.held, l.written); l.copied {
 		l.records = slices.DeleteFunc(l.records, func(r Record) bool { return r.Pinned })
+	}
+	if l.copied || len(l.witnesses.counters) != 1 {
+		// The log must have lost its pinned records before the witnesses against it go.
+		if err := l.writeLog(); err != nil {
+			return err
+		}
+		if err := l.witnesses.renew(); err != nil {
+			return err
+		}
 	}
 	// The caller will act on these records, so those that a killed process
 	// left unsynced must become durable. Rewriting also drops torn tails.
@@ -170,10 +185,9 @@ func (l *Log) loadRecord(offset int64, kind byte, payload []byte) error {
 }
 
 func (l *Log) checkIdentity(encoded []byte) error {
-	var written disk.Identity
-	_, malformed := binary.Decode(encoded, binary.LittleEndian, &written)
+	_, malformed := binary.Decode(encoded, binary.LittleEndian, &l.held)
 	actual, err := l.fs.Identify(l.logPath())
-	l.copied = malformed != nil || !actual.Matches(written)
+	l.copied = malformed != nil || !actual.Matches(l.held.Log)
 	return err
 }
 
@@ -249,6 +263,9 @@ func (l *Log) Sync() error {
 			err = appendDurably(l.marks, l.mark())
 		}
 	}
+	if err == nil && l.witnesses.count != l.written {
+		err = l.witnesses.advance(l.written)
+	}
 	l.unsynced = l.unsynced[:0]
 	if err != nil {
 		l.failure = fmt.Errorf("signing log: %w", err)
@@ -274,6 +291,9 @@ func (l *Log) begin() error {
 	if err := l.fs.SyncDirectory(l.directory); err != nil {
 		return err
 	}
+	if err := l.witnesses.renew(); err != nil {
+		return err
+	}
 	if err := disk.WriteFile(l.fs, l.marksPath(), l.mark()); err != nil {
 		return err
 	}
@@ -296,6 +316,7 @@ func (l *Log) rewrite() error {
 	if err := disk.WriteFile(l.fs, l.marksPath(), l.mark()); err != nil {
 		return err
 	}
+	l.witnesses.writeNote()
 	return l.openFiles()
 }
 
@@ -311,7 +332,7 @@ func (l *Log) writeLog() error {
 }
 
 func (l *Log) encode(identity disk.Identity) []byte {
-	encoded := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, identity.Inode), identity.Born)
+	encoded, _ := binary.Append(nil, binary.LittleEndian, identities{identity, l.witnesses.counter, l.witnesses.note.Counter})
 	contents := appendNumbered(nil, kindDropped, l.written-uint64(len(l.records)), encoded)
 	for _, r := range l.records {
 		contents = r.appendTo(contents)

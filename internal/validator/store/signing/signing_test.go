@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"reflect"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
@@ -17,7 +19,7 @@ import (
 
 func open(t testing.TB, files disk.FS) (*Log, Found) {
 	t.Helper()
-	log, found, err := Open(files, "signing")
+	log, found, err := Open(files, "signing", "note")
 	must.Succeed(t, err)
 	return log, found
 }
@@ -164,7 +166,7 @@ func FuzzOpen(f *testing.F) {
 			return files
 		}
 		files := write()
-		if _, _, err := Open(files, "signing"); errors.Is(err, record.ErrUnusable) {
+		if _, _, err := Open(files, "signing", "note"); errors.Is(err, record.ErrUnusable) {
 			if !bytes.Equal(must.Get(disk.ReadFile(files, "signing/log")), log) || !bytes.Equal(must.Get(disk.ReadFile(files, "signing/marks")), marks) {
 				t.Fatal("a record that it can't use has been changed")
 			}
@@ -179,7 +181,7 @@ func FuzzOpen(f *testing.F) {
 }
 
 func BenchmarkSync(b *testing.B) {
-	log, _, err := Open(disk.OS{}, b.TempDir())
+	log, _, err := Open(disk.OS{}, b.TempDir(), b.TempDir()+"/note")
 	must.Succeed(b, err)
 	defer log.Close()
 	for height := uint64(0); b.Loop(); height++ {
@@ -212,7 +214,7 @@ func TestHarmToAnOpenLogNeverHidesARecord(t *testing.T) {
 func TestASoundRecordOfAnUnknownKindIsAnError(t *testing.T) {
 	files, _ := threeVotes(t)
 	must.Get(must.Get(files.Open("signing/log")).Write(appendNumbered(nil, 99, 4, nil)))
-	if _, _, err := Open(files, "signing"); !errors.Is(err, record.ErrUnusable) {
+	if _, _, err := Open(files, "signing", "note"); !errors.Is(err, record.ErrUnusable) {
 		t.Fatal(err)
 	}
 }
@@ -220,7 +222,7 @@ func TestASoundRecordOfAnUnknownKindIsAnError(t *testing.T) {
 func TestACopyOfTheLogKeepsItsVotesButNothingThatVouchesForThem(t *testing.T) {
 	floor := Record{Pinned: true, Data: []byte("floor")}
 	reopen := func(directory string, appended ...Record) Found {
-		log, found, err := Open(disk.OS{}, directory)
+		log, found, err := Open(disk.OS{}, directory, directory+".note")
 		must.Succeed(t, err)
 		for _, r := range appended {
 			log.Append(r)
@@ -253,6 +255,119 @@ func TestACopyOfTheLogKeepsItsVotesButNothingThatVouchesForThem(t *testing.T) {
 			if found := reopen(directory); found.Condition != want || !reflect.DeepEqual(found.Records, []Record{vote(1)}) {
 				t.Errorf("%s: it is %v, want %v with only the first vote", name, found, want)
 			}
+		}
+	}
+}
+
+// A home is a signing record on the real file system, in data/signing, with its note beside data.
+type home struct {
+	*testing.T
+	data, directory, aside, note string
+}
+
+func newHome(t *testing.T) *home {
+	root := t.TempDir()
+	return &home{t, root + "/data", root + "/data/signing", root + "/aside", root + "/note"}
+}
+
+// run starts the log, saves a floor if that is missing, and votes. meanwhile is called between two votes.
+func (h *home) run(meanwhile func() error) Condition {
+	log, found, err := Open(disk.OS{}, h.directory, h.note)
+	must.Succeed(h, err)
+	if len(found.Records) == 0 {
+		log.Append(Record{Pinned: true})
+	}
+	log.Append(vote(1))
+	must.Succeed(h, errors.Join(log.Sync(), meanwhile()))
+	log.Append(vote(2))
+	must.Succeed(h, errors.Join(log.Sync(), log.Close()))
+	return found.Condition
+}
+
+func nothing() error { return nil }
+
+func (h *home) backUp() error { return os.CopyFS(h.aside, os.DirFS(h.directory)) }
+
+// eachFile calls do with the path of each file in one directory, and the path of that name in another.
+func eachFile(from, to string, do func(from, to string) error) (err error) {
+	for _, name := range must.Get(disk.OS{}.List(from)) {
+		err = errors.Join(err, do(from+"/"+name, to+"/"+name))
+	}
+	return err
+}
+
+func writeOver(from, to string) error { return os.WriteFile(to, must.Get(os.ReadFile(from)), 0o600) }
+
+func (h *home) counter() string {
+	return must.Get(filepath.Glob(h.directory + "/" + counterPrefix + "*"))[0]
+}
+
+func (h *home) swapBack(path string) error {
+	return errors.Join(os.RemoveAll(path), os.Rename(h.aside, path))
+}
+
+func TestAnOldLogIsNoticedThoughItIsTheSameFile(t *testing.T) {
+	for name, rollBack := range map[string]func(h *home) error{
+		"written over in place": func(h *home) error {
+			h.run(h.backUp)
+			return eachFile(h.aside, h.directory, writeOver)
+		},
+		"written over, and files that the copy lacks are removed": func(h *home) error {
+			h.run(h.backUp)
+			return errors.Join(os.Rename(h.counter(), h.note+".gone"), eachFile(h.aside, h.directory, writeOver))
+		},
+		"only the log and its marks are written over": func(h *home) error {
+			h.run(h.backUp)
+			return errors.Join(writeOver(h.aside+"/log", h.directory+"/log"), writeOver(h.aside+"/marks", h.directory+"/marks"))
+		},
+		"its directory is moved aside and back": func(h *home) error {
+			must.Succeed(t, os.Rename(h.directory, h.aside))
+			h.run(nothing)
+			return h.swapBack(h.directory)
+		},
+		"the data directory is moved aside and back": func(h *home) error {
+			must.Succeed(t, os.Rename(h.data, h.aside))
+			h.run(nothing)
+			return h.swapBack(h.data)
+		},
+		"hard links of before a restart are put back": func(h *home) error {
+			must.Succeed(t, errors.Join(os.Mkdir(h.aside, 0o700), eachFile(h.directory, h.aside, os.Link)))
+			h.run(nothing)
+			h.run(nothing)
+			return h.swapBack(h.directory)
+		},
+	} {
+		h := newHome(t)
+		h.run(nothing)
+		must.Succeed(t, rollBack(h))
+		if first, second := h.run(nothing), h.run(nothing); first != Copied || second != Intact {
+			t.Errorf("%s: it is %v, and then %v", name, first, second)
+		}
+	}
+}
+
+func TestACurrentLogIsNotTakenForAnOldOne(t *testing.T) {
+	for name, disturb := range map[string]func(h *home) error{
+		"moved aside and back, with no run between": func(h *home) error { return errors.Join(os.Rename(h.data, h.aside), h.swapBack(h.data)) },
+		"its times are changed": func(h *home) error {
+			return eachFile(h.directory, "", func(path, _ string) error { return os.Chtimes(path, time.Time{}, time.Unix(1, 0)) })
+		},
+		"a power cut undoes the counter's renaming": func(h *home) error {
+			return os.Rename(h.counter(), h.directory+"/"+counterPrefix+"1")
+		},
+		"the note is lost":    func(h *home) error { return os.Remove(h.note) },
+		"the note is damaged": func(h *home) error { return os.WriteFile(h.note, make([]byte, 28), 0o600) },
+		"the note is of an earlier log, and can't be replaced": func(h *home) error {
+			must.Succeed(t, errors.Join(os.Mkdir(h.note+disk.UnfinishedSuffix, 0o700), os.Rename(h.data, h.aside)))
+			h.run(nothing)
+			return nil
+		},
+	} {
+		h := newHome(t)
+		h.run(nothing)
+		must.Succeed(t, disturb(h))
+		if first, second := h.run(nothing), h.run(nothing); first != Intact || second != Intact {
+			t.Errorf("%s: it is %v, and then %v", name, first, second)
 		}
 	}
 }
