@@ -3,12 +3,15 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/openbug"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 )
@@ -27,6 +30,11 @@ func forkBySnapshots(t *testing.T, apart time.Duration) (w *world, abandoned []*
 }
 
 func (w *world) forkBySnapshots(apart time.Duration) (abandoned []*machine) {
+	return w.forkAround(func() { w.run(8 * time.Second) }, func() { w.runRegardless(apart) })
+}
+
+// forkAround calls first and second to run each of the two chains.
+func (w *world) forkAround(first, second func()) (abandoned []*machine) {
 	behind, restored, abandoned := w.machines[:3], w.machines[3:7], w.machines[7:]
 	for _, m := range w.machines {
 		m.side, m.backup = 1, m.disk.Backup()
@@ -34,14 +42,14 @@ func (w *world) forkBySnapshots(apart time.Duration) (abandoned []*machine) {
 	for _, m := range behind {
 		m.side = 2
 	}
-	w.run(8 * time.Second)
+	first()
 	for _, m := range restored {
 		release := m.holdDown()
 		m.loseDisk(m.backup, false)
 		m.side = 2
 		release()
 	}
-	w.runRegardless(apart)
+	second()
 	return abandoned
 }
 
@@ -143,6 +151,30 @@ func TestAForkIsFoundWhenOnlyLeavesAreLeftOfTheFirstChain(t *testing.T) {
 		relay.holdDown()
 	}
 	expectAllToHalt(t, w)
+}
+
+func TestAForkHaltsEveryNodeThoughTheChainsHaveHandedOver(t *testing.T) {
+	for name, stakes := range map[string][2]uint64{"the first": {101, 0}, "the second": {0, 101}, "both alike": {101, 101}, "each in its own way": {101, 102}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := must.Get(Study{Stakes: append(slices.Repeat([]uint64{100}, 10), 1, 1), Parameters: withRelays(10), Changes: true}.world(0))
+			w.operators.anchor = w.machines[0]
+			w.warmUp()
+			amendments := map[uint64]*epoch.Amendment{}
+			run := func(amount uint64, length time.Duration) {
+				if w.runRegardless(20 * time.Second); amount > 0 {
+					amendments[amount] = cmp.Or(amendments[amount], w.operators.approve(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 5, Amount: amount}}}))
+					w.operators.amend(amendments[amount])
+				}
+				w.runRegardless(length)
+				if held := w.machines[5].process.history.Latest().Validators[5].Stake; held != cmp.Or(amount, 100) {
+					t.Fatalf("the stake is %d, and not %d", held, amount)
+				}
+			}
+			w.forkAround(func() { run(stakes[0], time.Minute) }, func() { run(stakes[1], 90*time.Second) })
+			expectAllToHalt(t, w)
+		})
+	}
 }
 
 // journal/limit-lost-records.md says why it would not be safe to go on.

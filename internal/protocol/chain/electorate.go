@@ -55,6 +55,8 @@ type Directory interface {
 	Term(Electorate) (Term, error)
 	// Current returns the network of the latest table that a handover proves.
 	Current() *Network
+	// Joint returns the joint electorate of an encoded change to any known epoch, even if another change was done instead.
+	Joint(change []byte) (*Network, error)
 }
 
 // A Term bounds the heights and times of the blocks that an electorate can have voted on. Each end is the block of a

@@ -15,6 +15,7 @@ var (
 	ErrFork = errors.New("two final blocks conflict")
 	// ErrRetiredKeys means that a seal shows nothing, since keys that are no longer in use could have forged it.
 	ErrRetiredKeys = errors.New("the keys of a retired table could have forged it")
+	errNoConflict  = errors.New("the seals do not conflict")
 )
 
 // A Lineage is a seal, with the headers that are known of its block and of that block's nearest ancestors, lowest first.
@@ -38,6 +39,9 @@ type Fork struct {
 	// Between are the headers from the height above Lower's up to Higher's. There are none if Higher is of an earlier
 	// electorate, since no block's descendant is.
 	Between []Header
+	// Changes are there if the chains have replaced one table in two ways, so that neither knows the other's electorate.
+	// The seals are then those of the two handovers, in any order of height, and these are their changes, encoded.
+	Changes [][]byte
 }
 
 // FindFork returns the fork that two lineages show if their seals are true, or nil.
@@ -82,22 +86,36 @@ func (f *Fork) conflicts() bool {
 // Verify checks the proof. It doesn't hold a seal to its table's term, since the two chains may have handed over at
 // different heights.
 func (f *Fork) Verify(network *Network) error {
-	if !f.conflicts() {
-		return errors.New("the seals do not conflict")
+	lower, higher, err := f.electorates(network)
+	if err != nil {
+		return err
 	}
-	for _, seal := range []*Certificate{f.Lower, f.Higher} {
-		signers, err := network.For(seal.Electorate)
-		if err == nil {
-			err = signers.Within(nil).VerifyCertificate(seal)
-		}
-		if err != nil {
-			return err
-		}
+	if err := errors.Join(lower.Within(nil).VerifyCertificate(f.Lower), higher.Within(nil).VerifyCertificate(f.Higher)); err != nil {
+		return err
 	}
-	if !network.AreCredible(f.Lower, f.Higher) {
+	if !network.hasPresentSigners(lower, f.Lower) || !network.hasPresentSigners(higher, f.Higher) {
 		return ErrRetiredKeys
 	}
 	return nil
+}
+
+// electorates returns those who should have signed the two seals. It fails if the seals would prove nothing even so.
+func (f *Fork) electorates(network *Network) (lower, higher *Network, err error) {
+	var errs [2]error
+	switch {
+	case len(f.Changes) == 0 && f.conflicts():
+		lower, errs[0] = network.For(f.Lower.Electorate)
+		higher, errs[1] = network.For(f.Higher.Electorate)
+	case len(f.Changes) == 2 && f.Lower.Kind == Seal && f.Higher.Kind == Seal && network.Directory != nil:
+		lower, errs[0] = network.Directory.Joint(f.Changes[0])
+		higher, errs[1] = network.Directory.Joint(f.Changes[1])
+		if errs == [2]error{} && (lower.old.ID != higher.old.ID || lower.Epoch == higher.Epoch) {
+			errs[0] = errNoConflict
+		}
+	default:
+		errs[0] = errNoConflict
+	}
+	return lower, higher, errors.Join(errs[:]...)
 }
 
 func (f *Fork) Error() string {
@@ -112,6 +130,10 @@ func (f *Fork) Append(out []byte) []byte {
 	for i := range f.Between {
 		out = f.Between[i].Append(out)
 	}
+	out = binary.AppendUvarint(out, uint64(len(f.Changes)))
+	for _, change := range f.Changes {
+		out = wire.AppendBytes(out, change)
+	}
 	return out
 }
 
@@ -120,6 +142,9 @@ func ReadFork(r *wire.Reader) *Fork {
 	fork := &Fork{Lower: ReadCertificate(r), Higher: ReadCertificate(r)}
 	for count := r.Count(MaxFinalityHeaders); count > 0 && r.Err() == nil; count-- {
 		fork.Between = append(fork.Between, ReadHeader(r))
+	}
+	for count := r.Count(2); count > 0 && r.Err() == nil; count-- {
+		fork.Changes = append(fork.Changes, slices.Clone(r.Bytes(r.Remaining())))
 	}
 	return fork
 }
@@ -134,24 +159,32 @@ func DecodeFork(data []byte) (*Fork, error) {
 	return fork, nil
 }
 
-// AreCredible reports whether an honest validator has signed each of these verified seals, even if every key that has
-// been replaced or retired is in an attacker's hands. That is so if the seal's table is still in force, or if signers who
+// AreCredible reports whether an honest validator has signed each of these verified certificates, even if every key that
+// has been replaced or retired is in an attacker's hands. That is so if its table is still in force, or if signers who
 // still have the same keys hold a third of the latest table's stake. Most changes leave most keys as they were, so a
-// seal stays credible through many of them. A nil seal stands for that of the origin.
-func (n *Network) AreCredible(seals ...*Certificate) bool {
-	return !slices.ContainsFunc(seals, func(seal *Certificate) bool {
-		return seal != nil && n.hasRetired(seal.Electorate) && !n.hasPresentSigners(seal)
+// seal stays credible through many of them. Nil stands for the seal of the origin.
+func (n *Network) AreCredible(certificates ...*Certificate) bool {
+	return !slices.ContainsFunc(certificates, func(certificate *Certificate) bool {
+		if certificate == nil || !n.hasRetired(certificate.Electorate) {
+			return false
+		}
+		then, err := n.For(certificate.Electorate)
+		return err != nil || !n.hasPresentSigners(then, certificate)
 	})
 }
 
-func (n *Network) hasPresentSigners(seal *Certificate) bool {
-	then, err := n.For(seal.Electorate)
-	if err != nil {
-		return false
+// hasPresentSigners reports whether a third of the latest table's stake signed a certificate of an electorate, with the
+// keys that it has now.
+func (n *Network) hasPresentSigners(then *Network, certificate *Certificate) bool {
+	now, held := n, uint64(0)
+	if n.Directory != nil {
+		now = n.Directory.Current()
 	}
-	now, held := n.Directory.Current(), uint64(0)
-	for signer := range seal.Signers.All() {
-		if then.Table.Has(signer) && *then.next.VoteKeys[signer] == *now.next.VoteKeys[signer] {
+	for signer := range certificate.Signers.All() {
+		isIn := func(table *Membership) bool {
+			return int(signer) < min(len(table.VoteKeys), len(now.next.VoteKeys)) && *table.VoteKeys[signer] == *now.next.VoteKeys[signer]
+		}
+		if isIn(then.old) || isIn(then.next) {
 			held += now.Table.Of(signer)
 		}
 	}

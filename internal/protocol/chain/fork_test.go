@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
 
 // branch makes a chain of the origin's table, and returns it with the seal of its last block.
@@ -69,5 +70,25 @@ func TestATableThatSealsBeyondItsHandoverProvesAFork(t *testing.T) {
 	}
 	if fork := chain.FindFork(handover, chain.Lineage{Seal: branch(n, 1, 9).Seal}); fork == nil || fork.Verify(n.Network) != nil {
 		t.Errorf("a seal beyond its term: %v", fork)
+	}
+}
+
+func TestTwoHandoversOfOneTableProveAFork(t *testing.T) {
+	here, there := chaintest.New(t, []uint64{1, 1, 1, 1}), chaintest.New(t, []uint64{1, 1, 1, 1})
+	founded, own := here.History.Fork(), here.Change(4, here.Rotate(0, "here"))
+	change := there.Propose(there.Rotate(1, "there"))
+	fork, err := chain.DecodeFork(here.History.ForkWith(there.Handover(change, 6)).Append(nil))
+	if err != nil || errors.Join(fork.Verify(here.Network), fork.Verify(there.Network), fork.Verify(founded.First())) != nil {
+		t.Fatalf("it is no proof to one side, or to a node that knows neither handover: %v", err)
+	}
+	later := here.Change(8, here.Rotate(0, "again"))
+	for name, rival := range map[string]*epoch.Handover{"the same": own, "a later one": later, "one without a quorum": there.Handover(change, 6, 0, 1)} {
+		unproven := chain.Fork{Lower: own.Seal, Higher: rival.Seal, Changes: [][]byte{own.Change.Append(nil), rival.Change.Append(nil)}}
+		if unproven.Verify(here.Network) == nil {
+			t.Errorf("%s proves a fork", name)
+		}
+	}
+	if here.RetireKeys(20); !errors.Is(fork.Verify(here.Network), chain.ErrRetiredKeys) {
+		t.Errorf("once its keys have retired: %v", fork.Verify(here.Network))
 	}
 }

@@ -243,13 +243,11 @@ func (f *fetcher) check(r *request, from *source, body []byte) {
 }
 
 func (f *fetcher) startCheck(r *request, from *source, body []byte) {
-	var accept func(time.Time)
+	checked, query, network := answer{source: from}, r.query, f.Network
 	var lie error
-	var reach uint64
 	f.Jobs.Start(job.Job{Lane: job.Check, Cost: r.cost, Work: func() error {
-		accept, lie = r.check(body)
-		if lie == nil && r.query.kind == askBlocks {
-			reach = longReach(body)
+		if checked.accept, lie = r.check(body); lie == nil {
+			checked.examine(network, query, body)
 		}
 		return nil
 	}, Done: func(now time.Time) {
@@ -261,7 +259,7 @@ func (f *fetcher) startCheck(r *request, from *source, body []byte) {
 			f.Peers.Ban(from.peer, "catch-up: "+lie.Error())
 			f.link(from.peer, false)
 		} else if !r.ended {
-			f.consider(now, r, from, reach, accept)
+			f.consider(now, r, checked)
 		}
 		if len(r.nextChecks) > 0 && !r.ended {
 			r.nextChecks[0]()

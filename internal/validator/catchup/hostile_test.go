@@ -340,3 +340,35 @@ func TestARetiredTablesBlockShowsALaggingNodeNoFork(t *testing.T) {
 		}
 	}
 }
+
+// The forger is the only peer that answers at first. Its blocks follow the lagging node's own, and have the right results.
+func TestRetiredKeysCannotLeadALaggingNodeOffTheChain(t *testing.T) {
+	for name, honest := range map[string]func(request message) bool{
+		"others have the blocks":        func(message) bool { return true },
+		"others have only a checkpoint": func(request message) bool { return request.kind != askBlocks || request.height > 8 },
+	} {
+		c := newCluster(t, 5, store.Options{Archive: true})
+		lagging, forger := c.nodes[0], c.nodes[4]
+		c.follow(1, c.nodes...)
+		for block := c.network.Child(forger.Replica.Final().Block, forger.Replica.Results()); block.Height <= 3; {
+			child := c.network.Child(block, forger.execute(block, nil))
+			forger.finalize(c.network.Finalize(block, child))
+			block = child
+		}
+		c.follow(14, c.nodes[1:4]...)
+		c.network.RetireKeys(1000)
+		from := c.now.Add(time.Second)
+		for _, n := range c.nodes[1:4] {
+			n.conduct = func(request, reply message) *message {
+				if request.kind != askHoldings && (c.now.Before(from) || !honest(request)) {
+					reply = message{kind: busy, id: reply.id}
+				}
+				return &reply
+			}
+		}
+		forger.restart()
+		if err := c.catchUp(lagging); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

@@ -176,7 +176,8 @@ func (s *syncSession) watchForFork() {
 		check: func(body []byte) (func(time.Time), error) {
 			listed, err := checkBlocks(s.Network, body, next, 1)
 			return func(time.Time) {
-				if fork := chain.FindFork(own.Lineage(), listed[0].Final.Lineage()); fork != nil && s.Network.AreCredible(fork.Lower, fork.Higher) {
+				child := listed[0].Final
+				if fork := chain.FindFork(own.Lineage(), child.Lineage()); child.Parent != own.Hash() && fork != nil && s.Network.AreCredible(fork.Lower, fork.Higher) {
 					s.Jobs.Start(job.Job{Lane: job.Ledger, Work: func() error { return fork }})
 				}
 			}, err

@@ -36,6 +36,9 @@ const (
 	// stuckAfter is how long blocks or pieces may fail to arrive before another way is tried.
 	// It outlasts a silent peer or two.
 	stuckAfter = 6 * time.Second
+	// forgeablePatience is how long a block that retired keys could have sealed waits for more relays to send it. By then
+	// any checkpoint has been asked for in its place.
+	forgeablePatience = stuckAfter + newestPatience
 	// soleSourceTime is how long blocks may fail to arrive before Progressing returns false. While it is true, the
 	// mempool stops fetching and checking batches, since catching up brings all that is needed. After this time the
 	// mempool starts again.

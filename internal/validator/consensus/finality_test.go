@@ -103,3 +103,13 @@ func TestABlockThatARetiredTableHasForgedCannotHaltAValidatorLater(t *testing.T)
 		}
 	}
 }
+
+// The validator has the handover, and has yet to hear of any block.
+func TestAValidatorFollowsNoBlockThatRetiredKeysCouldHaveSealed(t *testing.T) {
+	c := newTestCore(t, aRelay)
+	c.chain.RetireKeys(10)
+	forged := c.chain.Header(chain.Alone(0), 8)
+	if news, err := c.AddCertificate(1, c.chain.Certify(forged.Statement(chain.Seal))); news || err != nil {
+		t.Errorf("it is news: %v, %v", news, err)
+	}
+}

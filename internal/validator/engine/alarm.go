@@ -130,8 +130,9 @@ func (e *Engine) showFork(now time.Time, peers ...stake.Index) {
 	}
 	payload := (&overlay.Forked{Proof: a.fork}).Append(nil)
 	for _, to := range peers {
-		a.shownAt[to] = now
-		e.config.Transport.Send(to, peer.Consensus, payload)
+		if a.shownAt[to] = now; len(payload) <= peer.Consensus.MaxPayload() { // If not, an introduction will carry it.
+			e.config.Transport.Send(to, peer.Consensus, payload)
+		}
 	}
 }
 
@@ -146,8 +147,8 @@ func (e *Engine) tellFork() {
 // The validator then starts afresh, since it has dropped votes and records that consensus takes for saved.
 func (e *Engine) reviewFork() {
 	fork, c, withdrawn := e.alarm.fork, &e.config, false
-	c.Jobs.Start(job.Job{Lane: job.Record, Cost: alarmCost, Work: func() error {
-		if withdrawn = !e.network.AreCredible(fork.Lower, fork.Higher); !withdrawn {
+	c.Jobs.Start(job.Job{Lane: job.Record, Cost: forkCost, Work: func() error {
+		if withdrawn = errors.Is(fork.Verify(e.network), chain.ErrRetiredKeys); !withdrawn {
 			return nil
 		}
 		if err := e.handovers.Save(); err != nil {

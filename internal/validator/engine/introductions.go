@@ -1,10 +1,12 @@
 package engine
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
@@ -104,7 +106,7 @@ func (e *Engine) askAround() {
 }
 
 func (e *Engine) ask(address string) {
-	question := roster.Question{Latest: e.roster.Latest.Number, WantsAddresses: e.takesAddressesFrom(address)}
+	question := roster.Question{Latest: e.roster.Latest.Number, ID: e.roster.Latest.ID, WantsAddresses: e.takesAddressesFrom(address)}
 	if e.roster.Proposed != nil {
 		question.Pending = e.roster.Proposed.ID
 	}
@@ -150,9 +152,11 @@ func (e *Engine) Introduced(address string, answer []byte) {
 		return nil
 	}, Done: func(now time.Time) {
 		in.unchecked--
-		switch {
+		switch fork, forked := errors.AsType[*chain.Fork](err); {
 		case e.alarm.fork != nil:
 			e.reviewFork()
+		case forked:
+			e.raiseAlarm(now, fork)
 		case err != nil:
 			e.config.Log.Warn("an introduction is of no use", "from", address, "error", err)
 		case !e.halted():
@@ -180,5 +184,7 @@ func (e *Engine) Introduce(question []byte) []byte {
 		return nil
 	}
 	status := e.Status()
-	return status.Roster.Introduce(asked, status.Newest.Finality).Append(nil)
+	introduction := status.Roster.Introduce(asked, status.Newest.Finality)
+	introduction.Fork = status.Fork
+	return introduction.Append(nil)
 }

@@ -30,7 +30,7 @@ func (o *Observer) heedFork(ctx context.Context, source *relay, ended error) err
 	for _, address := range o.relays.addresses() {
 		asking.Go(func() { _ = o.fetchHandovers(ctx, address) }) // Most may have halted.
 	}
-	if asking.Wait(); ctx.Err() != nil || !o.history.First().AreCredible(fork.Lower, fork.Higher) {
+	if asking.Wait(); ctx.Err() != nil || fork.Verify(o.history.First()) != nil {
 		return nil
 	}
 	o.config.OnLoop(func(now time.Time) { o.node.FoundFork(now, fork) })

@@ -22,7 +22,7 @@ import (
 // answer must prove itself. But the caller's key must be one that the chain has named.
 
 const (
-	maxQuestion = 64
+	maxQuestion = 128
 	// maxAnswer is the size of the largest answer.
 	maxAnswer = 8 << 20
 )

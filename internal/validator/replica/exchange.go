@@ -49,6 +49,12 @@ func CheckManifest(network *chain.Network, data []byte) (*Manifest, error) {
 	return &Manifest{Height: final.Height, Pieces: statePieces, Refs: refs, final: final, statePieces: len(statePieces)}, nil
 }
 
+// ManifestProofs returns the proofs in a manifest that CheckManifest has passed: of its block, and of the one that vouches for it.
+func ManifestProofs(data []byte) []*chain.Finality {
+	r := wire.NewReader(data)
+	return []*chain.Finality{chain.ReadFinalBlock(r).Finality, chain.ReadFinality(r)}
+}
+
 // Final returns the checkpoint's block.
 func (m *Manifest) Final() chain.FinalBlock { return m.final }
 
