@@ -1,0 +1,35 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/link"
+	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
+)
+
+// A ledger node can take longer to open than its validator waits before it takes the chain for stalled.
+func TestAValidatorThatIsShownALaterVoteOfItsOwnStopsRelyingOnItsRecord(t *testing.T) {
+	for name, floor := range map[string]Record{"its ledger node": FirstRecord(), "a peer": FirstRecord(), "after an override": OverrideRecord()} {
+		c := newTestCore(t, aRelay)
+		c.Core = New(Config{History: c.chain.History, Self: aRelay, Keyring: c.chain.Keyring, Records: []Record{floor}}, &timer.Clock{Now: c.clock.Now})
+		c.Connect()
+		c.wait(time.Minute)
+		c.decideAdmission()
+		first := c.chain.Child(c.chain.Origin.Block, chain.Results{})
+		own, signed := c.sign(first.Statement(chain.Ratify))
+		if _, err := c.AddOwnVote(own); !signed || err != nil || c.standing() != Voting {
+			t.Fatalf("%s: it does not vote in a stall: %v", name, err)
+		}
+		second := c.chain.Child(first, chain.Results{})
+		if name == "a peer" {
+			_, _ = c.AddOwnVote(c.chain.Vote(second.Statement(chain.Seal), aRelay))
+		} else {
+			c.Hear(link.Progress{Final: c.chain.Finalize(first, second)})
+		}
+		if want := map[bool]Standing{false: WithoutRecord, true: Voting}[floor.Override]; c.standing() != want {
+			t.Errorf("%s: its standing is %v, and not %v", name, c.standing(), want)
+		}
+	}
+}
