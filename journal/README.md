@@ -168,7 +168,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [61](bug-61-answer-of-empty-elements.md) | one relay's answer took a desk or an observer to gigabytes | mended |
 | [62](bug-62-observer-grows-in-a-stall.md) | in a stall, one relay grew an observer's memory without end | mended |
 | [63](bug-63-padded-proofs.md) | one relay padded the proofs that others store and serve | mended |
-| [64](bug-64-a-leaked-network-key.md) | a leaked network key took its validator offline after it had been replaced | **open** |
+| [64](bug-64-a-leaked-network-key.md) | a leaked network key took its validator offline after it had been replaced | mended |
 | [65](bug-65-operator-undoes-its-removal.md) | one operator could undo its own removal | mended |
 | [66](bug-66-others-use-up-a-quota.md) | others could use up a member's quota of positions | mended |
 | [67](bug-67-decoy-evidence.md) | a decoy hid the evidence against a validator that signed twice | mended |
@@ -218,6 +218,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 |---|---|
 | [limit-copies-of-a-block](limit-copies-of-a-block.md) | Limit: a block can't be on more stake than an outage leaves |
 | [limit-lost-records](limit-lost-records.md) | Limit: a third of stake that has forgotten its votes can't safely resume |
+| [limit-retired-keys](limit-retired-keys.md) | Limit: a retired table's keys look like the table |
 | [limit-slow-new-relays](limit-slow-new-relays.md) | Limit: a change can't wait for every new relay |
 | [limit-snapshots-of-a-machine](limit-snapshots-of-a-machine.md) | Limit: a machine can't tell that all of it was rolled back |
 | [limit-started-with-a-wrong-date](limit-started-with-a-wrong-date.md) | A validator that starts with a wrong date, and is needed at once |

@@ -1,22 +1,38 @@
 # Bug 8: old disks forked the chain, with no alarm
 
-**Known issue.** A snapshot of a whole machine or volume still brings back an old signing record unnoticed, and [nothing on that machine can tell](limit-snapshots-of-a-machine.md). So does a directory that is moved aside and back, or a recent copy that is written over the files in place. Remove `data/signing/` after any of those.
+**Known issue.** Whoever has gathered the keys of a retired table, and runs a relay, can still show a false block of that table's time to an observer that has yet to pass it. The observer then raises its alarm. Destroy retired keys, and compare a new observer's newest block with a relay's.
 
-**How it showed.** 32.5% of stake was cut off. Then 36% was put back from older copies of its disks, and reached only that group. There were two final chains, 2,766 receipts were void, and every node said `healthy`. Ledger nodes of the first chain exited over and over.
+The rest is mended, but for two limits: [snapshots of whole machines](limit-snapshots-of-a-machine.md), and [what retired keys hide](limit-retired-keys.md).
 
-**Cause.** On a stalled chain a validator trusts its signing record, and an old copy looked as sound as the record itself. A final block with another parent was an ordinary error to a ledger node, and a lost fork to a validator.
+**How it showed.** 32.5% of stake was cut off. Then 36% was put back from older copies of its disks, and reached only that group. There were two final chains, 2,766 receipts were void, and every node said `healthy`.
+After a first fix, copies were noticed. But with snapshots only 3 nodes of 30 raised the alarm, and the rest went on giving receipts.
 
-**Fix.** The record's log begins with its own file's inode and time of birth. If they don't match, the record loses its floor for good, and so counts as lost. It keeps its votes and blocks, in case an operator overrides it.
+**Cause.** On a stalled chain a validator trusts its signing record, and an old one looked as sound as the record itself. Only a ledger node of the shorter chain ever held both sides of a conflict, and it told nobody but its own validator.
 
-A validator that sees a seal which conflicts with its final block raises the alarm, and so does a ledger node that fetches such a block. Both then halt, across restarts too.
-A validator that lacks the blocks between skips over the conflict, and can't see it. Nor do the nodes of the longer chain, to which nobody sends the shorter.
+**Fix.** There are three parts.
 
-The first fix missed a ledger node that fetches a checkpoint, as it does once the chains have been apart for a minute or two. It now also asks for the child of its own final block, if some peer such as an archive still has that, and compares the parent.
-And one seal with a retired table's keys could halt any newcomer, or any validator that had lost its record. A validator now takes no retired table's seal for a fork.
-The second fix missed that the same keys could halt a validator through its lagging ledger node, or by first giving it a forged final block with which the true chain then conflicted. A conflict is now a fork only if neither side rests on a retired table's seal.
-A ledger node that replays into any other conflict halts alone, as it does for false results. So a true fork halts no validator once a handover has retired the table of either side.
+*An old record counts as lost.* The log holds its file's identity. A file's name counts its records, and a note outside `data/` names the log in use: [storage.md](../docs/storage.md) has the details.
+We did not use times of change: a change of owner, a relabelling by a container or a write lost in a power cut would each have made a record look old.
+A vote of the validator's own that the record lacks, from a peer or its ledger node, now stops it even after it has begun to sign.
 
-**Cost.** A validator that is moved to another disk, or whose file system doesn't keep inode numbers, votes again only once the chain has moved. If a third or more come back on copies, the chain [stalls until operators override](limit-lost-records.md), where it used to go on at the risk of a fork.
-The log's first record is 16 bytes longer, the link has the report `Forked`, and a validator may leave `data/alarm`.
+*A fork has [a proof](../docs/protocol.md#a-fork),* which every validator, ledger node and observer checks, halts for and passes on. With snapshots of 36%, on real processes, all 30 validators had halted within 0.1 s of the first.
+It is found when only leaves are left of one chain, and when either chain or both have handed over. A validator no longer takes even its own ledger node's word for it.
+A true proof would halt the chain that is kept for ever, so operators can declare a fork resolved.
 
-**Test.** `TestACopyOfTheLogKeepsItsVotesButNothingThatVouchesForThem`, `TestASigningRecordThatIsPutBackFromABackupCountsAsLost`, `TestThoseWhoSeeAFinalBlockThatConflictsWithTheirOwnRaiseTheAlarmAndStop`, `TestASealOfAnotherChainIsAForkAndNothingMoreIsFinal`, `TestAForkThatALedgerNodeHasSeenHaltsItsValidatorAcrossRestarts`, `TestALedgerNodeThatFetchesACheckpointOfAnotherChainRaisesTheAlarm`, `TestTheKeysOfARetiredTableCannotHaltAValidator`, `TestABlockThatARetiredTableHasForgedCannotHaltAValidatorLater`, `TestARetiredTablesBlockShowsALaggingNodeNoFork`. `TestSnapshotsOfWholeMachinesDoNotForkTheChain` is expected to fail.
+*Retired keys.* The first fixes took no seal of a retired table for a fork, so any handover hid one. Now a seal counts while its signers who still have their keys hold a third of stake.
+A ledger node takes a block without such a seal only from a third of stake, or else turns to a checkpoint.
+
+An observer can't do that. It follows three relays, few may serve observers, and it takes no checkpoint. What is left to try is to have it fetch headers backwards from a credible block before it replays any that retired keys could have sealed.
+That needs a new call of the feed, and has not been built.
+
+**Cost.** A validator that is moved to another disk, or whose file system doesn't keep inode numbers, votes again only once the chain has moved. If a third or more come back on copies, the chain [stalls until operators override](limit-lost-records.md).
+After a fork nothing is confirmed until operators have chosen a chain. Each sync of the record also renames a file, and each rewriting writes the note.
+A validator that skips blocks sends one more small message to each relay that it talks to. A ledger node that has slept while half of the keys were replaced fetches each proof from many relays, and may wait 8 s.
+
+Formats: the log's first record is 48 bytes longer. There are the messages Landmark and Forked, in consensus and on the link, `fork` in the feed and in introductions, an epoch's id in their questions, and `history.forks_resolved_to`.
+
+**Test.** `TestAnOldLogIsNoticedThoughItIsTheSameFile`, `TestACurrentLogIsNotTakenForAnOldOne`, `TestACopyOfTheLogKeepsItsVotesButNothingThatVouchesForThem`, `TestASigningRecordThatIsPutBackFromABackupCountsAsLost`, `TestAValidatorThatIsShownALaterVoteOfItsOwnStopsRelyingOnItsRecord`.
+
+`TestEveryNodeOfBothChainsHaltsOnceTheNetworkIsWhole`, `TestAForkHaltsEveryNodeThoughTheChainsHaveHandedOver`, `TestAForkIsFoundWhenOnlyLeavesAreLeftOfTheFirstChain`, `TestValidatorsThatWereAwayAreShownTheForkByOthersThatHaveRestarted`, `TestOneValidatorsProofOfAForkHaltsEveryValidatorAndObserver`, `TestOnlySealsOfTwoChainsProveAFork`, `TestAProofOfAForkThatLacksAQuorumHaltsNobodyElse`, `TestTheProofOfAForkThatOperatorsHaveResolvedHaltsNobodyAgain`.
+
+`TestAValidatorWithdrawsAnAlarmThatRetiredKeysHaveCaused`, `TestRetiredKeysCannotLeadALaggingNodeOffTheChain`, `TestAValidatorFollowsNoBlockThatRetiredKeysCouldHaveSealed`, `TestTheKeysOfARetiredTableCannotHaltAValidator`. `TestRetiredKeysCannotLeadAnObserverOffTheChain` is expected to fail.

@@ -57,6 +57,8 @@ type Directory interface {
 	Current() *Network
 	// Joint returns the joint electorate of an encoded change to any known epoch, even if another change was done instead.
 	Joint(change []byte) (*Network, error)
+	// ResolvedTo returns the height up to which forks no longer raise the alarm.
+	ResolvedTo() uint64
 }
 
 // A Term bounds the heights and times of the blocks that an electorate can have voted on. Each end is the block of a

@@ -15,7 +15,9 @@ var (
 	ErrFork = errors.New("two final blocks conflict")
 	// ErrRetiredKeys means that a seal shows nothing, since keys that are no longer in use could have forged it.
 	ErrRetiredKeys = errors.New("the keys of a retired table could have forged it")
-	errNoConflict  = errors.New("the seals do not conflict")
+	// ErrForkResolved means that the operator has chosen between the chains of a fork.
+	ErrForkResolved = errors.New("that fork has been resolved")
+	errNoConflict   = errors.New("the seals do not conflict")
 )
 
 // A Lineage is a seal, with the headers that are known of its block and of that block's nearest ancestors, lowest first.
@@ -86,6 +88,9 @@ func (f *Fork) conflicts() bool {
 // Verify checks the proof. It doesn't hold a seal to its table's term, since the two chains may have handed over at
 // different heights.
 func (f *Fork) Verify(network *Network) error {
+	if f.IsResolved(network) {
+		return ErrForkResolved
+	}
 	lower, higher, err := f.electorates(network)
 	if err != nil {
 		return err
@@ -97,6 +102,12 @@ func (f *Fork) Verify(network *Network) error {
 		return ErrRetiredKeys
 	}
 	return nil
+}
+
+// IsResolved reports whether either seal is no higher than a chain that the operator has given up. A proof stays true for
+// ever, so any one peer could otherwise halt the chain that was kept, again and again.
+func (f *Fork) IsResolved(network *Network) bool {
+	return network.Directory != nil && min(f.Lower.Height, f.Higher.Height) <= network.Directory.ResolvedTo()
 }
 
 // electorates returns those who should have signed the two seals. It fails if the seals would prove nothing even so.

@@ -37,8 +37,9 @@ type History struct {
 	first  *chain.Network
 	// built caches the Networks that have been made. checked is the epoch that the last fully checked change makes.
 	// Both are shared with the history's forks, so that a simulator's validators don't each repeat the work.
-	built   *networks
-	checked *atomic.Pointer[Epoch]
+	built      *networks
+	checked    *atomic.Pointer[Epoch]
+	resolvedTo atomic.Uint64
 
 	mutex sync.Mutex
 	// entries begin with the genesis. Their numbers rise.

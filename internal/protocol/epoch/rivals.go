@@ -50,3 +50,9 @@ func (h *History) Joint(encoded []byte) (*chain.Network, error) {
 	}
 	return h.jointly(base, next)
 }
+
+// ResolveForks takes the operator's word that every chain but one has been given up, and that those ended by a height.
+func (h *History) ResolveForks(height uint64) { h.resolvedTo.Store(height) }
+
+// ResolvedTo implements chain.Directory.
+func (h *History) ResolvedTo() uint64 { return h.resolvedTo.Load() }

@@ -104,6 +104,8 @@ type TLS struct {
 type History struct {
 	Archive    bool   `toml:"archive"`
 	KeepBlocks uint64 `toml:"keep_blocks"`
+	// ForksResolvedTo is as in epoch.History.ResolveForks.
+	ForksResolvedTo uint64 `toml:"forks_resolved_to"`
 }
 
 // Log configures the validator's log.

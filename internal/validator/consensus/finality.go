@@ -79,7 +79,7 @@ func (c *Core) noticeRivalSeal(seal *chain.Certificate) (news bool, err error) {
 
 // noteFork takes a conflict between two verified seals, or nil.
 func (c *Core) noteFork(fork *chain.Fork) {
-	if c.fork == nil && fork != nil && c.network.AreCredible(fork.Lower, fork.Higher) {
+	if c.fork == nil && fork != nil && !fork.IsResolved(c.network) && c.network.AreCredible(fork.Lower, fork.Higher) {
 		c.fork = fork
 	}
 }

@@ -122,6 +122,24 @@ func TestOneValidatorsProofOfAForkHaltsEveryValidatorAndObserver(t *testing.T) {
 	}
 }
 
+func TestTheProofOfAForkThatOperatorsHaveResolvedHaltsNobodyAgain(t *testing.T) {
+	n := startNetwork(t, 4)
+	for _, v := range n.validators[1:] {
+		v.stop()
+		v.home.History.ForksResolvedTo = 2
+		v.start()
+	}
+	stubborn := n.validators[0]
+	stubborn.stop()
+	n.check(store.WriteFork(disk.OS{}, stubborn.home.Paths.Data, n.forkBy(n.validators...)))
+	stubborn.start()
+	stubborn.awaitFork()
+	for _, ref := range []string{"first", "second", "third"} {
+		n.transfer(ref)
+	}
+	stubborn.stopHalted()
+}
+
 // The liar shows its proof to every peer, and to the observer.
 func TestAProofOfAForkThatLacksAQuorumHaltsNobodyElse(t *testing.T) {
 	n := startNetwork(t, 4)

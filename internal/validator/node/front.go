@@ -73,6 +73,7 @@ func (f *front) prepare() error {
 	if err != nil {
 		return err
 	}
+	history.ResolveForks(f.Home.History.ForksResolvedTo)
 	f.history, f.network = history, history.First()
 	lock, err := store.Lock(f.FS, f.data)
 	if err != nil {

@@ -272,6 +272,24 @@ func TestTwoFinalChainsRaiseTheAlarm(t *testing.T) {
 }
 
 // One relay in eight is honest, and says nothing until all the others have had their turn.
+// The forged chain is sound in all but being the true one. It reaches the observer first, from one relay of four.
+func TestRetiredKeysCannotLeadAnObserverOffTheChain(t *testing.T) {
+	if openbug.MayFail(t, 8, "retired keys have halted it") {
+		return
+	}
+	w := newWorld(t, 4)
+	genuine, forged := w.makeChain(forgery{}), w.makeChain(forgery{at: falseHeight, block: func(block *chain.Block) { block.Time++ }})
+	w.RetireKeys(100)
+	var asked atomic.Bool
+	forger := feed(func() []*v1.FollowResponse { asked.Store(true); return forged })
+	honest := feed(func() []*v1.FollowResponse { return map[bool][]*v1.FollowResponse{true: genuine}[asked.Load()] })
+	o := w.start(forger, honest, honest, honest)
+	w.await(o, hasEnded)
+	if status := o.Status(); hasHalted(status) || !bytes.Equal(status.Final.Append(nil), genuine[length-1].Block) {
+		t.Errorf("retired keys have halted it, or led it astray: %s", status.Reason())
+	}
+}
+
 func TestLyingRelaysNeitherFoolNorHaltAnObserver(t *testing.T) {
 	w := newWorld(t, 8)
 	honest, other := w.makeChain(forgery{}), w.makeChain(forgery{at: 1, transfer: func(in *instruction.Instruction) { in.Ref = "other" }})
