@@ -1,6 +1,6 @@
 # Limit: the chain's time can lag behind the clock
 
-**Known issue.** While every quorum needs a validator whose clock is slow, the chain's time falls behind by up to that clock's error, and dated trades are as late. An instruction can then settle after its expiry by the clock, if it was sent in time or reaches a relay that is faulty or slow. So keep clocks right, and take only a receipt as proof that an instruction has expired.
+**Known issue.** If every quorum has needed a validator ever since its clock went slow, so that no poll could correct it, the chain's time falls behind by up to that clock's error, and dated trades are as late. An instruction can then settle after its expiry by the clock, if it was sent in time or reaches a relay that is faulty or slow. So keep clocks right, and take only a receipt as proof that an instruction has expired.
 
 **The lag.** [clocks.md](clocks.md#no-protocol-can-do-without-an-assumption) has the argument. After a power cut at noon, validators S with 16% of stake read noon on their clocks, and all the others that are connected say 12:02. Either S is slow, or the others are fast and faulty.
 S sees the same in both worlds, and no block is final without it. If S accepts 12:02, trades settle early in the second world, which can't be undone. So S refuses, and in the first world the chain's time lags.

@@ -212,7 +212,7 @@ func (b *budget) countChecks(from, to *process, message overlay.Message) {
 		for _, block := range message.Blocks {
 			b.countChecks(from, to, &overlay.Validated{Block: block})
 		}
-	case *overlay.Roll, *overlay.Readmission, *overlay.Reminder:
+	case *overlay.Roll, *overlay.Readmission, *overlay.Reminder, *overlay.TimeProof:
 		b.checks[to.machine]++
 	}
 }

@@ -53,6 +53,15 @@ func TestTheChainsTimeKeepsUpWhileAQuorumHasRightClocks(t *testing.T) {
 	expectLagBetween(t, w, 0, 6*time.Second)
 }
 
+func TestTheChainsTimeKeepsUpThoughAnOutageNeedsClocksThatWereSlowBeforeIt(t *testing.T) {
+	w := twenty(t)
+	resetClocks(w, w.machines[:3], -2*time.Minute)
+	w.run(promisedWait)
+	w.drop(stake.SetOf(3, 4, 5, 6, 7), true)
+	w.run(promisedWait)
+	expectLagBetween(t, w, 0, 6*time.Second)
+}
+
 func TestAnInstructionThatIsFirstSentAfterItsExpiryGetsThatOutcomeThoughTheChainsTimeLags(t *testing.T) {
 	w := twenty(t)
 	sendAfterItsExpiry(t, w, w.machines[8:15])
@@ -70,8 +79,7 @@ func TestAnInstructionThatIsFirstSentAfterItsExpiryGetsThatOutcomeFromARelayWith
 // The desk then sends to some relays what expired 20 s ago.
 func sendAfterItsExpiry(t *testing.T, w *world, relays []*machine) {
 	resetClocks(w, w.machines[:3], -2*time.Minute)
-	w.run(promisedWait)
-	comeBack := w.drop(stake.SetOf(3, 4, 5, 6, 7), true)
+	comeBack := w.drop(stake.SetOf(3, 4, 5, 6, 7), true) // At once, so that no poll can correct those clocks.
 	expect(t, w, 5*time.Minute, "the chain's time lags", func() bool { return chainLag(w) > 35*time.Second })
 	copy(w.load.entries[:], slices.Concat(relays, relays))
 	late := w.load.newTransfer()
@@ -121,25 +129,30 @@ func TestAQuorumThatStartsWithFastClocksDoesNotRunTheChainsTimeAhead(t *testing.
 
 // withOneWrongDate has a leaf with 5% of stake start with a clock that shows tomorrow. Later 30% drops out, so that
 // every quorum needs that leaf.
-func withOneWrongDate(t *testing.T) (w *world, wrong *machine) {
+func withOneWrongDate(t *testing.T, beforeTheOutage time.Duration) (w *world, wrong *machine) {
 	w = twenty(t)
 	resetClocks(w, w.machines[19:], 24*time.Hour)
-	w.run(20 * time.Second)
+	w.run(beforeTheOutage)
 	w.drop(stake.SetOf(0, 1, 2, 3, 4, 5), true)
 	w.run(5 * time.Second)
 	return w, w.machines[19]
 }
 
 func TestOneValidatorThatStartedWithAnotherDateDoesNotStopTransfersInAnOutage(t *testing.T) {
+	w, _ := withOneWrongDate(t, 20*time.Second)
+	expectTransfer(t, w, promisedWait)
+}
+
+func TestOneValidatorThatStartsWithAnotherDateInAnOutageDoesNotStopTransfers(t *testing.T) {
 	if openbug.Fails(t, 73, "not within 10s: a transfer is confirmed") {
 		return
 	}
-	w, _ := withOneWrongDate(t)
+	w, _ := withOneWrongDate(t, 0)
 	expectTransfer(t, w, promisedWait)
 }
 
 func TestAValidatorThatRefusesBlocksForTheirDateSaysSo(t *testing.T) {
-	w, wrong := withOneWrongDate(t)
+	w, wrong := withOneWrongDate(t, 0)
 	says := func(m *machine) bool { return strings.Contains(m.reason(), "refusing blocks for their date") }
 	expect(t, w, promisedWait, "it says so", func() bool { return says(wrong) })
 	if w.runUntil(promisedWait, func() bool { return slices.ContainsFunc(w.machines[6:19], says) }) {

@@ -158,6 +158,8 @@ func (n *Network) Votable(statement Statement) bool {
 		return !IsClosing(statement.Height)
 	case Ready:
 		return statement == ReadyFor(statement.Electorate.Epoch(), statement.Block, statement.Height)
+	case Timely:
+		return !IsClosing(statement.Height)
 	default:
 		return statement.Kind.ShowsRatified()
 	}

@@ -49,14 +49,16 @@ func (p *NonceProof) Append(out []byte) []byte {
 
 // ReadNonceProof reads what NonceProof.Append wrote.
 func ReadNonceProof(r *wire.Reader) *NonceProof {
-	proof := new(NonceProof)
+	return &NonceProof{readNonces(r), ReadBlock(r), ReadCertificate(r)}
+}
+
+func readNonces(r *wire.Reader) (nonces []Nonce) {
 	for count := r.Count(stake.MaxValidators); count > 0 && r.Err() == nil; count-- {
 		var nonce Nonce
 		r.Fill(nonce[:])
-		proof.Nonces = append(proof.Nonces, nonce)
+		nonces = append(nonces, nonce)
 	}
-	proof.Block, proof.Certificate = ReadBlock(r), ReadCertificate(r)
-	return proof
+	return nonces
 }
 
 func appendNonces(out []byte, nonces []Nonce) []byte {

@@ -32,11 +32,13 @@ const (
 	// Check, from a ledger node, of any other block: I hold its contents on disk, every signature
 	// in them is right, and its header agrees with my ledger.
 	Check
+	// Timely: my clock is near the time of this poll.
+	Timely
 )
 
 var kindNames = map[Kind]string{
 	Propose: "propose", Validate: "validate", Ratify: "ratify", Attest: "attest", Seal: "seal", Request: "request",
-	Execute: "execute", Ready: "ready", Check: "check",
+	Execute: "execute", Ready: "ready", Check: "check", Timely: "timely",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -52,7 +54,8 @@ func (k Kind) ShowsRatified() bool { return k == Ratify || k.Attests() }
 
 // A Statement is what a vote signs. A Request names the iteration of the
 // emergency block that it asks for, and no block or parent. A Ready
-// names a change in place of a block, and a recent height.
+// names a change in place of a block, and a recent height. A Timely names a poll in place of a block, and its
+// pollster in place of an iteration.
 type Statement struct {
 	Kind Kind
 	// Electorate lets a collector or a verifier weigh the votes without the block.
@@ -92,7 +95,7 @@ func ReadStatement(r *wire.Reader) Statement {
 		Kind: Kind(r.Byte()), Height: r.Uint64(), Iteration: r.Uint32(), Block: ReadHash(r),
 		ParentIteration: r.Uint32(), Electorate: Electorate(r.Uint32()),
 	}
-	if statement.Kind < Propose || statement.Kind > Check {
+	if statement.Kind < Propose || statement.Kind > Timely {
 		r.Fail("unknown kind of statement")
 	}
 	return statement

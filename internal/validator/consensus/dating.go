@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
 // The ledger knows no time but that of its blocks, and a block's proposer chooses that time. A time that is ahead
@@ -18,16 +17,6 @@ import (
 // The lower bound is the day, and not the clock itself, because a block that is merely slow to arrive looks just like
 // a backdated block. With the clock as the bound, a network on which every block takes 3 s to reach the leaves would
 // refuse them all. With the day, that network loses only the last block of each day.
-
-// timeBounds returns the core's time and the machine's, in order. They differ while a jump of the machine's clock is in
-// doubt, and then either may be right. So a block is dated and paced by the earlier, and is backdated by the later.
-func (c *Core) timeBounds() (earliest, latest time.Time) {
-	if c.machineTime == nil {
-		return c.clock.Now, c.clock.Now
-	}
-	own, machine := c.clock.Now.Round(0), c.machineTime().Round(0) // Their monotonic readings would hide the jump.
-	return timer.Earlier(own, machine), timer.Later(own, machine)
-}
 
 // isMisdated reports whether a block's time forbids a vote for it. It notes those that this validator's clock forbids.
 func (c *Core) isMisdated(offer *offer) bool {
@@ -43,7 +32,7 @@ func (c *Core) runsAhead(block *chain.Block) bool {
 }
 
 func (c *Core) latestTolerated() uint64 {
-	return uint64(max(0, c.clock.Now.Add(c.network.Parameters.ClockTolerance.Duration()).UnixMilli()))
+	return uint64(max(0, c.keptTime().Add(c.network.Parameters.ClockTolerance.Duration()).UnixMilli()))
 }
 
 // isEarly reports whether this validator must wait before it ratifies a block, because the block's time is ahead.
@@ -80,7 +69,7 @@ func (c *Core) startOfDay(at time.Time) int64 {
 // There are three exceptions. After a stall the time jumps to one interval before the clock. A full block
 // is dated an interval back, so that the next opens at once and a backlog drains. And no block is dated yesterday.
 func (c *Core) blockTime(iteration uint32, full bool) uint64 {
-	now, _ := c.timeBounds()
+	now := c.Time().Earliest
 	latest := now.UnixMilli()
 	overdue := latest - c.timers.interval.Milliseconds()
 	if full {

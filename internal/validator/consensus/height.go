@@ -124,8 +124,7 @@ func (c *Core) nextSlot() time.Time {
 	if tip := c.forest.TipBlock(); tip != nil {
 		// This goes by the clock that dates blocks, or every height would open at once while that clock is the earlier.
 		// Adding to now keeps now's monotonic clock reading, if it has one.
-		dating, _ := c.timeBounds()
-		slot = timer.Earlier(slot, now.Add(time.UnixMilli(int64(tip.Time)).Add(c.timers.interval).Sub(dating)))
+		slot = timer.Earlier(slot, now.Add(time.UnixMilli(int64(tip.Time)).Add(c.timers.interval).Sub(c.Time().Earliest)))
 	}
 	if !h.lastSlot.IsZero() {
 		slot = timer.Earlier(slot, h.lastSlot.Add(c.timers.interval+c.timers.maxSlip()))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
 const (
@@ -13,6 +14,8 @@ const (
 	// freshReadyHeights is the age, in heights, at which a proposer stops trusting Ready votes. It allows
 	// for those that are added up just after the next block of transfers has opened.
 	freshReadyHeights = 3
+	// maxClockError is how wrong a clock may be before it is worth a poll. No poll could prove much less.
+	maxClockError = 2 * chain.PollSlack
 )
 
 // timers holds every wait of the core. The waits stretch on a network that is slower than the genesis expects, which

@@ -201,6 +201,12 @@ func (e *Engine) Tick(now time.Time) {
 	e.settle(now)
 }
 
+// ClockSet says that the machine's clock has just jumped.
+func (e *Engine) ClockSet(now time.Time) {
+	e.stale = true
+	e.Tick(now)
+}
+
 // SlowDown is overlay.Router.SlowDown.
 func (e *Engine) SlowDown(factor float64) {
 	if !e.halted() && !e.idle {

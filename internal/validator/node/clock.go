@@ -1,9 +1,11 @@
 package node
 
 import (
+	"context"
 	"strings"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 )
 
@@ -12,6 +14,19 @@ import (
 func (f *front) compareClock(dated uint64) {
 	parameters := f.history.Latest().Parameters
 	f.clock.Compare(time.UnixMilli(int64(dated)), parameters.ClockTolerance.Duration()+parameters.BlockInterval.Duration())
+}
+
+// watchClock wakes the engine when the machine's clock is set. The engine then asks for a poll of the clocks, which
+// can only succeed before an outage, and between blocks nothing else might wake it for a second.
+func (v *validator) watchClock(ctx context.Context) error {
+	for last := v.Now(); sleep(ctx, clockWatchInterval); {
+		now := v.Now()
+		if step := now.Round(0).Sub(last) - now.Sub(last); step.Abs() > chain.PollSlack {
+			v.loop.inTurn(v.engine.ClockSet)
+		}
+		last = now
+	}
+	return nil
 }
 
 // withClock adds what is wrong with the node's clock to its status. A node that is catching up, or sees a stall, has no

@@ -45,6 +45,19 @@ func TestAClockThatJumpsBackIsReportedAndStopsNoTransfer(t *testing.T) {
 	}
 }
 
+// The three others are a quorum until one of them stops.
+func TestAClockThatHasJumpedToALaterDayIsCorrectedBeforeItIsNeeded(t *testing.T) {
+	n := startNetwork(t, 4)
+	v := n.validators[1]
+	v.awaitVoting(n.transfer("before").Height + 2)
+	v.clockOffset.Store(int64(2 * day))
+	v.awaitReason("goes by a poll of the others' clocks")
+	n.validators[3].stop()
+	for i := range 4 {
+		n.transfer(fmt.Sprint(i))
+	}
+}
+
 // The validators can't tell whether their clocks have gone wrong, or have been set right after a pause of two days. So
 // no date would be safe to give a transfer.
 func TestClocksThatJumpToAnotherDayNeitherBackdateNorRunTheChainsTimeAhead(t *testing.T) {

@@ -17,6 +17,8 @@ const (
 	// longestDrought is how long after an empty emergency block a node calls itself stalled, if no other kind has
 	// followed. That block's own height took some seconds too, so transfers have by then waited for about 10 s.
 	longestDrought = 6 * time.Second
+	// clockWatchInterval is how often a validator looks whether the machine's clock has been set.
+	clockWatchInterval = 200 * time.Millisecond
 	// stopPatience is how long a ledger node has to stop, once it has been asked to, before it is killed.
 	stopPatience = 3 * time.Second
 )

@@ -45,7 +45,7 @@ func runValidator(ctx context.Context, options Options, self stake.Index) error 
 	v.log.Info("started", "version", release.Version(), "validator", v.self, "relay", status.Relay, "chain", v.network.ID, "epoch", v.history.Latest().Number,
 		"final", status.Final, "api", v.Home.Listen.API)
 	v.loop.start(v.engine, v.review)
-	if err := v.serve(ctx, v.servePeers, v.watchEngine, v.serveAdmin, v.supervisor.run, v.adaptToPressure); err != nil {
+	if err := v.serve(ctx, v.servePeers, v.watchEngine, v.serveAdmin, v.supervisor.run, v.adaptToPressure, v.watchClock); err != nil {
 		return err
 	}
 	v.log.Info("stopped", "final", v.engine.Status().Final)

@@ -75,8 +75,8 @@ type validator struct {
 	cannotCatchUp bool
 	signed        []chain.Statement // in all its lives
 	status        Status
-	// jump is how far its machine's clock is from the time that it keeps to.
-	jump time.Duration
+	// jump is how far its machine's clock is from the true time. lost is how far behind that the time is that it keeps to.
+	jump, lost time.Duration
 
 	disk, backup disk
 }
@@ -123,8 +123,8 @@ func (c *cluster) runUntil(limit time.Time, done func() bool) bool {
 	for !done() {
 		at, event := limit, func() {}
 		for _, v := range c.validators {
-			if v.router != nil && v.router.Deadline().Before(at) {
-				at, event = v.router.Deadline(), func() { v.carryOut(v.router.Tick(c.now)) }
+			if v.router != nil && v.router.Deadline().Add(v.lost).Before(at) {
+				at, event = v.router.Deadline().Add(v.lost), func() { v.carryOut(v.router.Tick(v.kept())) }
 			}
 		}
 		if len(c.inFlight) > 0 && !c.inFlight[0].arrival.After(at) {
@@ -163,7 +163,7 @@ func (c *cluster) deliver() {
 		c.Fatalf("%s sent %T: %v", nameOf(p.from), p.message, err)
 	}
 	if v := c.validators[p.to]; v.router != nil {
-		v.carryOut(v.router.Receive(c.now, p.from, message))
+		v.carryOut(v.router.Receive(v.kept(), p.from, message))
 	}
 }
 
@@ -173,6 +173,8 @@ func (c *cluster) newBatch() chain.Hash {
 }
 
 func resultsOf(block chain.Hash) chain.Results { return chain.Results{Outcomes: block} }
+
+func (v *validator) kept() time.Time { return v.now.Add(-v.lost) }
 
 func (v *validator) boot() {
 	v.starts, v.status, v.ledger, v.reported = v.starts+1, Status{}, nil, 0

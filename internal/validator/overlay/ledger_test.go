@@ -82,7 +82,7 @@ func (l *ledgerNode) work() {
 	}
 	if reports := l.reports; len(reports) > 0 {
 		l.reports = nil
-		l.carryOut(l.router.Hear(l.now, reports...))
+		l.carryOut(l.router.Hear(l.kept(), reports...))
 	}
 }
 

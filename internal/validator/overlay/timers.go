@@ -81,6 +81,9 @@ func (r *Router) checkInLead() time.Duration { return r.core.Timeout() / 3 }
 // rollWait (400 ms) is how long after a quorum the late votes have, before the roll is reported.
 func (r *Router) rollWait() time.Duration { return r.timeout() * 2 / 3 }
 
+// pollWait (250 ms) is how long a pollster gathers queries, so that one poll answers all whose clocks jump together.
+func (r *Router) pollWait() time.Duration { return r.interval() / 8 }
+
 // askAgainWait (200 ms, then longer) is how long a missing block is waited for, after so many requests.
 func (r *Router) askAgainWait(attempts int) time.Duration {
 	return r.timeout() / 3 * time.Duration(min(attempts, 5))

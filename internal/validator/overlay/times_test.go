@@ -108,6 +108,11 @@ func transferAfterJumps(t *testing.T, names string, jump time.Duration) {
 	for _, name := range names {
 		c.validators[name-'a'].jump = jump
 	}
+	c.transferIntoTheSecondDay()
+}
+
+func (c *cluster) transferIntoTheSecondDay() {
+	c.Helper()
 	for c.now.Sub(c.start) < 26*time.Second {
 		c.mustPlay("jump", "transfer")
 		c.dateOfTransfer(10 * time.Second)

@@ -90,7 +90,9 @@ func (c *Clock) doubts(jump time.Duration, now time.Time) bool {
 	before := c.slept
 	c.slept = c.suspended()
 	woke := 0 < jump && jump <= c.slept-before+maxStep
-	return c.borneOut && !woke && now.Sub(c.jumpedAt) < max(leastDoubt, jump)
+	// A time that is taken only because it has lasted has yet to be borne out, so it can still be put right at once.
+	c.borneOut = c.borneOut && now.Sub(c.jumpedAt) < max(leastDoubt, jump)
+	return c.borneOut && !woke
 }
 
 // Compare takes the time of a block that has just become final. tolerated is how far ahead of a right clock that may be.

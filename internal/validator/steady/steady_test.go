@@ -121,6 +121,17 @@ func TestAJumpThatLastsIsFollowedThoughTheChainFitsTheOldTime(t *testing.T) {
 	}
 }
 
+func TestAWrongJumpThatWasFollowedInTheEndIsPutRightAtOnce(t *testing.T) {
+	m := running(0)
+	m.offset = time.Minute
+	if m.follow(int(leastDoubt/time.Second), -time.Second); m.wrongBy() != time.Minute {
+		t.Fatalf("it is wrong by %v", m.wrongBy())
+	}
+	if m.offset = 0; m.wrongBy() != 0 {
+		t.Errorf("it is still wrong by %v", m.wrongBy())
+	}
+}
+
 // Until it does, a quorum of such nodes dates blocks too early within the day, and makes none after it, though every machine's clock is right.
 func TestAQuorumsClocksThatArePutRightAreFollowedAtOnce(t *testing.T) {
 	if openbug.Fails(t, 9, "it is still wrong by") {

@@ -1,0 +1,231 @@
+package consensus
+
+import (
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
+)
+
+// A validator refuses blocks by its own clock. So one with a wrong clock would stop every transfer as soon as an outage
+// made the quorum need it. Nor may it just believe the others then: its clock may be the one that keeps a sale out of a
+// day that has ended.
+//
+// But while there is a quorum without it, it can learn the time safely. The promises assume that honest clocks which
+// are not slow hold a third of stake, and so do those which are not fast. So every quorum has one of each, and a
+// quorum's word on the time is as good as those promises. A validator that has reason to doubt its clock sends out a
+// nonce, and gets back a quorum's signature of that nonce and a time. From then on its monotonic clock gives it bounds
+// on the true time, about 2.5 s apart, and it keeps its clock within them. A right clock is there already.
+//
+// A clock may also have been right to jump, as after a pause of its machine. It takes less to show that, since the promises
+// never ask more of a validator than to go by its machine's clock. So a jump is followed once over a third of stake,
+// whose own clocks haven't jumped, shows the new time. That works in an outage too.
+//
+// Validators answer polls by their clocks as they are, and never as corrected, so errors don't add up.
+
+// drift is the most that a monotonic clock is taken to gain or lose: one part in so many, or 9 s a day.
+const drift = 10_000
+
+// A Span is the times between which the true time is thought to be.
+type Span struct{ Earliest, Latest time.Time }
+
+// clamp returns the time in the span that is nearest to another.
+func (s Span) clamp(at time.Time) time.Time {
+	return timer.Later(s.Earliest, timer.Earlier(at, s.Latest))
+}
+
+func (s Span) isWide() bool { return s.Latest.Sub(s.Earliest) > maxClockError }
+
+// endOfTime is later than any clock can show.
+var endOfTime = time.Unix(1<<40, 0)
+
+// A reading is both of a validator's clocks at one moment. kept is the core's, which leaves out a jump that is in
+// doubt, and measures how much time passes. machine is the wall clock as it is.
+type reading struct{ kept, machine time.Time }
+
+// span returns the two times in order. While they differ, either may be right.
+func (r reading) span() Span {
+	kept := r.kept.Round(0) // Its monotonic reading would hide the jump.
+	return Span{timer.Earlier(kept, r.machine), timer.Later(kept, r.machine)}
+}
+
+// stepSince returns how far the machine's clock has been set, either way, since an earlier reading.
+func (r reading) stepSince(earlier reading) time.Duration {
+	return (r.machine.Sub(earlier.machine) - r.kept.Sub(earlier.kept)).Abs()
+}
+
+// A timekeeper holds what polls have proved of the time. The zero value knows nothing.
+type timekeeper struct {
+	// questions are the last two that were asked, since the answer to one may cross the next. The newest is last.
+	questions []question
+	// proven is where the true time was at the reading provenAt.
+	proven   Span
+	provenAt reading
+	// borneOutAt is a reading whose jump a poll has shown to be right.
+	borneOutAt reading
+}
+
+type question struct {
+	nonce chain.Nonce
+	// height is that of the next block of transfers when it was asked.
+	height   uint64
+	at       reading
+	answered bool
+}
+
+// bounds returns where the true time is proven to be at a reading.
+//
+// A clock that is set may have been put right after a pause, which the monotonic clock doesn't count. So from then on
+// nothing is known of how late it may be.
+func (k *timekeeper) bounds(now reading) Span {
+	if k.provenAt.kept.IsZero() {
+		return Span{Latest: endOfTime}
+	}
+	passed, step := now.kept.Sub(k.provenAt.kept), now.stepSince(k.provenAt)
+	earliest := k.proven.Earliest.Add(passed - passed.Abs()/drift)
+	if step > chain.PollSlack {
+		return Span{earliest, endOfTime}
+	}
+	return Span{earliest, k.proven.Latest.Add(passed + passed.Abs()/drift + step)}
+}
+
+// own returns a reading without its old time, if the jump from that has been borne out. It measures no passing of time.
+func (k *timekeeper) own(now reading) reading {
+	if !k.borneOutAt.kept.IsZero() && now.stepSince(k.borneOutAt) <= chain.PollSlack {
+		now.kept = now.machine
+	}
+	return now
+}
+
+// corrects reports whether either time of a reading is proven wrong.
+func (k *timekeeper) corrects(now reading) bool {
+	own, proven := k.own(now).span(), k.bounds(now)
+	return own.Earliest.Before(proven.Earliest) || own.Latest.After(proven.Latest)
+}
+
+// ask draws a nonce, unless one has been drawn for this height and the clock has not been set since.
+func (k *timekeeper) ask(now reading, height uint64, secret []byte) (nonce chain.Nonce, due bool) {
+	var last question
+	if len(k.questions) > 0 {
+		last = k.questions[len(k.questions)-1]
+	}
+	if last.height == height && now.stepSince(last.at) <= chain.PollSlack {
+		return nonce, false
+	}
+	digest := sha256.Sum256(slices.Concat([]byte("tidewater/question"), secret, last.nonce[:]))
+	k.questions = appendBounded(k.questions, 1, question{nonce: chain.Nonce(digest[:]), height: height, at: now})
+	return chain.Nonce(digest[:]), true
+}
+
+// spanOf returns where the true time was at a question, by clocks that were near a time between then and now.
+func spanOf(polled time.Time, asked, now reading) Span {
+	return Span{polled.Add(-chain.PollSlack - now.kept.Sub(asked.kept)), polled.Add(chain.PollSlack)}
+}
+
+// learn takes a quorum's word for where the true time was at a question.
+//
+// A faulty pollster can make the bounds wide by being slow, so the old ones are kept where they are narrower. But if
+// the two contradict each other, some assumption has failed since the old ones were proved, and only the new count.
+func (k *timekeeper) learn(proven Span, asked reading) {
+	old := k.bounds(asked)
+	if both := (Span{timer.Later(old.Earliest, proven.Earliest), timer.Earlier(old.Latest, proven.Latest)}); !both.Earliest.After(both.Latest) {
+		proven = both
+	}
+	k.proven, k.provenAt = proven, asked
+}
+
+func (c *Core) readClocks() reading {
+	if c.machineTime == nil {
+		return reading{c.clock.Now, c.clock.Now.Round(0)}
+	}
+	return reading{c.clock.Now, c.machineTime().Round(0)}
+}
+
+// Time returns the earliest and the latest that this validator takes the true time to be. They are the same, unless a
+// jump of its clock is in doubt. A block is dated and paced by the earlier, and is backdated by the later.
+func (c *Core) Time() Span {
+	now := c.readClocks()
+	own, proven := c.timekeeper.own(now).span(), c.timekeeper.bounds(now)
+	return Span{proven.clamp(own.Earliest), proven.clamp(own.Latest)}
+}
+
+// keptTime returns the core's own time, corrected likewise. It says which blocks are ahead.
+func (c *Core) keptTime() time.Time {
+	now := c.readClocks()
+	return c.timekeeper.bounds(now).clamp(c.timekeeper.own(now).kept.Round(0))
+}
+
+// AskTime returns a nonce for a poll, if this validator has reason to doubt its clock. It does so once for each block
+// of transfers, and at once when the clock is set.
+func (c *Core) AskTime() (nonce chain.Nonce, due bool) {
+	now := c.readClocks()
+	if !c.Connected() || !c.doubtsClock(now) {
+		return nonce, false
+	}
+	return c.timekeeper.ask(now, c.height.number|1, c.secret[:])
+}
+
+// doubtsClock reports whether the clock has jumped, needs correcting, or didn't fit the tip when that was ratified.
+// The last is often a false alarm, since a block may just be old.
+func (c *Core) doubtsClock(now reading) bool {
+	tip := c.forest.TipBlock()
+	if c.timekeeper.own(now).span().isWide() || c.timekeeper.corrects(now) {
+		return true
+	}
+	if tip == nil || tip.Height == 0 {
+		return false
+	}
+	age := now.machine.Sub(time.UnixMilli(int64(tip.Time))) - now.kept.Sub(c.height.enteredAt)
+	return age < -maxClockError || age > c.timers.interval+maxClockError
+}
+
+// NeedsPoll reports whether a poll would correct a peer that takes the time to be in a span. A message that is slow to
+// arrive makes its sender's clock look slow, so for that the tip must agree.
+func (c *Core) NeedsPoll(theirs Span) bool {
+	own, tip := c.Time(), c.forest.TipBlock()
+	return theirs.isWide() || theirs.Latest.Sub(own.Latest) > maxClockError ||
+		tip != nil && timer.Earlier(own.Earliest, time.UnixMilli(int64(tip.Time))).Sub(theirs.Earliest) > maxClockError
+}
+
+// AnswerPoll signs Timely if both of this validator's clocks are near the poll's time. No signing rule concerns that
+// vote, so one that may not sign yet gives it too.
+func (c *Core) AnswerPoll(poll *chain.Poll) (vote Vote, signed bool) {
+	own, polled, signer := c.readClocks().span(), time.UnixMilli(int64(poll.Time)), c.signerFor(poll.Electorate)
+	if c.fork != nil || signer == nil || polled.Sub(own.Earliest) > chain.PollSlack || own.Latest.Sub(polled) > chain.PollSlack {
+		return vote, false
+	}
+	statement := poll.Statement()
+	return Vote{Vote: chain.Vote{Statement: statement, Signer: c.self, Signature: signer.Sign(c.network.Message(statement))}}, true
+}
+
+// AddTimeProof takes the result of a poll, if that answers a question of this validator's.
+func (c *Core) AddTimeProof(proof *chain.TimeProof) (news bool, err error) {
+	k := &c.timekeeper
+	place := slices.IndexFunc(k.questions, func(q question) bool { return !q.answered && slices.Contains(proof.Nonces, q.nonce) })
+	network, active := c.Active(proof.Poll.Electorate)
+	if !active || place < 0 {
+		return false, nil
+	}
+	asked := k.questions[place].at
+	polled := spanOf(time.UnixMilli(int64(proof.Poll.Time)), asked, c.readClocks())
+	bearsOut := k.own(asked).span().isWide() && polled.clamp(asked.machine).Equal(asked.machine)
+	isQuorums := network.Table.IsQuorum(proof.Certificate.Signers)
+	if !bearsOut && !isQuorums {
+		return false, nil
+	}
+	if err := proof.Verify(network); err != nil {
+		return false, err
+	}
+	if bearsOut {
+		k.borneOutAt = asked
+	}
+	if isQuorums {
+		k.learn(polled, asked)
+	}
+	for i := range place + 1 {
+		k.questions[i].answered = true
+	}
+	return true, nil
+}

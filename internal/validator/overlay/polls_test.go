@@ -1,0 +1,187 @@
+package overlay
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+)
+
+// pollsAnswered counts the Timely votes that a validator has signed.
+func (v *validator) pollsAnswered() (count int) {
+	for _, statement := range v.signed {
+		if statement.Kind == chain.Timely {
+			count++
+		}
+	}
+	return count
+}
+
+// setClock makes the machine's clock jump, which the driver soon notices.
+func (v *validator) setClock(jump time.Duration) {
+	v.jump = jump
+	v.carryOut(v.router.Tick(v.kept()))
+}
+
+// The relays alone are no quorum without b, so its poll needs the leaves' votes too.
+func TestAClockThatJumpsJustBeforeItIsNeededStopsNoTransfer(t *testing.T) {
+	for _, wrong := range []stake.Index{relayB, leafF} {
+		for _, jump := range []time.Duration{48 * time.Hour, 15 * time.Second} {
+			t.Run(fmt.Sprint(nameOf(wrong), " by ", jump), func(t *testing.T) {
+				t.Parallel()
+				c := newClusterWithDays(t, 20*time.Second)
+				c.mustPlay("jump", "await all attested 4.*")
+				c.validators[wrong].setClock(jump)
+				c.mustPlay("jump", map[stake.Index]string{relayB: "run 1s", leafF: "run 2s"}[wrong]+"\nstop ae")
+				c.transferIntoTheSecondDay()
+			})
+		}
+	}
+}
+
+// expectBackdating stalls the chain, has a forge a block of the first day, and checks whether b votes for it.
+func (c *cluster) expectBackdating(verdict string) {
+	c.Helper()
+	c.mustPlay("backdate", "await all attested 10.*\ndrop propose\ndrop request\nforge block 11.0 on 10.0 from=a\nrun 100ms\n"+verdict+" b signs ratify 11.0")
+}
+
+// A poll shows that the clock of b is wrong. Then its machine may be paused for a day, which its monotonic clock doesn't
+// count. All that b sees of that is its clock being set right.
+func TestAPollSaysNothingOfHowLateItIsOnceTheClockHasBeenSet(t *testing.T) {
+	for then, verdict := range map[time.Duration]string{48 * time.Hour: "expect", 72 * time.Hour: "refute", 24 * time.Hour: "refute"} {
+		c := newCluster(t)
+		c.validators[relayB].jump = 48 * time.Hour
+		c.mustPlay("poll", "await all attested 4.*\nhold timely")
+		c.validators[relayB].jump = then
+		c.expectBackdating(verdict)
+	}
+}
+
+func TestAPollFromBeforeAJumpProvesNothing(t *testing.T) {
+	c := newCluster(t)
+	c.validators[relayB].jump = 48 * time.Hour
+	var old *TimeProof
+	c.runUntil(c.now.Add(10*time.Second), func() bool {
+		for _, p := range c.inFlight {
+			old, _ = p.message.(*TimeProof)
+			if old != nil {
+				return true
+			}
+		}
+		return false
+	})
+	c.mustPlay("replay", "drop timely")
+	c.validators[relayB].jump = 72 * time.Hour
+	c.mustPlay("replay", "await all attested 8.*")
+	c.post(packet{from: relayA, to: relayB, message: old})
+	c.expectBackdating("refute")
+}
+
+// The clocks of 40% have been put right after a pause, and each of them could also sign by its old time.
+func TestAThirdOfStakeWhoseClocksShowALaterDayIsNotOutvoted(t *testing.T) {
+	c := newCluster(t)
+	c.validators[relayB].jump, c.validators[relayC].jump = 48*time.Hour, 48*time.Hour
+	c.mustPlay("poll", "run 10s")
+	if late := c.validators[relayB].router.core.Time().Latest.Sub(c.now); late != 48*time.Hour || c.validators[relayA].pollsAnswered() == 0 {
+		t.Errorf("after %d polls, it takes the time to be at most %v later", c.validators[relayA].pollsAnswered(), late)
+	}
+}
+
+func TestAJumpIsFollowedIfAThirdOfStakeShowsTheNewTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		signers  []stake.Index
+		followed bool
+	}{"40%": {[]stake.Index{relayA, relayC}, true}, "30%": {[]stake.Index{relayA, leafE}, false}} {
+		c := newCluster(t)
+		c.mustPlay("start", "await all attested 2.*")
+		b := c.validators[relayB]
+		b.jump = time.Minute
+		b.router.core.AddTimeProof(b.proofOf(c.now.Add(time.Minute), test.signers...))
+		if followed := b.router.core.Time().Earliest.After(c.now); followed != test.followed {
+			t.Errorf("with %s, followed: %t", name, followed)
+		}
+		if b.jump = time.Hour; b.router.core.Time().Earliest.After(c.now) {
+			t.Errorf("with %s, it follows the next jump too", name)
+		}
+	}
+}
+
+// With 30% away, the machine of b is paused over a day's end, and then has its clock put right.
+func TestANeededClockThatIsPutRightAfterAPauseStopsNoTransfer(t *testing.T) {
+	c := newClusterWithDays(t, time.Minute)
+	c.mustPlay("pause", "await all attested 4.*\nstop ae\nrun 5s")
+	b := c.validators[relayB]
+	paused := b.router
+	c.mustPlay("pause", "stop b\nrun 1m")
+	b.router, b.lost = paused, time.Minute
+	c.mustPlay("pause", "transfer")
+	if dated := c.dateOfTransfer(10 * time.Second); dated < time.Minute {
+		t.Errorf("sent after the day's end, and dated %v", dated)
+	}
+}
+
+// proofOf has the validator ask for a poll, and returns one that the signers, or else all, have voted for.
+func (v *validator) proofOf(polled time.Time, signers ...stake.Index) *chain.TimeProof {
+	nonce, _ := v.router.core.AskTime()
+	proof := &chain.TimeProof{Nonces: []chain.Nonce{nonce}}
+	proof.Poll = chain.Poll{Height: 3, Time: uint64(polled.UnixMilli()), Nonces: chain.NoncesHash(proof.Nonces)}
+	proof.Certificate = v.Certify(proof.Poll.Statement(), signers...)
+	return proof
+}
+
+func TestAFalseProofOfTheTimeIsRefused(t *testing.T) {
+	for name, falsify := range map[string]func(c *cluster, proof *chain.TimeProof){
+		"short of a quorum": func(c *cluster, p *chain.TimeProof) {
+			p.Certificate = c.Certify(p.Poll.Statement(), relayA, relayC, relayD)
+		},
+		"of another time": func(_ *cluster, p *chain.TimeProof) { p.Poll.Time-- },
+		"of other nonces": func(_ *cluster, p *chain.TimeProof) { p.Nonces = append(p.Nonces, chain.Nonce{}) },
+	} {
+		c := newCluster(t)
+		c.mustPlay("start", "await all attested 2.*")
+		b := c.validators[relayB]
+		b.jump = 48 * time.Hour
+		proof := b.proofOf(c.now)
+		sound := *proof
+		falsify(c, proof)
+		if news, _ := b.router.core.AddTimeProof(proof); news {
+			t.Errorf("it takes one that is %s", name)
+		}
+		if news, err := b.router.core.AddTimeProof(&sound); !news {
+			t.Errorf("it refuses a true one: %v", err)
+		}
+	}
+}
+
+func TestRightClocksTakeNoPollsThoughBlocksAreOld(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("stall", "await all attested 4.*\nstop cd\nrun 30s\nstart cd\nrun 10s\ndelay 3s\nrun 1m")
+	if answered := c.validators[relayA].pollsAnswered(); answered > 0 {
+		t.Errorf("%d polls", answered)
+	}
+}
+
+// For 10 s, f keeps saying that its clock is wrong, and d keeps polling in everyone's name.
+func TestFalseQueriesAndPollsCostFewVotes(t *testing.T) {
+	a := newAttacker(t, 5)
+	uplinks := a.validators[leafE].router.leaf.uplinks
+	for n := range 500 {
+		tomorrow := a.now.Add(24 * time.Hour)
+		for _, relay := range []stake.Index{relayA, relayB, relayC} {
+			a.strike(leafF, relay, (&TimeQuery{chain.Nonce{byte(n)}, consensus.Span{Earliest: tomorrow, Latest: tomorrow}}).Append(nil))
+		}
+		poll := &Poll{chain.Poll{Pollster: a.signer(), Height: a.height(), Time: uint64(a.now.UnixMilli()), Nonces: chain.Hash{byte(n)}}}
+		a.strike(relayD, relayA, poll.Append(nil))
+		a.strike(uplinks[0], leafE, poll.Append(nil))
+		a.mustPlay("flood", "run 20ms")
+	}
+	const polls = 3 * (5 + 2) // Five blocks of transfers, and one before and after.
+	if relay, leaf := a.validators[relayA].pollsAnswered(), a.validators[leafE].pollsAnswered(); relay == 0 || relay > polls || leaf > polls*len(uplinks) {
+		t.Errorf("a relay has answered %d polls, and a leaf %d", relay, leaf)
+	}
+	a.mustPlay("flood", "transfer")
+	a.dateOfTransfer(5 * time.Second)
+}
