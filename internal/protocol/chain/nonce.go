@@ -10,16 +10,22 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
-// MaxBlockNonces bounds the digests of nonces in a block. A block may hold one digest from each relay.
+// MaxBlockNonces bounds the digests of nonces in a block. A block may hold two digests from each relay: one for
+// validators, and one for an observer.
 const MaxBlockNonces = 2048
 
-// A Nonce is random bytes that a validator draws when it starts. A block that holds
+// A Nonce is random bytes that a validator or an observer draws when it starts. A block that holds
 // them was made after that start, which no replayed certificate could show.
 type Nonce [16]byte
 
 // NoncesHash is the digest under which a block holds all the nonces that one relay has gathered.
 func NoncesHash(nonces []Nonce) Hash {
 	return sha256.Sum256(appendNonces([]byte("tidewater/nonces"), nonces))
+}
+
+// HoldsAlone reports whether the block holds a nonce under a digest of its own, as it does an observer's.
+func (b *Block) HoldsAlone(nonce Nonce) bool {
+	return slices.Contains(b.Nonces, NoncesHash([]Nonce{nonce}))
 }
 
 // A NonceProof shows that a ratified block holds some nonces.

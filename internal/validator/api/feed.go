@@ -53,6 +53,8 @@ type feed struct {
 	// previewed lists the batches that were sent before their block was final. previewedAt is that block's height.
 	previewed   map[chain.Hash]bool
 	previewedAt uint64
+	// nonce is the observer's, until a block that holds it has been sent. It may be nil.
+	nonce *chain.Nonce
 }
 
 // Follow implements the schema.
@@ -70,8 +72,12 @@ func (s *Server) Follow(ctx context.Context, request *v1.FollowRequest, stream *
 		return err
 	}
 	defer s.feeds.leave(f.share)
+	if len(request.Nonce) == len(chain.Nonce{}) && s.backend.OfferNonce != nil {
+		f.nonce = new(chain.Nonce(request.Nonce))
+	}
 	err = cmp.Or(f.pay(openingCost), f.send(new(v1.FollowResponse)))
 	for height := max(request.FromHeight, 1); err == nil; height++ {
+		f.offerNonce(height)
 		err = f.await(height)
 		if err == nil {
 			err = f.sendBlock(height)
@@ -141,6 +147,13 @@ func (f *feed) checkStanding() error {
 		return unauthenticated(fmt.Errorf("member %d is suspended", f.permit.Member))
 	}
 	return nil
+}
+
+// offerNonce offers the observer's nonce whenever the feed has to wait for a block, since a proposer may have left it out.
+func (f *feed) offerNonce(next uint64) {
+	if f.nonce != nil && next > f.backend.Ledger.Final().Height {
+		f.backend.OfferNonce(f.permit.Member, *f.nonce)
+	}
 }
 
 // await returns once a height is final. Meanwhile it sends the contents that are likely
@@ -224,6 +237,9 @@ func (f *feed) sendBlock(height uint64) error {
 	}
 	if f.previewedAt <= height {
 		f.previewed = nil
+	}
+	if f.nonce != nil && block.HoldsAlone(*f.nonce) {
+		f.nonce = nil
 	}
 	last.Block = block.Append(nil)
 	return f.send(last)

@@ -40,6 +40,7 @@ const (
 	pongKind
 	forkedKind
 	landmarkKind
+	observerNonceKind
 )
 
 // maxReasonLength is far more than any reason takes.
@@ -134,6 +135,8 @@ func AppendReport(out []byte, report Report) []byte {
 		return append(out, pongKind)
 	case Forked:
 		return appendIndex(r.Proof.Append(append(out, forkedKind)), r.From)
+	case ObserverNonce:
+		return append(binary.AppendUvarint(append(out, observerNonceKind), r.Member), r.Nonce[:]...)
 	}
 	panic("a report has no encoding")
 }
@@ -156,6 +159,10 @@ func ReadReport(r *wire.Reader) Report {
 		return Pong{}
 	case forkedKind:
 		return readForked(r)
+	case observerNonceKind:
+		report := ObserverNonce{Member: r.Uvarint()}
+		r.Fill(report.Nonce[:])
+		return report
 	}
 	r.Fail("not a report")
 	return nil

@@ -13,6 +13,7 @@
 //	    | <-------------- Selection ------------ |
 //	    | --- Ping ----------------------------> |   do you still work?
 //	    | <-------------- Pong ----------------- |
+//	    | <-------------- ObserverNonce -------- |   get this into a block
 //	    | --- Landmark ------------------------> |   is this peer's old block on our chain?
 //	    | <-------------- Forked --------------> |   two final blocks conflict: stop
 //
@@ -113,6 +114,12 @@ type Want struct {
 // A Pong answers Ping, once the ledger node has finished all the jobs that it had when the Ping arrived.
 type Pong struct{}
 
+// ObserverNonce asks the validator to get the nonce of a member's observer into a block.
+type ObserverNonce struct {
+	Member uint64
+	Nonce  chain.Nonce
+}
+
 // Forked carries the proof of a fork. A ledger node reports one that it has found, and its validator checks that. A
 // validator sends the one for which it has halted, and then its ledger node halts too.
 type Forked struct {
@@ -137,10 +144,11 @@ func (Ping) notice()      {}
 func (Landmark) notice()  {}
 func (Forked) notice()    {}
 
-func (Progress) report()  {}
-func (Executed) report()  {}
-func (Verdict) report()   {}
-func (Selection) report() {}
-func (Want) report()      {}
-func (Pong) report()      {}
-func (Forked) report()    {}
+func (Progress) report()      {}
+func (Executed) report()      {}
+func (Verdict) report()       {}
+func (Selection) report()     {}
+func (Want) report()          {}
+func (Pong) report()          {}
+func (Forked) report()        {}
+func (ObserverNonce) report() {}

@@ -20,6 +20,7 @@ package observer
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"sync"
@@ -77,7 +78,8 @@ type Observer struct {
 func Open(config Config, clock func() time.Time) (_ *Observer, err error) {
 	ledger := config.Ledger
 	o := &Observer{config: config, history: ledger.History, log: ledger.Log, clock: clock, repairDoubts: map[uint64]*doubt{}}
-	o.startedAt, o.movedAt = clock(), time.Now()
+	o.movedAt = time.Now()
+	rand.Read(o.nonce[:])
 	if o.handovers, err = roster.OpenHandovers(ledger.Files, ledger.Data, o.history, o.log); err != nil {
 		return nil, err
 	}

@@ -253,9 +253,6 @@ func TestAnObserverWhoseSlowClockIsSetRightIsNotSureOfAnOldChain(t *testing.T) {
 }
 
 func TestAnObserverWithASlowClockIsNotSureOfAnOldChain(t *testing.T) {
-	if openbug.MayFail(t, 9, "it takes the old ledger for the present one") {
-		return
-	}
 	replayToASlowClock(t, -2*time.Hour)
 }
 

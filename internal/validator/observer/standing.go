@@ -24,9 +24,9 @@ import (
 //
 // First, it is caught up once a relay has nothing newer. It then takes submissions and gives receipts, which are true
 // however old its ledger is. But it might have been restored from last week's backup, and that relay might be replaying
-// last week's chain. So the second step comes only once it has a block that is dated after its own start. Only then
-// does it say anything else about the ledger, such as a position. That block does for an observer what a nonce does for
-// a validator.
+// last week's chain. So the second step comes only once it has a final block that holds a nonce which it drew at
+// this start, and gave to its relays. Only then does it say anything else about the ledger, such as a position. A
+// block's date would not do, since the observer's clock may be slow.
 
 // maxQuoteLength bounds how much of a relay's own words gets into the status.
 const maxQuoteLength = 300
@@ -34,10 +34,11 @@ const maxQuoteLength = 300
 type state struct {
 	mutex sync.Mutex
 	// proven is the newest block that the ledger node has been given, and movedAt is when that block arrived.
-	proven             chain.FinalBlock
-	startedAt, movedAt time.Time
-	caughtUp           bool
-	// freshAt is the height of a block that is dated after the observer's start, or 0 if there is none yet.
+	proven   chain.FinalBlock
+	movedAt  time.Time
+	caughtUp bool
+	// freshAt is the height of a block that holds the nonce, or 0 if there is none yet.
+	nonce   chain.Nonce
 	freshAt uint64
 	// target is the final height, and present the stake that is present, according to the relay that spoke last. heard
 	// is set once any relay has spoken.
@@ -73,14 +74,23 @@ func (o *Observer) noteBlock(block *wholeBlock) bool {
 	} else if now.Sub(dated) > staleAge {
 		o.caughtUp = false
 	}
-	start := now.Add(-now.Sub(o.startedAt)) // By the clock as it is now, which may have been set right since.
-	if o.freshAt == 0 && o.caughtUp && dated.After(start.Add(o.parameters().ClockTolerance.Duration())) {
+	if o.freshAt == 0 && block.HoldsAlone(o.nonce) {
 		o.freshAt = block.Height
 	}
 	if o.caughtUp && !wasCaughtUp {
 		o.log.Info("caught up", "height", block.Height)
 	}
 	return o.caughtUp
+}
+
+// waitingNonce returns the nonce until a block has held it, and then nil.
+func (o *Observer) waitingNonce() []byte {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.freshAt > 0 {
+		return nil
+	}
+	return o.nonce[:]
 }
 
 func (o *Observer) noteTrouble(source *relay, why error) {

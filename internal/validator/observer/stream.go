@@ -117,7 +117,9 @@ func (s *stream) open(ctx context.Context) (*connect.ServerStreamForClient[v1.Fo
 		return nil
 	})
 	feed := tidewaterv1connect.NewFeedServiceClient(caller, s.relay.api, frugal.Options(maxMessageBytes, maxMessageFields))
-	return feed.Follow(ctx, &v1.FollowRequest{Credential: permit.Credential(s.config.Key, s.relay.number), FromHeight: s.next, WithOutcomes: s.repairs})
+	return feed.Follow(ctx, &v1.FollowRequest{
+		Credential: permit.Credential(s.config.Key, s.relay.number), FromHeight: s.next, WithOutcomes: s.repairs, Nonce: s.waitingNonce(),
+	})
 }
 
 // receive returns the block that a message completes, if any.

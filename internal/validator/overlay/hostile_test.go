@@ -141,7 +141,7 @@ func (a attacker) message(from stake.Index) Message {
 	case 6:
 		return &Roll{a.certificate(statement)}
 	case 7:
-		return &Nonces{a.height(), statement.Block}
+		return &Nonces{a.height(), statement.Block, statement.Height%2 == 0}
 	case 8:
 		place := func() forest.Place { return forest.Place{Height: a.height(), Iteration: a.iteration()} }
 		progress := consensus.Progress{Tip: place(), Attested: place(), Sealed: a.height(), Wave: a.iteration(), Lowest: a.iteration()}

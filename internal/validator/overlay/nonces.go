@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/link"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	maxBundled = 256
 	// nonceLifetime is the number of heights for which proposers keep offering a digest.
 	nonceLifetime = 2
+	// maxObservers bounds the observers whose nonces wait at a relay. One that doesn't fit is offered again.
+	maxObservers = 64
 )
 
 // nonces gets the nonces of validators that have just started into a block, which lets those validators vote again
@@ -31,6 +34,9 @@ const (
 // block in a row that lacks its own digest. A relay that has just restarted may not vote yet, so it can't refuse. If
 // its digest is left out, it sends its nonce to the other relays, which put the nonce in their own lists and can
 // refuse on its behalf.
+//
+// An observer's nonce has a digest to itself, so the observer finds it in the block with no list. A relay announces one
+// for each block, beside its list, so neither kind can crowd out the other.
 type nonces struct {
 	// waiting has the nonces that others have given this relay.
 	waiting map[stake.Index]chain.Nonce
@@ -39,6 +45,9 @@ type nonces struct {
 	bundles      []bundle
 	// digests has the last digest of nonces that each relay sent.
 	digests map[stake.Index]Nonces
+	// observers are the nonces of this relay's observers, oldest first. observerDigests is like digests, for those.
+	observers       []link.ObserverNonce
+	observerDigests map[stake.Index]Nonces
 	// ratified is the certificate of the newest block of transfers. searched is set once that block has been searched
 	// for this relay's digests. The certificate is kept because the tip moves on within one round of votes, and the
 	// block can take as long to fetch.
@@ -74,8 +83,33 @@ func (r *Router) announceNonces() {
 	}
 	added.digest = chain.NoncesHash(added.nonces)
 	s.bundles = appendBounded(s.bundles, maxBundles-1, added)
-	s.digests[r.self] = Nonces{attempt.Height, added.digest}
+	s.digests[r.self] = Nonces{Height: attempt.Height, Digest: added.digest}
 	r.send(new(s.digests[r.self]), r.possibleProposers()...)
+}
+
+// queueObserver takes one nonce at a time for each member, so no member can keep another's observer waiting for long.
+func (s *nonces) queueObserver(added link.ObserverNonce) {
+	if len(s.observers) < maxObservers && !slices.ContainsFunc(s.observers, func(o link.ObserverNonce) bool { return o.Member == added.Member }) {
+		s.observers = append(s.observers, added)
+	}
+}
+
+func (r *Router) announceObserver() {
+	s, height := r.relay, r.core.Attempt().Height
+	if len(s.observers) == 0 || s.observerDigests[r.self].Height|1 == height|1 {
+		return
+	}
+	announced := Nonces{height, chain.NoncesHash([]chain.Nonce{s.observers[0].Nonce}), true}
+	s.observers, s.observerDigests[r.self] = s.observers[1:], announced
+	r.broadcast(&announced)
+}
+
+func (s *nonces) noteDigest(from stake.Index, sent Nonces) {
+	if sent.OfObserver {
+		s.observerDigests[from] = sent
+	} else {
+		s.digests[from] = sent
+	}
 }
 
 // possibleProposers returns the relays to send a digest of nonces to. When 1,600 leaves return, every relay has a
@@ -92,12 +126,14 @@ func (r *Router) possibleProposers() []stake.Index {
 // Nonces returns the digests for a proposer's block.
 func (h hints) Nonces() (digests []chain.Hash) {
 	height := h.core.Attempt().Height
-	for _, relay := range h.network().Relays() {
-		if sent, has := h.relay.digests[relay]; has && sent.Height <= height && sent.Height+nonceLifetime >= height {
-			digests = append(digests, sent.Digest)
+	for _, byRelay := range []map[stake.Index]Nonces{h.relay.digests, h.relay.observerDigests} {
+		for _, relay := range h.network().Relays() {
+			if sent, has := byRelay[relay]; has && sent.Height <= height && sent.Height+nonceLifetime >= height {
+				digests = append(digests, sent.Digest)
+			}
 		}
 	}
-	return digests
+	return digests[:min(len(digests), chain.MaxBlockNonces)]
 }
 
 // OmitsNonces reports whether a candidate has none of this relay's digests, although this is at least the second that

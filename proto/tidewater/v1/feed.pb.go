@@ -31,7 +31,9 @@ type FollowRequest struct {
 	// The first block to send.
 	FromHeight uint64 `protobuf:"varint,2,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
 	// Also send each block's outcomes as they are stored, to repair a history.
-	WithOutcomes  bool `protobuf:"varint,3,opt,name=with_outcomes,json=withOutcomes,proto3" json:"with_outcomes,omitempty"`
+	WithOutcomes bool `protobuf:"varint,3,opt,name=with_outcomes,json=withOutcomes,proto3" json:"with_outcomes,omitempty"`
+	// 16 random bytes, or none. The relay gets their digest into a block, which shows the observer that the block is new.
+	Nonce         []byte `protobuf:"bytes,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,6 +87,13 @@ func (x *FollowRequest) GetWithOutcomes() bool {
 		return x.WithOutcomes
 	}
 	return false
+}
+
+func (x *FollowRequest) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
 }
 
 // FollowResponse holds batches, or a block, or neither. The first of a stream holds neither.
@@ -181,14 +190,15 @@ var File_tidewater_v1_feed_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x17tidewater/v1/feed.proto\x12\ftidewater.v1\"u\n" +
+	"\x17tidewater/v1/feed.proto\x12\ftidewater.v1\"\x8b\x01\n" +
 	"\rFollowRequest\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\fR\n" +
 	"credential\x12\x1f\n" +
 	"\vfrom_height\x18\x02 \x01(\x04R\n" +
 	"fromHeight\x12#\n" +
-	"\rwith_outcomes\x18\x03 \x01(\bR\fwithOutcomes\"\xb8\x01\n" +
+	"\rwith_outcomes\x18\x03 \x01(\bR\fwithOutcomes\x12\x14\n" +
+	"\x05nonce\x18\x04 \x01(\fR\x05nonce\"\xb8\x01\n" +
 	"\x0eFollowResponse\x12\x18\n" +
 	"\abatches\x18\x01 \x03(\fR\abatches\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\fR\x05block\x12\x1a\n" +
