@@ -110,6 +110,15 @@ type Instruction struct {
 	Signatures []Signature
 }
 
+// Deadline is the time of the last block in which the instruction can first be carried out: its expiry, or the time at
+// which it gives up if that is sooner.
+func (in *Instruction) Deadline() int64 {
+	if in.Schedule.GiveUp == 0 {
+		return in.Expiry
+	}
+	return min(in.Expiry, in.Schedule.GiveUp)
+}
+
 // Sender is the member to whom the ref belongs.
 func (in *Instruction) Sender() uint64 {
 	switch in.Kind {

@@ -165,6 +165,8 @@ var mutants = []mutant{
 		`timer.Later(kept, r.machine)`, `kept`, []string{overlay, node}},
 	{"a clock that is set back still dates blocks ahead", consensus + "/timekeeper.go",
 		`timer.Earlier(kept, r.machine)`, `kept`, []string{overlay}},
+	{"the client sends what has expired while the chain's time lags", client + "/overdue.go",
+		`c.isOverdue(next.deadline, c.now())`, `false`, []string{client}},
 	{"a poll of the clocks still counts after a pause", consensus + "/timekeeper.go",
 		`if step > chain.PollSlack {`, `if step = 0; false {`, []string{overlay}},
 	{"an old poll of the clocks answers a new question", consensus + "/timekeeper.go",

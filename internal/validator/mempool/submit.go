@@ -1,8 +1,6 @@
 package mempool
 
 import (
-	"cmp"
-	"math"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -112,11 +110,10 @@ func (p *Pool) planCutIfQueued() {
 	}
 }
 
-// deadlineOf returns an instruction's expiry, or the time at which it gives up if that is sooner.
 func deadlineOf(body []byte) int64 {
 	var in instruction.Instruction
 	_ = in.ParseBody(body) // It has passed the admission check.
-	return min(in.Expiry, cmp.Or(in.Schedule.GiveUp, math.MaxInt64))
+	return in.Deadline()
 }
 
 // isOverdue reports whether a submission's deadline has passed by this relay's clock, but not yet by the chain's time.

@@ -144,6 +144,10 @@ export class Client {
   private searchedAt = -Infinity;
   /** Each node's last fetch of handovers, for which its next waits. So a liar gets no more turns at the slow checks than any other. */
   private readonly fetches = new Map<string, Promise<void>>();
+  /** The latest time that awaitTime has proved, how often it has asked, and when it last did. */
+  private chainTimeMs = 0n;
+  private timeAsks = 0;
+  private askedTimeAt = -Infinity;
   private readonly post: Post;
   private readonly trust: Trust;
   private readonly patienceMs: number;
@@ -218,16 +222,38 @@ export class Client {
    * submit waits for the verified ending of these very terms, through any outage, until the signal
    * aborts. Read its outcome: a refusal has a receipt too. Meanwhile onStep gets the newest step
    * whenever there is a newer one, so it may miss a step that another follows closely.
+   * The chain's time can lag, so an instruction that has expired is sent only once a final block is dated after that.
    */
   async submit(instruction: Instruction, signal = AbortSignal.timeout(60_000), onStep?: (step: Step) => void): Promise<Ending> {
     validate(instruction);
     this.followTable();
+    const { expiry, terms: { schedule } } = instruction;
+    const deadline = schedule?.giveUp && schedule.giveUp < expiry ? schedule.giveUp : expiry;
+    if (deadline < Date.now()) await this.awaitTime(deadline, signal);
     const checkFresh = this.freshness();
     const ask = (speaker: Speaker, afterHeight: bigint, abort: AbortSignal) => this.ask(speaker, instruction, afterHeight, checkFresh, abort).catch((error) => {
       if (!(error instanceof Rejected) && abort.reason !== answered) this.search();
       throw error;
     });
     return new Search(this.line, this.trust, this.patienceMs, ask, onStep).run(signal);
+  }
+
+  /** awaitTime returns once a final block is proven to be dated after a time. It asks one node after another, without waiting for a silent one. */
+  private async awaitTime(timeMs: bigint, signal: AbortSignal): Promise<void> {
+    const ask = async (node: string) => {
+      const abort = AbortSignal.timeout(waitMs);
+      const { blocks: [{ finality }] } = JSON.parse(await this.post(`${node}/tidewater.v1.DeskService/ListBlocks`, "{}", abort));
+      const block = await this.proven(node, abort, () => this.verifier.verifyBlock(fromBase64(finality)));
+      if (block.timeMs > this.chainTimeMs) this.chainTimeMs = block.timeMs;
+    };
+    while (this.chainTimeMs <= timeMs) {
+      if (signal.aborted) throw new Undecided("it has expired by this clock, and was not sent, since no final block is dated that late yet");
+      if (performance.now() - this.askedTimeAt >= lagMs) {
+        this.askedTimeAt = performance.now();
+        ask(this.line[this.timeAsks++ % this.line.length]).catch(() => this.search());
+      }
+      await sleep(tickMs);
+    }
   }
 
   /** authorisation fetches and verifies the proof of who signed the instruction that used a ref. The signer must be a party to it. */

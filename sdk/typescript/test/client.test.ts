@@ -2,13 +2,16 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
-import { test } from "node:test";
+import { mock, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { Client, Invalid, Rejected, TooOld, Undecided, Verifier, relayNodes, signerFromSeed } from "../src/index.js";
 import { readList } from "../src/statement.js";
 import { makeTable } from "../src/table.js";
 import { hash, join, sized, toBase64, toHex, u64, u8 } from "../src/wire.js";
 import { cases, genesis } from "./files.js";
+
+// The instructions in the fixtures must not have expired.
+const clock = mock.method(Date, "now", () => 0);
 
 const verifier = new Verifier(genesis);
 const [ours, theirs] = cases.slice(0, 2).map((each) => verifier.verify(each.file!));
@@ -64,6 +67,21 @@ test("says how to set a stamp that is missing", async () => {
   const submitWith = (stamp?: bigint) => client.submit({ ...ours.instruction, terms: { ...ours.instruction.terms, stamp }, signatures });
   await assert.rejects(submitWith(undefined), /It has no stamp/);
   await assert.rejects(submitWith(1n), /ask an archive$/);
+});
+
+test("shows nobody an instruction that has expired, until a final block is dated after that", async (t) => {
+  const { timeMs } = ours.block;
+  clock.mock.mockImplementation(() => Number(timeMs) + 60_000);
+  t.after(() => clock.mock.mockImplementation(() => 0));
+  let submitted = 0;
+  const post = async (url: string, _body: string, signal: AbortSignal) => {
+    if (url.endsWith("Submit")) return submitted++, behaviours.honest(signal);
+    return JSON.stringify({ blocks: [{ finality: toBase64(Buffer.from(ours.file.finality, "hex")) }] });
+  };
+  const send = (expiry: bigint, waitMs: number) => new Client({ genesis, nodes: ["https://node"], post }).submit({ ...ours.instruction, signatures, expiry }, AbortSignal.timeout(waitMs));
+  await assert.rejects(send(timeMs, 1_000), Undecided);
+  assert.equal(submitted, 0);
+  await send(timeMs - 1n, 30_000);
 });
 
 test("takes an expired receipt only for the copy with its expiry", async () => {

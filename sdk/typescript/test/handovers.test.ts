@@ -2,12 +2,15 @@ import assert from "node:assert/strict";
 import { copyFileSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { test } from "node:test";
+import { mock, test } from "node:test";
 import { Client, Invalid, MissingHandover, Verifier, parseGenesis, relayNodes, verifyAuthorisation, verifyStatement } from "../src/index.js";
 import { loadVerifier } from "../src/pinned.js";
 import { applyChange, readChange } from "../src/table.js";
 import { Reader, join as joinBytes, list, sized, toBase64, u32, u64, u8, varint } from "../src/wire.js";
 import { genesis, genesisText, inRepository } from "./files.js";
+
+// The instructions in the fixtures must not have expired.
+mock.method(Date, "now", () => 0);
 
 /** The Go verifier takes the same steps. */
 const steps: { name: string; verdict: string; handover?: string; compact?: string; authorisation?: string; statement?: string }[] =
