@@ -113,7 +113,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [6](bug-6-vouched-batches.md) | a batch that was vouched for was gone after a restart | mended |
 | [7](bug-7-two-builds-and-a-cut.md) | two builds and a cut of 3 s stopped the chain for good | mended |
 | [8](bug-8-old-disks-forked-the-chain.md) | old disks forked the chain, with no alarm | **open** |
-| [9](bug-9-clocks-that-jump.md) | six seconds of fast clocks made every transfer expire for two days | **open** |
+| [9](bug-9-clocks-that-jump.md) | six seconds of fast clocks made every transfer expire for two days | mended |
 | [10](bug-10-archive-loses-blocks.md) | an archive lost blocks that its peers had | mended |
 | [11](bug-11-guide-deletes-archives.md) | the guide to a bad upgrade deleted the archives | mended |
 | [12](bug-12-submit-overwrote-receipts.md) | `submit --receipts` overwrote and truncated receipts | mended |
@@ -141,7 +141,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [34](bug-34-repayment-below-the-threshold.md) | an issuer and one operator could take every holder's bonds for nothing | mended |
 | [35](bug-35-priority-loses-its-cash.md) | a trade of top priority lost its cash to a normal one | **open** |
 | [36](bug-36-settled-after-its-give-up.md) | a trade settled 32 hours after its give-up time | mended |
-| [37](bug-37-settled-after-its-expiry.md) | an instruction that was first sent after its expiry settled | **open** |
+| [37](bug-37-settled-after-its-expiry.md) | an instruction that was first sent after its expiry settled | mended |
 | [38](bug-38-lapsed-instructions-hide-a-match.md) | two sides with the same terms stayed unmatched | mended |
 | [39](bug-39-long-csv-lines-cut-short.md) | a holding of `25,000,000` was read as 25 | mended |
 | [40](bug-40-cosigner-not-shown-an-upgrade.md) | a cosigner was not shown all that an upgrade changes | mended |
@@ -177,7 +177,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [70](bug-70-a-relay-fills-the-log.md) | one relay wrote 15 GB a day to every log | mended |
 | [71](bug-71-what-a-revoked-key-could-still-do.md) | a revoked key still read later blocks, and a thief's serial blocked an operator's new key | mended |
 | [72](bug-72-denial-of-service.md) | nine ways to deny service | **open** |
-| [73](bug-73-wrong-clocks.md) | with 30% away, wrong clocks on 6% stopped all transfers | **open** |
+| [73](bug-73-wrong-clocks.md) | with 30% away, wrong clocks on 6% stopped all transfers | mended |
 | [74](bug-74-replays-collapse-the-chain.md) | replays from 29% of stake leave most rows unanswered | **open** |
 | [75](bug-75-a-censor-holds-a-member-back.md) | a censor held a member to three transfers a block | **open** |
 | [76](bug-76-outlast-canvass.md) | `outlast-canvass` takes over 10 s | **open** |
@@ -216,10 +216,11 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 
 | What no design can mend | |
 |---|---|
+| [limit-a-quorums-clocks](limit-a-quorums-clocks.md) | Limit: clocks that go wrong together look like clocks that are put right together |
 | [limit-copies-of-a-block](limit-copies-of-a-block.md) | Limit: a block can't be on more stake than an outage leaves |
 | [limit-lost-records](limit-lost-records.md) | Limit: a third of stake that has forgotten its votes can't safely resume |
 | [limit-retired-keys](limit-retired-keys.md) | Limit: a retired table's keys look like the table |
 | [limit-slow-new-relays](limit-slow-new-relays.md) | Limit: a change can't wait for every new relay |
 | [limit-snapshots-of-a-machine](limit-snapshots-of-a-machine.md) | Limit: a machine can't tell that all of it was rolled back |
-| [limit-started-with-a-wrong-date](limit-started-with-a-wrong-date.md) | A validator that starts with a wrong date, and is needed at once |
+| [limit-started-with-a-wrong-date](limit-started-with-a-wrong-date.md) | Limit: a validator whose date goes wrong while the quorum needs it |
 | [limit-the-chains-time](limit-the-chains-time.md) | Limit: the chain's time can lag behind the clock |

@@ -167,6 +167,8 @@ var mutants = []mutant{
 		`timer.Earlier(kept, r.machine)`, `kept`, []string{overlay}},
 	{"the client sends what has expired while the chain's time lags", client + "/overdue.go",
 		`c.isOverdue(next.deadline, c.now())`, `false`, []string{client}},
+	{"a block stays refused for a clock that has been set right", consensus + "/dating.go",
+		`latest.Before(offer.sentBy)`, `latest.IsZero()`, []string{overlay}},
 	{"a poll of the clocks still counts after a pause", consensus + "/timekeeper.go",
 		`if step > chain.PollSlack {`, `if step = 0; false {`, []string{overlay}},
 	{"an old poll of the clocks answers a new question", consensus + "/timekeeper.go",

@@ -58,6 +58,19 @@ func (c *Core) isBackdated(offer *offer) bool {
 	return c.network.ValidationFor(&offer.Header).Kind == chain.Validate && int64(offer.Time) < c.startOfDay(tolerated)
 }
 
+// reviewDates gives the blocks that a wrong clock made look backdated another chance, once that clock has been set right
+// or corrected. They arrived before now, so they are no newer than now can be.
+func (c *Core) reviewDates() {
+	latest := c.Time().Latest
+	for _, offers := range []offers{c.height.candidates, c.height.validated} {
+		for _, offer := range offers {
+			if latest.Before(offer.sentBy) {
+				offer.sentBy, offer.refused = latest, offer.refused && offer.chosen // Only its header can bar one that isn't chosen.
+			}
+		}
+	}
+}
+
 func (c *Core) startOfDay(at time.Time) int64 {
 	calendar := c.network.Genesis.Calendar()
 	return calendar.Start(calendar.DateAt(at.UnixMilli()))

@@ -137,6 +137,21 @@ func TestAllClocksThatJumpToALaterDayStopNoTransfer(t *testing.T) {
 	transferAfterJumps(t, "bcdf", 48*time.Hour)
 }
 
+// Every candidate of the height has been refused by then, and its empty block is slow to come.
+func TestBlocksThatAJumpMadeLookBackdatedAreTakenOnceItIsUndone(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("jump", "await all attested 4.*\ntransfer")
+	setAll := func(jump time.Duration) {
+		for _, v := range c.validators {
+			v.setClock(jump)
+		}
+	}
+	setAll(48 * time.Hour)
+	c.mustPlay("jump", "hold request\nawait abcd signs request 5.1023\nrun 1s")
+	setAll(0)
+	c.mustPlay("jump", "await all settles the transfer within=1s")
+}
+
 func TestAllClocksThatJumpBackStopNoTransferAtADaysEnd(t *testing.T) {
 	if openbug.Fails(t, 9, "the transfer is not final after 10s") {
 		return
