@@ -6,6 +6,7 @@ import type { Genesis } from "./genesis.js";
 import { MissingHandover } from "./history.js";
 import { type Instruction, type Signer, encodeInstruction, sameTerms, sender, validate } from "./instruction.js";
 import { type Ending, type Receipt, type Step, Verifier } from "./receipt.js";
+import { SharedCalls } from "./sharing.js";
 import { type Statement, openProof, openStatement, readList } from "./statement.js";
 import { type OpenTrade, parseOpenTrade } from "./trades.js";
 import { type Speaker, Trust } from "./trust.js";
@@ -75,6 +76,9 @@ class Behind extends Error {
 /** A Listing is a node's open trades as JSON, which takes less memory than its objects. It is "" if they are over the allowance. */
 interface Listing { speaker: Speaker; answer: string }
 
+/** Said is what a node said of one instruction. */
+interface Said { status: any; finalHeight?: string }
+
 /** An instruction starts at two nodes, so that losing one costs no time. */
 const firstCopies = 2;
 /** It goes to four more each time that a block must have passed it over. */
@@ -85,6 +89,8 @@ const maxFollowers = 6;
 /** Beyond a block interval, for an instruction to reach the proposer and its block to be decided. */
 const decisionMs = 1_200;
 const waitMs = 10_000;
+/** A call returns when all its instructions are done. One that is shared waits less, so that a slow one holds the others up little. */
+const sharedWaitMs = 3_000;
 /** Beyond waitMs, for the answer to travel. */
 const graceMs = 2_000;
 /** A node that failed is left alone for this long. */
@@ -149,6 +155,7 @@ export class Client {
   private timeAsks = 0;
   private askedTimeAt = -Infinity;
   private readonly post: Post;
+  private readonly shared = new SharedCalls<Said>();
   private readonly trust: Trust;
   private readonly patienceMs: number;
 
@@ -356,11 +363,20 @@ export class Client {
     return toBase64(join([claims, signature])).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
   }
 
+  private async send(node: string, instructions: string[], afterHeight: bigint, signal: AbortSignal, identified: (key: string) => void): Promise<Said[]> {
+    const request = JSON.stringify({ instructions, waitMs: instructions.length > 1 ? sharedWaitMs : waitMs, stepsAfterHeight: String(afterHeight) });
+    const { statuses, finalHeight } = JSON.parse(await this.post(`${node}/tidewater.v1.DeskService/Submit`, request, signal, undefined, identified));
+    return instructions.map((_, i) => ({ status: statuses[i], finalHeight }));
+  }
+
   /** ask gives undefined if the node holds the instruction and has no receipt yet. It notes the speaker's key. */
   private async ask(speaker: Speaker, instruction: Instruction, afterHeight: bigint, checkFresh: (height?: string) => void, signal: AbortSignal): Promise<Receipt | undefined> {
     const { node } = speaker;
-    const request = JSON.stringify({ instructions: [toBase64(encodeInstruction(instruction))], waitMs, stepsAfterHeight: String(afterHeight) });
-    const { statuses: [status], finalHeight } = JSON.parse(await this.post(`${node}/tidewater.v1.DeskService/Submit`, request, signal, undefined, (key) => (speaker.key = key)));
+    const { status, finalHeight } = await this.shared.ask(
+      `${afterHeight} ${node}`,
+      { instruction: toBase64(encodeInstruction(instruction)), signal, identified: (key) => (speaker.key = key) },
+      (instructions, abort, identified) => this.send(node, instructions, afterHeight, abort, identified),
+    );
     if (status.stage === "STAGE_REJECTED" || status.stage === "STAGE_TOO_OLD") checkFresh(finalHeight);
     const advice = instruction.terms.stamp ? "" : adviceOnStamp;
     if (status.stage === "STAGE_REJECTED") {

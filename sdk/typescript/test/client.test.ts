@@ -263,3 +263,26 @@ test("does not start again with mute nodes that have kept it waiting", async () 
   await client.submit({ ...ours.instruction, signatures });
   assert.ok(asked.slice(0, 2).some((url) => url.includes("heard")), `it started at ${asked}`);
 });
+
+test("a burst of submissions takes few calls, and one that is given up on ends no other's", async () => {
+  const [calls, sent, stop] = [[] as AbortSignal[], new EventTarget(), new AbortController()];
+  const [allSent, stopped] = [once(sent, "all"), once(sent, "stopped")];
+  let count = 0;
+  const post = async (url: string, body: string, signal: AbortSignal) => {
+    const { instructions } = JSON.parse(body);
+    calls.push(signal);
+    if ((count += instructions.length) >= 2 * 900) sent.dispatchEvent(new Event("all"));
+    await stopped;
+    signal.throwIfAborted();
+    return JSON.stringify({ statuses: instructions.map(() => ({ stage: "STAGE_FINAL", receipt: compact(url.includes("liar") ? theirs : ours) })) });
+  };
+  const client = new Client({ genesis, nodes: ["https://liar", "https://honest"], post });
+  const submit = (_: unknown, i: number) => client.submit({ ...ours.instruction, signatures }, i === 7 ? stop.signal : undefined);
+  const burst = Array.from({ length: 900 }, submit);
+  await allSent;
+  stop.abort();
+  await assert.rejects(burst.splice(7, 1)[0], Undecided);
+  sent.dispatchEvent(new Event("stopped"));
+  for (const ending of await Promise.all(burst)) assert.deepEqual(ending.file, ours.file);
+  assert.ok(calls.length < 100, `${calls.length} calls`);
+});

@@ -1,0 +1,66 @@
+// A call costs the client a connection and a handshake, which take longer than checking a receipt. So instructions that go
+// to the same node at about the same time share one.
+
+/** A node gets the first instruction at once, and those that follow it within so long together. */
+const gatherMs = 50;
+/** These keep a request under a node's limit, and its answer under the client's. */
+const maxShared = 64;
+const maxSharedLength = 256 << 10;
+
+/** Send makes one call for some instructions, and gives an answer for each. */
+export type Send<Answer> = (instructions: string[], signal: AbortSignal, identified: (key: string) => void) => Promise<Answer[]>;
+
+/** A Question is about one instruction. It is told the key that the node proves, as soon as that is known. */
+interface Question {
+  instruction: string;
+  signal: AbortSignal;
+  identified: (key: string) => void;
+}
+
+interface Rider<Answer> extends Question {
+  resolve: (answer: Answer) => void;
+  reject: (error: unknown) => void;
+}
+
+/** SharedCalls gathers the instructions that have the same destination. */
+export class SharedCalls<Answer> {
+  /** Has an entry for each destination that was called in the last gatherMs. */
+  private readonly gathering = new Map<string, Rider<Answer>[]>();
+
+  /** ask ends as soon as its signal aborts. The call goes on until all who share it have gone. */
+  ask(destination: string, question: Question, send: Send<Answer>): Promise<Answer> {
+    return new Promise((resolve, reject) => {
+      const rider = { ...question, resolve, reject };
+      question.signal.addEventListener("abort", () => reject(question.signal.reason));
+      const gathered = this.gathering.get(destination);
+      if (gathered) gathered.push(rider);
+      else this.depart(destination, [rider], send);
+    });
+  }
+
+  private depart(destination: string, gathered: Rider<Answer>[], send: Send<Answer>): void {
+    const riders = gathered.filter(({ signal }) => !signal.aborted);
+    if (riders.length === 0) return void this.gathering.delete(destination);
+    const next: Rider<Answer>[] = [];
+    this.gathering.set(destination, next);
+    setTimeout(() => this.depart(destination, next, send), gatherMs);
+    while (riders.length > 0) {
+      let [count, length] = [0, 0];
+      while (count < Math.min(riders.length, maxShared) && length < maxSharedLength) length += riders[count++].instruction.length;
+      void carry(riders.splice(0, count), send);
+    }
+  }
+}
+
+async function carry<Answer>(riders: Rider<Answer>[], send: Send<Answer>): Promise<void> {
+  const call = new AbortController();
+  let left = riders.length;
+  for (const { signal } of riders) signal.addEventListener("abort", () => --left === 0 && call.abort(signal.reason));
+  try {
+    const identified = (key: string) => riders.forEach((rider) => rider.identified(key));
+    const answers = await send(riders.map(({ instruction }) => instruction), call.signal, identified);
+    riders.forEach(({ resolve }, i) => resolve(answers[i]));
+  } catch (error) {
+    for (const { reject } of riders) reject(error);
+  }
+}
