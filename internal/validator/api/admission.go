@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
@@ -51,12 +52,11 @@ func (s *Server) admit(ctx context.Context, sent submission) ([]*arrival, error)
 	if s.hasNoRoomFor(ctx, present) { // This is checked before the signatures, which are most of the work.
 		return nil, errFlooding
 	}
-	faults, err := s.check(ctx, present)
+	faults, charged, err := s.check(ctx, present)
 	if err != nil {
 		return nil, err
 	}
 	arrivals, watches := s.sortOut(sent, faults)
-	connectionOf(ctx).account.chargeSubmission(len(watches), len(faults)-len(watches))
 	s.waiting.add(watches)
 	var fresh [][]byte
 	var answered []*watch
@@ -68,6 +68,7 @@ func (s *Server) admit(ctx context.Context, sent submission) ([]*arrival, error)
 		}
 	}
 	s.waiting.remove(answered)
+	connectionOf(ctx).account.charge(submissionPrice(watches, arrivals, len(faults)-len(watches)-charged))
 	for _, w := range watches {
 		a := arrivals[w.slot.index]
 		a.unwatched = w.unwatched && !a.tooOld && (!a.final || a.place.Open)
@@ -116,13 +117,41 @@ func (s *Server) submit(ctx context.Context, encoded [][]byte, replicated func()
 // signatures at once, and check gives up its turn as soon as it has done that. The checks against the ledger may have
 // to read an old block for each of a thousand retries, and keeping the turn meanwhile would hold up every other
 // submission.
-func (s *Server) check(ctx context.Context, encoded [][]byte) ([]error, error) {
-	var faults []error
-	if err := s.inTurn(ctx, checking, func() { faults = s.backend.Ledger.CheckSignatures(encoded) }); err != nil {
-		return nil, err
+//
+// Each instruction that proves no member is charged at once as a rejection, and charged says how many those were. Until
+// a caller has proved a member, its instructions are checked a few at a time, as it pays for them.
+func (s *Server) check(ctx context.Context, encoded [][]byte) (faults []error, charged int, _ error) {
+	from := connectionOf(ctx)
+	for len(faults) < len(encoded) {
+		some := encoded[len(faults):]
+		if !from.party().proved {
+			from.account.await(overdraft, ctx.Done())
+			some = some[:min(len(some), maxOnTrust)]
+		}
+		var verdicts []error
+		if err := s.inTurn(ctx, checking, func() { verdicts = s.backend.Ledger.CheckSignatures(some) }); err != nil {
+			return nil, 0, err
+		}
+		unproving := proveBy(from, some, verdicts)
+		from.account.charge(time.Duration(unproving) * rejectionPrice)
+		faults, charged = append(faults, verdicts...), charged+unproving
 	}
 	s.backend.Ledger.CheckAgainstLedger(encoded, faults)
-	return faults, nil
+	return faults, charged, nil
+}
+
+// proveBy has a connection prove the members that signed some instructions, and returns how many no member signed.
+func proveBy(from *connection, encoded [][]byte, verdicts []error) (unproving int) {
+	for i, one := range encoded {
+		if verdicts[i] != nil {
+			unproving++
+		} else if sender, _ := instruction.NameOf(one); instruction.IsPetitioner(sender) {
+			unproving++
+		} else {
+			from.prove(sender)
+		}
+	}
+	return unproving
 }
 
 // sortOut returns an arrival for every instruction of a submission, and a watch for each instruction that is not

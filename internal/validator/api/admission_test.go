@@ -12,7 +12,7 @@ func (floodedPool) Flooding([][]byte) bool { return true }
 
 // The server has no ledger to check signatures with, so it must not get that far.
 func TestAFloodIsTurnedAwayBeforeItsSignaturesAreChecked(t *testing.T) {
-	if _, err := New(Backend{Pool: floodedPool{}}).admit(context.WithValue(t.Context(), connectionKey{}, &connection{queues: newQueues()}), submission{encoded: [][]byte{{1}}}); !errors.Is(err, errFlooding) {
+	if _, err := New(Backend{Pool: floodedPool{}}).admit(context.WithValue(t.Context(), connectionKey{}, new(connection)), submission{encoded: [][]byte{{1}}}); !errors.Is(err, errFlooding) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -4,54 +4,56 @@ import (
 	"encoding/binary"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/validator/gate"
 )
 
-// The limiters count the requests that a handler is working on. But net/http keeps much for a caller that no handler
-// sees: a handshake, a request whose head has no end, a body that nobody has read yet, and an answer that the caller
-// won't read, even one that net/http made itself. That is the connection's backlog. It is worked out from the bytes that
-// pass, and takes places among maxBacklog. When those run out, the address that has the most loses the connection that
-// has kept the node waiting longest. An honest caller has a backlog only for moments.
+// The limiters count the requests that they have let in. But net/http keeps more for a caller: requests that have yet to
+// reach a limiter or were refused, answers to pings, bodies that nobody has read yet, and a handshake or a head that has no
+// end. That is the connection's backlog.
+//
+// Requests and pings are bounded by reading no further. A request counts from its first frame until a limiter lets it in
+// or net/http says that its stream is closed, so nothing that the caller sends can take it off the count. The rest
+// can't be bounded so, since reading on is what ends it. It takes places among maxBacklog. When those run out,
+// the address that has the most loses the connection that has kept the node waiting longest.
 
 // http2Preface is how every connection of HTTP/2 begins.
 const http2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 
-// The kinds of HTTP/2 frame that matter here, the flag on a stream's last, and the code of a reset for a caller's fault.
+// The kinds of HTTP/2 frame that matter here, and the size of a frame's header.
 const (
-	dataFrame, headersFrame, resetFrame = 0, 1, 3
-	pingFrame, windowFrame              = 6, 8
-	endsStream, protocolError           = 1, 1
+	dataFrame, headersFrame, windowFrame = 0, 1, 8
+	frameHeaderBytes                     = 9
 )
 
-// A backlog is what one connection makes the node hold outside its handlers.
+// A backlog is what one connection makes the node hold outside the limiters.
 type backlog struct {
 	take func() *gate.Place
+	// changed wakes the reader.
+	changed chan struct{}
 
 	mutex  sync.Mutex
 	places []*gate.Place // oldest first
 	// prefaced is how much of http2Preface has arrived. isHTTP1 says that something else has.
 	prefaced        int
 	isHTTP1, closed bool
-	// handled counts the requests that a limiter has let in.
-	handled int
-	// heading says that something has arrived since the last of those, as the head of a request of HTTP/1.1 does.
-	heading bool
+	// head is how much has arrived of a handshake, while shaking, or since the last request of HTTP/1.1 ended. handling
+	// says that the next request has begun.
+	head              int
+	shaking, handling bool
 
-	// The rest is for HTTP/2. open has the streams whose answers have not been written to the end.
+	// The rest is for HTTP/2.
 	incoming, outgoing frameScanner
-	open               map[uint32]bool
-	newest             uint32
-	// resets has, for each open stream that the caller has reset, the stream that was then the newest. net/http ignores a
-	// caller that has broken the protocol, so a reset frees no place until a handler has been cancelled, or a newer stream
-	// has been answered.
-	resets []uint32
+	// requests counts those that no limiter does. One that reaches no handler, since it is malformed, counts for good.
+	requests int
 	// unread is the bytes of requests' bodies that the node has not given the caller credit for again. The first
 	// credit only widens the window, and widened says that it has been given.
 	unread  int
 	widened bool
-	// owed counts the frames that may have asked for a ping or a reset in answer, and have had none.
-	owed int
+	// writing says that the node is waiting for the socket, and meanwhile counts the frames that it has read since.
+	writing   bool
+	meanwhile int
 }
 
 // change runs update under the mutex, and then takes or leaves places as needed.
@@ -59,132 +61,132 @@ func (b *backlog) change(update func()) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	update()
-	needed := b.needed()
+	// What comes beyond the longest head is the rest of a body, which net/http throws away.
+	needed := (b.unread + min(b.head, 2*maxHeaderBytes)*headGrowth) / placeBytes
+	if b.closed {
+		needed = 0
+	}
 	for len(b.places) < needed {
 		b.places = append(b.places, b.take())
 	}
 	for ; len(b.places) > needed; b.places = b.places[1:] {
 		b.places[0].Leave()
 	}
-}
-
-func (b *backlog) needed() int {
-	switch {
-	case b.closed || b.isHTTP1 && !b.heading:
-		return 0
-	case b.isHTTP1:
-		return headPlaces
-	case b.prefaced < len(http2Preface):
-		return handshakePlaces
+	select {
+	case b.changed <- struct{}{}:
+	default:
 	}
-	return max(len(b.open)+len(b.resets)-b.handled, 0) + b.unread/placeBytes
 }
 
-// noteRead takes what the caller has sent, before net/http does. It reports false if too much is owed.
-func (b *backlog) noteRead(data []byte) (bearable bool) {
+// readable returns how many bytes may be read now, of those that are wanted. It stops at the end of each frame's header.
+func (b *backlog) readable(wanted int) int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	switch {
+	case b.isHTTP1:
+		return wanted
+	case b.prefaced < len(http2Preface):
+		return min(wanted, len(http2Preface)-b.prefaced)
+	case b.requests > maxUncounted || b.meanwhile > maxFramesMeanwhile:
+		return 0
+	}
+	return min(wanted, b.incoming.next())
+}
+
+// noteArrived takes the size of what the socket has given, before TLS does.
+func (b *backlog) noteArrived(size int) {
 	b.change(func() {
-		if rest := http2Preface[b.prefaced:]; rest != "" && !b.isHTTP1 {
-			size := min(len(rest), len(data))
-			if b.isHTTP1 = !strings.HasPrefix(rest, string(data[:size])); !b.isHTTP1 {
-				b.prefaced, data = b.prefaced+size, data[size:]
-			}
+		if b.shaking {
+			b.head += size
 		}
-		if !b.isHTTP1 {
-			b.incoming.scan(data, b.noteIncoming)
-		}
-		b.heading = b.heading || len(data) > 0 && b.handled == 0
-		bearable = b.owed <= maxOwed
 	})
-	return bearable
+}
+
+// noteRead takes what the caller has sent, before net/http does, and returns the price of its frames.
+func (b *backlog) noteRead(data []byte) (price time.Duration) {
+	b.change(func() {
+		switch {
+		case b.prefaced == len(http2Preface):
+			b.incoming.scan(data, func(f frame) { price += b.noteIncoming(f) })
+		case !b.isHTTP1 && strings.HasPrefix(http2Preface[b.prefaced:], string(data)):
+			b.prefaced += len(data)
+		case !b.handling:
+			b.isHTTP1, b.head = true, b.head+len(data)
+		}
+	})
+	return price
+}
+
+func (b *backlog) noteIncoming(f frame) (price time.Duration) {
+	if b.writing {
+		b.meanwhile++
+	}
+	switch f.kind {
+	case headersFrame:
+		b.requests++
+		return requestPrice
+	case dataFrame:
+		b.unread += f.length
+	}
+	return framePrice
 }
 
 // noteWritten takes what the socket has taken for the caller.
 func (b *backlog) noteWritten(data []byte) {
 	b.change(func() {
-		if !b.isHTTP1 {
+		if b.writing, b.meanwhile = false, 0; !b.isHTTP1 {
 			b.outgoing.scan(data, b.noteOutgoing)
 		}
 	})
 }
 
-// noteCancelled says that a handler has returned whose stream net/http had already ended.
-func (b *backlog) noteCancelled() {
-	b.change(func() { b.resets = b.resets[min(1, len(b.resets)):] })
-}
-
-func (b *backlog) noteIncoming(f frame) {
-	switch {
-	case f.kind == headersFrame && !b.open[f.stream]: // Its number may be below that of a request that was malformed.
-		b.open[f.stream], b.newest = true, max(b.newest, f.stream)
-	case f.kind == resetFrame && b.open[f.stream]:
-		delete(b.open, f.stream)
-		b.resets = append(b.resets, b.newest)
-	case f.kind == dataFrame:
-		if !b.open[f.stream] || b.unread+f.length > maxUnreadBytes {
-			b.owed++
-		}
-		b.unread += f.length
-	case f.kind == pingFrame || f.stream != 0:
-		b.owed++
-	}
-}
-
 func (b *backlog) noteOutgoing(f frame) {
-	switch f.kind {
-	case pingFrame, resetFrame:
-		b.owed = max(b.owed-1, 0)
-	case dataFrame, headersFrame:
-		b.owed = 0 // These are sent only when no ping or reset waits.
-	}
-	for f.kind == headersFrame && len(b.resets) > 0 && b.resets[0] < f.stream {
-		b.resets = b.resets[1:]
-	}
-	switch {
-	case f.kind == resetFrame && f.word == protocolError: // It may be from before the stream was opened, and end nothing.
-	case f.kind == resetFrame || f.kind <= headersFrame && f.flags&endsStream != 0:
-		delete(b.open, f.stream)
-	case f.kind == windowFrame && f.stream == 0 && !b.widened:
+	if f.kind == windowFrame && f.stream == 0 {
+		if b.widened {
+			b.unread = max(b.unread-f.credit, 0)
+		}
 		b.widened = true
-	case f.kind == windowFrame && f.stream == 0:
-		b.unread = max(b.unread-f.word, 0)
 	}
 }
 
-// A frame is the beginning of one of HTTP/2. Its word is the credit of a windowFrame, or the error code of a resetFrame.
+// A frame is the beginning of one of HTTP/2. Only a windowFrame has credit.
 type frame struct {
-	length, word int
-	kind, flags  byte
-	stream       uint32
+	length, credit int
+	kind           byte
+	stream         uint32
 }
 
 // A frameScanner finds the frames in one direction of a connection.
 type frameScanner struct {
-	// begun has the next frame's header and the first word of its body, as far as they have come.
+	// begun has the next frame's header and its credit, as far as they have come.
 	begun []byte
 	// skip is how much is left of the last frame.
 	skip int
 }
 
+// next returns how many bytes can come without passing the end of a frame's header.
+func (s *frameScanner) next() int { return max(s.skip+frameHeaderBytes-len(s.begun), 1) }
+
 func (s *frameScanner) scan(data []byte, found func(frame)) {
-	const header, word, reservedBit = 9, 4, 1 << 31
+	const creditBytes, reservedBit = 4, 1 << 31
 	for len(data) > 0 {
 		if s.skip > 0 {
 			skipped := min(s.skip, len(data))
 			s.skip, data = s.skip-skipped, data[skipped:]
 			continue
 		}
-		if s.begun, data = append(s.begun, data[0]), data[1:]; len(s.begun) < header {
+		if s.begun, data = append(s.begun, data[0]), data[1:]; len(s.begun) < frameHeaderBytes {
 			continue
 		}
-		f := frame{length: int(binary.BigEndian.Uint32(s.begun) >> 8), kind: s.begun[3], flags: s.begun[4]}
+		f := frame{length: int(binary.BigEndian.Uint32(s.begun) >> 8), kind: s.begun[3]}
 		f.stream = binary.BigEndian.Uint32(s.begun[5:]) &^ reservedBit
-		if (f.kind == windowFrame || f.kind == resetFrame) && f.length == word {
-			if len(s.begun) < header+word {
+		if f.kind == windowFrame && f.length == creditBytes {
+			if len(s.begun) < frameHeaderBytes+creditBytes {
 				continue
 			}
-			f.word = int(binary.BigEndian.Uint32(s.begun[header:]) &^ reservedBit)
+			f.credit = int(binary.BigEndian.Uint32(s.begun[frameHeaderBytes:]) &^ reservedBit)
 		}
-		s.skip, s.begun = header+f.length-len(s.begun), s.begun[:0]
+		s.skip, s.begun = frameHeaderBytes+f.length-len(s.begun), s.begun[:0]
 		found(f)
 	}
 }

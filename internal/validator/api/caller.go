@@ -22,7 +22,10 @@ func (s *Server) caller(ctx context.Context) (access.Token, error) {
 	if err != nil {
 		return token, unauthenticated(err)
 	}
-	return token, s.authorise(token)
+	if err = s.authorise(token); err == nil {
+		connectionOf(ctx).prove(token.Member)
+	}
+	return token, err
 }
 
 // authorise checks a token. It accepts only a member's current key, so replacing a stolen key also ends the thief's

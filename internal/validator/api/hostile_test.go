@@ -19,7 +19,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
-	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/gate/gatetest"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -84,7 +83,11 @@ func offering(protocols int) attack {
 	hello, config := new(recorder), gatetest.Config("h2")
 	config.NextProtos = append(slices.Repeat([]string{"a"}, protocols), "h2")
 	_ = tls.Client(hello, config).Handshake()
-	return func(t *testing.T, address string) { _, _ = gatetest.Dial(t, address).Write(hello.written) }
+	return func(t *testing.T, address string) {
+		socket := gatetest.Dial(t, address)
+		_, _ = socket.Write(hello.written)
+		_, _ = socket.Read(make([]byte, 1)) // The node has had time for it.
+	}
 }
 
 func sending(protocol string, data []byte) attack {
@@ -260,9 +263,6 @@ func TestAPlaceholderTakesLittleMemory(t *testing.T) {
 
 // The calls are over twenty times what a node has room for, so most are rightly refused.
 func TestNobodyIsHungUpOnForAnHonestBurstOfCalls(t *testing.T) {
-	if openbug.MayFail(t, 48, "calls lost their connection") {
-		return
-	}
 	d, start := newDesk(t), make(chan struct{})
 	var calls sync.WaitGroup
 	var lost atomic.Int64
@@ -283,4 +283,52 @@ func TestNobodyIsHungUpOnForAnHonestBurstOfCalls(t *testing.T) {
 	if calls.Wait(); lost.Load() > 0 {
 		t.Errorf("%d calls lost their connection", lost.Load())
 	}
+}
+
+func TestNobodyIsHungUpOnForAnHonestBurstOfHandshakes(t *testing.T) {
+	d := newDesk(t)
+	var sockets []net.Conn
+	for range 900 {
+		sockets = append(sockets, gatetest.Dial(t, d.Nodes[0].Address))
+	}
+	var handshakes sync.WaitGroup
+	var lost atomic.Int64
+	for _, socket := range sockets {
+		handshakes.Go(func() {
+			if tls.Client(socket, gatetest.Config("h2")).Handshake() != nil {
+				lost.Add(1)
+			}
+		})
+	}
+	if handshakes.Wait(); lost.Load() > 0 {
+		t.Errorf("%d handshakes failed", lost.Load())
+	}
+}
+
+// Forgeries take turns with the desk's instructions only as far as they are paid for.
+func TestADeskWaitsForFewOfTheForgeriesFromItsAddress(t *testing.T) {
+	const strangers = 64
+	d := newDesk(t)
+	forged := d.Transfer("forged", 1).Encode()
+	forged[len(forged)-40]++
+	forgeries := &v1.SettleRequest{Submission: 1, Instructions: slices.Repeat([][]byte{forged}, 1024)}
+	var arrived atomic.Int64
+	d.Nodes[0].AtPool = func([][]byte) { arrived.Add(1) }
+	for range strangers {
+		must.Do(must.Get(d.connect(new(net.Dialer)).Settle(d.ctx)).Send(forgeries))
+	}
+	for arrived.Load() < strangers {
+		time.Sleep(time.Millisecond)
+	}
+	d.submit(0, d.Transfer("honest", 1))
+	if checked := d.Nodes[0].Checked.Load(); checked > strangers*1024/2 {
+		t.Errorf("the desk waited for %d forgeries", checked)
+	}
+}
+
+func TestAStrangerWithEveryPlaceShutsOutNoDeskAtItsAddress(t *testing.T) {
+	d := newDesk(t)
+	for hog := d.connect(new(net.Dialer)); settles(d.ctx, hog) == nil; {
+	}
+	must.Succeed(t, settles(d.ctx, d))
 }

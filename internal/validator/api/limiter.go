@@ -1,7 +1,6 @@
 package api
 
 import (
-	"net/netip"
 	"slices"
 	"sync"
 )
@@ -15,7 +14,10 @@ import (
 type limiter struct {
 	mutex   sync.Mutex
 	free    int
-	holders map[netip.Prefix]holder
+	holders map[party]holder
+	// byParty says that the parties at one address are told apart. A claim of up to petty is never refused.
+	byParty bool
+	petty   int
 }
 
 // A holder is what one address holds of a limiter's resource. Its claims are oldest first, and none is empty.
@@ -29,10 +31,18 @@ type claim struct {
 	limiter    *limiter
 	connection *connection
 	amount     int
+	// owner is who holds it, unless it is empty.
+	owner party
 }
 
 func newLimiter(capacity int) *limiter {
-	return &limiter{free: capacity, holders: map[netip.Prefix]holder{}}
+	return &limiter{free: capacity, holders: map[party]holder{}}
+}
+
+// newByteLimiter shares maxHeldBytes. A stranger can take them all, so a desk at its address has petty ones with which to
+// prove a member, and then takes room from the stranger.
+func newByteLimiter() *limiter {
+	return &limiter{free: maxHeldBytes, holders: map[party]holder{}, byParty: true, petty: pettyBytes}
 }
 
 // claim returns an empty claim.
@@ -41,21 +51,26 @@ func (l *limiter) claim(by *connection) *claim { return &claim{limiter: l, conne
 // grow adds to a claim, and reports whether it could. If there is no room, it takes room from an address that holds
 // more than this address would. It fails if there is no such address.
 func (c *claim) grow(amount int) bool {
-	l, address := c.limiter, c.connection.address
+	l := c.limiter
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for l.free < amount {
-		if !l.evictAbove(l.holders[address].total + amount) {
+	if c.amount == 0 {
+		if c.owner = (party{address: c.connection.address}); l.byParty {
+			c.owner = c.connection.party()
+		}
+	}
+	for l.free < amount && c.amount+amount > l.petty {
+		if !l.evictAbove(l.holders[c.owner].total + amount) {
 			return false
 		}
 	}
 	if amount > 0 {
-		own := l.holders[address]
+		own := l.holders[c.owner]
 		if c.amount == 0 {
 			own.claims = append(own.claims, c)
 		}
 		c.amount, own.total, l.free = c.amount+amount, own.total+amount, l.free-amount
-		l.holders[address] = own
+		l.holders[c.owner] = own
 	}
 	return true
 }
@@ -89,22 +104,11 @@ func (l *limiter) empty(c *claim) {
 	if c.amount == 0 {
 		return
 	}
-	address := c.connection.address
-	own := l.holders[address]
+	own := l.holders[c.owner]
 	own.claims = slices.DeleteFunc(own.claims, func(other *claim) bool { return other == c })
 	own.total, l.free, c.amount = own.total-c.amount, l.free+c.amount, 0
-	l.holders[address] = own
+	l.holders[c.owner] = own
 	if own.total == 0 {
-		delete(l.holders, address)
+		delete(l.holders, c.owner)
 	}
-}
-
-// anyFrom returns a connection of an address that holds something, or nil.
-func (l *limiter) anyFrom(address netip.Prefix) *connection {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if claims := l.holders[address].claims; len(claims) > 0 {
-		return claims[0].connection
-	}
-	return nil
 }

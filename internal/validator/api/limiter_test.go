@@ -30,8 +30,11 @@ func stranger(d *desk) *net.Dialer {
 	return dialer
 }
 
-func (d *desk) fromElsewhere() tidewaterv1connect.DeskServiceClient {
-	transport := &http.Transport{DialContext: stranger(d).DialContext, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}
+func (d *desk) fromElsewhere() tidewaterv1connect.DeskServiceClient { return d.connect(stranger(d)) }
+
+// connect returns a client with connections of its own.
+func (d *desk) connect(dialer *net.Dialer) tidewaterv1connect.DeskServiceClient {
+	transport := &http.Transport{DialContext: dialer.DialContext, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}
 	return tidewaterv1connect.NewDeskServiceClient(&http.Client{Transport: transport}, "https://"+d.Nodes[0].Address, connect.WithGRPC())
 }
 

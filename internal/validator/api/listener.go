@@ -30,7 +30,7 @@ func newHTTPServer(ctx context.Context, handler http.Handler) *http.Server {
 	// HTTP/2 ends a stream whose time is up by writing to the caller. If that can't be done, only WriteByteTimeout ends it.
 	http2 := &http.HTTP2Config{MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: maxUnreadBytes, WriteByteTimeout: slowCaller}
 	return &http.Server{
-		Handler:                      noteCancels(limitHeaders(handler)),
+		Handler:                      countRequests(limitHeaders(oncePaid(handler))),
 		Protocols:                    protocols,
 		BaseContext:                  func(net.Listener) context.Context { return ctx },
 		ConnContext:                  withConnection,
@@ -56,12 +56,24 @@ func (s *Server) ServePlain(ctx context.Context, listener net.Listener, pages ht
 	return nil
 }
 
-// noteCancels tells a connection's backlog of each request that was cancelled before its handler returned.
-func noteCancels(next http.Handler) http.Handler {
+// countRequests keeps each request counted for as long as net/http holds it. Over HTTP/2 that is until its stream is
+// closed, which is long after its handler has returned if the caller won't read the answer.
+func countRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if next.ServeHTTP(w, r); r.Context().Err() != nil {
-			connectionOf(r.Context()).backlog.noteCancelled()
+		from := connectionOf(r.Context())
+		counted, backlog := &request{from: from, leave: func() {}}, &from.backlog
+		if r.ProtoMajor == 2 {
+			//lint:ignore SA1019 The request's context, which replaces this, ends with the handler and not with the stream.
+			closed := w.(http.CloseNotifier).CloseNotify()
+			counted.leave = func() { backlog.change(func() { backlog.requests-- }) }
+			defer func() { go func() { <-closed; counted.leave() }() }()
+		} else {
+			from.account.charge(requestPrice)
+			backlog.change(func() { backlog.head, backlog.handling = 0, true })
+			defer backlog.change(func() { backlog.handling = false })
+			defer func() { counted.leave() }()
 		}
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), requestKey{}, counted)))
 	})
 }
 
@@ -81,6 +93,16 @@ func limitHeaders(next http.Handler) http.Handler {
 	})
 }
 
+// oncePaid holds a request back while its connection owes too much. net/http may have read a hundred more already.
+func oncePaid(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if from := connectionOf(r.Context()); !from.account.await(overdraft, from.closed) {
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
 // limitPages guards the routes outside the schema: the console, health, metrics and
 // profiles. It refuses any body, since merely asking net/http for a form's value
 // would save that body to disk.
@@ -92,13 +114,13 @@ func limitPages(pages http.Handler) http.Handler {
 			http.Error(w, "this route takes no body", http.StatusRequestEntityTooLarge)
 			return
 		}
-		end, room := connectionOf(r.Context()).begin(inProgress)
-		if !room {
+		if !requestOf(r.Context()).letIn(inProgress) {
 			http.Error(w, "too many requests in progress", http.StatusTooManyRequests)
 			return
 		}
-		defer end()
-		pages.ServeHTTP(w, r)
+		account := &connectionOf(r.Context()).account
+		account.charge(pagePrice)
+		pages.ServeHTTP(meteredWriter{w, account}, r)
 	})
 }
 
@@ -113,7 +135,11 @@ func (s *Server) limitCalls(service http.Handler) http.Handler {
 		from, inProgress := connectionOf(r.Context()), s.streams
 		c := &call{ResponseController: http.NewResponseController(w), ReadCloser: r.Body, held: s.bytes.claim(from), bytesOnly: r.Header.Get(access.BytesOnlyHeader) != ""}
 		defer c.held.release()
-		defer func() { from.account.chargeCall(c.served.Load()) }()
+		defer func() {
+			if !c.served.Load() && r.Context().Err() == nil {
+				from.account.charge(refusalPrice)
+			}
+		}()
 		switch r.URL.Path {
 		case tidewaterv1connect.DeskServiceSettleProcedure:
 			c.manyRequests = true
@@ -122,17 +148,15 @@ func (s *Server) limitCalls(service http.Handler) http.Handler {
 		case tidewaterv1connect.DeskServiceWatchBlocksProcedure, tidewaterv1connect.DeskServiceWatchOutcomesProcedure, tidewaterv1connect.FeedServiceFollowProcedure:
 			c.SetWriteDeadline(time.Time{})
 		default:
-			inProgress = s.calls
+			inProgress, w = s.calls, meteredWriter{w, &from.account}
 			c.SetWriteDeadline(time.Now().Add(maxWait + 2*slowCaller))
 		}
 		writer := &promptWriter{ResponseWriter: w, control: c.ResponseController}
 		defer writer.begin() // This sets a deadline for what net/http has yet to flush.
-		end, room := from.begin(inProgress)
-		if !room {
+		if !requestOf(r.Context()).letIn(inProgress) {
 			errorWriter.Write(writer, r, overloaded("too many calls in progress"))
 			return
 		}
-		defer end()
 		r = r.WithContext(context.WithValue(r.Context(), callKey{}, c))
 		r.Body = c
 		service.ServeHTTP(writer, r)
@@ -181,6 +205,20 @@ func (c *call) endRequest() {
 	c.received = 0
 	c.SetReadDeadline(time.Time{})
 }
+
+// A meteredWriter charges for an answer by its size. Streams have none, since the chain sets their pace.
+type meteredWriter struct {
+	http.ResponseWriter
+	account *account
+}
+
+func (w meteredWriter) Write(data []byte) (int, error) {
+	w.account.charge(time.Duration(len(data)) * bytePrice)
+	return w.ResponseWriter.Write(data)
+}
+
+// Unwrap is for http.ResponseController.
+func (w meteredWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // A promptWriter gives the caller slowCaller to read each answer or message.
 type promptWriter struct {

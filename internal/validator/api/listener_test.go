@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/gate"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
 )
@@ -19,7 +18,7 @@ import (
 const emptySettings = "\x00\x00\x00\x04\x00\x00\x00\x00\x00"
 
 // No caller may send a pushPromise. noWindow is settings that let no byte of an answer's body be sent.
-const pushPromise, noWindow = 5, "\x00\x00\x06\x04\x00\x00\x00\x00\x00" + "\x00\x04\x00\x00\x00\x00"
+const resetFrame, pushPromise, noWindow = 3, 5, "\x00\x00\x06\x04\x00\x00\x00\x00\x00" + "\x00\x04\x00\x00\x00\x00"
 
 // A pipeListener accepts the connections that a test hands it.
 type pipeListener chan net.Conn
@@ -63,7 +62,7 @@ func TestNoCallerCanHoldARequestOpen(t *testing.T) {
 			listener <- socket
 			caller.Write([]byte(sent))
 			time.Sleep(3 * slowCaller)
-			if connections.anyFrom(gate.AddressOf(socket)) != nil {
+			if !connections.claim(&connection{address: gate.AddressOf(socket)}).grow(1) {
 				t.Errorf("%s keeps its connection", name)
 			}
 		})
@@ -160,9 +159,6 @@ func TestNoBreachOfHTTP2HidesUnreadAnswers(t *testing.T) {
 // The caller has the node end half of its streams, breaks the protocol, and resets the other half, which net/http no
 // longer heeds. The handlers of the first half return only then.
 func TestHandlersThatAreSlowToReturnHideNoUnreadAnswers(t *testing.T) {
-	if openbug.Fails(t, 48, "answers that nobody reads") {
-		return
-	}
 	var faults, resets string
 	for stream := uint32(1); stream < 250; stream += 2 {
 		faults, resets = faults+frameOf(dataFrame, 0, stream, ""), resets+frameOf(resetFrame, 0, stream+250, "\x00\x00\x00\x08")

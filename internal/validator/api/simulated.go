@@ -20,8 +20,7 @@ func (s *Server) OpenSession(send func(*v1.SettleResponse), wake func()) (*Sessi
 	if err := s.checkSettling(); err != nil {
 		return nil, err
 	}
-	caller := &connection{queues: newQueues(), account: account{debt: new(debt)}}
-	desk := s.join(context.WithValue(context.Background(), connectionKey{}, caller), wake, func(response *v1.SettleResponse) error {
+	desk := s.join(context.WithValue(context.Background(), connectionKey{}, new(connection)), wake, func(response *v1.SettleResponse) error {
 		send(response)
 		return nil
 	})

@@ -2,10 +2,70 @@ package api
 
 import (
 	"context"
+	"net/netip"
 	"runtime"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 )
+
+// A party is whom a connection's work is put down to: its address, and the first member whose token or signature it
+// has shown. So a desk is told apart from a stranger at its address. The address stays part of it, since any relay could
+// show a member's signature.
+type party struct {
+	address netip.Prefix
+	member  uint64
+	proved  bool
+}
+
+// A queue lets only a few callers do something at once. A party's callers first queue among themselves, and only a few
+// of them at a time join the common queue. So a thousand of one party's delay another no more than a few would.
+type queue struct {
+	width  int64
+	common *semaphore.Weighted
+
+	mutex sync.Mutex
+	// own has only the parties that are in the queue.
+	own map[party]*ownQueue
+}
+
+type ownQueue struct {
+	*semaphore.Weighted
+	callers int
+}
+
+func newQueue(width int) *queue {
+	return &queue{width: int64(width), common: semaphore.NewWeighted(int64(width)), own: map[party]*ownQueue{}}
+}
+
+// do waits for a turn, and then does the work.
+func (q *queue) do(ctx context.Context, by party, work func()) error {
+	own := q.count(by, 1)
+	defer q.count(by, -1)
+	for _, each := range []*semaphore.Weighted{own, q.common} {
+		if err := each.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer each.Release(1)
+	}
+	work()
+	return nil
+}
+
+// count notes that one of a party's callers comes or goes, and returns the party's own queue.
+func (q *queue) count(by party, change int) *semaphore.Weighted {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	own := q.own[by]
+	if own == nil {
+		own = &ownQueue{Weighted: semaphore.NewWeighted(q.width)}
+		q.own[by] = own
+	}
+	if own.callers += change; own.callers == 0 {
+		delete(q.own, by)
+	}
+	return own.Weighted
+}
 
 // A task is something that only a few calls may do at once.
 type task int
@@ -19,23 +79,11 @@ const (
 	tasks
 )
 
-// queues has one queue for each task. The server has such queues, and so has each address.
-type queues [tasks]*semaphore.Weighted
-
-func newQueues() queues {
-	return queues{checking: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))), usingPool: semaphore.NewWeighted(1)}
+func newQueues() [tasks]*queue {
+	return [tasks]*queue{checking: newQueue(max(runtime.GOMAXPROCS(0)/2, 1)), usingPool: newQueue(1)}
 }
 
-// inTurn waits for a turn, and then does the work. An address's calls first queue among themselves, and only a few of
-// them at a time join the common queue. So a thousand submissions from one address delay a desk no more than a few
-// submissions would.
+// inTurn waits for the caller's turn at a task, and then does the work.
 func (s *Server) inTurn(ctx context.Context, of task, work func()) error {
-	for _, queue := range []*semaphore.Weighted{connectionOf(ctx).queues[of], s.queues[of]} {
-		if err := queue.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		defer queue.Release(1)
-	}
-	work()
-	return nil
+	return s.queues[of].do(ctx, connectionOf(ctx).party(), work)
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"net/netip"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -13,8 +14,10 @@ import (
 func TestAStrangersQueueOfForgeriesIsNotADesksQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := New(Backend{})
+		address := netip.IPv4Unspecified()
 		newAddress := func() context.Context {
-			return context.WithValue(t.Context(), connectionKey{}, &connection{queues: newQueues()})
+			address = address.Next()
+			return context.WithValue(t.Context(), connectionKey{}, &connection{address: netip.PrefixFrom(address, 32)})
 		}
 		var checked atomic.Int64
 		check := func(ctx context.Context) {

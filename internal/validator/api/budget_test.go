@@ -2,8 +2,11 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
+	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,8 +15,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/gate/gatetest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
@@ -110,9 +113,6 @@ func TestHangingUpClearsNoDebt(t *testing.T) {
 }
 
 func TestManyConnectionsGetAnAddressNoMoreRefusals(t *testing.T) {
-	if openbug.Fails(t, 46, "were refused in a second") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		o := newOffice(t, maxConnections)
 		ctx, stop := context.WithTimeout(t.Context(), time.Second)
@@ -125,6 +125,81 @@ func TestManyConnectionsGetAnAddressNoMoreRefusals(t *testing.T) {
 		}
 		if o.refused.Load() > 3000 {
 			t.Errorf("%d calls were refused in a second", o.refused.Load())
+		}
+	})
+}
+
+// A farSocket is a pipe from some address.
+type farSocket struct {
+	net.Conn
+	address byte
+}
+
+func (s farSocket) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(10, 0, 0, s.address)} }
+
+// The node answers none of these frames, and no handler hears of them.
+func TestFramesAreRationedForTheWholeNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const connections, unknownKind = 100, 0xf0
+		o, filler := newOffice(t, maxConnections), frameOf(unknownKind, 0, 0, "")
+		var frames atomic.Int64
+		var flood sync.WaitGroup
+		for address := range byte(connections) {
+			caller, socket := net.Pipe()
+			o.listener <- farSocket{socket, address}
+			go io.Copy(io.Discard, caller)
+			caller.SetWriteDeadline(time.Now().Add(time.Second))
+			flood.Go(func() {
+				sent, _ := caller.Write([]byte(http2Preface + emptySettings + strings.Repeat(filler, 2000)))
+				frames.Add(int64(sent / len(filler)))
+			})
+		}
+		if flood.Wait(); frames.Load() > 50_000 {
+			t.Errorf("%d frames were read in a second", frames.Load())
+		}
+	})
+}
+
+func TestHandshakesAreRationedForTheWholeNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var hellos atomic.Int64
+		config := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			hellos.Add(1)
+			return nil, io.EOF
+		}}
+		server, listener := newHTTPServer(t.Context(), nil), make(pipeListener)
+		go server.Serve(limit(listener, newLimiter(maxConnections), config))
+		defer server.Close()
+		for number := range 2000 {
+			caller, socket := net.Pipe()
+			listener <- farSocket{socket, byte(number)}
+			go tls.Client(caller, gatetest.Config("h2")).Handshake()
+			time.Sleep(time.Second / 2000)
+		}
+		if hellos.Load() > 700 {
+			t.Errorf("%d handshakes were begun in a second", hellos.Load())
+		}
+	})
+}
+
+func TestADeskThatHasProvedAMemberWaitsForNoStrangersConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared := newBudget()
+		defer shared.end()
+		owing := func(debt time.Duration, proved bool) *account {
+			a := &account{budget: shared, party: func() party { return party{proved: proved} }}
+			a.charge(debt)
+			return a
+		}
+		for range 900 {
+			owing(20*instalment, false)
+		}
+		time.Sleep(time.Second)
+		for proved, most := range map[bool]time.Duration{true: 10 * instalment, false: 3 * time.Second} {
+			began := time.Now()
+			if owing(handshakePrice, proved).await(instalment, nil); time.Since(began) > most {
+				t.Errorf("proved %v: it waited %v", proved, time.Since(began))
+			}
 		}
 	})
 }
