@@ -43,7 +43,7 @@ type limitedListener struct {
 }
 
 func limit(listener net.Listener, connections *limiter, config *tls.Config) limitedListener {
-	return limitedListener{listener, connections, gate.NewPlaces(maxBacklog), newBudget(), config}
+	return limitedListener{gate.Paced(listener), connections, gate.NewPlaces(maxBacklog), newBudget(), config}
 }
 
 func (l limitedListener) Accept() (net.Conn, error) {

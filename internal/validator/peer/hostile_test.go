@@ -1,10 +1,14 @@
 package peer_test
 
 import (
+	"bufio"
 	"crypto/ed25519"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -117,5 +121,58 @@ func TestAPeerThatCallsAndHangsUpMakesFewLinks(t *testing.T) {
 	r.Stop(0)
 	if events, allowed := len(r.events[0]), 2*(17+int(4*time.Since(began).Seconds())); events > allowed {
 		t.Errorf("the watchers were called %d times, and the rate allows %d", events, allowed)
+	}
+}
+
+// A slowProxy passes one call on to an address, but holds the answer back until release is closed.
+func slowProxy(t *testing.T, to string, answered chan<- struct{}, release <-chan struct{}) string {
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { listener.Close() })
+	callee := gatetest.Dial(t, to)
+	go func() {
+		caller, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		defer caller.Close()
+		go io.Copy(callee, caller)
+		answer := bufio.NewReader(callee)
+		_, _ = answer.Peek(1)
+		close(answered)
+		<-release
+		_, _ = io.Copy(caller, answer)
+	}()
+	return listener.Addr().String()
+}
+
+// The flood comes from the validator's own address, while the answer to its hello is on the way.
+func TestNoFloodOfCallsEvictsAValidatorsHandshake(t *testing.T) {
+	r, answered, release := record(t, 2), make(chan struct{}), make(chan struct{})
+	directory := r.Configs[1].Directory
+	directory.Peers = slices.Clone(directory.Peers)
+	directory.Peers[0].Addresses = []string{slowProxy(t, r.victim(), answered, release)}
+	r.Transports[1].Update(directory)
+	r.Transports[1].Send(0, peer.Consensus, []byte("vote"))
+	<-answered
+	first := gatetest.Dial(t, r.victim())
+	for range 600 {
+		gatetest.Dial(t, r.victim())
+	}
+	gatetest.AwaitHangUp(first, patience)
+	close(release)
+	next(t, r.inboxes[0])
+}
+
+// A slow machine can only make this take longer, which passes.
+func TestStrangersHandshakesAreRationed(t *testing.T) {
+	r := record(t, 2)
+	config, began := gatetest.Config(r.posing(r.Configs[1].Key, 0).NextProtos[0]), time.Now()
+	var callers sync.WaitGroup
+	for range 500 {
+		socket := gatetest.Dial(t, r.victim())
+		callers.Go(func() { _ = tls.Client(socket, config).Handshake() })
+	}
+	if callers.Wait(); time.Since(began) < 900*time.Millisecond {
+		t.Errorf("500 were answered in %v", time.Since(began))
 	}
 }

@@ -82,7 +82,7 @@ func (t *Transport) call(ctx context.Context, socket net.Conn, want stake.Index)
 			return fmt.Errorf("a key that is not validator %d's answered", want)
 		}
 		return nil
-	}, t.protocols.link))
+	}, t.protocols.link, newPass(known.Key, t.protocols.link, want)))
 	err := s.handshake(ctx)
 	if err == nil && !known.allows(want, s.theirs) {
 		s.close()
@@ -92,16 +92,12 @@ func (t *Transport) call(ctx context.Context, socket net.Conn, want stake.Index)
 }
 
 // answer opens a stream on an accepted socket.
-func (t *Transport) answer(ctx context.Context, socket net.Conn) (s *stream, caller stake.Index, err error) {
+func (t *Transport) answer(ctx context.Context, socket net.Conn, visit *visit) (s *stream, caller stake.Index, err error) {
 	known := t.directory.Load()
 	s = &stream{socket: corkedSocket{Conn: socket}, ours: known.Key}
 	config := newTLS(known.certificate, func(protocol string, theirs genesis.Key) error {
-		index, found := known.indexes[theirs]
-		if !found && protocol == t.protocols.introduction {
-			index, found = known.Former[theirs]
-		}
-		s.theirs, caller = theirs, index
-		if !found || index == known.Self {
+		index, found := t.holderOf(known, bearer{theirs, protocol})
+		if s.theirs, caller = theirs, index; !found {
 			return errStranger
 		}
 		return nil
@@ -115,7 +111,13 @@ func (t *Transport) answer(ctx context.Context, socket net.Conn) (s *stream, cal
 		return err
 	}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		return nil, t.protocols.checkOffer(hello.SupportedProtos)
+		if err := t.protocols.checkOffer(hello.SupportedProtos); err != nil {
+			return nil, err
+		}
+		if b, found := t.bearerOf(hello.SupportedProtos); found && visit.sit(b) {
+			return nil, nil
+		}
+		return nil, visit.stand(ctx)
 	}
 	s.tls = gate.Server(&s.socket, config)
 	err = s.handshake(ctx)

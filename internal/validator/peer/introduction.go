@@ -58,7 +58,8 @@ func (t *Transport) ask(address string, key ed25519.PrivateKey, question []byte)
 	}
 	context.AfterFunc(ctx, func() { socket.Close() })
 	anyone := func(string, genesis.Key) error { return nil }
-	secured := gate.Client(socket, newTLS(certify(key, t.config.Version, ""), anyone, t.protocols.introduction))
+	pass := newPass(key, t.protocols.introduction, whoever)
+	secured := gate.Client(socket, newTLS(certify(key, t.config.Version, ""), anyone, t.protocols.introduction, pass))
 	if err := secured.Handshake(ctx, maxHandshakeBytes); err != nil {
 		return nil, err
 	}

@@ -24,6 +24,8 @@ const (
 	// callGap is how often a peer may make a link, over time. An honest one whose connections keep breaking backs off
 	// to twice that or more.
 	callGap = maxBackoff / 4
+	// strangerGap is how often a caller without a pass is answered, over time. That takes about a tenth of a core.
+	strangerGap = 4 * time.Millisecond
 	// acceptPause is the wait after a failed accept, usually for want of file descriptors.
 	acceptPause = 50 * time.Millisecond
 	// idleTime is how often a dialled connection is checked for traffic, if its peer is not one to Keep. It is closed

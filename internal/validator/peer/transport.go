@@ -26,9 +26,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 )
 
-// maxHandshakes bounds the inbound connections that have not yet said who they are.
-const maxHandshakes = 512
-
 // banWarningBurst is how many bans are logged at once, before only one in banWarningGap is.
 const banWarningBurst = 256
 
@@ -259,17 +256,19 @@ func (t *Transport) shape(to stake.Index) (delay time.Duration, cut bool) {
 	return t.config.Shaper.Outbound(to)
 }
 
-// accept takes incoming connections. Each has one of maxHandshakes places until it is a link's, or has ended.
+// accept takes incoming connections. Each is in the lobby until it is a link's, or has ended.
 func (t *Transport) accept(listener net.Listener) error {
-	places := gate.NewPlaces(maxHandshakes)
+	waiting, listener := newLobby(), gate.Paced(listener)
 	for {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
-			place := places.Take(gate.AddressOf(socket), socket.Close)
+			ctx, cancel := context.WithTimeout(t.lifetime, handshakeTimeout)
+			visit := waiting.enter(socket, cancel)
 			t.workers.Go(func() {
-				defer place.Leave()
-				t.admit(socket)
+				defer cancel()
+				defer visit.leave()
+				t.admit(ctx, socket, visit)
 			})
 		case t.lifetime.Err() != nil:
 			return nil
@@ -282,15 +281,14 @@ func (t *Transport) accept(listener net.Listener) error {
 	}
 }
 
-func (t *Transport) admit(socket net.Conn) {
-	ctx, cancel := context.WithTimeout(t.lifetime, handshakeTimeout)
-	defer cancel()
-	stream, caller, err := t.answer(ctx, socket)
+func (t *Transport) admit(ctx context.Context, socket net.Conn, visit *visit) {
+	stream, caller, err := t.answer(ctx, socket, visit)
 	switch {
 	case err != nil:
 	case stream.tls.State().NegotiatedProtocol == t.protocols.introduction:
 		err = t.giveIntroduction(ctx, stream, caller)
 	default:
+		visit.leave() // The peer's next call must not evict a link.
 		if l := t.link(caller); l != nil && l.calls.Allow() {
 			l.attach(stream, accepted)
 		} else {

@@ -90,8 +90,8 @@ func Accept(ctx context.Context, listener net.Listener, key ed25519.PrivateKey) 
 	context.AfterFunc(ctx, func() { listener.Close() })
 	proven, config, places := make(chan net.Conn), sharing(key), gate.NewPlaces(maxHandshakes)
 	go func() {
-		for ctx.Err() == nil {
-			if caller, err := listener.Accept(); err == nil {
+		for paced := gate.Paced(listener); ctx.Err() == nil; {
+			if caller, err := paced.Accept(); err == nil {
 				go admit(ctx, gate.Server(caller, config), places.Take(gate.AddressOf(caller), caller.Close), proven)
 			} else {
 				// The process is probably out of file descriptors, until some handshakes time out.
