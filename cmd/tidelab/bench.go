@@ -60,6 +60,7 @@ func newBenchCommand() *cobra.Command {
 	network.Add(flags)
 	flags.IntVar(&options.Clients, "clients", 1, "deal this machine's members out among so many clients, as if each had a machine")
 	flags.IntVar(&options.HostileObservers, "hostile-observers", 0, "this many members' observers take all that they can from the largest relay")
+	flags.DurationVar(&options.SiegeFrom, "siege-from", 0, "from this time on, a stranger and a member attack every relay's ports")
 	flags.StringVar(&startAt, "start-at", "", "when the load starts, in Unix seconds or RFC 3339; needed with --hosts")
 	cli.Require(command, "workload", "out")
 	command.MarkFlagsMutuallyExclusive("attach", "data")

@@ -38,6 +38,8 @@ type Options struct {
 	Out     string
 	// HostileObservers is how many members' observers take all that they can from the largest relay.
 	HostileObservers int
+	// SiegeFrom, if not zero, is when a stranger and a member begin to attack every relay's ports.
+	SiegeFrom time.Duration
 	// Clients is how many clients this machine's members are dealt out among, if more than one. Each client gathers and
 	// signs its own groups.
 	Clients int
@@ -120,6 +122,8 @@ func (r *run) check() error {
 		return errors.New("observers cannot be added to a network that is already running")
 	case r.workload.Amends() && len(r.workload.Members()) == 0:
 		return errors.New("a workload that changes the table needs a member, to be the operator")
+	case r.SiegeFrom != 0 && (r.Attach != "" || r.Devnet.Hosts != nil):
+		return errors.New("a siege is played only on a network that the bench starts on this machine")
 	case r.Devnet.Hosts != nil && r.StartAt.IsZero():
 		return errors.New("many machines need a common time to start at")
 	}
@@ -140,6 +144,7 @@ func (r *run) play(ctx context.Context) {
 	recorders.Go(func() { r.showProgress(recording) })
 	if r.desk != nil {
 		recorders.Go(func() { r.desk.playHostileObservers(recording) })
+		recorders.Go(func() { r.desk.playSiege(recording) })
 		recorders.Go(func() { r.followTables(ctx, recording.Done()) })
 		players.Go(func() { r.desk.play(ctx) })
 		players.Go(func() { r.desk.playFloods(ctx) })
