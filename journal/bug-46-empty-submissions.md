@@ -1,7 +1,5 @@
 # Bug 46: a stranger's empty submissions held up all receipts
 
-**Known issue.** A stranger with hundreds of connections to every relay can still take all of their processor time with tiny requests, and transfers then wait for over 10 s. Let only members reach the API.
-
 **How it showed.** With 230 streams to each of four relays, each sending 1,024 placeholders over and over, 3,794 of 4,000 transfers waited 10 s or more.
 
 **Cause.** Every submission asked the pool for room before any queue, and so took a turn at the ledger node's loop, where each message from a peer waited behind all of them. And a submission that was neither accepted nor rejected was charged nothing.
@@ -10,7 +8,10 @@
 
 The first fix missed that each placeholder still took over 500 bytes, and that a slowed connection's streams went on with the 20,000 requests that net/http may have read already. Both are mended.
 
-It also missed a stranger with 230 connections to each relay, in place of 230 streams on one, and that is open. Four relays shared three cores. If the stranger awaited each answer, no transfer waited over 2.8 s. If it sent as fast as it could, the worst wait was 6 to 10 s with placeholders, and with requests of one bad byte most transfers waited over 15 s.
-Each new connection has its own credit for 2,048 rejections, and the frames that fill its window cost it nothing. What is left to try is to have a connection earn its credit, and to charge an address for frames.
+It also missed a stranger with 230 connections to each relay, in place of 230 streams on one. With requests of one bad byte most transfers waited over 15 s, since each connection had credit of its own, and frames and handshakes cost nothing.
+So the debt for refusals has made way for [one budget](../docs/api.md#errors-and-limits), of about a quarter of a core. Everything that a connection makes the node do has a price, and a connection that owes is not read. Turns to pay, to have signatures checked and to reach the pool go by address and proven member, so a desk doesn't queue behind a stranger at its own address. New instructions earn more than they cost.
+A connection that has proved nothing has eight signatures checked at a time, and each connection may have one request however full the node is.
 
-**Test.** `TestOneCallAtATimeIsAtThePoolAndItSeesNoPlaceholders`, `TestSubmissionsOfNothingButPlaceholdersSlowTheirConnection`, `TestRefusedSubmissionsAreSlowedThoughTheyHaveAllArrived`, `TestAPlaceholderTakesLittleMemory`, and for what is open `TestManyConnectionsGetAnAddressNoMoreRefusals`
+**Cost.** A node serves at most about 1,800 calls and 330 handshakes a second that bring no new instruction, and 30 MB of their answers. A desk has 1,000 instructions a second rejected, with no credit for the first 2,048. New connections wait behind a stranger's at the same address, for up to 3 s.
+
+**Test.** `TestManyConnectionsGetAnAddressNoMoreRefusals`, `TestFramesAreRationedForTheWholeNode`, `TestHandshakesAreRationedForTheWholeNode`, `TestADeskThatHasProvedAMemberWaitsForNoStrangersConnections`, `TestADeskWaitsForFewOfTheForgeriesFromItsAddress`, `TestAStrangerWithEveryPlaceShutsOutNoDeskAtItsAddress`, `TestOneCallAtATimeIsAtThePoolAndItSeesNoPlaceholders`, `TestSubmissionsOfNothingButPlaceholdersSlowTheirConnection`, `TestRefusedSubmissionsAreSlowedThoughTheyHaveAllArrived`, `TestAPlaceholderTakesLittleMemory`

@@ -6,6 +6,6 @@
 
 **Fix.** A call that finds no place is carried out without waiting, and its caller asks again. The places are shared by address: each gets no more than is still free.
 
-**Cost.** One address can have 128 waiting calls, where it could have 256. Beyond that its callers poll, which adds up to a second. The TypeScript client opens a connection each time that it asks again. So on four relays its median wait in a burst of 450 submissions rose from about 4.4 s to 6.8 s. In a burst of 900 the worst wait rose from 12 s to 14 s or more.
+**Cost.** One address can have 128 waiting calls, where it could have 256. Beyond that its callers poll, which adds up to a second. That made the TypeScript client's bursts slower still, which was [bug 109](bug-109-typescript-bursts.md).
 
 **Test.** `TestWaitersAreBoundedAndShareThePlacesByAddress`, `TestAwaitGetsAReceiptThoughOtherCallsHaveEveryPlaceForWaiting`, sdk/typescript/test/hostile.test.ts
