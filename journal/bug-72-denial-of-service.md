@@ -1,6 +1,6 @@
 # Bug 72: nine ways to deny service
 
-**Known issue.** [security.md](../docs/security.md) lists ways to deny service that are still open: to a member's lists and large statements, and to relays' memory. Let only validators reach the ports for peers, and set the quotas to what your relays can hold.
+**Known issue.** [security.md](../docs/security.md) lists ways to deny service that are still open: to a member's lists and large statements, and to relays' memory. Set the quotas to what your relays can hold.
 
 **How it showed.** By reading. The tests of items 5 and 8 show only their causes.
 
@@ -10,7 +10,7 @@
 
 | | Item | State |
 |---|---|---|
-| 1 | A flood of calls at a port for peers evicts validators' handshakes | **Partly mended.** The address with the most handshakes loses its oldest. A flood from over 512 addresses, or from the caller's own, still evicts. Keep places for the addresses in the directory. |
+| 1 | A flood of calls at a port for peers evicts validators' handshakes | **Mended.** A validator's first message has a signed [pass](../docs/network.md), which gets its handshake a place of its own, whatever its address. Callers without one are answered 250 a second. It costs a signature and its check for each call, and a port accepts at most 5,000 calls a second. |
 | 2 | A false handover blocks the TypeScript client's thread for 40 s | **Mended.** It checks at most 32 keys, as many as a true change has, and lets other work run after each. The nodes that it fetches from take turns. |
 | 3 | Copies of a member's pending instruction use up its share of a node's watches | **Mended** with bug 51. |
 | 4 | Unmatched instructions bury their counterparty's lists and gateway | Open. Give each pair of members a quota. |
@@ -23,6 +23,6 @@
 **Cost.** A ledger node on its own machine checks about six more signatures for each block of transfers, and every handover at each start.
 For item 7, snapshots have two more lists, and `rotate-keys` has the flag `--key`.
 
-**Test.** 1: `TestAFloodOfCallsFromOneAddressEvictsNoOthersHandshake`. 2: sdk/typescript/test/handovers.test.ts. 3: `TestCopiesOfAMembersInstructionKeepNobodyOut`. 9: `TestALedgerNodeOnAnotherMachineBelievesNoCertificateOrHandoverWithoutAQuorum`.
+**Test.** 1: `TestAFloodOfCallsFromOneAddressEvictsNoOthersHandshake`, `TestNoFloodOfCallsEvictsAValidatorsHandshake`, `TestStrangersHandshakesAreRationed`. 2: sdk/typescript/test/handovers.test.ts. 3: `TestCopiesOfAMembersInstructionKeepNobodyOut`. 9: `TestALedgerNodeOnAnotherMachineBelievesNoCertificateOrHandoverWithoutAQuorum`.
 6: `TestForgedAccusationsHideNoTrueOne`, `TestMadeUpVotesThatComeFirstHideNoEvidence`, `TestForgedAccusationsCostOneCheckAndABan`. 7: `TestAThiefOfANetworkKeyCannotKeepItsValidatorFromReplacingIt`, `TestAnOperatorCanHandInTheKeysThatAThiefCrowdsOut`, `TestAnOperatorCannotBringBackKeysThatWereRetracted`.
 Expected to fail are 4: `TestOneMembersUnmatchedInstructionsDoNotBuryAnothersTrade`, 5: `TestAPageOfAStatementIsMadeWithoutReadingTheWholeBook`, and 8: `TestTheDefaultQuotasLeaveRoomForEveryMember`.
