@@ -244,12 +244,12 @@ func (s *Server) answerEnded(ctx context.Context, encoded [][]byte, refusal erro
 	if !s.holds(1) {
 		return nil, refusal
 	}
-	faults, err := s.check(ctx, encoded)
+	faults, charged, err := s.check(ctx, encoded)
 	if err != nil {
 		return nil, refusal
 	}
 	arrivals, sound := s.sortOut(submission{encoded: encoded}, faults)
-	connectionOf(ctx).account.chargeSubmission(len(sound), len(faults)-len(sound))
+	connectionOf(ctx).account.charge(time.Duration(len(sound))*repeatPrice + time.Duration(len(faults)-len(sound)-charged)*rejectionPrice)
 	response := new(v1.SubmitResponse)
 	for _, a := range arrivals {
 		if a.rejection != nil || a.pruned || !s.recall(a) {
