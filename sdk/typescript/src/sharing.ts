@@ -61,6 +61,11 @@ async function carry<Answer>(riders: Rider<Answer>[], send: Send<Answer>): Promi
     const answers = await send(riders.map(({ instruction }) => instruction), call.signal, identified);
     riders.forEach(({ resolve }, i) => resolve(answers[i]));
   } catch (error) {
-    for (const { reject } of riders) reject(error);
+    // A node that is behind answers only if it has every receipt that is asked for. So one, by chance, tries again alone.
+    const isBehind = error instanceof Error && error.message.startsWith("503 ");
+    const waiting = riders.filter(({ signal }) => !signal.aborted);
+    const chosen = isBehind && riders.length > 1 ? waiting.splice(Math.floor(Math.random() * waiting.length), 1) : [];
+    if (chosen.length > 0) void carry(chosen, send);
+    for (const { reject } of waiting) reject(error);
   }
 }

@@ -4,7 +4,7 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { mock, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { Client, Invalid, Rejected, TooOld, Undecided, Verifier, relayNodes, signerFromSeed } from "../src/index.js";
+import { Client, Invalid, Rejected, TooOld, Undecided, Verifier, encodeInstruction, relayNodes, signerFromSeed } from "../src/index.js";
 import { readList } from "../src/statement.js";
 import { makeTable } from "../src/table.js";
 import { hash, join, sized, toBase64, toHex, u64, u8 } from "../src/wire.js";
@@ -285,4 +285,18 @@ test("a burst of submissions takes few calls, and one that is given up on ends n
   sent.dispatchEvent(new Event("stopped"));
   for (const ending of await Promise.all(burst)) assert.deepEqual(ending.file, ours.file);
   assert.ok(calls.length < 100, `${calls.length} calls`);
+});
+
+test("gets a receipt from a node that is behind, though it lacks those of the burst's other instructions", async () => {
+  const [settled, stop] = [{ ...ours.instruction, signatures }, new AbortController()];
+  const post = async (_url: string, body: string) => {
+    if (JSON.parse(body).instructions.join() !== toBase64(encodeInstruction(settled))) throw new Error("503 this node is catching up");
+    return behaviours.honest(stop.signal);
+  };
+  const client = new Client({ genesis, nodes: ["https://behind"], post });
+  const submitOther = () => client.submit({ ...settled, terms: { ...settled.terms, ref: "other" } }, stop.signal).catch(() => {});
+  void submitOther();
+  const ending = client.submit(settled);
+  void submitOther();
+  assert.deepEqual((await ending.finally(() => stop.abort())).file, ours.file);
 });
