@@ -150,9 +150,9 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [43](bug-43-typescript-authorisation-and-coupon.md) | TypeScript accepted an authorisation with no signer, and wrote a coupon's receipt that Go refused | mended |
 | [44](bug-44-verify-accepted-unproven-text.md) | `verify` accepted text that was not the proven text, values of the wrong type, and progress on kinds that have none | mended |
 | [45](bug-45-member-0-owns-opening-assets.md) | member 0 could issue any opening bond that had no issuer | mended |
-| [46](bug-46-empty-submissions.md) | a stranger's empty submissions held up all receipts | **open** |
+| [46](bug-46-empty-submissions.md) | a stranger's empty submissions held up all receipts | mended |
 | [47](bug-47-large-certificates.md) | a stranger's handshakes took 10 GB on the ports for peers | mended |
-| [48](bug-48-unread-answers.md) | a stranger's unread HTTP/2 requests took 9 GB | **open** |
+| [48](bug-48-unread-answers.md) | a stranger's unread HTTP/2 requests took 9 GB | mended |
 | [49](bug-49-memory-before-a-request.md) | a stranger took 1 GB at the API before any request began | mended |
 | [50](bug-50-a-connection-that-cannot-be-closed.md) | one idle connection kept a node from stopping, coming back or becoming a relay | mended |
 | [51](bug-51-copies-fill-the-watches.md) | copies of an instruction that gets no outcome shut desks out of every relay | mended |
@@ -213,6 +213,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [106](bug-106-hopeless-payment-hides-a-circle.md) | a payment that can't be covered hides a circle of payments | **open** |
 | [107](bug-107-no-receipt-as-a-permit-changes.md) | a desk got no receipt through an observer whose permit was changing | mended |
 | [108](bug-108-old-blocks-withheld-in-a-stall.md) | in a stall for a lost block, no node gave the blocks and receipts that it had | mended |
+| [109](bug-109-typescript-bursts.md) | a burst of 900 submissions by the TypeScript client waited over 10 s | mended |
 
 | What no design can mend | |
 |---|---|
