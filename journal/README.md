@@ -72,7 +72,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [clocks](clocks.md) | Why slow clocks in an outage hold dated trades back, and why we let them |
 | [backdating](backdating.md) | Why a block may not be dated yesterday, and why that is its only lower bound |
 | [floods](floods.md) | Sharing blocks among members, and censors that stuff them |
-| [rationing](rationing.md) | A design: sharing relays' work out by who sent a batch, and work that slowness makes |
+| [rationing](rationing.md) | Lanes and claims: sharing relays' work out by who sent a batch, and work that slowness makes |
 | [padding](padding.md) | Why a full block can still be a censor's, and why an honest proposer repacks |
 | [simulator](simulator.md) | What 100,000 seeds showed |
 | [one-simulator](one-simulator.md) | Liars meet the whole engine, and each attack is written once |
@@ -178,9 +178,9 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [71](bug-71-what-a-revoked-key-could-still-do.md) | a revoked key still read later blocks, and a thief's serial blocked an operator's new key | mended |
 | [72](bug-72-denial-of-service.md) | nine ways to deny service | **open** |
 | [73](bug-73-wrong-clocks.md) | with 30% away, wrong clocks on 6% stopped all transfers | mended |
-| [74](bug-74-replays-collapse-the-chain.md) | replays from 29% of stake leave most rows unanswered | **open** |
-| [75](bug-75-a-censor-holds-a-member-back.md) | a censor held a member to three transfers a block | **open** |
-| [76](bug-76-outlast-canvass.md) | `outlast-canvass` takes over 10 s | **open** |
+| [74](bug-74-replays-collapse-the-chain.md) | replays from 29% of stake leave most rows unanswered | mended |
+| [75](bug-75-a-censor-holds-a-member-back.md) | a censor held a member to three transfers a block | mended |
+| [76](bug-76-outlast-canvass.md) | `outlast-canvass` takes over 10 s | mended |
 | [77](bug-77-collapse-on-crowded-machines.md) | mass returns on crowded machines, and too little bandwidth | **open** |
 | [78](bug-78-full-relays.md) | small relays that dropped votes took 12.7 s when the large ones were full | mended |
 | [79](bug-79-rejection-held-back.md) | two liars held back a rejection for ever, and an instruction that grew too old waited 16 s | mended |
@@ -205,7 +205,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [98](bug-98-no-desk-was-answered.md) | on one run the chain went on, and no desk was answered | **open** |
 | [99](bug-99-retired-relay-left-unread.md) | a relay that had just retired was left unread | mended |
 | [100](bug-100-a-lone-validators-nonce.md) | a validator with a quorum of its own reported no final block for up to a minute | mended |
-| [101](bug-101-stale-verdicts-on-replays.md) | relays that disagree about a replay refuse an honest block | **open** |
+| [101](bug-101-stale-verdicts-on-replays.md) | relays that disagree about a replay refuse an honest block | mended |
 | [102](bug-102-every-copy-of-an-answer-verified.md) | a returning ledger node verified every copy of an answer | mended |
 | [103](bug-103-receipts-on-a-replaceable-child.md) | a receipt could rest on a block that was then replaced | mended |
 | [104](bug-104-two-tests-shared-a-port.md) | two tests shared a fixed port, so `make test` failed now and then | mended |

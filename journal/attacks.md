@@ -221,7 +221,6 @@ We only read, and did not attack, the links' quotas, guests, full relays, stand-
 
 ### What is still open
 
-- **A censor that wins tickets, or fills a quarter of each block with real transfers,** can still [hold a member to three](padding.md#what-is-left).
 - **An attacker can make one height empty after each that a ticket has won** (`veto-blocks`).
 - **A stranger that names another epoch is answered as a leaf would be,** and its nonce is listed. Under `pose-as-strangers` a relay sent 4.3 MB in a pair of heights.
 

@@ -1,16 +1,17 @@
 # Bug 75: a censor held a member to three transfers a block
 
-**Known issue.** A faulty proposer that fills its block with other transfers can still hold a member to its share, which is about 75 transfers a block, for as long as such proposers make every block. A member that sends more than that can then wait over 10 s. Give busy members a higher weight in the genesis.
-
 **How it showed.** With a ticket or one member's key, a full block could take 537 of 5,907 waiting transfers, and use 155 KB of its 6 MB. In the simulator another member's transfer waited 15 s.
 
 **Cause.** A batch costs at least one place in a block's list, or 6 KiB. The censor copied three of each member's transfers, one to a batch, and relays counted those places against the member's share.
 
-**Fix.** In part. When a relay judges a batch that was left out, it counts what the block gave each member at no more than that batch's own cost for each byte. An honest proposer meets that by taking the densest batches first.
-Both must measure density by the instructions alone. Our first version sorted by a batch's load, which includes its Merkle paths, and then one member could get honest blocks refused.
+Once that was mended, a full block still owed a member only a fixed share, of about 75 transfers, however much it gave the censor's own member.
 
-What is left is a member that sends more than its share, or whose transfers wait in tiny batches. [Rationing by sender](rationing.md) says how to end that.
+**Fix.** Shares are counted in the instructions' own bytes, so packing makes no difference, and there is no fixed share. A block [owes a place](../docs/network.md#censorship) to any batch that ranks well below the block's own mean.
+It must be three-eighths fresh to leave anything out, where it was a quarter, and that now holds for tickets too, which [claims](bug-76-outlast-canvass.md) have made safe.
+Beside a load of 3,000 a second, a censor with one member's key must give any other member about 2,400 transfers a block, by arithmetic. With no key it must take them all.
 
-**Cost.** In a backlog, a member's fuller batches may go ahead of its older, smaller ones.
+A censor with the keys of ten members must give about 300. That is less than an honest proposer would, but those members are ten times as entitled to the block as their victim, and no relay can tell their transfers from honest ones.
 
-**Test.** `TestAFullBlockMayNotHoldMembersToThreeTransfers` and `TestAProposerTakesAMembersDensestBatchFirst`. What is left: `TestAFullBlockMayNotHoldABusyMemberToItsShareForTheSakeOfAFlood`
+**Cost.** A proposer may repack half a block, where it was a third. A member with a very long line may wait behind its own smaller batches.
+
+**Test.** `TestAFullBlockMayNotHoldMembersToThreeTransfers`, `TestAFullBlockMayNotHoldABusyMemberToItsShareForTheSakeOfAFlood` and `TestAMemberGetsItsShareOfABlockHoweverItsTransfersArePacked`

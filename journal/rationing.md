@@ -1,15 +1,13 @@
 # Rationing by the relay that sent a batch
 
-*A design for bugs [74](bug-74-replays-collapse-the-chain.md), [75](bug-75-a-censor-holds-a-member-back.md), [76](bug-76-outlast-canvass.md) and [77](bug-77-collapse-on-crowded-machines.md). [The steps](#the-steps) say what is built.*
+*How bugs [74](bug-74-replays-collapse-the-chain.md), [75](bug-75-a-censor-holds-a-member-back.md) and [76](bug-76-outlast-canvass.md) were mended, and notes on [77](bug-77-collapse-on-crowded-machines.md). [network.md](../docs/network.md#censorship) has the rules.*
 
-**The problem.** A batch costs its sender nothing, and all that follows is rationed by what the batch claims to hold. Only honest batchers obey the window. A receiver has a fixed room of twelve blocks, and decodes even what it then drops.
-Honest proposers fill blocks with the junk, which frees the room, and a full block is followed at once. And since a block doesn't prove who made each batch, the rules against censors must tell good batches from bad by their contents.
-That is why there are [rules on padding and repacking](padding.md), and each of them has met an attack that it doesn't cover.
+**The problem.** A batch cost its sender nothing, and all that followed was rationed by what the batch claimed to hold. Only honest batchers obeyed the window. A receiver had a fixed room of twelve blocks, and decoded even what it then dropped.
+Honest proposers filled blocks with the junk, which freed the room, and a full block is followed at once. And a block didn't prove who made each batch, so there was no bound on what it could owe.
 
-**The invariant.** *What a relay can make another read, check, hold or owe is bounded by its share of the relays' stake, whatever its batches hold. An honest relay keeps within that bound by what it alone knows.*
-That share is the relay's *lane*. The second sentence matters as much as the first: if a third party can fill an honest relay's lane, the lane is a way to shut that relay out.
+**The aim.** *The replays that a relay can make another check, and the batches that it can make a block owe, are bounded whatever it sends. An honest relay is not held back for it.*
 
-## The options
+## The prototype
 
 We built each as a switch in one prototype, which is not in the tree. These are its parts, and each is under 30 lines.
 
@@ -41,51 +39,43 @@ The case is 24 equal validators on 8 simulated cores, at 3,000 rows a second wit
 Also skipping a batch that is under a quarter fresh gained nothing: 6.9 s. On 60 equal stakes, the worst of two seeds of `pad-shares` was 5.7 s with no part, 5.1 s with skip, room and pause, and 5.8 s with skip and rate.
 An earlier form of room, which was a share of the window and counted 6 KiB at least for a batch, had taken that attack to 10.9 s.
 
-**We choose rate, and not room,** though they measure alike. Room breaks the invariant's second sentence in two ways, which we have argued and not played.
+Smaller blocks don't help, since the time goes on taking batches in: with blocks of 1 MiB, 150,923 rows still had no answer.
 
-- A liar that is sent an honest batch can get a copy to the proposer first. The honest batch then adds nothing, is skipped, and fills its batcher's room for 16 rounds.
-- Room is freed by blocks, so a receiver that is a few heights behind takes an honest batcher for a flooder.
+## Lanes
 
-A bucket depends on nothing but what its sender sent, and when. We set two more options aside by argument. *Charging only for replays* would leave honest relays unlimited, but which copy is the replay depends on which came first, and a member's key makes everything fresh.
-*Smaller blocks* don't help, since the time goes on taking batches in: with blocks of 1 MiB, 150,923 rows still had no answer.
+**We built skip, and rate only for a relay that wastes.** The prototype held every relay to its lane. With 200 equal relays that is about 220 transfers a second, so a desk with one relay of its own would have had no more, and every client would have had to spread its load by stake.
+So a relay may go beyond its lane while its batches are more fresh than replays, and the lane is then half as wide as the prototype's: a share of one block in each interval.
+
+The objection to charging for replays was that which copy is the replay depends on which came first. An attacker can indeed make an honest relay look wasteful. But that only puts it where the prototype put every relay, and it is told so.
+We first had a relay work that out from which of its batches were skipped. That missed the batches that blocks took although they were mostly copies, so now the receivers say it.
+
+Our first build collapsed just as the old code did. Waste is found by the checks, and once those fell behind, the attackers' debts drained and they were let in again. So what is dropped now counts as waste too.
+
+The prototype's case now has no late row, with 6.0 s at worst, and the median computer is 47% busy.
+
+What lanes don't bound:
+
+- **Fresh instructions.** Faulty relays with a member's key can keep blocks full, as before. The window doesn't bind them, and the room of twelve blocks does.
+- **What an honest relay may send in vain,** such as others' bundles. A liar can send four blocks of that in each interval before it is left unread. It is hashed at most, and never checked.
 
 ## What a block owes
 
-Rate alone ends neither 75 nor 76, since tiny batches take few bytes. This part is argued, and not built.
+We meant a block to owe each lane its share, lowest serials first, and nothing else, so that the rules on padding and repacking could go. **They can't.** We set that design aside by argument.
 
-A batch carries its batcher's signature, and a serial that rises. **A block owes a waiting batch a place unless it gives that batch's lane its share, in batches whose serials are no higher.** A share is of both bytes and places, and is one batch at least. An honest batcher makes no more batches in an interval than its lane has places. Batches that have been final don't count.
+- **Desks use few relays.** Five relays of 200 would be owed 1,100 transfers a block between them, and a censor could fill the rest with replays, with no key. The rule on padding makes it take all 6,000.
+- **The lowest serials can be withheld.** A liar offers its lowest to the proposer and sends none, so the proposer must fetch all the others after all.
+- It needed a shared memory of old batches, and a member's share within each lane.
 
-- **A censor can't use up an honest lane,** since it can't sign for it. Copies and tiny batches use up only its own. So padding excuses nothing, with no rule about it, and nobody need repack.
-- **A proposer can always learn what it owes.** An offer lists each lane's lowest serials, up to that lane's share, and so at most one block. The proposer takes the lowest of each lane among all the offers.
-  If a liar has shown each relay other batches, any share's worth of the lowest satisfies them all. So it fetches one block at most, where `outlast-canvass` now takes one from each relay.
-- **Members' shares become each batcher's own affair.** `admission.go` already applies them. A faulty batcher can favour whom it likes in its own lane, and its desks move on, as they do now.
+So members' bytes still decide who is owed, and the batcher's signature only bounds *how many batches* can be. A claim has no order and no height. An old batch can't make a double, since it has nothing fresh.
+What did go: the fixed share, the cost of a place in a share, the order by density for judges, and the exception for tickets.
 
-We tried the nearest thing that needs no signatures. If more batches wait than a block has places, a relay takes one from each sender in turn, oldest first, until it has a block's worth, and offers and insists on only those.
-With seeds 1 to 4 on 40 equal stakes, `outlast-canvass` then took 6.5, 7.1, 9.2 and 7.6 s, against 6.4, 8.0, 11.6 and 8.3 s. We did not keep it, because by argument it brings in a worse attack, which needs no key.
-Some hundreds of faulty senders' tiny copies would leave an honest batcher two or three places where it now makes eight batches, and a censor could leave out the rest. A faulty relay can also pass an honest batch on under its own name.
-
-With signed lanes `isPadded`, `repack`, `fairRank`, `chargesBeside`, the accounts for replays and the exception for tickets can all go.
-
-## Holes in this design
+On 40 equal stakes, the worst of four seeds of `outlast-canvass` is now 4.0 s.
 
 These are argued, and not played.
 
-- **Skip and lanes contradict each other.** Skip leaves out a batch that adds nothing fresh, and a lane owes it a place whatever it holds. Excusing such a batch brings back [relays' disagreement about what is fresh](bug-101-stale-verdicts-on-replays.md). So skip may apply only beyond the lanes' shares, and faulty lanes then fill their 40% of every block.
-- **A third party can fill an honest lane.** Whoever has overheard a member's waiting instructions can submit them to relays that lack them, and members' own keys can fill any relay's lane. The attacker need fill only the 16 lanes that a victim's desks use, so a member's share must hold within each lane. At 30 KB a second among 180 members, that is about one transfer.
-- **The lowest serials are the batcher's to choose.** A liar can sign a lower serial after the canvass, or two batches with one serial. The rule is safe only if a judge counts a batch from when it came, and the order is total, by serial and then digest.
-  An honest batcher's serial comes from its clock, which can go back at a restart.
-- **"Have been final" needs a memory that relays share.** A pool remembers 16,384 digests, and none after a restart or a checkpoint. A censor could fill an honest lane with that batcher's old signed batches, whose serials are the lowest. A batch must sign a height, and count for only a few after it.
-- **A proposer must check what it owes in time.** Today a liar can show a batch early to the judges, and late to the proposer behind much else. So the checks must go by lanes too, lowest serial first.
-- **Buckets fill in a stall, and blocks don't empty them.** A rate bounds what is read but not what is held, so the room must stay beside it, with both of its faults.
-
-## What it costs
-
-- **A desk gets no more than its relays' lanes.** With 200 equal relays a lane is 30 KB a second, or about 220 transfers, and a client's pool of 16 has 3,500. The client now prefers a few near relays, and turns to others only when it is refused.
-  With skip and rate, a burst of 12,000 a second on 250 uneven validators, of which 25 are relays, took 2.9 s at worst, as it does without. On 100 equal ones, with 75 relays, it took 3.1 s against 2.8 s. We have not played 200 relays, or an outage.
-- **The network carries at most a block a second,** and 30% less while 30% is away. The rate should be a parameter.
-- **A format changes.** A batch grows by a signature, which each relay checks and which must outlive a change of the batcher's network key.
-- **The rate doesn't follow the machines' speed.** Faulty relays can still send 40% of a block each second. Machines that can't check that much beside the honest load will be late.
-- **Tests must change.** Many of the mempool's tests plant more than a lane, or expect replays to fill blocks.
+- A liar that offers false doubles first makes a proposer fetch all that the others offer, in the canvass's last round trip.
+- Doubles get half of a block's places and a quarter of its bytes. Hundreds of liars' doubles of large batches would not all fit.
+- 150 liars that never double can have 4,800 batches owed, which a proposer must fetch and check in half a second.
 
 ## Slow heights
 
@@ -134,12 +124,8 @@ Flight ends the standstill, but the link still carried 64 MB for about 12 MB of 
 ## The steps
 
 1. **Done:** replays that can get no outcome count against their relay, a failed batch bars its sender, a censor can't use up a share with tiny batches, and a canvass passes on only what is rare.
-2. **Make the client spread its load by its relays' stake,** and try another relay at once when one is overloaded. Play a burst in an outage on 200 relays with the prototype first, to see how much of this is needed.
-3. **Rate and skip,** which should mend 74. Give the buckets a type of their own, as `overlay/quota` has, with its allowance for a receiver that was paused. Beyond the prototype:
-   - Charge a batch its cost, and not its load, and give every relay one batch in each interval.
-   - Charge repeats, and batches that are dropped. A request must excuse only one answer, from the relay that was asked, and a listing must not earn requests beyond its sender's lane.
-   - Pausing a batcher doesn't stop its bundles. A forwarder must pass on none that is over the lane, and a receiver must drop those before it decodes them.
-   - What a proposer repacks or passes on is outside its own bucket, which probably explains the 36 pauses. Announce those batches instead. The simulator's judge must go on failing any pause of an honest relay.
-4. **Sign batches, and owe by lanes,** which should mend 75 and 76. Then take out padding and repacking. The proof is every attack of the simulator, on 16 seeds.
+2. **Not needed:** spreading a client's load by stake, since lanes don't bind honest relays.
+3. **Done:** [lanes](#lanes), and skipping.
+4. **Done, in another way:** [claims](#what-a-block-owes).
 5. **Make the batcher's rate the smaller of its lane and its flight.** First give the model a shared link, so that it fails as real processes do, and count the copies by their cause.
 6. **Find which votes the crowded return multiplies,** and stop those while a relay only waits for ledger nodes. This depends on no other step, and needs no attacker, so it may well come first. Put off executing rivals only if that is not enough.

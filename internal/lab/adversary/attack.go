@@ -23,8 +23,11 @@ type Plot struct {
 	NextHeight uint64
 	// Sides, if not nil, returns the sides of the partition that there is just now.
 	Sides func() [][]int
-	// NewTransfer returns a new transfer, signed by a member who is in the plot. Only FrameProposers needs it.
+	// NewTransfer returns a new transfer, signed by a member who is in the plot. Only some of the simulator's
+	// strategies need it, or SignAs.
 	NewTransfer func() []byte
+	// SignAs signs with an accomplice's network key.
+	SignAs func(accomplice stake.Index, message []byte) []byte
 	// Patient equivocators use a partition for an ambush.
 	Patient bool
 }

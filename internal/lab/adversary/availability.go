@@ -145,19 +145,19 @@ func SlowEveryStep(a *Attack) {
 
 // PlantPrivateBatches gives each honest relay batches that no other relay has. An honest proposer then names its
 // private batches in its block. The attackers send the other relays one of those batches whenever they are about to
-// ask elsewhere.
+// ask elsewhere. It takes a member's key, since a proposer names no batch of replays.
 func PlantPrivateBatches(a *Attack) {
 	const each, gap, plantsLast = 32, 150 * time.Millisecond, 30 * time.Second
-	hoard, planted, unsent := a.hoard(), map[stake.Index]time.Time{}, map[chain.Hash][]byte{}
+	planted, unsent := map[stake.Index]time.Time{}, map[chain.Hash][]byte{}
 	a.every(a.network().Parameters.BlockInterval.Duration(), func() {
 		for _, relay := range a.honestRelays {
-			if a.world.Now().Sub(planted[relay]) < plantsLast || hoard.isEmpty() || len(a.relays) == 0 {
+			if a.world.Now().Sub(planted[relay]) < plantsLast || len(a.relays) == 0 {
 				continue
 			}
 			planted[relay] = a.world.Now()
 			agent := pick(a.random, a.relays...)
 			for range each {
-				batch := agent.batchOf(hoard.oldest())
+				batch := agent.batchOf(a.NewTransfer())
 				unsent[digestOf(batch)] = batch
 				agent.validator.Send(peer.Batch, batch, relay)
 			}

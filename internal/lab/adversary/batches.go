@@ -61,6 +61,15 @@ func (a *Agent) plant(to []stake.Index, instructions ...[]byte) chain.Hash {
 	return digestOf(batch)
 }
 
+// plantClaimed gives one relay a new transfer, in a batch with a claim that has this number. It returns the digest.
+func (a *Attack) plantClaimed(agent *Agent, number int, to stake.Index) chain.Hash {
+	sign := func(message []byte) []byte { return a.SignAs(agent.self, message) }
+	claimed := mempool.WithClaim(agent.batchOf(a.NewTransfer())[1:], uint8(number%mempool.MaxClaims), a.network().ID, sign)
+	batch := append([]byte{batchItself}, claimed...)
+	agent.validator.Send(peer.Batch, batch, to)
+	return digestOf(batch)
+}
+
 // serveNoBatches gives nobody a batch that they have missed. Forwarders acknowledge bundles, and pass none on.
 func serveNoBatches(a *Attack) {
 	a.listeners = append(a.listeners, func(_ *Agent, _ stake.Index, arrived packet) bool { return !arrived.asksForBatches() })

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
@@ -22,16 +23,17 @@ func DropBundles(a *Attack) { serveNoBatches(a) }
 func FrameProposers(a *Attack) {
 	const remembered = 128
 	var planted []chain.Hash
+	turn := 0
 	if len(a.relays) == 0 {
 		return
 	}
 	a.every(a.network().Parameters.BlockInterval.Duration(), func() {
-		agent := pick(a.random, a.relays...)
 		for _, relay := range a.honestRelays {
-			planted = append(planted, agent.plant([]stake.Index{relay}, a.NewTransfer()))
+			turn++ // The attackers take turns, so that none uses a number twice.
+			planted = append(planted, a.plantClaimed(a.relays[turn%len(a.relays)], turn/len(a.relays), relay))
 		}
 		planted = planted[max(0, len(planted)-max(remembered, len(a.honestRelays))):]
-		agent.played("planted transfers")
+		a.relays[0].played("planted transfers")
 	})
 	a.onPackets(func(agent *Agent, from stake.Index, arrived packet) {
 		if final, is := arrived.canvassesAt(); is && !a.Accomplices.Has(from) {
@@ -58,6 +60,27 @@ func OutlastCanvass(a *Attack) {
 				agent.plant([]stake.Index{relay}, a.NewTransfer())
 			}
 		}
+	})
+	serveNoBatches(a)
+}
+
+// OutlastWithClaims is OutlastCanvass with a claim on every batch. Each relay is shown an eighth of each attacker's numbers
+// at a time, so at first only the proposer's canvass can bring a double to light.
+func OutlastWithClaims(a *Attack) {
+	if len(a.relays) == 0 {
+		return
+	}
+	const each = mempool.MaxClaims / 8
+	turn := 0
+	a.every(2*time.Second, func() {
+		for place, relay := range a.honestRelays {
+			for count := range len(a.relays) * each {
+				agent := a.relays[count%len(a.relays)]
+				agent.played("outlasted the canvass")
+				a.plantClaimed(agent, place+turn*each+count/len(a.relays), relay)
+			}
+		}
+		turn++
 	})
 	serveNoBatches(a)
 }

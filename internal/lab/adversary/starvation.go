@@ -12,7 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
-// Tactics against the way that batches travel, and against the shares of a block. They take no member's key.
+// Tactics against the way that batches travel, and against the shares of a block.
 
 // WasteRequests has one attacker keep listing batches that nobody has. Asking for those batches uses up each relay's
 // limit on repeated requests (see mempool/requests.go). Unless a fetch has earned repeats of its own, whatever a
@@ -33,17 +33,17 @@ func WasteRequests(a *Attack) {
 
 // KeepPrivateBatches gives each honest relay batches that no other relay has, so every honest candidate names some
 // batches that all the others must fetch. A relay gets new batches once it has proposed, or is about to forget the
-// old ones.
+// old ones. It takes a member's key, since a proposer names no batch of replays.
 func KeepPrivateBatches(a *Attack) {
 	const each, plantsLast = 48, 20 * time.Second
-	hoard, plantedAt, named := a.hoard(), map[stake.Index]time.Time{}, map[chain.Hash]bool{}
+	plantedAt, named := map[stake.Index]time.Time{}, map[chain.Hash]bool{}
 	a.every(a.timeout()/3, func() {
 		for _, relay := range a.honestRelays {
-			if a.world.Now().Sub(plantedAt[relay]) >= plantsLast && !hoard.isEmpty() && len(a.relays) > 0 {
+			if a.world.Now().Sub(plantedAt[relay]) >= plantsLast && len(a.relays) > 0 {
 				plantedAt[relay] = a.world.Now()
 				agent := pick(a.random, a.relays...)
 				for range each {
-					agent.plant([]stake.Index{relay}, hoard.oldest())
+					agent.plant([]stake.Index{relay}, a.NewTransfer())
 				}
 			}
 		}

@@ -114,6 +114,8 @@ var strategies = []strategy{
 	{"equivocate", coming(adversary.FirstProposer), adversary.Behaviours[workload.Equivocate], nil},
 	{"lie-and-flood", first(smallestRelays), adversary.Behaviours[workload.LieAndFlood], nil},
 	{"forge", coming(adversary.FirstProposer), adversary.Behaviours[workload.Forge], nil},
+
+	{outlastWithClaims, first(smallestRelays), tactics{adversary.WithholdVotes, adversary.ProposeNothing, adversary.OutlastWithClaims, adversary.SeizeExcusedHeights}, nil},
 }
 
 // first takes validators in the order of a ranking.

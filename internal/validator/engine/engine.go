@@ -40,7 +40,6 @@ import (
 // explains the methods. None of them may block, or call the engine.
 type Transport interface {
 	peer.Links
-	Pause(peer stake.Index, length time.Duration)
 	Ask(address string, key ed25519.PrivateKey, question []byte)
 	Caller() string
 }

@@ -390,6 +390,10 @@ func (c channel) Send(to stake.Index, payload []byte) bool {
 	return !c.halted() && c.config.Transport.Send(to, c.which, payload)
 }
 
+func (c channel) Pause(other stake.Index, length time.Duration) {
+	c.config.Transport.Pause(other, length)
+}
+
 func (c channel) Ban(other stake.Index, reason string) {
 	c.health.Ban(other, c.now)
 	c.config.Transport.Ban(other, reason)

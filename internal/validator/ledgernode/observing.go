@@ -87,5 +87,6 @@ type NoPeers struct{}
 
 func (NoPeers) Send(stake.Index, peer.Channel, []byte) bool { return false }
 func (NoPeers) Keep([]stake.Index)                          {}
+func (NoPeers) Pause(stake.Index, time.Duration)            {}
 func (NoPeers) Ban(stake.Index, string)                     {}
 func (NoPeers) Update(peer.Directory)                       {}

@@ -1,8 +1,6 @@
 package mempool
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -19,10 +17,7 @@ import (
 //
 // A faulty batcher could show a batch to only a few relays, which would then refuse an honest proposer's block. So
 // just before its turn a proposer canvasses every relay: the proposer lists the batches that it has, and each relay
-// offers the other batches that it holds.
-
-// maxCanvassed bounds the batches that a canvass lists. It is two blocks' worth.
-const maxCanvassed = 2048
+// offers the other batches that it holds: see canvass.go.
 
 // announceTime is how long after an instruction came every relay is told of its batch, unless a block has ordered it by then.
 func (p *Pool) announceTime() time.Duration { return p.blockInterval() / 2 }
@@ -78,132 +73,3 @@ func (p *Pool) noteTold(digests ...chain.Hash) {
 }
 
 func anyDigest(chain.Hash) bool { return true }
-
-// A canvass is the state of this relay's latest canvass. That takes three round trips: one to get the offers, one to
-// fetch each batch from whoever offered it first, and one to fetch any batch that was withheld from all the other
-// relays that offered it.
-type canvass struct {
-	askAgainAt, endsAt time.Time
-	// offers has what each relay has offered, until the canvass ends.
-	offers map[stake.Index][]chain.Hash
-	// holders has, for each offered batch that was missing or unchecked, all the relays that offered it.
-	holders map[chain.Hash]stake.Set
-}
-
-// Canvass is called before this relay proposes. It asks every relay for the batches that this relay lacks, and that
-// its candidate could be refused for leaving out.
-func (p *Pool) Canvass(now time.Time) {
-	p.now = now
-	roundTrip := longestRoundTrip + p.lag()
-	p.canvass = canvass{now.Add(2 * roundTrip), now.Add(3 * roundTrip), map[stake.Index][]chain.Hash{}, map[chain.Hash]stake.Set{}}
-	m := message{kind: kindCanvass, stamp: p.random.Uint64()}
-	for digest, h := range p.held.byDigest {
-		if h.stage == pending { // An unchecked batch may yet be dropped with its sender's others: see reject.
-			m.fingerprints = append(m.fingerprints, fingerprint(m.stamp, digest))
-		}
-	}
-	slices.Sort(m.fingerprints)
-	m.fingerprints = m.fingerprints[:min(len(m.fingerprints), maxCanvassed)]
-	p.tellAll(m)
-}
-
-// fingerprint shortens a digest to a quarter of its size. The salt keeps a batcher from making two batches with the
-// same fingerprint.
-func fingerprint(salt uint64, digest chain.Hash) uint64 {
-	sum := sha256.Sum256(binary.BigEndian.AppendUint64(digest[:], salt))
-	return binary.BigEndian.Uint64(sum[:])
-}
-
-// offerAge is how long a batch must have been here to be offered. A proposer canvasses five-sixths of a timeout before its
-// height opens, and owes a place to what was here a whole timeout before. Younger batches are mostly still on their way to it.
-func (p *Pool) offerAge() time.Duration {
-	return p.config.Network.Parameters.IterationTimeout.Duration() / 6
-}
-
-// receiveCanvass offers the proposer the waiting batches that its canvass doesn't list, up to a block's worth. It
-// sends no answer if there are none.
-func (p *Pool) receiveCanvass(from stake.Index, m message) {
-	asker := p.requester(from)
-	if p.now.Sub(asker.canvassedAt) < replicationTime || !p.isRecent(m.final) {
-		return
-	}
-	asker.canvassedAt = p.now
-	var digests []chain.Hash
-	for _, h := range p.waitingSince(p.now.Add(-p.offerAge())) {
-		if len(digests) == p.limits.blockBatches {
-			break
-		}
-		if _, listed := slices.BinarySearch(m.fingerprints, fingerprint(m.stamp, h.Digest)); !listed {
-			digests = append(digests, h.Digest)
-		}
-	}
-	for some := range slices.Chunk(digests, maxRequests) {
-		p.config.Peers.Send(from, message{kind: kindOffer, final: p.chain.final, digests: some}.encode())
-	}
-}
-
-func (p *Pool) receiveOffer(from stake.Index, m message) {
-	if c := &p.canvass; p.now.Before(c.endsAt) && len(c.offers[from]) < p.limits.blockBatches {
-		for _, digest := range m.digests {
-			if !p.has(digest) {
-				c.offers[from] = append(c.offers[from], digest)
-			}
-			if holders, known := c.holders[digest]; known || !p.has(digest) || p.isBeingChecked(digest) {
-				holders.Add(from)
-				c.holders[digest] = holders
-			}
-		}
-	}
-	p.requestListed(from, m, func(digest chain.Hash) bool { return p.now.Sub(p.requests.of[digest].madeAt) >= minFetchWait })
-}
-
-// AwaitsOffers reports whether the caller should put off Select, because relays have offered batches that are still
-// being fetched. This delays a proposal only if its height opens too soon for the canvass to finish, as after a full
-// block.
-func (p *Pool) AwaitsOffers() bool { return len(p.canvass.offers) > 0 }
-
-// askAgainForOffers requests each offered batch that is still missing from every relay that offered it, since the
-// first that was asked may be withholding it. If all have arrived and been checked, the canvass ends.
-func (p *Pool) askAgainForOffers() {
-	p.canvass.askAgainAt = time.Time{}
-	isComplete := true
-	for _, relay := range p.others {
-		for some := range slices.Chunk(p.canvass.offers[relay], maxRequests) {
-			p.requestListed(relay, message{final: p.chain.final, digests: some}, anyDigest)
-			isComplete = isComplete && !slices.ContainsFunc(some, p.isUnchecked)
-		}
-	}
-	if isComplete {
-		p.endCanvass()
-	}
-}
-
-func (p *Pool) isUnchecked(digest chain.Hash) bool { return p.held.checked(digest) == nil }
-
-func (p *Pool) isBeingChecked(digest chain.Hash) bool {
-	return p.held.byDigest[digest] != nil && p.isUnchecked(digest)
-}
-
-// isOffered reports whether a relay that is not barred has offered a batch to the present canvass.
-func (p *Pool) isOffered(digest chain.Hash) bool {
-	return slices.ContainsFunc(slices.Collect(p.canvass.holders[digest].All()), func(relay stake.Index) bool { return !p.intake.barred[relay] })
-}
-
-// endCanvass broadcasts the rare batches that the canvass brought in, and lets the proposal go ahead. Most relays lack
-// those batches, and are about to be asked to check a candidate that names them.
-//
-// A batch that relays with half of the relays' stake have offered is one that only the proposer had missed. After a
-// mass return that is the whole backlog, and a slow height has a dozen proposers, which would each send it to everyone.
-func (p *Pool) endCanvass() {
-	var batches []*Batch
-	table := p.config.Network.Table
-	half := table.Sum(stake.SetOf(p.config.Network.Relays()...)) / 2
-	for _, h := range p.held.pending() {
-		if len(batches) < maxRequests && slices.Contains(p.canvass.offers[h.source], h.Digest) && table.Sum(p.canvass.holders[h.Digest]) <= half {
-			batches = append(batches, h.Batch)
-		}
-	}
-	p.broadcast(batches, nil)
-	p.canvass = canvass{holders: p.canvass.holders} // Some of the offered batches may still wait for their check: see reject.
-	p.config.Changed(p.now)
-}

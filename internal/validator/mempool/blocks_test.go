@@ -433,6 +433,7 @@ func TestOnlyFreshStuffingExcusesLeavingOutAFlood(t *testing.T) {
 				liar.sendTo(payload, judge)
 				stuffing = append(stuffing, digest)
 			}
+			judge.fetch(w.blockOf(1, stuffing...), liar) // They are beyond its lane.
 		}
 		w.run(3 * second)
 		full, fair := w.blockOf(1, stuffing...), w.blockOf(1, append(slices.Clone(stuffing), victim)...)
@@ -460,14 +461,18 @@ func TestACopyThatCameFirstExcusesNoStuffedBlock(t *testing.T) {
 	liar.sendTo(payload, judge)
 	stuffing := w.plantMany(1100, 1, liar, judge)[:1024]
 	w.run(second)
-	payload, victim := w.batchOf(w.relays[2], transfer)
+	payload, _ = w.batchOf(w.relays[2], transfer)
 	w.relays[2].sendTo(payload, judge)
 	w.run(3 * second)
 	if !judge.pool.Censors(w.blockOf(1, stuffing...), nil, w.now) {
 		t.Error("a stuffed block may leave the transfer out")
 	}
 	selected := judge.pool.Select(w.now, nil)
-	if !slices.Contains(selected, victim) || judge.pool.Censors(w.blockOf(1, selected...), nil, w.now) {
+	body, _ := instruction.Split(transfer.encoded)
+	holdsIt := func(digest chain.Hash) bool {
+		return slices.ContainsFunc(judge.pool.Get(digest).Bodies, func(other []byte) bool { return slices.Equal(other, body) })
+	}
+	if !slices.ContainsFunc(selected, holdsIt) || judge.pool.Censors(w.blockOf(1, selected...), nil, w.now) {
 		t.Error("an honest proposer leaves it out, or is taken for a censor")
 	}
 }

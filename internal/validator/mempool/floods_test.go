@@ -11,9 +11,6 @@ import (
 
 // Two relays of seven send as fast as others take it. A machine that just carries a block in each interval can't bear more.
 func TestReplaysCostOtherRelaysAtMostABlockInEachInterval(t *testing.T) {
-	if openbug.Fails(t, 74, "blocks' worth of replays") {
-		return
-	}
 	const intervals = 10
 	w := newWorld(t, 7, smallBlocks)
 	honest, junk := w.relays[:5], w.settled(1)
@@ -34,9 +31,6 @@ func TestReplaysCostOtherRelaysAtMostABlockInEachInterval(t *testing.T) {
 // A busy member has a second's worth waiting, at 1,000 a second. The censor gives it a tenth, and fills the block with
 // the transfers of a member whose key it has.
 func TestAFullBlockMayNotHoldABusyMemberToItsShareForTheSakeOfAFlood(t *testing.T) {
-	if openbug.Fails(t, 75, "a block may give a member 100 of") {
-		return
-	}
 	w := newStalledWorld(t, 3)
 	judge, liar, honest := w.relays[0], w.relays[1], w.relays[2]
 	var waiting []chain.Hash
@@ -62,13 +56,26 @@ func TestAFullBlockMayNotHoldABusyMemberToItsShareForTheSakeOfAFlood(t *testing.
 
 // This is the simulator's attack outlast-canvass, for one height. Each refusal costs the height an iteration.
 func TestMorePrivateBatchesThanAnOfferListsGetNoHonestProposerRefused(t *testing.T) {
-	if openbug.Fails(t, 76, "relays refuse the honest candidate") {
-		return
+	for name, number := range map[string]func(judge, batch int) int{
+		"no claims":                      func(int, int) int { return MaxClaims },
+		"a claim on each":                func(_, batch int) int { return batch % MaxClaims },
+		"all the numbers for each relay": func(_, batch int) int { return batch },
+		"other numbers for each relay":   func(judge, batch int) int { return judge + 8*batch },
+		"claims behind those with none":  func(_, batch int) int { return 2*genesis.MinBlockBatches - 1 - batch },
+	} {
+		t.Run(name, func(t *testing.T) { outlastCanvass(t, number) })
 	}
-	w := newStalledWorld(t, 10, func(f *genesis.File) { f.Parameters.MaxBlockBatches = genesis.MinBlockBatches })
-	proposer, judges, liar := w.relays[0], w.relays[1:9], w.relays[9]
-	for _, judge := range judges {
-		w.plantMany(2*genesis.MinBlockBatches, 1, liar, judge)
+}
+
+func outlastCanvass(t *testing.T, number func(judge, batch int) int) {
+	w := newStalledWorld(t, 13, func(f *genesis.File) { f.Parameters.MaxBlockBatches = genesis.MinBlockBatches })
+	proposer, judges, liars := w.relays[0], w.relays[1:9], w.relays[9:]
+	for index, judge := range judges {
+		for batch := range 2 * genesis.MinBlockBatches * len(liars) {
+			liar := liars[batch%len(liars)]
+			payload, _ := w.numberedBatchOf(liar, number(index, batch/len(liars)), w.makeUp(members-1, sound))
+			liar.sendTo(payload, judge)
+		}
 	}
 	w.run(2 * second)
 	proposer.do(func() { proposer.pool.Canvass(w.now) })
@@ -106,9 +113,6 @@ func TestRelaysThatAreShortOfBandwidthSettleHalfOfWhatTheirLinesCarry(t *testing
 // A member's transfers reach the judge just before a final block replaces their key, and the proposer after it. A
 // liar's replays fill the proposer's block.
 func TestWhatAFinalBlockHasMadeVoidIsNotHeldAgainstAProposer(t *testing.T) {
-	if openbug.Fails(t, 101, "refuses the honest candidate") {
-		return
-	}
 	w := newStalledWorld(t, 3, smallBlocks)
 	proposer, judge, liar := w.relays[0], w.relays[1], w.relays[2]
 	void, junk := w.makeUpForAll(1), w.settled(1)
@@ -130,6 +134,29 @@ func TestWhatAFinalBlockHasMadeVoidIsNotHeldAgainstAProposer(t *testing.T) {
 	if judge.pool.Holds(block) != chain.Held {
 		t.Fatal("the candidate's batches have not arrived")
 	}
+	if judge.pool.Censors(block, nil, w.now.Add(-600*ms)) {
+		t.Error("the judge refuses the honest candidate")
+	}
+}
+
+// The other way round: the proposer has a block's worth that it takes for fresh, and the judge knows to be void.
+func TestAProposerDoesNotFillItsBlockWithWhatAFinalBlockHasMadeVoid(t *testing.T) {
+	w := newStalledWorld(t, 3, smallBlocks)
+	proposer, judge, liar := w.relays[0], w.relays[1], w.relays[2]
+	for range 12 {
+		payload, _ := w.batchOf(liar, w.makeUpForAll(5)...)
+		liar.sendTo(payload, proposer)
+	}
+	w.run(second)
+	for _, one := range w.transfers {
+		one.final = true
+	}
+	w.everywhere(func(n *node) { n.finalize(w.blockOf(1)) })
+	w.plantMany(3, 1000, liar, proposer, judge)
+	w.run(second)
+	block := w.blockOf(2, proposer.pool.Select(w.now, nil)...)
+	judge.fetch(block, proposer)
+	w.until(2*second, "the judge holds the block", func() bool { return judge.pool.Holds(block) == chain.Held })
 	if judge.pool.Censors(block, nil, w.now.Add(-600*ms)) {
 		t.Error("the judge refuses the honest candidate")
 	}

@@ -218,32 +218,67 @@ func (p *Pool) receiveBundle(from stake.Index, m message) {
 	if from == b.batcher {
 		p.config.Peers.Send(from, message{kind: kindAcknowledgement, stamp: m.stamp, final: p.chain.final}.encode())
 	}
-	var batches []*Batch
+	if !p.takeBundle(from, b) {
+		return
+	}
+	p.startChecks()
+	p.requestListed(from, m, func(digest chain.Hash) bool { return p.requests.of[digest].madeAt.IsZero() })
+}
+
+// takeBundle reports whether a bundle is genuine and within its batcher's lane. A forwarder passes on only such a bundle,
+// and only if it has taken some batch in it, and not passed that on before. So a batcher can't get a forwarder left unread.
+func (p *Pool) takeBundle(from stake.Index, b bundle) bool {
+	size, smallest, own := 0, MaxSize, quota{source: b.batcher}
+	for _, data := range b.batches {
+		size, smallest = size+len(data), min(smallest, len(data))
+	}
+	if from == b.batcher && p.refuses(own, smallest) {
+		p.exceed(own, size)
+		return false
+	}
+	batches := p.open(from, b, smallest)
+	if len(batches) == 0 {
+		p.spill(from, size)
+		return false
+	}
+	isNew := false
+	for _, batch := range batches {
+		if p.receiveBatch(b.batcher, batch) != taken {
+			p.spill(from, batch.Size)
+		}
+		if h := p.held.byDigest[batch.Digest]; h != nil && from == b.batcher && !h.forwarded {
+			h.forwarded, isNew = true, true
+		}
+	}
+	if isNew {
+		p.passOn(b)
+	}
+	return true
+}
+
+// open returns a bundle's batches, if it is genuine and its batcher's lane takes a batch of that size.
+func (p *Pool) open(from stake.Index, b bundle, size int) (batches []*Batch) {
+	if !p.mesh.Has(b.batcher) || !p.lane(quota{source: b.batcher}).takes(size) {
+		return nil
+	}
 	for _, data := range b.batches {
 		batch := p.decode(from, data)
 		if batch == nil {
-			return
+			return nil
 		}
 		batches = append(batches, batch)
 	}
 	if !p.isGenuine(b, batches) {
-		return
+		return nil
 	}
-	if from == b.batcher {
-		p.passOn(b)
-	}
-	for _, batch := range batches {
-		p.receiveBatch(b.batcher, batch)
-	}
-	p.startChecks()
-	p.requestListed(from, m, func(digest chain.Hash) bool { return p.requests.of[digest].madeAt.IsZero() })
+	return batches
 }
 
 // isGenuine reports whether a bundle is recent, and signed by another relay that is not banned. Nobody is banned for
 // a wrong signature, since the sender may know of a key that this relay doesn't yet. An old bundle is refused because
 // its batches may have become final and been forgotten, and would then count against their batcher again.
 func (p *Pool) isGenuine(b bundle, batches []*Batch) bool {
-	return p.mesh.Has(b.batcher) && b.batcher != p.config.Self && p.config.Health.State(b.batcher, p.now) != health.Banned &&
+	return b.batcher != p.config.Self && p.config.Health.State(b.batcher, p.now) != health.Banned &&
 		p.isRecent(b.height) && p.config.Roster.Verify(b.batcher, p.statement(b.height, batches), b.signature)
 }
 
@@ -267,7 +302,7 @@ func (p *Pool) recent() (digests []chain.Hash) {
 		if age > forwardTime+recentTime || len(digests) == maxRecent {
 			break
 		}
-		if age >= forwardTime && h.stage == pending && h.owner != nobody {
+		if age >= forwardTime && h.stage == pending && h.owner != nobody && !p.lane(h.quota()).isWasteful() {
 			digests = append(digests, h.Digest)
 		}
 	}

@@ -42,7 +42,7 @@ type inventory struct {
 }
 
 func (p *Pool) shouldList(h *heldBatch) bool {
-	return h.stage == pending && (h.owner == p.config.Self || h.watched)
+	return h.stage == pending && (h.owner == p.config.Self || h.watched) && p.hasNews(h, nil)
 }
 
 // listing returns the batches to list or, if they are too many, a random choice of them.
@@ -128,12 +128,16 @@ func (p *Pool) isRecent(height uint64) bool {
 	return height+maxLag >= p.chain.final && height >= p.chain.forgotten
 }
 
-// takesListed reports whether to request the batches that a relay lists, given that relay's final height. A relay
+// takesListed reports whether to request the batches that a relay lists. A relay
 // that is far behind may list batches that became final long ago. A relay that is far ahead lists batches that will
 // be final before this relay has caught up.
-func (p *Pool) takesListed(from stake.Index, height uint64) bool {
-	level := p.isRecent(height) && height <= p.chain.final+maxLead
-	return level && !p.config.CatchingUp(p.now) && (p.hasRoomIn(quota{from, false}) || p.hasRoomIn(quota{from, true}))
+//
+// A proposer needs no room to ask for what it is offered, since it may be refused for leaving that out.
+func (p *Pool) takesListed(from stake.Index, m message) bool {
+	level := p.isRecent(m.final) && m.final <= p.chain.final+maxLead
+	own := quota{source: from}
+	hasRoom := p.lane(own).takes(0) && (p.hasRoomIn(own) || p.hasRoomIn(quota{from, true}))
+	return level && !p.config.CatchingUp(p.now) && (hasRoom || m.kind == kindOffer && !p.intake.barred[from])
 }
 
 func (p *Pool) receiveInventory(from stake.Index, m message) {
@@ -144,7 +148,7 @@ func (p *Pool) receiveInventory(from stake.Index, m message) {
 
 // requestListed asks a message's sender for those of its digests that this relay lacks, and may ask for.
 func (p *Pool) requestListed(from stake.Index, m message, mayAsk func(chain.Hash) bool) {
-	if !p.takesListed(from, m.final) {
+	if !p.takesListed(from, m) {
 		return
 	}
 	var lack []chain.Hash

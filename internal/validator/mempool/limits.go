@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // The timers. None of them judges a peer, and none decides what is safe.
@@ -55,6 +56,12 @@ const (
 	// roundTime is the least that a round lasts. Batches age in rounds, and a round ends with a final
 	// block, so nothing expires during a stall, nor all at once when many blocks become final together.
 	roundTime = time.Second
+	// maxWasteTime is the longest that a relay stays wasteful once it has stopped sending replays: see lanes.go.
+	maxWasteTime = 30 * time.Second
+	// warningInterval is how often a relay is told that it is wasteful.
+	warningInterval = time.Second
+	// maxUnread is the longest that a relay's link is left unread for one message.
+	maxUnread = 2 * time.Second
 	// stallTime without a final block makes a relay turn submissions away, so that a stall
 	// of any length leaves the relays no more than this much traffic to work off.
 	stallTime = 30 * time.Second
@@ -71,12 +78,15 @@ type limits struct {
 	intake int
 	// reserve is the room that each quota always has, even when the intake is used up.
 	reserve int
+	// relaysStake is what lanes are shares of.
+	relaysStake uint64
 }
 
 func newLimits(network *chain.Network) limits {
 	block := int(network.Parameters.MaxBlockBytes)
 	l := limits{blockBatches: int(network.Parameters.MaxBlockBatches), block: block, minWindow: max(block/16, MaxSize), maxWindow: 3 * block, intake: 12 * block}
 	l.reserve = 2 * l.intake / max(len(network.Relays()), 32)
+	l.relaysStake = network.Table.Sum(stake.SetOf(network.Relays()...))
 	return l
 }
 

@@ -25,6 +25,7 @@ const (
 	kindAnnouncement                    // as an inventory, but to every relay, and not acknowledged
 	kindCanvass                         // I am about to propose, and have these
 	kindOffer                           // your canvass lacks these
+	kindWarning                         // too much of what you send is replays
 	kindCount
 )
 
@@ -36,7 +37,9 @@ type message struct {
 	// final is the final height of its sender.
 	final   uint64
 	digests []chain.Hash
-	bundle  bundle
+	// claims has, in an offer, the claims of the first digests' batches. The other batches have none.
+	claims []claim
+	bundle bundle
 	// fingerprints take the place of digests in a canvass, whose stamp is their salt.
 	fingerprints []uint64
 }
@@ -65,6 +68,9 @@ func (m message) encode() []byte {
 		return out
 	}
 	out = chain.AppendHashes(out, m.digests)
+	for _, c := range m.claims {
+		out = append(binary.BigEndian.AppendUint32(out, uint32(c.batcher)), c.number)
+	}
 	if m.kind == kindBundle {
 		out = m.bundle.append(out)
 	}
@@ -108,6 +114,9 @@ func decodeMessage(payload []byte) (message, error) {
 		return m, r.Finish()
 	}
 	m.digests = chain.ReadHashes(r, maxDigests)
+	for m.kind == kindOffer && len(m.claims) < len(m.digests) && r.Remaining() > 0 {
+		m.claims = append(m.claims, claim{stake.Index(r.Uint32()), r.Byte()})
+	}
 	if m.kind == kindBundle {
 		m.bundle = readBundle(r)
 	}

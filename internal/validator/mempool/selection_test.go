@@ -93,8 +93,8 @@ func TestAFullBlockMayNotHoldMembersToThreeTransfers(t *testing.T) {
 	}
 }
 
-// A member's older batches use up its share with few transfers, by being tiny or by their paths. Others fill the block.
-func TestAProposerTakesAMembersDensestBatchFirst(t *testing.T) {
+// A member's older batches have few transfers for their room, by being tiny or by their paths. Others fill the block.
+func TestAMemberGetsItsShareOfABlockHoweverItsTransfersArePacked(t *testing.T) {
 	for _, isTiny := range []bool{true, false} {
 		w := newStalledWorld(t, 4)
 		send := func(transfers ...*transfer) {
@@ -117,8 +117,10 @@ func TestAProposerTakesAMembersDensestBatchFirst(t *testing.T) {
 			send(w.makeUpWithLongPaths(uint64(2+i%170), 14)...)
 		}
 		w.run(4 * second)
-		if _, served := w.expectHonestBlock(); !served[dense[0]] {
-			t.Errorf("behind tiny batches (%t), the dense one is left out", isTiny)
+		_, served := w.expectHonestBlock()
+		given := slices.DeleteFunc(slices.Clone(w.transfers), func(one *transfer) bool { return one.member != 1 || !served[one] })
+		if len(given) < len(dense) {
+			t.Errorf("with tiny batches (%t), the member is given %d transfers", isTiny, len(given))
 		}
 	}
 }
@@ -147,13 +149,13 @@ func TestAProposerRepacksWhatWaitsInTooManyBatches(t *testing.T) {
 
 func TestAProposerRepacksNoMoreThanItMust(t *testing.T) {
 	w := newStalledWorld(t, 4, smallBlocks)
-	transfers := w.makeUpForAll(30)
+	transfers := w.makeUpForAll(36)
 	w.sendSingly(w.relays[2], transfers[:len(transfers)/2])
 	w.sendSingly(w.relays[3], transfers[len(transfers)/2:])
 	w.run(6 * second)
 	block, _ := w.expectHonestBlock()
-	if pool := w.relays[0].pool; pool.held.owned[0] != 3 || !pool.Full(block) {
-		t.Errorf("it made %d batches of a third of a block", pool.held.owned[0])
+	if pool := w.relays[0].pool; pool.held.owned[nobody] != 5 || !pool.Full(block) {
+		t.Errorf("it made %d batches of half a block", pool.held.owned[nobody])
 	}
 }
 
@@ -166,7 +168,7 @@ func TestABlockThatIsFullOfLongPathsIsNotPadded(t *testing.T) {
 	}
 	w.run(4 * second)
 	block, served := w.expectHonestBlock()
-	if pool := w.relays[0].pool; pool.held.owned[0] > 0 || !pool.Full(block) || len(served) == len(w.transfers) {
-		t.Errorf("it made %d batches, and its block has %d of %d transfers", pool.held.owned[0], len(served), len(w.transfers))
+	if pool := w.relays[0].pool; pool.held.owned[nobody] > 0 || !pool.Full(block) || len(served) == len(w.transfers) {
+		t.Errorf("it made %d batches, and its block has %d of %d transfers", pool.held.owned[nobody], len(served), len(w.transfers))
 	}
 }

@@ -57,6 +57,11 @@ func (w *world) expectFullBlocks(least int) {
 	if len(w.blocks) < least {
 		w.Errorf("there were only %d blocks, so they were not full", len(w.blocks))
 	}
+	w.expectNoRefusals()
+}
+
+func (w *world) expectNoRefusals() {
+	w.Helper()
 	if w.refusals > 0 {
 		w.Errorf("honest blocks were refused %d times", w.refusals)
 	}
@@ -70,7 +75,10 @@ func TestTenMembersThatFloodDelayOnlyThemselves(t *testing.T) {
 		w.flood(flooders, 40, 6*second, shared)
 		w.run(10 * second)
 		w.expectWithin(w.interval()+slack, w.honest(), inBlock)
-		w.expectFullBlocks(10)
+		if !shared { // Copies fill no block.
+			w.expectFullBlocks(10)
+		}
+		w.expectNoRefusals()
 		least, most := w.countOrdered(flooders[0]), w.countOrdered(flooders[9])
 		if max(least, most) > min(least, most)*5/4 {
 			t.Errorf("two flooders had %d and %d ordered", least, most)
@@ -122,7 +130,7 @@ func TestRelaysThatReplayDelayNobody(t *testing.T) {
 		w.run(11 * second)
 		t.Log(target)
 		w.expectWithin(w.interval()+slack+100*ms, w.transfers, inBlock)
-		w.expectFullBlocks(12)
+		w.expectNoRefusals()
 	}
 }
 
@@ -363,7 +371,7 @@ func TestAFullBlockHasAsManyBatchesAsItMay(t *testing.T) {
 	w := newStalledWorld(t, 2, func(f *genesis.File) { f.Parameters.MaxBlockBatches = 5 })
 	var planted []chain.Hash
 	for range 8 {
-		planted = append(planted, w.plant(w.relays[1], 500, sound, w.relays[0])) // Smaller ones would be repacked.
+		planted = append(planted, w.plant(w.relays[1], 700, sound, w.relays[0])) // Smaller ones would be repacked.
 	}
 	w.run(second)
 	p := w.relays[0].pool

@@ -14,7 +14,7 @@ import (
 
 // restore loads the newest pending batches after a restart, as far as one quota has room. They were checked before they
 // were written, and are not checked again. The store doesn't know who sent a batch, and the batcher that it names is
-// only a claim, so they count against nobody.
+// unproven, so they count against nobody.
 func (p *Pool) restore() {
 	var newest []*heldBatch
 	for _, digest := range slices.Backward(p.config.Store.PendingBatches()) {
@@ -27,6 +27,7 @@ func (p *Pool) restore() {
 	}
 	for _, h := range slices.Backward(newest) {
 		_, _ = h.read(p.config.Answered) // Can't fail: it has been checked.
+		h.askedAt = p.chain.final
 		h.replicated = h.Batcher != p.config.Self || len(p.others) == 0
 		p.hold(h)
 	}

@@ -133,6 +133,13 @@ func (p *Pool) addWaiter(s *submission, w *waiter) {
 	w.remaining++
 }
 
+func (s *submission) releaseWaiters() {
+	for _, w := range s.waiters {
+		w.release()
+	}
+	s.waiters = nil
+}
+
 func (w *waiter) release() {
 	w.remaining--
 	if w.remaining == 0 && w.replicated != nil {
@@ -161,24 +168,32 @@ func (p *Pool) reviewSubmissions(h *heldBatch) {
 			p.relyOn(s, h)
 		}
 		if h.replicated {
-			for _, w := range s.waiters {
-				w.release()
-			}
-			s.waiters = nil
+			s.releaseWaiters()
 		}
 		if h.stage == final {
-			delete(p.submissions.outstanding, s.key)
-			p.submissions.outstandingBytes -= s.cost
+			p.submissions.end(s)
 		}
 	}
 }
 
+func (all *submissions) end(s *submission) {
+	delete(all.outstanding, s.key)
+	all.outstandingBytes -= s.cost
+}
+
 func anyMember(uint64) bool { return true }
 
-// giveUpOn queues again the submissions that were relying on a batch, for the members for which isLetDown is true.
+// giveUpOn queues again the submissions that were relying on a batch, for the members for which isLetDown is true. It
+// ends those that have an outcome or can get none, since no block would take them.
 func (p *Pool) giveUpOn(h *heldBatch, isLetDown func(member uint64) bool) {
 	for s := range p.submissionsIn(h) {
-		if s.batch == h && isLetDown(instruction.SenderOf(s.encoded)) {
+		if s.batch != h || !isLetDown(instruction.SenderOf(s.encoded)) {
+			continue
+		}
+		if in, err := instruction.Decode(s.encoded); err == nil && p.config.Answered(&in) {
+			s.releaseWaiters()
+			p.submissions.end(s)
+		} else {
 			s.batch, s.letDown = nil, true
 			p.enqueue(s)
 		}

@@ -231,14 +231,24 @@ func (w *world) expectDrained() {
 	}
 }
 
-// batchOf makes a message with a batch that claims to be a relay's.
+// batchOf makes a message with a batch in a relay's name. The relay's first batches get a claim, each with a number of its own.
 func (w *world) batchOf(batcher *node, transfers ...*transfer) (payload []byte, digest chain.Hash) {
+	batcher.made++
+	return w.numberedBatchOf(batcher, batcher.made-1, transfers...)
+}
+
+// numberedBatchOf gives the batch no claim if the number is too high.
+func (w *world) numberedBatchOf(batcher *node, number int, transfers ...*transfer) (payload []byte, digest chain.Hash) {
 	var instructions [][]byte
 	for _, t := range transfers {
 		instructions = append(instructions, t.encoded)
 	}
 	w.serial++
-	payload = batchPayload(Encode(batcher.index, w.serial, instructions))
+	data := Encode(batcher.index, w.serial, instructions)
+	if number < MaxClaims {
+		data = WithClaim(data, uint8(number), w.network.ID, batcher.Sign)
+	}
+	payload = batchPayload(data)
 	return payload, sha256.Sum256(Unsigned(payload[1:]))
 }
 
@@ -272,10 +282,13 @@ type node struct {
 	egress       int
 	sendingUntil time.Time
 
-	sentBytes, sentMessages, checked, verifications, changes int
-	banned                                                   []stake.Index
-	alarm                                                    error
-	knowsNewKey                                              bool
+	made, sentBytes, sentMessages, checked, verifications, changes int
+	banned                                                         []stake.Index
+	alarm                                                          error
+	knowsNewKey                                                    bool
+
+	// unread has the relays that it has left unread, and until when. What they send meanwhile is lost.
+	unread map[stake.Index]time.Time
 
 	disk        map[chain.Hash][]byte
 	written     []chain.Hash
@@ -285,6 +298,7 @@ type node struct {
 
 func (n *node) boot() {
 	n.health, n.armed, n.paused = new(health.View), time.Time{}, false
+	n.unread = map[stake.Index]time.Time{}
 	n.pool = New(Config{
 		Network: n.network, Self: n.index, Final: n.finalHeight, FinalTime: uint64(epoch.UnixMilli()),
 		Seed: 1, Health: n.health, Jobs: n, Peers: n, Roster: n, Verifier: n, Store: n,
@@ -371,6 +385,9 @@ func (n *node) Send(to stake.Index, payload []byte) bool {
 	}
 	n.after(queued+n.delay(to), func() {
 		receiver.do(func() {
+			if n.now.Before(receiver.unread[n.index]) {
+				return
+			}
 			receiver.health.Heard(n.index, n.now)
 			receiver.pool.Receive(n.now, n.index, payload)
 		})
@@ -392,6 +409,8 @@ func signatureOf(signer stake.Index, message []byte) []byte {
 }
 
 func (n *node) Ban(peer stake.Index, _ string) { n.banned = append(n.banned, peer) }
+
+func (n *node) Pause(peer stake.Index, length time.Duration) { n.unread[peer] = n.now.Add(length) }
 
 func (n *node) Start(j job.Job) {
 	pool, took := n.pool, max(n.busyUntil.Sub(n.now), 0)+j.Cost*(1+n.slowness)

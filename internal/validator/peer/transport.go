@@ -62,6 +62,7 @@ type Links interface {
 	Send(to stake.Index, channel Channel, payload []byte) bool
 	Keep(peers []stake.Index)
 	Ban(peer stake.Index, reason string)
+	Pause(peer stake.Index, length time.Duration)
 	Update(Directory)
 }
 

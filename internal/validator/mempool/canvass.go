@@ -1,0 +1,220 @@
+package mempool
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+const (
+	// maxCanvassed bounds the batches that a canvass lists. It is two blocks' worth.
+	maxCanvassed = 2048
+	// enoughDoubles is for how many of a batcher's doubles a proposer asks at first. It needs only one, but an offer may be
+	// false.
+	enoughDoubles = 4
+)
+
+// A canvass is the state of this relay's latest canvass. That takes three round trips: one to get the offers, one to
+// fetch each batch from whoever offered it first, and one to fetch any batch that was withheld from all the other
+// relays that offered it.
+type canvass struct {
+	askAgainAt, endsAt time.Time
+	// offers has what each relay has offered, until the canvass ends.
+	offers map[stake.Index][]chain.Hash
+	// claims has the claim that each of those batches was first said to have, which may be noClaim.
+	claims map[chain.Hash]claim
+	// asked counts the batches that have been requested for each claim, and admitted those that have been let in without
+	// room. doubles counts each batcher's claims for which two have been requested.
+	asked, admitted map[claim]int
+	doubles         map[stake.Index]int
+	// holders has, for each offered batch that was missing or unchecked, all the relays that offered it.
+	holders map[chain.Hash]stake.Set
+}
+
+// Canvass is called before this relay proposes. It asks every relay for the batches that this relay lacks, and that
+// its candidate could be refused for leaving out.
+func (p *Pool) Canvass(now time.Time) {
+	p.now = now
+	roundTrip := longestRoundTrip + p.lag()
+	p.canvass = canvass{
+		askAgainAt: now.Add(2 * roundTrip), endsAt: now.Add(3 * roundTrip),
+		offers: map[stake.Index][]chain.Hash{}, holders: map[chain.Hash]stake.Set{},
+		claims: map[chain.Hash]claim{}, asked: map[claim]int{}, admitted: map[claim]int{}, doubles: map[stake.Index]int{},
+	}
+	m := message{kind: kindCanvass, stamp: p.random.Uint64()}
+	for digest, h := range p.held.byDigest {
+		if h.stage == pending { // An unchecked batch may yet be dropped with its sender's others: see reject.
+			m.fingerprints = append(m.fingerprints, fingerprint(m.stamp, digest))
+		}
+	}
+	slices.Sort(m.fingerprints)
+	m.fingerprints = m.fingerprints[:min(len(m.fingerprints), maxCanvassed)]
+	p.tellAll(m)
+}
+
+// fingerprint shortens a digest to a quarter of its size. The salt keeps a batcher from making two batches with the
+// same fingerprint.
+func fingerprint(salt uint64, digest chain.Hash) uint64 {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(digest[:], salt))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// offerAge is how long a batch must have been here to be offered. A proposer canvasses five-sixths of a timeout before its
+// height opens, and owes a place to what was here a whole timeout before. Younger batches are mostly still on their way to it.
+func (p *Pool) offerAge() time.Duration {
+	return p.config.Network.Parameters.IterationTimeout.Duration() / 6
+}
+
+// receiveCanvass offers the proposer the waiting batches that its canvass doesn't list: all that this relay would
+// insist on, and up to a block's worth of others. It sends no answer if there are none.
+func (p *Pool) receiveCanvass(from stake.Index, m message) {
+	asker := p.requester(from)
+	if p.now.Sub(asker.canvassedAt) < replicationTime || !p.isRecent(m.final) {
+		return
+	}
+	asker.canvassedAt = p.now
+	var owed, others []*heldBatch
+	doubled := p.doubledBatchers()
+	for _, h := range p.waitingSince(p.now.Add(-p.offerAge())) {
+		if _, listed := slices.BinarySearch(m.fingerprints, fingerprint(m.stamp, h.Digest)); listed {
+			continue
+		}
+		if !doubled.Has(h.Batcher) && p.hasClaim(h) {
+			owed = append(owed, h)
+		} else if len(others) < p.limits.blockBatches {
+			others = append(others, h)
+		}
+	}
+	for some := range slices.Chunk(slices.Concat(owed, others), maxRequests) {
+		offer := message{kind: kindOffer, final: p.chain.final}
+		for _, h := range some {
+			if offer.digests = append(offer.digests, h.Digest); len(owed) > 0 {
+				offer.claims, owed = append(offer.claims, h.claim), owed[1:]
+			}
+		}
+		p.config.Peers.Send(from, offer.encode())
+	}
+}
+
+// receiveOffer requests the offered batches that the proposer needs, unless it has just asked for them.
+func (p *Pool) receiveOffer(from stake.Index, m message) {
+	c := &p.canvass
+	if !p.now.Before(c.endsAt) || len(c.offers[from]) >= MaxClaims*len(p.others)+p.limits.blockBatches {
+		return
+	}
+	needed := map[chain.Hash]bool{}
+	for index, digest := range m.digests {
+		said := noClaim
+		if index < len(m.claims) {
+			said = m.claims[index]
+		}
+		if !p.has(digest) {
+			needed[digest] = p.noteOffered(from, digest, said)
+		}
+		_, isNoted := c.claims[digest]
+		if holders, known := c.holders[digest]; known || isNoted || p.isBeingChecked(digest) {
+			holders.Add(from)
+			c.holders[digest] = holders
+		}
+	}
+	p.requestListed(from, m, func(digest chain.Hash) bool {
+		return needed[digest] && p.now.Sub(p.requests.of[digest].madeAt) >= minFetchWait
+	})
+}
+
+// noteOffered records a missing batch, and reports whether to ask for it now. From all relays together, a proposer wants a
+// block's worth of batches without a claim, and of each batcher's either all or a few doubles.
+func (p *Pool) noteOffered(from stake.Index, digest chain.Hash, said claim) (isNeeded bool) {
+	c := &p.canvass
+	first, known := c.claims[digest]
+	if said == noClaim && !known && c.asked[noClaim] >= p.limits.blockBatches {
+		return false
+	}
+	c.offers[from] = append(c.offers[from], digest)
+	if known {
+		if first != said { // One of the two lies, so no double excuses leaving it out.
+			c.claims[digest] = noClaim
+		}
+		return !p.requests.of[digest].madeAt.IsZero()
+	}
+	if c.claims[digest] = said; said != noClaim && (c.asked[said] == 2 || c.doubles[said.batcher] == enoughDoubles) {
+		return false
+	}
+	if c.asked[said]++; said != noClaim && c.asked[said] == 2 {
+		c.doubles[said.batcher]++
+	}
+	return true
+}
+
+// isOfferedClaim reports whether to let an offered batch in even if there is no room, since the proposer may owe it a
+// place. That goes for two small batches with each true claim.
+func (p *Pool) isOfferedClaim(batch *Batch) bool {
+	c := &p.canvass
+	if c.admitted == nil || batch.Load > smallBatch || c.admitted[batch.claim] == 2 || p.chain.retired[batch.Digest] ||
+		!p.isOffered(batch.Digest) || !p.hasClaim(&heldBatch{Batch: batch}) {
+		return false
+	}
+	c.admitted[batch.claim]++
+	return true
+}
+
+// AwaitsOffers reports whether the caller should put off Select, because relays have offered batches that are still
+// being fetched. This delays a proposal only if its height opens too soon for the canvass to finish, as after a full
+// block.
+func (p *Pool) AwaitsOffers() bool { return len(p.canvass.offers) > 0 }
+
+// askAgainForOffers requests each offered batch that is still missing from every relay that offered it, since the
+// first that was asked may be withholding it. It skips the batchers of which it has a double. If all the others have
+// arrived and been checked, the canvass ends.
+func (p *Pool) askAgainForOffers() {
+	p.canvass.askAgainAt = time.Time{}
+	isComplete, doubled := true, p.doubledBatchers()
+	for _, relay := range p.others {
+		needed := slices.DeleteFunc(slices.Clone(p.canvass.offers[relay]), func(digest chain.Hash) bool {
+			said := p.canvass.claims[digest]
+			return said != noClaim && doubled.Has(said.batcher)
+		})
+		for some := range slices.Chunk(needed, maxRequests) {
+			p.requestListed(relay, message{kind: kindOffer, final: p.chain.final, digests: some}, anyDigest)
+			isComplete = isComplete && !slices.ContainsFunc(some, p.isUnchecked)
+		}
+	}
+	if isComplete {
+		p.endCanvass()
+	}
+}
+
+func (p *Pool) isUnchecked(digest chain.Hash) bool { return p.held.checked(digest) == nil }
+
+func (p *Pool) isBeingChecked(digest chain.Hash) bool {
+	return p.held.byDigest[digest] != nil && p.isUnchecked(digest)
+}
+
+// isOffered reports whether a relay that is not barred has offered a batch to the present canvass.
+func (p *Pool) isOffered(digest chain.Hash) bool {
+	return slices.ContainsFunc(slices.Collect(p.canvass.holders[digest].All()), func(relay stake.Index) bool { return !p.intake.barred[relay] })
+}
+
+// endCanvass broadcasts the rare batches that the canvass brought in, and lets the proposal go ahead. Most relays lack
+// those batches, and are about to be asked to check a candidate that names them. It sends a quarter of a block at
+// most, or relays that have them would leave it unread.
+//
+// A batch that relays with half of the relays' stake have offered is one that only the proposer had missed. After a
+// mass return that is the whole backlog, and a slow height has a dozen proposers, which would each send it to everyone.
+func (p *Pool) endCanvass() {
+	var batches []*Batch
+	table, half, room := p.config.Network.Table, p.limits.relaysStake/2, p.limits.block/4
+	for _, h := range p.held.pending() {
+		holders := p.canvass.holders[h.Digest]
+		if len(batches) < maxRequests && h.Size <= room && holders.Has(h.source) && table.Sum(holders) <= half {
+			batches, room = append(batches, h.Batch), room-h.Size
+		}
+	}
+	p.broadcast(batches, nil)
+	p.canvass = canvass{holders: p.canvass.holders} // Some of the offered batches may still wait for their check: see reject.
+	p.config.Changed(p.now)
+}

@@ -1,0 +1,82 @@
+package mempool
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+func TestOnlyATrueDoubleOfWaitingBatchesExcusesACensor(t *testing.T) {
+	for _, second := range []string{"true", "forged", "settled", "another number"} {
+		w := newStalledWorld(t, 3)
+		judge, batcher, censor := w.relays[0], w.relays[1], w.relays[2]
+		w.plant(batcher, 1, sound, judge)
+		transfer, number, sign := w.makeUp(2, sound), uint8(1), batcher.Sign
+		switch second {
+		case "forged":
+			sign = censor.Sign
+		case "settled":
+			transfer.final = true
+		case "another number":
+			number++
+		}
+		first := w.plant(batcher, 1, sound, judge)
+		data := WithClaim(Encode(batcher.index, 0, [][]byte{transfer.encoded}), number, w.network.ID, sign)
+		batch, _ := Decode(data)
+		censor.sendTo(batchPayload(data), judge)
+		w.run(w.interval())
+		if isRefused := judge.pool.Censors(w.blockOf(1, first, batch.Digest), nil, w.now); isRefused != (second != "true") {
+			t.Errorf("with a second batch that is %s, whether the block is refused is %t", second, isRefused)
+		}
+	}
+}
+
+// A stall has used up the batcher's numbers. A censor then takes only what has a claim.
+func TestWhatWasBatchedWithoutAClaimGetsOneWhenABlockLeavesItOut(t *testing.T) {
+	w := newStalledWorld(t, 4)
+	judge, batcher := w.relays[0], w.relays[1]
+	w.load(20, 15*second, batcher)
+	w.run(16 * second)
+	var claimed []chain.Hash
+	for _, h := range judge.pool.held.pending() {
+		if judge.pool.hasClaim(h) {
+			claimed = append(claimed, h.Digest)
+		}
+	}
+	if len(claimed) != MaxClaims || len(judge.pool.doubles()) > 0 {
+		t.Fatalf("%d batches have a claim, or some have the same", len(claimed))
+	}
+	branch := []*chain.Block{w.blockOf(1, claimed...), w.blockOf(2)}
+	w.everywhere(func(n *node) {
+		n.pool.Ratified(w.now, branch)
+		n.finalize(branch[0])
+	})
+	w.run(second)
+	if !judge.pool.Censors(w.blockOf(3), branch[1:], w.now) {
+		t.Error("the next block may leave the rest out too")
+	}
+}
+
+// A desk has sent its transfer to a liar, and a copy to an honest relay. The liar shows a double to all but that relay.
+func TestAFaultyBatchersClaimIsTrustedForOnlyOneBlock(t *testing.T) {
+	for number, passes := range map[int]uint64{MaxClaims: 1, 0: 2} {
+		w := newStalledWorld(t, 4)
+		judge, honest, liar, transfer := w.relays[0], w.relays[1], w.relays[2], w.makeUp(1, sound)
+		payload, _ := w.numberedBatchOf(liar, number, transfer)
+		double, _ := w.numberedBatchOf(liar, number, w.makeUp(2, sound))
+		liar.sendTo(payload, w.relays...)
+		liar.sendTo(double, judge)
+		w.run(second)
+		honest.submit(transfer)
+		var branch []*chain.Block
+		for range passes {
+			branch = append(slices.Clip(branch), w.blockOf(uint64(len(branch)+1)), w.blockOf(uint64(len(branch)+2)))
+			w.everywhere(func(n *node) { n.pool.Ratified(w.now, branch) })
+			w.run(second)
+		}
+		if !judge.pool.Censors(w.blockOf(2*passes+1), branch, w.now) {
+			t.Errorf("after %d blocks, the next may leave the transfer out too", passes)
+		}
+	}
+}

@@ -1,0 +1,173 @@
+package mempool
+
+import (
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// A replay costs its sender nothing, and costs every other relay a check. So each relay has a lane at every other: its
+// share of one block in each interval, by stake. Within its lane a relay may send what it likes.
+//
+// Desks use few relays, so an honest relay often sends far more than its lane. It may, for as long as its batches hold
+// more fresh instructions than replays. Once its replays are ahead by the lane's depth it is wasteful, and what it sends
+// beyond the lane is dropped unchecked. If it goes on sending that, its link is left unread.
+//
+// So a third of stake can make the others check about a block of replays in each interval, however fast it sends. Others
+// can make an honest relay look wasteful, by getting copies of its instructions in first. That relay keeps its lane,
+// is warned, and then keeps within the lane: see isHeldToLane.
+const (
+	// leastLane is the smallest lane, as a fraction of the mean.
+	leastLane = 0.25
+	// leastDepth is the least that a lane takes at once. It is otherwise what the lane carries in two intervals.
+	leastDepth = 2 * MaxSize
+	// Batches above smallBatch may fill only largePart of a lane. The rest is for the members that send little.
+	smallBatch, largePart = MaxSize / 8, 0.75
+	// leastLaneCost is what a batch takes of a lane however small it is, since each costs a packet and a write.
+	leastLaneCost = 2 << 10
+	// excessRate is how much more than its lane a relay may have read and dropped, as a fraction of the lane.
+	excessRate = 0.25
+	// An honest relay too can send what is dropped: late answers, others' bundles, and batches for which there is no room.
+	// It may send spareRate blocks of that in each interval, and spareDepth at once.
+	spareRate, spareDepth = 4, 8
+)
+
+// A lane is what one quota's batches have lately cost this relay. Its levels are in bytes, and drain at rate.
+type lane struct {
+	rate, depth float64
+	// warnedAt is when its relay was last sent a warning.
+	drainedAt, warnedAt time.Time
+	// used counts all the batches that were taken. wasted counts their replays less their fresh instructions, and so is
+	// usually negative.
+	used, wasted float64
+	// excess counts what was dropped by its sender's fault, and spare what was dropped otherwise.
+	excess, spare float64
+}
+
+// lane returns a quota's lane as it is now.
+func (p *Pool) lane(q quota) *lane {
+	l := p.lanes[q]
+	if l == nil {
+		l = &lane{drainedAt: p.now}
+		p.lanes[q] = l
+	}
+	l.rate = p.blockRate() * p.laneShare(q.source)
+	l.depth = max(2*l.rate*p.blockInterval().Seconds(), leastDepth)
+	seconds := max(p.now.Sub(l.drainedAt).Seconds(), 0)
+	drain := func(level, rate float64) float64 { return max(level-rate*seconds, min(level, 0)) }
+	l.used, l.wasted, l.excess = drain(l.used, l.rate), drain(l.wasted, l.rate), drain(l.excess, excessRate*l.rate)
+	l.spare, l.drainedAt = drain(l.spare, spareRate*p.blockRate()), p.now
+	return l
+}
+
+// blockRate is a block in each interval, in bytes a second.
+func (p *Pool) blockRate() float64 { return float64(p.limits.block) / p.blockInterval().Seconds() }
+
+func (p *Pool) laneShare(relay stake.Index) float64 {
+	least, table := leastLane/float64(len(p.others)+1), p.config.Network.Table
+	if !table.Has(relay) {
+		return least
+	}
+	return max(float64(table.Of(relay))/float64(p.limits.relaysStake), least)
+}
+
+func (l *lane) isWasteful() bool { return l.wasted > l.depth }
+
+// takes reports whether there is room for a batch.
+func (l *lane) takes(load int) bool {
+	room := l.depth
+	if load > smallBatch {
+		room *= largePart
+	}
+	return !l.isWasteful() || l.used+laneCost(load) <= room
+}
+
+func (l *lane) use(load int) {
+	if l.used += laneCost(load); !l.isWasteful() {
+		l.used = min(l.used, largePart*l.depth)
+	}
+}
+
+func laneCost(load int) float64 { return float64(max(load, leastLaneCost)) }
+
+// waste counts some bytes of replays, or if they are negative, of fresh instructions. A relay can save up a quarter of a
+// block, since after an outage desks send several relays the same instructions.
+func (p *Pool) waste(q quota, bytes float64) {
+	l := p.lane(q)
+	l.wasted = min(max(l.wasted+bytes, -float64(p.limits.block)/4), l.depth+l.rate*maxWasteTime.Seconds())
+}
+
+// refuses reports whether a batch is beyond its lane. That then counts as waste, or a relay that sends without pause
+// would be out of its lane again whenever its batches had to wait for their checks.
+func (p *Pool) refuses(q quota, load int) bool {
+	if p.lane(q).takes(load) {
+		return false
+	}
+	p.waste(q, laneCost(load))
+	p.warn(q.source)
+	return true
+}
+
+// weigh counts what a batch that has just been held has brought. If that makes its sender wasteful, its large batches that
+// wait for a check are dropped too.
+func (p *Pool) weigh(h *heldBatch) {
+	fresh, all := freshBytes(h.charges)
+	l, part := p.lane(h.quota()), float64(fresh)/float64(all)
+	wasWasteful := l.isWasteful()
+	p.waste(h.quota(), laneCost(h.Load)*(1-part)-float64(h.Load)*part)
+	p.warn(h.source)
+	if !wasWasteful && l.isWasteful() {
+		p.dropWaiting(func(a *arrival) bool {
+			doomed := a.quota() == h.quota() && a.Load > smallBatch && a.namedAt <= p.chain.final && !p.isOffered(a.Digest)
+			if doomed {
+				p.waste(h.quota(), laneCost(a.Load))
+			}
+			return doomed
+		})
+	}
+}
+
+// warn tells a relay, now and then, that it is wasteful or half way there.
+func (p *Pool) warn(relay stake.Index) {
+	if l := p.lane(quota{source: relay}); l.wasted > l.depth/2 && p.now.Sub(l.warnedAt) >= warningInterval {
+		l.warnedAt = p.now
+		p.config.Peers.Send(relay, message{kind: kindWarning}.encode())
+	}
+}
+
+// isHeldToLane reports whether this relay must take no more from members that are over their shares. That is so while
+// over a third of stake is warning it, and so some honest relay, and it has used half of its lane.
+func (p *Pool) isHeldToLane() bool {
+	var warners stake.Set
+	for relay, at := range p.warnings {
+		if p.now.Sub(at) < 3*warningInterval {
+			warners.Add(relay)
+		}
+	}
+	l, table := p.lane(quota{source: p.config.Self}), p.config.Network.Table
+	return table.Sum(warners) > table.Total()/3 && l.used+float64(p.submissions.queued.total) > l.depth/2
+}
+
+// spill counts a message that was read in vain, and that an honest relay may well have sent.
+func (p *Pool) spill(from stake.Index, size int) {
+	p.countDropped(from, size, &p.lane(quota{source: from}).spare, spareRate*p.blockRate(), spareDepth*float64(p.limits.block))
+}
+
+// exceed counts a message that was read in vain, and that an honest relay seldom sends. What a relay passes on gets more
+// leeway, since a proposer may repack half a block at once.
+func (p *Pool) exceed(q quota, size int) {
+	l := p.lane(q)
+	depth := l.depth
+	if q.passedOn {
+		depth += freshPart * float64(p.limits.block)
+	}
+	p.countDropped(q.source, size, &l.excess, excessRate*l.rate, depth)
+}
+
+// countDropped raises a level. If that passes its depth, the sender is left unread until it has drained.
+func (p *Pool) countDropped(from stake.Index, size int, level *float64, rate, depth float64) {
+	if *level += laneCost(size); *level > depth {
+		*level = min(*level, depth+rate*maxUnread.Seconds())
+		p.config.Peers.Pause(from, time.Duration((*level-depth)/rate*float64(time.Second)))
+	}
+}

@@ -1,0 +1,135 @@
+package mempool
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestARelayThatSendsReplaysWithoutPauseIsLeftUnread(t *testing.T) {
+	for _, way := range []string{"as its own", "under another's name", "in bundles", "the same again"} {
+		w := newStalledWorld(t, 40, smallBlocks)
+		victim, liar, junk := w.relays[0], w.relays[3], w.settled(1)
+		same, _ := w.batchOf(liar, junk...)
+		w.every(20*ms, 10*second, func() {
+			payload, _ := w.batchOf(liar, junk...)
+			switch way {
+			case "under another's name":
+				payload, _ = w.batchOf(w.relays[1], junk...)
+			case "in bundles":
+				batch, _ := Decode(payload[1:])
+				payload = message{kind: kindBundle, bundle: liar.pool.sign([]*Batch{batch})}.encode()
+			case "the same again":
+				payload = same
+			}
+			liar.sendTo(payload, victim)
+		})
+		w.run(10 * second)
+		if read := int(victim.pool.Stats().ReceivedBytes); read > 3*victim.pool.limits.block || len(victim.unread) != 1 {
+			t.Errorf("%s: it read %d KB, and left %d relays unread", way, read>>10, len(victim.unread))
+		}
+	}
+}
+
+func TestReplaysThatComeThroughForwardersAreHeldToTheirBatchersLane(t *testing.T) {
+	w := newStalledWorld(t, 40, smallBlocks)
+	victim, liar, junk, turn := w.relays[0], w.relays[3], w.settled(1), 0
+	w.every(20*ms, 10*second, func() {
+		payload, _ := w.batchOf(liar, junk...)
+		batch, _ := Decode(payload[1:])
+		signed := liar.pool.sign([]*Batch{batch})
+		signed.group.Add(victim.index)
+		turn++
+		liar.sendTo(message{kind: kindBundle, bundle: signed}.encode(), w.relays[4+turn%36])
+	})
+	w.run(10 * second)
+	if victim.checked > 10*len(junk) || len(victim.unread) > 0 {
+		t.Errorf("it checked %d replays, and left %d forwarders unread", victim.checked, len(victim.unread))
+	}
+}
+
+// The relay's lane is about 350 transfers a second.
+func TestOneRelayMayCarryAllTheLoadWhileOthersReplayIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 13, smallBlocks)
+	w.load(2000, 8*second, w.relays[0])
+	w.run(2 * second)
+	w.every(200*ms, 6*second, func() {
+		for _, liar := range w.relays[9:] {
+			payload, _ := w.batchOf(liar, w.transfers[len(w.transfers)-2000:][:900]...)
+			liar.sendTo(payload, w.relays...)
+		}
+	})
+	w.run(9 * second)
+	w.expectWithin(w.interval()+slack, w.transfers, inBlock)
+}
+
+// A member shows its transfers to a liar first, which gives them to all but their batcher.
+func TestARelayThatIsMadeToLookWastefulKeepsItsLaneForOtherMembers(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 13, smallBlocks)
+	framed, liar := w.relays[1], w.relays[12]
+	framed.absent = true
+	var flood []*transfer
+	w.every(100*ms, 16*second, func() {
+		for range 200 {
+			flood = append(flood, w.makeUp(flooders[0], sound))
+		}
+		newest := flood[len(flood)-200:]
+		payload, _ := w.batchOf(liar, newest...)
+		liar.sendTo(payload, w.relays[0])
+		liar.sendTo(payload, w.relays[2:]...)
+		w.after(100*ms, func() {
+			for _, one := range newest {
+				framed.submit(one)
+			}
+		})
+	})
+	w.load(20, 16*second, framed)
+	w.run(20 * second)
+	w.expectWithin(2*w.interval()+slack, w.honest(), inBlock)
+	if !slices.ContainsFunc(flood, func(one *transfer) bool { return one.refused }) {
+		t.Error("it never turned the flood away")
+	}
+	for _, n := range w.relays {
+		if len(n.unread) > 0 {
+			t.Errorf("relay %d left %v unread", n.index, n.unread)
+		}
+	}
+}
+
+func TestABlockNamesNoBatchThatAddsNothing(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	proposer, liar, waiting := w.relays[0], w.relays[1], w.makeUp(1, sound)
+	buried, _ := w.batchOf(liar, append(w.settled(2), waiting)...)
+	plain, digest := w.batchOf(w.relays[2], waiting)
+	liar.sendTo(buried, proposer)
+	w.relays[2].sendTo(plain, proposer)
+	w.run(second)
+	if selected := proposer.pool.Select(w.now, nil); len(selected) != 1 || selected[0] != digest {
+		t.Errorf("it names %d batches, or the one with replays", len(selected))
+	}
+}
+
+func TestACopyIsFreshOnceItsFirstBatchHasExpired(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	proposer, liar, waiting := w.relays[0], w.relays[1], w.makeUp(1, sound)
+	stray, first := w.batchOf(w.relays[2], waiting)
+	plain, digest := w.batchOf(w.relays[2], waiting)
+	liar.sendTo(stray, proposer)
+	w.relays[2].sendTo(plain, proposer)
+	for height := range uint64(strayRounds + 1) {
+		w.run(roundTime)
+		proposer.finalize(w.blockOf(height + 1))
+	}
+	if proposer.has(first) || !slices.Contains(proposer.pool.Select(w.now, nil), digest) {
+		t.Error("the first is still held, or the copy is skipped")
+	}
+}
+
+// It has reached the relay as a block made it void, so no proposer will take it.
+func TestASubmissionThatCanGetNoOutcomeIsNotBatchedForEver(t *testing.T) {
+	w := newWorld(t, 4)
+	w.relays[1].absent = true
+	w.submit(w.relays[1]).final = true
+	w.expectDrained()
+}

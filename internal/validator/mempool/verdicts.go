@@ -1,0 +1,36 @@
+package mempool
+
+import "github.com/tidewater-clearing/tidewater/instruction"
+
+// A relay asks whether each instruction can still get an outcome as it checks the batch. A member can change that answer
+// when it likes, by replacing its key for example. Relays that got the batch before and after would then disagree about
+// what is fresh, and refuse each other's blocks.
+//
+// Asking about all that waits after each final block would add the most work in a backlog. So a relay asks again only
+// where it matters: a judge about a batch before it blames a block for leaving that out, and a proposer that must leave
+// some batches out about a sample of each.
+
+// sampleStride is how many instructions one of the sample stands for. Leniency covers what so dense a sample can miss.
+const sampleStride = 16
+
+// askAgainAbout brings a batch's answered up to the final block.
+func (p *Pool) askAgainAbout(h *heldBatch) {
+	if h.askedAt < p.chain.final {
+		_, _ = h.read(p.config.Answered) // Can't fail: it has been checked.
+		h.askedAt, h.spentBelow = p.chain.final, 0
+		p.recharge(h)
+	}
+}
+
+// sampleWaiting asks again about each pending batch in which a random sample finds a changed answer.
+func (p *Pool) sampleWaiting() {
+	for _, h := range p.held.pending() {
+		for start := 0; start < len(h.Bodies) && h.askedAt < p.chain.final; start += sampleStride {
+			var in instruction.Instruction
+			index := start + p.random.IntN(min(sampleStride, len(h.Bodies)-start))
+			if !p.isSpent(h, index) && in.ParseBody(h.Bodies[index]) == nil && p.config.Answered(&in) {
+				p.askAgainAbout(h)
+			}
+		}
+	}
+}
