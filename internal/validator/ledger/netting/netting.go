@@ -12,6 +12,8 @@
 // A buyer that doesn't get its securities can't deliver them onward. So the value that a drop loses includes the rest
 // of the chain, and taking a trade again brings the rest of its chain back.
 //
+// That is Select. Choose starts from its set, and sees to priorities and to the circles that it has missed.
+//
 // journal/netting.md compares this with simpler methods and with the linear relaxation.
 package netting
 
@@ -78,3 +80,23 @@ func admissible(trades []Trade, balances []int64) (admitted []int32) {
 func (t *Trade) legs() [2]Leg { return [2]Leg{t.Securities, t.Cash} }
 
 func (l Leg) moves() bool { return l.Quantity != 0 && l.From != l.To }
+
+// moving yields the legs that move something.
+func (t *Trade) moving(yield func(Leg) bool) {
+	for _, leg := range t.legs() {
+		if leg.moves() && !yield(leg) {
+			return
+		}
+	}
+}
+
+// book adds a trade to some balances if it is taken, and otherwise takes it off them.
+func (t *Trade) book(balances []int64, taken bool) {
+	for leg := range t.moving {
+		if !taken {
+			leg.Quantity = -leg.Quantity
+		}
+		balances[leg.From] -= leg.Quantity
+		balances[leg.To] += leg.Quantity
+	}
+}

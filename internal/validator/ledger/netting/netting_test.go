@@ -43,16 +43,6 @@ func TestWhatIsSelected(t *testing.T) {
 	}
 }
 
-// Position 0 has a claim of 150. Without its last payment it keeps 190. Without the 120 too, the 210 would not come back.
-func TestNoRivalIsLeftOutThatTheTradeWithPriorityNeeds(t *testing.T) {
-	trades := []Trade{{Cash: Leg{0, 1, 900}}, {Cash: Leg{1, 0, 900}}, {Cash: Leg{1, 0, 210}}, {Cash: Leg{0, 1, 120}}, {Cash: Leg{0, 1, 110}}}
-	balances, claims := []int64{100, 100}, []Claims{{0, 150}, {}, {}, {0, 150}, {0, 150}}
-	got := GiveWay(trades, balances, Select(trades, balances, Budget), claims, Budget)
-	if want := []bool{true, true, true, true, false}; !slices.Equal(got, want) {
-		t.Errorf("kept %v, want %v", got, want)
-	}
-}
-
 func randomDay(random *rand.Rand, members int32, count int, largest int64) (trades []Trade, balances []int64) {
 	for range count {
 		trades = append(trades, trade(random.Int32N(members), random.Int32N(members), random.Int64N(largest), random.Int64N(largest)))
@@ -100,11 +90,13 @@ func FuzzNothingIsOverdrawnWhateverTheBudget(f *testing.F) {
 		if _, sound := settle(trades, balances, func(number int) bool { return selected[number] }); !sound {
 			t.Errorf("with %d steps, the selection overdraws or overflows a position", budget)
 		}
-		claims := make([]Claims, len(trades))
-		for number := range claims {
-			claims[number][random.IntN(2)] = random.Int64N(2) * random.Int64N(1<<random.IntN(63))
+		candidates := withPriorities(random, trades)
+		for number := range candidates {
+			if candidates[number].Standing == Urgent && random.IntN(2) == 0 {
+				candidates[number] = claim(random.Int32N(int32(len(balances))), 1+random.Int64N(1<<random.IntN(63)))
+			}
 		}
-		kept := GiveWay(trades, balances, selected, claims, budget)
+		kept, _ := Choose(candidates, balances, budget)
 		if _, sound := settle(trades, balances, func(number int) bool { return kept[number] }); !sound {
 			t.Errorf("with %d steps, giving way overdraws a position", budget)
 		}

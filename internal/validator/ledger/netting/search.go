@@ -90,16 +90,11 @@ func (s *search) undo(mark int) {
 
 func (s *search) flip(number int32) {
 	s.steps--
-	trade, sign := &s.trades[number], int64(1)
-	if s.taken[number] {
-		sign = -1
-	}
 	s.taken[number] = !s.taken[number]
-	s.value += sign * trade.value()
-	for _, leg := range trade.legs() {
-		if leg.moves() {
-			s.net[leg.From] -= sign * leg.Quantity
-			s.net[leg.To] += sign * leg.Quantity
-		}
+	trade, sign := &s.trades[number], int64(-1)
+	if s.taken[number] {
+		sign = 1
 	}
+	s.value += sign * trade.value()
+	trade.book(s.net, s.taken[number])
 }

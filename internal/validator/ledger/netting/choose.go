@@ -1,0 +1,142 @@
+package netting
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Select goes by value, and by rules of thumb. So it may miss a circle, and it may spend on one trade what a trade with
+// priority could have had. Choose mends both with a search that misses nothing, unless it runs out of steps.
+//
+// A trade's rivals are the later trades that debit a position which it debits. A set passes a trade over if it has a
+// rival of that trade, but not the trade. Choose changes the set for a trade with priority only once it has found
+// another set which has that trade. So a trade that can't settle holds up nothing.
+
+// A Candidate is a trade that is offered to Choose.
+type Candidate struct {
+	Trade
+	Standing Standing
+	// Member pays for the search for a set that has this trade.
+	Member uint32
+}
+
+// Standing says whether a candidate may be passed over.
+type Standing uint8
+
+const (
+	// Ordinary candidates have normal priority.
+	Ordinary Standing = iota
+	// Urgent candidates have priority. They and the claims come before the ordinary ones.
+	Urgent
+	// A Claim stands for the trades with priority that wait for a position, and that can't be netted or can settle in
+	// parts. It debits the least that one of them needs, as a Cash leg whose To is ignored.
+	Claim
+)
+
+// All the searches for trades that are passed over share prioritySteps, and each round of searches for further trades
+// shares furtherSteps. No search gets more than mostSteps.
+const prioritySteps, furtherSteps, mostSteps = 8_000_000, 1_000_000, 1 << 19
+
+// Choose returns which candidates to settle, and which it has put off for the sake of those with priority. A claim is
+// never among them. The candidates come in order of precedence, and budget is for Select.
+func Choose(candidates []Candidate, balances []int64, budget int) (taken, putOff []bool) {
+	s := newSolver(candidates, balances)
+	s.takeByValue(balances, budget)
+	s.takeFurther()
+	putOff = slices.Clone(s.taken)
+	undecided, changed := s.protect()
+	if changed {
+		s.takeFurther()
+	}
+	taken = s.holdBackFor(undecided)
+	for number, candidate := range candidates {
+		taken[number] = taken[number] && candidate.Standing != Claim
+		putOff[number] = putOff[number] && !taken[number]
+	}
+	return taken, putOff
+}
+
+// withinReach returns the admissible trades, without those that exceed all that their position could get. Otherwise Select
+// might drop a circle's payment in order to keep a larger one, which only that circle would have paid for in part.
+func withinReach(trades []Trade, balances []int64) []int32 {
+	type debit struct {
+		number   int32
+		quantity int64
+	}
+	admitted, most, debits := admissible(trades, balances), slices.Clone(balances), make([][]debit, len(balances))
+	for _, number := range admitted {
+		for leg := range trades[number].moving {
+			most[leg.To] += leg.Quantity
+			debits[leg.From] = append(debits[leg.From], debit{number, leg.Quantity})
+		}
+	}
+	lowered, hopeless := make([]int32, len(balances)), make([]bool, len(trades))
+	for position := range debits {
+		slices.SortFunc(debits[position], func(a, b debit) int { return cmp.Compare(b.quantity, a.quantity) })
+		lowered[position] = int32(position)
+	}
+	for ; len(lowered) > 0; lowered = lowered[1:] {
+		for at := lowered[0]; len(debits[at]) > 0 && debits[at][0].quantity > most[at]; debits[at] = debits[at][1:] {
+			if number := debits[at][0].number; !hopeless[number] {
+				hopeless[number] = true
+				for leg := range trades[number].moving {
+					most[leg.To] -= leg.Quantity
+					lowered = append(lowered, leg.To)
+				}
+			}
+		}
+	}
+	return slices.DeleteFunc(admitted, func(number int32) bool { return hopeless[number] })
+}
+
+func (s *solver) takeByValue(balances []int64, budget int) {
+	trades := make([]Trade, len(s.admitted))
+	for i, number := range s.admitted {
+		trades[i] = s.candidates[number].Trade
+	}
+	for i, taken := range Select(trades, balances, budget) {
+		if taken {
+			s.flip(s.admitted[i])
+		}
+	}
+}
+
+// takeFurther adds each trade that can settle on top of the set, with any others that it needs.
+func (s *solver) takeFurther() {
+	var leftOut []int32
+	for _, number := range s.admitted {
+		if s.taken[number] {
+			s.fix(number)
+		} else {
+			leftOut = append(leftOut, number)
+		}
+	}
+	s.inShares(leftOut, furtherSteps, func(number int32) {
+		// What a search has taken stays fixed, and so does a trade for which there is no set.
+		if !s.fixed[number] && !s.include(number) && !s.exhausted() {
+			s.fix(number)
+		}
+	})
+	s.unfix()
+}
+
+// inShares calls search for each of some trades. The members have equal shares of the steps, so one that sets puzzles
+// spends only its own. A search may spend what its member has left, less an equal part for each of that member's later
+// trades that the set lacked at the start. The others will most likely need no search.
+func (s *solver) inShares(numbers []int32, steps int, search func(number int32)) {
+	later, spent, lacked := map[uint32]int{}, map[uint32]int{}, make([]int, len(numbers))
+	for i, number := range numbers {
+		if !s.taken[number] {
+			lacked[i] = 1
+		}
+		later[s.candidates[number].Member] += lacked[i]
+	}
+	for i, number := range numbers {
+		member := s.candidates[number].Member
+		later[member] -= lacked[i]
+		allowance := min((steps/len(later)-spent[member])/(later[member]+1), mostSteps)
+		s.steps = allowance
+		search(number)
+		spent[member] += allowance - s.steps
+	}
+}

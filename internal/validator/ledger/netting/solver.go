@@ -1,0 +1,221 @@
+package netting
+
+import (
+	"math"
+	"slices"
+)
+
+// A solver has a set that can settle, and searches for one that also has a given trade. It takes that trade, which may
+// overdraw a position. Any set that can settle must then lack one of that position's debits, or have one more of its
+// credits. So it tries each of those in turn, and goes on in the same way from there. A trade that it has decided on is
+// fixed until it backtracks, so it sees no set twice. And it never looks at a trade that is not linked to the first.
+type solver struct {
+	candidates []Candidate
+	// admitted are the trades that may be taken, in order. No claim is among them.
+	admitted []int32
+	// debits and credits list each position's candidates, in order.
+	debits, credits [][]int32
+
+	taken, fixed []bool
+	// protected marks the trades that the set may not pass over.
+	protected []bool
+	// sparing forbids dropping a protected trade.
+	sparing bool
+	// net is what the set leaves in each position, and best is the most that it could leave, given what is fixed.
+	net, best []int64
+	// trail lists the trades that are fixed.
+	trail []decision
+	// steps is what the search in hand may still spend.
+	steps int
+}
+
+type decision struct {
+	number  int32
+	flipped bool
+}
+
+// newSolver starts with the empty set. Each claim credits a position of its own, which nothing else uses.
+func newSolver(candidates []Candidate, balances []int64) *solver {
+	count := len(candidates)
+	s := &solver{candidates: slices.Clone(candidates), taken: make([]bool, count), fixed: make([]bool, count),
+		protected: make([]bool, count), net: slices.Clone(balances)}
+	trades := make([]Trade, count)
+	for number, candidate := range candidates {
+		if candidate.Standing == Claim {
+			s.candidates[number].Cash.To, s.net = int32(len(s.net)), append(s.net, 0)
+		} else {
+			trades[number] = candidate.Trade
+		}
+	}
+	s.best, s.debits, s.credits = slices.Clone(s.net), make([][]int32, len(s.net)), make([][]int32, len(s.net))
+	for _, number := range withinReach(trades, balances) {
+		for leg := range s.candidates[number].moving {
+			s.debits[leg.From], s.credits[leg.To] = append(s.debits[leg.From], number), append(s.credits[leg.To], number)
+			s.best[leg.To] += leg.Quantity
+		}
+		if candidates[number].Standing != Claim {
+			s.admitted = append(s.admitted, number)
+		}
+	}
+	return s
+}
+
+func (s *solver) exhausted() bool { return s.steps <= 0 }
+
+// include searches for a set that has a trade. If it finds none, it leaves the set as it was.
+func (s *solver) include(number int32) bool {
+	mark := len(s.trail)
+	if s.force(number, true) && s.repair(mark) {
+		return true
+	}
+	s.undo(mark)
+	return false
+}
+
+// repair searches on until no position is overdrawn. The decisions before next in the trail are known to overdraw none.
+// If it fails, the caller must undo what it has left in the trail.
+func (s *solver) repair(next int) bool {
+	for ; next < len(s.trail); next++ {
+		s.steps--
+		for leg := range s.candidates[s.trail[next].number].moving {
+			for _, position := range [...]int32{leg.From, leg.To} {
+				if s.net[position] < 0 {
+					return s.relieve(position, next)
+				}
+			}
+		}
+	}
+	return true
+}
+
+// relieve tries each way to add to an overdrawn position: without one of its debits, last first, or with another credit.
+func (s *solver) relieve(position int32, next int) bool {
+	debits, credits := s.debits[position], s.credits[position]
+	for i := 0; i < len(debits)+len(credits) && s.best[position] >= 0 && !s.exhausted(); i++ {
+		s.steps--
+		number, take := int32(none), i >= len(debits)
+		if take {
+			number = credits[i-len(debits)]
+		} else {
+			number = debits[len(debits)-1-i]
+		}
+		if s.fixed[number] || s.taken[number] == take {
+			continue
+		}
+		mark := len(s.trail)
+		if s.force(number, take) && s.repair(next) {
+			return true
+		}
+		s.undo(mark)
+		s.fix(number)
+	}
+	return false
+}
+
+// force takes or drops a trade and fixes it, with whatever else must go the same way so that no protected trade is
+// passed over. It reports whether that was possible.
+func (s *solver) force(number int32, take bool) bool {
+	if s.taken[number] == take {
+		return true
+	}
+	if !s.mayFlip(number) {
+		return false
+	}
+	s.flip(number)
+	s.fix(number)
+	s.trail[len(s.trail)-1].flipped = true
+	for leg := range s.candidates[number].moving {
+		if take && !s.takeProtected(leg.From, number) || !take && s.protected[number] && !s.dropRivals(leg.From, number) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *solver) mayFlip(number int32) bool {
+	for leg := range s.candidates[number].moving {
+		loser := leg.From
+		if s.taken[number] {
+			loser = leg.To
+		}
+		if s.best[loser] < leg.Quantity || s.net[loser] < math.MinInt64+leg.Quantity {
+			return false
+		}
+	}
+	return !s.fixed[number] && !s.exhausted() && !(s.sparing && s.taken[number] && s.protected[number])
+}
+
+// takeProtected takes the protected trades that debit a position before a rival. A claim is not taken in this way, since
+// only its own search finds how much it should have.
+func (s *solver) takeProtected(position, rival int32) bool {
+	for _, ahead := range s.debits[position] {
+		standing := s.candidates[ahead].Standing
+		if ahead == rival || standing == Ordinary {
+			break
+		}
+		s.steps--
+		if s.exhausted() || s.protected[ahead] && !s.taken[ahead] && (standing == Claim || !s.force(ahead, true)) {
+			return false
+		}
+	}
+	return true
+}
+
+// dropRivals drops the trades that debit a position after a given one.
+func (s *solver) dropRivals(position, number int32) bool {
+	for _, rival := range slices.Backward(s.debits[position]) {
+		if rival == number {
+			break
+		}
+		s.steps--
+		if s.exhausted() || !s.force(rival, false) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *solver) flip(number int32) {
+	s.taken[number] = !s.taken[number]
+	s.candidates[number].book(s.net, s.taken[number])
+}
+
+// fix keeps a trade in the set, or out of it.
+func (s *solver) fix(number int32) {
+	s.steps--
+	s.trail = append(s.trail, decision{number: number})
+	s.setFixed(number, true)
+}
+
+func (s *solver) setFixed(number int32, fixed bool) {
+	s.fixed[number] = fixed
+	for leg := range s.candidates[number].moving {
+		if !fixed {
+			leg.Quantity = -leg.Quantity
+		}
+		if s.taken[number] {
+			s.best[leg.From] -= leg.Quantity
+		} else {
+			s.best[leg.To] -= leg.Quantity
+		}
+	}
+}
+
+// undo takes back the decisions from a place in the trail on.
+func (s *solver) undo(mark int) {
+	for _, last := range slices.Backward(s.trail[mark:]) {
+		s.setFixed(last.number, false)
+		if last.flipped {
+			s.flip(last.number)
+		}
+	}
+	s.trail = s.trail[:mark]
+}
+
+// unfix keeps the set, and lets later searches change any of it.
+func (s *solver) unfix() {
+	for _, last := range s.trail {
+		s.setFixed(last.number, false)
+	}
+	s.trail = s.trail[:0]
+}
