@@ -227,9 +227,13 @@ func (n *Ledger) advance(t *trade, mayPart bool) (instruction.Outcome, instructi
 	case n.due(t) > n.now:
 		t.step = instruction.AwaitingDate
 	default:
-		return n.try(t, mayPart && t.terms().From != t.terms().To && t.all(func(s instruction.Schedule) bool { return s.Partial }))
+		return n.try(t, mayPart && t.allowsParts())
 	}
 	return t.step, instruction.Movement{}
+}
+
+func (t *trade) allowsParts() bool {
+	return t.terms().From != t.terms().To && t.all(func(s instruction.Schedule) bool { return s.Partial })
 }
 
 func (n *Ledger) try(t *trade, partial bool) (instruction.Outcome, instruction.Movement) {

@@ -154,17 +154,6 @@ func (t *trade) debits() (debited []position) {
 	return debited
 }
 
-func (n *Ledger) claimsOn(t *trade) (claims netting.Claims) {
-	for i, leg := range t.legs() {
-		for _, other := range n.where((*trade).isShort) {
-			if need := int64(other.need); leg.quantity > 0 && other.lacks() == leg.from && other.priority() > t.priority() && (claims[i] == 0 || need < claims[i]) {
-				claims[i] = need
-			}
-		}
-	}
-	return claims
-}
-
 // firstCovered returns the first short trade for which a position holds enough, or nil.
 func (n *Ledger) firstCovered(at position) *trade {
 	covered := n.where(func(t *trade) bool { return n.isCovered(t) && t.lacks() == at })
@@ -235,21 +224,64 @@ func (n *Ledger) retry() {
 // pick shares package netting with the real ledger. We take nothing on trust but the choice of trades.
 func (n *Ledger) pick(candidates []*trade) (taken, putOff []*trade) {
 	slices.SortFunc(candidates, n.byPrecedence)
-	candidates, trades, balances := n.nettingProblem(candidates)
-	var claims []netting.Claims
-	for _, t := range candidates {
-		claims = append(claims, n.claimsOn(t))
+	candidates, trades, positions := n.nettingProblem(candidates)
+	var offered []netting.Candidate
+	var about []*trade // A claim is about no one trade.
+	for _, priority := range []instruction.Priority{instruction.Top, instruction.High, instruction.Normal} {
+		for i, t := range candidates {
+			if t.priority() == priority {
+				offered, about = append(offered, n.offer(t, trades[i])), append(about, t)
+			}
+		}
+		for _, claim := range n.claims(candidates, positions, priority) {
+			offered, about = append(offered, claim), append(about, nil)
+		}
 	}
-	budget := netting.Budget / 20_000 * len(trades)
-	picked := netting.Select(trades, balances, budget)
-	for i, take := range netting.GiveWay(trades, balances, picked, claims, budget) {
-		if take {
-			taken = append(taken, candidates[i])
-		} else if picked[i] {
-			putOff = append(putOff, candidates[i])
+	var balances []int64
+	for _, at := range positions {
+		balances = append(balances, int64(n.positions[at]))
+	}
+	takes, putsOff := netting.Choose(offered, balances, netting.Budget/20_000*len(trades))
+	for i, t := range about {
+		if takes[i] {
+			taken = append(taken, t)
+		} else if putsOff[i] {
+			putOff = append(putOff, t)
 		}
 	}
 	return taken, putOff
+}
+
+func (n *Ledger) offer(t *trade, legs netting.Trade) netting.Candidate {
+	offered, payer := netting.Candidate{Trade: legs}, t.sides[0].Sender()
+	if t.isShort() {
+		payer = t.lacks().account.Member
+	}
+	if t.priority() != instruction.Normal {
+		offered.Standing = netting.Urgent
+	}
+	offered.Member = uint32(slices.Index(n.admitted, payer))
+	return offered
+}
+
+// claims returns the claims of one priority on the positions that the candidates debit.
+func (n *Ledger) claims(candidates []*trade, positions []position, priority instruction.Priority) (claims []netting.Candidate) {
+	var debited []position
+	for _, t := range candidates {
+		debited = append(debited, t.debits()...)
+	}
+	for i, at := range debited {
+		claimants := n.where(func(t *trade) bool {
+			return t.isShort() && t.priority() == priority && t.lacks() == at && (t.allowsParts() || !slices.Contains(candidates, t))
+		})
+		if priority == instruction.Normal || len(claimants) == 0 || slices.Index(debited, at) < i {
+			continue
+		}
+		least := slices.MinFunc(claimants, func(a, b *trade) int { return cmp.Compare(a.need, b.need) })
+		debit := netting.Leg{From: int32(slices.Index(positions, at)), Quantity: int64(least.need)}
+		claims = append(claims, netting.Candidate{Trade: netting.Trade{Cash: debit}, Standing: netting.Claim, Member: uint32(slices.Index(n.admitted, at.account.Member))})
+	}
+	return claims
 }
 
 func (n *Ledger) net(taken []*trade) {
@@ -279,11 +311,11 @@ func (n *Ledger) net(taken []*trade) {
 	}
 }
 
-func (n *Ledger) nettingProblem(candidates []*trade) (admitted []*trade, trades []netting.Trade, balances []int64) {
-	var positions, started []position
+func (n *Ledger) nettingProblem(candidates []*trade) (admitted []*trade, trades []netting.Trade, positions []position) {
+	var started []position
 	number := func(at position) int32 {
 		if !slices.Contains(positions, at) {
-			positions, balances = append(positions, at), append(balances, int64(n.positions[at]))
+			positions = append(positions, at)
 		}
 		return int32(slices.Index(positions, at))
 	}
@@ -300,7 +332,7 @@ func (n *Ledger) nettingProblem(candidates []*trade) (admitted []*trade, trades 
 			admitted, trades = append(admitted, t), append(trades, netting.Trade{Securities: legs[0], Cash: legs[1]})
 		}
 	}
-	return admitted, trades, balances
+	return admitted, trades, positions
 }
 
 func (n *Ledger) mayNet(t *trade) bool {
