@@ -1,11 +1,12 @@
-# Bug 106: a payment that can't be covered hides a circle of payments
+# Bug 106: a payment that can't be covered hid a circle of payments
 
-**Known issue.** Netting can miss a circle of payments, cycle after cycle, while a member in it also has a larger payment waiting that it can't cover. Put that payment on hold.
+**How it showed.** A and B have 100 each, and owe each other 5,000. A also owes C 6,000. Nothing settled.
 
-**How it showed.** A and B have 100 each, and owe each other 5,000. A also owes C 6,000. Nothing settles.
+**Cause.** Netting took all three, and then dropped what lost least for each unit of A's overdraft, which was A's payment to B. It later tried dropped trades again one at a time. That brought back the deliveries of securities that a trade needs, but not the payments.
 
-**Cause.** Netting takes all three, and then drops what loses least for each unit of A's overdraft, which is A's payment to B. It later tries dropped trades again one at a time. That brings back the deliveries of securities that a trade needs, but not the payments.
+**Fix.** Netting first sets aside the trades that exceed all that their position could get, which works at any size. Afterwards it searches, for each trade that it has left out, for others with which that one can settle on top of the set.
+That is the search of [bug 35](bug-35-priority-loses-its-cash.md), so it misses nothing among few trades, and has [the same limit](limit-priority-in-a-large-circle.md) among many.
 
-**Fix.** None has been tried. Next, count in a drop's loss the payments that it leaves uncovered, or search once more without the trades that exceed all that their position could get.
+**Cost.** 7 to 25 ms more for a day of 20,000 trades. The value that settles on the [five shapes of day](netting.md) changes by under 0.1%.
 
-**Test.** Expected to fail: `TestALargerPaymentThatCannotBeCoveredHidesNoCircleOfPayments`
+**Test.** `TestALargerPaymentThatCannotBeCoveredHidesNoCircleOfPayments`, `TestLargerPaymentsThatCannotBeCoveredHideNoVeryLongCircle`, `TestWhatIsChosen`, `FuzzNoSubsetOfASmallDayDoesBetterByPriority`

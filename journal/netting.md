@@ -49,7 +49,7 @@ those that it allows, even if something else then has to go. The usual day takes
 
 ## What it doesn't do
 
-It maximises cash value, with all currencies' minor units counted alike. Priority only decides between equals. A free delivery is worth the least, unless a paid one needs it.
+It maximises cash value, with all currencies' minor units counted alike. In that search, priority only decides between equals: [another](bug-35-priority-loses-its-cash.md) then sees to it. A free delivery is worth the least, unless a paid one needs it.
 
 ## On a running network
 

@@ -18,7 +18,7 @@ var methods = []method{
 	{"One try each", func(d *day) []bool { return tryEach(d, make([]bool, len(d.trades))) }},
 	{"Retrying", func(d *day) []bool { return retry(d, make([]bool, len(d.trades))) }},
 	{"Drop the smallest that covers, then retry", func(d *day) []bool { return retry(d, dropBestFit(d)) }},
-	{"Ours", func(d *day) []bool { return netting.Select(d.trades, d.balances, netting.Budget) }},
+	{"Ours", ours},
 }
 
 func tryEach(d *day, settled []bool) []bool {
@@ -66,5 +66,15 @@ func dropBestFit(d *day) []bool {
 			}
 		}
 	}
+	return taken
+}
+
+// ours is what the ledger does when no trade has priority.
+func ours(d *day) []bool {
+	candidates := make([]netting.Candidate, len(d.trades))
+	for number, trade := range d.trades {
+		candidates[number].Trade = trade
+	}
+	taken, _ := netting.Choose(candidates, d.balances, netting.Budget)
 	return taken
 }

@@ -48,7 +48,8 @@ func Choose(candidates []Candidate, balances []int64, budget int) (taken, putOff
 	if changed {
 		s.takeFurther()
 	}
-	taken = s.holdBackFor(undecided)
+	s.holdBack(undecided)
+	taken = s.taken
 	for number, candidate := range candidates {
 		taken[number] = taken[number] && candidate.Standing != Claim
 		putOff[number] = putOff[number] && !taken[number]

@@ -116,6 +116,7 @@ func FuzzNoSubsetOfASmallDayDoesBetterByPriority(f *testing.F) {
 	for seed := range uint64(40) {
 		f.Add(100 * seed)
 	}
+	f.Add(uint64(4200))
 	f.Fuzz(func(t *testing.T, first uint64) {
 		for seed := first; seed != first+100; seed++ {
 			d := newSmallDay(seed, 4+int(seed%7))
@@ -158,22 +159,23 @@ func puzzle(at int32, size int64) (hopeless Candidate, circle []Candidate) {
 	return urgent(at, at+2, 4000), append(circle, pay(at+1, at, (sum/2|1)+4000))
 }
 
-// The rival feeds a chain that is too long for a search, and the member's puzzles use up its steps.
+// The rival feeds a chain that is too long for any search. The cash is itself a rival, in another member's puzzle.
 func TestATradeWhoseSearchRunsOutStillGetsWhatComesWithoutARival(t *testing.T) {
-	const puzzles, chain = 300, 20_000
-	first, rest, balances := []Candidate{urgent(1, 2, 100)}, []Candidate{pay(0, 1, 150), pay(1, 3, 150)}, []int64{150, 0, 0, 0}
-	for range chain {
-		rest, balances = append(rest, pay(int32(len(balances)-1), int32(len(balances)), 150)), append(balances, 0)
+	const chain = 100_000
+	hopeless, circle := puzzle(0, 31)
+	hopeless.Member = 1
+	candidates := slices.Concat([]Candidate{hopeless, urgent(3, 2, 100)}, circle, []Candidate{pay(0, 3, 150), pay(3, 4, 150)})
+	cash, rival := len(candidates)-2, len(candidates)-1
+	for at := range int32(chain) {
+		candidates = append(candidates, pay(4+at, 5+at, 150))
 	}
-	for range puzzles {
-		hopeless, circle := puzzle(int32(len(balances)), 30)
-		first, rest, balances = append(first, hopeless), append(rest, circle...), append(balances, 0, 4000, 0)
-	}
-	taken, putOff := Choose(append(first, rest...), balances, Budget)
-	if cash, rival := len(first), len(first)+1; !taken[cash] || taken[rival] || !putOff[rival] {
+	balances := make([]int64, 5+chain)
+	balances[1] = 4000
+	taken, putOff := Choose(candidates, balances, Budget)
+	if !taken[cash] || !putOff[rival] {
 		t.Errorf("the cash comes: %v, and the rival takes it: %v", taken[cash], taken[rival])
 	}
-	if slices.Contains(putOff[len(first)+2+chain:], true) || !taken[len(taken)-1] {
+	if slices.Contains(putOff[:cash], true) {
 		t.Error("a circle is put off for a payment that can't settle")
 	}
 }

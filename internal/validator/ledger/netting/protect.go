@@ -83,16 +83,36 @@ func (s *solver) enlarge(number int32) {
 	}
 }
 
-// holdBackFor returns the set to settle, given the trades with priority that the search could not decide on. It needs no
-// steps, since it goes through the set only twice. It first finds the part that can settle without a rival of any of
-// them. If that part leaves enough for one of them, then that one's rivals are put off, and it settles by a retry.
-func (s *solver) holdBackFor(undecided []int32) []bool {
-	undecided = slices.DeleteFunc(undecided, func(number int32) bool { return s.taken[number] && s.candidates[number].Standing != Claim })
-	if len(undecided) == 0 {
-		return s.taken
+// mostGroups bounds the work of holdBack. Beyond that many members, some share a turn.
+const mostGroups = 256
+
+// holdBack sees to the trades with priority that the search could not decide on. It takes one member's at a time, so
+// that no other member's can stand between a trade and its cash. It ends all searching, since it doesn't keep best.
+func (s *solver) holdBack(undecided []int32) {
+	var groups [mostGroups][]int32
+	turns := map[uint32]int{}
+	for _, number := range undecided {
+		candidate := &s.candidates[number]
+		if _, known := turns[candidate.Member]; !known {
+			turns[candidate.Member] = len(turns) % mostGroups
+		}
+		if turn := turns[candidate.Member]; !s.taken[number] || candidate.Standing == Claim {
+			groups[turn] = append(groups[turn], number)
+		}
 	}
-	sure := s.withoutRivalsOf(undecided, make([]bool, len(s.taken)))
-	covered := slices.DeleteFunc(undecided, func(number int32) bool {
+	for _, group := range groups {
+		if len(group) > 0 {
+			s.holdBackFor(group)
+		}
+	}
+}
+
+// holdBackFor needs no steps, since it goes through the set only twice. It first finds the part that can settle without
+// a rival of any of some trades. If that part leaves enough for one of them, then that one's rivals are put off, and it
+// settles by a retry.
+func (s *solver) holdBackFor(numbers []int32) {
+	sure := s.withoutRivalsOf(numbers, make([]bool, len(s.taken)))
+	covered := slices.DeleteFunc(numbers, func(number int32) bool {
 		for leg := range s.candidates[number].moving {
 			if !sure.taken[number] && sure.net[leg.From] < leg.Quantity {
 				return true
@@ -100,28 +120,33 @@ func (s *solver) holdBackFor(undecided []int32) []bool {
 		}
 		return false
 	})
-	return s.withoutRivalsOf(covered, sure.taken).taken
+	if len(covered) > 0 {
+		rest := s.withoutRivalsOf(covered, sure.taken)
+		s.taken, s.net = rest.taken, rest.net
+	}
 }
 
 // A thinning is a copy of a solver's set, from which trades are only ever dropped.
 type thinning struct {
 	candidates  []Candidate
+	debits      [][]int32
 	taken, kept []bool
 	net         []int64
-	// debits has those of each position's debits that have yet to be reached, from the last.
-	debits  [][]int32
+	// passed counts the debits of each position that have been looked at, from the last.
+	passed  []int32
 	dropped []int32
 }
 
 // withoutRivalsOf drops some trades' rivals, and then the last debit of any overdrawn position, until there is none. It
 // never drops what is kept, which must be a part of the set that can settle.
 func (s *solver) withoutRivalsOf(numbers []int32, kept []bool) *thinning {
-	t := &thinning{candidates: s.candidates, taken: slices.Clone(s.taken), kept: kept, net: slices.Clone(s.net), debits: slices.Clone(s.debits)}
+	t := &thinning{candidates: s.candidates, debits: s.debits, taken: slices.Clone(s.taken), kept: kept,
+		net: slices.Clone(s.net), passed: make([]int32, len(s.net))}
 	for _, number := range numbers {
 		t.dropRivals(number)
 	}
-	for ; len(t.dropped) > 0; t.dropped = t.dropped[1:] {
-		number := t.dropped[0]
+	for next := 0; next < len(t.dropped); next++ {
+		number := t.dropped[next]
 		if s.protected[number] {
 			t.dropRivals(number)
 		}
@@ -134,18 +159,26 @@ func (s *solver) withoutRivalsOf(numbers []int32, kept []bool) *thinning {
 	return t
 }
 
+// lastDebit returns the last of a position's debits that has yet to be looked at, or none.
+func (t *thinning) lastDebit(position int32) int32 {
+	if left := len(t.debits[position]) - int(t.passed[position]); left > 0 {
+		return t.debits[position][left-1]
+	}
+	return none
+}
+
 func (t *thinning) dropRivals(number int32) {
 	for leg := range t.candidates[number].moving {
-		for debits := &t.debits[leg.From]; len(*debits) > 0 && (*debits)[len(*debits)-1] > number; {
+		for t.lastDebit(leg.From) > number {
 			t.dropLastDebit(leg.From)
 		}
 	}
 }
 
 func (t *thinning) dropLastDebit(position int32) {
-	debits := t.debits[position]
-	t.debits[position] = debits[:len(debits)-1]
-	if last := debits[len(debits)-1]; t.taken[last] && !t.kept[last] {
+	last := t.lastDebit(position)
+	t.passed[position]++
+	if t.taken[last] && !t.kept[last] {
 		t.taken[last], t.dropped = false, append(t.dropped, last)
 		t.candidates[last].book(t.net, false)
 	}
