@@ -29,7 +29,7 @@ func (c *Client) Statement(ctx context.Context, signer instruction.Signer, atLea
 	}
 	query := &statementQuery{signer: signer, atLeast: atLeast}
 	query.allowance.Store(firstAllowance)
-	return inTurn(ctx, c, listingTimeout, query.ask)
+	return inTurn(ctx, c, statementTimeout, query.ask)
 }
 
 type statementQuery struct {
@@ -73,7 +73,9 @@ func (q *statementQuery) read(ctx context.Context, n *Connection, allowance int)
 	}
 	hash := sha256.New()
 	for request := (&v1.GetStatementRequest{Height: q.atLeast}); read.size <= maxListSize; {
-		page, err := n.service.GetStatement(ctx, request)
+		forPage, cancel := context.WithTimeout(ctx, listingTimeout)
+		page, err := n.service.GetStatement(forPage, request)
+		cancel()
 		if err != nil {
 			return read, err
 		}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -90,6 +92,41 @@ func TestALongStatementIsKeptOnlyOnceItHasBeenFoundTrue(t *testing.T) {
 	}
 	if statement := must.Get(query.ask(ctx, honest)); len(statement.Positions) != 1 {
 		t.Errorf("got %v", statement.Positions)
+	}
+}
+
+// bytewise passes a statement on a byte at a time, and notes each page's deadline.
+type bytewise struct {
+	tidewaterv1connect.DeskServiceClient
+	deadlines []time.Time
+}
+
+func (b *bytewise) GetStatement(ctx context.Context, request *v1.GetStatementRequest) (*v1.GetStatementResponse, error) {
+	deadline, _ := ctx.Deadline()
+	b.deadlines = append(b.deadlines, deadline)
+	page, err := b.DeskServiceClient.GetStatement(ctx, &v1.GetStatementRequest{Height: request.Height})
+	if err != nil {
+		return nil, err
+	}
+	if page.Positions = page.Positions[request.Skip:]; len(page.Positions) > 1 {
+		page.Positions, page.NextSkip = page.Positions[:1], request.Skip+1
+	}
+	return page, nil
+}
+
+func TestEachPageOfAStatementHasItsOwnTime(t *testing.T) {
+	t.Parallel()
+	chain := apitest.Start(t, 2, shortCheckpoints)
+	for range 12 {
+		chain.Step()
+	}
+	n := warmClient(t, chain, nodesOf(chain)).Connect(nodesOf(chain)[0])
+	service, query := &bytewise{DeskServiceClient: n.service}, &statementQuery{signer: payer, atLeast: 1}
+	n.service = service
+	query.allowance.Store(firstAllowance)
+	must.Get(query.ask(t.Context(), n))
+	if first, last := service.deadlines[0], service.deadlines[len(service.deadlines)-1]; !last.After(first) {
+		t.Errorf("the first page must come by %v, and the last by %v", first, last)
 	}
 }
 

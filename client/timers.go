@@ -87,6 +87,9 @@ const (
 	// listingTimeout is the time allowed for all the pages of a listing. A node keeps the state as of the listing's
 	// first page for about this long.
 	listingTimeout = 30 * time.Second
+	// statementTimeout is the time allowed for all the pages of a statement, each of which has listingTimeout. The
+	// longest statement has 1,024. A node that drags them out holds nothing up, since others are asked meanwhile.
+	statementTimeout = 15 * time.Minute
 	// listingPatience takes the place of queryStagger for a listing, which may take long to send.
 	listingPatience = 2 * time.Second
 	// pollTime is how long each round of Await asks the nodes to wait.

@@ -21,14 +21,14 @@ type Settlement struct {
 	ClosedAtWeekends bool               `json:"closed_at_weekends,omitempty"`
 	Holidays         []instruction.Date `json:"holidays,omitempty"`
 	Tolerances       []Tolerance        `json:"tolerances,omitempty"`
-	// MaxOpen is how many open instructions one member may have; 0 means DefaultMaxOpen.
+	// MaxOpen is how many open instructions one member may have; 0 means a share of what all may have, up to DefaultMaxOpen.
 	MaxOpen uint32 `json:"max_open,omitempty"`
-	// MaxAccounts and MaxPositions are each member's quotas; 0 means the most that the ledger allows.
+	// MaxAccounts and MaxPositions are each member's quotas; 0 means a share of what all may have.
 	MaxAccounts  uint32 `json:"max_accounts,omitempty"`
 	MaxPositions uint32 `json:"max_positions,omitempty"`
 }
 
-// DefaultMaxOpen lets eight members have a million instructions open between them.
+// DefaultMaxOpen is the default on a network of up to 16 members. It lets eight have a million instructions open between them.
 const DefaultMaxOpen = 1 << 17
 
 // MostAccounts and MostPositions bound a member's quotas.

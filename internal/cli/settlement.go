@@ -40,9 +40,9 @@ func AddSettlementFlags(flags *pflag.FlagSet, s *genesis.Settlement, closedAtWee
 		s.Tolerances = append(slices.DeleteFunc(s.Tolerances, func(t genesis.Tolerance) bool { return t.Currency == tolerance.Currency }), tolerance)
 		return err
 	})
-	flags.Uint32Var(&s.MaxOpen, "max-open", 0, "how many open instructions one member may have (default 131072)")
-	flags.Uint32Var(&s.MaxAccounts, "max-accounts", 0, "how many accounts one member may open (default 4194304)")
-	flags.Uint32Var(&s.MaxPositions, "max-positions", 0, "how many positions one member may have (default 16777216)")
+	flags.Uint32Var(&s.MaxOpen, "max-open", 0, "how many open instructions one member may have (default: its share of 2 million)")
+	flags.Uint32Var(&s.MaxAccounts, "max-accounts", 0, "how many accounts one member may open (default: its share of 33 million)")
+	flags.Uint32Var(&s.MaxPositions, "max-positions", 0, "how many positions one member may have (default: its share of 268 million)")
 }
 
 func parseTolerance(text string) (t genesis.Tolerance, err error) {

@@ -15,6 +15,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
@@ -36,8 +37,8 @@ type desk struct {
 	ctx context.Context
 }
 
-func newDesk(t testing.TB) *desk {
-	c := apitest.Start(t, 2)
+func newDesk(t testing.TB, adjustments ...func(*genesis.File)) *desk {
+	c := apitest.Start(t, 2, adjustments...)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 	transport := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}

@@ -15,9 +15,9 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
-	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
@@ -195,10 +195,7 @@ func TestEvidenceComesInPages(t *testing.T) {
 
 // A gateway takes its member's open trades in the order of this listing.
 func TestOneMembersUnmatchedInstructionsDoNotBuryAnothersTrade(t *testing.T) {
-	if openbug.Fails(t, 72, "is not on the first page") {
-		return
-	}
-	d := newDesk(t)
+	d := newDesk(t, func(file *genesis.File) { file.Settlement.MaxOpen = 11_650 }) // The default among 180 members.
 	deliver := func(from uint64, ref string) {
 		in := instruction.Instruction{
 			Kind: instruction.Deliver, Ref: ref, Expiry: 1 << 50, ISIN: apitest.Bond, Quantity: 1, Currency: "EUR", Amount: 1,

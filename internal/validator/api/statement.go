@@ -14,7 +14,7 @@ import (
 )
 
 // provenPositionsPerPage is how many positions a page of a statement has, which is under a megabyte. Pages are large
-// because making each one reads the member's positions from the start.
+// because each takes a round trip.
 const provenPositionsPerPage = 16384
 
 // GetStatement implements the schema.

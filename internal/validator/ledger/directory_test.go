@@ -76,7 +76,7 @@ func encodeDirectory(d *directory) []byte {
 // Member 2 has 15 positions and a quota of 32, so others can start only one more.
 func TestOthersCannotUseUpAMembersRoom(t *testing.T) {
 	l := opened()
-	l.Limits = limitsOf(&genesis.Settlement{MaxPositions: 32})
+	l.Limits = limitsOf(&genesis.File{Settlement: genesis.Settlement{MaxPositions: 32}})
 	giver, inbox := instruction.Account{Member: 1, ID: "0"}, instruction.Account{Member: 2, ID: "inbox"}
 	gift := instruction.Instruction{Kind: instruction.FOP, From: giver, To: inbox, ISIN: ledgertest.Bonds[0], Quantity: 1}
 	payment := instruction.Instruction{Kind: instruction.Pay, From: giver, To: inbox, Currency: "USD", Amount: 1}

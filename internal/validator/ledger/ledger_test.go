@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"sync"
@@ -13,7 +15,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
-	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/naive"
 )
@@ -418,16 +419,49 @@ var founding = sync.OnceValue(func() *genesis.File {
 
 // A relay needs 2 GB with a million trades waiting.
 func TestTheDefaultQuotasLeaveRoomForEveryMember(t *testing.T) {
-	if openbug.Fails(t, 72, "can use up all assets") {
-		return
-	}
 	const members = 180
-	limits := limitsOf(new(genesis.Settlement))
+	limits := limitsOf(&genesis.File{Members: make([]genesis.Member, members)})
 	if members*limits.AssetsMade > limits.Assets {
 		t.Errorf("%d issuers can use up all assets", limits.Assets/limits.AssetsMade+1)
 	}
 	if open := members * int64(limits.Open); open > 1<<22 {
 		t.Errorf("the members can keep %d trades in every relay's memory", open)
+	}
+	const tradeSize, accountSize, positionSize = 2000, 45, 16
+	if each := limits.Open*tradeSize + limits.Accounts*accountSize + limits.Positions*positionSize; each > 60<<20 {
+		t.Errorf("one member can take %d bytes of every relay's memory", each)
+	}
+}
+
+// Accounts hold from none to four assets, so marks fall within accounts, between them, and anywhere in a group.
+func TestThePagesOfALongStatementAddUpWhereverTheyStart(t *testing.T) {
+	file, holdings, _ := world()
+	member, random := holdings[0].Account.Member, rand.New(rand.NewPCG(1, 1))
+	var accounts []Account
+	for number := range 2 * markEvery {
+		account := instruction.Account{Member: member, ID: fmt.Sprint("client ", number*number)}
+		accounts = append(accounts, Account{Account: account})
+		for _, asset := range []string{"CHF", "EUR", "GBP", "USD"}[:random.IntN(5)] {
+			holdings = append(holdings, Holding{account, asset, 1 + random.Uint64N(1<<random.IntN(30))})
+		}
+	}
+	var opening bytes.Buffer
+	file.Opening = must.Get(WriteOpening(&opening, holdings, accounts...))
+	encoded := encode(must.Get(Open(file, &opening, int64(opening.Len()))).Snapshot())
+	stored := must.Get(OpenSnapshot(io.NewSectionReader(bytes.NewReader(encoded), 0, int64(len(encoded)))))
+	for _, book := range stored.Books {
+		for _, size := range []int{5000, markEvery, markEvery + 1, 5 * markEvery} {
+			sum := sha256.New()
+			for skip, more := 0, true; more; skip += size {
+				list, goesOn, err := stored.List(book, skip, size)
+				must.Do(err)
+				sum.Write(list)
+				more = goesOn
+			}
+			if [32]byte(sum.Sum(nil)) != book.List {
+				t.Errorf("member %d's pages of %d are not its list", book.Member, size)
+			}
+		}
 	}
 }
 
@@ -444,9 +478,6 @@ func (r *countingReader) ReadAt(into []byte, offset int64) (int, error) {
 
 // Otherwise a statement's time grows with the square of its length, and millions of positions outlast a client's 30 s.
 func TestAPageOfAStatementIsMadeWithoutReadingTheWholeBook(t *testing.T) {
-	if openbug.Fails(t, 72, "for one position") {
-		return
-	}
 	file, holdings, _ := world()
 	const positions = 200_000
 	member := holdings[0].Account.Member

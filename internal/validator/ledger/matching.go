@@ -26,7 +26,7 @@ func (x *execution) enter(p *prepared, body []byte) instruction.Outcome {
 		t.held = t.sidesOf(sender)
 	}
 	other := x.matchFor(&p.Instruction, &t)
-	full := other == nil && x.register.shareOf(sender).open >= x.ledger.Limits.Open
+	full := other == nil && x.isAtQuota(&t, p.Kind)
 	switch {
 	case other != nil:
 		t = joined(&t, other)
@@ -50,6 +50,13 @@ func (x *execution) enter(p *prepared, body []byte) instruction.Outcome {
 	}
 	x.report(other, &t, outcome, moved)
 	return reported
+}
+
+// isAtQuota reports whether a trade's sender has no room for it, if it matches nothing and stays open.
+func (x *execution) isAtQuota(t *trade, kind instruction.Kind) bool {
+	limits, pair := &x.ledger.Limits, t.pair()
+	return x.register.shareOf(pair.sender).open >= limits.Open ||
+		kind.OneSided() && pair.sender != pair.other && x.queues.alleged[pair] >= limits.unmatched()
 }
 
 // matchFor returns the unmatched trade that is the other side of an instruction, or nil. If several match, it takes the

@@ -42,7 +42,7 @@ func WriteOpening(w io.Writer, holdings []Holding, accounts ...Account) ([32]byt
 	for _, member := range slices.Sorted(maps.Keys(founders)) {
 		b, err := founders[member].book(known)
 		if err == nil {
-			err = e.book(member, b)
+			_, err = e.book(member, b)
 		}
 		if err != nil {
 			return [32]byte{}, fmt.Errorf("member %d: %w", member, err)

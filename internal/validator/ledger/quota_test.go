@@ -66,3 +66,22 @@ func TestCouponsLeaveAHolderHalfOfItsQuota(t *testing.T) {
 		t.Errorf("coupons have left room for %d positions, of a quota of %d", room, quota)
 	}
 }
+
+func TestAMemberMayHaveOnlySoManyUnmatchedInstructionsWithAnother(t *testing.T) {
+	d := foundDepository(t, nil, nil, func(file *genesis.File) { file.Settlement.MaxOpen = 16_000 })
+	deliver := func(ref string, from, to uint64) instruction.Instruction {
+		return sale(instruction.Deliver, ref, from, to, 1, 1, waits)
+	}
+	var many []instruction.Instruction
+	for i := range 2000 {
+		many = append(many, deliver(fmt.Sprint("many ", i), 0, 1), deliver(fmt.Sprint("own ", i), 2, 2))
+	}
+	d.block(many...)
+	d.expect("over too many open instructions, buying too many open instructions, elsewhere unmatched, back unmatched, own unmatched, signed awaiting securities",
+		deliver("over", 0, 1), sale(instruction.Receive, "buying", 1, 0, 2, 2, waits), deliver("elsewhere", 0, 3), deliver("back", 1, 0),
+		deliver("own", 2, 2), sale(instruction.DVP, "signed", 0, 1, 9999, 1, waits))
+	got := d.block(sale(instruction.Receive, "matching", 1, 0, 1, 1, waits), sale(instruction.Receive, "making room", 0, 1, 1, 1, waits), deliver("room", 0, 1), deliver("none", 0, 1))
+	if !hasLeaf(got, "matching settled") || !hasLeaf(got, "room unmatched") || !hasLeaf(got, "none too many") {
+		t.Errorf("%q", got)
+	}
+}

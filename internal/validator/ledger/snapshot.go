@@ -59,10 +59,12 @@ func (s *Snapshot) Write(w io.Writer) error {
 		s.ledger.mutex.Lock()
 		s.ledger.copyBook(book, s.at, uint32(index))
 		s.ledger.mutex.Unlock()
-		s.Contents.Books = append(s.Contents.Books, BookSummary{holder.id, hashList(book, s.at.assets), offset()})
-		if err := e.book(holder.id, book); err != nil {
+		summary := BookSummary{Member: holder.id, List: hashList(book, s.at.assets), offset: offset()}
+		var err error
+		if summary.marks, err = e.book(holder.id, book); err != nil {
 			return err
 		}
+		s.Contents.Books = append(s.Contents.Books, summary)
 	}
 	e.register(s.at.register)
 	e.payouts(s.at.payouts)
@@ -105,8 +107,9 @@ func (e encoder) assets(a *assets) {
 	e.numbers(a.codes...)
 }
 
-func (e encoder) book(member uint64, b *book) error {
-	var account uint64
+// book returns the marks from which what it has written can be read.
+func (e encoder) book(member uint64, b *book) (marks []mark, _ error) {
+	var account, count, written uint64
 	out := make([]byte, 0, maxPageEntries*3*binary.MaxVarintLen64)
 	e.numbers(member)
 	e.accounts(&b.accounts)
@@ -114,13 +117,17 @@ func (e encoder) book(member uint64, b *book) error {
 	for entries := range b.all() {
 		out = out[:0]
 		for _, held := range entries {
+			if count%markEvery == 0 && count > 0 {
+				marks = append(marks, mark{account, uint64(b.accounts.starts[account/groupSize]), written + uint64(len(out))})
+			}
 			out = binary.AppendUvarint(out, held.account-account)
 			out = binary.AppendUvarint(out, uint64(held.asset))
-			out, account = binary.AppendUvarint(out, held.quantity), held.account
+			out, account, count = binary.AppendUvarint(out, held.quantity), held.account, count+1
 		}
 		if _, err := e.Write(out); err != nil {
-			return err
+			return nil, err
 		}
+		written += uint64(len(out))
 	}
-	return nil
+	return marks, nil
 }

@@ -27,6 +27,19 @@ type BookSummary struct {
 	Member uint64
 	List   [32]byte
 	offset uint64
+	marks  []mark
+}
+
+// markEvery is how many positions lie between two marks.
+const markEvery = 16384
+
+// A mark lets a reader start within a book. The nth is after n times markEvery positions.
+type mark struct {
+	// account is that of the position before the mark.
+	account uint64
+	// group is where that account's group starts among the book's identifiers, and position is where the next position
+	// starts among its positions. Both count bytes.
+	group, position uint64
 }
 
 const contentsOffsetSize = 8
@@ -36,6 +49,10 @@ func (e encoder) contents(c Contents, offset uint64) {
 	for _, book := range c.Books {
 		e.numbers(book.Member, book.offset)
 		e.Write(book.List[:])
+		e.number(len(book.marks))
+		for _, m := range book.marks {
+			e.numbers(m.account, m.group, m.position)
+		}
 	}
 	e.Write(binary.BigEndian.AppendUint64(e.AvailableBuffer(), offset))
 }
@@ -45,15 +62,23 @@ func (d *decoder) contents() Contents {
 	for count := d.count(unlimited); count > 0 && d.err == nil; count-- {
 		book := BookSummary{Member: d.number(), offset: d.number()}
 		book.List = [32]byte(d.take(len(book.List)))
+		for marks := d.count(unlimited); marks > 0 && d.err == nil; marks-- {
+			book.marks = append(book.marks, mark{d.number(), d.number(), d.number()})
+		}
 		c.Books = append(c.Books, book)
 	}
 	d.take(contentsOffsetSize)
 	return c
 }
 
+// A speller knows the identifiers of a book's accounts.
+type speller interface {
+	spell(account uint64, room *idBuffer) []byte
+}
+
 // A lister encodes a book's positions for a statement.
 type lister struct {
-	accounts *directory
+	accounts speller
 	codes    []uint64
 	// account is the account number of the position before, plus one. The identifier is written only when the account
 	// changes.
@@ -109,19 +134,28 @@ func (s *StoredSnapshot) decoderAt(offset uint64) *decoder {
 	return newDecoder(io.NewSectionReader(s.file, start, s.file.Size()-start), s.file.Size()-start)
 }
 
-// List returns part of a book's list of positions: at most limit of them, after the first skip. It says whether more follow.
+// List returns part of a book's list of positions: at most limit of them, after the first skip. It says whether more
+// follow. It reads from the last mark before them, so a page takes no longer for being late in a long list.
 func (s *StoredSnapshot) List(book BookSummary, skip, limit int) (list []byte, more bool, _ error) {
-	assets, d := s.decoderAt(s.assets), s.decoderAt(book.offset)
-	l := lister{accounts: new(directory), codes: assets.assets().codes}
-	if d.number() != book.Member {
-		d.fail("the book is another member's")
+	assets, head := s.decoderAt(s.assets), s.decoderAt(book.offset)
+	if head.number() != book.Member {
+		head.fail("the book is another member's")
 	}
-	d.identifiers(l.accounts)
-	count := d.count(unlimited)
-	var held entry
-	for i := 0; i < count && i-skip < limit && assets.err == nil && d.err == nil; i++ {
+	accounts, textSize := head.count(maxAccounts), head.count(unlimited)
+	text := s.offsetOf(head)
+	d := s.decoderAt(text + uint64(textSize+groupsOf(accounts)))
+	count, passed := d.count(unlimited), min(skip/markEvery, len(book.marks))
+	l, from := lister{codes: assets.assets().codes}, mark{}
+	if passed > 0 {
+		from = book.marks[passed-1]
+		d, l.account = s.decoderAt(s.offsetOf(d)+from.position), from.account+1
+	}
+	names := &storedIdentifiers{decoder: s.decoderAt(text + from.group), next: from.account - from.account%groupSize}
+	l.accounts = names
+	held := entry{position: position{account: from.account}}
+	for i := passed * markEvery; i < count && i-skip < limit && cmp.Or(head.err, assets.err, d.err, names.err) == nil; i++ {
 		account, asset, quantity := held.account+d.number(), d.number(), d.number()
-		if account >= uint64(l.accounts.size()) || asset >= uint64(len(l.codes)) {
+		if account >= uint64(accounts) || asset >= uint64(len(l.codes)) {
 			return nil, false, cmp.Or(d.err, fmt.Errorf("%w: bad position", wire.ErrMalformed))
 		}
 		held = entry{position{account, uint32(asset)}, quantity}
@@ -131,7 +165,28 @@ func (s *StoredSnapshot) List(book BookSummary, skip, limit int) (list []byte, m
 			list = l.append(list, held)
 		}
 	}
-	return list, count-skip > limit, cmp.Or(assets.err, d.err)
+	return list, count-skip > limit, cmp.Or(head.err, assets.err, d.err, names.err)
+}
+
+func (s *StoredSnapshot) offsetOf(d *decoder) uint64 { return uint64(s.file.Size() - d.remaining) }
+
+// storedIdentifiers reads a directory's text from the start of a group on. It can spell accounts only in rising order,
+// and always into the same room, since an identifier begins like the one before.
+type storedIdentifiers struct {
+	*decoder
+	// next is the account whose code comes next, and length is that of the identifier before it.
+	next   uint64
+	length int
+}
+
+func (s *storedIdentifiers) spell(account uint64, room *idBuffer) []byte {
+	for ; s.next <= account && s.err == nil; s.next++ {
+		if code := s.identifierAfter(s.length); s.err == nil {
+			s.length = int(code[0]) + copy(room[code[0]:], code[1:])
+			room[s.length-1] &^= lastCharacter
+		}
+	}
+	return room[:s.length]
 }
 
 // countingWriter knows how much has been written through it.

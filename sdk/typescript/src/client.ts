@@ -103,6 +103,8 @@ const staleTries = 4;
 const lagMs = 300;
 /** Enough for two checkpoints, with the default parameters. */
 const statementWaitMs = 150_000;
+/** For all the pages of a statement. The longest has 1,024, and is read twice. */
+const statementPagesMs = 30 * 60_000;
 /** Enough for a clock that is a little off. */
 const tokenLifeMs = 300_000;
 /** Room for a page of any listing, with the longest finality proof. */
@@ -280,8 +282,10 @@ export class Client {
    * statement fetches the signer's positions from a relay or an observer, and verifies that they are true and complete. It waits until they
    * are of at least the given height. Only checkpoints have proofs, so that takes up to one and a half of their intervals.
    */
-  async statement(from: Archive, signer: Signer, atLeastHeight = 1n, signal = AbortSignal.timeout(statementWaitMs)): Promise<Statement> {
+  async statement(from: Archive, signer: Signer, atLeastHeight = 1n, given?: AbortSignal): Promise<Statement> {
+    const [waiting, whole] = [given ?? AbortSignal.timeout(statementWaitMs), given ?? AbortSignal.timeout(statementPagesMs)];
     const ask = async (height: bigint | string, skip: number) => {
+      const signal = skip === 0 ? waiting : AbortSignal.any([whole, AbortSignal.timeout(3 * waitMs)]);
       signal.throwIfAborted();
       const headers = { Authorization: `Bearer ${await this.token(signer, from.validator)}` };
       return JSON.parse(await this.post(`${from.node}/tidewater.v1.DeskService/GetStatement`, JSON.stringify({ height: String(height), skip }), signal, headers));
@@ -297,10 +301,10 @@ export class Client {
       check(member === signer.member && height >= atLeastHeight, "the statement is another member's, or older than was asked for");
     let list = await read(firstAllowance);
     if (list.size > firstAllowance) { // So long a list is kept only once it has been found true.
-      checkWanted(await this.proven(from.node, signal, () => openProof(this.verifier, proof, list.hash)));
+      checkWanted(await this.proven(from.node, whole, () => openProof(this.verifier, proof, list.hash)));
       list = await read(list.size);
     }
-    const statement = await this.proven(from.node, signal, () => openStatement(this.verifier, proof, list.kept));
+    const statement = await this.proven(from.node, whole, () => openStatement(this.verifier, proof, list.kept));
     checkWanted(statement);
     return statement;
   }

@@ -161,7 +161,7 @@ func (n *Ledger) enter(in instruction.Instruction) instruction.Outcome {
 		n.remove(other)
 	}
 	t.day = n.file.Calendar().DateAt(max(n.due(t), n.now))
-	full := other == nil && n.openOf(in.Sender()) >= n.limits.Open
+	full := other == nil && (n.openOf(in.Sender()) >= n.limits.Open || n.buries(in))
 	outcome, moved := n.advance(t, !full)
 	if full && !outcome.Ended() {
 		return instruction.TooManyOpen
@@ -182,6 +182,15 @@ func (n *Ledger) openInstructions() (open []instruction.Instruction) {
 		open = append(open, p.Instruction)
 	}
 	return open
+}
+
+// buries reports whether a one-sided instruction's sender has all the unmatched ones that it may have with that counterparty.
+func (n *Ledger) buries(in instruction.Instruction) bool {
+	alike := n.where(func(t *trade) bool {
+		first := t.terms()
+		return t.step == instruction.Unmatched && first.Sender() == in.Sender() && first.Concerns(in.From.Member) && first.Concerns(in.To.Member)
+	})
+	return in.Kind.OneSided() && in.From.Member != in.To.Member && len(alike) >= max(n.limits.Open/8, 1024)
 }
 
 func (n *Ledger) openOf(member uint64) (count int) {
