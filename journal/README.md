@@ -139,7 +139,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [32](bug-32-ledger-node-knows-it-is-behind.md) | a ledger node that knew it was behind went on answering | mended |
 | [33](bug-33-late-but-settled.md) | the gateway rejected as LATE what had settled | mended |
 | [34](bug-34-repayment-below-the-threshold.md) | an issuer and one operator could take every holder's bonds for nothing | mended |
-| [35](bug-35-priority-loses-its-cash.md) | a trade of top priority lost its cash to a normal one | **open** |
+| [35](bug-35-priority-loses-its-cash.md) | a trade of top priority lost its cash to a normal one | mended |
 | [36](bug-36-settled-after-its-give-up.md) | a trade settled 32 hours after its give-up time | mended |
 | [37](bug-37-settled-after-its-expiry.md) | an instruction that was first sent after its expiry settled | mended |
 | [38](bug-38-lapsed-instructions-hide-a-match.md) | two sides with the same terms stayed unmatched | mended |
@@ -176,7 +176,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [69](bug-69-silent-callers-at-the-link.md) | silent callers at the link's port made a ledger node exit | mended |
 | [70](bug-70-a-relay-fills-the-log.md) | one relay wrote 15 GB a day to every log | mended |
 | [71](bug-71-what-a-revoked-key-could-still-do.md) | a revoked key still read later blocks, and a thief's serial blocked an operator's new key | mended |
-| [72](bug-72-denial-of-service.md) | nine ways to deny service | **open** |
+| [72](bug-72-denial-of-service.md) | nine ways to deny service | mended |
 | [73](bug-73-wrong-clocks.md) | with 30% away, wrong clocks on 6% stopped all transfers | mended |
 | [74](bug-74-replays-collapse-the-chain.md) | replays from 29% of stake leave most rows unanswered | mended |
 | [75](bug-75-a-censor-holds-a-member-back.md) | a censor held a member to three transfers a block | mended |
@@ -210,7 +210,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [103](bug-103-receipts-on-a-replaceable-child.md) | a receipt could rest on a block that was then replaced | mended |
 | [104](bug-104-two-tests-shared-a-port.md) | two tests shared a fixed port, so `make test` failed now and then | mended |
 | [105](bug-105-crashed-ledger-nodes-in-an-outage.md) | in an outage, a few ledger nodes that are down stop transfers | **open** |
-| [106](bug-106-hopeless-payment-hides-a-circle.md) | a payment that can't be covered hides a circle of payments | **open** |
+| [106](bug-106-hopeless-payment-hides-a-circle.md) | a payment that can't be covered hid a circle of payments | mended |
 | [107](bug-107-no-receipt-as-a-permit-changes.md) | a desk got no receipt through an observer whose permit was changing | mended |
 | [108](bug-108-old-blocks-withheld-in-a-stall.md) | in a stall for a lost block, no node gave the blocks and receipts that it had | mended |
 | [109](bug-109-typescript-bursts.md) | a burst of 900 submissions by the TypeScript client waited over 10 s | mended |
@@ -220,6 +220,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [limit-a-quorums-clocks](limit-a-quorums-clocks.md) | Limit: clocks that go wrong together look like clocks that are put right together |
 | [limit-copies-of-a-block](limit-copies-of-a-block.md) | Limit: a block can't be on more stake than an outage leaves |
 | [limit-lost-records](limit-lost-records.md) | Limit: a third of stake that has forgotten its votes can't safely resume |
+| [limit-priority-in-a-large-circle](limit-priority-in-a-large-circle.md) | Limit: no quick search finds every set that would cover a trade with priority |
 | [limit-retired-keys](limit-retired-keys.md) | Limit: a retired table's keys look like the table |
 | [limit-slow-new-relays](limit-slow-new-relays.md) | Limit: a change can't wait for every new relay |
 | [limit-snapshots-of-a-machine](limit-snapshots-of-a-machine.md) | Limit: a machine can't tell that all of it was rolled back |
