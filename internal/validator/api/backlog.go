@@ -61,11 +61,7 @@ func (b *backlog) change(update func()) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	update()
-	// What comes beyond the longest head is the rest of a body, which net/http throws away.
-	needed := (b.unread + min(b.head, 2*maxHeaderBytes)*headGrowth) / placeBytes
-	if b.closed {
-		needed = 0
-	}
+	needed := b.needed()
 	for len(b.places) < needed {
 		b.places = append(b.places, b.take())
 	}
@@ -78,13 +74,25 @@ func (b *backlog) change(update func()) {
 	}
 }
 
+func (b *backlog) needed() int {
+	switch {
+	case b.closed:
+		return 0
+	case b.shaking:
+		return b.head * handshakeGrowth / placeBytes
+	case b.head > ordinaryHeadBytes:
+		return headPlaces
+	}
+	return b.unread / placeBytes
+}
+
 // readable returns how many bytes may be read now, of those that are wanted. It stops at the end of each frame's header.
 func (b *backlog) readable(wanted int) int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	switch {
 	case b.isHTTP1:
-		return wanted
+		return min(wanted, ordinaryHeadBytes/2) // so that little of a head can come uncounted, behind the last request
 	case b.prefaced < len(http2Preface):
 		return min(wanted, len(http2Preface)-b.prefaced)
 	case b.requests > maxUncounted || b.meanwhile > maxFramesMeanwhile:
