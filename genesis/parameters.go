@@ -42,14 +42,15 @@ type Parameters struct {
 	RollCall bool `json:"roll_call"`
 
 	// RelayStakePercent is the share of stake whose validators carry the others' votes, and have
-	// a ledger node beside them: the largest validators, until they hold this much. See also PreferredRelays.
+	// a ledger node beside them: the largest validators, until they hold this much. Up to 75% this adds copies of each
+	// block. Beyond that it adds a reserve, for ledger nodes that fail during an outage. See also PreferredRelays.
 	RelayStakePercent uint32 `json:"relay_stake_percent"`
 	// CheckStakePercent is the least share of all stake whose ledger nodes must have checked a block before it is
-	// ratified. A block needs all the relays' stake less a third, and there are enough relays to make that this much.
+	// ratified. There are enough relays to leave this much when a third of all stake is gone.
 	// Whoever holds the share can forge a transfer. docs/security.md has the figures.
 	CheckStakePercent uint32 `json:"check_stake_percent"`
 	// MinimumRelays is the least number of relays, whatever their stake. It keeps a network with a few dominant
-	// validators from depending on those few for all its traffic.
+	// validators from depending on those few for all its traffic. Beyond 8 it adds a reserve, as RelayStakePercent does.
 	MinimumRelays uint32 `json:"minimum_relays"`
 	// PreferredRelays is the number of relays beyond which RelayStakePercent is no longer the aim. Further relays are
 	// then added only until all relays hold CheckStakePercent plus a third of stake, which is what the promises need.
@@ -105,7 +106,7 @@ func DefaultParameters() Parameters {
 		RollCall:             true,
 		RelayStakePercent:    75,
 		CheckStakePercent:    37,
-		MinimumRelays:        8,
+		MinimumRelays:        24,
 		PreferredRelays:      200,
 		Uplinks:              4,
 		Collectors:           2,

@@ -219,6 +219,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 |---|---|
 | [limit-a-quorums-clocks](limit-a-quorums-clocks.md) | Limit: clocks that go wrong together look like clocks that are put right together |
 | [limit-copies-of-a-block](limit-copies-of-a-block.md) | Limit: a block can't be on more stake than an outage leaves |
+| [limit-ledger-nodes-that-fail](limit-ledger-nodes-that-fail.md) | Limit: only so many ledger nodes can fail beside an outage |
 | [limit-lost-records](limit-lost-records.md) | Limit: a third of stake that has forgotten its votes can't safely resume |
 | [limit-priority-in-a-large-circle](limit-priority-in-a-large-circle.md) | Limit: no quick search finds every set that would cover a trade with priority |
 | [limit-retired-keys](limit-retired-keys.md) | Limit: a retired table's keys look like the table |

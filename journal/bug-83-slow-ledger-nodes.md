@@ -1,6 +1,6 @@
 # Bug 83: a ledger node that is very slow, or in an endless loop, stops transfers
 
-**Known issue.** While much stake is away, a few ledger nodes that are very slow can stop all transfers, although their validators vote. Act on `ShortOfCores` and `SlowDisk`, and give a relay a machine that keeps up. One in an endless loop is replaced only after 20 s.
+**Known issue.** While much stake is away, ledger nodes that are very slow stop all transfers if they hold more than the reserve of relays makes up for, although their validators vote. Act on `ShortOfCores` and `SlowDisk`, and give a relay a machine that keeps up. One in an endless loop is replaced only after 20 s.
 
 **How it showed.** With 30% of stake away, ledger nodes of another 15% were held to 0.005 core, and transfers waited for as long as that lasted. A needed ledger node in an endless loop was never replaced.
 
@@ -8,8 +8,10 @@
 
 **Fix.** The loop is mended: a ledger node that has had 20 s of processor time without answering or making a block final is replaced, and each successor is allowed twice as much. Transfers that need it wait for those 20 s.
 
-The slow ledger node is open, and nothing has been built for it. Its successor would have the same machine, and would begin by opening the ledger. The threshold can't go under a third of stake. What is left to try is more ledger nodes: leaves that start one when too few keep up. A higher `relay_stake_percent` raises the threshold too, and so gives nothing.
+A slow ledger node is not replaced, since its successor would have the same machine, and would begin by opening the ledger. [A reserve of relays](bug-105-crashed-ledger-nodes-in-an-outage.md) now stands in for it. On 30 validators with 29.5% away and ledger nodes of 13% held to 0.005 core, the worst wait fell from 38 s to 3.0 s.
+
+That mends the bug for small networks. At full size it stays open, as bug 105 does, whose entry says what is left to try. The test of what is open leaves ledger nodes with only 34% of stake, which [no design may go on with](limit-ledger-nodes-that-fail.md).
 
 **Cost.** A sound ledger node that needs over 20 s of a core for one step is replaced, until its allowance has doubled enough.
 
-**Test.** `TestALedgerNodeInAnEndlessLoopIsReplaced`, `TestOnlyAProcessThatComputesAndFinishesNothingIsLooping`, and for what is open `TestTransfersAreOnTimeThoughANeededLedgerNodeIsVerySlow`
+**Test.** `TestALedgerNodeInAnEndlessLoopIsReplaced`, `TestOnlyAProcessThatComputesAndFinishesNothingIsLooping`, `TestTheReserveStandsInForLedgerNodesThatFailInAnOutage`, and for what is open `TestTransfersAreOnTimeThoughANeededLedgerNodeIsVerySlow`

@@ -1,6 +1,6 @@
 # Limit: a block can't be on more stake than an outage leaves
 
-**Known issue.** If ledger nodes with all the relays' stake less a third, which is 42% of all stake by default and 67% at most, are malicious or lose `ledger/` while the others lack the newest blocks, desks hold receipts for blocks that no ledger node has, and the chain stops until a copy turns up.
+**Known issue.** If ledger nodes with the ledger share of stake, which is 42% of all stake by default and 67% at most, are malicious or lose `ledger/` while the others lack the newest blocks, desks hold receipts for blocks that no ledger node has, and the chain stops until a copy turns up.
 Keep relays' disks independent of each other, and run observers: [any copy gets the chain going](../docs/operating.md#lost-blocks).
 
 Let `S` be the stake that stores blocks, `a` the stake that may be offline, `f` the malicious stake, and `d` the honest stake that loses its disks.
@@ -8,9 +8,9 @@ Let `S` be the stake that stores blocks, `a` the stake that may be offline, `f` 
 A receipt must come while `a` is away, and all of `a` may be among `S`. Nobody can tell stake that is away from stake that is slow or cut off. So there is a run in which a receipt is given while only `S − a` has the block.
 The malicious among those behave well until then, and throw their copies away afterwards. If the rest of them lose their disks, no copy is left. So **no protocol survives `f + d ≥ S − a`.**
 
-Transfers must confirm with just under a third away, so `a` is a third. A Check certificate needs exactly `S − a`, and `spec/checks/shares.smt2` proves that anything less than that in `f + d` is survived.
+Transfers must confirm with just under a third away, so `a` is a third. A Check certificate needs `S − a` of the core relays, and `spec/checks/shares.smt2` proves that anything less than that in `f + d` is survived.
 
-What can still be chosen is `S`, with `relay_stake_percent` and `preferred_relays`:
+What can still be chosen is `S`. Further relays are [a reserve](limit-ledger-nodes-that-fail.md), unless `check_stake_percent` is raised with them to the third column, rounded down:
 
 | Relays hold | Relays, of the bench's 2,000 | `f + d` must be under | `d` beside a malicious third |
 |---|---|---|---|

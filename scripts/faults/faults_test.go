@@ -84,7 +84,7 @@ func smallLaboratory(t *testing.T, program string) laboratory {
 }
 
 func runSmall(t *testing.T, program string, trial trial) *result {
-	trial.bench = smallBench
+	trial.bench = smallBench + " --parameter minimum_relays=8"
 	return smallLaboratory(t, program).run(t.Context(), trial)
 }
 

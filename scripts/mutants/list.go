@@ -331,8 +331,10 @@ var mutants = []mutant{
 	// Quorums, certificates and tickets.
 	{"exactly two-thirds is a quorum", stake + "/table.go",
 		`total%3*2/3 + 1`, `(total%3*2+2)/3`, []string{stake}},
-	{"one unit short of their share certifies Check and Execute", chain + "/network.go",
-		`return total - stake.Quorum(total) }`, `return total - stake.Quorum(total) + 1 }`, []string{chain}},
+	{"one unit short of their share certifies Check and Execute", chain + "/schedule.go",
+		`max(copies, relayStake/2+1)`, `max(copies-1, relayStake/2+1)`, []string{chain}},
+	{"half of the relays' stake certifies Check and Execute", chain + "/schedule.go",
+		`max(copies, relayStake/2+1)`, `max(copies, relayStake/2)`, []string{chain}},
 	{"one unit short of its share certifies Execute in a proof", chain + "/network.go",
 		`n.Parameters.CheckStakePercent) }`, `n.Parameters.CheckStakePercent) - 1 }`, []string{receipt}},
 	{"a closing block that two builds have certified gets no retry", consensus + "/retry.go",

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
@@ -63,7 +62,7 @@ func expectReceiptsToOutlast(t *testing.T, w *world, holders stake.Set, witness 
 // Relays hold 75%. Three of them, with 33%, throw their copies away. One honest relay with 4% loses its disk.
 func TestAReceiptOutlastsMaliciousStakeAndOneLostDisk(t *testing.T) {
 	stakes := append([]uint64{1100, 1100, 1100, 400, 1900, 1900}, slices.Repeat([]uint64{100}, 25)...)
-	expectReceiptsToOutlast(t, unstarted(t, genesis.DefaultParameters(), stakes...), stake.SetOf(0, 1, 2, 3), 3)
+	expectReceiptsToOutlast(t, unstarted(t, withRelays(8), stakes...), stake.SetOf(0, 1, 2, 3), 3)
 }
 
 // Nobody lies, and one relay with 45% loses its disk.

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -80,7 +79,7 @@ func downgrade(machines []*machine) {
 // other for three seconds, just as the first block that shows the flaw is ratified, so no collector sees a rival vote.
 // The operators then put the old build back.
 func TestTwoBuildsAndAShortCutDoNotStopTheChainForGood(t *testing.T) {
-	w := unstarted(t, genesis.DefaultParameters(), slices.Repeat([]uint64{100}, 40)...)
+	w := unstarted(t, withRelays(8), slices.Repeat([]uint64{100}, 40)...)
 	var extra time.Duration
 	w.slowLedgers(func(*machine) time.Duration { return extra })
 	w.warmUp()

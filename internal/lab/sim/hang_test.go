@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
@@ -75,6 +76,30 @@ func (m *machine) keepCrashing(every, length time.Duration) {
 	}
 }
 
+// The core is the first sixteen, with 75%. Six of those are away, with 30%, and the two largest ledger nodes hold 15%.
+func TestTheReserveStandsInForLedgerNodesThatFailInAnOutage(t *testing.T) {
+	stakes := slices.Concat([]uint64{8, 7, 6, 6, 5, 5, 5, 3, 4, 4, 4, 4, 4, 4, 3, 3}, slices.Repeat([]uint64{2}, 10), slices.Repeat([]uint64{1}, 5))
+	for name, fail := range map[string]func(*machine){
+		"crashing":  func(m *machine) { m.keepCrashing(briefLife, time.Hour) },
+		"very slow": (*machine).starveLedgerNode,
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := unstarted(t, genesis.DefaultParameters(), stakes...).warmUp()
+			w.drop(stake.SetOf(2, 3, 4, 5, 6, 7), true)
+			fail(w.machines[0])
+			fail(w.machines[1])
+			for range 4 {
+				expectTransfer(t, w, promisedWait)
+			}
+		})
+	}
+}
+
+func (m *machine) starveLedgerNode() {
+	m.ledgerCores = 0.00001
+	m.ledgerNode.program.Limit(m.ledgerCores)
+}
+
 // Fifteen of twenty are relays. Six of them are away, and the others need the ledger node of the seventh.
 func TestAStallForWantOfALedgerNodeIsBlamedOnIt(t *testing.T) {
 	for name, life := range map[string]time.Duration{"it never vouches": briefLife, "it vouches now and then": 250 * time.Millisecond} {
@@ -118,8 +143,7 @@ func TestTransfersAreOnTimeThoughANeededLedgerNodeIsVerySlow(t *testing.T) {
 	}
 	w := running(t, 4, 30, 36, 17, 17)
 	w.drop(stake.SetOf(0), true)
-	w.machines[1].ledgerCores = 0.00001
-	w.machines[1].ledgerNode.program.Limit(w.machines[1].ledgerCores)
+	w.machines[1].starveLedgerNode()
 	w.run(5 * time.Second)
 	expectTransfer(t, w, promisedWait)
 }

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/lab/scenario"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
 	"github.com/tidewater-clearing/tidewater/internal/must"
@@ -28,7 +27,7 @@ func playOf(validators int, length time.Duration, faults ...workload.Fault) Play
 	played := must.Get(scenario.Generate(recipe))
 	played.Faults = faults
 	deployment := Deployment{Computers: validators, Cores: 2, Slowness: 1, Spread: 1, Tunnelled: true}
-	return Play{Deployment: deployment, Workload: played, Parameters: genesis.DefaultParameters(), Costs: costs.Measured()}
+	return Play{Deployment: deployment, Workload: played, Parameters: withRelays(8), Costs: costs.Measured()}
 }
 
 func TestAWorkloadIsAnsweredInTimeThroughEveryKindOfOutageAndTheSameTwice(t *testing.T) {

@@ -159,7 +159,7 @@ func expectTransfersDespiteASlowClock(t *testing.T, w *world) {
 // With two proposers a wave, a slow clock used to cost the lower one at every height,
 // however many emergency blocks the higher one's absence had led to.
 func TestASlowClockCostsNoIterationAfterAnEmergencyBlock(t *testing.T) {
-	parameters := genesis.DefaultParameters()
+	parameters := withRelays(8)
 	parameters.SequentialIterations, parameters.ParallelIterations = 1, 1
 	w := unstarted(t, parameters, 3300, 3300, 3300, 100)
 	for _, m := range w.machines[1:3] {
@@ -210,7 +210,7 @@ func TestABlockThatIsSlowToExecuteIsNotFollowedByAnEmptyOne(t *testing.T) {
 }
 
 func TestBlocksShorterThanTheTimeoutStillHaveARollCall(t *testing.T) {
-	parameters := genesis.DefaultParameters()
+	parameters := withRelays(8)
 	parameters.BlockInterval = 500
 	w := unstarted(t, parameters, 2500, 2500, 2500, 2500)
 	w.beginStudy(transferEvery)
@@ -299,7 +299,7 @@ func TestALeafThatHearsOfNoProgressTakesAnotherUplink(t *testing.T) {
 
 // While a backlog drains the others open each height at once, and are done before a slow clock says that it is due.
 func TestARelayWithASlowClockGetsItsNonceIn(t *testing.T) {
-	parameters := genesis.DefaultParameters()
+	parameters := withRelays(8)
 	parameters.MaxBlockBatches = 1
 	w := unstarted(t, parameters, 1, 100, 100, 100, 100)
 	w.warmUp()

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -21,7 +20,7 @@ func smallStudy(t *testing.T, validators int) Study {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return Study{Stakes: stakes, Parameters: genesis.DefaultParameters(), Share: 0.3}
+	return Study{Stakes: stakes, Parameters: withRelays(8), Share: 0.3}
 }
 
 func TestEveryOutageKeepsThePromisedWait(t *testing.T) {
@@ -169,7 +168,7 @@ func TestRelaysThatAreCutOffInTurnKeepThePromisedWait(t *testing.T) {
 	if openbug.MayFail(t, 91, "a transfer waited") {
 		return
 	}
-	study := Study{Stakes: must.Get(stake.Generate("equal", 40, 0)), Parameters: genesis.DefaultParameters(), Share: 0.3, Strategy: "flicker"}
+	study := Study{Stakes: must.Get(stake.Generate("equal", 40, 0)), Parameters: withRelays(8), Share: 0.3, Strategy: "flicker"}
 	for _, seed := range []uint64{56, 208, 265} {
 		result, err := study.Attack(seed)
 		must.Succeed(t, err)

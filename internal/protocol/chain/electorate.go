@@ -159,7 +159,7 @@ func (n *Network) Jointly(next *Network) (*Network, error) {
 	}
 	joint := n.seat(Jointly(next.next.Number), old, next.next, stake.Joint(n.Table, next.Table), keys)
 	joint.addRelays(next.relays)
-	joint.nextRelayStake = next.relayStake
+	joint.ledgerShare.New = next.ledgerShare.New
 	return joint, nil
 }
 

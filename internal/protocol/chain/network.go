@@ -109,7 +109,7 @@ func (n *Network) Threshold(statement Statement) stake.Weight {
 	case statement.Kind == Validate:
 		return stake.Both(stake.Quorum(uint64(n.Parameters.CommitteeSeats)))
 	case statement.Kind.NeedsLedger():
-		return n.ledgerThreshold()
+		return n.ledgerShare
 	case statement.Kind == Ready && n.next.Version != n.old.Version:
 		return n.Table.Threshold(func(total uint64) uint64 { return total - Slack(total) })
 	case statement.Kind == Ready && n.next.Upgrade:
@@ -117,17 +117,6 @@ func (n *Network) Threshold(statement Statement) stake.Weight {
 		return stake.Weight{Old: stake.Quorum(old.Total()), New: stake.Percent(next.Total(), UpgradePercent)}
 	}
 	return n.Table.Threshold(stake.Quorum)
-}
-
-// ledgerThreshold is what a Check or Execute certificate needs: all the relays' stake, less what a quorum can spare.
-// Where relays hold 75%, that is 41.7%. RelaysOf sees to it that it is at least CheckStakePercent.
-//
-// One honest signer would show that a block is sound. But the signers of Check are also the only ones who are sure to
-// have its contents, so it asks for as many as can be had in every outage that leaves a quorum. That is always over
-// half of the relays' stake, so two builds with different results can't each make an Execute certificate of their own.
-func (n *Network) ledgerThreshold() stake.Weight {
-	spare := n.Table.Threshold(func(total uint64) uint64 { return total - stake.Quorum(total) })
-	return stake.Weight{Old: n.relayStake - spare.Old, New: n.nextRelayStake - spare.New}
 }
 
 // proofThreshold is Threshold for the certificates in a proof of finality, where Execute needs only CheckStakePercent.

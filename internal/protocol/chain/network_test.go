@@ -173,6 +173,22 @@ func TestNoTwoGroupsOfLedgerNodesBothMakeACertificate(t *testing.T) {
 	})
 }
 
+func TestAReserveCostsNeitherCopiesNorSlackAndLeavesNoTwoCertificates(t *testing.T) {
+	rapid.Check(t, func(rt *rapid.T) {
+		stakes, check := rapid.SliceOfN(rapid.Uint64Range(1, 50), 1, 40).Draw(rt, "stakes"), chain.Statement{Kind: chain.Check, Height: 1}
+		core := chaintest.New(t, stakes)
+		network := chaintest.New(t, stakes, func(file *genesis.File) {
+			file.Parameters.MinimumRelays = rapid.Uint32Range(8, 40).Draw(rt, "minimum")
+			file.Parameters.RelayStakePercent = rapid.Uint32Range(75, 100).Draw(rt, "percent")
+		})
+		total, relays := network.Table.Total(), network.Table.Sum(stake.SetOf(network.Relays()...))
+		copies, needed := core.Threshold(check).Old, network.Threshold(check).Old
+		if needed != max(copies, relays/2+1) || relays-needed < total-stake.Quorum(total) {
+			rt.Fatalf("it takes %d of the relays' %d, and %d with no reserve; all have %d", needed, relays, copies, total)
+		}
+	})
+}
+
 // A third must never be enough, and the relays that are left when a third is gone must always be.
 func TestNoGenesisLetsAThirdForgeOrBlockACheck(t *testing.T) {
 	for percent, valid := range map[uint32]bool{33: false, 34: true, 41: true, 42: false} {

@@ -83,6 +83,7 @@ func startNetworkOf(t *testing.T, stakes []uint64, adjust func(*genesis.Paramete
 	}
 	parameters := genesis.DefaultParameters()
 	parameters.BlockInterval, parameters.IterationTimeout, parameters.EmergencyWait, parameters.CheckpointInterval = 300, 200, 300, 4
+	parameters.MinimumRelays = 8 // No reserve, so that even a small network has leaves.
 	adjust(&parameters)
 	cluster, err := devnet.Found(devnet.Options{Dir: t.TempDir(), Workload: founding, Parameters: parameters, Observers: 1})
 	n := &network{T: t, cluster: cluster}

@@ -8,7 +8,7 @@ import { Devnet, program, trade } from "./devnet.js";
 import { genesis as otherGenesis } from "./files.js";
 
 test("on a real network", { timeout: 180_000 }, async (t) => {
-  const devnet = await Devnet.start(t, "--validators", "12", "--block-interval", "500ms", "--round-trips", "0s", "--observers", "1", "--day", "3s", "--parameter", "checkpoint_interval=8");
+  const devnet = await Devnet.start(t, "--validators", "12", "--parameter", "minimum_relays=8", "--block-interval", "500ms", "--round-trips", "0s", "--observers", "1", "--day", "3s", "--parameter", "checkpoint_interval=8");
   const client = devnet.client();
   const first = await client.submit(await devnet.sign(trade("T-1", 500n), 1, 2));
 

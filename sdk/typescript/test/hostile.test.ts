@@ -37,7 +37,7 @@ async function listenAs(t: TestContext, devnet: Devnet, validator: number, answe
 }
 
 test("among hostile nodes and members, on a real network", { timeout: 180_000 }, async (t) => {
-  const devnet = await Devnet.start(t, "--validators", "12", "--block-interval", "500ms", "--round-trips", "0s", "--parameter", "checkpoint_interval=8");
+  const devnet = await Devnet.start(t, "--validators", "12", "--parameter", "minimum_relays=8", "--block-interval", "500ms", "--round-trips", "0s", "--parameter", "checkpoint_interval=8");
   const [client, table] = [devnet.client(), devnet.genesis()];
   const post = pinnedPost(table);
   const relay = { node: devnet.nodes()[table.relays[0]], validator: table.relays[0] };

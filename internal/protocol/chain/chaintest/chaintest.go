@@ -34,6 +34,7 @@ type Network struct {
 func New(t testing.TB, stakes []uint64, adjustments ...func(*genesis.File)) *Network {
 	t.Helper()
 	file := &genesis.File{Name: "test", Time: 1_800_000_000_000, Parameters: genesis.DefaultParameters()}
+	file.Parameters.MinimumRelays = 8 // No reserve, so that even a small network has leaves.
 	network := &Network{Keyring: chain.Signers{}}
 	for i, amount := range stakes {
 		name := fmt.Sprint("validator-", i)
