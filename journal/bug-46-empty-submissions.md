@@ -12,6 +12,8 @@ It also missed a stranger with 230 connections to each relay, in place of 230 st
 So the debt for refusals has made way for [one budget](../docs/api.md#errors-and-limits), of about a quarter of a core. Everything that a connection makes the node do has a price, and a connection that owes is not read. Turns to pay, to have signatures checked and to reach the pool go by address and proven member, so a desk doesn't queue behind a stranger at its own address. New instructions earn more than they cost.
 A connection that has proved nothing has eight signatures checked at a time, and each connection may have one request however full the node is.
 
+[The siege](../docs/bench.md#under-siege) ran on four cores, with 12 validators, 30% of stake away and 500 transfers a second. Before, 12,306 of 22,500 rows were late, and most never had an answer. Now none is late, the worst wait is 5.0 s, and a ledger node grows from 54 to 232 MB. At 1,000 a second, with six leaves attacking too, the worst wait was 6.6 s.
+
 **Cost.** A node serves at most about 1,800 calls and 330 handshakes a second that bring no new instruction, and 30 MB of their answers. A desk has 1,000 instructions a second rejected, with no credit for the first 2,048. New connections wait behind a stranger's at the same address, for up to 3 s.
 
 **Test.** `TestManyConnectionsGetAnAddressNoMoreRefusals`, `TestFramesAreRationedForTheWholeNode`, `TestHandshakesAreRationedForTheWholeNode`, `TestADeskThatHasProvedAMemberWaitsForNoStrangersConnections`, `TestADeskWaitsForFewOfTheForgeriesFromItsAddress`, `TestAStrangerWithEveryPlaceShutsOutNoDeskAtItsAddress`, `TestOneCallAtATimeIsAtThePoolAndItSeesNoPlaceholders`, `TestSubmissionsOfNothingButPlaceholdersSlowTheirConnection`, `TestRefusedSubmissionsAreSlowedThoughTheyHaveAllArrived`, `TestAPlaceholderTakesLittleMemory`

@@ -53,7 +53,7 @@ var Scenarios = []Scenario{
 	{"forge-results", "the victims sign for false results", misbehave(workload.ForgeResults)},
 	{"attacks", "the victims play seven attacks in turn, for a minute each (lasts over 7 minutes)", (*generator).attacks},
 	{"greedy-members", "ten more members together offer every relay 100,000 instructions a second", (*generator).greedyMembers},
-	{"siege", "the victims drop out for good, while a member floods and the smallest leaves send forgeries (see scripts/siege.py)", (*generator).siege},
+	{"siege", "the victims are killed, while a member floods and the smallest leaves send forgeries (see scripts/siege.py)", (*generator).siege},
 	{"clocks", "the victims' clocks are wrong by minutes, half ahead and half behind", (*generator).clocks},
 	{"clocks-at-start", "the same, and the victims restart at each change, since a running node doesn't follow a jump", (*generator).clocksAtStart},
 	{"burst", "no faults, but 15 s at the burst rate", (*generator).burst},
@@ -240,11 +240,14 @@ func (g *generator) greedyMembers() error {
 // siege leaves the attackers' leaves so little stake that the others keep a quorum without them.
 func (g *generator) siege() error {
 	const leavesShare, member, rate = 0.02, 1 << 40, 10_000
-	if err := g.absence(); err != nil {
-		return err
-	}
 	from, until := g.span()
-	if leaves := g.Take(workload.Without(g.ranked("smallest"), away(g.Faults[0])), g.Units(leavesShare)); len(leaves) > 0 {
+	leaves := g.victims("smallest", leavesShare)
+	victims := g.Take(workload.Without(g.ranked(g.Victims), leaves), g.Units(g.Recipe.Share))
+	if len(victims) == 0 {
+		return errors.New("no validator's stake fits within the share")
+	}
+	g.add(workload.Fault{At: from, Action: workload.Kill, Validators: victims})
+	if len(leaves) > 0 {
 		g.add(workload.Fault{At: from, Action: workload.Byzantine, Validators: leaves, Behaviour: workload.LieAndFlood})
 	}
 	g.add(workload.Fault{At: from, Action: workload.Flood, Members: []uint64{member}, Rate: rate, Until: until})

@@ -124,6 +124,7 @@ func (f *feed) admit() (err error) {
 	if err := f.checkStanding(); err != nil && !f.resumesBeforeItsEnd() {
 		return err
 	}
+	connectionOf(f.ctx).prove(f.permit.Member)
 	f.share = f.feeds.join(f.permit.Member)
 	if f.share == nil {
 		return overloaded("it has no place for another observer, or another of this member's")
