@@ -197,7 +197,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [90](bug-90-new-key-belonged-to-root.md) | `rotate-keys` as root took the validator offline | mended |
 | [91](bug-91-tricks-past-the-sum.md) | a forged ticket on a closing block, and other tricks that take the sum past 10 s | **open** |
 | [92](bug-92-too-few-batches-in-a-block.md) | the genesis allowed a `max_block_batches` that breaks the 10 s | mended |
-| [93](bug-93-no-resuming-by-itself.md) | the chain doesn't always resume by itself, or within 5 s | **open** |
+| [93](bug-93-no-resuming-by-itself.md) | the chain didn't always resume by itself, or within 5 s | mended |
 | [94](bug-94-false-ready-and-flat-tables.md) | a false Ready stalls the chain, and a flat table is slow to start or can be held up | **open** |
 | [95](bug-95-small-commands.md) | an amendment could not be cosigned offline, mistyped subcommands succeeded, and the guide's observer had the wrong home | mended |
 | [96](bug-96-planned-stops.md) | planned stops were reported as crashes | mended |

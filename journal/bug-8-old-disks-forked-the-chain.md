@@ -23,7 +23,7 @@ A true proof would halt the chain that is kept for ever, so operators can declar
 A ledger node takes a block without such a seal only from a third of stake, or else turns to a checkpoint.
 
 An observer can't do that. It follows three relays, few may serve observers, and it takes no checkpoint. What is left to try is to have it fetch headers backwards from a credible block before it replays any that retired keys could have sealed.
-That needs a new call of the feed, and has not been built.
+That needs a new call of the feed, and has not been built. Nor can an observer pass a proof on, so if no validator remembers one of the chains, only its observers halt.
 
 **Cost.** A validator that is moved to another disk, or whose file system doesn't keep inode numbers, votes again only once the chain has moved. If a third or more come back on copies, the chain [stalls until operators override](limit-lost-records.md).
 After a fork nothing is confirmed until operators have chosen a chain. Each sync of the record also renames a file, and each rewriting writes the note.

@@ -178,7 +178,7 @@ var mutants = []mutant{
 	{"a block may be dated on a day that has ended", consensus + "/dating.go",
 		` || c.isBackdated(offer)`, ``, []string{overlay}},
 	{"a candidate after a stall keeps the time from before it", consensus + "/dating.go",
-		`c.height.afterStall || c.mayHaveStalled(c.height)`, `false`, []string{overlay}},
+		`if c.mustJump() {`, `if false {`, []string{overlay}},
 	{"a record time may be in the middle of a day", ledger + "/payout.go",
 		`in.Record != 0 && !x.ledger.calendar.IsEndOfDay(in.Record)`, `false`, []string{ledger}},
 	{"a block's results are not checked", ledgerNode + "/follower.go",

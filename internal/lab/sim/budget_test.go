@@ -140,7 +140,7 @@ func (b *budget) countSent(from, to *process, message overlay.Message, at time.D
 		}
 	case *overlay.Roll:
 		spend(message.Votes.Statement, eachNotice)
-	case *overlay.CheckIn, *overlay.Nonces:
+	case *overlay.CheckIn, *overlay.Nonces, *overlay.Refusal:
 		spend(fmt.Sprint(message), eachNotice)
 	}
 }

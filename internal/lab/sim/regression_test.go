@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
 	"github.com/tidewater-clearing/tidewater/internal/must"
-	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
@@ -123,9 +122,6 @@ func TestOneSlowClockInABareQuorumDoesNotStopTransfersAfterAStall(t *testing.T) 
 }
 
 func TestABareQuorumWhoseClocksAreFarApartResumesWithinFiveSeconds(t *testing.T) {
-	if openbug.Fails(t, 93, "the first receipt took") {
-		return
-	}
 	t.Parallel()
 	for seed := range uint64(20) {
 		w := must.Get(Study{Stakes: []uint64{3300, 3300, 3300, 100}, Parameters: withRelays(4)}.world(seed)).warmUp()
@@ -134,6 +130,25 @@ func TestABareQuorumWhoseClocksAreFarApartResumesWithinFiveSeconds(t *testing.T)
 			m.setClock(5 * time.Minute)
 		}
 		expect(t, w, 6*time.Second, "both vote again", func() bool { return w.machines[1].isVoting() && w.machines[2].isVoting() })
+		began := w.now
+		if expectTransfer(t, w, time.Minute); w.now-began > 5*time.Second {
+			t.Errorf("seed %d: the first receipt took %v", seed, w.now-began)
+		}
+	}
+}
+
+// The one right clock is a leaf's, so its word has to reach the other leaves through the relays.
+func TestABareQuorumThatNeedsALeafsClockResumesWithinFiveSeconds(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		w := must.Get(Study{Stakes: []uint64{3300, 2000, 2000, 2000, 300, 300, 100}, Parameters: withRelays(4)}.world(seed)).warmUp()
+		w.drop(stake.SetOf(0), true)
+		for _, m := range w.machines[1:6] {
+			m.setClock(5 * time.Minute)
+		}
+		expect(t, w, 6*time.Second, "all vote again", func() bool {
+			return !slices.ContainsFunc(w.machines[1:], func(m *machine) bool { return !m.isVoting() })
+		})
 		began := w.now
 		if expectTransfer(t, w, time.Minute); w.now-began > 5*time.Second {
 			t.Errorf("seed %d: the first receipt took %v", seed, w.now-began)

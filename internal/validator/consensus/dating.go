@@ -110,7 +110,7 @@ func (c *Core) nextOnGrid() uint64 {
 // that were sent during the stall would be dated from before it. So in a stall, and at the height after a stall,
 // every candidate jumps.
 func (c *Core) yieldsToSlowClocks(iteration uint32) bool {
-	if c.height.afterStall || c.mayHaveStalled(c.height) {
+	if c.mustJump() {
 		return false
 	}
 	return c.network.IsEmergency(c.forest.TipBlock().Iteration) || !c.network.IsSequential(iteration) && iteration%2 == 1

@@ -54,6 +54,8 @@ type inheritance struct {
 	// beganUnseen is set if this validator has just started, or skipped to this height.
 	// afterStall is set if the chain may have stalled since the last height of transfers began.
 	beganUnseen, afterStall bool
+	// jumpRefused is set if, since that stall, some validator has said that its clock refuses the candidates.
+	jumpRefused bool
 }
 
 func (c *Core) newHeight(number uint64) *height {
@@ -109,6 +111,7 @@ func (h *height) inherit(left *height, stalled bool) {
 	if !chain.IsClosing(left.number) {
 		h.transfersRatifiedAt, h.afterFailure, h.afterStall = h.enteredAt, left.pacemaker.failed, stalled
 	}
+	h.jumpRefused = left.jumpRefused && h.afterStall
 	if left.pacemaker.contested {
 		h.lastSlot = left.pacemaker.opening
 	}
@@ -146,11 +149,12 @@ func (c *Core) keepPace() {
 	if p.open == 0 {
 		p.opening = c.nextSlot()
 	}
+	c.tellOfRefusal()
 	var request bool
 	if p.open == 0 && c.awaitsSeal() {
 		request = c.isSealSpoilt()
 	} else {
-		request = p.advance(outlook{heldUntil: h.ratifying.lastAt.Add(c.timers.timeout), isHopeless: c.isHopeless})
+		request = p.advance(outlook{heldUntil: h.ratifying.lastAt.Add(c.timers.timeout), isHopeless: c.isHopeless}) || c.isCutShort()
 	}
 	if h.givenUp = h.givenUp || request; request && !h.requested {
 		h.requested = c.vote(chain.RequestFor(h.electorate, h.number, p.emergencyIteration()))

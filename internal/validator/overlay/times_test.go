@@ -176,3 +176,24 @@ func TestASlowNetworkCarriesTransfersIntoTheNextDay(t *testing.T) {
 		c.dateOfTransfer(3 * time.Minute)
 	}
 }
+
+// Every validator is told over and over that some clock refuses the jump, and none does.
+func TestAFalseRefusalDoesNotBackdateWhatIsSentDuringAStall(t *testing.T) {
+	for _, stall := range [][2]string{{"stop cd", "start cd"}, {"stop abcdef", "start abcdef"}, {"drop from=cd", "heal"}} {
+		t.Run(stall[0], func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t)
+			c.mustPlay("stall", fmt.Sprintf("run 5s\n%s\nrun 30s\ntransfer\n%s", stall[0], stall[1]))
+			sent := c.now.Sub(c.start)
+			for range 100 {
+				for _, v := range c.validators[1:] {
+					v.carryOut(v.router.Receive(c.now, 0, &Refusal{v.router.core.Attempt().Height}))
+				}
+				c.mustPlay("lie", "run 50ms")
+			}
+			if dated := c.dateOfTransfer(time.Second); dated < sent-c.Parameters.BlockInterval.Duration() {
+				t.Errorf("sent at %v, and dated %v", sent, dated)
+			}
+		})
+	}
+}
