@@ -39,7 +39,7 @@ type supervision struct {
 // events.
 func (p *process) supervise() {
 	relay := p.engine.Status().Relay
-	if p.child != nil || p.resting || p.looked && relay == p.wasRelay {
+	if p.child != nil || p.resting || p.engine.Status().Staggered || p.looked && relay == p.wasRelay {
 		return
 	}
 	p.looked, p.wasRelay = true, relay

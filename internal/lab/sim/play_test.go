@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/scenario"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
@@ -157,5 +158,46 @@ func TestRowsAreAnsweredInTimeWhileLiarsTakeTurnsAtTheBenchsBehaviours(t *testin
 	}
 	if !strings.Contains(trace.String(), "TRICK") || !strings.Contains(trace.String(), " bans v") {
 		t.Error("no liar played a trick, or none was banned")
+	}
+}
+
+// crowdedReturn has 25 relays on one computer. Five hold 70% of stake. The others are away until 20 s, and each ledger
+// node then has seconds of work to catch up on.
+func crowdedReturn(length time.Duration, later ...workload.Fault) Play {
+	var crowd []int
+	for index := 5; index < 25; index++ {
+		crowd = append(crowd, index)
+	}
+	away := []workload.Fault{{At: 1_000, Action: workload.Kill, Validators: crowd}, {At: 20_000, Action: workload.Restart, Validators: crowd}}
+	play := playOf(25, length, append(away, later...)...)
+	for index := range 5 {
+		play.Workload.Validators[index].Stake = 934
+	}
+	play.Parameters.MinimumRelays, play.Deployment = 25, Deployment{Computers: 1, Cores: 4, Slowness: 1, Spread: 1}
+	play.Costs.Start, play.Costs.Jobs[job.Ledger], play.Costs.Unpacking = 50*time.Millisecond, 30, 200*time.Microsecond
+	return play
+}
+
+func TestRowsAreAnsweredInTimeWhenACrowdReturnsInABurstToTheComputerOfThoseWhoStayed(t *testing.T) {
+	t.Parallel()
+	play := crowdedReturn(50 * time.Second)
+	for index := range play.Workload.Transfers {
+		if at := &play.Workload.Transfers[index].At; *at > 20_000 {
+			*at = 20_000 + (*at-20_000)/5
+		}
+	}
+	if got := must.Get(play.Run(1)); got.Late+got.Unanswered > 0 {
+		t.Errorf("%d rows are late and %d unanswered", got.Late, got.Unanswered)
+	}
+}
+
+// 28% of stake leaves as soon as the crowd counts as connected. Check then needs most of the crowd's ledger nodes,
+// whether or not their turns have come.
+func TestLedgerNodesThatWaitForTheirTurnsStartOnceTheChainNeedsThem(t *testing.T) {
+	t.Parallel()
+	play := crowdedReturn(45*time.Second, workload.Fault{At: 30_000, Action: workload.Kill, Validators: []int{0, 1}})
+	play.Costs.Jobs[job.Ledger], play.Costs.Unpacking = 10, 0
+	if got := must.Get(play.Run(1)); got.Late+got.Unanswered > 0 {
+		t.Errorf("%d rows are late and %d unanswered", got.Late, got.Unanswered)
 	}
 }

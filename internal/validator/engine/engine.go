@@ -63,6 +63,9 @@ type Config struct {
 	Join     []string
 	// Cores is as in overlay.Config.
 	Cores int
+	// Slowdown is how many times longer the validator's start has taken than it would with a core to itself: see
+	// stagger.go.
+	Slowdown float64
 	// MachineTime is as in consensus.Config.
 	MachineTime func() time.Time
 
@@ -95,6 +98,7 @@ type Engine struct {
 	alarm         alarm
 	// ledger is nil while there is no link to a ledger node.
 	ledger   *ledgerNode
+	stagger  stagger
 	evidence *evidence
 	closers  []io.Closer
 
@@ -140,9 +144,12 @@ func (e *Engine) open(clock func() time.Time) error {
 	if e.evidence, err = openEvidence(c.Files, c.Data, c.Log); err != nil {
 		return err
 	}
-	if err := e.openConsensus(clock()); err != nil {
+	now := clock()
+	if err := e.openConsensus(now); err != nil {
 		return err
 	}
+	random := rand.New(rand.NewChaCha8(e.seedFor("stagger")))
+	e.stagger = newStagger(now, e.roster.Electorate(e.core.Electorate), e.self, e.core.Ratified, c.Slowdown, random)
 	return e.recallAlarm()
 }
 
@@ -219,9 +226,9 @@ func (e *Engine) Deadline() time.Time {
 	case e.isSilent():
 		return time.Time{}
 	case e.idle || e.halted():
-		return e.introductions.askAt
+		return timer.FirstDeadline(e.introductions.askAt, e.stagger.deadline())
 	}
-	return timer.FirstDeadline(e.router.Deadline(), e.introductions.askAt)
+	return timer.FirstDeadline(e.router.Deadline(), e.introductions.askAt, e.stagger.deadline())
 }
 
 // settle runs at the end of every call of the engine. It lets each part act on what the others have done, until none
@@ -237,6 +244,7 @@ func (e *Engine) settle(now time.Time) {
 	}
 	if !e.isSilent() {
 		e.askIfLost(now)
+		e.followStagger(now)
 	}
 	e.publish()
 }

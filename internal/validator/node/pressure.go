@@ -29,6 +29,14 @@ func (p *peerNode) withShortage(reason string) string {
 	return strings.Trim(reason+"; "+p.pressure.Reading().Shortage(), "; ")
 }
 
+// slowdownSoFar is how crowded the machine has been since the process started. It is 1 if the ledger node is on another.
+func (v *validator) slowdownSoFar() float64 {
+	if !v.OwnsProcess || v.Home.Ledger.IsRemote() {
+		return 1
+	}
+	return pressure.OwnUsage().Slowdown()
+}
+
 func (v *validator) adaptToPressure(ctx context.Context) error {
 	return v.watchPressure(ctx, func(reading pressure.Reading) {
 		v.loop.inTurn(func(time.Time) { v.engine.SlowDown(reading.Slowdown()) })

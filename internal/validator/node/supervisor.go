@@ -102,6 +102,8 @@ func (s *supervisor) keepLedgerNode(ctx context.Context, relay bool) {
 	if s.Home.Ledger.IsRemote() {
 		live = s.linkRemote
 	}
+	for s.engine.Status().Staggered && sleep(ctx, staggerPoll) {
+	}
 	s.repeat(ctx, relay, live, s.engine.Status)
 }
 

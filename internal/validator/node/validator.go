@@ -43,7 +43,7 @@ func runValidator(ctx context.Context, options Options, self stake.Index) error 
 	v.assemble()
 	status := v.engine.Status()
 	v.log.Info("started", "version", release.Version(), "validator", v.self, "relay", status.Relay, "chain", v.network.ID, "epoch", v.history.Latest().Number,
-		"final", status.Final, "api", v.Home.Listen.API)
+		"final", status.Final, "staggered", status.Staggered, "api", v.Home.Listen.API)
 	v.loop.start(v.engine, v.review)
 	if err := v.serve(ctx, v.servePeers, v.watchEngine, v.serveAdmin, v.supervisor.run, v.adaptToPressure, v.watchClock); err != nil {
 		return err
@@ -88,7 +88,7 @@ func (v *validator) openEngine() error {
 	settings := engine.Config{
 		History: v.history, ReadKeys: v.readKeys, Self: v.self, Versions: v.Versions, Founders: founders, Join: v.Home.Peers.Join,
 		Files: v.FS, Data: v.data, Transport: &v.loop.outgoing, Jobs: &v.loop.lanes, Listener: v, Log: v.log, Cores: runtime.GOMAXPROCS(0),
-		MachineTime: v.Now,
+		MachineTime: v.Now, Slowdown: v.slowdownSoFar(),
 	}
 	rand.Read(settings.Seed[:])
 	if v.engine, err = engine.Open(settings, v.clock.Now); err != nil {

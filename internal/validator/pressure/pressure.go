@@ -3,7 +3,7 @@
 // It goes by what the kernel says of this process and its sockets, and never by how soon peers answer. So it points at
 // the machine that needs attention. Faulty peers can make a node seem short of cores only by really using its cores up.
 // So it is safe for a validator that is short of cores to wait longer for collectors. But many small faulty peers
-// together could feign congestion, so a shortage of bandwidth is only reported, and changes no behaviour.
+// together could feign congestion on most links, so that share is only reported. The mempool weighs the links by stake.
 package pressure
 
 import (
@@ -74,6 +74,11 @@ type Usage struct {
 	At           time.Time
 	Ran, Waited  time.Duration
 	CoresAllowed int
+}
+
+// Slowdown is as for a Reading.
+func (u Usage) Slowdown() float64 {
+	return Reading{Running: u.Ran.Seconds(), Waiting: u.Waited.Seconds()}.Slowdown()
 }
 
 // OwnUsage is this process's. It counts nothing on a system without Linux's /proc.
