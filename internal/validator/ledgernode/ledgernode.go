@@ -99,6 +99,8 @@ type Config struct {
 	Jobs      job.Runner
 	Listener  Listener
 	Log       *slog.Logger
+	// Congested, if not nil, is as in mempool.Config.
+	Congested func() stake.Set
 
 	// WrapHost, if not nil, lets a test come between the follower and the blocks' contents.
 	WrapHost func(Host) Host
@@ -211,6 +213,7 @@ func (n *Node) start(now time.Time) {
 		Jobs: jobs{n}, Peers: channel{n, peer.Batch}, Verifier: n.replica.Verifier(), Store: n.store,
 		Answered: n.replica.IsDoneWith, Forged: n.foundFalse, Roster: batchers{n},
 		CatchingUp: func(now time.Time) bool { return n.catchUp.Progressing(now) },
+		Congested:  n.congested,
 		Changed:    func(time.Time) { n.starved, n.news = false, true },
 	}, now)
 	n.catchUp = catchup.New(catchup.Config{
@@ -221,6 +224,13 @@ func (n *Node) start(now time.Time) {
 	})
 	n.applyRoster(now)
 	n.startFollowing()
+}
+
+func (n *Node) congested() stake.Set {
+	if n.config.Congested == nil {
+		return nil
+	}
+	return n.config.Congested()
 }
 
 // seedFor derives a seed for one part of the node. That seed reveals nothing about the other parts' seeds.

@@ -214,7 +214,9 @@ func (p *Pool) endCanvass() {
 			batches, room = append(batches, h.Batch), room-h.Size
 		}
 	}
-	p.broadcast(batches, nil)
+	if !p.isCongested() { // Otherwise most relays lack them only because they are still in the links.
+		p.broadcast(batches, nil)
+	}
 	p.canvass = canvass{holders: p.canvass.holders} // Some of the offered batches may still wait for their check: see reject.
 	p.config.Changed(p.now)
 }

@@ -164,7 +164,7 @@ func (p *Pool) ask(f *fetch) {
 		f.wanted[digest] = source
 		requests[source] = append(requests[source], digest)
 	}
-	if len(missing) <= fewBatches && f.tries > 0 {
+	if len(missing) <= fewBatches && f.tries > 0 && !p.isCongested() {
 		for _, relay := range fallbacks {
 			requests[relay] = due // More copies of so few cost little.
 		}

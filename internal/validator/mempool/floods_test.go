@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -95,9 +94,6 @@ func outlastCanvass(t *testing.T, number func(judge, batch int) int) {
 
 // Each relay's line can carry its part of 1,000 transfers a second to all the others, and desks offer three times that.
 func TestRelaysThatAreShortOfBandwidthSettleHalfOfWhatTheirLinesCarry(t *testing.T) {
-	if openbug.Fails(t, 77, "a second got into blocks") {
-		return
-	}
 	const relays, carried, transferSize, seconds = 10, 1000, 110, 30
 	w := newWorld(t, relays)
 	for _, n := range w.relays {

@@ -153,7 +153,7 @@ func (p *Pool) requestListed(from stake.Index, m message, mayAsk func(chain.Hash
 	}
 	var lack []chain.Hash
 	for _, digest := range m.digests {
-		if len(lack) < maxRequests && !p.has(digest) && p.intake.bad[digest] == nil && mayAsk(digest) {
+		if len(lack) < maxRequests && !p.has(digest) && p.intake.bad[digest] == nil && !p.mayBeInLinks(digest) && mayAsk(digest) {
 			lack = append(lack, digest)
 		}
 	}

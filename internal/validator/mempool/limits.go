@@ -47,6 +47,12 @@ const (
 	// minFetchWait covers a round trip between regions. The wait before a block's batches
 	// are asked for again doubles from it up to maxFetchWait, or congestion would feed itself.
 	minFetchWait, maxFetchWait = 200 * time.Millisecond, 2 * time.Second
+	// congestionPoll is how often the kernel is asked about the links, at most.
+	congestionPoll = 250 * time.Millisecond
+	// After a slow batch, the room in a cut doubles in paceDoubling, and has no limit after paceLifetime: see pace.go.
+	paceDoubling, paceLifetime = 3 * time.Second, 15 * time.Second
+	// These bound the time between requests for one batch while the links are congested.
+	leastCongestedGap, mostCongestedGap = 2 * time.Second, 8 * time.Second
 	// quickTurnaround is the longest that a trivial job takes on a relay with processor time to spare.
 	quickTurnaround = 20 * time.Millisecond
 	// catchUpPoll is how soon checks and fetches go on once catching up has ended, or is stuck.

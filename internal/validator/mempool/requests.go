@@ -37,6 +37,8 @@ type requested struct {
 	// madeAt is when the batch was last requested for any reason, and fetchedAt when a block's fetch last requested
 	// it. They are kept apart so that a liar who keeps listing a batch can't keep a fetch from asking for it.
 	madeAt, fetchedAt time.Time
+	// missedAt is when the batch was first found missing while the links were full: see mayBeInLinks.
+	missedAt time.Time
 }
 
 func newRequests() requests {
@@ -62,6 +64,9 @@ func (p *Pool) mayRepeat(last time.Time) bool {
 // candidates name the same batch, a request for one candidate makes the others wait too.
 func (p *Pool) takeTurns(f *fetch, missing []chain.Hash) (due []chain.Hash) {
 	for _, digest := range missing {
+		if p.mayBeInLinks(digest) {
+			continue
+		}
 		if last := p.requests.of[digest].fetchedAt; p.now.Sub(last) >= minFetchWait+2*p.lag() && (p.mayRepeat(last) || f.spendRepeat()) {
 			p.requests.update(digest, func(r *requested) { r.fetchedAt = p.now })
 			due = append(due, digest)

@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
+	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
 const (
@@ -54,6 +55,11 @@ type world struct {
 	trace hash.Hash
 	// schedules has the members whose instructions have one.
 	schedules map[uint64]instruction.Schedule
+	// shared, if not zero, is the bytes a second of one link that all messages pass through. It is busy until sharedUntil.
+	shared      int
+	sharedUntil time.Time
+	// feigning are the relays whose links seem congested in any case.
+	feigning stake.Set
 
 	standIn
 	// transfers has every instruction, by the number in its ref.
@@ -305,6 +311,7 @@ func (n *node) boot() {
 		Answered:   func(in *instruction.Instruction) bool { return len(in.Ref) == 8 && n.transferOf([]byte(in.Ref)).final },
 		Changed:    func(time.Time) { n.changes++ },
 		CatchingUp: func(time.Time) bool { return n.catchingUp },
+		Congested:  n.congested,
 		Forged:     func(_ *chain.Block, fault error) { n.alarm = fault },
 	}, n.now)
 	n.do(func() {})
@@ -383,6 +390,10 @@ func (n *node) Send(to stake.Index, payload []byte) bool {
 		queued += second * time.Duration(len(payload)) / time.Duration(n.egress)
 		n.sendingUntil = n.now.Add(queued)
 	}
+	if n.shared > 0 {
+		n.sharedUntil = timer.Later(n.sharedUntil, n.now).Add(second * time.Duration(len(payload)) / time.Duration(n.shared))
+		queued = n.sharedUntil.Sub(n.now)
+	}
 	n.after(queued+n.delay(to), func() {
 		receiver.do(func() {
 			if n.now.Before(receiver.unread[n.index]) {
@@ -393,6 +404,16 @@ func (n *node) Send(to stake.Index, payload []byte) bool {
 		})
 	})
 	return true
+}
+
+func (n *node) congested() (links stake.Set) {
+	for _, other := range n.relays {
+		queued := timer.Later(n.sharedUntil, timer.Later(n.sendingUntil, other.sendingUntil)).Sub(n.now)
+		if other != n && (queued > 100*ms || n.feigning.Has(other.index)) {
+			links.Add(other.index)
+		}
+	}
+	return links
 }
 
 func (n *node) Region(relay stake.Index) string { return string(rune('a' + relay%3)) }

@@ -161,6 +161,7 @@ func (l *ledgerNode) open() (err error) {
 	settings.Table, settings.Report, settings.Transport = l.table, l.link.Send, &l.loop.outgoing
 	settings.Store.KeepCheckpoints, settings.WrapHost, settings.NewVerifier = relayCheckpoints, l.wiring.WrapHost, l.wiring.NewVerifier
 	settings.Remote = l.Home.Ledger.IsRemote()
+	settings.Congested = l.transport.Congested
 	l.node, err = ledgernode.Open(settings, l.clock.Now)
 	return err
 }

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 const (
@@ -26,6 +28,20 @@ type path struct {
 	quietFor time.Duration
 }
 
+func (p path) isCongested() bool {
+	return p.quietFor < inUseTime && (p.losing || p.queueing > maxQueueing)
+}
+
+// Congested returns the peers on whose links packets are being queued or lost.
+func (t *Transport) Congested() (peers stake.Set) {
+	for _, each := range t.allLinks() {
+		if found, known := pathOf(each.socket()); known && found.isCongested() {
+			peers.Add(each.peer)
+		}
+	}
+	return peers
+}
+
 // Congestion estimates the share of the links in use on which packets are being queued or lost. A peer's kernel acknowledges
 // packets however slow its process is, and the acknowledgements queue behind whatever comes in. So this measures the network alone, in both directions.
 func (t *Transport) Congestion() float64 {
@@ -41,7 +57,7 @@ func (t *Transport) Congestion() float64 {
 	}
 	congested := 0
 	for _, each := range paths {
-		if each.losing || each.queueing > maxQueueing {
+		if each.isCongested() {
 			congested++
 		}
 	}
