@@ -1,12 +1,55 @@
 # Bug 77: mass returns on crowded machines, and too little bandwidth
 
-**Known issue.** When hundreds of validators return at once on machines that have little to spare, transfers can wait 20 to 30 s. And a network that is offered more than its links carry settles far less than they could. Leave relays spare cores and bandwidth, and bring validators back in groups.
+**How it showed.** On one machine, `tail-stampede` on 500 validators waited 19 to 27 s when 400 returned, and `tag-team` on 120 waited 31.4 s. With 15 Mbit/s for 12 ledger nodes, 152 rows of 75,000 had an answer after 55 s.
 
-**How it showed.** On one machine, `tail-stampede` on 500 validators waited 19.3 s when 400 returned, and `tag-team` on 120 waited 31.4 s. With 15 Mbit/s for 12 ledger nodes, 152 rows of 60,000 had an answer after 20 s.
+## Returns
 
-**Cause.** Being slow makes work. A slow height has more votes to check, and more candidates, each of whose proposers canvasses and passes on what it finds. And the window measures processors but not links, so batches go stale in queues, and are fetched again over the same links.
+**Cause.** We profiled that `tail-stampede` on 32 cores, of which other work had about five. These are cores, in the 20 s after the return:
 
-**Fix.** In part. A proposer no longer passes on a batch that most relays offered it. We have not played the two crowded cases with that, and it changes nothing in a smaller one in the simulator, where the time goes to votes' signatures.
-For bandwidth, a limit on each batcher's bytes in flight took real processes from 443 rows to 10,465, which is still a collapse. [Rationing by sender](rationing.md#slow-heights) has the figures and the steps.
+| | Before the return | After | Of which |
+|---|---|---|---|
+| The 75 ledger nodes that return | | 8.5 | opening their ledgers 2.1, importing a checkpoint 1.6, replaying 0.9 |
+| The 62 that stayed | 5.3 | 6.5 | They need 12 in a burst |
+| Validators | 2.7, for 100 | 9.4, for 500 | They take 7.7 when all is well. Handshakes were about a tenth of a returning relay's |
 
-**Test.** `TestProposersThatCanvassSendNoRelayWhatItHas`. What is left: `TestRelaysThatAreShortOfBandwidthSettleHalfOfWhatTheirLinesCarry`
+So it was not votes, nor copies of batches, which were an eighth of what arrived. The kernel shares cores by process, and the ledger nodes that the chain ran on got a tenth of a core each.
+A block of the backlog then took 10 s. Rivals and empty blocks followed, but only after that.
+
+**Fix.** A relay whose own start had to wait for a core [puts off its ledger node's start](../docs/storage.md#returning-in-a-crowd), by a random time that is longer the less stake it has. The wait shrinks tenfold once the chain stands still.
+No priority changes, and no ledger node that runs is held back, so [bug 22](bug-22-returning-nodes-starved.md) stays mended.
+
+| Worst wait, one run each | Before | After |
+|---|---|---|
+| Real processes: a short `tail-stampede`, with 56 validators and 25 relays on 4 cores | 9.8 s | 4.1 s |
+| The simulator's test, with 25 relays on 4 cores | 17.4 s | 3.4 s |
+
+**Tried and dropped.** Three rules against the work that a slow height makes. We played them on top of the fix, in [the simulator's case](rationing.md#slow-heights) with `--spread 1`, whose three cores barely carry the steady load.
+
+| At a slowness of | 0.9 | 1.0 | 1.1 |
+|---|---|---|---|
+| The fix alone | 4.6 s | 8.1 s | 34,070 rows late |
+| A slow ledger node executes no candidate that has a rival, and a wave that runs out doubles the emergency wait | 4.6 s | 8.1 s | 34,891 |
+| Those, and a crowded winner of a ticket waits a timeout for each of up to three lower candidates | 7.2 s | 11.5 s | 32,544 |
+
+At 1.1 the cores are too few for the load, and the network settles about five-sixths of it.
+
+## Bandwidth
+
+**Cause.** The window measured processors, but not links. Batches waited in queues for seconds, and each relay asked again for what it lacked, through the same queues. No candidate was ever held by enough relays, so every block was empty.
+
+**Fix.** While the kernel finds the links to half of the relays' stake congested, [batchers cut less and relays wait before they ask](../docs/network.md#full-links). The earlier attempt only refused submissions. That failed because one submission is 0.7 s of the whole link.
+
+| Real processes, 12 ledger nodes on one link of 15 Mbit/s | Offered a second | Answered | Copies among the batches |
+|---|---|---|---|
+| Before | 3,000 | 152 in 55 s | 38% |
+| Only cutting less | 3,000 | 9,280 in 55 s | 54% |
+| With the waits before asking | 3,000 | 26,987 in 55 s | 7% |
+| The same | 9,000 | 21,211 in 45 s | 19% |
+
+The link is an `htb` class on a loopback with an MTU of 1,500, and a queue of 600 KB. It is full throughout. Full batches would carry 1,500 rows a second, but each small one repeats its groups' signatures, and takes twice the bytes for a row.
+Cuts of at least 32 KiB brought back the stalls, and sorting a submission by its senders gained nothing that we could measure.
+
+**Cost.** After a start in a crowd, a ledger node is back up to 30 s later. If the chain needs it meanwhile, transfers wait about 5 s more: 8.3 s in the simulator's test, against 3.0 s.
+After a power cut of crowded machines, ledger nodes start 2 to 5 s later. For up to 15 s after links have been congested, a missing batch is asked for 1 s later.
+
+**Test.** `TestRowsAreAnsweredInTimeWhenACrowdReturnsInABurstToTheComputerOfThoseWhoStayed`, `TestLedgerNodesThatWaitForTheirTurnsStartOnceTheChainNeedsThem`, `TestRelaysThatAreShortOfBandwidthSettleHalfOfWhatTheirLinesCarry`, `TestRelaysThatShareAFullLinkKeepSettlingAndSpeedUpWhenItHasRoom`, `TestFaultyRelaysCannotSlowABatcherByFeigningCongestion`, `TestProposersThatCanvassSendNoRelayWhatItHas`

@@ -79,6 +79,8 @@ These are argued, and not played.
 
 ## Slow heights
 
+*These are the first attempts. [The bug's own page](bug-77-collapse-on-crowded-machines.md) has what mended it.*
+
 Bug 77 has no attacker, but the same shape: what is slow makes more work.
 
 **A crowded return** can be played in a minute. 14 of 48 equal validators are away for 16 s, and all share one computer.
@@ -127,5 +129,5 @@ Flight ends the standstill, but the link still carried 64 MB for about 12 MB of 
 2. **Not needed:** spreading a client's load by stake, since lanes don't bind honest relays.
 3. **Done:** [lanes](#lanes), and skipping.
 4. **Done, in another way:** [claims](#what-a-block-owes).
-5. **Make the batcher's rate the smaller of its lane and its flight.** First give the model a shared link, so that it fails as real processes do, and count the copies by their cause.
-6. **Find which votes the crowded return multiplies,** and stop those while a relay only waits for ledger nodes. This depends on no other step, and needs no attacker, so it may well come first. Put off executing rivals only if that is not enough.
+5. **Done:** a batcher cuts no more than [congested links carry](bug-77-collapse-on-crowded-machines.md#bandwidth).
+6. **Done, in another way:** on real processes the time went to returning ledger nodes, and not to votes, so [those take turns](bug-77-collapse-on-crowded-machines.md#returns).
