@@ -286,7 +286,7 @@ var mutants = []mutant{
 	{"a ticket answers for what forwarders kept from it", mempool + "/censorship.go",
 		`candidate.Ticket != nil && `, `false && `, []string{mempool}},
 	{"a relay batches what has expired by its own clock", mempool + "/shares.go",
-		`if p.isOverdue(s) {`, `if false {`, []string{mempool}},
+		` || p.isOverdue(s) {`, ` {`, []string{mempool}},
 	{"a canvass lists a batch that may yet be dropped", mempool + "/canvass.go",
 		`if h.stage == pending { // An`, `if h.stage < ordered { // An`, []string{mempool}},
 	{"a canvass is never answered", mempool + "/pool.go",
