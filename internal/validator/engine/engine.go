@@ -149,7 +149,7 @@ func (e *Engine) open(clock func() time.Time) error {
 		return err
 	}
 	random := rand.New(rand.NewChaCha8(e.seedFor("stagger")))
-	e.stagger = newStagger(now, e.roster.Electorate(e.core.Electorate), e.self, e.core.Ratified, c.Slowdown, random)
+	e.stagger = newStagger(now, e.roster.Electorate(e.core.Electorate), e.self, e.core.Status, c.Slowdown, random)
 	return e.recallAlarm()
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
@@ -27,8 +28,6 @@ const (
 	// Once the chain waits, what is left of a wait passes hurry times as fast. It doesn't end at once, or one slow
 	// height would let the whole crowd in.
 	hurry = 10
-	// foundingTime is how long after the genesis a relay with an empty disk takes the chain to be waiting for it.
-	foundingTime = time.Minute
 )
 
 // A stagger is a relay's wait before it starts its first ledger node. The zero value is one that is over.
@@ -39,9 +38,10 @@ type stagger struct {
 	height           uint64
 }
 
-// newStagger draws the wait of a validator that has just started at some height, with that slowdown.
-func newStagger(now time.Time, network *chain.Network, self stake.Index, height uint64, slowdown float64, random *rand.Rand) stagger {
-	founding := height == 0 && now.Sub(time.UnixMilli(int64(network.Genesis.Time))) < foundingTime
+// newStagger draws the wait of a validator that has just started, with that status and slowdown.
+func newStagger(now time.Time, network *chain.Network, self stake.Index, core consensus.Status, slowdown float64, random *rand.Rand) stagger {
+	// A founder has a signing record and no blocks, and its chain can't move yet. One that has lost its disk has neither.
+	founding := core.Ratified == 0 && core.Standing != consensus.WithoutRecord
 	if slowdown <= roomySlowdown || !network.IsRelay(self) || founding {
 		return stagger{}
 	}
@@ -53,7 +53,7 @@ func newStagger(now time.Time, network *chain.Network, self stake.Index, height 
 		turnAt:   now.Add(time.Duration(random.Float64() * crowding * longest)),
 		neededAt: now.Add(network.Parameters.BlockInterval.Duration()),
 		// After a power cut of everything, peers may be a pair of heights ahead although nothing moves.
-		height: height + 2,
+		height: core.Ratified + 2,
 	}
 }
 

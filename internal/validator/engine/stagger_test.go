@@ -8,30 +8,31 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 )
 
 func TestOnlyARelayThatReturnsInACrowdWaitsAndTheSmallestWaitLongest(t *testing.T) {
 	const large, usual, small = 0, 1, 7
 	network := chaintest.New(t, []uint64{500, 100, 100, 30, 30, 20, 10, 10, 1}).Network
-	founded := time.UnixMilli(int64(network.Genesis.Time))
+	returning, diskless, founder := consensus.Status{Ratified: 9}, consensus.Status{Standing: consensus.WithoutRecord}, consensus.Status{}
 	for name, c := range map[string]struct {
-		self         stake.Index
-		height       uint64
-		age, longest time.Duration
-		slowdown     float64
+		self     stake.Index
+		core     consensus.Status
+		longest  time.Duration
+		slowdown float64
 	}{
-		"a large relay":                {large, 9, time.Hour, 2 * time.Second, 20},
-		"one of the mean stake":        {usual, 9, time.Hour, 10 * time.Second, 20},
-		"a small one":                  {small, 9, time.Hour, 30 * time.Second, 20},
-		"a small one without its disk": {small, 0, time.Hour, 30 * time.Second, 20},
-		"beside some other work":       {small, 9, time.Hour, 0, 3},
-		"at the founding":              {small, 0, time.Second, 0, 20},
-		"a leaf":                       {8, 9, time.Hour, 0, 20},
+		"a large relay":                {large, returning, 2 * time.Second, 20},
+		"one of the mean stake":        {usual, returning, 10 * time.Second, 20},
+		"a small one":                  {small, returning, 30 * time.Second, 20},
+		"a small one without its disk": {small, diskless, 30 * time.Second, 20},
+		"beside some other work":       {small, returning, 0, 3},
+		"at the founding":              {small, founder, 0, 20},
+		"a leaf":                       {8, returning, 0, 20},
 	} {
-		now, random := founded.Add(c.age), rand.New(rand.NewPCG(1, 1))
+		now, random := time.Unix(1, 0), rand.New(rand.NewPCG(1, 1))
 		var waits []time.Duration
 		for range 100 {
-			waits = append(waits, max(newStagger(now, network, c.self, c.height, c.slowdown, random).turnAt.Sub(now), 0))
+			waits = append(waits, max(newStagger(now, network, c.self, c.core, c.slowdown, random).turnAt.Sub(now), 0))
 		}
 		if least, most := slices.Min(waits), slices.Max(waits); least > c.longest/10 || most < c.longest*9/10 || most > c.longest {
 			t.Errorf("%s waits from %v to %v, and not up to %v", name, least, most, c.longest)
