@@ -181,7 +181,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [74](bug-74-replays-collapse-the-chain.md) | replays from 29% of stake leave most rows unanswered | mended |
 | [75](bug-75-a-censor-holds-a-member-back.md) | a censor held a member to three transfers a block | mended |
 | [76](bug-76-outlast-canvass.md) | `outlast-canvass` takes over 10 s | mended |
-| [77](bug-77-collapse-on-crowded-machines.md) | mass returns on crowded machines, and too little bandwidth | mended |
+| [77](bug-77-collapse-on-crowded-machines.md) | mass returns on crowded machines, and too little bandwidth | **open** |
 | [78](bug-78-full-relays.md) | small relays that dropped votes took 12.7 s when the large ones were full | mended |
 | [79](bug-79-rejection-held-back.md) | two liars held back a rejection for ever, and an instruction that grew too old waited 16 s | mended |
 | [80](bug-80-ending-withheld.md) | two liars withheld a trade's ending, and TypeScript drew relays by number | mended |

@@ -1,5 +1,7 @@
 # Bug 77: mass returns on crowded machines, and too little bandwidth
 
+**Known issue.** When hundreds of validators return to machines that only just carry all their ledger nodes, transfers can wait 15 to 20 s once most of those are back. Leave relays [spare cores](../docs/operating.md#hardware), and bring validators back in groups.
+
 **How it showed.** On one machine, `tail-stampede` on 500 validators waited 19 to 27 s when 400 returned, and `tag-team` on 120 waited 31.4 s. With 15 Mbit/s for 12 ledger nodes, 152 rows of 75,000 had an answer after 55 s.
 
 ## Returns
@@ -15,13 +17,24 @@
 So it was not votes, nor copies of batches, which were an eighth of what arrived. The kernel shares cores by process, and the ledger nodes that the chain ran on got a tenth of a core each.
 A block of the backlog then took 10 s. Rivals and empty blocks followed, but only after that.
 
-**Fix.** A relay whose own start had to wait for a core [puts off its ledger node's start](../docs/storage.md#returning-in-a-crowd), by a random time that is longer the less stake it has. The wait shrinks tenfold once the chain stands still.
+**Fix.** In part. A relay whose own start had to wait for a core [puts off its ledger node's start](../docs/storage.md#returning-in-a-crowd), by a random time that is longer the less stake it has. The wait shrinks tenfold once the chain stands still.
 No priority changes, and no ledger node that runs is held back, so [bug 22](bug-22-returning-nodes-starved.md) stays mended.
+And a ledger node that is back divides the rate at which it repairs its history by its machine's slowdown. Every archive that returns fetches again what it skipped, and indexes it, which was about half as much work as following the chain.
 
-| Worst wait, one run each | Before | After |
-|---|---|---|
-| Real processes: a short `tail-stampede`, with 56 validators and 25 relays on 4 cores | 9.8 s | 4.1 s |
-| The simulator's test, with 25 relays on 4 cores | 17.4 s | 3.4 s |
+| Worst wait | Before | With the turns | And slower repairs |
+|---|---|---|---|
+| **`tail-stampede`, 500 validators on 32 cores** | 36.1, 25.0, 25.3 s | **20.3, 18.2, 15.5 s** | not played |
+| Its late rows | 281,000, 258,000, 143,000 | 161,000, 159,000, 63,000 | |
+| A short one, with 56 validators and 25 relays on 4 cores | 9.8 s | 4.1 s | |
+| The same on 3 cores | | 18.7 s | 6.3 s |
+| A short `tag-team`, with 46 equal stakes on 4 cores | 3.6 s | 3.8 s | |
+| The simulator's test, with 25 relays on 4 cores | 17.4 s | 3.4 s | |
+
+Each figure is one run, and so near the limit small things decide. We could not make the short `tag-team` tip over, and have not played the one with 120 validators again.
+
+**What is left.** With the turns, the 500 waited under 5 s for the first 28 s after the return. Once nearly all 137 ledger nodes were back, heights took over 5 s, and stayed so. That machine had twice waited 10.6 s with everyone up and no fault.
+Repairs begin at just that time, so the first thing to do is to play it with the slower repairs, and to profile it from 140 s on. If heights are still slow, try the first two rules below there:
+in the profiled run a ledger node executed 25 blocks for 18 heights, and three heights of nine were empty. The simulator's case is too small to set those rules off.
 
 **Tried and dropped.** Three rules against the work that a slow height makes. We played them on top of the fix, in [the simulator's case](rationing.md#slow-heights) with `--spread 1`, whose three cores barely carry the steady load.
 
@@ -50,6 +63,6 @@ The link is an `htb` class on a loopback with an MTU of 1,500, and a queue of 60
 Cuts of at least 32 KiB brought back the stalls, and sorting a submission by its senders gained nothing that we could measure.
 
 **Cost.** After a start in a crowd, a ledger node is back up to 30 s later. If the chain needs it meanwhile, transfers wait about 5 s more: 8.3 s in the simulator's test, against 3.0 s.
-After a power cut of crowded machines, ledger nodes start 2 to 5 s later. For up to 15 s after links have been congested, a missing batch is asked for 1 s later.
+After a power cut of crowded machines, ledger nodes start 2 to 5 s later, by the rule. On a crowded machine an archive says `repairing` for up to 16 times as long. For up to 15 s after links have been congested, a missing batch is asked for 1 s later.
 
-**Test.** `TestRowsAreAnsweredInTimeWhenACrowdReturnsInABurstToTheComputerOfThoseWhoStayed`, `TestLedgerNodesThatWaitForTheirTurnsStartOnceTheChainNeedsThem`, `TestRelaysThatAreShortOfBandwidthSettleHalfOfWhatTheirLinesCarry`, `TestRelaysThatShareAFullLinkKeepSettlingAndSpeedUpWhenItHasRoom`, `TestFaultyRelaysCannotSlowABatcherByFeigningCongestion`, `TestProposersThatCanvassSendNoRelayWhatItHas`
+**Test.** `TestRowsAreAnsweredInTimeWhenACrowdReturnsInABurstToTheComputerOfThoseWhoStayed`, `TestLedgerNodesThatWaitForTheirTurnsStartOnceTheChainNeedsThem`, `TestRelaysThatAreShortOfBandwidthSettleHalfOfWhatTheirLinesCarry`, `TestRelaysThatShareAFullLinkKeepSettlingAndSpeedUpWhenItHasRoom`, `TestFaultyRelaysCannotSlowABatcherByFeigningCongestion`, `TestACrowdedMachineFillsItsGapsMoreSlowlyButNeverStops`, `TestProposersThatCanvassSendNoRelayWhatItHas`. What is left: `TestAComputerThatOnlyJustCarriesItsRelaysKeepsTheWaitAfterACrowdHasReturned`

@@ -79,7 +79,7 @@ These are argued, and not played.
 
 ## Slow heights
 
-*These are the first attempts. [The bug's own page](bug-77-collapse-on-crowded-machines.md) has what mended it.*
+*These are the first attempts. [The bug's own page](bug-77-collapse-on-crowded-machines.md) has the later ones.*
 
 Bug 77 has no attacker, but the same shape: what is slow makes more work.
 
@@ -130,4 +130,4 @@ Flight ends the standstill, but the link still carried 64 MB for about 12 MB of 
 3. **Done:** [lanes](#lanes), and skipping.
 4. **Done, in another way:** [claims](#what-a-block-owes).
 5. **Done:** a batcher cuts no more than [congested links carry](bug-77-collapse-on-crowded-machines.md#bandwidth).
-6. **Done, in another way:** on real processes the time went to returning ledger nodes, and not to votes, so [those take turns](bug-77-collapse-on-crowded-machines.md#returns).
+6. **In part, in another way:** on real processes the time went to returning ledger nodes, and not to votes, so [those take turns](bug-77-collapse-on-crowded-machines.md#returns).

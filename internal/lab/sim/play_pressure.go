@@ -11,13 +11,16 @@ type shortages struct{ readings, short int }
 
 func (s shortages) share() float64 { return float64(s.short) / float64(max(s.readings, 1)) }
 
-// watchPressure does as a node does: a process judges whether it is short of cores, and tells its validator how much that slows it.
+// watchPressure does as a node does: a process judges whether it is short of cores, and tells its state machine how much that slows it.
 func (p *process) watchPressure() {
 	ran, waited := p.program.Usage()
 	p.gauge.Update(pressure.Usage{At: dawn.Add(p.world.now), Ran: ran, Waited: waited, CoresAllowed: p.threads}, 0)
 	reading, play := p.gauge.Reading(), p.world.play
 	if p.engine != nil {
 		p.post(true, func(time.Time) { p.engine.SlowDown(reading.Slowdown()) })
+	}
+	if p.ledger != nil {
+		p.post(true, func(time.Time) { p.ledger.SlowDown(reading.Slowdown()) })
 	}
 	if p.ledger != nil && play.zero != 0 && play.clock() >= 0 && play.rows.sent < len(play.rows.fates) {
 		play.shortages.readings++

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/scenario"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/job"
 	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
@@ -199,5 +200,24 @@ func TestLedgerNodesThatWaitForTheirTurnsStartOnceTheChainNeedsThem(t *testing.T
 	play.Costs.Jobs[job.Ledger], play.Costs.Unpacking = 10, 0
 	if got := must.Get(play.Run(1)); got.Late+got.Unanswered > 0 {
 		t.Errorf("%d rows are late and %d unanswered", got.Late, got.Unanswered)
+	}
+}
+
+// The computer only just carries all 25 ledger nodes, and the burst comes once most of the crowd has had its turn.
+func TestAComputerThatOnlyJustCarriesItsRelaysKeepsTheWaitAfterACrowdHasReturned(t *testing.T) {
+	t.Parallel()
+	if openbug.MayFail(t, 77, "late after the return") {
+		return
+	}
+	play := crowdedReturn(66 * time.Second)
+	for index := range play.Workload.Transfers {
+		if at := &play.Workload.Transfers[index].At; *at > 50_000 {
+			*at = 50_000 + (*at-50_000)/2
+		}
+	}
+	got := must.Get(play.Run(1))
+	play.Workload.Faults = nil
+	if steady := must.Get(play.Run(1)); got.Late > 0 && steady.Late == 0 {
+		t.Errorf("%d rows are late after the return, and none if nobody leaves", got.Late)
 	}
 }

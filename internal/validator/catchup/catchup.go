@@ -121,7 +121,7 @@ func New(config Config) *Service {
 	s.fetcher.inquiry = s.inquiry
 	s.server = newServer(&s.Config)
 	s.archives = archives{Service: s, claims: map[stake.Index]claim{}}
-	s.repairs = repairs{Service: s, wakeAt: time.Unix(0, 0)}
+	s.repairs = repairs{Service: s, wakeAt: time.Unix(0, 0), slowdown: 1}
 	return s
 }
 
@@ -156,6 +156,9 @@ func (s *Service) Reach(now time.Time, height uint64) {
 		s.Tick(now)
 	}
 }
+
+// SlowDown says how many times longer this node's work takes than it would with cores to itself. Only repairs heed it.
+func (s *Service) SlowDown(factor float64) { s.repairs.slowdown = min(factor, maxRepairSlowdown) }
 
 // Active reports whether the replica has yet to reach a height that is known to be final.
 func (s *Service) Active() bool { return s.session != nil }

@@ -26,6 +26,9 @@ const (
 	gapRate = 2 << 20
 	// signatureRate is for blocks that lack only desks' signatures.
 	signatureRate = 1 << 20
+	// On a crowded machine the rates are divided by its slowdown, up to this. Fetching, storing and indexing at the
+	// full rate is about half as much work as following the chain, and every relay that has returned does it.
+	maxRepairSlowdown = 16
 )
 
 // repairs fill in what the history lacks. They run only while the relay is caught up, since nothing waits for them.
@@ -41,6 +44,8 @@ type repairs struct {
 	failed bool
 	// paidAt is when everything that was fetched so far will have been paid for, at gapRate or signatureRate.
 	paidAt time.Time
+	// slowdown is what those rates are divided by.
+	slowdown float64
 
 	// lacking are the heights that the last look found to need a block or its signatures.
 	lacking []store.Gap
@@ -231,13 +236,13 @@ func (r *repairs) goBack(each *repair) {
 }
 
 func (r *repairs) charge(now time.Time, each *repair) {
-	rate := time.Duration(gapRate)
+	rate := float64(gapRate)
 	if each.onlySignatures {
 		rate = signatureRate
 	}
 	r.paidAt = timer.Later(r.paidAt, now)
 	for _, batch := range append([][]byte{each.final.Append(nil)}, each.batches...) {
-		r.paidAt = r.paidAt.Add(time.Duration(len(batch)) * time.Second / rate)
+		r.paidAt = r.paidAt.Add(time.Duration(float64(len(batch)) * r.slowdown * float64(time.Second) / rate))
 	}
 }
 

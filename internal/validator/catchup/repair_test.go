@@ -436,3 +436,24 @@ func TestANodeThatStartsFarBelowItsOwnBlocksReplaysThem(t *testing.T) {
 	}
 	must.Succeed(t, c.catchUp(alone))
 }
+
+func TestACrowdedMachineFillsItsGapsMoreSlowlyButNeverStops(t *testing.T) {
+	took := func(slowdown float64) time.Duration {
+		c := newCluster(t, 4, store.Options{KeepHeights: 1000})
+		returning := c.nodes[3]
+		c.follow(5, returning)
+		for range 24 {
+			c.extend(transfers(500))
+		}
+		c.follow(70, c.nodes[0])
+		returning.SlowDown(slowdown)
+		must.Succeed(t, c.catchUp(returning))
+		began := c.now
+		returning.awaitWholeHistory()
+		return c.now.Sub(began)
+	}
+	roomy, crowded, starved := took(1), took(maxRepairSlowdown), took(1000)
+	if crowded < roomy+time.Second || starved != crowded {
+		t.Errorf("the gap took %v, and %v on a crowded machine, and %v on a starved one", roomy, crowded, starved)
+	}
+}

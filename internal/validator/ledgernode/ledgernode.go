@@ -329,6 +329,9 @@ func (n *Node) Tick(now time.Time) {
 	n.settle(now)
 }
 
+// SlowDown is catchup.Service.SlowDown.
+func (n *Node) SlowDown(factor float64) { n.catchUp.SlowDown(factor) }
+
 // Deadline returns when the node next needs a Tick, or zero if it never will. Any call or job may change it.
 func (n *Node) Deadline() time.Time {
 	if n.halted() {

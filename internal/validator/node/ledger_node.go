@@ -115,7 +115,7 @@ func (l *ledgerNode) run(ctx context.Context, stream net.Conn) error {
 	}
 	l.assemble(l.backend(), l.transport.Version)
 	l.metrics.watchLedgerNode(l)
-	status, parts := l.node.Status(), []func(context.Context) error{l.servePeers, l.reportPressure}
+	status, parts := l.node.Status(), []func(context.Context) error{l.servePeers, l.adaptToPressure}
 	if status.Relay {
 		if err := l.listenForDesks(); err != nil {
 			return err

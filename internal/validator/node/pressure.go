@@ -43,6 +43,8 @@ func (v *validator) adaptToPressure(ctx context.Context) error {
 	})
 }
 
-func (l *ledgerNode) reportPressure(ctx context.Context) error {
-	return l.watchPressure(ctx, func(pressure.Reading) {})
+func (l *ledgerNode) adaptToPressure(ctx context.Context) error {
+	return l.watchPressure(ctx, func(reading pressure.Reading) {
+		l.loop.inTurn(func(time.Time) { l.node.SlowDown(reading.Slowdown()) })
+	})
 }
