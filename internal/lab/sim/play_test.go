@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"strings"
@@ -219,5 +220,28 @@ func TestAComputerThatOnlyJustCarriesItsRelaysKeepsTheWaitAfterACrowdHasReturned
 	play.Workload.Faults = nil
 	if steady := must.Get(play.Run(1)); got.Late > 0 && steady.Late == 0 {
 		t.Errorf("%d rows are late after the return, and none if nobody leaves", got.Late)
+	}
+}
+
+// Every 2 s, another 30% of stake is cut off from the rest, or is paused and so cut off from the desks too. The rows
+// come at every moment of those 2 s, so some go to a relay just as it is cut off.
+func TestRelaysThatAreCutOffInTurnKeepThePromisedWait(t *testing.T) {
+	t.Parallel()
+	const validators, away, length = 40, 12, 30 * time.Second
+	for seed, paused := range []bool{false, true} {
+		random, play := rand.New(rand.NewPCG(uint64(seed), 0)), playOf(validators, length)
+		for at := workload.Millis(1_000); at.Duration() < length; at += 2_000 {
+			order := random.Perm(validators)
+			begin := workload.Fault{At: at, Action: workload.Partition, Sides: [][]int{order[:away], order[away:]}}
+			end := workload.Fault{At: at + 2_000, Action: workload.Heal}
+			if paused {
+				begin = workload.Fault{At: at, Action: workload.Pause, Validators: order[:away]}
+				end = workload.Fault{At: end.At, Action: workload.Resume, Validators: order[:away]}
+			}
+			play.Workload.Faults = append(play.Workload.Faults, begin, end)
+		}
+		if got := must.Get(play.Run(uint64(seed))); got.Unanswered > 0 || got.Worst >= promisedWait {
+			t.Errorf("paused %t: %d rows are unanswered, and one waited %v", paused, got.Unanswered, got.Worst)
+		}
 	}
 }

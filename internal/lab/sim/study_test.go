@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
-	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -163,17 +162,22 @@ func TestARetiredRelayLeavesThoughItSkipsAHeight(t *testing.T) {
 	}
 }
 
-// Few seeds cut off each relay just as the desk turns to it, and any change to the protocol moves them.
-func TestRelaysThatAreCutOffInTurnKeepThePromisedWait(t *testing.T) {
-	if openbug.MayFail(t, 91, "a transfer waited") {
-		return
-	}
-	study := Study{Stakes: must.Get(stake.Generate("equal", 40, 0)), Parameters: withRelays(8), Share: 0.3, Strategy: "flicker"}
-	for _, seed := range []uint64{56, 208, 265} {
-		result, err := study.Attack(seed)
-		must.Succeed(t, err)
-		if worst := result.Waits.Quantile(1); worst >= promisedWait {
-			t.Fatalf("with seed %d a transfer waited %v", seed, worst)
+// farApart is a study of 40 equal stakes in which every trip takes nearly the 80 ms that the protocol's sum allows.
+func farApart(t *testing.T, strategy string) Study {
+	study := smallStudy(t, 40)
+	study.Stakes, study.Strategy = slices.Repeat([]uint64{1000}, len(study.Stakes)), strategy
+	study.prepare = func(w *world) {
+		w.delays.extra = 74 * time.Millisecond
+		for _, m := range w.machines {
+			m.region = 0
 		}
+	}
+	return study
+}
+
+func TestAnAttestationThatIsShownEarlyEarnsNoVeto(t *testing.T) {
+	result := must.Get(farApart(t, "veto-blocks").Attack(33))
+	if result.Tricks["attested early"] == 0 || result.Tricks["vetoed a block"] > 0 {
+		t.Errorf("the tricks are %v", result.Tricks)
 	}
 }

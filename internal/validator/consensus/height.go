@@ -183,7 +183,7 @@ func (c *Core) isSealSpoilt() bool {
 	if h.unsealedAt.IsZero() {
 		h.unsealedAt = c.clock.Now
 	}
-	return c.clock.Due(h.unsealedAt.Add(c.timers.sealWait()))
+	return c.clock.Due(timer.Later(h.unsealedAt.Add(c.timers.sealWait()), h.enteredAt.Add(c.timers.sealRound())))
 }
 
 // isHopeless reports whether a sequential iteration may be given up before its timeout, because its candidate was

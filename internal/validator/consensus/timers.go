@@ -70,6 +70,12 @@ func (t *timers) canvassTime() time.Duration { return t.timeout * 5 / 6 }
 // short, since the two are gathered together, and each Seal vote travels just ahead of its Attest.
 func (t *timers) sealWait() time.Duration { return t.timeout / 6 }
 
+// sealRound is the least time from a closing block's ratification until its seal is given up: the 360 ms of a round with
+// an honest collector, and sealWait. An attacker can add its own votes to the first few, and so have the attestation
+// long before the others make the seal. Validators would then request the emergency block for nothing, and the attacker
+// could keep that certificate, and use it to replace an honest candidate.
+func (t *timers) sealRound() time.Duration { return t.timeout*3/5 + t.sealWait() }
+
 // attestationWait is how long a closing block may go without an attestation before its seal is given up.
 func (t *timers) attestationWait() time.Duration { return t.stallTime() }
 

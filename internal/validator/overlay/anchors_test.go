@@ -190,3 +190,19 @@ func TestARelayOfAFlatTableStartsWithFewLinks(t *testing.T) {
 		t.Errorf("it greets %d peers", greeted.Len())
 	}
 }
+
+// The first proposer keeps its validated block back, and shows it to two relays just before emergency mode opens. They
+// then wait for a block that the others don't have. The sum for the longest wait has no room for that.
+func TestARivalThatFewRelaysAreShownHoldsUpNoHonestBlock(t *testing.T) {
+	if openbug.Fails(t, 91, "await all attested 5") {
+		return
+	}
+	c := newCluster(t)
+	c.mustPlay("the rival is kept back", "await all attested 4.* within=20s\ndrop validate 5.0\ndrop check 5.0\ndrop ratify 5.0\nawait all signs validate 5.0\nrun 550ms")
+	rival := *c.blockNamed("5.0")
+	c.validate(&rival)
+	for _, shown := range c.validators[relayA:relayC] {
+		shown.carryOut(shown.router.Receive(c.now, relayD, &Validated{&rival}))
+	}
+	c.mustPlay("two relays have it", "await all attested 5.* within=500ms")
+}
