@@ -94,10 +94,7 @@ func (l *load) submit(t *transfer) {
 	}
 	entry := l.entries[l.random.IntN(entryRelays)]
 	if entry == nil || !entry.servesDesks() {
-		l.after(failover, func() {
-			l.replaceEntries()
-			l.submit(t)
-		})
+		l.failOver(t, failover)
 		return
 	}
 	p := entry.ledgerNode
@@ -108,7 +105,20 @@ func (l *load) submit(t *transfer) {
 			}
 		})
 	})
-	l.after(resubmitAfter, func() { l.submit(t) })
+	l.after(loadTrip, func() {
+		if entry.servesDesks() {
+			l.after(resubmitAfter-loadTrip, func() { l.submit(t) })
+		} else { // It went while the transfer was on its way, and so acknowledges nothing.
+			l.failOver(t, failover-loadTrip)
+		}
+	})
+}
+
+func (l *load) failOver(t *transfer, wait time.Duration) {
+	l.after(wait, func() {
+		l.replaceEntries()
+		l.submit(t)
+	})
 }
 
 func (p *process) hasFinal(t *transfer) bool {
