@@ -19,7 +19,7 @@ What is left takes wrong clocks on a third of stake or more, and [no protocol ca
 **What we had wrong.** The first fix took the new time only when a final block didn't fit the old, so a quorum that was put right kept a wrong time for good. The second voted by the old time alone, so after a pause a new sale counted as of the day before.
 The third opened heights by the old time, and after a jump back made 146 in 6 s. And a needed validator whose clock was put right kept the chain to the old time for five minutes, though all the others showed the new.
 
-**Cost.** Transfers wait while a quorum's clocks show a later day. The blocks that were refused meanwhile are judged again as soon as the clocks go back: with the six seconds above, the worst wait is 7.8 s. A clock that was right to jump is followed later than it was. The API has a new condition, `FollowRequest` a new field, and a block may hold two digests of nonces for each relay.
+**Cost.** Transfers wait while a quorum's clocks show a later day. The blocks that were refused meanwhile are judged again as soon as the clocks go back: with the six seconds above, the worst wait in two runs was 8.0 s. A clock that was right to jump is followed later than it was. The API has a new condition, `FollowRequest` a new field, and a block may hold two digests of nonces for each relay.
 The bench's `clock` fault reaches the votes only with a restart, which the scenario `clocks-at-start` and the schedule `skewed-start` add.
 
 **Test.** `TestClocksThatJumpToAnotherDayNeitherBackdateNorRunTheChainsTimeAhead`, `TestNoBlockIsDatedOnADayThatHasEndedByAClockThatIsInDoubt`, `TestTheChainsTimeWaitsAtOnceForClocksThatAreSetBack`, `TestClocksThatAreSetBackDoNotHurryTheChain`, `TestANodeWhoseClockIsFarFromTheChainsTimeIsNotHealthyUntilItIsPutRight`, `TestAJumpIsReportedAndNotFollowed`, `TestAJumpThatLastsIsFollowedThoughTheChainFitsTheOldTime`, `TestAJumpIsFollowedIfAThirdOfStakeShowsTheNewTime`, `TestBlocksThatAJumpMadeLookBackdatedAreTakenOnceItIsUndone`, `TestTheTimeOfASuspensionCountsAtOnce`, `TestAnObserverWithASlowClockIsNotSureOfAnOldChain`.
