@@ -50,7 +50,8 @@ func (c *Client) History(ctx context.Context, signer instruction.Signer, from Cu
 	return c.readHistory(ctx, subject{signer: signer}, from, last, each)
 }
 
-// SentHistory is like History, but only of the instructions that the signer has sent. So no other member can make it slow.
+// SentHistory is like History, but has only the endings of the instructions that the signer has sent. So no other member
+// can make it slow, as a counterparty could with the steps of a trade that it holds and releases.
 func (c *Client) SentHistory(ctx context.Context, signer instruction.Signer, from Cursor, last uint64, each func(*receipt.Receipt, Cursor) error) error {
 	return c.readHistory(ctx, subject{signer, true}, from, last, each)
 }
@@ -61,8 +62,9 @@ type subject struct {
 	onlySent bool
 }
 
-func (s subject) covers(in *instruction.Instruction) bool {
-	return in.Concerns(s.signer.Member) && (!s.onlySent || in.Sender() == s.signer.Member)
+func (s subject) covers(r *receipt.Receipt) bool {
+	in := &r.Instruction
+	return in.Concerns(s.signer.Member) && (!s.onlySent || in.Sender() == s.signer.Member && r.Outcome.Ended())
 }
 
 func (c *Client) readHistory(ctx context.Context, of subject, from Cursor, last uint64, each func(*receipt.Receipt, Cursor) error) error {
@@ -204,7 +206,7 @@ func (s *stretch) fromNode(ctx context.Context, n *Connection, last uint64) (rec
 		}
 		for _, inclusion := range page.Inclusions {
 			r, err := block.Open(inclusion)
-			if err != nil || !s.covers(&r.Instruction) {
+			if err != nil || !s.covers(r) {
 				return nil, errors.Join(ErrForged, err)
 			}
 			if cursor.before(r) {

@@ -348,6 +348,23 @@ func TestASentHistoryHasNothingThatOthersHaveSent(t *testing.T) {
 	}
 }
 
+// A counterparty can give a trade any number of steps.
+func TestASentHistoryHasNoSteps(t *testing.T) {
+	t.Parallel()
+	chain := apitest.Start(t, 1)
+	waiting := *chain.Transfer("waits", 1e15)
+	waiting.Schedule.Wait = true
+	waiting.Sign(chain.Genesis.ChainID(), payer)
+	chain.Offer(waiting.Encode())
+	chain.Step()
+	chain.Step()
+	c := warmClient(t, chain, nodesOf(chain))
+	refuse := func(r *receipt.Receipt, _ Cursor) error { return errors.New(r.Outcome.String()) }
+	if err := c.SentHistory(testContext(t), payer, Cursor{Height: 1}, 1, refuse); err != nil || len(history(t, c, Cursor{Height: 1}, 1)) != 1 {
+		t.Errorf("it has a step, or the whole history has none: %v", err)
+	}
+}
+
 func TestAnAnswerOfEmptyElementsIsNotDecoded(t *testing.T) {
 	t.Parallel()
 	chain := startPaid(t, 1)

@@ -9,8 +9,9 @@
 The first fix missed that instructions whose receipts waited behind the flood counted towards the 4,096 that may be on their way, and so closed the inbox. They no longer do.
 
 And a gateway that had not read its own receipts couldn't know a TxId to be new, since relays can tell it only for the window. So a flood that put it further behind closed the inbox too.
-It now looks ahead: it asks nodes for the outcomes of only what its member has sent, to which nobody else can add.
+It now looks ahead: it asks nodes for the endings of only what its member has sent, to which nobody else can add.
+At first that look had the steps too, which a counterparty can multiply by `HOLD` and `RELEASE`. And it ran within a turn, which threw it away if 128 blocks took over 10 s. It now runs beside the turns.
 
 **Cost.** Replies keep the ledger's order, so they still come after those for a flood. `WatchOutcomes` has the new field `only_sent`.
 
-**Test.** `TestInstructionsWhoseRepliesWaitBehindAFloodDoNotCloseTheInbox`, `TestALongFloodDoesNotHoldUpTheInboxOfAGatewayWithoutAnArchive`, `TestARefThatIsUsedBehindALongFloodIsNoNewTxId`, `TestASentHistoryHasNothingThatOthersHaveSent`, `TestReceiptsThatTakeLongerThanATurnAreFetchedOnceWhileMessagesGoOn`, `TestAHistoryGoesOnWhenAQuietTimeIsFollowedByABusyOne`, `TestAnotherMembersAllegementsDoNotHoldUpTheInbox`
+**Test.** `TestInstructionsWhoseRepliesWaitBehindAFloodDoNotCloseTheInbox`, `TestALongFloodDoesNotHoldUpTheInboxOfAGatewayWithoutAnArchive`, `TestARefThatIsUsedBehindALongFloodIsNoNewTxId`, `TestALookAheadMayTakeLongerThanATurn`, `TestASentHistoryHasNothingThatOthersHaveSent`, `TestASentHistoryHasNoSteps`, `TestReceiptsThatTakeLongerThanATurnAreFetchedOnceWhileMessagesGoOn`, `TestAHistoryGoesOnWhenAQuietTimeIsFollowedByABusyOne`, `TestAnotherMembersAllegementsDoNotHoldUpTheInbox`

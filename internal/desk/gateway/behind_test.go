@@ -265,3 +265,41 @@ func TestARefThatIsUsedBehindALongFloodIsNoNewTxId(t *testing.T) {
 		}
 	}
 }
+
+// A slowLook is a slow line on which it is the member's own receipts that wait.
+type slowLook slowLine
+
+func (n slowLook) SentHistory(ctx context.Context, signer instruction.Signer, from client.Cursor, last uint64, each func(*receipt.Receipt, client.Cursor) error) error {
+	n.asked <- ctx
+	if _, limited := ctx.Deadline(); limited {
+		return context.DeadlineExceeded
+	}
+	<-n.arrived
+	return n.network.SentHistory(ctx, signer, from, last, each)
+}
+
+func TestALookAheadMayTakeLongerThanATurn(t *testing.T) {
+	o := vouchedFor(t)
+	for i := range 8 * turnSize {
+		o.offer(o.purchase(fmt.Sprint("P", i), 1))
+	}
+	o.step()
+	o.offer(pay("S"))
+	o.step()
+	o.step()
+	o.horizon = o.now
+	o.send("a", o.sale("S"))
+	o.send("b", o.sale("other"))
+	o.turn()
+	line := slowLook{o.network, make(chan context.Context, 10), make(chan struct{})}
+	o.gateway.Network, o.gateway.start = line, o.gateway.workers.Go
+	o.gateway.turn(t.Context())
+	o.gateway.turn(t.Context())
+	close(line.arrived)
+	o.gateway.workers.Wait()
+	o.gateway.start = func(work func()) { work() }
+	o.gateway.turn(t.Context())
+	if len(line.asked) != 1 || len(o.terms["S"]) > 0 || len(o.terms["other"]) != 1 {
+		t.Errorf("it looked %d times, and sent the used ref %d times and a new one %d times", len(line.asked), len(o.terms["S"]), len(o.terms["other"]))
+	}
+}

@@ -203,7 +203,7 @@ func (g *Gateway) turn(ctx context.Context) (trouble, err error) {
 	// Messages don't wait for the receipts that are still to be read: another member can add to those without end. But
 	// they do wait while none can be read, since they would get no reply.
 	if trouble == nil {
-		trouble, err = g.readMessages(asking)
+		trouble, err = g.readMessages(ctx, asking)
 	}
 	if err == nil {
 		err = g.commit()

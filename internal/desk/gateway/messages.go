@@ -26,7 +26,7 @@ type arrival struct {
 
 // readMessages acts on the messages that the last turn claimed. If the network can't say who
 // a party is, or whether a TxId is new, that message and those behind it wait for the next turn.
-func (g *Gateway) readMessages(ctx context.Context) (trouble, err error) {
+func (g *Gateway) readMessages(ctx, asking context.Context) (trouble, err error) {
 	_, names, err := g.folders.list(inboxFolder, claimedPrefix, g.Progress.Read)
 	room := maxUnanswered - g.withoutReceipt()
 	if room <= 0 {
@@ -39,7 +39,7 @@ func (g *Gateway) readMessages(ctx context.Context) (trouble, err error) {
 			g.firstSeen[arrivals[i].number] = g.now()
 		}
 	}
-	past, trouble := g.askAboutThePast(ctx, arrivals)
+	past, trouble := g.askAboutThePast(ctx, asking, arrivals)
 	for i := 0; i < min(len(arrivals), room) && trouble == nil; i++ {
 		trouble = g.take(arrivals[i], past)
 		if trouble == nil {
@@ -65,7 +65,8 @@ func (g *Gateway) parse(name string) arrival {
 
 // askAboutThePast asks the network whether the arrivals' refs have been used in some way that the entries don't show:
 // in a block that the gateway has yet to read, or before its first start, perhaps by a gateway whose state is lost.
-func (g *Gateway) askAboutThePast(ctx context.Context, arrivals []arrival) (_ map[string]client.Use, trouble error) {
+// asking ends with the turn, and ctx only with the gateway.
+func (g *Gateway) askAboutThePast(ctx, asking context.Context, arrivals []arrival) (_ map[string]client.Use, trouble error) {
 	var refs []string
 	for _, a := range arrivals {
 		if a.faults == nil && a.Kind == iso20022.SettlementInstruction && a.TransactionID() != "" {
@@ -74,16 +75,16 @@ func (g *Gateway) askAboutThePast(ctx context.Context, arrivals []arrival) (_ ma
 	}
 	since := g.repeatsCountFrom()
 	if since < g.Progress.Began {
-		return g.Network.Uses(ctx, g.Signer, refs, time.UnixMilli(since))
+		return g.Network.Uses(asking, g.Signer, refs, time.UnixMilli(since))
 	}
-	uses, trouble := g.usesBeyondEntries(ctx, refs, since)
+	uses, trouble := g.usesBeyondEntries(asking, refs, since)
 	if trouble != nil || !slices.ContainsFunc(refs, func(ref string) bool { return !uses[ref].Known() }) {
 		return uses, trouble
 	}
 	if trouble := g.lookAhead(ctx); trouble != nil {
 		return nil, trouble
 	}
-	return g.usesBeyondEntries(ctx, refs, since)
+	return g.usesBeyondEntries(asking, refs, since)
 }
 
 // repeatsCountFrom returns the time since which a TxId may have been signed, and would now be a repeat.

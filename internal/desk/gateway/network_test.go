@@ -128,7 +128,7 @@ func (n *network) History(_ context.Context, signer instruction.Signer, from cli
 
 func (n *network) SentHistory(ctx context.Context, signer instruction.Signer, from client.Cursor, last uint64, each func(*receipt.Receipt, client.Cursor) error) error {
 	return n.History(ctx, signer, from, last, func(r *receipt.Receipt, after client.Cursor) error {
-		if r.Instruction.Sender() != signer.Member {
+		if r.Instruction.Sender() != signer.Member || !r.Outcome.Ended() {
 			return nil
 		}
 		return each(r, after)
@@ -150,7 +150,7 @@ func (n *network) Uses(_ context.Context, signer instruction.Signer, refs []stri
 	uses := map[string]client.Use{}
 	for _, ref := range refs {
 		r := n.newest(func(in *instruction.Instruction) bool { return in.Sender() == signer.Member && in.Ref == ref })
-		if r != nil && int64(r.Time) >= n.horizon.UnixMilli() {
+		if r != nil && (int64(r.Time) >= n.horizon.UnixMilli() || !r.Outcome.Ended()) {
 			uses[ref] = client.Use{By: &r.Instruction}
 		} else if !n.horizon.After(since) {
 			uses[ref] = client.Use{NewUntil: n.now}

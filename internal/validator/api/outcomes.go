@@ -196,8 +196,8 @@ func (s *Server) outcomesPage(member, height uint64, skip int, onlySent bool) (*
 	leaves, final := outcomes.Concerning(member), outcomes.Final
 	page := &v1.WatchOutcomesResponse{Block: describe(v1.Stage_STAGE_FINAL, &final.Header), Finality: final.Finality.Append(nil), NextHeight: height + 1}
 	for ; skip < len(leaves) && len(page.Inclusions) < receiptsPerMessage; skip++ {
-		body, _ := outcomes.Leaf(leaves[skip])
-		if sender, _ := instruction.NameOf(body); sender == member || !onlySent {
+		body, outcome := outcomes.Leaf(leaves[skip])
+		if sender, _ := instruction.NameOf(body); sender == member && outcome.Ended() || !onlySent {
 			page.Inclusions = append(page.Inclusions, inclusion(&outcomes.Excerpt, leaves[skip]))
 		}
 	}

@@ -1475,7 +1475,7 @@ type WatchOutcomesRequest struct {
 	FromHeight uint64 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
 	// How many outcomes of that block to skip. To resume, repeat the last next_skip.
 	Skip uint32 `protobuf:"varint,2,opt,name=skip,proto3" json:"skip,omitempty"`
-	// Leaves out the outcomes of other members' instructions.
+	// Leaves out steps, and the outcomes of other members' instructions.
 	OnlySent      bool `protobuf:"varint,3,opt,name=only_sent,json=onlySent,proto3" json:"only_sent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
