@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -164,5 +165,24 @@ func TestAValidatorThatStopsForWantOfTheNewVersionHasNotCrashed(t *testing.T) {
 		if v.watch(ended); reported != crashed || v.process != nil {
 			t.Errorf("after the news %q, a crash is reported: %v", news, reported)
 		}
+	}
+}
+
+// Among 2,000 members, a share is 1,048 open instructions, 16,777 accounts and 134,217 positions.
+func TestTheQuotasFitAWorkloadWithOneLargeMember(t *testing.T) {
+	options := smallOptions(t.TempDir())
+	w := options.Workload
+	for member := range uint64(2000) {
+		w.Holdings = append(w.Holdings, workload.Holding{Account: workload.Account{Member: member}, Asset: "EUR", Quantity: 1})
+	}
+	for number := range uint64(40_000) {
+		w.Holdings = append(w.Holdings, workload.Holding{Account: workload.Account{Number: 1 + number}, Asset: "EUR", Quantity: 1})
+	}
+	waiting := workload.Terms{Kind: workload.Pay, To: workload.Account{Member: 1}, Currency: "EUR", Amount: 9, GiveUp: 1000}
+	w.Transfers = slices.Repeat([]workload.Transfer{{Terms: waiting}}, 2000)
+	file := newGenesis(options, 1)
+	must.Get(openingOf(w).Encode(io.Discard, file))
+	if got := file.Settlement; got.MaxOpen != 16_000 || got.MaxAccounts != 80_002 || got.MaxPositions != 160_004 {
+		t.Errorf("the quotas are %+v", got)
 	}
 }

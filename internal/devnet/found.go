@@ -187,7 +187,29 @@ func newGenesis(options Options, secrets secrets) *genesis.File {
 		first := []uint64{file.Members[0].ID}
 		file.Roles = genesis.Roles{Issuers: first, CashAgents: first, Operators: first, OperatorThreshold: 1}
 	}
+	ledger.FitQuotas(file, ledger.Limits{Open: mostOpen(options.Workload.Transfers)})
 	return file
+}
+
+// mostOpen returns a quota of open instructions that refuses no row, even if all that may stay open do so at once.
+func mostOpen(rows []workload.Transfer) (most int) {
+	sent, unagreed := map[uint64]int{}, map[[2]uint64]int{}
+	count := func(sender, other uint64, kind workload.Kind) {
+		sent[sender]++
+		if kind != workload.DVP {
+			unagreed[[2]uint64{sender, other}]++
+		}
+		most = max(most, sent[sender], ledger.UnagreedParts*unagreed[[2]uint64{sender, other}])
+	}
+	for _, row := range rows {
+		if row.MayStayOpen() {
+			count(row.From.Member, row.To.Member, row.Kind)
+		}
+		if row.Kind == workload.Matched {
+			count(row.To.Member, row.From.Member, row.Kind)
+		}
+	}
+	return most
 }
 
 func (c *Cluster) newHome(site site, options Options) config.Home {

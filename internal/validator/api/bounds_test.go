@@ -195,12 +195,18 @@ func TestEvidenceComesInPages(t *testing.T) {
 
 // A gateway takes its member's open trades in the order of this listing.
 func TestOneMembersUnmatchedInstructionsDoNotBuryAnothersTrade(t *testing.T) {
+	checkNoBurial(t, instruction.Instruction{Kind: instruction.Deliver, ISIN: apitest.Bond, Quantity: 1, Currency: "EUR", Amount: 1})
+}
+
+func TestOneMembersWaitingPaymentsDoNotBuryAnothersTrade(t *testing.T) {
+	checkNoBurial(t, instruction.Instruction{Kind: instruction.Pay, Currency: "EUR", Amount: 1, Schedule: instruction.Schedule{Hold: true}})
+}
+
+func checkNoBurial(t *testing.T, terms instruction.Instruction) {
 	d := newDesk(t, func(file *genesis.File) { file.Settlement.MaxOpen = 11_650 }) // The default among 180 members.
 	deliver := func(from uint64, ref string) {
-		in := instruction.Instruction{
-			Kind: instruction.Deliver, Ref: ref, Expiry: 1 << 50, ISIN: apitest.Bond, Quantity: 1, Currency: "EUR", Amount: 1,
-			From: instruction.Account{Member: from, ID: "0"}, To: instruction.Account{Member: 2, ID: "7"},
-		}
+		in := terms
+		in.Ref, in.Expiry, in.From, in.To = ref, 1<<50, instruction.Account{Member: from, ID: "0"}, instruction.Account{Member: 2, ID: "7"}
 		in.Sign(d.ID, ledgertest.Signer(from, 0))
 		d.Offer(in.Encode())
 	}

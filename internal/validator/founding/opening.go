@@ -17,7 +17,7 @@ type Opening struct {
 	Holdings []ledger.Holding
 }
 
-// Encode writes the opening state and returns the hash that genesis needs.
+// Encode writes the opening state and returns the hash that genesis needs. It fits the file's quotas to that state.
 func (o Opening) Encode(out io.Writer, file *genesis.File) (genesis.Hash, error) {
 	members := map[uint64]bool{}
 	for _, member := range file.Members {
@@ -37,7 +37,29 @@ func (o Opening) Encode(out io.Writer, file *genesis.File) (genesis.Hash, error)
 	if err != nil {
 		return hash, fmt.Errorf("holdings: %w", err)
 	}
+	ledger.FitQuotas(file, o.needs())
 	return hash, nil
+}
+
+// needs returns the quotas with which every member can double. Others can fill only half of the quota of positions.
+func (o Opening) needs() (needed ledger.Limits) {
+	accounts, positions, seen := map[uint64]int{}, map[uint64]int{}, make(map[instruction.Account]bool, len(o.Accounts))
+	open := func(account instruction.Account) {
+		if !seen[account] {
+			seen[account] = true
+			accounts[account.Member]++
+			needed.Accounts = max(needed.Accounts, 2*accounts[account.Member])
+		}
+	}
+	for _, account := range o.Accounts {
+		open(account.Account)
+	}
+	for _, holding := range o.Holdings {
+		open(holding.Account)
+		positions[holding.Account.Member]++
+		needed.Positions = max(needed.Positions, 4*positions[holding.Account.Member])
+	}
+	return needed
 }
 
 // readOpening reads the files of accounts and of holdings. Either path may be empty.

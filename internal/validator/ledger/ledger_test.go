@@ -106,7 +106,7 @@ func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
 }
 
 // Every founder starts with 15 positions, and there is room for one more member and one more asset.
-var tightLimits = Limits{Members: ledgertest.Founders + 1, Assets: 4, AssetsMade: 1, Accounts: 6, Positions: 16, Unsolicited: 15, KeyVersions: 3, Open: 2, Payouts: 3, Work: standardLimits.Work}
+var tightLimits = Limits{Members: ledgertest.Founders + 1, Assets: 4, AssetsMade: 1, Accounts: 6, Positions: 16, Unsolicited: 15, KeyVersions: 3, Open: 2, Unagreed: 2, Payouts: 3, Work: standardLimits.Work}
 
 func TestEveryStateAtTheLimitsSurvivesACheckpoint(t *testing.T) {
 	if seen := runTrials(t, tightLimits); seen[instruction.LimitReached] == 0 || seen[instruction.TooManyOpen] == 0 {
@@ -117,9 +117,18 @@ func TestEveryStateAtTheLimitsSurvivesACheckpoint(t *testing.T) {
 // There is room for both of the assets that the opening lacks, but not for one member to make them both.
 func TestAgreesWithNaiveLedgerOnWhoMayMakeAssets(t *testing.T) {
 	limits := standardLimits
-	limits.AssetsMade = 1
+	limits.AssetsMade, limits.SpareAssets = 1, 0
 	if seen := runTrials(t, limits); seen[instruction.LimitReached] == 0 {
 		t.Errorf("the trials never reached the limit: %v", seen)
+	}
+}
+
+// Only the first of the assets that the opening lacks can be made, as a spare one.
+func TestAgreesWithNaiveLedgerOnWhatMembersLeaveOthers(t *testing.T) {
+	limits := standardLimits
+	limits.Unagreed, limits.AssetsMade, limits.SpareAssets = 2, 0, tightLimits.Assets
+	if seen := runTrials(t, limits); seen[instruction.TooManyOpen] == 0 || seen[instruction.LimitReached] == 0 {
+		t.Errorf("the trials never reached the limits: %v", seen)
 	}
 }
 
@@ -421,8 +430,11 @@ var founding = sync.OnceValue(func() *genesis.File {
 func TestTheDefaultQuotasLeaveRoomForEveryMember(t *testing.T) {
 	const members = 180
 	limits := limitsOf(&genesis.File{Members: make([]genesis.Member, members)})
-	if members*limits.AssetsMade > limits.Assets {
-		t.Errorf("%d issuers can use up all assets", limits.Assets/limits.AssetsMade+1)
+	if members*limits.AssetsMade+limits.SpareAssets > limits.Assets {
+		t.Errorf("%d issuers can use up all assets", (limits.Assets-limits.SpareAssets)/limits.AssetsMade+1)
+	}
+	if !limits.mayMakeAsset(32_767, 100_000) || limits.mayMakeAsset(32_768, 100_000) || limits.mayMakeAsset(limits.AssetsMade, limits.SpareAssets) {
+		t.Error("an issuer can't have 32,768 of the spare assets, or can have more")
 	}
 	if open := members * int64(limits.Open); open > 1<<22 {
 		t.Errorf("the members can keep %d trades in every relay's memory", open)

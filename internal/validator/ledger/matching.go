@@ -26,7 +26,7 @@ func (x *execution) enter(p *prepared, body []byte) instruction.Outcome {
 		t.held = t.sidesOf(sender)
 	}
 	other := x.matchFor(&p.Instruction, &t)
-	full := other == nil && x.isAtQuota(&t, p.Kind)
+	full := other == nil && x.isAtQuota(&t)
 	switch {
 	case other != nil:
 		t = joined(&t, other)
@@ -53,10 +53,9 @@ func (x *execution) enter(p *prepared, body []byte) instruction.Outcome {
 }
 
 // isAtQuota reports whether a trade's sender has no room for it, if it matches nothing and stays open.
-func (x *execution) isAtQuota(t *trade, kind instruction.Kind) bool {
+func (x *execution) isAtQuota(t *trade) bool {
 	limits, pair := &x.ledger.Limits, t.pair()
-	return x.register.shareOf(pair.sender).open >= limits.Open ||
-		kind.OneSided() && pair.sender != pair.other && x.queues.alleged[pair] >= limits.unmatched()
+	return x.register.shareOf(pair.sender).open >= limits.Open || t.isUnagreed() && x.queues.unagreed[pair] >= limits.Unagreed
 }
 
 // matchFor returns the unmatched trade that is the other side of an instruction, or nil. If several match, it takes the

@@ -80,6 +80,7 @@ func TestAMemberMayHaveOnlySoManyUnmatchedInstructionsWithAnother(t *testing.T) 
 	d.expect("over too many open instructions, buying too many open instructions, elsewhere unmatched, back unmatched, own unmatched, signed awaiting securities",
 		deliver("over", 0, 1), sale(instruction.Receive, "buying", 1, 0, 2, 2, waits), deliver("elsewhere", 0, 3), deliver("back", 1, 0),
 		deliver("own", 2, 2), sale(instruction.DVP, "signed", 0, 1, 9999, 1, waits))
+	d.expect("paying too many open instructions, at once settled 0 for 1", payment("paying", 0, 1, 1e12, waits), payment("at once", 0, 1, 1, waits))
 	got := d.block(sale(instruction.Receive, "matching", 1, 0, 1, 1, waits), sale(instruction.Receive, "making room", 0, 1, 1, 1, waits), deliver("room", 0, 1), deliver("none", 0, 1))
 	if !hasLeaf(got, "matching settled") || !hasLeaf(got, "room unmatched") || !hasLeaf(got, "none too many") {
 		t.Errorf("%q", got)

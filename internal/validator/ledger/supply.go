@@ -101,7 +101,7 @@ func (x *execution) create(p *prepared) instruction.Outcome {
 		return instruction.LimitReached
 	}
 	if to.asset == unknownAsset {
-		if len(x.assets.codes) >= x.ledger.Limits.Assets || x.members.find(p.By).assetsMade >= x.ledger.Limits.AssetsMade {
+		if !x.ledger.Limits.mayMakeAsset(x.members.find(p.By).assetsMade, len(x.assets.codes)) {
 			return instruction.LimitReached
 		}
 		x.ownMembers().find(p.By).assetsMade++

@@ -161,7 +161,7 @@ func (n *Ledger) enter(in instruction.Instruction) instruction.Outcome {
 		n.remove(other)
 	}
 	t.day = n.file.Calendar().DateAt(max(n.due(t), n.now))
-	full := other == nil && (n.openOf(in.Sender()) >= n.limits.Open || n.buries(in))
+	full := other == nil && (n.openOf(in.Sender()) >= n.limits.Open || n.buries(t))
 	outcome, moved := n.advance(t, !full)
 	if full && !outcome.Ended() {
 		return instruction.TooManyOpen
@@ -184,13 +184,18 @@ func (n *Ledger) openInstructions() (open []instruction.Instruction) {
 	return open
 }
 
-// buries reports whether a one-sided instruction's sender has all the unmatched ones that it may have with that counterparty.
-func (n *Ledger) buries(in instruction.Instruction) bool {
-	alike := n.where(func(t *trade) bool {
-		first := t.terms()
-		return t.step == instruction.Unmatched && first.Sender() == in.Sender() && first.Concerns(in.From.Member) && first.Concerns(in.To.Member)
-	})
-	return in.Kind.OneSided() && in.From.Member != in.To.Member && len(alike) >= max(n.limits.Open/8, 1024)
+// buries reports whether a new trade names a member that has not signed for it, and its sender has all such trades that it
+// may have with that member.
+func (n *Ledger) buries(fresh *trade) bool {
+	unasked := func(t *trade) (sender uint64, others []uint64) {
+		in := t.terms()
+		return in.Sender(), slices.DeleteFunc([]uint64{in.From.Member, in.To.Member}, func(member uint64) bool { return t.sidesOf(member) != 0 })
+	}
+	sender, others := unasked(fresh)
+	return len(others) > 0 && n.limits.Unagreed <= len(n.where(func(t *trade) bool {
+		by, of := unasked(t)
+		return by == sender && slices.Equal(of, others)
+	}))
 }
 
 func (n *Ledger) openOf(member uint64) (count int) {
