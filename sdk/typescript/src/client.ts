@@ -283,10 +283,11 @@ export class Client {
    * are of at least the given height. Only checkpoints have proofs, so that takes up to one and a half of their intervals.
    */
   async statement(from: Archive, signer: Signer, atLeastHeight = 1n, given?: AbortSignal): Promise<Statement> {
-    const [waiting, whole] = [given ?? AbortSignal.timeout(statementWaitMs), given ?? AbortSignal.timeout(statementPagesMs)];
+    const within = (ms: number) => given ?? AbortSignal.timeout(ms); // In AbortSignal.any, Node 20 may collect a timeout before it fires.
+    const [waiting, whole] = [within(statementWaitMs), within(statementPagesMs)];
     const ask = async (height: bigint | string, skip: number) => {
-      const signal = skip === 0 ? waiting : AbortSignal.any([whole, AbortSignal.timeout(3 * waitMs)]);
-      signal.throwIfAborted();
+      (skip === 0 ? waiting : whole).throwIfAborted();
+      const signal = skip === 0 ? waiting : within(3 * waitMs);
       const headers = { Authorization: `Bearer ${await this.token(signer, from.validator)}` };
       return JSON.parse(await this.post(`${from.node}/tidewater.v1.DeskService/GetStatement`, JSON.stringify({ height: String(height), skip }), signal, headers));
     };
@@ -301,10 +302,10 @@ export class Client {
       check(member === signer.member && height >= atLeastHeight, "the statement is another member's, or older than was asked for");
     let list = await read(firstAllowance);
     if (list.size > firstAllowance) { // So long a list is kept only once it has been found true.
-      checkWanted(await this.proven(from.node, whole, () => openProof(this.verifier, proof, list.hash)));
+      checkWanted(await this.proven(from.node, within(statementWaitMs), () => openProof(this.verifier, proof, list.hash)));
       list = await read(list.size);
     }
-    const statement = await this.proven(from.node, whole, () => openStatement(this.verifier, proof, list.kept));
+    const statement = await this.proven(from.node, within(statementWaitMs), () => openStatement(this.verifier, proof, list.kept));
     checkWanted(statement);
     return statement;
   }

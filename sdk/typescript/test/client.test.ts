@@ -4,6 +4,8 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { mock, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 import { Client, Invalid, Rejected, TooOld, Undecided, Verifier, encodeInstruction, relayNodes, signerFromSeed } from "../src/index.js";
 import { readList } from "../src/statement.js";
 import { makeTable } from "../src/table.js";
@@ -237,6 +239,25 @@ test("doesn't read a very long list again if its proof is another member's", asy
   const client = new Client({ genesis, nodes: ["https://node"], post });
   t.mock.method(client.verifier, "verifyBlock", () => ({ ...ours.block, state }));
   await assert.rejects(client.statement({ node: "https://node", validator: 0 }, signer), /another member's/);
+});
+
+test("gives each page of a statement its own time, though garbage is collected meanwhile", async (t) => {
+  setFlagsFromString("--expose-gc");
+  const collecting = setInterval(runInNewContext("gc"), 20);
+  t.after(() => clearInterval(collecting));
+  const [timeout, waiting, whole] = [AbortSignal.timeout, new AbortController(), AbortSignal.timeout(20_000)];
+  // The mock must not note its calls, or it would keep their signals alive.
+  AbortSignal.timeout = (ms) => (ms <= 30_000 ? timeout(200) : ms <= 150_000 ? waiting.signal : whole);
+  t.after(() => (AbortSignal.timeout = timeout));
+  let asked = 0;
+  const post = async (_url: string, _body: string, signal: AbortSignal) => {
+    waiting.abort();
+    if (++asked < 3) return JSON.stringify({ height: "1", proof: "", positions: "", nextSkip: asked });
+    signal.throwIfAborted();
+    return behaviours.silent(signal);
+  };
+  await assert.rejects(new Client({ genesis, nodes: ["https://node"], post }).statement({ node: "https://node", validator: 0 }, signer), { name: "TimeoutError" });
+  assert.deepEqual([asked, whole.aborted], [3, false]);
 });
 
 test("is undecided when it is told to stop", async () => {
