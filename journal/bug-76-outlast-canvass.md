@@ -10,4 +10,4 @@ The old attack's batches have no claims, so `outlast-with-claims` plays it with 
 **Cost.** A batch grows by 65 bytes, and costs its batcher a signature. Other relays check that only when a judgement turns on it. Offers grow by 5 bytes a batch.
 What a batcher makes beyond 32 waiting batches, as in a stall, a censor can leave out of one block.
 
-**Test.** `TestMorePrivateBatchesThanAnOfferListsGetNoHonestProposerRefused`, `TestOnlyATrueDoubleOfWaitingBatchesExcusesACensor`, `TestWhatWasBatchedWithoutAClaimGetsOneWhenABlockLeavesItOut` and `TestAFaultyBatchersClaimIsTrustedForOnlyOneBlock`
+**Test.** `TestMorePrivateBatchesThanAnOfferListsGetNoHonestProposerRefused`, `TestAProposerThatRepacksStillShowsADouble`, `TestOnlyATrueDoubleOfWaitingBatchesExcusesACensor`, `TestWhatWasBatchedWithoutAClaimGetsOneWhenABlockLeavesItOut` and `TestAFaultyBatchersClaimIsTrustedForOnlyOneBlock`

@@ -53,10 +53,12 @@ Our first build collapsed just as the old code did. Waste is found by the checks
 
 The prototype's case now has no late row, with 6.0 s at worst, and the median computer is 47% busy.
 
+Honest load is untouched. On 200 equal stakes, with 150 relays, a burst of 12,000 a second during which 30% of stake is killed took 3.08 s at worst, before and after.
+
 What lanes don't bound:
 
 - **Fresh instructions.** Faulty relays with a member's key can keep blocks full, as before. The window doesn't bind them, and the room of twelve blocks does.
-- **What an honest relay may send in vain,** such as others' bundles. A liar can send four blocks of that in each interval before it is left unread. It is hashed at most, and never checked.
+- **What an honest relay may send in vain,** such as others' bundles. A liar can send four blocks of that in each interval before it is left unread. It is hashed at most, and never checked. That is [bug 110](bug-110-false-bundles-are-read.md).
 
 ## What a block owes
 

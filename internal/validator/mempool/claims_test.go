@@ -80,3 +80,21 @@ func TestAFaultyBatchersClaimIsTrustedForOnlyOneBlock(t *testing.T) {
 		}
 	}
 }
+
+// The proposer must repack, which would leave no trace of the double. The judge has a batch that the proposer lacks.
+func TestAProposerThatRepacksStillShowsADouble(t *testing.T) {
+	w := newStalledWorld(t, 4)
+	proposer, judge, liar := w.relays[0], w.relays[1], w.relays[3]
+	for _, to := range []*node{judge, proposer, proposer} {
+		payload, _ := w.numberedBatchOf(liar, 0, w.makeUp(1, sound))
+		liar.sendTo(payload, to)
+	}
+	w.sendSingly(w.relays[2], w.makeUpForAll(6))
+	w.run(3 * second)
+	block := w.blockOf(1, proposer.pool.Select(w.now, nil)...)
+	judge.fetch(block, proposer)
+	w.until(second, "the judge holds the block", func() bool { return judge.pool.Holds(block) == chain.Held })
+	if judge.pool.Censors(block, nil, w.now.Add(-600*ms)) {
+		t.Error("the judge refuses the honest candidate")
+	}
+}

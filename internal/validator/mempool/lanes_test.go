@@ -3,10 +3,12 @@ package mempool
 import (
 	"slices"
 	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 )
 
 func TestARelayThatSendsReplaysWithoutPauseIsLeftUnread(t *testing.T) {
-	for _, way := range []string{"as its own", "under another's name", "in bundles", "the same again"} {
+	for _, way := range []string{"as its own", "under another's name", "in bundles", "the same again", "unsigned"} {
 		w := newStalledWorld(t, 40, smallBlocks)
 		victim, liar, junk := w.relays[0], w.relays[3], w.settled(1)
 		same, _ := w.batchOf(liar, junk...)
@@ -20,6 +22,8 @@ func TestARelayThatSendsReplaysWithoutPauseIsLeftUnread(t *testing.T) {
 				payload = message{kind: kindBundle, bundle: liar.pool.sign([]*Batch{batch})}.encode()
 			case "the same again":
 				payload = same
+			case "unsigned":
+				payload = batchPayload(Unsigned(payload[1:]))
 			}
 			liar.sendTo(payload, victim)
 		})
@@ -27,6 +31,22 @@ func TestARelayThatSendsReplaysWithoutPauseIsLeftUnread(t *testing.T) {
 		if read := int(victim.pool.Stats().ReceivedBytes); read > 3*victim.pool.limits.block || len(victim.unread) != 1 {
 			t.Errorf("%s: it read %d KB, and left %d relays unread", way, read>>10, len(victim.unread))
 		}
+	}
+}
+
+// The liar poses as a forwarder, of bundles that their batcher never signed.
+func TestARelayThatSendsFalseBundlesWithoutPauseIsReadNoFasterThanItsLane(t *testing.T) {
+	if openbug.Fails(t, 110, "it read") {
+		return
+	}
+	w := newStalledWorld(t, 40, smallBlocks)
+	victim, liar := w.relays[0], w.relays[3]
+	payload, _ := w.batchOf(w.relays[1], w.settled(1)...)
+	payload = message{kind: kindBundle, bundle: bundle{batcher: 1, batches: [][]byte{payload[1:]}}}.encode()
+	w.every(20*ms, 10*second, func() { liar.sendTo(payload, victim) })
+	w.run(10 * second)
+	if read := int(victim.pool.Stats().ReceivedBytes); read > 3*victim.pool.limits.block {
+		t.Errorf("it read %d KB", read>>10)
 	}
 }
 
