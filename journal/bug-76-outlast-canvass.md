@@ -4,10 +4,10 @@
 
 **Cause.** A relay holds every waiting batch against a proposer, but its answer to a canvass lists only a block's worth. A faulty relay may have thousands waiting at each other relay, so no proposer can learn of them all, and each refusal costs an iteration.
 
-**Fix.** A block owes a place only to a batch with a [claim](../docs/network.md#claims), of which each relay has 32. A liar that shows more than that, to all relays together, has signed two with one number, and a block that holds those two owes it nothing.
+**Fix.** A block owes a place only to a batch with a [claim](../docs/network.md#claims), of which each relay has 32. A liar that shows more than that, to all relays together, has signed two with one number, and a block that holds those two owes it nothing. Nor does any other, for a minute.
 The old attack's batches have no claims, so `outlast-with-claims` plays it with a claim on each. [Rationing by sender](rationing.md#what-a-block-owes) has the figures, and what is argued but not played.
 
 **Cost.** A batch grows by 65 bytes, and costs its batcher a signature. Other relays check that only when a judgement turns on it. Offers grow by 5 bytes a batch.
-What a batcher makes beyond 32 waiting batches, as in a stall, a censor can leave out of one block.
+What a batcher makes beyond 32 waiting batches, as in a stall, a censor can leave out of one block. So it can, for a minute, with the batches of an honest relay that has made a double by accident. The desks' second relays then batch those again.
 
 **Test.** `TestMorePrivateBatchesThanAnOfferListsGetNoHonestProposerRefused`, `TestAProposerThatRepacksStillShowsADouble`, `TestOnlyATrueDoubleOfWaitingBatchesExcusesACensor`, `TestWhatWasBatchedWithoutAClaimGetsOneWhenABlockLeavesItOut` and `TestAFaultyBatchersClaimIsTrustedForOnlyOneBlock`

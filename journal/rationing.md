@@ -53,6 +53,8 @@ Our first build collapsed just as the old code did. Waste is found by the checks
 
 The prototype's case now has no late row, with 6.0 s at worst, and the median computer is 47% busy.
 
+In the simulator, with 30 validators on 12 cores, `logjam` has no late row, and nor has `siege` at 3,000 a second without its members' floods, which the simulator can't play.
+
 Honest load is untouched. On 200 equal stakes, with 150 relays, a burst of 12,000 a second during which 30% of stake is killed took 3.08 s at worst, before and after.
 
 What lanes don't bound:
@@ -71,12 +73,15 @@ We meant a block to owe each lane its share, lowest serials first, and nothing e
 So members' bytes still decide who is owed, and the batcher's signature only bounds *how many batches* can be. A claim has no order and no height. An old batch can't make a double, since it has nothing fresh.
 What did go: the fixed share, the cost of a place in a share, the order by density for judges, and the exception for tickets.
 
-On 40 equal stakes, the worst of four seeds of `outlast-canvass` is now 4.0 s.
+On 40 equal stakes, the worst of eight seeds of `outlast-canvass` is now 4.3 s. With skipping but no claims, one took 34.7 s, so the two can't be had apart.
+
+`outlast-with-claims` at first took up to 11.5 s on 300 uneven stakes, where that study's blocks have 64 places. Every block had to show each liar's double afresh, and every relay to fetch it. So a double in a final block is now remembered.
+And batches that had been repacked filled the room, so that proposers dropped what they were offered. Those are now forgotten sooner, and two batches with each claim need no room. The worst of eight seeds is then 5.7 s.
 
 These are argued, and not played.
 
 - A liar that offers false doubles first makes a proposer fetch all that the others offer, in the canvass's last round trip.
-- Doubles get half of a block's places and a quarter of its bytes. Hundreds of liars' doubles of large batches would not all fit.
+- Doubles get half of a block's places and a quarter of its bytes. Hundreds of liars' doubles of large batches would take several blocks to show.
 - 150 liars that never double can have 4,800 batches owed, which a proposer must fetch and check in half a second.
 
 ## Slow heights

@@ -64,20 +64,25 @@ func OutlastCanvass(a *Attack) {
 	serveNoBatches(a)
 }
 
-// OutlastWithClaims is OutlastCanvass with a claim on every batch. Each relay is shown an eighth of each attacker's numbers
-// at a time, so at first only the proposer's canvass can bring a double to light.
+// OutlastWithClaims is OutlastCanvass with a claim on every batch. Half of the attackers show each relay an eighth of their
+// numbers at a time, so that only the proposer's canvass can bring a double to light. The others use each number once in
+// two intervals, so that the proposer must fetch all that they have shown.
 func OutlastWithClaims(a *Attack) {
-	if len(a.relays) == 0 {
-		return
-	}
-	const each = mempool.MaxClaims / 8
+	const some, half = mempool.MaxClaims / 8, mempool.MaxClaims / 2
 	turn := 0
-	a.every(2*time.Second, func() {
-		for place, relay := range a.honestRelays {
-			for count := range len(a.relays) * each {
-				agent := a.relays[count%len(a.relays)]
-				agent.played("outlasted the canvass")
-				a.plantClaimed(agent, place+turn*each+count/len(a.relays), relay)
+	a.every(a.network().Parameters.BlockInterval.Duration(), func() {
+		for index, agent := range a.relays {
+			agent.played("outlasted the canvass")
+			if index%2 == 1 {
+				for count := range half {
+					a.plantClaimed(agent, turn*half+count, pick(a.random, a.honestRelays...))
+				}
+				continue
+			}
+			for place, relay := range a.honestRelays {
+				for count := range some {
+					a.plantClaimed(agent, turn*some+place+count, relay)
+				}
 			}
 		}
 		turn++

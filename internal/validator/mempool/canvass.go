@@ -27,10 +27,10 @@ type canvass struct {
 	offers map[stake.Index][]chain.Hash
 	// claims has the claim that each of those batches was first said to have, which may be noClaim.
 	claims map[chain.Hash]claim
-	// asked counts the batches that have been requested for each claim, and admitted those that have been let in without
-	// room. doubles counts each batcher's claims for which two have been requested.
-	asked, admitted map[claim]int
-	doubles         map[stake.Index]int
+	// asked counts the batches that have been requested for each claim.
+	// doubles counts each batcher's claims for which two have been requested.
+	asked   map[claim]int
+	doubles map[stake.Index]int
 	// holders has, for each offered batch that was missing or unchecked, all the relays that offered it.
 	holders map[chain.Hash]stake.Set
 }
@@ -43,7 +43,7 @@ func (p *Pool) Canvass(now time.Time) {
 	p.canvass = canvass{
 		askAgainAt: now.Add(2 * roundTrip), endsAt: now.Add(3 * roundTrip),
 		offers: map[stake.Index][]chain.Hash{}, holders: map[chain.Hash]stake.Set{},
-		claims: map[chain.Hash]claim{}, asked: map[claim]int{}, admitted: map[claim]int{}, doubles: map[stake.Index]int{},
+		claims: map[chain.Hash]claim{}, asked: map[claim]int{}, doubles: map[stake.Index]int{},
 	}
 	m := message{kind: kindCanvass, stamp: p.random.Uint64()}
 	for digest, h := range p.held.byDigest {
@@ -150,18 +150,6 @@ func (p *Pool) noteOffered(from stake.Index, digest chain.Hash, said claim) (isN
 	return true
 }
 
-// isOfferedClaim reports whether to let an offered batch in even if there is no room, since the proposer may owe it a
-// place. That goes for two small batches with each true claim.
-func (p *Pool) isOfferedClaim(batch *Batch) bool {
-	c := &p.canvass
-	if c.admitted == nil || batch.Load > smallBatch || c.admitted[batch.claim] == 2 || p.chain.retired[batch.Digest] ||
-		!p.isOffered(batch.Digest) || !p.hasClaim(&heldBatch{Batch: batch}) {
-		return false
-	}
-	c.admitted[batch.claim]++
-	return true
-}
-
 // AwaitsOffers reports whether the caller should put off Select, because relays have offered batches that are still
 // being fetched. This delays a proposal only if its height opens too soon for the canvass to finish, as after a full
 // block.
@@ -201,16 +189,23 @@ func (p *Pool) isOffered(digest chain.Hash) bool {
 
 // endCanvass broadcasts the rare batches that the canvass brought in, and lets the proposal go ahead. Most relays lack
 // those batches, and are about to be asked to check a candidate that names them. It sends a quarter of a block at
-// most, or relays that have them would leave it unread.
+// most, or relays that have them would leave it unread. The doubles go first, since the block may have no room for them all.
 //
 // A batch that relays with half of the relays' stake have offered is one that only the proposer had missed. After a
 // mass return that is the whole backlog, and a slow height has a dozen proposers, which would each send it to everyone.
 func (p *Pool) endCanvass() {
 	var batches []*Batch
+	var doubles []*heldBatch
+	for _, double := range p.doubles() {
+		doubles = append(doubles, double[:]...)
+	}
 	table, half, room := p.config.Network.Table, p.limits.relaysStake/2, p.limits.block/4
-	for _, h := range p.held.pending() {
+	rare := slices.DeleteFunc(p.held.pending(), func(h *heldBatch) bool {
 		holders := p.canvass.holders[h.Digest]
-		if len(batches) < maxRequests && h.Size <= room && holders.Has(h.source) && table.Sum(holders) <= half {
+		return !holders.Has(h.source) || table.Sum(holders) > half || slices.Contains(doubles, h)
+	})
+	for _, h := range slices.Concat(doubles, rare[:min(len(rare), maxRequests)]) {
+		if h.Size <= room {
 			batches, room = append(batches, h.Batch), room-h.Size
 		}
 	}

@@ -18,13 +18,18 @@ import (
 // a double, and a relay that holds a double insists on none of that batcher's batches. So a proposer needs either
 // MaxClaims batches of each batcher at most, or a double, which it puts in its block for all to see.
 //
-// A double is no proof of a fault, and is not remembered. An honest batcher can make one when it restarts, a batch
-// expires or a block is replaced. A censor can use that for one block, after which its batches no longer wait.
+// Once a final block has held a double, every relay has seen it, so its batcher's claims are void for a while and no block
+// need show another. Nobody is banned, since an honest batcher can make a double when it restarts, a batch expires or a
+// block is replaced. Its desks' other relays then make the claims: see isWronged.
 //
 // A signature is checked only when a judgement turns on it, which is seldom.
 
 // MaxClaims is how many of a relay's waiting batches can be owed a place. That is several intervals' worth.
 const MaxClaims = 32
+
+// voidHeights is for how long a double in a final block makes its batcher's claims void: about a minute. Judges allow
+// maxLead more, since a proposer may be that far behind them.
+const voidHeights = 64
 
 // A claim is one of a batcher's numbers.
 type claim struct {
@@ -67,12 +72,13 @@ func (p *Pool) hasClaim(h *heldBatch) bool {
 	return *h.isClaimTrue
 }
 
-// doubles returns a double for each batcher that has one among the waiting batches, the smallest that it finds. Only
-// batches with a fresh instruction count, or a censor could make doubles of an honest batcher's old batches.
+// doubles returns a double for each batcher that has one among the waiting batches, the smallest that it finds, unless
+// its claims are void already. Only batches with a fresh instruction count, or a censor could make doubles of an
+// honest batcher's old batches.
 func (p *Pool) doubles() (found [][2]*heldBatch) {
 	first, doubled := map[claim]*heldBatch{}, map[stake.Index]bool{}
 	for _, h := range slices.SortedStableFunc(slices.Values(p.held.pending()), func(a, b *heldBatch) int { return a.Load - b.Load }) {
-		if h.claim == noClaim || doubled[h.Batcher] || !p.hasNews(h, nil) {
+		if h.claim == noClaim || doubled[h.Batcher] || p.chain.final < p.voidUntil[h.Batcher] || !p.hasNews(h, nil) {
 			continue
 		}
 		if other := first[h.claim]; other == nil || !p.counts(other) {
@@ -93,7 +99,44 @@ func (p *Pool) counts(h *heldBatch) bool {
 	return p.hasNews(h, nil)
 }
 
+// needsNoRoom reports whether a batch that another relay offers or passes on is taken even if there is no room, since a
+// verdict may turn on it. That goes for two small batches with each true claim, beside those that have nothing fresh.
+func (p *Pool) needsNoRoom(q quota, batch *Batch) bool {
+	if batch.Load > smallBatch || p.intake.barred[q.source] || !q.passedOn && !p.isOffered(batch.Digest) {
+		return false
+	}
+	rivals := 0
+	for _, h := range p.held.claimants[batch.claim] {
+		if (h.stage == checking || p.hasNews(h, nil)) && p.hasClaim(h) {
+			rivals++
+		}
+	}
+	return rivals < 2 && p.hasClaim(&heldBatch{Batch: batch})
+}
+
+// noteDoubles takes a block that is about to be final.
+func (p *Pool) noteDoubles(block *chain.Block) {
+	first := map[claim]*heldBatch{}
+	for _, digest := range block.Batches {
+		h := p.held.checked(digest)
+		if h == nil || h.claim == noClaim || h.stage == final || !p.hasNews(h, nil) {
+			continue
+		}
+		if other := first[h.claim]; other == nil || !p.hasClaim(other) {
+			first[h.claim] = h
+		} else if p.hasClaim(h) {
+			p.voidUntil[h.Batcher] = block.Height + voidHeights
+		}
+	}
+}
+
+// doubledBatchers returns the relays on whose batches this relay doesn't insist.
 func (p *Pool) doubledBatchers() (batchers stake.Set) {
+	for batcher, height := range p.voidUntil {
+		if p.chain.final < height+maxLead {
+			batchers.Add(batcher)
+		}
+	}
 	for _, double := range p.doubles() {
 		batchers.Add(double[0].Batcher)
 	}

@@ -98,3 +98,29 @@ func TestAProposerThatRepacksStillShowsADouble(t *testing.T) {
 		t.Error("the judge refuses the honest candidate")
 	}
 }
+
+func TestADoubleInAFinalBlockMakesItsBatchersClaimsVoidForAWhile(t *testing.T) {
+	for _, areOld := range []bool{false, true} {
+		w := newStalledWorld(t, 2)
+		judge, batcher := w.relays[0], w.relays[1]
+		var double []chain.Hash
+		for range 2 {
+			transfer := w.makeUp(1, sound)
+			payload, digest := w.numberedBatchOf(batcher, 1, transfer)
+			transfer.final, double = areOld, append(double, digest)
+			batcher.sendTo(payload, judge)
+		}
+		w.plant(batcher, 1, sound, judge)
+		w.run(second)
+		judge.finalize(w.blockOf(1, double...))
+		if judge.pool.Censors(w.blockOf(2), nil, w.now) != areOld {
+			t.Errorf("with settled batches (%t), the verdict is wrong", areOld)
+		}
+		for height := range uint64(voidHeights + maxLead) {
+			judge.finalize(w.blockOf(height + 2))
+		}
+		if !judge.pool.Censors(w.blockOf(judge.finalHeight+1), nil, w.now) {
+			t.Error("its claims are still void")
+		}
+	}
+}
