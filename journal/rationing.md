@@ -51,7 +51,8 @@ We first had a relay work that out from which of its batches were skipped. That 
 
 Our first build collapsed just as the old code did. Waste is found by the checks, and once those fell behind, the attackers' debts drained and they were let in again. So what is dropped now counts as waste too.
 
-The prototype's case now has no late row, with 6.0 s at worst, and the median computer is 47% busy.
+The prototype's case now has no late row, with 5.4 s at worst, and the median computer is 48% busy. With all 24 as relays, on the same cores, three seeds took 8.0, 6.4 and 5.5 s.
+That harder case at first collapsed again. Each relay had let in other replays of what was waiting, and offered them all to each proposer, which passed them on. So a batch without a claim is now offered only if it is mostly not copies.
 
 In the simulator, with 30 validators on 12 cores, `logjam` has no late row, and nor has `siege` at 3,000 a second without its members' floods, which the simulator can't play.
 

@@ -70,7 +70,7 @@ func (p *Pool) offerAge() time.Duration {
 }
 
 // receiveCanvass offers the proposer the waiting batches that its canvass doesn't list: all that this relay would
-// insist on, and up to a block's worth of others. It sends no answer if there are none.
+// insist on, and up to a block's worth of others that are not mostly copies. It sends no answer if there are none.
 func (p *Pool) receiveCanvass(from stake.Index, m message) {
 	asker := p.requester(from)
 	if p.now.Sub(asker.canvassedAt) < replicationTime || !p.isRecent(m.final) {
@@ -85,7 +85,7 @@ func (p *Pool) receiveCanvass(from stake.Index, m message) {
 		}
 		if !doubled.Has(h.Batcher) && p.hasClaim(h) {
 			owed = append(owed, h)
-		} else if len(others) < p.limits.blockBatches {
+		} else if fresh, all := freshBytes(h.charges); 2*fresh > all && len(others) < p.limits.blockBatches {
 			others = append(others, h)
 		}
 	}
@@ -189,7 +189,7 @@ func (p *Pool) isOffered(digest chain.Hash) bool {
 
 // endCanvass broadcasts the rare batches that the canvass brought in, and lets the proposal go ahead. Most relays lack
 // those batches, and are about to be asked to check a candidate that names them. It sends a quarter of a block at
-// most, or relays that have them would leave it unread. The doubles go first, since the block may have no room for them all.
+// most, since a slow height has many proposers. The doubles go first, since the block may have no room for them all.
 //
 // A batch that relays with half of the relays' stake have offered is one that only the proposer had missed. After a
 // mass return that is the whole backlog, and a slow height has a dozen proposers, which would each send it to everyone.

@@ -233,7 +233,7 @@ func (p *Pool) takeBundle(from stake.Index, b bundle) bool {
 		size, smallest = size+len(data), min(smallest, len(data))
 	}
 	if from == b.batcher && p.refuses(own, smallest) {
-		p.exceed(own, size)
+		p.exceed(from, size)
 		return false
 	}
 	batches := p.open(from, b, smallest)

@@ -25,7 +25,9 @@ const (
 	smallBatch, largePart = MaxSize / 8, 0.75
 	// leastLaneCost is what a batch takes of a lane however small it is, since each costs a packet and a write.
 	leastLaneCost = 2 << 10
-	// An honest relay too can send what is dropped: late answers, others' bundles, and batches for which there is no room.
+	// excessRate is how much more than its lane a relay may have read and dropped, as a fraction of the lane.
+	excessRate = 0.25
+	// An honest relay too can send what is dropped: late answers, what it passes on, and batches for which there is no room.
 	// It may send spareRate blocks of that in each interval, and spareDepth at once.
 	spareRate, spareDepth = 4, 8
 )
@@ -53,7 +55,7 @@ func (p *Pool) lane(q quota) *lane {
 	l.depth = max(2*l.rate*p.blockInterval().Seconds(), leastDepth)
 	seconds := max(p.now.Sub(l.drainedAt).Seconds(), 0)
 	drain := func(level, rate float64) float64 { return max(level-rate*seconds, min(level, 0)) }
-	l.used, l.wasted, l.excess = drain(l.used, l.rate), drain(l.wasted, l.rate), drain(l.excess, excessRate(q)*l.rate)
+	l.used, l.wasted, l.excess = drain(l.used, l.rate), drain(l.wasted, l.rate), drain(l.excess, excessRate*l.rate)
 	l.spare, l.drainedAt = drain(l.spare, spareRate*p.blockRate()), p.now
 	return l
 }
@@ -151,24 +153,10 @@ func (p *Pool) spill(from stake.Index, size int) {
 	p.countDropped(from, size, &p.lane(quota{source: from}).spare, spareRate*p.blockRate(), spareDepth*float64(p.limits.block))
 }
 
-// exceed counts a message that was read in vain, and that an honest relay seldom sends. What a relay passes on gets more
-// leeway, since a proposer may repack half a block at once.
-func (p *Pool) exceed(q quota, size int) {
-	l := p.lane(q)
-	depth := l.depth
-	if q.passedOn {
-		depth += freshPart * float64(p.limits.block)
-	}
-	p.countDropped(q.source, size, &l.excess, excessRate(q)*l.rate, depth)
-}
-
-// excessRate is how much more than its lane a relay may have read and dropped, as a multiple of the lane. A relay
-// proposes about as often as its lane carries a block, and may repack and pass on most of a block each time.
-func excessRate(q quota) float64 {
-	if q.passedOn {
-		return 2
-	}
-	return 0.25
+// exceed counts a message that was read in vain, and that an honest relay seldom sends.
+func (p *Pool) exceed(from stake.Index, size int) {
+	l := p.lane(quota{source: from})
+	p.countDropped(from, size, &l.excess, excessRate*l.rate, l.depth)
 }
 
 // countDropped raises a level. If that passes its depth, the sender is left unread until it has drained.

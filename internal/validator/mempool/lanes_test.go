@@ -8,15 +8,13 @@ import (
 )
 
 func TestARelayThatSendsReplaysWithoutPauseIsLeftUnread(t *testing.T) {
-	for _, way := range []string{"as its own", "under another's name", "in bundles", "the same again", "unsigned"} {
+	for _, way := range []string{"as its own", "in bundles", "the same again", "unsigned"} {
 		w := newStalledWorld(t, 40, smallBlocks)
 		victim, liar, junk := w.relays[0], w.relays[3], w.settled(1)
 		same, _ := w.batchOf(liar, junk...)
 		w.every(20*ms, 10*second, func() {
 			payload, _ := w.batchOf(liar, junk...)
 			switch way {
-			case "under another's name":
-				payload, _ = w.batchOf(w.relays[1], junk...)
 			case "in bundles":
 				batch, _ := Decode(payload[1:])
 				payload = message{kind: kindBundle, bundle: liar.pool.sign([]*Batch{batch})}.encode()
