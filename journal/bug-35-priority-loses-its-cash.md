@@ -7,6 +7,7 @@
 **Fix.** Whatever the ledger tries by itself first [gives way](../docs/lifecycle.md#rules) to the covered trades of higher priority, and a cycle retries before it nets.
 But the cash may come from netting itself. So if netting's set passes over a trade with priority, it [searches for a set that has that trade](../docs/lifecycle.md#what-priority-promises), and changes nothing unless it finds one.
 The search misses nothing until its steps run out, and members have equal shares of those. After that, one pass for each member still gives the trade whatever comes without that member's rivals.
+The search first missed that any member could use up another's steps, by offering it a payment out of a puzzle of 31 trades. A case of five trades then went wrong, as did 11 of 1,500 small random ones. The last eighth of the steps now goes to sets that add only the member's own trades, and none of those goes wrong.
 In 500,000 random sets of up to ten trades, no subset did better by priority. What is left is [a limit](limit-priority-in-a-large-circle.md).
 
 Four earlier fixes failed. Netting twice let a retry put a thief's trade on hold in between, which the second netting then settled. Netting in rounds ran out of time with 200 circles, and then went by value.
@@ -27,5 +28,5 @@ These are random payments in gridlock, all of one member, over six blocks. Each 
 | 2,000, 20,000, 2,000 | 1,895 | 1,855 | 10,725 | 10,953 |
 
 **Test.** `TestTheTradeWithPriorityGetsTheCashHoweverItArrives` and the others in its file, among them `TestNettingKeepsTheRivalsThatLeaveEnoughForTheTradeWithPriority`, `TestTradesWithPriorityThatCannotBeCoveredHoldUpNoVeryLongCircle` and `TestTheCircleWithPriorityGetsTheCashThatTwoNeed`.
-`FuzzNoSubsetOfASmallDayDoesBetterByPriority`, `TestATradeWhoseSearchRunsOutStillGetsWhatComesWithoutARival`, `TestAMembersPuzzlesLeaveAnotherItsSteps`, `TestAgreesWithNaiveLedgerWhenTradesCompete`.
+`FuzzNoSubsetOfASmallDayDoesBetterByPriority`, `TestATradeWhoseSearchRunsOutStillGetsWhatComesWithoutARival`, `TestAMembersPuzzlesLeaveAnotherItsSteps`, `TestAPaymentOutOfAPuzzleDoesNotLeadItsPayeesSearchAstray`, `TestAgreesWithNaiveLedgerWhenTradesCompete`.
 The limit is shown by `TestNettingFindsTheOneSetOfManyRivalsThatLeavesEnough`, which is expected to fail.

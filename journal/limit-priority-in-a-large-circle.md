@@ -14,5 +14,6 @@ Watching one cycle would then answer subset sum. Amounts have 47 bits, so a tabl
 
 So unless P = NP, beyond some size netting must either let the circle settle, or let a hopeless trade stop it for good. It lets it settle. The position never holds enough for the urgent payment, so no [queue](../docs/lifecycle.md#rules) is jumped.
 [What is promised](../docs/lifecycle.md#what-priority-promises) holds at any size, and the size at which the search stops is a choice: each further trade doubles its steps.
+Other members' payments to a position count towards that size, if its trade needs the set to gain a trade of some other member.
 
 `TestNettingFindsTheOneSetOfAFewRivalsThatLeavesEnough` plays this with 15 numbers, and `TestNettingFindsTheOneSetOfManyRivalsThatLeavesEnough`, which is expected to fail, with 40.

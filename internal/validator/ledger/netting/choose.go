@@ -122,7 +122,7 @@ func (s *solver) takeFurther() {
 }
 
 // inShares calls search for each of some trades. The members have equal shares of the steps, so one that sets puzzles
-// spends only its own. A search may spend what its member has left, less an equal part for each of that member's later
+// for itself spends only its own. A search may spend what its member has left, less an equal part for each of that member's later
 // trades that the set lacked at the start. The others will most likely need no search.
 func (s *solver) inShares(numbers []int32, steps int, search func(number int32)) {
 	later, spent, lacked := map[uint32]int{}, map[uint32]int{}, make([]int, len(numbers))

@@ -194,3 +194,17 @@ func TestAMembersPuzzlesLeaveAnotherItsSteps(t *testing.T) {
 		t.Error("the urgent payment is passed over")
 	}
 }
+
+// Member 1 offers position 0 the payment that its puzzle can't cover.
+func TestAPaymentOutOfAPuzzleDoesNotLeadItsPayeesSearchAstray(t *testing.T) {
+	lure, circle := puzzle(3, 30)
+	lure.Standing, lure.Cash.To = Ordinary, 0
+	outsiders := append(circle, lure)
+	for i := range outsiders {
+		outsiders[i].Member = 1
+	}
+	own := []Candidate{urgent(0, 2, 150), pay(1, 0, 400), pay(0, 1, 200), pay(0, 1, 200), pay(0, 1, 110)}
+	if taken, _ := Choose(append(own, outsiders...), []int64{100, 100, 0, 0, 4000}, Budget); !taken[0] {
+		t.Error("the urgent payment is passed over")
+	}
+}

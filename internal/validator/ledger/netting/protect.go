@@ -53,14 +53,31 @@ func (s *solver) mayHaveRival(number int32) bool {
 	return false
 }
 
-// makeRoomFor searches for a set that has a trade. It spends up to half of its steps on those that keep every protected trade too.
+// makeRoomFor searches for a set that has a trade. It spends up to half of its steps on those that keep every protected
+// trade too. But any member can lead a search into its own puzzle, by a payment that it can't quite cover. So the last
+// eighth of the steps is kept for the sets that add only trades of the member that pays for the search.
 func (s *solver) makeRoomFor(number int32) bool {
 	defer s.unfix()
-	reserve := s.steps / 2
-	s.steps, s.sparing = s.steps-reserve, true
+	half, eighth := s.steps/2, s.steps/8
+	if s.search(number, half, true, nil) || s.search(number, eighth, false, nil) {
+		return true
+	}
+	if s.steps > eighth {
+		return false
+	}
+	found := s.search(number, 0, true, &s.candidates[number].Member)
+	if !found {
+		s.steps = 0 // Another set may have the trade.
+	}
+	return found
+}
+
+// search is like include, but leaves some of the steps unspent, and sets the solver's sparing and only meanwhile.
+func (s *solver) search(number int32, reserve int, sparing bool, only *uint32) bool {
+	s.steps, s.sparing, s.only = s.steps-reserve, sparing, only
 	found := s.include(number)
-	s.steps, s.sparing = s.steps+reserve, false
-	return found || s.include(number)
+	s.steps, s.sparing, s.only = s.steps+reserve, false, nil
+	return found
 }
 
 // enlarge makes a claim that is in the set as large as it can be, since the trades that it stands for may need more.

@@ -21,6 +21,8 @@ type solver struct {
 	protected []bool
 	// sparing forbids dropping a protected trade.
 	sparing bool
+	// only, unless it is nil, is the one member whose trades may be added to the set.
+	only *uint32
 	// net is what the set leaves in each position, and best is the most that it could leave, given what is fixed.
 	net, best []int64
 	// trail lists the trades that are fixed.
@@ -142,7 +144,11 @@ func (s *solver) mayFlip(number int32) bool {
 			return false
 		}
 	}
-	return !s.fixed[number] && !s.exhausted() && !(s.sparing && s.taken[number] && s.protected[number])
+	forbidden := s.sparing && s.protected[number]
+	if !s.taken[number] {
+		forbidden = s.only != nil && *s.only != s.candidates[number].Member
+	}
+	return !s.fixed[number] && !s.exhausted() && !forbidden
 }
 
 // takeProtected takes the protected trades that debit a position before a rival. A claim is not taken in this way, since
