@@ -280,7 +280,8 @@ func (n slowLook) SentHistory(ctx context.Context, signer instruction.Signer, fr
 
 func TestALookAheadMayTakeLongerThanATurn(t *testing.T) {
 	o := vouchedFor(t)
-	for i := range 8 * turnSize {
+	for i := range 3 * turnSize {
+		o.offer(o.gift(fmt.Sprint("G", i), 1))
 		o.offer(o.purchase(fmt.Sprint("P", i), 1))
 	}
 	o.step()
@@ -299,6 +300,9 @@ func TestALookAheadMayTakeLongerThanATurn(t *testing.T) {
 	o.gateway.workers.Wait()
 	o.gateway.start = func(work func()) { work() }
 	o.gateway.turn(t.Context())
+	if o.gateway.Progress.Cursor.Height == o.gateway.final.Height+1 {
+		t.Fatal("the flood is too short")
+	}
 	if len(line.asked) != 1 || len(o.terms["S"]) > 0 || len(o.terms["other"]) != 1 {
 		t.Errorf("it looked %d times, and sent the used ref %d times and a new one %d times", len(line.asked), len(o.terms["S"]), len(o.terms["other"]))
 	}
