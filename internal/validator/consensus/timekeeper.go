@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -42,8 +43,12 @@ func (s Span) isWide() bool { return s.Latest.Sub(s.Earliest) > maxClockError }
 var endOfTime = time.Unix(1<<40, 0)
 
 // A reading is both of a validator's clocks at one moment. kept is the core's, which leaves out a jump that is in
-// doubt, and measures how much time passes. machine is the wall clock as it is.
-type reading struct{ kept, machine time.Time }
+// doubt, and measures how much time passes. machine is the wall clock as it is. slewed is how far a time
+// daemon has moved both, in all, by changing their pace.
+type reading struct {
+	kept, machine time.Time
+	slewed        time.Duration
+}
 
 // span returns the two times in order. While they differ, either may be right.
 func (r reading) span() Span {
@@ -77,18 +82,16 @@ type question struct {
 
 // bounds returns where the true time is proven to be at a reading.
 //
-// A clock that is set may have been put right after a pause, which the monotonic clock doesn't count. So from then on
-// nothing is known of how late it may be.
+// Nothing is known once the clock has been set. It may have been put right after a pause, which the monotonic clock
+// doesn't count, or together with the clocks that were polled. A clock that is slewed right takes the monotonic clock
+// with it, so that widens the bounds.
 func (k *timekeeper) bounds(now reading) Span {
-	if k.provenAt.kept.IsZero() {
+	passed, step := now.kept.Sub(k.provenAt.kept), now.stepSince(k.provenAt)
+	if k.provenAt.kept.IsZero() || step > chain.PollSlack {
 		return Span{Latest: endOfTime}
 	}
-	passed, step := now.kept.Sub(k.provenAt.kept), now.stepSince(k.provenAt)
-	earliest := k.proven.Earliest.Add(passed - passed.Abs()/drift)
-	if step > chain.PollSlack {
-		return Span{earliest, endOfTime}
-	}
-	return Span{earliest, k.proven.Latest.Add(passed + passed.Abs()/drift + step)}
+	margin := passed.Abs()/drift + step + (now.slewed - k.provenAt.slewed).Abs()
+	return Span{k.proven.Earliest.Add(passed - margin), k.proven.Latest.Add(passed + margin)}
 }
 
 // own returns a reading without its old time, if the jump from that has been borne out. It measures no passing of time.
@@ -105,7 +108,8 @@ func (k *timekeeper) corrects(now reading) bool {
 	return own.Earliest.Before(proven.Earliest) || own.Latest.After(proven.Latest)
 }
 
-// ask draws a nonce, unless one has been drawn for this height and the clock has not been set since.
+// ask draws a nonce, unless one has been drawn for this height and the clock has not been set since. The clock goes
+// into it, since a machine that is resumed from a snapshot has the same secret as its original.
 func (k *timekeeper) ask(now reading, height uint64, secret []byte) (nonce chain.Nonce, due bool) {
 	var last question
 	if len(k.questions) > 0 {
@@ -114,7 +118,7 @@ func (k *timekeeper) ask(now reading, height uint64, secret []byte) (nonce chain
 	if last.height == height && now.stepSince(last.at) <= chain.PollSlack {
 		return nonce, false
 	}
-	digest := sha256.Sum256(slices.Concat([]byte("tidewater/question"), secret, last.nonce[:]))
+	digest := sha256.Sum256(slices.Concat([]byte("tidewater/question"), secret, binary.BigEndian.AppendUint64(last.nonce[:], uint64(now.machine.UnixNano()))))
 	k.questions = appendBounded(k.questions, 1, question{nonce: chain.Nonce(digest[:]), height: height, at: now})
 	return chain.Nonce(digest[:]), true
 }
@@ -138,9 +142,10 @@ func (k *timekeeper) learn(proven Span, asked reading) {
 
 func (c *Core) readClocks() reading {
 	if c.machineTime == nil {
-		return reading{c.clock.Now, c.clock.Now.Round(0)}
+		return reading{kept: c.clock.Now, machine: c.clock.Now.Round(0)}
 	}
-	return reading{c.clock.Now, c.machineTime().Round(0)}
+	machine, slewed := c.machineTime()
+	return reading{c.clock.Now, machine.Round(0), slewed}
 }
 
 // Time returns the earliest and the latest that this validator takes the true time to be. They are the same, unless a

@@ -67,7 +67,7 @@ type Config struct {
 	// stagger.go.
 	Slowdown float64
 	// MachineTime is as in consensus.Config.
-	MachineTime func() time.Time
+	MachineTime func() (now time.Time, slewed time.Duration)
 
 	Files disk.FS
 	// Data is the directory for all that the validator writes.

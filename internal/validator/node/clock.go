@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
+	"github.com/tidewater-clearing/tidewater/internal/validator/steady"
 )
 
 // compareClock shows the node's clock the time of a final block. A block may be dated an interval after a parent that
@@ -16,10 +17,16 @@ func (f *front) compareClock(dated uint64) {
 	f.clock.Compare(time.UnixMilli(int64(dated)), parameters.ClockTolerance.Duration()+parameters.BlockInterval.Duration())
 }
 
+func (v *validator) machineTime() (now time.Time, slewed time.Duration) {
+	return v.Now(), time.Duration(v.slewed.Load())
+}
+
 // watchClock wakes the engine when the machine's clock is set. The engine then asks for a poll of the clocks, which
-// can only succeed before an outage, and between blocks nothing else might wake it for a second.
+// can only succeed before an outage, and between blocks nothing else might wake it for a second. It also notes how
+// far the clock has been slewed, which takes too long to read for every message.
 func (v *validator) watchClock(ctx context.Context) error {
-	for last := v.Now(); sleep(ctx, clockWatchInterval); {
+	for last, before := v.Now(), steady.Slewed(); sleep(ctx, clockWatchInterval); {
+		v.slewed.Store(int64(steady.Slewed() - before))
 		now := v.Now()
 		if step := now.Round(0).Sub(last) - now.Sub(last); step.Abs() > chain.PollSlack {
 			v.loop.inTurn(v.engine.ClockSet)

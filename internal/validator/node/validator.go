@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -32,6 +33,8 @@ type validator struct {
 	supervisor supervisor
 	// steps are the metrics of the engine's steps.
 	steps [engine.Steps]prometheus.Histogram
+	// slewed is how many nanoseconds the machine's clock has been slewed by since the start.
+	slewed atomic.Int64
 }
 
 func runValidator(ctx context.Context, options Options, self stake.Index) error {
@@ -88,7 +91,7 @@ func (v *validator) openEngine() error {
 	settings := engine.Config{
 		History: v.history, ReadKeys: v.readKeys, Self: v.self, Versions: v.Versions, Founders: founders, Join: v.Home.Peers.Join,
 		Files: v.FS, Data: v.data, Transport: &v.loop.outgoing, Jobs: &v.loop.lanes, Listener: v, Log: v.log, Cores: runtime.GOMAXPROCS(0),
-		MachineTime: v.Now, Slowdown: v.slowdownSoFar(),
+		MachineTime: v.machineTime, Slowdown: v.slowdownSoFar(),
 	}
 	rand.Read(settings.Seed[:])
 	if v.engine, err = engine.Open(settings, v.clock.Now); err != nil {

@@ -76,7 +76,8 @@ type validator struct {
 	signed        []chain.Statement // in all its lives
 	status        Status
 	// jump is how far its machine's clock is from the true time. lost is how far behind that the time is that it keeps to.
-	jump, lost time.Duration
+	// slewed is how much of a change in both was a time daemon's doing.
+	jump, lost, slewed time.Duration
 
 	disk, backup disk
 }
@@ -180,7 +181,7 @@ func (v *validator) boot() {
 	v.starts, v.status, v.ledger, v.reported = v.starts+1, Status{}, nil, 0
 	config := consensus.Config{
 		History: v.founding.Fork(), Self: v.self, Keyring: v, Supports: v.supports,
-		Records: v.disk.records, Seed: stake.Seed{byte(v.self), v.starts}, MachineTime: func() time.Time { return v.now.Add(v.jump) },
+		Records: v.disk.records, Seed: stake.Seed{byte(v.self), v.starts}, MachineTime: func() (time.Time, time.Duration) { return v.now.Add(v.jump), v.slewed },
 	}
 	for _, record := range v.disk.records {
 		v.learnHandover(config.History, record)

@@ -60,6 +60,61 @@ func TestAPollSaysNothingOfHowLateItIsOnceTheClockHasBeenSet(t *testing.T) {
 	}
 }
 
+// The clock of b starts wrong, and a poll corrects it. A time daemon then slews it right, which moves the monotonic clock
+// as much. So it is never seen to be set.
+func TestAClockThatIsSlewedRightAfterAPollIsTakenForRight(t *testing.T) {
+	for _, wrongBy := range []time.Duration{time.Minute, -time.Minute} {
+		c := newCluster(t)
+		b := c.validators[relayB]
+		b.jump, b.lost = wrongBy, -wrongBy
+		c.mustPlay("poll", "stop b\nstart b\nawait all attested 8.*")
+		if !b.router.Status().Corrected {
+			t.Fatal("no poll has corrected it")
+		}
+		b.jump, b.lost, b.slewed = 0, 0, -wrongBy
+		b.router.Tick(b.kept())
+		if taken := b.router.core.Time(); !taken.Earliest.Equal(c.now) || !taken.Latest.Equal(c.now) {
+			t.Errorf("it was wrong by %v, and is taken to be wrong by %v", wrongBy, c.now.Sub(taken.Latest))
+		}
+	}
+}
+
+// All clocks start an hour fast, and a faulty pollster has each validator's question answered. If they went on by those
+// answers, they would poll for a time that no clock shows, and so never learn better.
+func TestTheChainsTimeWaitsForFastClocksThatAreSetRightAfterAPoll(t *testing.T) {
+	c := newCluster(t)
+	for _, v := range c.validators {
+		v.jump, v.lost = time.Hour, -time.Hour
+	}
+	c.mustPlay("fast", "stop abcdef\nstart abcdef\nawait all attested 8.*")
+	for _, v := range c.validators {
+		v.jump += 3 * time.Second // Any reason to ask will do.
+		proof := v.proofOf(c.now.Add(time.Hour))
+		v.jump -= 3 * time.Second
+		v.router.core.AddTimeProof(proof)
+		v.setClock(0)
+	}
+	reached := c.now.Sub(c.start) + time.Hour
+	c.mustPlay("right", "run 20s\ntransfer")
+	if dated := c.dateOfTransfer(10 * time.Second); dated > reached {
+		t.Errorf("the time has run on from %v to %v", reached, dated)
+	}
+}
+
+// A machine that is resumed from a snapshot has the secret from which its original drew nonces.
+func TestAPollThatAnsweredAMachinesOriginalProvesNothingToItsCopy(t *testing.T) {
+	original, resumed := newCluster(t), newCluster(t)
+	for c, jump := range map[*cluster]time.Duration{original: time.Minute, resumed: 48 * time.Hour} {
+		c.mustPlay("start", "await all attested 2.*")
+		c.validators[relayB].jump = jump
+	}
+	core := resumed.validators[relayB].router.core
+	core.AskTime()
+	if news, _ := core.AddTimeProof(original.validators[relayB].proofOf(original.now)); news {
+		t.Errorf("it takes the time to be %v", core.Time().Latest)
+	}
+}
+
 func TestAPollFromBeforeAJumpProvesNothing(t *testing.T) {
 	c := newCluster(t)
 	c.validators[relayB].jump = 48 * time.Hour
