@@ -7,6 +7,8 @@
 **Fix.** A node that has not halted gives what no later block can change. `ListBlocks` answers from any height that the node has, and `Submit` answers if every instruction has ended in its ledger, with no final height.
 The rest is still refused: the newest block, a height that it lacks, and the step of an open trade. So is every call with a token, `GetStatus` included, because the missing block may have replaced a stolen key. `Settle` is refused too, so that clients turn to a relay that can settle.
 
+The first fix also gave the outcome `expired`, although a copy with a later expiry may have settled in a block that the node lacks.
+
 **Cost.** A node that is catching up checks the signatures of a `Submit` before it refuses it, in the same few turns as any other node.
 
 **Test.** `TestANodeThatIsBehindGivesTheBlocksAndReceiptsThatItHolds`

@@ -239,7 +239,8 @@ func (s *Server) Submit(ctx context.Context, request *v1.SubmitRequest) (*v1.Sub
 }
 
 // answerEnded is Submit for a node that is behind, as it may be for as long as a stall lasts. No later block changes how
-// an instruction has ended, so it gives their receipts if it has them all. Otherwise it returns the refusal.
+// an instruction has ended, so it gives their receipts if it has them all. Otherwise it returns the refusal. Expired is no
+// ending: a copy with a later expiry may have settled in a block that the node lacks.
 func (s *Server) answerEnded(ctx context.Context, encoded [][]byte, refusal error) (*v1.SubmitResponse, error) {
 	if !s.holds(1) {
 		return nil, refusal
@@ -256,7 +257,7 @@ func (s *Server) answerEnded(ctx context.Context, encoded [][]byte, refusal erro
 			return nil, refusal
 		}
 		status := s.finalStatus(nameOf(&a.instruction), a.place, nil)
-		if status.Receipt == nil {
+		if status.Receipt == nil || status.Outcome == instruction.Expired.String() {
 			return nil, refusal
 		}
 		if err := hold(ctx, receiptSize(status)); err != nil {

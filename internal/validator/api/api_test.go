@@ -194,7 +194,10 @@ func TestANodeThatIsBehindGivesTheBlocksAndReceiptsThatItHolds(t *testing.T) {
 		settled, forged := d.Transfer("ref", 1), d.Transfer("ref", 1)
 		forged.Signatures[0].Bytes[0] ^= 1
 		d.submit(0, settled)
-		d.finalize()
+		late := d.Transfer("late", 1)
+		late.Expiry = 1
+		late = d.signedWith(0, late)
+		d.finalize(late)
 		final := must.Get(d.GetNetwork(d.ctx, &v1.GetNetworkRequest{})).Final.Height
 		d.Nodes[0].Fail(fault)
 
@@ -212,6 +215,7 @@ func TestANodeThatIsBehindGivesTheBlocksAndReceiptsThatItHolds(t *testing.T) {
 		for name, err := range map[string]error{
 			"the next block":           failureOf(d.ListBlocks(d.ctx, &v1.ListBlocksRequest{FromHeight: final + 1})),
 			"a forged retry":           failureOf(submit(forged.Encode())),
+			"a copy that has expired":  failureOf(submit(late.Encode())), // One with a later expiry may have settled since.
 			"a retry and another":      failureOf(submit(settled.Encode(), d.Transfer("new", 1).Encode())),
 			"a key that may be stolen": failureOf(d.GetStatus(d.as(1), &v1.GetStatusRequest{Refs: []string{"ref"}})),
 		} {
