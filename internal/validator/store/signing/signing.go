@@ -79,7 +79,7 @@ type Log struct {
 
 	log, marks disk.File // nil while what is on disk is missing or corrupt
 	records    []Record  // those not forgotten
-	written    uint64    // records ever appended
+	written    uint64    // records ever appended, and one for each rewriting
 	unsynced   []byte
 	forgotten  int // bytes on disk that are no longer needed
 	witnesses  witnesses
@@ -310,13 +310,14 @@ func (l *Log) rewrite() error {
 	if err := l.Close(); err != nil {
 		return err
 	}
+	l.written++ // So the note's count is above that of the file that is replaced, which a hard link may keep.
 	if err := l.writeLog(); err != nil {
 		return err
 	}
 	if err := disk.WriteFile(l.fs, l.marksPath(), l.mark()); err != nil {
 		return err
 	}
-	l.witnesses.writeNote()
+	l.witnesses.writeNote(l.written)
 	return l.openFiles()
 }
 

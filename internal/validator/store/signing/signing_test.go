@@ -333,7 +333,6 @@ func TestAnOldLogIsNoticedThoughItIsTheSameFile(t *testing.T) {
 		"hard links of before a restart are put back": func(h *home) error {
 			must.Succeed(t, errors.Join(os.Mkdir(h.aside, 0o700), eachFile(h.directory, h.aside, os.Link)))
 			h.run(nothing)
-			h.run(nothing)
 			return h.swapBack(h.directory)
 		},
 	} {

@@ -17,7 +17,7 @@ import (
 // over the log leaves that name as it is, and a program that puts the old name back too makes a file of another identity.
 // A counter lasts for as long as its log is trusted, so its identity also tells that log from any that has taken its place.
 //
-// The note is a file outside the directory. It names the newest counter, and its count when the log was last rewritten. So it
+// The note is a file outside the directory. It names the newest counter, and the log's count when it was last rewritten. So it
 // stays behind when the directory is moved aside, and tells if another log has been used before the directory comes back.
 //
 // Neither is ever ahead of what the log has on disk, so a power cut can only make them say too little. The files' times of
@@ -106,7 +106,7 @@ func (w *witnesses) renew() (err error) {
 	if err := w.advance(0); err != nil {
 		return err
 	}
-	w.writeNote()
+	w.writeNote(0)
 	return w.fs.SyncDirectory(w.directory)
 }
 
@@ -118,8 +118,8 @@ func (w *witnesses) advance(count uint64) error {
 }
 
 // writeNote does what it can: nothing may be writable outside the data directory.
-func (w *witnesses) writeNote() {
-	if next := (note{w.counter, w.count}); next != w.note && w.counter != (disk.Identity{}) {
+func (w *witnesses) writeNote(count uint64) {
+	if next := (note{w.counter, count}); next != w.note && w.counter != (disk.Identity{}) {
 		encoded, _ := binary.Append(nil, binary.LittleEndian, next)
 		_ = disk.WriteFile(w.fs, w.notePath, record.AppendChecksum(encoded, 0, 0))
 		w.note = readNote(w.fs, w.notePath)
