@@ -39,13 +39,12 @@ type alarm struct {
 	// fork is the proof for which the validator has halted, or nil.
 	fork    *chain.Fork
 	shownAt map[stake.Index]time.Time
-	// checking are the peers whose proofs wait to be checked. discredited are those that have sent one that failed, and
-	// get no second try. asked are those that have been asked for the handovers that their proofs need.
-	checking, discredited, asked map[stake.Index]bool
+	// tried are the peers that have sent a proof. None gets a second try, since a false one can be slow to refute.
+	tried map[stake.Index]bool
 }
 
 func newAlarm() alarm {
-	return alarm{shownAt: map[stake.Index]time.Time{}, checking: map[stake.Index]bool{}, discredited: map[stake.Index]bool{}, asked: map[stake.Index]bool{}}
+	return alarm{shownAt: map[stake.Index]time.Time{}, tried: map[stake.Index]bool{}}
 }
 
 // lookForFork takes from a peer's message what consensus has no use for: a proof, a landmark, or a seal by a table that
@@ -55,7 +54,7 @@ func (e *Engine) lookForFork(from stake.Index, message overlay.Message) {
 	case *overlay.Forked:
 		e.checkFork(from, message.Proof)
 	case *overlay.Landmark:
-		if e.isFollowed() && !e.alarm.discredited[from] {
+		if e.isFollowed() && !e.alarm.tried[from] {
 			e.ledger.Send(link.Landmark{Seal: message.Seal, From: from})
 		}
 	case *overlay.Certified:
@@ -67,26 +66,25 @@ func (e *Engine) lookForFork(from stake.Index, message overlay.Message) {
 
 // checkFork raises the alarm if there is a proof, and it is true. It checks off the loop, since an old table is slow to rebuild.
 func (e *Engine) checkFork(from stake.Index, fork *chain.Fork) {
-	a := &e.alarm
-	if fork == nil || a.checking[from] || a.discredited[from] {
+	if fork == nil || e.alarm.tried[from] {
 		return
 	}
-	a.checking[from] = true
+	e.alarm.tried[from] = true
 	var err error
 	e.start(job.Job{Lane: job.Upkeep, Cost: forkCost, Work: func() error {
 		err = fork.Verify(e.network)
 		return nil
 	}, Done: func(now time.Time) {
-		delete(a.checking, from)
+		delete(e.alarm.tried, e.self) // Each of its own ledger nodes gets a try.
 		switch addresses := e.roster.Addresses(from); {
 		case err == nil:
 			e.raiseAlarm(now, fork)
-		case !errors.Is(err, chain.ErrUnknownElectorate):
-			a.discredited[from] = true
+		case errors.Is(err, chain.ErrRetiredKeys) && from == e.self:
+			e.closeLedgerLink() // The next is told the handovers before it opens, and so withdraws the alarm.
+		case errors.Is(err, chain.ErrUnknownElectorate) && len(addresses) > 0:
+			e.ask(addresses[0].Peer) // The answer has the proof too, with the handovers that it needs.
+		default:
 			e.config.Log.Warn("what should show a fork does not", "from", from, "error", err)
-		case !a.asked[from] && len(addresses) > 0:
-			a.asked[from] = true
-			e.ask(addresses[0].Peer)
 		}
 	}})
 }

@@ -46,6 +46,19 @@ func (n *Node) raiseAlarm(cause error) {
 	n.reportFork()
 }
 
+// recallAlarm halts a node that raised the alarm in an earlier run, unless it was for a fork that the handovers which are
+// now known show that retired keys could have forged.
+func (n *Node) recallAlarm() error {
+	c := &n.config
+	reason, fork, err := store.ReadAlarm(c.Files, c.Data)
+	if fork != nil && errors.Is(fork.Verify(n.network), chain.ErrRetiredKeys) {
+		c.Log.Warn("the alarm is withdrawn", "reason", chain.ErrRetiredKeys)
+		return store.SetAlarmAside(c.Files, c.Data)
+	}
+	n.alarm, n.fork = reason, fork
+	return err
+}
+
 // reportFork tells the validator if the alarm is for a fork. Nothing else is reported after an alarm.
 func (n *Node) reportFork() {
 	if !n.config.Observer && n.fork != nil {

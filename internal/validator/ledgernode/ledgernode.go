@@ -175,7 +175,7 @@ func Open(config Config, clock func() time.Time) (_ *Node, err error) {
 
 func (n *Node) openLedger() (err error) {
 	c := &n.config
-	if n.alarm, n.fork, err = store.ReadAlarm(c.Files, c.Data); err != nil {
+	if err := n.recallAlarm(); err != nil {
 		return err
 	}
 	settings := replica.Config{

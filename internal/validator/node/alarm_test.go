@@ -155,7 +155,8 @@ func TestAProofOfAForkThatLacksAQuorumHaltsNobodyElse(t *testing.T) {
 	liar.stopHalted()
 }
 
-// Validator 3 sleeps while the others replace their keys, and is then shown what their old keys have forged.
+// Validator 3 sleeps while the others replace their keys, and it and its ledger node are then shown what their old keys
+// have forged.
 func TestAValidatorWithdrawsAnAlarmThatRetiredKeysHaveCaused(t *testing.T) {
 	n := startNetwork(t, 4)
 	sleeper, forged := n.validators[3], n.forkBy(n.validators[:3]...)
@@ -167,6 +168,7 @@ func TestAValidatorWithdrawsAnAlarmThatRetiredKeysHaveCaused(t *testing.T) {
 		v.awaitEpoch(uint32(v.number) + 1)
 	}
 	n.check(store.WriteFork(disk.OS{}, sleeper.home.Paths.Data, forged))
+	n.check(store.WriteFork(disk.OS{}, sleeper.home.Ledger.Data, forged))
 	sleeper.start()
 	sleeper.awaitVoting(n.transfer("after its return").Height + 1)
 }
