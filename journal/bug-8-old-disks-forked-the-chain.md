@@ -25,14 +25,17 @@ A ledger node takes a block without such a seal only from a third of stake, or e
 An observer can't do that. It follows three relays, few may serve observers, and it takes no checkpoint. What is left to try is to have it fetch headers backwards from a credible block before it replays any that retired keys could have sealed.
 That needs a new call of the feed, and has not been built. Nor can an observer pass a proof on, so if no validator remembers one of the chains, only its observers halt.
 
+The first fixes missed four things. One vote forged with a retired key made a sound record count as lost, so a retired table could keep a stalled chain from resuming after a power cut.
+A ledger node kept an alarm that its validator had withdrawn. A backup made of hard links passed for the record after one restart. And a peer could have any number of costly proofs checked, by naming an unknown table in each.
+
 **Cost.** A validator that is moved to another disk, or whose file system doesn't keep inode numbers, votes again only once the chain has moved. If a third or more come back on copies, the chain [stalls until operators override](limit-lost-records.md).
 After a fork nothing is confirmed until operators have chosen a chain. Each sync of the record also renames a file, and each rewriting writes the note.
 A validator that skips blocks sends one more small message to each relay that it talks to. A ledger node that has slept while half of the keys were replaced fetches each proof from many relays, and may wait 8 s.
 
 Formats: the log's first record is 48 bytes longer. There are the messages Landmark and Forked, in consensus and on the link, `fork` in the feed and in introductions, an epoch's id in their questions, and `history.forks_resolved_to`.
 
-**Test.** `TestAnOldLogIsNoticedThoughItIsTheSameFile`, `TestACurrentLogIsNotTakenForAnOldOne`, `TestACopyOfTheLogKeepsItsVotesButNothingThatVouchesForThem`, `TestASigningRecordThatIsPutBackFromABackupCountsAsLost`, `TestAValidatorThatIsShownALaterVoteOfItsOwnStopsRelyingOnItsRecord`.
+**Test.** `TestAnOldLogIsNoticedThoughItIsTheSameFile`, `TestACurrentLogIsNotTakenForAnOldOne`, `TestACopyOfTheLogKeepsItsVotesButNothingThatVouchesForThem`, `TestASigningRecordThatIsPutBackFromABackupCountsAsLost`, `TestAValidatorThatIsShownALaterVoteOfItsOwnStopsRelyingOnItsRecord`, `TestAVoteOfARetiredKeyDoesNotMakeASigningRecordCountAsLost`.
 
-`TestEveryNodeOfBothChainsHaltsOnceTheNetworkIsWhole`, `TestAForkHaltsEveryNodeThoughTheChainsHaveHandedOver`, `TestAForkIsFoundWhenOnlyLeavesAreLeftOfTheFirstChain`, `TestValidatorsThatWereAwayAreShownTheForkByOthersThatHaveRestarted`, `TestOneValidatorsProofOfAForkHaltsEveryValidatorAndObserver`, `TestOnlySealsOfTwoChainsProveAFork`, `TestAProofOfAForkThatLacksAQuorumHaltsNobodyElse`, `TestTheProofOfAForkThatOperatorsHaveResolvedHaltsNobodyAgain`.
+`TestEveryNodeOfBothChainsHaltsOnceTheNetworkIsWhole`, `TestAForkHaltsEveryNodeThoughTheChainsHaveHandedOver`, `TestAForkIsFoundWhenOnlyLeavesAreLeftOfTheFirstChain`, `TestValidatorsThatWereAwayAreShownTheForkByOthersThatHaveRestarted`, `TestOneValidatorsProofOfAForkHaltsEveryValidatorAndObserver`, `TestOnlySealsOfTwoChainsProveAFork`, `TestAProofOfAForkThatLacksAQuorumHaltsNobodyElse`, `TestAPeerGetsOneTryAtProvingAForkWhateverTableItNames`, `TestTheProofOfAForkThatOperatorsHaveResolvedHaltsNobodyAgain`.
 
-`TestAValidatorWithdrawsAnAlarmThatRetiredKeysHaveCaused`, `TestRetiredKeysCannotLeadALaggingNodeOffTheChain`, `TestAValidatorFollowsNoBlockThatRetiredKeysCouldHaveSealed`, `TestTheKeysOfARetiredTableCannotHaltAValidator`. `TestRetiredKeysCannotLeadAnObserverOffTheChain` is expected to fail.
+`TestAValidatorWithdrawsAnAlarmThatRetiredKeysHaveCaused`, `TestALedgerNodeThatRetiredKeysHaveHaltedIsStartedAgain`, `TestRetiredKeysCannotLeadALaggingNodeOffTheChain`, `TestAValidatorFollowsNoBlockThatRetiredKeysCouldHaveSealed`, `TestTheKeysOfARetiredTableCannotHaltAValidator`. `TestRetiredKeysCannotLeadAnObserverOffTheChain` is expected to fail.

@@ -83,8 +83,8 @@ func (n *Network) For(electorate Electorate) (*Network, error) {
 	return n.Directory.Network(electorate)
 }
 
-// hasRetired reports whether a handover has left an electorate behind.
-func (n *Network) hasRetired(electorate Electorate) bool {
+// HasRetired reports whether a handover has left an electorate behind.
+func (n *Network) HasRetired(electorate Electorate) bool {
 	if n.Directory == nil {
 		return false
 	}

@@ -176,7 +176,7 @@ func DecodeFork(data []byte) (*Fork, error) {
 // seal stays credible through many of them. Nil stands for the seal of the origin.
 func (n *Network) AreCredible(certificates ...*Certificate) bool {
 	return !slices.ContainsFunc(certificates, func(certificate *Certificate) bool {
-		if certificate == nil || !n.hasRetired(certificate.Electorate) {
+		if certificate == nil || !n.HasRetired(certificate.Electorate) {
 			return false
 		}
 		then, err := n.For(certificate.Electorate)

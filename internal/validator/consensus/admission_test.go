@@ -33,3 +33,16 @@ func TestAValidatorThatIsShownALaterVoteOfItsOwnStopsRelyingOnItsRecord(t *testi
 		}
 	}
 }
+
+// After a power cut in a stall, whoever had gathered a retired table's keys could otherwise keep the chain from resuming.
+func TestAVoteOfARetiredKeyDoesNotMakeASigningRecordCountAsLost(t *testing.T) {
+	for _, height := range []uint64{5, 1000} {
+		c := newTestCore(t, aRelay)
+		forged := c.chain.Vote(chain.Statement{Kind: chain.Seal, Height: height}, aRelay)
+		c.chain.RetireKeys(10)
+		c.Core = New(Config{History: c.chain.History, Self: aRelay, Keyring: c.chain.Keyring, Records: []Record{FirstRecord()}}, &timer.Clock{Now: c.clock.Now})
+		if _, err := c.AddOwnVote(forged); err != nil || c.standing() != SittingOut {
+			t.Errorf("after a vote of height %d, its standing is %v: %v", height, c.standing(), err)
+		}
+	}
+}
