@@ -6,7 +6,7 @@
 
 **Fix.** Execute needs [the same share as Check](bug-1-receipts-for-lost-blocks.md), which is always over half of the ledger nodes' stake. The collectors' rule is gone.
 
-That ends the case above, but not the bug. Two certificates need have only 8.3% of stake in common, and that may be faulty, or sign under each build in turn when the operators go back. During a change, the two tables' relays need not overlap even so much. A test of going back stopped the chain as before.
+That ends the case above, but not the bug. Two certificates need have only 8.3% of stake in common, or a single signer where there is a large [reserve](bug-105-crashed-ledger-nodes-in-an-outage.md), and that may be faulty, or sign under each build in turn when the operators go back. During a change, the two tables' relays need not overlap even so much. A test of going back stopped the chain as before.
 Letting a relay sign only one result would be worse: two halves that disagree could then never come to agree.
 
 So a closing height now has retries. A relay that has seen two closing blocks of one iteration signs Execute for a higher iteration, and in a stall relays show each other theirs. No signing rule changes, and `spec/checks/retrying.smt2` proves that none bars a retry.

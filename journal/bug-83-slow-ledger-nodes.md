@@ -10,7 +10,7 @@
 
 A slow ledger node is not replaced, since its successor would have the same machine, and would begin by opening the ledger. [A reserve of relays](bug-105-crashed-ledger-nodes-in-an-outage.md) now stands in for it. On 30 validators with 29.5% away and ledger nodes of 13% held to 0.005 core, the worst wait fell from 38 s to 3.0 s.
 
-That mends the bug for small networks. At full size it stays open, as bug 105 does, whose entry says what is left to try. The test of what is open leaves ledger nodes with only 34% of stake, which [no design may go on with](limit-ledger-nodes-that-fail.md).
+That mends the bug for small networks. At full size it stays open, as bug 105 does, whose entry says what is left to try. The test of what is open leaves ledger nodes with only 34% of stake. That is enough to have an honest signer, but [not for the copies that a receipt rests on](limit-ledger-nodes-that-fail.md).
 
 **Cost.** A sound ledger node that needs over 20 s of a core for one step is replaced, until its allowance has doubled enough.
 
