@@ -395,8 +395,8 @@ var mutants = []mutant{
 	// Following changes of the table.
 	{"a replaced network key keeps its link", peer + "/directory.go",
 		`case !known.allows(l.peer, c.stream.theirs):`, `case false:`, []string{peer}},
-	{"a stranger gets an introduction", peer + "/identity.go",
-		`index, found = known.Former[theirs]`, `index, found = 1, true`, []string{peer}},
+	{"a stranger gets an introduction", peer + "/lobby.go",
+		`index, found = known.Former[b.key]`, `index, found = 1, true`, []string{peer}},
 	{"a retired validator keeps its links", roster + "/roster.go",
 		` && !r.HasRetired(validator)`, ``, []string{roster}},
 	{"an introduction may bring a change that was never proposed", roster + "/introduction.go",
