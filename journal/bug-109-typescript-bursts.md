@@ -6,6 +6,8 @@
 
 **Fix.** Instructions that go to the same node within 50 ms share a call, up to 64 of them. The worst waits are now 1.0 s for 450, 2.3 s for 900 and 2.5 s for 2,000, which take the client 1.5 s of processor time.
 
+The first fix missed that each receipt has its own proof of finality. With proofs of about 100 KB, 64 receipts were too long for one answer, and went on failing together. Now such a call is halved until it fits.
+
 **Cost.** An instruction that closely follows another waits up to 50 ms. A shared call returns when all its instructions are done, so one that stays pending can hold the others' receipts for up to 3 s.
 
 **Test.** sdk/typescript/test/client.test.ts

@@ -9,7 +9,7 @@
 | | Item | State |
 |---|---|---|
 | 1 | A flood of calls at a port for peers evicts validators' handshakes | **Mended.** A validator's first message has a signed [pass](../docs/network.md), which gets its handshake a place of its own, whatever its address. Callers without one are answered 250 a second. It costs a signature and its check for each call, and a port accepts at most 5,000 calls a second. |
-| 2 | A false handover blocks the TypeScript client's thread for 40 s | **Mended.** It checks at most 32 keys, as many as a true change has, and lets other work run after each. The nodes that it fetches from take turns. |
+| 2 | A false handover blocks the TypeScript client's thread for 40 s | **Mended.** It checks at most 32 keys, as many as a true change has, and lets other work run after each. The nodes that it fetches from take turns. The first fix missed the fetches that `pinnedPost` makes of an unknown key, and had a burst of receipts fetch the same handovers once each, one after another. Now one fetch does for all that were waiting. |
 | 3 | Copies of a member's pending instruction use up its share of a node's watches | **Mended** with bug 51. |
 | 4 | Unmatched instructions bury their counterparty's lists and gateway | **Mended.** One member may leave 1,456 unmatched with another, by default among 180, where it was 131,072. The first fix missed the `FOP` and `PAY` that wait, which fill the same lists. They count too. A flood of any instructions that name a member still delays that member's gateway. |
 | 5 | A statement of millions of positions outlasts the Go client's 30 s | **Mended.** Both clients allow that time for each page. A checkpoint has a mark for every 16,384 positions, from which the node reads. At first the garbage collector could take the TypeScript client's timer for a page, so that a silent node held it for half an hour. |

@@ -114,16 +114,6 @@ const firstAllowance = 32 << 20;
 
 const unconfirmed = "unconfirmed: that takes a node of your own, or nodes with a third of stake";
 
-/** unlessAborted waits for some work, but no longer than a signal allows. */
-function unlessAborted(work: Promise<void>, signal: AbortSignal): Promise<void> {
-  return new Promise((resolve, reject) => {
-    const abort = () => reject(signal.reason);
-    if (signal.aborted) abort();
-    signal.addEventListener("abort", abort);
-    work.then(resolve, reject).finally(() => signal.removeEventListener("abort", abort));
-  });
-}
-
 /** Why calls are aborted once another has brought the answer. */
 const answered = new Error("the search has ended");
 
@@ -150,8 +140,6 @@ export class Client {
   private readonly addresses?: string;
   private linedUpFor = -1;
   private searchedAt = -Infinity;
-  /** Each node's last fetch of handovers, for which its next waits. So a liar gets no more turns at the slow checks than any other. */
-  private readonly fetches = new Map<string, Promise<void>>();
   /** The latest time that awaitTime has proved, how often it has asked, and when it last did. */
   private chainTimeMs = 0n;
   private timeAsks = 0;
@@ -186,13 +174,7 @@ export class Client {
 
   /** fetchHandovers takes in all that a node has. The client does so by itself whenever it needs one. */
   async fetchHandovers(node: string, signal = AbortSignal.timeout(waitMs)): Promise<void> {
-    const fetch = () => {
-      signal.throwIfAborted();
-      return this.verifier.history.fetch((request) => this.post(`${node}/tidewater.v1.DeskService/ListHandovers`, request, signal));
-    };
-    const fetched = (this.fetches.get(node) ?? Promise.resolve()).then(fetch, fetch);
-    this.fetches.set(node, fetched);
-    await unlessAborted(fetched, signal);
+    await this.verifier.history.fetch(node, (request) => this.post(`${node}/tidewater.v1.DeskService/ListHandovers`, request, signal), signal);
     this.followTable();
   }
 

@@ -19,6 +19,19 @@ export class MissingHandover extends Invalid {
 /** An Entry is a table, with the height and time of the block that handed over to it. */
 interface Entry { table: Table; height: bigint; timeMs: bigint; handover?: Uint8Array }
 
+/** A Source is the line of fetches from one node. Of those that were wanted, so many are covered by one that began later and succeeded. */
+interface Source { last: Promise<void>; wanted: number; covered: number }
+
+/** unlessAborted waits for some work, but no longer than a signal allows. */
+function unlessAborted(work: Promise<void>, signal: AbortSignal): Promise<void> {
+  return new Promise((resolve, reject) => {
+    const abort = () => reject(signal.reason);
+    if (signal.aborted) abort();
+    signal.addEventListener("abort", abort);
+    work.then(resolve, reject).finally(() => signal.removeEventListener("abort", abort));
+  });
+}
+
 const format = "tidewater handovers 1";
 const fileShape = objectOf({ format: text, chain_id: text, handovers: listOf(text) });
 
@@ -28,6 +41,7 @@ export const epochOf = (electorate: number): number => Math.ceil(electorate / 2)
 /** History only grows. A table that it has seen retire proves nothing about later blocks. */
 export class History {
   private readonly entries: Entry[];
+  private readonly sources = new Map<string, Source>();
   private lastTurn = Promise.resolve();
 
   /** The highest height that has been verified as final. An answer that has no proof counts only if it is no older. */
@@ -92,8 +106,25 @@ export class History {
     return `${JSON.stringify({ format, chain_id: toHex(this.genesis.chainId), handovers }, undefined, 2)}\n`;
   }
 
-  /** fetch extends the history with all that a node has. ask makes one ListHandovers call, in JSON. */
-  async fetch(ask: (request: string) => Promise<string>): Promise<void> {
+  /**
+   * fetch extends the history with all that a node has. ask makes one ListHandovers call, in JSON. Fetches from one source wait for
+   * each other, so a liar gets no more turns at the slow checks than any other. One that succeeds does for all that were waiting.
+   */
+  fetch(from: string, ask: (request: string) => Promise<string>, signal: AbortSignal): Promise<void> {
+    const source = this.sources.get(from) ?? { last: Promise.resolve(), wanted: 0, covered: 0 };
+    this.sources.set(from, source);
+    const number = ++source.wanted;
+    const run = async () => {
+      if (number <= source.covered) return;
+      signal.throwIfAborted();
+      const { wanted } = source;
+      await this.fetchPages(ask);
+      source.covered = wanted;
+    };
+    return unlessAborted((source.last = source.last.then(run, run)), signal);
+  }
+
+  private async fetchPages(ask: (request: string) => Promise<string>): Promise<void> {
     for (let had; had !== this.latest;) {
       had = this.latest;
       const page = JSON.parse(await ask(JSON.stringify({ afterEpoch: had.epoch })));

@@ -34,7 +34,8 @@ export function pinnedPost(trusted: Verifier | Genesis, observers: string[] = []
     const authorization = new Headers(headers).get("Authorization") ?? undefined;
     if (!objection(key, url, authorization)) return;
     const listing = new URL("/tidewater.v1.DeskService/ListHandovers", url).href;
-    await history.fetch((request) => toAnyone(listing, request, signal)).catch(() => {}); // Then the objection stands.
+    // The client's own fetch from this node may be what is waiting for us, so this one is from another source.
+    await history.fetch(`unknown at ${listing}`, (request) => toAnyone(listing, request, signal), signal).catch(() => {}); // Then the objection stands.
     const standing = objection(key, url, authorization);
     if (standing) throw new Error(standing);
   });

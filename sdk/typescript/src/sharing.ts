@@ -52,7 +52,9 @@ export class SharedCalls<Answer> {
   }
 }
 
-async function carry<Answer>(riders: Rider<Answer>[], send: Send<Answer>): Promise<void> {
+async function carry<Answer>(group: Rider<Answer>[], send: Send<Answer>): Promise<void> {
+  const riders = group.filter(({ signal }) => !signal.aborted);
+  if (riders.length === 0) return;
   const call = new AbortController();
   let left = riders.length;
   for (const { signal } of riders) signal.addEventListener("abort", () => --left === 0 && call.abort(signal.reason));
@@ -61,11 +63,17 @@ async function carry<Answer>(riders: Rider<Answer>[], send: Send<Answer>): Promi
     const answers = await send(riders.map(({ instruction }) => instruction), call.signal, identified);
     riders.forEach(({ resolve }, i) => resolve(answers[i]));
   } catch (error) {
-    // A node that is behind answers only if it has every receipt that is asked for. So one, by chance, tries again alone.
-    const isBehind = error instanceof Error && error.message.startsWith("503 ");
     const waiting = riders.filter(({ signal }) => !signal.aborted);
-    const chosen = isBehind && riders.length > 1 ? waiting.splice(Math.floor(Math.random() * waiting.length), 1) : [];
-    if (chosen.length > 0) void carry(chosen, send);
+    const again = riders.length > 1 && error instanceof Error ? regroup(waiting, error.message) : [];
     for (const { reject } of waiting) reject(error);
+    for (const group of again) await carry(group, send); // in turn, or a liar could have a burst's handshakes all made at once
   }
+}
+
+/** regroup takes out those of a failed call's riders that may do better in smaller calls. */
+function regroup<Rider>(riders: Rider[], failure: string): Rider[][] {
+  // Each receipt has its own proof of finality, which can have megabytes.
+  if (/answer is too long|hold too much memory/.test(failure)) return [riders.splice(riders.length >> 1), riders.splice(0)];
+  // A node that is behind answers only if it has every receipt that is asked for. So one, by chance, tries again alone.
+  return failure.startsWith("503 ") ? [riders.splice(Math.floor(Math.random() * riders.length), 1)] : [];
 }

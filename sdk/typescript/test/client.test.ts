@@ -321,3 +321,18 @@ test("gets a receipt from a node that is behind, though it lacks those of the bu
   void submitOther();
   assert.deepEqual((await ending.finally(() => stop.abort())).file, ours.file);
 });
+
+test("gets a burst's receipts though their proofs are so long that few fit in one answer", async () => {
+  const sizes: number[] = [];
+  const post = async (_url: string, body: string) => {
+    const { instructions } = JSON.parse(body);
+    sizes.push(instructions.length);
+    if (instructions.length > 16) throw new Error('429 {"message":"calls in progress hold too much memory"}');
+    if (instructions.length > 2) throw new Error("its answer is too long");
+    return JSON.stringify({ statuses: instructions.map(() => ({ stage: "STAGE_FINAL", receipt: compact(ours) })) });
+  };
+  const client = new Client({ genesis, nodes: ["https://node"], post });
+  const burst = Array.from({ length: 33 }, () => client.submit({ ...ours.instruction, signatures }));
+  for (const ending of await Promise.all(burst)) assert.deepEqual(ending.file, ours.file);
+  assert.ok(sizes.filter((size) => size > 16).length <= 2, `it sent ${sizes}`);
+});

@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { copyFileSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { mock, test } from "node:test";
+import { setImmediate } from "node:timers/promises";
 import { Client, Invalid, MissingHandover, Verifier, parseGenesis, relayNodes, verifyAuthorisation, verifyStatement } from "../src/index.js";
 import { loadVerifier } from "../src/pinned.js";
 import { applyChange, readChange } from "../src/table.js";
@@ -110,4 +112,36 @@ test("timers run between the checks of false handovers' keys, however many calls
   t.after(() => clearInterval(ticking));
   await Promise.all(Array.from({ length: calls }, () => assert.rejects(client.fetchHandovers("https://node", t.signal), Invalid)));
   assert.ok(ticks >= (keys * calls) / 2, `timers ran ${ticks} times while ${keys * calls} keys were checked`);
+});
+
+test("a burst of receipts that need the same handovers doesn't fetch them once for each, one after another", async () => {
+  const { compact } = steps.find((step) => step.name === "a block of the table in force")!;
+  const { instruction } = verifier.verify(Buffer.from(compact!, "base64"));
+  const handovers = JSON.parse(savedByGo).handovers.map((each: string) => ({ proof: Buffer.from(each, "hex").toString("base64") }));
+  const allSent = new EventTarget();
+  let [sent, fetches] = [0, 0];
+  const post = async (url: string, body: string) => {
+    if (!url.endsWith("/Submit")) return fetches++, JSON.stringify({ handovers });
+    const { instructions } = JSON.parse(body);
+    if ((sent += instructions.length) < 32) await once(allSent, "all");
+    else allSent.dispatchEvent(new Event("all"));
+    return JSON.stringify({ statuses: instructions.map(() => ({ stage: "STAGE_FINAL", receipt: compact })) });
+  };
+  const client = new Client({ genesis, nodes: ["https://node"], post });
+  const signatures = instruction.signatures.map((signer) => ({ ...signer, signature: new Uint8Array(64) }));
+  await Promise.all(Array.from({ length: 32 }, () => client.submit({ ...instruction, signatures })));
+  assert.ok(fetches < 16, `${fetches} fetches`);
+});
+
+test("a node is asked for handovers by one call at a time, whoever wants them", async (t) => {
+  const history = new Verifier(genesis).history;
+  let [asking, most] = [0, 0];
+  const ask = async () => {
+    most = Math.max(most, ++asking);
+    await setImmediate();
+    asking--;
+    return JSON.stringify({ handovers: [{ proof: "" }] });
+  };
+  await Promise.all(Array.from({ length: 8 }, () => assert.rejects(history.fetch("https://liar", ask, t.signal), Invalid)));
+  assert.equal(most, 1);
 });
