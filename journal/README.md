@@ -215,6 +215,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [108](bug-108-old-blocks-withheld-in-a-stall.md) | in a stall for a lost block, no node gave the blocks and receipts that it had | mended |
 | [109](bug-109-typescript-bursts.md) | a burst of 900 submissions by the TypeScript client waited over 10 s | mended |
 | [110](bug-110-false-bundles-are-read.md) | a relay that poses as a forwarder is read at four blocks an interval | **open** |
+| [111](bug-111-newcomers-at-a-strangers-address.md) | a stranger keeps out new connections from its own address | **open** |
 
 | What no design can mend | |
 |---|---|

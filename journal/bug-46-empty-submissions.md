@@ -12,8 +12,12 @@ It also missed a stranger with 230 connections to each relay, in place of 230 st
 So the debt for refusals has made way for [one budget](../docs/api.md#errors-and-limits), of about a quarter of a core. Everything that a connection makes the node do has a price, and a connection that owes is not read. Turns to pay, to have signatures checked and to reach the pool go by address and proven member, so a desk doesn't queue behind a stranger at its own address. New instructions earn more than they cost.
 A connection that has proved nothing has eight signatures checked at a time, and each connection may have one request however full the node is.
 
+The budget missed two ways round it. A faulty relay has every member's signature, so one address could be 180 parties, with 180 of 181 turns and as much of the memory. Now the parties at an address share what it has.
+And a stream of reflection answered all the questions that had arrived, whatever it owed: 16 MB for 62 KB. Now no call reads on in its body until its connection has paid.
+What is left for newcomers at a stranger's address is [bug 111](bug-111-newcomers-at-a-strangers-address.md).
+
 [The siege](../docs/bench.md#under-siege) ran on four cores, with 12 validators, 30% of stake away and 500 transfers a second. Before, 12,306 of 22,500 rows were late, and most never had an answer. Now none is late, the worst wait is 5.0 s, and a ledger node grows from 54 to 232 MB. At 1,000 a second, with six leaves attacking too, the worst wait was 6.6 s.
 
-**Cost.** A node serves at most about 1,800 calls and 330 handshakes a second that bring no new instruction, and 30 MB of their answers. A desk has 1,000 instructions a second rejected, with no credit for the first 2,048. New connections wait behind a stranger's at the same address, for up to 3 s.
+**Cost.** A node serves at most about 1,800 calls a second that bring no new instruction, and 30 MB of their answers. It makes at most 330 handshakes a second, whatever they bring, which bounds the calls of all TypeScript clients with `pinnedPost` together. A desk has 1,000 instructions a second rejected, with no credit for the first 2,048. New connections wait behind a stranger's at the same address, for up to 3 s.
 
-**Test.** `TestManyConnectionsGetAnAddressNoMoreRefusals`, `TestFramesAreRationedForTheWholeNode`, `TestHandshakesAreRationedForTheWholeNode`, `TestADeskThatHasProvedAMemberWaitsForNoStrangersConnections`, `TestADeskWaitsForFewOfTheForgeriesFromItsAddress`, `TestAStrangerWithEveryPlaceShutsOutNoDeskAtItsAddress`, `TestOneCallAtATimeIsAtThePoolAndItSeesNoPlaceholders`, `TestSubmissionsOfNothingButPlaceholdersSlowTheirConnection`, `TestRefusedSubmissionsAreSlowedThoughTheyHaveAllArrived`, `TestAPlaceholderTakesLittleMemory`
+**Test.** `TestShowingManyMembersGetsAnAddressNoMoreTurns`, `TestShowingManyMembersGetsAnAddressNoMoreMemory`, `TestReflectionIsRationedThoughItsQuestionsHaveAllArrived`, `TestAnObserversPermitProvesItsMember`, `TestManyConnectionsGetAnAddressNoMoreRefusals`, `TestFramesAreRationedForTheWholeNode`, `TestHandshakesAreRationedForTheWholeNode`, `TestADeskThatHasProvedAMemberWaitsForNoStrangersConnections`, `TestADeskWaitsForFewOfTheForgeriesFromItsAddress`, `TestAStrangerWithEveryPlaceShutsOutNoDeskAtItsAddress`, `TestOneCallAtATimeIsAtThePoolAndItSeesNoPlaceholders`, `TestSubmissionsOfNothingButPlaceholdersSlowTheirConnection`, `TestRefusedSubmissionsAreSlowedThoughTheyHaveAllArrived`, `TestAPlaceholderTakesLittleMemory`

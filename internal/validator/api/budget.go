@@ -14,8 +14,8 @@ import (
 // about four times the processor time, and all connections together can pay one second in each second. So however many
 // call, they get about a quarter of a core.
 //
-// A connection that owes more than its overdraft is not read. It pays in instalments, for which parties take turns, as
-// do the connections of one party. With 900 connections of a stranger waiting, a desk at another address, or one that has
+// A connection that owes more than its overdraft is not read. It pays in instalments, for which addresses, parties and
+// connections take turns. With 900 connections of a stranger waiting, a desk at another address, or one that has
 // proved a member, waits for one instalment of 1 ms. A newcomer at the stranger's own address waits for 900.
 //
 // New instructions are what the node is for, and the pool rations them. They earn more than they cost, so a desk that is

@@ -15,6 +15,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/gate/gatetest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
@@ -129,6 +131,23 @@ func TestManyConnectionsGetAnAddressNoMoreRefusals(t *testing.T) {
 	})
 }
 
+func TestAStrangersIdleConnectionsShutOutNoNewcomerAtItsAddress(t *testing.T) {
+	if openbug.Fails(t, 111, "the newcomer got") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		const connections = 16
+		o := newOffice(t, connections)
+		for range connections {
+			must.Get(o.caller(false).ListEvidence(t.Context(), new(v1.ListEvidenceRequest)))
+		}
+		time.Sleep(2 * slowCaller)
+		if _, err := o.caller(false).ListEvidence(t.Context(), new(v1.ListEvidenceRequest)); err != nil {
+			t.Errorf("the newcomer got %v", err)
+		}
+	})
+}
+
 // A farSocket is a pipe from some address.
 type farSocket struct {
 	net.Conn
@@ -156,6 +175,26 @@ func TestFramesAreRationedForTheWholeNode(t *testing.T) {
 		}
 		if flood.Wait(); frames.Load() > 50_000 {
 			t.Errorf("%d frames were read in a second", frames.Load())
+		}
+	})
+}
+
+// Each question has 31 bytes, and its answer is the whole schema. The caller's windows are so wide that it need send no more.
+func TestReflectionIsRationedThoughItsQuestionsHaveAllArrived(t *testing.T) {
+	const (
+		wideWindows = "\x00\x00\x06\x04\x00\x00\x00\x00\x00\x00\x04\x70\x00\x00\x00" + "\x00\x00\x04\x08\x00\x00\x00\x00\x00\x70\x00\x00\x00"
+		head        = "\x83\x86\x04\x39/grpc.reflection.v1.ServerReflection/ServerReflectionInfo\x0f\x10\x10application/grpc"
+		question    = "\x00\x00\x00\x00\x1a\x22\x18" + tidewaterv1connect.DeskServiceName
+	)
+	synctest.Test(t, func(t *testing.T) {
+		caller, socket := net.Pipe()
+		defer caller.Close()
+		newOffice(t, 1).listener <- socket
+		questions := strings.Repeat(frameOf(dataFrame, 0, 1, strings.Repeat(question, 500)), 4)
+		go caller.Write([]byte(http2Preface + wideWindows + frameOf(headersFrame, 4, 1, head) + questions))
+		caller.SetDeadline(time.Now().Add(10 * time.Millisecond))
+		if answered, _ := io.Copy(io.Discard, caller); answered < 1<<20 || answered > 10<<20 {
+			t.Errorf("%d KiB were sent at once", answered>>10)
 		}
 	})
 }

@@ -21,3 +21,17 @@ func (s *Server) Prolong() {
 		s.deliveringSince.CompareAndSwap(since, new(since.Add(-time.Hour)))
 	}
 }
+
+// Streaming returns the members that the connections with a stream open have proved.
+func (s *Server) Streaming() (members []uint64) {
+	s.streams.mutex.Lock()
+	defer s.streams.mutex.Unlock()
+	for _, own := range s.streams.holders {
+		for _, each := range own.claims {
+			if by := each.connection.party(); by.proved {
+				members = append(members, by.member)
+			}
+		}
+	}
+	return members
+}

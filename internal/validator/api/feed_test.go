@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -66,6 +67,15 @@ func TestAFeedNeedsAMembersPermitAndTheObserversKey(t *testing.T) {
 	}
 }
 
+// So an observer doesn't pay in turn with the strangers at its address.
+func TestAnObserversPermitProvesItsMember(t *testing.T) {
+	c := apitest.Start(t, 1)
+	must.Get(follow(t.Context(), c, permitOf(c.ID, 2, 0, time.Hour).Credential(observerKey, 0)))
+	if proved := c.Nodes[0].Server().Streaming(); !slices.Equal(proved, []uint64{2}) {
+		t.Errorf("it has proved the members %v", proved)
+	}
+}
+
 func TestOneMembersObserversHaveOnlyFourPlaces(t *testing.T) {
 	c := apitest.Start(t, 1)
 	for place := range 5 {
@@ -81,6 +91,7 @@ func TestOneMembersObserversHaveOnlyFourPlaces(t *testing.T) {
 
 // A slow machine only makes this easier to pass. Each opening costs a thirty-second of a second's budget.
 func TestOpeningFeedsOverAndOverIsPaidFor(t *testing.T) {
+	t.Parallel()
 	c, began := apitest.Start(t, 1), time.Now()
 	for opened := 0; opened < 64; {
 		ctx, hangUp := context.WithCancel(t.Context())

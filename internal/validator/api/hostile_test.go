@@ -148,6 +148,7 @@ func TestADeskKeepsItsStreamWhileAStrangerAtItsAddressReadsNoAnswers(t *testing.
 
 // A node must stop its API to exit, to become a relay, and to come back to its validator.
 func TestACallerThatAsksForNewTLSKeysAndReadsNothingCannotKeepTheServerFromStopping(t *testing.T) {
+	t.Parallel()
 	listener, key := must.Get(net.Listen("tcp", "127.0.0.1:0")), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
@@ -212,6 +213,7 @@ func TestOneCallAtATimeIsAtThePoolAndItSeesNoPlaceholders(t *testing.T) {
 
 // A slow machine can only make this take longer, which passes.
 func TestSubmissionsOfNothingButPlaceholdersSlowTheirConnection(t *testing.T) {
+	t.Parallel()
 	d := newDesk(t)
 	stream, began := must.Get(d.Settle(d.ctx)), time.Now()
 	for range 600 {
@@ -226,6 +228,7 @@ func TestSubmissionsOfNothingButPlaceholdersSlowTheirConnection(t *testing.T) {
 
 // The pool holds the first submission until all have been sent. A slow machine can only make this take longer, which passes.
 func TestRefusedSubmissionsAreSlowedThoughTheyHaveAllArrived(t *testing.T) {
+	t.Parallel()
 	d, sent := newDesk(t), make(chan struct{})
 	d.Nodes[0].AtPool = func([][]byte) { <-sent }
 	stream := must.Get(d.Settle(d.ctx))
@@ -261,9 +264,10 @@ func TestAPlaceholderTakesLittleMemory(t *testing.T) {
 	}
 }
 
-// The calls are over twenty times what a node has room for, so most are rightly refused.
+// The calls are over twenty times what a node has room for, so they wait, or are rightly refused.
 func TestNobodyIsHungUpOnForAnHonestBurstOfCalls(t *testing.T) {
 	d, start := newDesk(t), make(chan struct{})
+	d.ctx = t.Context() // A slow machine can take a minute over them, which is not what this is about.
 	var calls sync.WaitGroup
 	var lost atomic.Int64
 	for range 180 {
@@ -307,6 +311,7 @@ func TestNobodyIsHungUpOnForAnHonestBurstOfHandshakes(t *testing.T) {
 
 // Forgeries take turns with the desk's instructions only as far as they are paid for.
 func TestADeskWaitsForFewOfTheForgeriesFromItsAddress(t *testing.T) {
+	t.Parallel()
 	const strangers = 64
 	d := newDesk(t)
 	forged := d.Transfer("forged", 1).Encode()

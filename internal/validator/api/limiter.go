@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net/netip"
 	"slices"
 	"sync"
 )
@@ -15,12 +16,13 @@ type limiter struct {
 	mutex   sync.Mutex
 	free    int
 	holders map[party]holder
+	totals  map[netip.Prefix]int
 	// byParty says that the parties at one address are told apart. A claim of up to petty is never refused.
 	byParty bool
 	petty   int
 }
 
-// A holder is what one address holds of a limiter's resource. Its claims are oldest first, and none is empty.
+// A holder is what one party holds of a limiter's resource. Its claims are oldest first, and none is empty.
 type holder struct {
 	total  int
 	claims []*claim
@@ -36,20 +38,22 @@ type claim struct {
 }
 
 func newLimiter(capacity int) *limiter {
-	return &limiter{free: capacity, holders: map[party]holder{}}
+	return &limiter{free: capacity, holders: map[party]holder{}, totals: map[netip.Prefix]int{}}
 }
 
 // newByteLimiter shares maxHeldBytes. A stranger can take them all, so a desk at its address has petty ones with which to
 // prove a member, and then takes room from the stranger.
 func newByteLimiter() *limiter {
-	return &limiter{free: maxHeldBytes, holders: map[party]holder{}, byParty: true, petty: pettyBytes}
+	l := newLimiter(maxHeldBytes)
+	l.byParty, l.petty = true, pettyBytes
+	return l
 }
 
 // claim returns an empty claim.
 func (l *limiter) claim(by *connection) *claim { return &claim{limiter: l, connection: by} }
 
 // grow adds to a claim, and reports whether it could. If there is no room, it takes room from an address that holds
-// more than this address would. It fails if there is no such address.
+// more than this address would, or else from such a party at this address. It fails if there is neither.
 func (c *claim) grow(amount int) bool {
 	l := c.limiter
 	l.mutex.Lock()
@@ -60,7 +64,7 @@ func (c *claim) grow(amount int) bool {
 		}
 	}
 	for l.free < amount && c.amount+amount > l.petty {
-		if !l.evictAbove(l.holders[c.owner].total + amount) {
+		if !l.evictFor(c.owner, amount) {
 			return false
 		}
 	}
@@ -71,6 +75,7 @@ func (c *claim) grow(amount int) bool {
 		}
 		c.amount, own.total, l.free = c.amount+amount, own.total+amount, l.free-amount
 		l.holders[c.owner] = own
+		l.totals[c.owner.address] += amount
 	}
 	return true
 }
@@ -82,16 +87,23 @@ func (c *claim) release() {
 	c.limiter.empty(c)
 }
 
-// evictAbove empties the newest claim of the address that holds the most, if that address holds more than the given
-// total. It closes the claim's connection, which ends a call whatever it is waiting for.
-func (l *limiter) evictAbove(total int) bool {
+// evictFor empties the newest claim of the party that holds the most, at the address that holds the most. If no address
+// holds more than the asker's would, it looks only among the parties at the asker's own, for one that holds more than the
+// asker would. It closes the claim's connection, which ends a call whatever it is waiting for.
+func (l *limiter) evictFor(asker party, amount int) bool {
+	loser, most, spared := asker.address, l.totals[asker.address]+amount, l.holders[asker].total+amount
+	for address, total := range l.totals {
+		if total > most {
+			loser, most, spared = address, total, 0
+		}
+	}
 	var largest holder
-	for _, other := range l.holders {
-		if other.total > largest.total {
+	for owner, other := range l.holders {
+		if owner.address == loser && other.total > largest.total {
 			largest = other
 		}
 	}
-	if largest.total <= total {
+	if largest.total <= spared {
 		return false
 	}
 	newest := largest.claims[len(largest.claims)-1]
@@ -103,6 +115,9 @@ func (l *limiter) evictAbove(total int) bool {
 func (l *limiter) empty(c *claim) {
 	if c.amount == 0 {
 		return
+	}
+	if l.totals[c.owner.address] -= c.amount; l.totals[c.owner.address] == 0 {
+		delete(l.totals, c.owner.address)
 	}
 	own := l.holders[c.owner]
 	own.claims = slices.DeleteFunc(own.claims, func(other *claim) bool { return other == c })

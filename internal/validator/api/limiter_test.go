@@ -109,6 +109,7 @@ func TestUnfinishedRequestsHoldLittleMemory(t *testing.T) {
 
 // A slow machine can only make this take longer, which passes.
 func TestRejectedInstructionsSlowTheirConnection(t *testing.T) {
+	t.Parallel()
 	d := newDesk(t)
 	rubbish := &v1.SubmitRequest{Instructions: slices.Repeat([][]byte{{0}}, 1024)}
 	began := time.Now()

@@ -133,7 +133,7 @@ func (s *Server) limitCalls(service http.Handler) http.Handler {
 		}
 		defer s.open.RUnlock()
 		from, inProgress := connectionOf(r.Context()), s.streams
-		c := &call{ResponseController: http.NewResponseController(w), ReadCloser: r.Body, held: s.bytes.claim(from), bytesOnly: r.Header.Get(access.BytesOnlyHeader) != ""}
+		c := &call{ResponseController: http.NewResponseController(w), ReadCloser: r.Body, held: s.bytes.claim(from), from: from, bytesOnly: r.Header.Get(access.BytesOnlyHeader) != ""}
 		defer c.held.release()
 		defer func() {
 			if !c.served.Load() && r.Context().Err() == nil {
@@ -170,6 +170,7 @@ type call struct {
 	io.ReadCloser
 	// held is the call's share of maxHeldBytes.
 	held *claim
+	from *connection
 	// manyRequests says that the call is a stream of requests, whose caller may be silent between one request and the
 	// next.
 	manyRequests bool
@@ -188,6 +189,10 @@ func (c *call) Read(into []byte) (int, error) {
 	const framing = 5 // the flags and length before each message of a stream
 	if c.received > maxRequestBytes+framing {
 		return 0, connect.NewError(connect.CodeResourceExhausted, errTooLarge)
+	}
+	// A stream's body may hold 20,000 requests that net/http has read already.
+	if !c.from.account.await(overdraft, c.from.closed) {
+		return 0, net.ErrClosed
 	}
 	read, err := c.ReadCloser.Read(into)
 	if c.manyRequests && c.received == 0 && read > 0 {

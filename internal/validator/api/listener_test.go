@@ -107,7 +107,7 @@ func TestConnectionsOfHTTP1ThatAreBetweenRequestsCrowdNobodyOut(t *testing.T) {
 }
 
 func frameOf(kind, flags byte, stream uint32, body string) string {
-	return string(binary.BigEndian.AppendUint32([]byte{0, 0, byte(len(body)), kind, flags}, stream)) + body
+	return string(binary.BigEndian.AppendUint32([]byte{0, byte(len(body) >> 8), byte(len(body)), kind, flags}, stream)) + body
 }
 
 // onEveryStream returns a frame for each of the 250 streams that a connection may have.

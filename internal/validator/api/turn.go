@@ -18,15 +18,16 @@ type party struct {
 	proved  bool
 }
 
-// A queue lets only a few callers do something at once. A party's callers first queue among themselves, and only a few
-// of them at a time join the common queue. So a thousand of one party's delay another no more than a few would.
+// A queue lets only a few callers do something at once. A party's callers first queue among themselves, then with the
+// other parties at their address, and only a few of those at a time join the common queue. So a thousand of one party's
+// delay another no more than a few would, and showing many members' signatures gets an address no more turns.
 type queue struct {
 	width  int64
 	common *semaphore.Weighted
 
 	mutex sync.Mutex
-	// own has only the parties that are in the queue.
-	own map[party]*ownQueue
+	// own has only the parties and the addresses that are in the queue.
+	own map[any]*ownQueue
 }
 
 type ownQueue struct {
@@ -35,14 +36,15 @@ type ownQueue struct {
 }
 
 func newQueue(width int) *queue {
-	return &queue{width: int64(width), common: semaphore.NewWeighted(int64(width)), own: map[party]*ownQueue{}}
+	return &queue{width: int64(width), common: semaphore.NewWeighted(int64(width)), own: map[any]*ownQueue{}}
 }
 
 // do waits for a turn, and then does the work.
 func (q *queue) do(ctx context.Context, by party, work func()) error {
-	own := q.count(by, 1)
+	ofParty, ofAddress := q.count(by, 1), q.count(by.address, 1)
 	defer q.count(by, -1)
-	for _, each := range []*semaphore.Weighted{own, q.common} {
+	defer q.count(by.address, -1)
+	for _, each := range []*semaphore.Weighted{ofParty, ofAddress, q.common} {
 		if err := each.Acquire(ctx, 1); err != nil {
 			return err
 		}
@@ -52,8 +54,8 @@ func (q *queue) do(ctx context.Context, by party, work func()) error {
 	return nil
 }
 
-// count notes that one of a party's callers comes or goes, and returns the party's own queue.
-func (q *queue) count(by party, change int) *semaphore.Weighted {
+// count notes that a caller of a party or an address comes or goes, and returns its own queue.
+func (q *queue) count(by any, change int) *semaphore.Weighted {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	own := q.own[by]

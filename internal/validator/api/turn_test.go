@@ -39,3 +39,39 @@ func TestAStrangersQueueOfForgeriesIsNotADesksQueue(t *testing.T) {
 		}
 	})
 }
+
+// A faulty relay has every member's signature.
+func TestShowingManyMembersGetsAnAddressNoMoreTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns := newQueue(1)
+		take := func(by party) { _ = turns.do(t.Context(), by, func() { time.Sleep(time.Millisecond) }) }
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		for member := range uint64(180) {
+			flood.Go(func() { take(party{netip.MustParsePrefix("10.0.0.1/32"), member, true}) })
+		}
+		synctest.Wait()
+		began := time.Now()
+		if take(party{}); time.Since(began) > 2*time.Millisecond {
+			t.Errorf("a desk elsewhere waited %v", time.Since(began))
+		}
+	})
+}
+
+func TestShowingManyMembersGetsAnAddressNoMoreMemory(t *testing.T) {
+	bytes := newByteLimiter()
+	hold := func(address string, member uint64, amount int) bool {
+		from := &connection{address: netip.MustParsePrefix(address), hangUp: func() error { return nil }}
+		from.prove(member)
+		return bytes.claim(from).grow(amount)
+	}
+	for member := range uint64(180) {
+		hold("10.0.0.1/32", member, maxHeldBytes/180)
+	}
+	if !hold("10.0.0.2/32", 1, maxHeldBytes/4) {
+		t.Error("a desk elsewhere was refused")
+	}
+	if !hold("10.0.0.1/32", 180, maxHeldBytes/200) {
+		t.Error("a desk at the same address was refused")
+	}
+}

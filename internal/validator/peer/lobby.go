@@ -21,7 +21,7 @@ import (
 // validator's first message has a pass: its key, and its signature of whom it is calling. That gets it a place of its own.
 //
 // A pass proves nothing else, since whoever sees one can show it again. That only takes the place, and the calls, that
-// its key has at that one node.
+// its key has at that one node, or that it has at each for introductions.
 
 const (
 	// maxHandshakes bounds the inbound connections that have shown no pass.
