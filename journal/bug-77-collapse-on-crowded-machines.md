@@ -18,6 +18,7 @@ So it was not votes, nor copies of batches, which were an eighth of what arrived
 A block of the backlog then took 10 s. Rivals and empty blocks followed, but only after that.
 
 **Fix.** In part. A relay whose own start had to wait for a core [puts off its ledger node's start](../docs/storage.md#returning-in-a-crowd), by a random time that is longer the less stake it has. The wait shrinks tenfold once the chain stands still.
+The first fix drew that wait once, and never looked at the machine again. After a power cut of 30 validators on cores that were half idle, five relays answered no desk for 25 to 28 s. Idle cores now shorten the wait twentyfold, and in the same case all were back within 10 s. The figures below are from before that.
 No priority changes, and no ledger node that runs is held back, so [bug 22](bug-22-returning-nodes-starved.md) stays mended.
 And a ledger node that is back divides the rate at which it repairs its history by its machine's slowdown. Every archive that returns fetches again what it skipped, and indexes it, which was about half as much work as following the chain.
 
@@ -62,7 +63,7 @@ At 1.1 the cores are too few for the load, and the network settles about five-si
 The link is an `htb` class on a loopback with an MTU of 1,500, and a queue of 600 KB. It is full throughout. Full batches would carry 1,500 rows a second, but each small one repeats its groups' signatures, and takes twice the bytes for a row.
 Cuts of at least 32 KiB brought back the stalls, and sorting a submission by its senders gained nothing that we could measure.
 
-**Cost.** After a start in a crowd, a ledger node is back up to 30 s later. If the chain needs it meanwhile, transfers wait about 5 s more: 8.3 s in the simulator's test, against 3.0 s.
+**Cost.** After a start in a crowd, a ledger node is back up to 30 s later if the machine has no idle core meanwhile. If the chain needs it meanwhile, transfers wait about 5 s more: 8.3 s in the simulator's test, against 3.0 s.
 After a power cut of crowded machines, ledger nodes start 2 to 5 s later: with 46 real validators and 10 s of darkness, the worst wait went from 17.3 to 21.1 s, and no row was late. On a crowded machine an archive says `repairing` for up to 16 times as long. For up to 15 s after links have been congested, a missing batch is asked for 1 s later.
 
-**Test.** `TestRowsAreAnsweredInTimeWhenACrowdReturnsInABurstToTheComputerOfThoseWhoStayed`, `TestLedgerNodesThatWaitForTheirTurnsStartOnceTheChainNeedsThem`, `TestRelaysThatAreShortOfBandwidthSettleHalfOfWhatTheirLinesCarry`, `TestRelaysThatShareAFullLinkKeepSettlingAndSpeedUpWhenItHasRoom`, `TestFaultyRelaysCannotSlowABatcherByFeigningCongestion`, `TestACrowdedMachineFillsItsGapsMoreSlowlyButNeverStops`, `TestProposersThatCanvassSendNoRelayWhatItHas`. What is left: `TestAComputerThatOnlyJustCarriesItsRelaysKeepsTheWaitAfterACrowdHasReturned`
+**Test.** `TestLedgerNodesAreBackInTimeAfterAPowerCutOfAComputerWithCoresToSpare`, `TestRowsAreAnsweredInTimeWhenACrowdReturnsInABurstToTheComputerOfThoseWhoStayed`, `TestLedgerNodesThatWaitForTheirTurnsStartOnceTheChainNeedsThem`, `TestRelaysThatAreShortOfBandwidthSettleHalfOfWhatTheirLinesCarry`, `TestRelaysThatShareAFullLinkKeepSettlingAndSpeedUpWhenItHasRoom`, `TestFaultyRelaysCannotSlowABatcherByFeigningCongestion`, `TestACrowdedMachineFillsItsGapsMoreSlowlyButNeverStops`, `TestProposersThatCanvassSendNoRelayWhatItHas`. What is left: `TestAComputerThatOnlyJustCarriesItsRelaysKeepsTheWaitAfterACrowdHasReturned`

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/pressure"
 )
 
@@ -10,6 +11,19 @@ import (
 type shortages struct{ readings, short int }
 
 func (s shortages) share() float64 { return float64(s.short) / float64(max(s.readings, 1)) }
+
+// awaitTurn does as a node does: while its ledger node waits for its turn, a validator is told how idle the cores are.
+func (p *process) awaitTurn() {
+	if !p.engine.Status().Staggered {
+		return
+	}
+	before := p.computer.Busy()
+	p.after(engine.StaggerPoll, func() {
+		idle := engine.StaggerPoll - (p.computer.Busy() - before)
+		p.post(true, func(now time.Time) { p.engine.NoteIdle(now, idle) })
+		p.awaitTurn()
+	})
+}
 
 // watchPressure does as a node does: a process judges whether it is short of cores, and tells its state machine how much that slows it.
 func (p *process) watchPressure() {

@@ -193,6 +193,24 @@ func TestRowsAreAnsweredInTimeWhenACrowdReturnsInABurstToTheComputerOfThoseWhoSt
 	}
 }
 
+// Everything starts at once, and so in a crowd, but a moment later the cores are mostly idle.
+func TestLedgerNodesAreBackInTimeAfterAPowerCutOfAComputerWithCoresToSpare(t *testing.T) {
+	t.Parallel()
+	play := crowdedReturn(40 * time.Second)
+	everyone := append([]int{0, 1, 2, 3, 4}, play.Workload.Faults[0].Validators...)
+	play.Workload.Faults = []workload.Fault{
+		{At: 5_000, Action: workload.Kill, Validators: everyone, PowerLoss: true},
+		{At: 8_000, Action: workload.Restart, Validators: everyone},
+	}
+	play.Costs.Jobs[job.Ledger], play.Costs.Unpacking = 1, 0
+	for index := range 5 {
+		play.Workload.Validators[index].Stake = 5_000 // The chain moves without the small ones.
+	}
+	if back := must.Get(play.Run(1)).Returns[0]; len(back.Ledgers) < len(everyone) || slices.Max(back.Ledgers) >= promisedWait {
+		t.Errorf("the ledger nodes were back after %v", back.Ledgers)
+	}
+}
+
 // 28% of stake leaves as soon as the crowd counts as connected. Check then needs most of the crowd's ledger nodes,
 // whether or not their turns have come.
 func TestLedgerNodesThatWaitForTheirTurnsStartOnceTheChainNeedsThem(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 // the cores, and the blocks of the 60 take ten seconds each.
 //
 // So a relay that has started in a crowd puts off its ledger node's start by a random time, and the returns take
-// turns. It does so only while the chain moves without it. The validator votes meanwhile, at its usual priority, so it
-// sees when the chain waits. A ledger node that has been started is never held back.
+// turns. It does so only while the cores are busy and the chain moves without it. The validator votes meanwhile, at its
+// usual priority, so it sees when the chain waits. A ledger node that has been started is never held back.
 const (
 	// A start that took up to roomySlowdown times as long as it would with a core to itself puts off nothing. From
 	// crowdedSlowdown on, the waits have their full length.
@@ -28,6 +28,11 @@ const (
 	// Once the chain waits, what is left of a wait passes hurry times as fast. It doesn't end at once, or one slow
 	// height would let the whole crowd in.
 	hurry = 10
+	// Each second for which the cores stand idle takes idleWorth seconds off a wait. So the crowd comes in about as fast
+	// as there are cores for it, and the longest wait is 7.5 s on a machine that is 85% busy.
+	idleWorth = 20
+	// StaggerPoll is how often NoteIdle should be called while the status is Staggered.
+	StaggerPoll = 100 * time.Millisecond
 )
 
 // A stagger is a relay's wait before it starts its first ledger node. The zero value is one that is over.
@@ -72,6 +77,14 @@ func (s *stagger) deadline() time.Time {
 }
 
 func (s *stagger) isOver() bool { return s.turnAt.IsZero() }
+
+// NoteIdle says how long the machine's cores have stood idle since the last call, on average.
+func (e *Engine) NoteIdle(now time.Time, idle time.Duration) {
+	if !e.stagger.isOver() {
+		e.stagger.turnAt = e.stagger.turnAt.Add(-idleWorth * idle)
+		e.settle(now)
+	}
+}
 
 // followStagger allows a height its interval, and the time that an absent first proposer costs.
 func (e *Engine) followStagger(now time.Time) {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 	"github.com/tidewater-clearing/tidewater/internal/validator/pressure"
 )
 
@@ -35,6 +36,15 @@ func (v *validator) slowdownSoFar() float64 {
 		return 1
 	}
 	return pressure.OwnUsage().Slowdown()
+}
+
+// awaitTurn returns once the ledger node may start. Until then it tells the engine how idle the cores are.
+func (v *validator) awaitTurn(ctx context.Context) {
+	for before := pressure.IdleTime(); v.engine.Status().Staggered && sleep(ctx, engine.StaggerPoll); {
+		idle := max(pressure.IdleTime()-before, 0)
+		v.loop.inTurn(func(now time.Time) { v.engine.NoteIdle(now, idle) })
+		before += idle
+	}
 }
 
 func (v *validator) adaptToPressure(ctx context.Context) error {

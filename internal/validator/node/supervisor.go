@@ -102,8 +102,7 @@ func (s *supervisor) keepLedgerNode(ctx context.Context, relay bool) {
 	if s.Home.Ledger.IsRemote() {
 		live = s.linkRemote
 	}
-	for s.engine.Status().Staggered && sleep(ctx, staggerPoll) {
-	}
+	s.awaitTurn(ctx)
 	s.repeat(ctx, relay, live, s.engine.Status)
 }
 

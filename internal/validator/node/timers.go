@@ -14,8 +14,6 @@ const (
 	// within 10 s.
 	shortestRestartPause, longestRestartPause = 100 * time.Millisecond, 3 * time.Second
 	steadyLife                                = 10 * time.Second
-	// staggerPoll is how soon a ledger node is started once its turn has come.
-	staggerPoll = 50 * time.Millisecond
 	// longestDrought is how long after an empty emergency block a node calls itself stalled, if no other kind has
 	// followed. That block's own height took some seconds too, so transfers have by then waited for about 10 s.
 	longestDrought = 6 * time.Second

@@ -94,6 +94,23 @@ func OwnUsage() Usage {
 	return usage
 }
 
+// IdleTime is how long the cores that this process may use have stood idle since the machine started, on average. It is
+// zero on a system without Linux's /proc.
+func IdleTime() time.Duration {
+	system, systemErr := procfs.NewDefaultFS()
+	self, selfErr := procfs.Self()
+	if systemErr != nil || selfErr != nil {
+		return 0
+	}
+	status, _ := self.NewStatus()
+	stat, _ := system.Stat()
+	idle := 0.0
+	for _, core := range status.CpusAllowedList {
+		idle += stat.CPU[int64(core)].Idle + stat.CPU[int64(core)].Iowait
+	}
+	return time.Duration(idle * float64(time.Second) / float64(max(min(len(status.CpusAllowedList), len(stat.CPU)), 1)))
+}
+
 // A Gauge smooths its measurements, so that a burst or a neighbour's restart is not taken for a shortage.
 type Gauge struct {
 	last    Usage
