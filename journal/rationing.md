@@ -1,6 +1,6 @@
 # Rationing by the relay that sent a batch
 
-*How bugs [74](bug-74-replays-collapse-the-chain.md), [75](bug-75-a-censor-holds-a-member-back.md) and [76](bug-76-outlast-canvass.md) were mended, and notes on [77](bug-77-collapse-on-crowded-machines.md). [network.md](../docs/network.md#censorship) has the rules.*
+*How bugs [74](bug-74-replays-collapse-the-chain.md), [75](bug-75-a-censor-holds-a-member-back.md) and [76](bug-76-outlast-canvass.md) were dealt with, and notes on [77](bug-77-collapse-on-crowded-machines.md). [network.md](../docs/network.md#censorship) has the rules.*
 
 **The problem.** A batch cost its sender nothing, and all that followed was rationed by what the batch claimed to hold. Only honest batchers obeyed the window. A receiver had a fixed room of twelve blocks, and decoded even what it then dropped.
 Honest proposers filled blocks with the junk, which freed the room, and a full block is followed at once. And a block didn't prove who made each batch, so there was no bound on what it could owe.
@@ -52,7 +52,7 @@ We first had a relay work that out from which of its batches were skipped. That 
 Our first build collapsed just as the old code did. Waste is found by the checks, and once those fell behind, the attackers' debts drained and they were let in again. So what is dropped now counts as waste too.
 
 The prototype's case now has no late row, with 5.4 s at worst, and the median computer is 48% busy. With all 24 as relays, on the same cores, three seeds took 8.0, 6.4 and 5.5 s.
-That harder case at first collapsed again. Each relay had let in other replays of what was waiting, and offered them all to each proposer, which passed them on. So a batch without a claim is now offered only if it is mostly not copies.
+That harder case at first collapsed again. Each relay had let in other replays of what was waiting, and offered them all to each proposer, which passed them on. So a batch without a claim is now offered only if it is mostly not copies. It is [still marginal](bug-74-replays-collapse-the-chain.md).
 
 In the simulator, with 30 validators on 12 cores, `logjam` has no late row, and nor has `siege` at 3,000 a second without its members' floods, which the simulator can't play.
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/openbug"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 func TestARelayThatSendsReplaysWithoutPauseIsLeftUnread(t *testing.T) {
@@ -112,6 +113,26 @@ func TestARelayThatIsMadeToLookWastefulKeepsItsLaneForOtherMembers(t *testing.T)
 		if len(n.unread) > 0 {
 			t.Errorf("relay %d left %v unread", n.index, n.unread)
 		}
+	}
+}
+
+// In a stall desks send their transfers again, and a liar's copies have reached another relay first.
+func TestAnHonestRelayThatBatchesCopiesForManyMembersIsNotLeftUnread(t *testing.T) {
+	if openbug.Fails(t, 74, "left an honest relay unread") {
+		return
+	}
+	w := newStalledWorld(t, 24)
+	judge, honest, liar := w.relays[0], w.relays[1], w.relays[2]
+	w.lose = func(_, to stake.Index, _ []byte) bool { return to > liar.index }
+	w.every(250*ms, 8*second, func() {
+		transfers := w.makeUpForAll(5)
+		payload, _ := w.batchOf(liar, transfers...)
+		liar.sendTo(payload, judge)
+		honest.insist(transfers, func(*transfer) {})
+	})
+	w.run(10 * second)
+	if !judge.unread[honest.index].IsZero() {
+		t.Error("it has left an honest relay unread")
 	}
 }
 
