@@ -178,7 +178,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [71](bug-71-what-a-revoked-key-could-still-do.md) | a revoked key still read later blocks, and a thief's serial blocked an operator's new key | mended |
 | [72](bug-72-denial-of-service.md) | nine ways to deny service | mended |
 | [73](bug-73-wrong-clocks.md) | with 30% away, wrong clocks on 6% stopped all transfers | mended |
-| [74](bug-74-replays-collapse-the-chain.md) | replays from 29% of stake leave most rows unanswered | mended |
+| [74](bug-74-replays-collapse-the-chain.md) | replays from 29% of stake leave most rows unanswered | **open** |
 | [75](bug-75-a-censor-holds-a-member-back.md) | a censor held a member to three transfers a block | mended |
 | [76](bug-76-outlast-canvass.md) | `outlast-canvass` takes over 10 s | mended |
 | [77](bug-77-collapse-on-crowded-machines.md) | mass returns on crowded machines, and too little bandwidth | **open** |

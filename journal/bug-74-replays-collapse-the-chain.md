@@ -1,6 +1,6 @@
 # Bug 74: replays from 29% of stake leave most rows unanswered
 
-**Known issue.** Replays from faulty relays are now held to their stake's share. But on machines with little to spare, a flood that begins just before a burst can still stall transfers, and an honest relay that batches many copies meanwhile can be left unread. No answer is wrong. The operators' remedy is to take those relays' stake away.
+**Known issue.** Replays from faulty relays are now held to their stake's share. But on machines with little to spare, a flood that begins just before a burst can still stall transfers. No answer is wrong. The operators' remedy is to take those relays' stake away.
 
 **How it showed.** In the simulator, 24 equal validators on 8 cores carry 3,000 rows a second with a third of their time. With 29% of stake playing `replay`, 195,901 rows of 240,000 had no answer.
 
@@ -12,12 +12,11 @@ A proposer names no batch that adds nothing. The same run now has no late row. [
 Skipping laid two older faults bare. A copy passed for a replay after its first batch had expired, and a relay would have batched a void instruction for ever. Both are mended.
 
 **What is left.** With all 24 validators as relays on the same 8 cores, the case is marginal. Three seeds had no late row, but a workload of 25 s collapsed, with 93,140 rows open when the simulator's judge stopped it for an honest relay that was left unread.
-That run had one more change, which counted a wasteful relay's batches as waste before their checks, and which we dropped. In three of five runs nine honest ledger nodes also fell behind, and were still catching up when the attack ended. We have traced neither. To try next:
+A relay is now left unread for its own batches only if it has lately sent what has settled, which an attacker can't easily make an honest one do. That run had one more change, which counted a wasteful relay's batches as waste before their checks, and which we dropped. In three of five runs nine honest ledger nodes also fell behind, and were still catching up when the attack ended. We have traced neither. To try next:
 
-- A warned relay should hold members within their shares to its lane too, and no relay should be left unread before it has been warned for a second.
 - A proposer should repack the few fresh instructions of a batch that is mostly replays, which other relays have dropped and must fetch. No submission should rely on such a batch.
 - A ledger node that is catching up checks nothing, so it finds no waste. It should take only the lanes, and ask no relay that it leaves unread.
 
 **Cost.** A new message, the warning. An honest relay that an attacker makes look wasteful serves members that are over their shares at half of its lane, for up to 30 s after the attack.
 
-**Test.** `TestReplaysCostOtherRelaysAtMostABlockInEachInterval`, `TestARelayThatSendsReplaysWithoutPauseIsLeftUnread`, `TestOneRelayMayCarryAllTheLoadWhileOthersReplayIt` and `TestARelayThatIsMadeToLookWastefulKeepsItsLaneForOtherMembers`. What is left: `TestAnHonestRelayThatBatchesCopiesForManyMembersIsNotLeftUnread`
+**Test.** `TestReplaysCostOtherRelaysAtMostABlockInEachInterval`, `TestARelayThatSendsReplaysWithoutPauseIsLeftUnread`, `TestOneRelayMayCarryAllTheLoadWhileOthersReplayIt` and `TestARelayThatIsMadeToLookWastefulKeepsItsLaneForOtherMembers`, and `TestAnHonestRelayThatBatchesCopiesForManyMembersIsNotLeftUnread`. What is left: `TestAProposerNamesNoBatchOfReplaysForOneFreshInstruction`

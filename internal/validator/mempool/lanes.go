@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -37,6 +38,8 @@ type lane struct {
 	rate, depth float64
 	// warnedAt is when its relay was last sent a warning.
 	drainedAt, warnedAt time.Time
+	// settledAt is when a batch last came of which a good part had outcomes already.
+	settledAt time.Time
 	// used counts all the batches that were taken. wasted counts their replays less their fresh instructions, and so is
 	// usually negative.
 	used, wasted float64
@@ -113,6 +116,9 @@ func (p *Pool) refuses(q quota, load int) bool {
 func (p *Pool) weigh(h *heldBatch) {
 	fresh, all := freshBytes(h.charges)
 	l, part := p.lane(h.quota()), float64(fresh)/float64(all)
+	if settled := slices.DeleteFunc(slices.Clone(h.answered), func(is bool) bool { return !is }); 4*len(settled) > len(h.Bodies) {
+		l.settledAt = p.now
+	}
 	wasWasteful := l.isWasteful()
 	p.waste(h.quota(), laneCost(h.Load)*(1-part)-float64(h.Load)*part)
 	p.warn(h.source)
@@ -153,9 +159,14 @@ func (p *Pool) spill(from stake.Index, size int) {
 	p.countDropped(from, size, &p.lane(quota{source: from}).spare, spareRate*p.blockRate(), spareDepth*float64(p.limits.block))
 }
 
-// exceed counts a message that was read in vain, and that an honest relay seldom sends.
+// exceed counts a message that was read in vain, and that an honest relay seldom sends. But an attacker can have
+// an honest relay batch copies of what waits, so a relay is at fault only if it has lately sent what has settled.
 func (p *Pool) exceed(from stake.Index, size int) {
 	l := p.lane(quota{source: from})
+	if p.now.Sub(l.settledAt) > maxWasteTime {
+		p.spill(from, size)
+		return
+	}
 	p.countDropped(from, size, &l.excess, excessRate*l.rate, l.depth)
 }
 

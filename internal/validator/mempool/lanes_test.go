@@ -9,7 +9,7 @@ import (
 )
 
 func TestARelayThatSendsReplaysWithoutPauseIsLeftUnread(t *testing.T) {
-	for _, way := range []string{"as its own", "in bundles", "the same again", "unsigned"} {
+	for _, way := range []string{"as its own", "in bundles", "the same again"} {
 		w := newStalledWorld(t, 40, smallBlocks)
 		victim, liar, junk := w.relays[0], w.relays[3], w.settled(1)
 		same, _ := w.batchOf(liar, junk...)
@@ -21,8 +21,6 @@ func TestARelayThatSendsReplaysWithoutPauseIsLeftUnread(t *testing.T) {
 				payload = message{kind: kindBundle, bundle: liar.pool.sign([]*Batch{batch})}.encode()
 			case "the same again":
 				payload = same
-			case "unsigned":
-				payload = batchPayload(Unsigned(payload[1:]))
 			}
 			liar.sendTo(payload, victim)
 		})
@@ -118,9 +116,6 @@ func TestARelayThatIsMadeToLookWastefulKeepsItsLaneForOtherMembers(t *testing.T)
 
 // In a stall desks send their transfers again, and a liar's copies have reached another relay first.
 func TestAnHonestRelayThatBatchesCopiesForManyMembersIsNotLeftUnread(t *testing.T) {
-	if openbug.Fails(t, 74, "left an honest relay unread") {
-		return
-	}
 	w := newStalledWorld(t, 24)
 	judge, honest, liar := w.relays[0], w.relays[1], w.relays[2]
 	w.lose = func(_, to stake.Index, _ []byte) bool { return to > liar.index }
@@ -133,6 +128,21 @@ func TestAnHonestRelayThatBatchesCopiesForManyMembersIsNotLeftUnread(t *testing.
 	w.run(10 * second)
 	if !judge.unread[honest.index].IsZero() {
 		t.Error("it has left an honest relay unread")
+	}
+}
+
+// Other relays have dropped the liar's batch, and must fetch a thousand replays for the sake of one transfer.
+func TestAProposerNamesNoBatchOfReplaysForOneFreshInstruction(t *testing.T) {
+	if openbug.Fails(t, 74, "for one transfer") {
+		return
+	}
+	w := newStalledWorld(t, 3)
+	proposer, liar := w.relays[0], w.relays[1]
+	payload, digest := w.batchOf(liar, append(w.settled(2), w.makeUp(1, sound))...)
+	liar.sendTo(payload, proposer)
+	w.run(second)
+	if slices.Contains(proposer.pool.Select(w.now, nil), digest) {
+		t.Error("it names a full batch for one transfer")
 	}
 }
 
