@@ -10,9 +10,12 @@ Validators that had just returned waited out the first afresh, and its emergency
 For the second, a validator whose clock refuses the candidates says so. The stalled height is then given up at once, and the next one's wait is not doubled.
 We kept the jump, without which an instruction that was sent during the stall [can settle after its expiry](backdating.md). So the word needs no stake behind it: the second height is still a whole trial of candidates that jump.
 
+The first fix missed a liar that tells only the validator with the right clock. That one then sent no word of its own, and passed on none, so the first receipt took up to 8.1 s again.
+Now whoever has heard a refusal tells all its neighbours, and each peer whose Sync it answers.
+
 In 210 seeds of the two tests, a new transfer had its receipt within 5.0 s in all but one. That one took 5.5 s: the chain had confirmed others after 1.1 s, and the clocks then cost it an ordinary height.
 We have not played it on real processes, or on a large network.
 
-**Cost.** The message Refusal. A liar can have one empty block made after a stall. It can also cut the next height's trial from 4.2 to 2.7 s on relays that have checked a candidate, where an honest block needs 1.8 s.
+**Cost.** The message Refusal, which may cross every link once after a stall, and goes with each answer to a Sync. A liar can have one empty block made after a stall. It can also cut the next height's trial from 4.2 to 2.7 s on relays that have checked a candidate, where an honest block needs 1.8 s.
 
-**Test.** `TestABareQuorumWhoseClocksAreFarApartResumesWithinFiveSeconds`, `TestABareQuorumThatNeedsALeafsClockResumesWithinFiveSeconds`, `TestAFalseRefusalDoesNotBackdateWhatIsSentDuringAStall`. `TestTheChainResumesByItselfAfterOverAThirdLoseTheirDisks` shows the limit, and is expected to fail.
+**Test.** `TestABareQuorumWhoseClocksAreFarApartResumesWithinFiveSeconds`, `TestABareQuorumThatNeedsALeafsClockResumesWithinFiveSeconds`, `TestAFalseRefusalDoesNotBackdateWhatIsSentDuringAStall`, `TestAFalseRefusalDoesNotSilenceATrueOne`. `TestTheChainResumesByItselfAfterOverAThirdLoseTheirDisks` shows the limit, and is expected to fail.

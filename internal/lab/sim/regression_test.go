@@ -156,6 +156,37 @@ func TestABareQuorumThatNeedsALeafsClockResumesWithinFiveSeconds(t *testing.T) {
 	}
 }
 
+// All through the stall, the validator that is away tells the one right clock, and nobody else, that some clock refuses.
+func TestAFalseRefusalDoesNotSilenceATrueOne(t *testing.T) {
+	t.Parallel()
+	for _, stakes := range [][]uint64{{3300, 3300, 3300, 100}, {3300, 2000, 2000, 2000, 300, 300, 100}} {
+		for seed := range uint64(6) {
+			w, last := must.Get(Study{Stakes: stakes, Parameters: withRelays(4)}.world(seed)).warmUp(), len(stakes)-1
+			w.drop(stake.SetOf(0), true)
+			keepSendingRefusals(w, 0, w.machines[last].process)
+			for _, m := range w.machines[1:last] {
+				w.after(10*time.Second, m.holdDown())
+				m.skew = 5 * time.Minute
+			}
+			expect(t, w, 16*time.Second, "all vote again", func() bool {
+				return !slices.ContainsFunc(w.machines[1:], func(m *machine) bool { return !m.isVoting() })
+			})
+			began := w.now
+			if expectTransfer(t, w, time.Minute); w.now-began > 5*time.Second {
+				t.Errorf("%d validators, seed %d: the first receipt took %v", len(stakes), seed, w.now-began)
+			}
+		}
+	}
+}
+
+func keepSendingRefusals(w *world, liar stake.Index, to *process) {
+	for above := range uint64(4) {
+		payload := (&overlay.Refusal{Height: w.judge.highest + above}).Append(nil)
+		to.post(false, func(now time.Time) { to.engine.Receive(now, liar, peer.Consensus, payload) })
+	}
+	w.after(250*time.Millisecond, func() { keepSendingRefusals(w, liar, to) })
+}
+
 func expectTransfersDespiteASlowClock(t *testing.T, w *world) {
 	t.Helper()
 	before := w.judge.highest

@@ -24,6 +24,11 @@ func (c *Core) AddRefusal(height uint64) (news bool) {
 	return news
 }
 
+// Refusal returns the open height, and whether this validator has given or taken such a word for it.
+func (c *Core) Refusal() (height uint64, refused bool) {
+	return c.height.number, c.height.jumpRefused && !chain.IsClosing(c.height.number)
+}
+
 // tellOfRefusal gives this validator's own word, if its clock has refused a block and a wave has lately failed. Others
 // may take that for a stall, as they do if they have just started.
 func (c *Core) tellOfRefusal() {
