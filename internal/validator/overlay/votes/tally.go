@@ -152,9 +152,10 @@ func (t *Tally) DropStaleCopies() {
 		}
 	}
 	for _, part := range t.parts {
-		part.ballots = slices.DeleteFunc(part.ballots, func(ballot Ballot) bool { return recent.Has(ballot.Signer) && !part.recent.Has(ballot.Signer) })
-		part.signers, part.recent = nil, nil
-		for _, ballot := range part.ballots {
+		kept := slices.DeleteFunc(part.ballots, func(ballot Ballot) bool { return recent.Has(ballot.Signer) && !part.recent.Has(ballot.Signer) })
+		part.ballots, part.signers, part.recent = nil, nil, nil // The old list would keep its room.
+		for _, ballot := range kept {
+			part.ballots = append(part.ballots, ballot)
 			part.signers.Add(ballot.Signer)
 		}
 	}

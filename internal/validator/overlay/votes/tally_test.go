@@ -146,3 +146,16 @@ func TestTwoPairsOfKeysThatCancelDoNotFrameARelay(t *testing.T) {
 		}
 	}
 }
+
+// A relay's parts are bounded by their ballots. Two faulty relays could otherwise have each part emptied, and fill the next.
+func TestCopiesThatAreDroppedTakeNoMemory(t *testing.T) {
+	p := newPoll(t)
+	p.send(0, 2, 3, 4)
+	p.send(1, 2, 3, 4)
+	for signer := range p.Signers().All() {
+		p.Refresh(1, signer)
+	}
+	if p.DropStaleCopies(); cap(p.SentBy(0)) > 0 {
+		t.Errorf("there is still room for %d ballots", cap(p.SentBy(0)))
+	}
+}
