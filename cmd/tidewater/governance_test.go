@@ -4,9 +4,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/governance"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
@@ -95,4 +97,19 @@ func TestAMemberCanObjectToANewKeyAndCancelWhatAThiefLeft(t *testing.T) {
 	expect("receive --key 2.key --ref T --no-wait"+trade, "unmatched", "")
 	expect("replace-key --key 2.key --new-key new.key --ref K --cancel-waiting", "outcome settled kind REVOKE_KEY", "")
 	expect("status T --key new.key --wait", "outcome cancelled", "")
+}
+
+func TestAnOperatorHandsInAValidatorsNewKeys(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	const rotate = "rotate-keys --home validators/2 --key "
+	clitest.Self.Fail(t, dir, rotate+"absent.key", "--key")
+	if _, err := os.Stat(filepath.Join(dir, "validators/2/validator.key.2")); err == nil {
+		t.Error("a mistyped --key has left new keys behind")
+	}
+	clitest.Self.Fail(t, dir, rotate+"members/2.key", "or an operator")
+	if said := clitest.Self.Succeed(t, dir, rotate+"members/1.key"); !strings.Contains(said, "AMEND") || !strings.Contains(said, "In force") {
+		t.Error(said)
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/governance"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
@@ -40,9 +41,15 @@ sends so much in its name that this is refused, have an operator send it with --
 			if keepKeys && addresses == (epoch.Addresses{}) {
 				return errors.New("--keep-keys: give an address to change")
 			}
+			var operator instruction.Signer
+			if key != "" {
+				if operator, err = readSigner(key); err != nil {
+					return err
+				}
+			}
 			d.findFrom(command, dir, home)
 			return d.run(command, func(ctx context.Context, c *client.Client) error {
-				return d.rotate(ctx, command, c, home.Paths.Key, key, !keepKeys, addresses)
+				return d.rotate(ctx, command, c, home.Paths.Key, operator, !keepKeys, addresses)
 			})
 		},
 	}
@@ -65,7 +72,7 @@ func (d *desk) findFrom(command *cobra.Command, dir string, home config.Home) {
 	}
 }
 
-func (d *delivery) rotate(ctx context.Context, command *cobra.Command, c *client.Client, keyring, operator string, newKeys bool, to epoch.Addresses) error {
+func (d *delivery) rotate(ctx context.Context, command *cobra.Command, c *client.Client, keyring string, operator instruction.Signer, newKeys bool, to epoch.Addresses) error {
 	now, err := governance.Read(ctx, c)
 	if err != nil {
 		return err
@@ -74,10 +81,8 @@ func (d *delivery) rotate(ctx context.Context, command *cobra.Command, c *client
 	if err != nil {
 		return err
 	}
-	if operator != "" {
-		if rotation.Sender, err = readSigner(operator); err != nil {
-			return err
-		}
+	if operator.Secret != nil {
+		rotation.Sender = operator
 	}
 	if newKeys {
 		command.PrintErrf("The new keys of validator %d are in %s.\n", rotation.Validator, rotation.KeyFile)
