@@ -21,6 +21,10 @@ const (
 	failover = 700 * time.Millisecond
 	// resubmitAfter is when a desk that has no receipt tries another relay as well.
 	resubmitAfter = 2 * time.Second
+	// longestSilence takes its place for a relay that went while the transfer was on its way, once patientLosses copies
+	// have been lost like that. It is the most that the Go client waits for an acknowledgement. By then, 4 s have passed,
+	// and the TypeScript client would have sent six copies. So these losses cost the desk more than either client.
+	longestSilence, patientLosses = time.Second, 2
 	// lookEvery is how often the load and the saboteurs look at the chain.
 	lookEvery = 10 * time.Millisecond
 )
@@ -48,6 +52,8 @@ type transfer struct {
 	// height and confirmedAt are zero while it waits.
 	height                   uint64
 	submittedAt, confirmedAt time.Duration
+	// lost counts the copies whose relays went before they arrived.
+	lost int
 }
 
 func (w *world) startLoad(every time.Duration) *load {
@@ -94,7 +100,10 @@ func (l *load) submit(t *transfer) {
 	}
 	entry := l.entries[l.random.IntN(entryRelays)]
 	if entry == nil || !entry.servesDesks() {
-		l.failOver(t, failover)
+		l.after(failover, func() {
+			l.replaceEntries()
+			l.submit(t)
+		})
 		return
 	}
 	p := entry.ledgerNode
@@ -106,18 +115,14 @@ func (l *load) submit(t *transfer) {
 		})
 	})
 	l.after(loadTrip, func() {
-		if entry.servesDesks() {
-			l.after(resubmitAfter-loadTrip, func() { l.submit(t) })
-		} else { // It went while the transfer was on its way, and so acknowledges nothing.
-			l.failOver(t, failover-loadTrip)
+		if !entry.servesDesks() {
+			t.lost++
 		}
-	})
-}
-
-func (l *load) failOver(t *transfer, wait time.Duration) {
-	l.after(wait, func() {
-		l.replaceEntries()
-		l.submit(t)
+		wait := resubmitAfter
+		if t.lost > patientLosses && !entry.servesDesks() {
+			wait = longestSilence
+		}
+		l.after(wait-loadTrip, func() { l.submit(t) })
 	})
 }
 
