@@ -500,3 +500,18 @@ func TestAnOperatorCannotBringBackKeysThatWereRetracted(t *testing.T) {
 	c.expect(instruction.AmendmentRefused, c.carry(must.Get(epoch.DecodeAmendment([]byte(rotation.Amendment))), 0))
 	c.expect(instruction.Settled, c.carry(must.Get(epoch.DecodeAmendment([]byte(c.rotate(0).Amendment))), 0))
 }
+
+// Each time would also cost the validator a try for new keys.
+func TestAThiefOfANetworkKeyCannotBringBackKeysThatWereRetracted(t *testing.T) {
+	c := newCouncil(t, 4)
+	rotation := c.rotate(0)
+	c.now += 1000
+	c.expect(instruction.Settled, rotation)
+	c.expect(instruction.Settled, retraction(0))
+	c.expect(instruction.AmendmentRefused, rotation)
+	c.serial = uint64(c.now + tryInterval.Milliseconds())
+	c.expect(instruction.Settled, c.rotate(0)) // As a thief of the vote key would sign it.
+	c.expect(instruction.Settled, retraction(0))
+	c.serial = uint64(c.now)
+	c.expect(instruction.Settled, c.rotate(0))
+}
