@@ -173,6 +173,8 @@ var mutants = []mutant{
 		` || step > chain.PollSlack {`, ` {`, []string{overlay}},
 	{"a poll of the clocks makes a clock wrong that has been slewed right", consensus + "/timekeeper.go",
 		` + (now.slewed - k.provenAt.slewed).Abs()`, ``, []string{overlay}},
+	{"right clocks that a poll outvoted stay outvoted", consensus + "/timekeeper.go",
+		`k.provenAt = reading{}`, `_ = k`, []string{overlay}},
 	{"a resumed machine takes the answer to its original's poll", consensus + "/timekeeper.go",
 		`uint64(now.machine.UnixNano())`, `0`, []string{overlay}},
 	{"an old poll of the clocks answers a new question", consensus + "/timekeeper.go",

@@ -27,6 +27,8 @@ type Poll struct {
 	Time uint64
 	// Nonces is their NoncesHash.
 	Nonces Hash
+	// Objects is set if it asks only whether a machine's clock has reached that time, however it got there.
+	Objects bool
 }
 
 // Pollsters returns the relays that may poll at a height, once each. They are few, since each poll is a round of votes.
@@ -37,23 +39,24 @@ func (n *Network) Pollsters(height uint64) []stake.Index {
 
 // Statement returns what a validator signs if its clock agrees.
 func (p *Poll) Statement() Statement {
-	question := binary.BigEndian.AppendUint64([]byte("tidewater/poll"), p.Time)
+	question := wire.AppendBool(binary.BigEndian.AppendUint64([]byte("tidewater/poll"), p.Time), p.Objects)
 	return Statement{Kind: Timely, Electorate: p.Electorate, Height: p.Height, Iteration: uint32(p.Pollster), Block: sha256.Sum256(append(question, p.Nonces[:]...))}
 }
 
 // Append appends the poll's encoding.
 func (p *Poll) Append(out []byte) []byte {
 	out = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(out, uint32(p.Pollster)), uint32(p.Electorate))
-	return append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(out, p.Height), p.Time), p.Nonces[:]...)
+	out = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(out, p.Height), p.Time)
+	return wire.AppendBool(append(out, p.Nonces[:]...), p.Objects)
 }
 
 // ReadPoll reads what Poll.Append wrote.
 func ReadPoll(r *wire.Reader) Poll {
-	return Poll{Pollster: stake.Index(r.Uint32()), Electorate: Electorate(r.Uint32()), Height: r.Uint64(), Time: r.Uint64(), Nonces: ReadHash(r)}
+	return Poll{Pollster: stake.Index(r.Uint32()), Electorate: Electorate(r.Uint32()), Height: r.Uint64(), Time: r.Uint64(), Nonces: ReadHash(r), Objects: r.Bool()}
 }
 
 // A TimeProof shows that the clocks of over a third of stake, or better a quorum's, were near a poll's time at some
-// moment after its nonces were drawn.
+// moment after its nonces were drawn. If the poll objects, they may have been later.
 type TimeProof struct {
 	Poll        Poll
 	Nonces      []Nonce

@@ -24,6 +24,11 @@ import (
 // never ask more of a validator than to go by its machine's clock. So a jump is followed once over a third of stake,
 // whose own clocks haven't jumped, shows the new time. That works in an outage too.
 //
+// A quorum's word is wrong if too many clocks were slow, as when all machines were paused and only a few have been put
+// right. Those few would then go on voting for a day that has ended, though enough clocks had since been put right to stop
+// that. So a pollster whose machine's clock is later than the time that it goes by *objects*: it asks who else has such a
+// clock. If over a third has, the askers forget what the quorum said.
+//
 // Validators answer polls by their clocks as they are, and never as corrected, so errors don't add up.
 
 // drift is the most that a monotonic clock is taken to gain or lose: one part in so many, or 9 s a day.
@@ -186,19 +191,38 @@ func (c *Core) doubtsClock(now reading) bool {
 	return age < -maxClockError || age > c.timers.interval+maxClockError
 }
 
-// NeedsPoll reports whether a poll would correct a peer that takes the time to be in a span. A message that is slow to
-// arrive makes its sender's clock look slow, so for that the tip must agree.
+// PollTime returns the time for this validator's own poll, and whether that is to object.
+func (c *Core) PollTime() (polled time.Time, objects bool) {
+	machine, earliest := c.readClocks().machine, c.Time().Earliest
+	if machine.Sub(earliest) > maxClockError {
+		return machine, true
+	}
+	return earliest, false
+}
+
+// NeedsPoll reports whether a poll would correct a peer that takes the time to be in a span, or would object.
+// A message that is slow to arrive makes its sender's clock look slow, so for that the tip must agree.
 func (c *Core) NeedsPoll(theirs Span) bool {
 	own, tip := c.Time(), c.forest.TipBlock()
-	return theirs.isWide() || theirs.Latest.Sub(own.Latest) > maxClockError ||
+	_, objects := c.PollTime()
+	return objects || theirs.isWide() || theirs.Latest.Sub(own.Latest) > maxClockError ||
 		tip != nil && timer.Earlier(own.Earliest, time.UnixMilli(int64(tip.Time))).Sub(theirs.Earliest) > maxClockError
 }
 
-// AnswerPoll signs Timely if both of this validator's clocks are near the poll's time. No signing rule concerns that
-// vote, so one that may not sign yet gives it too.
+// agrees reports whether both times of a reading are near a poll's. For an objection, the machine's must have reached it.
+func (r reading) agrees(poll *chain.Poll) bool {
+	own, polled := r.span(), time.UnixMilli(int64(poll.Time))
+	if poll.Objects {
+		return polled.Sub(r.machine) <= chain.PollSlack
+	}
+	return polled.Sub(own.Earliest) <= chain.PollSlack && own.Latest.Sub(polled) <= chain.PollSlack
+}
+
+// AnswerPoll signs Timely if this validator's clock agrees. No signing rule concerns that vote, so one that may not sign
+// yet gives it too.
 func (c *Core) AnswerPoll(poll *chain.Poll) (vote Vote, signed bool) {
-	own, polled, signer := c.readClocks().span(), time.UnixMilli(int64(poll.Time)), c.signerFor(poll.Electorate)
-	if c.fork != nil || signer == nil || polled.Sub(own.Earliest) > chain.PollSlack || own.Latest.Sub(polled) > chain.PollSlack {
+	signer := c.signerFor(poll.Electorate)
+	if c.fork != nil || signer == nil || !c.readClocks().agrees(poll) {
 		return vote, false
 	}
 	statement := poll.Statement()
@@ -213,15 +237,19 @@ func (c *Core) AddTimeProof(proof *chain.TimeProof) (news bool, err error) {
 	if !active || place < 0 {
 		return false, nil
 	}
-	asked := k.questions[place].at
-	polled := spanOf(time.UnixMilli(int64(proof.Poll.Time)), asked, c.readClocks())
-	bearsOut := k.own(asked).span().isWide() && polled.clamp(asked.machine).Equal(asked.machine)
-	isQuorums := network.Table.IsQuorum(proof.Certificate.Signers)
-	if !bearsOut && !isQuorums {
+	asked, now, at, objects := k.questions[place].at, c.readClocks(), time.UnixMilli(int64(proof.Poll.Time)), proof.Poll.Objects
+	polled := spanOf(at, asked, now)
+	overturns := objects && at.Sub(k.bounds(now).Latest) > chain.PollSlack
+	bearsOut := !objects && k.own(asked).span().isWide() && polled.clamp(asked.machine).Equal(asked.machine)
+	isQuorums := !objects && network.Table.IsQuorum(proof.Certificate.Signers)
+	if !overturns && !bearsOut && !isQuorums {
 		return false, nil
 	}
 	if err := proof.Verify(network); err != nil {
 		return false, err
+	}
+	if overturns {
+		k.provenAt = reading{}
 	}
 	if bearsOut {
 		k.borneOutAt = asked

@@ -75,9 +75,10 @@ func (r *Router) takePoll() {
 		s.taken.Nonces = append(s.taken.Nonces, s.queries[asker])
 	}
 	clear(s.queries)
+	polled, objects := r.core.PollTime()
 	s.taken.Poll = chain.Poll{
 		Pollster: r.self, Electorate: network.Electorate, Height: height,
-		Time: uint64(r.core.Time().Earliest.UnixMilli()), Nonces: chain.NoncesHash(s.taken.Nonces),
+		Time: uint64(polled.UnixMilli()), Objects: objects, Nonces: chain.NoncesHash(s.taken.Nonces),
 	}
 	poll := &Poll{s.taken.Poll}
 	r.broadcast(poll)

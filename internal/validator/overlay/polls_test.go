@@ -2,9 +2,11 @@ package overlay
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
@@ -115,6 +117,61 @@ func TestAPollThatAnsweredAMachinesOriginalProvesNothingToItsCopy(t *testing.T) 
 	}
 }
 
+// putRightInTurn plays machines that were all paused over the day's end. The clocks of b and e, with 30% of stake, are put
+// right first, and the others outvote them in a poll. Once a's is right too, half of all stake has right clocks. Then
+// comes the story, and a transfer, which the slow clocks would date on the day that has ended.
+func putRightInTurn(t *testing.T, story string) {
+	c := newClusterWithDays(t, time.Minute)
+	c.mustPlay("pause", "await all attested 4.*")
+	c.validators[relayB].setClock(time.Minute)
+	c.validators[leafE].setClock(time.Minute)
+	c.mustPlay("pause", "run 5s")
+	c.validators[relayA].setClock(time.Minute)
+	c.mustPlay("pause", story+"\ntransfer\nrun 10s")
+	if slices.ContainsFunc(c.final, func(b chain.FinalBlock) bool { return slices.Contains(b.Batches, c.transfer) }) {
+		t.Errorf("sent after the day's end, and dated %v", c.dateOfTransfer(0))
+	}
+}
+
+func TestRightClocksThatAPollOutvotedCountAgainOnceTheyHoldAThird(t *testing.T) {
+	putRightInTurn(t, "run 3s")
+}
+
+func TestRightClocksThatAPollOutvotedCountAgainThoughTheRestOfTheirThirdIsCutOff(t *testing.T) {
+	if openbug.Fails(t, 112, "sent after the day's end") {
+		return
+	}
+	putRightInTurn(t, "drop from=a\nrun 3s")
+}
+
+// A clock has been corrected from two days fast. Then some say that their clocks have reached a time.
+func TestAnObjectionUndoesACorrectionOnlyIfAThirdOfStakeContradictsIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		ahead, latest time.Duration
+		signers       []stake.Index
+	}{
+		"40%":           {48 * time.Hour, 48 * time.Hour, []stake.Index{relayA, relayB}},
+		"30%":           {48 * time.Hour, 0, []stake.Index{relayB, leafE}},
+		"all, far back": {-time.Hour, 0, nil},
+		"all, far on":   {72 * time.Hour, 48 * time.Hour, nil},
+	} {
+		c := newCluster(t)
+		b := c.validators[relayB]
+		b.jump = 48 * time.Hour
+		c.mustPlay("poll", "await all attested 4.*")
+		b.jump += 2 * time.Second // So that it asks again.
+		proof := b.proofOf(c.now.Add(test.ahead))
+		b.jump -= 2 * time.Second
+		proof.Poll.Objects = true
+		proof.Certificate = c.Certify(proof.Poll.Statement(), test.signers...)
+		b.router.core.AddTimeProof(proof)
+		taken := b.router.core.Time()
+		if !taken.Earliest.Equal(c.now) || (taken.Latest.Sub(c.now)-test.latest).Abs() > 2*time.Second {
+			t.Errorf("with %s, it takes the time to be %v to %v later", name, taken.Earliest.Sub(c.now), taken.Latest.Sub(c.now))
+		}
+	}
+}
+
 func TestAPollFromBeforeAJumpProvesNothing(t *testing.T) {
 	c := newCluster(t)
 	c.validators[relayB].jump = 48 * time.Hour
@@ -193,6 +250,11 @@ func TestAFalseProofOfTheTimeIsRefused(t *testing.T) {
 			p.Certificate = c.Certify(p.Poll.Statement(), relayA, relayC, relayD)
 		},
 		"of another time": func(_ *cluster, p *chain.TimeProof) { p.Poll.Time-- },
+		"of an objection": func(c *cluster, p *chain.TimeProof) {
+			objection := p.Poll
+			objection.Objects = true
+			p.Certificate = c.Certify(objection.Statement())
+		},
 		"of other nonces": func(_ *cluster, p *chain.TimeProof) { p.Nonces = append(p.Nonces, chain.Nonce{}) },
 	} {
 		c := newCluster(t)

@@ -1,0 +1,20 @@
+# Bug 112: a poll outvoted right clocks, and a day that had ended stayed open
+
+**Known issue.** If over two-thirds of stake has slow clocks at once, as when all machines were paused together, a poll makes the first clocks that are put right go by the slow ones. They count again once they hear that over a third of stake is right.
+That takes a relay a block or two and a leaf up to some minutes, and lasts while the rest of that third is cut off. Until then, what is sent can count as before a day's end that has passed. So after such a pause, set all clocks right before desks send again, and restart a validator that says that it goes by a poll though its clock is right.
+
+**How it showed.** Six validators were paused over a day's end. The clocks of 30% were put right, and 5 s later those of another 20%. Nobody lied, and half of all stake had right clocks. A transfer that was sent then was dated on the day that had ended.
+
+**Cause.** The [poll that corrects a wrong clock](bug-73-wrong-clocks.md) can't tell the first clock that is put right from one that has gone wrong. Only a new quorum undid a correction, and a validator that doubts a jump signs for no time.
+So where a third of right clocks used to stop backdating, it took up to two-thirds.
+
+**Fix.** A pollster whose machine's clock is later than the time that it goes by [objects](../docs/protocol.md#polling-the-clocks). If the machines of over a third of stake have reached its time, those who asked go by their own clocks again.
+An objection can only bring a validator back to its own clock, so it needs nobody to be honest.
+
+What is left [can't be mended](limit-started-with-a-wrong-date.md#what-a-correction-must-assume) unless one fast clock may again stop all transfers in an outage. It arises only just after the assumption about clocks has failed, when the slow clocks could backdate by themselves,
+or if a corrected machine stands still and nobody sets its clock. We keep the polls, since one wrong clock is far likelier than either.
+
+**Cost.** A flag in a poll. A pollster whose clock is fast corrects nobody. Liars who hold over a third together with the fast clocks can undo their correction, but could have prevented it as well.
+
+**Test.** `TestRightClocksThatAPollOutvotedCountAgainOnceTheyHoldAThird` and `TestAnObjectionUndoesACorrectionOnlyIfAThirdOfStakeContradictsIt`.
+`TestRightClocksThatAPollOutvotedCountAgainThoughTheRestOfTheirThirdIsCutOff` shows the limit, and is expected to fail.
