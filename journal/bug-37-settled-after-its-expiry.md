@@ -12,8 +12,10 @@
 
 What is left is a program that itself hands such an instruction to a relay that is faulty or slow. [No protocol can stop that one](limit-the-chains-time.md).
 
+The first fix had the TypeScript client ask for the newest block, which a node refuses if it is behind or has restarted in a stall. So it then got no receipt for what had settled and expired long before. Now any block will do.
+
 **Cost.** The receipt comes only when the chain's time has passed the expiry. In a healthy chain that adds a block, for an instruction that expired in the last 3 s or so. In one that lags or has stalled it adds the lag, even if an earlier copy has a receipt already.
-A desk whose clock is fast keeps back what is about to expire, until it has. A relay whose clock is fast doesn't say that such an instruction is replicated, so the client turns to another.
+A desk or an observer whose clock is fast keeps back whatever expires within that clock's error, until it has expired, and so answers that much later. A relay whose clock is fast doesn't say that such an instruction is replicated, so the client turns to another.
 What a relay holds back counts in its member's share there.
 
 **Test.** `TestWhatHasExpiredIsSentOnlyOnceTheChainsTimeHasPassedThat`, `sdk/typescript/test/client.test.ts`, `TestAnInstructionThatIsFirstSentAfterItsExpiryGetsThatOutcomeThoughTheChainsTimeLags`, `TestWhatIsTooLateByTheClockIsBatchedOnlyOnceTheChainAgrees`.

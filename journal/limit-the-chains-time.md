@@ -9,7 +9,7 @@ S sees the same in both worlds, and no block is final without it. If S accepts 1
 A desk gives a relay of S an instruction that expires at 12:01. It is in time, and must settle within 10 s. So S batches it, and the validators whose clocks say 12:02 let its block pass.
 Each of them sees the same in the first world, and so it settles there too, a minute late. A faulty relay need only do what that relay of S does.
 
-It is the same when faulty proposers have caused the lag. A validator whose clock says 12:02 sees blocks of noon that a quorum has ratified, just as it would in the third world.
+It is the same when faulty proposers have caused the lag. A validator whose clock says 12:02 sees blocks of noon that a quorum has ratified, just as it would in the third world. A poll could tell the two apart, but only if its messages are on time.
 
 Only the desk knows which world it is in, since the expiry is by its own clock. So [the clients keep back](bug-37-settled-after-its-expiry.md) what is too late by that, and so does a relay by its own.
 

@@ -204,6 +204,9 @@ func TestANodeThatIsBehindGivesTheBlocksAndReceiptsThatItHolds(t *testing.T) {
 		if page, err := d.ListBlocks(d.ctx, &v1.ListBlocksRequest{FromHeight: 1, Limit: 256}); err != nil || uint64(len(page.Blocks)) != final {
 			t.Errorf("%s: of %d blocks it lists %v, %v", fault, final, page, err)
 		}
+		if page, err := d.ListBlocks(d.ctx, &v1.ListBlocksRequest{MayBeBehind: true}); err != nil || page.Blocks[0].Block.Height != final {
+			t.Errorf("%s: as the newest that it has, of %d, it lists %v, %v", fault, final, page, err)
+		}
 		submit := func(encoded ...[]byte) (*v1.SubmitResponse, error) {
 			return d.Submit(d.ctx, &v1.SubmitRequest{Instructions: encoded})
 		}

@@ -187,7 +187,8 @@ func (s *Server) ListBlocks(ctx context.Context, request *v1.ListBlocksRequest) 
 	if request.Limit > blocksPerPage {
 		return nil, invalid("limit", "must be at most %d", blocksPerPage)
 	}
-	if !s.holds(request.FromHeight) { // "This is the newest block" and "that one is not final yet" are only the node's word.
+	// "This is the newest block" and "that one is not final yet" are only the node's word.
+	if !s.holds(request.FromHeight) && !(request.MayBeBehind && s.holds(s.backend.Ledger.Final().Height)) {
 		if err := s.awaitCurrent(); err != nil {
 			return nil, err
 		}

@@ -13,12 +13,11 @@
 package tidewaterv1
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -2218,7 +2217,9 @@ type ListBlocksRequest struct {
 	// Where to start; 0 asks for the newest.
 	FromHeight uint64 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
 	// How many, at most 256; 0 means 1.
-	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The newest that this node has will do, though it may be behind.
+	MayBeBehind   bool `protobuf:"varint,3,opt,name=may_be_behind,json=mayBeBehind,proto3" json:"may_be_behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2265,6 +2266,13 @@ func (x *ListBlocksRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListBlocksRequest) GetMayBeBehind() bool {
+	if x != nil {
+		return x.MayBeBehind
+	}
+	return false
 }
 
 type ListBlocksResponse struct {
@@ -3329,11 +3337,12 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x06fields\x18\x0f \x03(\v2#.tidewater.v1.OpenTrade.FieldsEntryR\x06fields\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"J\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"n\n" +
 	"\x11ListBlocksRequest\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"G\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\"\n" +
+	"\rmay_be_behind\x18\x03 \x01(\bR\vmayBeBehind\"G\n" +
 	"\x12ListBlocksResponse\x121\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x19.tidewater.v1.ProvenBlockR\x06blocks\"T\n" +
 	"\vProvenBlock\x12)\n" +

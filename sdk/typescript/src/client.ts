@@ -233,7 +233,7 @@ export class Client {
   private async awaitTime(timeMs: bigint, signal: AbortSignal): Promise<void> {
     const ask = async (node: string) => {
       const abort = AbortSignal.timeout(waitMs);
-      const { blocks: [{ finality }] } = JSON.parse(await this.post(`${node}/tidewater.v1.DeskService/ListBlocks`, "{}", abort));
+      const { blocks: [{ finality }] } = JSON.parse(await this.post(`${node}/tidewater.v1.DeskService/ListBlocks`, JSON.stringify({ mayBeBehind: true }), abort));
       const block = await this.proven(node, abort, () => this.verifier.verifyBlock(fromBase64(finality)));
       if (block.timeMs > this.chainTimeMs) this.chainTimeMs = block.timeMs;
     };

@@ -76,8 +76,9 @@ test("shows nobody an instruction that has expired, until a final block is dated
   clock.mock.mockImplementation(() => Number(timeMs) + 60_000);
   t.after(() => clock.mock.mockImplementation(() => 0));
   let submitted = 0;
-  const post = async (url: string, _body: string, signal: AbortSignal) => {
+  const post = async (url: string, body: string, signal: AbortSignal) => {
     if (url.endsWith("Submit")) return submitted++, behaviours.honest(signal);
+    if (!JSON.parse(body).mayBeBehind) throw new Error("this node has not seen the chain move since it started");
     return JSON.stringify({ blocks: [{ finality: toBase64(Buffer.from(ours.file.finality, "hex")) }] });
   };
   const send = (expiry: bigint, waitMs: number) => new Client({ genesis, nodes: ["https://node"], post }).submit({ ...ours.instruction, signatures, expiry }, AbortSignal.timeout(waitMs));
