@@ -180,7 +180,7 @@ var mutants = []mutant{
 	{"an old poll of the clocks answers a new question", consensus + "/timekeeper.go",
 		` && slices.Contains(proof.Nonces, q.nonce)`, ``, []string{overlay}},
 	{"a validator votes for any poll of the clocks", consensus + "/timekeeper.go",
-		` || own.Latest.Sub(polled) > chain.PollSlack`, ``, []string{overlay}},
+		` && own.Latest.Sub(polled) <= chain.PollSlack`, ``, []string{overlay}},
 	{"a block may be dated on a day that has ended", consensus + "/dating.go",
 		` || c.isBackdated(offer)`, ``, []string{overlay}},
 	{"a candidate after a stall keeps the time from before it", consensus + "/dating.go",
