@@ -19,13 +19,16 @@ import (
 // MaxClaims batches of each batcher at most, or a double, which it puts in its block for all to see.
 //
 // Once a final block has held a double, every relay has seen it, so its batcher's claims are void for a while and no block
-// need show another. Nobody is banned, since an honest batcher can make a double when it restarts, a batch expires or a
-// block is replaced. Its desks' other relays then make the claims: see isWronged.
+// need show another. Nobody is banned, since an honest batcher can make a double when it restarts or a block is
+// replaced. Its desks' other relays then make the claims: see isWronged.
 //
 // A signature is checked only when a judgement turns on it, which is seldom.
 
 // MaxClaims is how many of a relay's waiting batches can be owed a place. That is several intervals' worth.
 const MaxClaims = 32
+
+// spareClaims is how many of those are kept for what a block has wronged: see numbersKept.
+const spareClaims = MaxClaims / 4
 
 // voidHeights is for how long a double in a final block makes its batcher's claims void: about a minute. Judges allow
 // maxLead more, since a proposer may be that far behind them.
@@ -143,9 +146,15 @@ func (p *Pool) doubledBatchers() (batchers stake.Set) {
 	return batchers
 }
 
-// freeNumbers returns the numbers that this relay may use, those that have rested longest first.
+// freeNumbers returns the numbers that this relay may use, those that have rested longest first. A batch that has expired
+// keeps its number while its instructions wait, since a censor may have kept the batch to make a double with.
 func (p *Pool) freeNumbers() (free []uint8) {
 	var used [MaxClaims]bool
+	for number, keys := range p.cutter.lapsed {
+		if used[number] = slices.ContainsFunc(keys, func(k key) bool { return p.submissions.outstanding[k] != nil }); !used[number] {
+			p.cutter.lapsed[number] = nil
+		}
+	}
 	for _, h := range p.held.pending() {
 		if h.claim.batcher == p.config.Self && p.hasNews(h, nil) && p.hasClaim(h) {
 			used[h.claim.number] = true

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -44,7 +45,7 @@ func TestWhatWasBatchedWithoutAClaimGetsOneWhenABlockLeavesItOut(t *testing.T) {
 			claimed = append(claimed, h.Digest)
 		}
 	}
-	if len(claimed) != MaxClaims || len(judge.pool.doubles()) > 0 {
+	if len(claimed) != MaxClaims-spareClaims || len(judge.pool.doubles()) > 0 {
 		t.Fatalf("%d batches have a claim, or some have the same", len(claimed))
 	}
 	branch := []*chain.Block{w.blockOf(1, claimed...), w.blockOf(2)}
@@ -122,5 +123,74 @@ func TestADoubleInAFinalBlockMakesItsBatchersClaimsVoidForAWhile(t *testing.T) {
 		if !judge.pool.Censors(w.blockOf(judge.finalHeight+1), nil, w.now) {
 			t.Error("its claims are still void")
 		}
+	}
+}
+
+// outlastNumbers has a censor fill its blocks with the transfers of so many members. It then never owes a place to the few
+// that the same members give an honest relay. The first gives it one for each cut, and each other one before it joins in.
+func outlastNumbers(t *testing.T, plotters int) {
+	w := newStalledWorld(t, 3, smallBlocks)
+	judge, batcher, censor := w.relays[0], w.relays[1], w.relays[2]
+	var branch []*chain.Block
+	stuffed := func(plotters int) *chain.Block {
+		var stuffing []chain.Hash
+		for range 5 {
+			var transfers []*transfer
+			for index := range 900 {
+				transfers = append(transfers, w.makeUp(uint64(1+index%plotters), sound))
+			}
+			payload, digest := w.numberedBatchOf(censor, MaxClaims, transfers...)
+			censor.sendTo(payload, judge, batcher)
+			stuffing = append(stuffing, digest)
+		}
+		w.run(second)
+		return w.blockOf(uint64(len(branch)+1), stuffing...)
+	}
+	w.every(cutSpacing, 12*second, func() { batcher.submit(w.makeUp(1, sound)) })
+	w.run(13 * second)
+	for joined := 1; joined <= plotters; joined++ {
+		batcher.submit(w.makeUp(uint64(joined+1), sound)) // The last of these is the victim's.
+		block := stuffed(joined)
+		if judge.pool.Censors(block, branch, w.now) {
+			t.Fatalf("block %d owes something a place, so the batcher's numbers were not used up", block.Height)
+		}
+		branch = append(slices.Clip(branch), block, w.blockOf(block.Height+1))
+		w.everywhere(func(n *node) { n.pool.Ratified(w.now, branch) })
+		w.run(500 * ms)
+	}
+	if !judge.pool.Censors(stuffed(plotters), branch, w.now) {
+		t.Error("a second block may leave another member's transfer out too")
+	}
+}
+
+func TestBatchesThatACensorNeedNeverTakeCannotUseUpABatchersNumbers(t *testing.T) {
+	outlastNumbers(t, 1)
+	outlastNumbers(t, spareClaims)
+}
+
+func TestACensorWithManyMembersKeysCannotUseUpABatchersNumbers(t *testing.T) {
+	if openbug.Fails(t, 113, "a second block may leave") {
+		return
+	}
+	outlastNumbers(t, spareClaims+1)
+}
+
+// No block takes the first batch before it expires. The censor has kept it, and would show it beside a later one.
+func TestANumberIsNotUsedAgainWhileItsExpiredBatchIsStillFresh(t *testing.T) {
+	w := newStalledWorld(t, 2)
+	judge, batcher := w.relays[0], w.relays[1]
+	w.submit(batcher)
+	w.run(second)
+	kept := judge.pool.held.pending()[0]
+	for height := range uint64(pendingRounds + 2) {
+		w.run(roundTime)
+		w.everywhere(func(n *node) { n.finalize(w.blockOf(height + 1)) })
+	}
+	if w.run(second); judge.has(kept.Digest) || slices.Contains(batcher.pool.freeNumbers(), kept.claim.number) {
+		t.Error("the batch has not expired, or its number is free")
+	}
+	w.everywhere(func(n *node) { n.finalize(w.blockOf(n.finalHeight+1, judge.pool.held.inOrder[0].Digest)) })
+	if free := batcher.pool.freeNumbers(); len(free) != MaxClaims {
+		t.Errorf("once its transfer is final, only %v are free", free)
 	}
 }

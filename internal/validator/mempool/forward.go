@@ -226,7 +226,7 @@ func (p *Pool) receiveBundle(from stake.Index, m message) {
 }
 
 // takeBundle reports whether a bundle is genuine and within its batcher's lane. A forwarder passes on only such a bundle,
-// and only if it has taken some batch in it, and not passed that on before. So a batcher can't get a forwarder left unread.
+// and only if it has taken every batch in it, and passed none on before. So a batcher can't get a forwarder left unread.
 func (p *Pool) takeBundle(from stake.Index, b bundle) bool {
 	size, smallest, own := 0, MaxSize, quota{source: b.batcher}
 	for _, data := range b.batches {
@@ -241,13 +241,14 @@ func (p *Pool) takeBundle(from stake.Index, b bundle) bool {
 		p.spill(from, size)
 		return false
 	}
-	isNew := false
+	isNew := from == b.batcher
 	for _, batch := range batches {
 		if p.receiveBatch(b.batcher, batch) != taken {
 			p.spill(from, batch.Size)
 		}
-		if h := p.held.byDigest[batch.Digest]; h != nil && from == b.batcher && !h.forwarded {
-			h.forwarded, isNew = true, true
+		h := p.held.byDigest[batch.Digest]
+		if isNew = isNew && h != nil && !h.forwarded; isNew {
+			h.forwarded = true
 		}
 	}
 	if isNew {

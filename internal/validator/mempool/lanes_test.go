@@ -182,3 +182,46 @@ func TestASubmissionThatCanGetNoOutcomeIsNotBatchedForEver(t *testing.T) {
 	w.submit(w.relays[1]).final = true
 	w.expectDrained()
 }
+
+// The batcher's link to one relay is slow, so a liar can pass each of its batches on before it arrives. Its first batch
+// came so late that it had settled.
+func TestABatcherIsNotLeftUnreadForBatchesThatALiarHasPassedOnFirst(t *testing.T) {
+	for _, inBundles := range []bool{false, true} {
+		w := newStalledWorld(t, 13, smallBlocks)
+		judge, batcher, liar := w.relays[0], w.relays[1], w.relays[3]
+		late, _ := w.batchOf(batcher, w.settled(1)[:10]...)
+		batcher.sendTo(late, judge)
+		w.every(500*ms, 8*second, func() {
+			payload, _ := w.batchOf(batcher, w.makeUpForAll(3)...)
+			batcher.sendTo(payload, judge)
+			if batch, _ := Decode(payload[1:]); inBundles {
+				payload = message{kind: kindBundle, bundle: batcher.pool.sign([]*Batch{batch})}.encode()
+			}
+			liar.sendTo(payload, judge)
+		})
+		if w.run(9 * second); len(judge.unread) > 0 {
+			t.Errorf("in bundles (%t): it left %v unread", inBundles, judge.unread)
+		}
+	}
+}
+
+// Each bundle has one new batch, which is tiny, and a large one that has been sent before.
+func TestLiarsCannotGetAForwarderLeftUnreadByPaddingTheirBundles(t *testing.T) {
+	w := newStalledWorld(t, 40, smallBlocks)
+	judge, forwarder, junk := w.relays[0], w.relays[3], w.settled(1)
+	for _, liar := range w.relays[36:] {
+		payload, _ := w.batchOf(liar, junk...)
+		old, _ := Decode(payload[1:])
+		w.every(100*ms, 5*second, func() {
+			payload, _ := w.batchOf(liar, junk[0])
+			tiny, _ := Decode(payload[1:])
+			signed := liar.pool.sign([]*Batch{tiny, old})
+			signed.group.Add(judge.index)
+			liar.sendTo(message{kind: kindBundle, bundle: signed}.encode(), forwarder)
+		})
+	}
+	w.run(6 * second)
+	if read := int(judge.pool.Stats().ReceivedBytes); len(judge.unread) > 0 || read > 2*judge.pool.limits.block {
+		t.Errorf("it read %d KB, and left %v unread", read>>10, judge.unread)
+	}
+}

@@ -17,7 +17,9 @@ type submission struct {
 	batch *heldBatch
 	// letDown says that this relay once gave up on a batch that had the instruction. From then on it relies only on
 	// its own batches for this instruction.
-	letDown  bool
+	letDown bool
+	// wronged says that it is queued because a block has left it out for want of a claim.
+	wronged  bool
 	isQueued bool
 	waiters  []*waiter
 }

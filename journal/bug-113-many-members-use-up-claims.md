@@ -1,0 +1,13 @@
+# Bug 113: a censor with several members' keys can use up a batcher's claims
+
+**Known issue.** An attacker who proposes about eight blocks of transfers in a row, and has the keys of several members, can leave other members' transfers out until an honest validator proposes. No answer is wrong, and the first honest block takes them. Those blocks are full of the plotting members' transfers, so the operators can see whom to suspend.
+
+**How it showed.** In the mempool's model, with nine members' keys and a transfer from each. By argument about three keys are enough, with larger amounts. We have not measured a wait.
+
+**Cause.** It came with [claims](bug-76-outlast-canvass.md). A block owes a place only to a batch with a claim, and a batch holds its number until a block takes it. But a block that is full of some members' transfers owes no place to more of theirs.
+One member thus holds 24 of an honest batcher's numbers. Each further member is first left out of a block, gets one of the eight spare numbers for that, and then joins those that fill the blocks.
+
+**Fix.** None yet. No reserve of a fixed size is enough, so a batcher must be able to take a number back. A claim could name the height at which it was made, and count only for the next few blocks, both for what is owed and for doubles.
+That changes the format, and judges and proposers who are a height apart must still agree.
+
+**Test.** `TestACensorWithManyMembersKeysCannotUseUpABatchersNumbers`
