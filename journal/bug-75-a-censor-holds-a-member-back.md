@@ -12,6 +12,9 @@ Beside a load of 3,000 a second, a censor with one member's key must give any ot
 
 A censor with the keys of ten members must give about 300. That is less than an honest proposer would, but those members are ten times as entitled to the block as their victim, and no relay can tell their transfers from honest ones.
 
-**Cost.** A proposer may repack half a block, where it was a third. A member with a very long line may wait behind its own smaller batches.
+The first fix let a liar get every honest proposer refused: 13 of 320 random mixes of waiting batches did so. A proposer ranked batches behind replays that its repacking then dropped, and its judges didn't. Replays also lowered a flood's rank, and petitions filled repacked batches or were owed a place in a full block.
+Proposer and judge now rank a batch behind the members' lines alone, and none of 1,220 mixes is refused.
 
-**Test.** `TestAFullBlockMayNotHoldMembersToThreeTransfers`, `TestAFullBlockMayNotHoldABusyMemberToItsShareForTheSakeOfAFlood` and `TestAMemberGetsItsShareOfABlockHoweverItsTransfersArePacked`
+**Cost.** A censor whose blocks are full can leave petitions out. A proposer may repack half a block, where it was a third. A member with a very long line may wait behind its own smaller batches.
+
+**Test.** `TestAnHonestBlockIsNotRefusedWhateverMixOfBatchesWaits`, `TestAFloodThatIsMixedWithReplaysGetsNoHonestBlockRefused`, `TestAFullBlockMayNotHoldMembersToThreeTransfers`, `TestAFullBlockMayNotHoldABusyMemberToItsShareForTheSakeOfAFlood` and `TestAMemberGetsItsShareOfABlockHoweverItsTransfersArePacked`

@@ -304,7 +304,7 @@ var mutants = []mutant{
 	{"a liar's offer keeps a proposer from asking anyone else", mempool + "/canvass.go",
 		`p.requestListed(relay, message{kind: kindOffer, final: p.chain.final, digests: some}, anyDigest)`, ``, []string{mempool}},
 	{"padding excuses a censor", mempool + "/selection.go",
-		`isThin && (fresh > 0 || hasRoom)`, `isThin && fresh >= 0 && hasRoom`, []string{mempool}},
+		`(isThin || s.rank`, `(isThin && hasRoom || s.rank`, []string{mempool}},
 	{"a relay may send any amount of replays", mempool + "/lanes.go",
 		`return l.wasted > l.depth }`, `return false }`, []string{mempool}},
 	{"anyone can make a claim for a batcher", mempool + "/claims.go",

@@ -1,6 +1,8 @@
 package mempool
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -35,6 +37,9 @@ func (w *world) expectHonestBlock() (block *chain.Block, served map[*transfer]bo
 	w.until(300*ms, "the judge holds the block", func() bool { return judge.pool.Holds(block) == chain.Held })
 	if judge.pool.Censors(block, nil, opening) || len(judge.banned) > 0 {
 		w.Errorf("an honest block is refused, or %v are banned", judge.banned)
+	}
+	if slices.ContainsFunc(judge.pool.waitingSince(opening), judge.pool.owes(block)) {
+		w.Error("an honest block would be refused, if every batch had a claim")
 	}
 	served = map[*transfer]bool{}
 	for _, digest := range block.Batches {
@@ -123,6 +128,66 @@ func TestAMemberGetsItsShareOfABlockHoweverItsTransfersArePacked(t *testing.T) {
 			t.Errorf("with tiny batches (%t), the member is given %d transfers", isTiny, len(given))
 		}
 	}
+}
+
+// Each batch has been named by a candidate, so no lane has kept it out. The proposer and the judge get them in different orders.
+func TestAnHonestBlockIsNotRefusedWhateverMixOfBatchesWaits(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(16) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w, random := newStalledWorld(t, 14, smallBlocks), rand.New(rand.NewPCG(seed, 0))
+			batches := w.mixOfBatches(random, seed)
+			for _, n := range w.relays[:2] {
+				for _, index := range random.Perm(len(batches)) {
+					n.pool.queueCheck(batches[index], batches[index].Batcher, 1)
+				}
+				n.pool.startChecks()
+			}
+			w.run(4 * second)
+			w.expectHonestBlock()
+		})
+	}
+}
+
+func TestAFloodThatIsMixedWithReplaysGetsNoHonestBlockRefused(t *testing.T) {
+	w := newStalledWorld(t, 4, smallBlocks)
+	junk := w.settled(3)[:30]
+	for range 1000 {
+		payload, _ := w.batchOf(w.relays[2], append([]*transfer{w.makeUp(1, sound), w.makeUp(1, sound), w.makeUp(1, sound)}, junk...)...)
+		for _, n := range w.relays[:2] {
+			n.pool.queueCheck(must.Get(Decode(payload[1:])), 2, 1)
+		}
+	}
+	w.plantMany(30, 200, w.relays[3], w.relays[:2]...)
+	w.run(4 * second)
+	w.expectHonestBlock()
+}
+
+// mixOfBatches makes batches with a few transfers of one member. The bits of kinds say which others come in between.
+func (w *world) mixOfBatches(random *rand.Rand, kinds uint64) (batches []*Batch) {
+	junk := w.settled(3)
+	makeUp := func(member uint64, count int) (transfers []*transfer) {
+		for range count {
+			transfers = append(transfers, w.makeUp(member, sound))
+		}
+		return transfers
+	}
+	for len(batches) < 80 {
+		transfers := makeUp(1, 1+random.IntN(60))
+		switch kinds & (1 << random.IntN(4)) {
+		case 1:
+			transfers = makeUp(1, 900)
+		case 2:
+			transfers = append(transfers, junk[:random.IntN(800)]...)
+		case 4:
+			transfers = append(transfers, makeUp(instruction.Anyone, random.IntN(700))...)
+		case 8:
+			transfers = makeUp(instruction.Anyone, 1+random.IntN(100))
+		}
+		payload, _ := w.batchOf(w.relays[2+random.IntN(12)], transfers...)
+		batches = append(batches, must.Get(Decode(payload[1:])))
+	}
+	return batches
 }
 
 func (w *world) makeUpWithLongPaths(member uint64, count int) (transfers []*transfer) {
