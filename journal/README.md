@@ -217,6 +217,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and the te
 | [110](bug-110-false-bundles-are-read.md) | a relay that poses as a forwarder is read at four blocks an interval | **open** |
 | [111](bug-111-newcomers-at-a-strangers-address.md) | a stranger keeps out new connections from its own address | **open** |
 | [112](bug-112-a-poll-outvoted-right-clocks.md) | a poll outvoted right clocks, and a day that had ended stayed open | **open** |
+| [113](bug-113-many-members-use-up-claims.md) | a censor with several members' keys can use up a batcher's claims | **open** |
 
 | What no design can mend | |
 |---|---|

@@ -11,6 +11,9 @@ A proposer names no batch that adds nothing. The same run, with its 18 relays, n
 
 Skipping laid two older faults bare. A copy passed for a replay after its first batch had expired, and a relay would have batched a void instruction for ever. Both are mended.
 
+The first fix let liars get honest relays left unread in two more ways. One passed a batcher's batches on before its own copies arrived, which then counted as repeats. Others had a forwarder pass on the same large batch again and again, beside a tiny new one.
+A copy is now a repeat only if its batcher has sent it before, and a forwarder passes on only a bundle that is all new.
+
 **What is left.** With all 24 validators as relays on the same 8 cores, the case is marginal. Three seeds had no late row, but a workload of 25 s collapsed, with 93,140 rows open when the simulator's judge stopped it for an honest relay that was left unread.
 A relay is now left unread for its own batches only if it has lately sent what has settled, which an attacker can't easily make an honest one do. That run had one more change, which counted a wasteful relay's batches as waste before their checks, and which we dropped. In three of five runs nine honest ledger nodes also fell behind, and were still catching up when the attack ended. We have traced neither. With the code as it is, that case had 47,540 late rows in one run, with 15.4 s at worst, and all were answered. To try next:
 
@@ -19,4 +22,4 @@ A relay is now left unread for its own batches only if it has lately sent what h
 
 **Cost.** A new message, the warning. An honest relay that an attacker makes look wasteful serves members that are over their shares at half of its lane, for up to 30 s after the attack.
 
-**Test.** `TestReplaysCostOtherRelaysAtMostABlockInEachInterval`, `TestARelayThatSendsReplaysWithoutPauseIsLeftUnread`, `TestOneRelayMayCarryAllTheLoadWhileOthersReplayIt` and `TestARelayThatIsMadeToLookWastefulKeepsItsLaneForOtherMembers`, and `TestAnHonestRelayThatBatchesCopiesForManyMembersIsNotLeftUnread`. What is left: `TestAProposerNamesNoBatchOfReplaysForOneFreshInstruction`
+**Test.** `TestABatcherIsNotLeftUnreadForBatchesThatALiarHasPassedOnFirst`, `TestLiarsCannotGetAForwarderLeftUnreadByPaddingTheirBundles`, `TestReplaysCostOtherRelaysAtMostABlockInEachInterval`, `TestARelayThatSendsReplaysWithoutPauseIsLeftUnread`, `TestOneRelayMayCarryAllTheLoadWhileOthersReplayIt` and `TestARelayThatIsMadeToLookWastefulKeepsItsLaneForOtherMembers`, and `TestAnHonestRelayThatBatchesCopiesForManyMembersIsNotLeftUnread`. What is left: `TestAProposerNamesNoBatchOfReplaysForOneFreshInstruction`

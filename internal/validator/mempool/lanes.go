@@ -162,11 +162,16 @@ func (p *Pool) spill(from stake.Index, size int) {
 // exceed counts a message that was read in vain, and that an honest relay seldom sends. But an attacker can have
 // an honest relay batch copies of what waits, so a relay is at fault only if it has lately sent what has settled.
 func (p *Pool) exceed(from stake.Index, size int) {
-	l := p.lane(quota{source: from})
-	if p.now.Sub(l.settledAt) > maxWasteTime {
+	if p.now.Sub(p.lane(quota{source: from}).settledAt) > maxWasteTime {
 		p.spill(from, size)
-		return
+	} else {
+		p.abuse(from, size)
 	}
+}
+
+// abuse counts a message that was read in vain by its sender's fault.
+func (p *Pool) abuse(from stake.Index, size int) {
+	l := p.lane(quota{source: from})
 	p.countDropped(from, size, &l.excess, excessRate*l.rate, l.depth)
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 func TestARelayThatSendsReplaysWithoutPauseIsLeftUnread(t *testing.T) {
-	for _, way := range []string{"as its own", "in bundles", "the same again"} {
+	for _, way := range []string{"as its own", "in bundles", "the same again", "unsigned"} {
 		w := newStalledWorld(t, 40, smallBlocks)
 		victim, liar, junk := w.relays[0], w.relays[3], w.settled(1)
 		same, _ := w.batchOf(liar, junk...)
@@ -21,6 +21,8 @@ func TestARelayThatSendsReplaysWithoutPauseIsLeftUnread(t *testing.T) {
 				payload = message{kind: kindBundle, bundle: liar.pool.sign([]*Batch{batch})}.encode()
 			case "the same again":
 				payload = same
+			case "unsigned":
+				payload = batchPayload(Unsigned(payload[1:]))
 			}
 			liar.sendTo(payload, victim)
 		})

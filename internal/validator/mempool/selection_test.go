@@ -21,6 +21,13 @@ func (w *world) sendSingly(from *node, transfers []*transfer) (digests []chain.H
 	return digests
 }
 
+func (w *world) makeUpFor(member uint64, count int) (transfers []*transfer) {
+	for range count {
+		transfers = append(transfers, w.makeUp(member, sound))
+	}
+	return transfers
+}
+
 // makeUpForAll makes so many transfers for each member, with the members in turn.
 func (w *world) makeUpForAll(each int) (transfers []*transfer) {
 	for i := range each * members {
@@ -153,7 +160,7 @@ func TestAFloodThatIsMixedWithReplaysGetsNoHonestBlockRefused(t *testing.T) {
 	w := newStalledWorld(t, 4, smallBlocks)
 	junk := w.settled(3)[:30]
 	for range 1000 {
-		payload, _ := w.batchOf(w.relays[2], append([]*transfer{w.makeUp(1, sound), w.makeUp(1, sound), w.makeUp(1, sound)}, junk...)...)
+		payload, _ := w.batchOf(w.relays[2], append(w.makeUpFor(1, 6), junk...)...)
 		for _, n := range w.relays[:2] {
 			n.pool.queueCheck(must.Get(Decode(payload[1:])), 2, 1)
 		}
@@ -166,23 +173,17 @@ func TestAFloodThatIsMixedWithReplaysGetsNoHonestBlockRefused(t *testing.T) {
 // mixOfBatches makes batches with a few transfers of one member. The bits of kinds say which others come in between.
 func (w *world) mixOfBatches(random *rand.Rand, kinds uint64) (batches []*Batch) {
 	junk := w.settled(3)
-	makeUp := func(member uint64, count int) (transfers []*transfer) {
-		for range count {
-			transfers = append(transfers, w.makeUp(member, sound))
-		}
-		return transfers
-	}
 	for len(batches) < 80 {
-		transfers := makeUp(1, 1+random.IntN(60))
+		transfers := w.makeUpFor(1, 1+random.IntN(60))
 		switch kinds & (1 << random.IntN(4)) {
 		case 1:
-			transfers = makeUp(1, 900)
+			transfers = w.makeUpFor(1, 900)
 		case 2:
 			transfers = append(transfers, junk[:random.IntN(800)]...)
 		case 4:
-			transfers = append(transfers, makeUp(instruction.Anyone, random.IntN(700))...)
+			transfers = append(transfers, w.makeUpFor(instruction.Anyone, random.IntN(700))...)
 		case 8:
-			transfers = makeUp(instruction.Anyone, 1+random.IntN(100))
+			transfers = w.makeUpFor(instruction.Anyone, 1+random.IntN(100))
 		}
 		payload, _ := w.batchOf(w.relays[2+random.IntN(12)], transfers...)
 		batches = append(batches, must.Get(Decode(payload[1:])))
