@@ -53,7 +53,7 @@ func (c *cluster) expectBackdating(verdict string) {
 // A poll shows that the clock of b is wrong. Then its machine may be paused for a day, which its monotonic clock doesn't
 // count. All that b sees of that is its clock being set right.
 func TestAPollSaysNothingOfHowLateItIsOnceTheClockHasBeenSet(t *testing.T) {
-	for then, verdict := range map[time.Duration]string{48 * time.Hour: "expect", 72 * time.Hour: "refute", 24 * time.Hour: "refute"} {
+	for then, verdict := range map[time.Duration]string{48 * time.Hour: "expect", 48*time.Hour + 5*time.Second: "refute", 72 * time.Hour: "refute", 24 * time.Hour: "refute"} {
 		c := newCluster(t)
 		c.validators[relayB].jump = 48 * time.Hour
 		c.mustPlay("poll", "await all attested 4.*\nhold timely")
@@ -218,6 +218,20 @@ func TestAJumpIsFollowedIfAThirdOfStakeShowsTheNewTime(t *testing.T) {
 		if b.jump = time.Hour; b.router.core.Time().Earliest.After(c.now) {
 			t.Errorf("with %s, it follows the next jump too", name)
 		}
+	}
+}
+
+// Clocks that have all jumped together sign it.
+func TestAnObjectionDoesNotBearOutAJump(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("start", "await all attested 2.*")
+	b := c.validators[relayB]
+	b.jump = 48 * time.Hour
+	proof := b.proofOf(c.now.Add(b.jump))
+	proof.Poll.Objects = true
+	proof.Certificate = c.Certify(proof.Poll.Statement())
+	if b.router.core.AddTimeProof(proof); b.router.core.Time().Earliest.After(c.now) {
+		t.Error("it follows the jump")
 	}
 }
 
