@@ -1,6 +1,6 @@
 # Bug 77: mass returns on crowded machines, and too little bandwidth
 
-**Known issue.** When hundreds of validators return to machines that only just carry all their ledger nodes, transfers can wait 15 to 20 s once most of those are back. Leave relays [spare cores](../docs/operating.md#hardware), and bring validators back in groups.
+**Known issue.** When hundreds of validators return to machines that only just carry all their ledger nodes, transfers can wait 15 to 20 s once most of those are back. On a machine with no idle core, a small relay may also answer no desk for 30 s or more after its return. Leave relays [spare cores](../docs/operating.md#hardware), and bring validators back in groups.
 
 **How it showed.** On one machine, `tail-stampede` on 500 validators waited 19 to 27 s when 400 returned, and `tag-team` on 120 waited 31.4 s. With 15 Mbit/s for 12 ledger nodes, 152 rows of 75,000 had an answer after 55 s.
 
@@ -36,6 +36,7 @@ Each figure is one run, and so near the limit small things decide. We could not 
 **What is left.** With the turns, the 500 waited under 5 s for the first 28 s after the return. Once nearly all 137 ledger nodes were back, heights took over 5 s, and stayed so. That machine had twice waited 10.6 s with everyone up and no fault.
 Repairs begin at just that time, so the first thing to do is to play it with the slower repairs, and to profile it from 140 s on. If heights are still slow, try the first two rules below there:
 in the profiled run a ledger node executed 25 blocks for 18 heights, and three heights of nine were empty. The simulator's case is too small to set those rules off.
+Since idle cores shorten the turns, that case has no late row, but its last ledger node is back only after 30 s. Without any turns all are back after 13 to 18 s, and an outage 10 s after the return makes rows late.
 
 **Tried and dropped.** Three rules against the work that a slow height makes. We played them on top of the fix, in [the simulator's case](rationing.md#slow-heights) with `--spread 1`, whose three cores barely carry the steady load.
 

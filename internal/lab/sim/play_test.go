@@ -225,7 +225,7 @@ func TestLedgerNodesThatWaitForTheirTurnsStartOnceTheChainNeedsThem(t *testing.T
 // The computer only just carries all 25 ledger nodes, and the burst comes once most of the crowd has had its turn.
 func TestAComputerThatOnlyJustCarriesItsRelaysKeepsTheWaitAfterACrowdHasReturned(t *testing.T) {
 	t.Parallel()
-	if openbug.MayFail(t, 77, "late after the return") {
+	if openbug.Fails(t, 77, "was back after") {
 		return
 	}
 	play := crowdedReturn(66 * time.Second)
@@ -235,8 +235,10 @@ func TestAComputerThatOnlyJustCarriesItsRelaysKeepsTheWaitAfterACrowdHasReturned
 		}
 	}
 	got := must.Get(play.Run(1))
-	play.Workload.Faults = nil
-	if steady := must.Get(play.Run(1)); got.Late > 0 && steady.Late == 0 {
+	if last := slices.Max(got.Returns[0].Ledgers); last >= promisedWait {
+		t.Errorf("the last ledger node was back after %v", last)
+	}
+	if play.Workload.Faults = nil; got.Late > 0 && must.Get(play.Run(1)).Late == 0 {
 		t.Errorf("%d rows are late after the return, and none if nobody leaves", got.Late)
 	}
 }
