@@ -12,8 +12,9 @@ The protocol lists eight more tricks that the sum leaves out. On 40 equal stakes
 **The veto is much rarer.** With every trip at 75 ms it was the worst of the six strategies that we played so, and took 9.5 s, or 9.7 s with framing. The attacker's own votes gave some relays the attestation early, and they gave up on the seal `T/6` later, before an honest round could end.
 They now wait for a whole round from the block's ratification too, as the sum always allowed. In 36 seeds of `veto-blocks` the p99 fell from 7.5 to 6.4 s, and the worst wait from 9.5 to 7.8 s. An attacker that has all of the round's collectors can still delay the seal for longer.
 
-**`flicker` was a fault of the study's desk.** In the four runs that we traced, the transfer was sent to four or more relays in turn, each within a trip of its being cut off. That desk waited 2 s for a relay that never got the transfer, which is just the attack's period. The real client waits as little as 0.35 s.
-It now waits 0.7 s, as it always did for a relay that was gone already. Three of those runs then fell from 10.3, 11.8 and 12.2 s to 4.3 s at most. With the real client, 40 runs of 9,000 rows had none late, and the worst waited 6.0 s.
+**`flicker` was a fault of the study's desk.** In the four runs that we traced, the transfer was sent to four or more relays in turn, each within a trip of its being cut off. That desk waited 2 s for a relay that never got the transfer, which is just the attack's period. The Go client waits 0.35 to 1 s. The TypeScript client sends two copies at once, and four more after 3.2 s.
+A first remedy had the desk wait 0.7 s, which is quicker than either client can be. Now it waits the 2 s for the first two such relays, and only after that 1 s, so it sends no copy sooner than either client would.
+In 120 seeds the old desk was late in 4 before the mempool got its lanes, and in 5 after, with the same p99. One of those 5 was the seed of the tests. With the new desk none of 300 is late, and the worst waits 9.1 s. With the real Go client, 40 runs of 9,000 rows had none late, and the worst waited 6.0 s.
 
 **The other tricks are open.** We built one remedy or two for each, and played 12 seeds on 40 equal stakes, at the usual distances. None was worth keeping.
 
