@@ -133,7 +133,7 @@ func (s *Server) limitCalls(service http.Handler) http.Handler {
 		}
 		defer s.open.RUnlock()
 		from, inProgress := connectionOf(r.Context()), s.streams
-		c := &call{ResponseController: http.NewResponseController(w), ReadCloser: r.Body, held: s.bytes.claim(from), from: from, bytesOnly: r.Header.Get(access.BytesOnlyHeader) != ""}
+		c := &call{ResponseController: http.NewResponseController(w), ReadCloser: r.Body, held: s.bytes.claim(from), bytesOnly: r.Header.Get(access.BytesOnlyHeader) != ""}
 		defer c.held.release()
 		defer func() {
 			if !c.served.Load() && r.Context().Err() == nil {
@@ -170,7 +170,6 @@ type call struct {
 	io.ReadCloser
 	// held is the call's share of maxHeldBytes.
 	held *claim
-	from *connection
 	// manyRequests says that the call is a stream of requests, whose caller may be silent between one request and the
 	// next.
 	manyRequests bool
@@ -190,10 +189,6 @@ func (c *call) Read(into []byte) (int, error) {
 	if c.received > maxRequestBytes+framing {
 		return 0, connect.NewError(connect.CodeResourceExhausted, errTooLarge)
 	}
-	// A stream's body may hold 20,000 requests that net/http has read already.
-	if !c.from.account.await(overdraft, c.from.closed) {
-		return 0, net.ErrClosed
-	}
 	read, err := c.ReadCloser.Read(into)
 	if c.manyRequests && c.received == 0 && read > 0 {
 		c.SetReadDeadline(time.Now().Add(slowCaller))
@@ -209,6 +204,26 @@ func (c *call) Read(into []byte) (int, error) {
 func (c *call) endRequest() {
 	c.received = 0
 	c.SetReadDeadline(time.Time{})
+}
+
+// readOncePaid is for a stream whose handler is not ours. Its body may hold 8,000 requests that net/http has read already.
+func readOncePaid(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Body = paidBody{r.Body, connectionOf(r.Context())}
+		next.ServeHTTP(w, r)
+	})
+}
+
+type paidBody struct {
+	io.ReadCloser
+	from *connection
+}
+
+func (b paidBody) Read(into []byte) (int, error) {
+	if !b.from.account.await(overdraft, b.from.closed) {
+		return 0, net.ErrClosed
+	}
+	return b.ReadCloser.Read(into)
 }
 
 // A meteredWriter charges for an answer by its size. Streams have none, since the chain sets their pace.

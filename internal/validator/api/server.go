@@ -189,7 +189,7 @@ func (s *Server) handler(pages http.Handler) http.Handler {
 	serve(tidewaterv1connect.NewDeskServiceHandler(s, options))
 	serve(tidewaterv1connect.NewFeedServiceHandler(s, options))
 	// Reflection lets tools such as grpcurl work without the schema's files. Many know only its older version.
-	describe := func(path string, reflection http.Handler) { mux.Handle(path, s.limitCalls(reflection)) }
+	describe := func(path string, reflection http.Handler) { mux.Handle(path, s.limitCalls(readOncePaid(reflection))) }
 	reflector := grpcreflect.NewStaticReflector(tidewaterv1connect.DeskServiceName, tidewaterv1connect.FeedServiceName)
 	describe(grpcreflect.NewHandlerV1(reflector, options))
 	describe(grpcreflect.NewHandlerV1Alpha(reflector, options))

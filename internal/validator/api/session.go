@@ -81,15 +81,16 @@ func (s *Server) join(ctx context.Context, wake func(), transmit func(*v1.Settle
 }
 
 func (s *Server) read(desk *session, stream *connect.BidiStream[v1.SettleRequest, v1.SettleResponse]) error {
-	call := callOf(desk.ctx)
+	call, account := callOf(desk.ctx), &connectionOf(desk.ctx).account
 	for desk.ctx.Err() == nil {
 		call.held.release()
+		account.await(overdraft, desk.ctx.Done()) // net/http may have read 20,000 requests already.
 		request, err := stream.Receive()
 		if err != nil {
 			return err
 		}
 		call.endRequest()
-		call.from.account.charge(messagePrice)
+		account.charge(messagePrice)
 		if err := cmp.Or(s.checkSettling(), hold(desk.ctx, itemBytes*len(request.Instructions))); err != nil {
 			return err
 		}
