@@ -329,3 +329,15 @@ func TestEverySubmissionIsAnsweredOnce(t *testing.T) {
 		t.Errorf("a closed client took a submission: %v", err)
 	}
 }
+
+// Otherwise a relay that it fails over to would read its backlog in turn with all strangers at its address.
+func TestEveryRelayOfThePoolIsShownAMembersSignature(t *testing.T) {
+	t.Parallel()
+	chain := apitest.Start(t, 4)
+	c := warmClient(t, chain, nodesOf(chain))
+	chain.Run(testInterval)
+	must.Get(c.Transfer(testContext(t), chain.Transfer("payment", 1)))
+	for _, node := range chain.Nodes {
+		eventually(t, "each relay has checked a signature", func() bool { return node.Checked.Load() > 0 })
+	}
+}

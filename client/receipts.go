@@ -96,6 +96,7 @@ func (c *Client) accept(answers []answer, claim claim, now time.Time) []answer {
 	if claim.receipt == nil {
 		return answers
 	}
+	c.lastInLedger = claim.item.encoded
 	for _, l := range c.links {
 		if l.serving && claim.item.wasRejectedBy(l.validator) {
 			l.node.suspect(now)

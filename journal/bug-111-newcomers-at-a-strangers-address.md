@@ -9,7 +9,7 @@
 **Fix.** None has been built for the places. A newcomer could evict a connection of its own address that has proved no member. But a stranger that calls again whenever it is hung up on would then turn all those places over five times a second, while a handshake waits for up to 3 s.
 It would also evict desks' idle streams, which prove nothing until they carry an instruction, and which are safe today. And with a member's key the stranger's connections would all be proved.
 
-A connection also waits with the strangers until its first submission has been read, which for a large one takes more than its overdraft. We had the Go client first show each relay one instruction that had settled. In the siege that made no clear difference (8.6 to 9.2 s at worst, against 9.4 and 9.6 s), so it was left out.
+A connection also waits with the strangers until its first submission has been read, which for a large one takes more than its overdraft. So the Go client first shows each relay one instruction that the ledger has had: see [bug 46](bug-46-empty-submissions.md). One that has had no receipt yet, and the TypeScript client, show none.
 
 What should work is a pass in the first message, as [validators have](../docs/network.md), with some places for each member. It must not show onlookers which member is calling. And neither client holds a member's key when it connects, so both would need a new option.
 

@@ -13,12 +13,13 @@ So the debt for refusals has made way for [one budget](../docs/api.md#errors-and
 A connection that has proved nothing has eight signatures checked at a time, and each connection may have one request however full the node is.
 
 The budget missed two ways round it. A faulty relay has every member's signature, so one address could be 180 parties, with 180 of 181 turns and as much of the memory. Now the parties at an address share what it has.
-And a stream of reflection answered all the questions that had arrived, whatever it owed: 16 MB for 62 KB. Now it reads on only once its connection has paid. That must not be asked of `Settle` in the middle of a request: in four of five sieges the worst wait was then 13 to 42 s.
+And a stream of reflection answered all the questions that had arrived, whatever it owed: 16 MB for 62 KB. Now it reads on only once its connection has paid. Asking that of `Settle` too seemed to make sieges worse: 13 to 42 s in four of five.
 What is left for newcomers at a stranger's address is [bug 111](bug-111-newcomers-at-a-strangers-address.md).
 
 [The siege](../docs/bench.md#under-siege) ran on four cores, with 12 validators, 30% of stake away and 500 transfers a second. Before, 12,306 of 22,500 rows were late, and most never had an answer. Now none is late, the worst wait is 5.0 s, and a ledger node grows from 54 to 232 MB. At 1,000 a second, with six leaves attacking too, the worst wait was 6.6 s.
-With all 12 validators as relays, four of them attacking, the four cores have no time to spare, and the worst wait at 500 a second is about 9 s.
+With all 12 validators as relays, four of them attacking, the four cores have no time to spare, and the siege is not surely borne. At 500 a second the worst waits were 9.4, 9.6 and 16.4 s, and a fourth run had not ended after 85 s.
+We suspect streams that have proved no member when a backlog reaches them. So the Go client now shows each relay one instruction that the ledger has had, and three runs then gave 8.6 to 9.2 s. That is too few to be sure.
 
 **Cost.** A node serves at most about 1,800 calls a second that bring no new instruction, and 30 MB of their answers. It makes at most 330 handshakes a second, whatever they bring, which bounds the calls of all TypeScript clients with `pinnedPost` together. A desk has 1,000 instructions a second rejected, with no credit for the first 2,048. New connections wait behind a stranger's at the same address, for up to 3 s.
 
-**Test.** `TestShowingManyMembersGetsAnAddressNoMoreTurns`, `TestShowingManyMembersGetsAnAddressNoMoreMemory`, `TestReflectionIsRationedThoughItsQuestionsHaveAllArrived`, `TestAnObserversPermitProvesItsMember`, `TestManyConnectionsGetAnAddressNoMoreRefusals`, `TestFramesAreRationedForTheWholeNode`, `TestHandshakesAreRationedForTheWholeNode`, `TestADeskThatHasProvedAMemberWaitsForNoStrangersConnections`, `TestADeskWaitsForFewOfTheForgeriesFromItsAddress`, `TestAStrangerWithEveryPlaceShutsOutNoDeskAtItsAddress`, `TestOneCallAtATimeIsAtThePoolAndItSeesNoPlaceholders`, `TestSubmissionsOfNothingButPlaceholdersSlowTheirConnection`, `TestRefusedSubmissionsAreSlowedThoughTheyHaveAllArrived`, `TestAPlaceholderTakesLittleMemory`
+**Test.** `TestEveryRelayOfThePoolIsShownAMembersSignature`, `TestShowingManyMembersGetsAnAddressNoMoreTurns`, `TestShowingManyMembersGetsAnAddressNoMoreMemory`, `TestReflectionIsRationedThoughItsQuestionsHaveAllArrived`, `TestAnObserversPermitProvesItsMember`, `TestManyConnectionsGetAnAddressNoMoreRefusals`, `TestFramesAreRationedForTheWholeNode`, `TestHandshakesAreRationedForTheWholeNode`, `TestADeskThatHasProvedAMemberWaitsForNoStrangersConnections`, `TestADeskWaitsForFewOfTheForgeriesFromItsAddress`, `TestAStrangerWithEveryPlaceShutsOutNoDeskAtItsAddress`, `TestOneCallAtATimeIsAtThePoolAndItSeesNoPlaceholders`, `TestSubmissionsOfNothingButPlaceholdersSlowTheirConnection`, `TestRefusedSubmissionsAreSlowedThoughTheyHaveAllArrived`, `TestAPlaceholderTakesLittleMemory`
