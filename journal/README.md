@@ -101,7 +101,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 
 ## Bugs
 
-One file for each: how it showed, its cause, the fix, what that cost, and the test. [bugs](bugs.md) has earlier ones, in a line each.
+One file for each: who found it, how it showed, its cause, the fix, what that cost, and the test. [bugs](bugs.md) has earlier ones, in a line each.
 
 | Bug | | |
 |---|---|---|

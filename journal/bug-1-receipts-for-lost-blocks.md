@@ -1,5 +1,7 @@
 # Bug 1: desks held receipts for blocks that were on no disk
 
+**Found by.** The review of storage, and the review of the limits that our documents admitted, and the outside check of the promises, and the review of changes of stake, keys and versions.
+
 **How it showed.** Ledger nodes with 37% of stake confirmed transfers alone while the others were cut off or down, and then lost their disks. 194 of 236 transfers with verified receipts were on no disk, and the chain never moved again. Seed 6204075 with `--changes` met it by chance.
 
 **Cause.** A Check certificate needed only enough stake to have one honest signer. But Check is also the only promise of storage, and the chain never waits for the other ledger nodes. The documents' "round trip or two" had no bound.

@@ -1,5 +1,7 @@
 # Bug 10: an archive lost blocks that its peers had
 
+**Found by.** The review of storage.
+
 **How it showed.** The only archive came back after 990 of the 1,000 heights that relays keep, and never got heights 17 to 66. Another never asked for the blocks below some that nobody had. In the simulator's seed 91000708 an archive lost 79 blocks so, and then called them "corrupt data on disk".
 
 **Cause.** It repaired from the newest block down, while the others prune from the oldest up, and nothing made them wait. After a failure it skipped ever more heights, the same ones in every pass, and never went back. A height that it had skipped gave the error of a damaged one.

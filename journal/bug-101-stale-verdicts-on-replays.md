@@ -1,5 +1,7 @@
 # Bug 101: relays that disagree about a replay refuse an honest block
 
+**Found by.** A review of the design for bug 74.
+
 **How it showed.** In the mempool's model, a batch reached one relay just before a final block made its instructions void, and the proposer afterwards. The proposer left it out among other replays, and that relay refused the block. We have not measured the wait.
 
 **Cause.** A relay asks whether an instruction can still get an outcome only once, as it checks the batch. A member can change the answer when it likes: by replacing its key, by settling the same terms with another expiry, or by signing what is about to be too old.

@@ -1,5 +1,7 @@
 # Bug 102: a returning ledger node verified every copy of an answer
 
+**Found by.** The simulator.
+
 **How it showed.** Under `follow-roles` on 40 equal stakes, about one seed in eight went over the simulator's budget of signature checks. In one, a ledger node verified the same ten proofs six times.
 
 **Cause.** A node that is cut off puts its request to one peer after another. Their answers come together when it is back, and each was checked at once.

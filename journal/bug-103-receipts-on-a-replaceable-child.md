@@ -1,5 +1,7 @@
 # Bug 103: a receipt could rest on a block that was then replaced
 
+**Found by.** A developer, with the story `replaced`.
+
 **How it showed.** In the story `replaced`, block 4.0 was final, with a proof that ended at the attested block 5.1, and then 5.0 replaced that. If two builds had given 5.0 and 5.1 different results, the receipts of block 4.0 would have been undone.
 A lying relay could also make such a proof from honest certificates, with an attested [retry](bug-7-two-builds-and-a-cut.md) or grandchild, and every verifier accepted it.
 

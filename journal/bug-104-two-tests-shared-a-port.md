@@ -1,5 +1,7 @@
 # Bug 104: two tests shared a fixed port, so `make test` failed now and then
 
+**Found by.** The test suite.
+
 **How it showed.** `TestANewcomerTakesOverTheWholeChain` timed out in a run of the whole suite. Its newcomer's ledger node said that port 7403 was in use.
 
 **Cause.** The tests' newcomer borrowed an observer's ports. An observer has none for other ledger nodes, so that one was the default. Two tests that run side by side each start a newcomer.

@@ -3,6 +3,8 @@
 **Known issue.** A ledger node that is down counts like stake that is offline, although its validator votes. With relays of 30% of stake away, and no reserve of relays, ledger nodes of another 3.3% that keep crashing stop all transfers until some are back. Nothing is lost.
 By default only networks of a few dozen validators have a reserve. Others can have one by raising `relay_stake_percent` and `preferred_relays`. Treat a ledger node that is down as urgently as a validator.
 
+**Found by.** A review of the fix for bug 1, on real processes.
+
 **How it showed.** On real processes, relays with 29.5% of stake were killed, and one ledger node with 5.3% was killed over and over. 70.5% was connected, and 4,236 rows of 12,000 were late, by up to 35 s. At `cf174e89` none was.
 Meanwhile the status at times blamed offline stake or a closed port, and not the missing ledger node.
 

@@ -1,5 +1,7 @@
 # Bug 106: a payment that can't be covered hid a circle of payments
 
+**Found by.** A review of the fix for bug 35.
+
 **How it showed.** A and B have 100 each, and owe each other 5,000. A also owes C 6,000. Nothing settled.
 
 **Cause.** Netting took all three, and then dropped what lost least for each unit of A's overdraft, which was A's payment to B. It later tried dropped trades again one at a time. That brought back the deliveries of securities that a trade needs, but not the payments.

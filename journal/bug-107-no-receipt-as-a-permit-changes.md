@@ -1,5 +1,7 @@
 # Bug 107: a desk got no receipt through an observer whose permit was changing
 
+**Found by.** The test suite.
+
 **How it showed.** Once, in a run of the whole suite, a test waited a minute in vain for the receipt of the instruction that replaces the permit's key. It did not show again in 120 runs on busy cores.
 
 **Cause.** A relay sent the block that ends a permit only on a stream that was open already. An observer gives up a stream that is late, and every stream after a minute or two. If it was between streams, no relay would admit it again, and its desk waited for good.

@@ -1,5 +1,7 @@
 # Bug 108: in a stall for a lost block, no node gave the blocks and receipts that it had
 
+**Found by.** A developer, during the work on bugs 1 and 105.
+
 **How it showed.** Ledger nodes with half of the stake lost their disks while the others were cut off, and [one block was lost](limit-copies-of-a-block.md). The other ledger nodes had all the earlier blocks, but for as long as the stall lasted none would list one, or give a receipt from one.
 
 **Cause.** They knew of a final block that they lacked, and so were catching up. Such a node refused every call that reads the ledger, as if catching up always ended soon.

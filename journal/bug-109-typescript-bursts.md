@@ -1,5 +1,7 @@
 # Bug 109: a burst of 900 submissions by the TypeScript client waited over 10 s
 
+**Found by.** A developer, during the work on bugs 48 and 52.
+
 **How it showed.** On four relays and four cores, the worst of 450 simultaneous submissions waited 7.0 s, and the worst of 900 waited 14.3 s. Of 2,000, many had no receipt after a minute.
 
 **Cause.** The client, and neither the node nor too few cores: it used 14.6 s of processor time in those 14.3 s, and has one thread. Each copy of each instruction took a connection and a handshake, and another whenever it asked again. It got slower as its patience ran out and it sent more copies.

@@ -1,5 +1,7 @@
 # Bug 11: the guide to a bad upgrade deleted the archives
 
+**Found by.** The review of the desks' and operators' commands.
+
 **How it showed.** The guide said to remove `ledger/` on each ledger node that had halted. Those may be all the archives, and what the relays had pruned was then gone for good. The steps for an alarm and for restoring a backup had the same flaw.
 
 **Cause.** `ledger/` holds both the positions, which have to go, and the blocks, which are sound. The rehearsal ran on four archives, so the history came back from the others.

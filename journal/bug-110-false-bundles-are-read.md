@@ -2,6 +2,8 @@
 
 **Known issue.** Each faulty relay can make the others read and hash about 12 MB a second that they then drop. None of it is checked, stored or put in a block, but many such relays can make transfers late on machines or links that have nothing to spare. The operators' remedy is to take those relays' stake away.
 
+**Found by.** A developer, during the work on bug 74.
+
 **How it showed.** By argument, as [bug 74](bug-74-replays-collapse-the-chain.md) was mended, and then in the mempool's model. Before that there was no limit at all. We have not measured a wait.
 
 **Cause.** An honest relay also sends what is dropped: another's bundle that has come by a second way, a proposer's repacked or rare batches, a late answer, or a batch for a relay that has no room. A faulty batcher chooses its forwarders, so it can make any of them send copies.

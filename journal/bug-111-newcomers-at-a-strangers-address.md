@@ -2,6 +2,8 @@
 
 **Known issue.** Whoever shares a desk's IP address can hold all 1,024 connections of a node's API, and so keep out the desk's new connections to that node, or make them wait for seconds. Connections that are open already, and callers at other addresses, are not kept out. Give a desk an address that no stranger can call from, and put no proxy in front of a node that makes all callers one address.
 
+**Found by.** A review of the fixes for bugs 46 and 48.
+
 **How it showed.** By reading, and then in its test, where idle connections have every place.
 
 **Cause.** When the API is full, only an address that holds more than the newcomer's loses a connection. Until a newcomer has had its handshake and made a call, nothing tells it from a stranger at its address.

@@ -3,6 +3,8 @@
 **Known issue.** If over two-thirds of stake has slow clocks at once, as when all machines were paused together, a poll makes the first clocks that are put right go by the slow ones. They count again once they hear that over a third of stake is right.
 That takes a relay a block or two and a leaf up to some minutes, and lasts while the rest of that third is cut off. Until then, what is sent can count as before a day's end that has passed. So after such a pause, set all clocks right before desks send again, and restart a validator that says that it goes by a poll though its clock is right.
 
+**Found by.** A review of the fix for bug 73.
+
 **How it showed.** Six validators were paused over a day's end. The clocks of 30% were put right, and 5 s later those of another 20%. Nobody lied, and half of all stake had right clocks. A transfer that was sent then was dated on the day that had ended.
 
 **Cause.** The [poll that corrects a wrong clock](bug-73-wrong-clocks.md) can't tell the first clock that is put right from one that has gone wrong. Only a new quorum undid a correction, and a validator that doubts a jump signs for no time.

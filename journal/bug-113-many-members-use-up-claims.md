@@ -2,6 +2,8 @@
 
 **Known issue.** An attacker who proposes about eight blocks of transfers in a row, and has the keys of several members, can leave other members' transfers out until an honest validator proposes. No answer is wrong, and the first honest block takes them. Those blocks are full of the plotting members' transfers, so the operators can see whom to suspend.
 
+**Found by.** A review of the fix for bug 76.
+
 **How it showed.** In the mempool's model, with nine members' keys and a transfer from each. By argument about three keys are enough, with larger amounts. We have not measured a wait.
 
 **Cause.** It came with [claims](bug-76-outlast-canvass.md). A block owes a place only to a batch with a claim, and a batch holds its number until a block takes it. But a block that is full of some members' transfers owes no place to more of theirs.

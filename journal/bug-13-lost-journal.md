@@ -1,5 +1,7 @@
 # Bug 13: a gateway that had lost its journal overwrote unread confirmations
 
+**Found by.** The review of the desks' and operators' commands.
+
 **How it showed.** With `state/journal` gone, a restarted gateway numbered its replies from 1 again, and overwrote confirmations and their proofs.
 
 **Cause.** A missing journal was taken for a first start.

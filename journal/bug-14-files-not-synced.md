@@ -1,5 +1,7 @@
 # Bug 14: proofs, receipts, drafts and keys were not synced, and `devnet --data` overwrote keys
 
+**Found by.** The review of the desks' and operators' commands.
+
 **How it showed.** By tracing the commands: `positions --proof` made no sync, though such a proof can't be had again. A draft was rewritten in place, and `keygen` did not sync the key's directory.
 `devnet --data DIR` replaced a `genesis.json` and a `members/1.key` that it had not made.
 

@@ -1,5 +1,7 @@
 # Bug 15: a sector that could not be read was never repaired, or stopped every start
 
+**Found by.** The review of storage.
+
 **How it showed.** An archive gave no receipts for a block, listed no gap, and stayed healthy. With the sector in the newest checkpoint, the last segment or the end of the ref log, the ledger node never started.
 
 **Cause.** Disks report damage as EIO far more often than as a flipped bit, and only a wrong checksum or a short file counted as damage.

@@ -1,5 +1,7 @@
 # Bug 16: after one failed sync, later syncs were worth nothing
 
+**Found by.** The review of storage.
+
 **How it showed.** One sync failed, the ledger node started again, and 40 blocks were reported as synced. After a power cut 10 were left.
 
 **Cause.** Linux marks the pages that it could not write as clean, and keeps them. The next process read them from the cache, found the segment whole, and appended after a hole. The ref log had the same flaw. The signing record didn't, since it is rewritten at each start.

@@ -1,5 +1,7 @@
 # Bug 18: a ref log that could not be recomputed was deleted
 
+**Found by.** The review of storage.
+
 **How it showed.** An archive with a damaged ref log replayed from its first block, stopped at a gap at height 3, and had by then deleted the sound entries that mending the log by hand needs.
 
 **Cause.** The first append after starting from the opening positions replaced the log, as it does after a snapshot sync, when the old entries are of no more use.

@@ -1,5 +1,7 @@
 # Bug 19: no node was an archive by default, and nothing warned of a network that had none
 
+**Found by.** The review of the limits that our documents admitted.
+
 **How it showed.** A network whose operators all took the defaults pruned every block after a day, in silence. Its older receipts could never be fetched again.
 
 **Cause.** `--archive` was off everywhere, and no node knew what the others kept.

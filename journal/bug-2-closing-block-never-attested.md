@@ -1,5 +1,7 @@
 # Bug 2: the chain stopped for good on a closing block that could not be attested
 
+**Found by.** The review of consensus, and the review of storage.
+
 **How it showed.** Nothing was confirmed again, with 70% or even all of the stake honest and connected. Restarting everyone didn't help.
 
 **Cause.** While the tip is a closing block above iteration 0 with no seal, no iteration opens. A validator requested the emergency block only once that tip was attested, and that may never be.

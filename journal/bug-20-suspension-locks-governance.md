@@ -1,5 +1,7 @@
 # Bug 20: a suspension during a change of operators locked governance for ever
 
+**Found by.** The review of the ledger's rules.
+
 **How it showed.** A new list of operators waited, and the present operators suspended two of its members. The list came into force with fewer operators in good standing than its threshold, so nobody could be reinstated.
 
 **Cause.** The list's members were checked only when the amendment was accepted, and a suspension only against the operators in force.

@@ -1,5 +1,7 @@
 # Bug 22: returning nodes lowered their priority, and other work starved them
 
+**Found by.** The review of the test suite.
+
 **How it showed.** Beside other work, a restarted validator was in reach of a quorum for 38 s and never voted, while the chain stood still. Its ledger node had 0.01 of a core. `make test` failed so now and then, when run as root.
 
 **Cause.** A returning validator took a niceness of 10, and its ledger node 15, for up to a minute. That was meant to let those who vote go first in a stampede. But the kernel also lets every other program go first, and gives it 10 or 30 times as much.

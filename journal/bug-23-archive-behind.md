@@ -1,5 +1,7 @@
 # Bug 23: a payment settled twice when the desk's own archive was behind
 
+**Found by.** The review of the desks' and operators' commands, and the review of the clients and the API.
+
 **How it showed.** A ref settled through other relays while the desk's archive was cut off. With the record of it lost, the gateway, `--draft`, `--sign-only` and `cosign` each signed it afresh.
 
 **Cause.** The archive said truly that the ref was unused until it had stopped. Only plain commands kept the signing time below that.

@@ -1,5 +1,7 @@
 # Bug 24: a payment settled twice if its ref was once drafted on that machine
 
+**Found by.** The review of the desks' and operators' commands.
+
 **How it showed.** One machine wrote a draft, and another sent the transfer. Once the ledger had forgotten that, the plain command on the first machine settled it again. So would the draft itself.
 
 **Cause.** A draft was postdated by a day, though its ref had been shown to be unused only until the present. And a ref in the book was never looked up.

@@ -1,5 +1,7 @@
 # Bug 25: a payment settled twice under a true `--new-since`
 
+**Found by.** The review of the clients and the API.
+
 **How it showed.** With blocks dated behind the desk's clock, a ref was forgotten while the horizon was still before `TIME`. A second run took it for new.
 
 **Cause.** `TIME` is by the desk's clock, and the horizon by the chain's. Nothing kept a ref that was signed after `TIME` out of a block dated before it.

@@ -1,5 +1,7 @@
 # Bug 26: a new gateway started where one relay told it
 
+**Found by.** The review of the desks' and operators' commands.
+
 **How it showed.** A new gateway that first heard from a relay that was behind confirmed old settlements again. It took an old rejection for a TxId's last word, and settled the repeat.
 
 **Cause.** `Client.Final` gave the first block that it had verified. And any rejection in the history set a TxId free, though an earlier gateway might have sent the correction under another ref.

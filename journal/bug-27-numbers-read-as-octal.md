@@ -1,5 +1,7 @@
 # Bug 27: `--quantity 0500` settled 320
 
+**Found by.** The review of the desks' and operators' commands.
+
 **How it showed.** A number with a leading zero was read as octal, so `suspend --member 010` named member 8. Files read the same text as decimal.
 
 **Cause.** The library for flags reads numbers as Go's source does.

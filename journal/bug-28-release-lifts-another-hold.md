@@ -1,5 +1,7 @@
 # Bug 28: releasing one instruction lifted the hold of another
 
+**Found by.** The review of the ledger's rules.
+
 **How it showed.** A custodian instructed both sides of a trade between two of its clients, each on hold. It released one, and the trade settled.
 
 **Cause.** A `HOLD` or `RELEASE` acted on every side that its sender had signed for.

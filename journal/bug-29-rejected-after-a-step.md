@@ -1,5 +1,7 @@
 # Bug 29: a trade that had settled was called rejected
 
+**Found by.** The review of the clients and the API.
+
 **How it showed.** A signer of a trade, even the counterparty, replaced its key, and the relays pruned the trade's block. A retry was then answered `rejected: signatures: the key has been replaced`, also to a desk that had the trade's step, and the trade went on to settle.
 
 **Cause.** Without the block a node can't tell who signed the original, and it then let the rejection stand unless *all* the retry's keys were current. The client believed that of an instruction whose step it had verified.

@@ -1,5 +1,7 @@
 # Bug 30: a node on an old disk rejected a settled payment
 
+**Found by.** The review of the clients and the API.
+
 **How it showed.** An observer that was restored from a backup rightly withheld its final height, but rejected the retry of a payment that was signed with a key that the backup lacked. The desk believed its own node.
 
 **Cause.** A rejection has no proof, but needed only the check that is enough for receipts. And it did not say at which height it was true.

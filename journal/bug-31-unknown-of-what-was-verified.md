@@ -1,5 +1,7 @@
 # Bug 31: the client said `unknown` and `no such member` of things that it had verified
 
+**Found by.** The review of the clients and the API.
+
 **How it showed.** Liars with a quarter of stake and one honest relay that was cut off made up a credible third, while the other relays' answers were a second late.
 
 **Cause.** Those answers carried no height, so the client counted a node however far behind it was.

@@ -1,5 +1,7 @@
 # Bug 32: a ledger node that knew it was behind went on answering
 
+**Found by.** The outside check of the promises.
+
 **How it showed.** In a stall, relays that knew height 25 to be final gave positions as of 22 for over a minute, and called final transfers `unknown`.
 
 **Cause.** A ledger could be six heights behind its validator for any length of time, and still count as current.

@@ -1,5 +1,7 @@
 # Bug 34: an issuer and one operator could take every holder's bonds for nothing
 
+**Found by.** The review of the limits that our documents admitted.
+
 **How it showed.** With a threshold of two, one operator approved a `REPAY` at a price that rounded down to nothing. All holders lost the bond.
 
 **Cause.** A repayment needed only the operator that its terms named.

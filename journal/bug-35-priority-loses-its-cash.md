@@ -1,5 +1,7 @@
 # Bug 35: a trade of top priority lost its cash to a normal one
 
+**Found by.** The review of the ledger's rules.
+
 **How it showed.** Payments of 100 at `top` priority and 150 at `normal` waited for the same cash. When 150 came by a coupon or a dated trade, the normal one settled.
 
 **Cause.** Only a position's own queue knew of priorities. Netting chose by value before any retry. A trade that fell due, or had waited for its other leg, took what it found.

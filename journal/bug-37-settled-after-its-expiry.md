@@ -1,5 +1,7 @@
 # Bug 37: an instruction that was first sent after its expiry settled
 
+**Found by.** The review of the limits that our documents admitted.
+
 **How it showed.** With 25% of stake away and 15% on clocks two minutes slow, the chain's time was 39 s behind. A transfer that was first sent 20 s after its expiry, to get a definite answer, settled.
 
 **Cause.** Only a block's time decides what has expired. The clients sent whatever they were given, and a relay batched whatever passed the admission check.

@@ -1,5 +1,7 @@
 # Bug 38: two sides with the same terms stayed unmatched
 
+**Found by.** The review of the ledger's rules.
+
 **How it showed.** After a stall, a `DELIVER` and its `RECEIVE` both stayed `unmatched`. The seller had 16 like instructions that had just expired.
 
 **Cause.** The search for a match gave up after 16 instructions that were only waiting for their endings, and nothing looked again.

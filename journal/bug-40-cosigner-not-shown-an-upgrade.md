@@ -1,5 +1,7 @@
 # Bug 40: a cosigner was not shown all that an upgrade changes
 
+**Found by.** The review of the desks' and operators' commands.
+
 **How it showed.** On a machine without the newest handovers, a draft that put `ref_window_ms` back to its first value showed only its other change.
 
 **Cause.** An upgrade sets every parameter, and its description listed only those that differed from the reader's own epoch.

@@ -1,5 +1,7 @@
 # Bug 42: `/health` said 200 while nothing settled, and the documented container lacked a port
 
+**Found by.** The review of the desks' and operators' commands.
+
 **How it showed.** With port 7403 out of reach, as the Containerfile's command left it, no transfer confirmed. The height rose, and both `/health` pages answered 200 with `emergency`.
 
 **Cause.** The condition came from consensus alone, to which a height that ends in an empty block is progress.

@@ -1,5 +1,7 @@
 # Bug 44: `verify` accepted text that was not the proven text, values of the wrong type, and progress on kinds that have none
 
+**Found by.** The review of the verifiers.
+
 **How it showed.** A second verifier, written from the documents, refused files that ours took. A ref's U+FFFD could be replaced by `\ud800` or a raw 0xff. A genesis file could have `null`, or even `"null"`, for an optional number.
 A plain `PAY` of 0.05 verified with `moved_amount 10000.00`, if a quorum had signed that.
 

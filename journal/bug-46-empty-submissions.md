@@ -1,5 +1,7 @@
 # Bug 46: a stranger's empty submissions held up all receipts
 
+**Found by.** The review of hangs and unbounded work.
+
 **How it showed.** With 230 streams to each of four relays, each sending 1,024 placeholders over and over, 3,794 of 4,000 transfers waited 10 s or more.
 
 **Cause.** Every submission asked the pool for room before any queue, and so took a turn at the ledger node's loop, where each message from a peer waited behind all of them. And a submission that was neither accepted nor rejected was charged nothing.

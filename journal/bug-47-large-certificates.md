@@ -1,5 +1,7 @@
 # Bug 47: a stranger's handshakes took 10 GB on the ports for peers
 
+**Found by.** The review of hangs and unbounded work.
+
 **How it showed.** 64 unfinished handshakes held 1,253 MiB, and a port allows 512.
 
 **Cause.** `crypto/tls` takes a certificate of 256 KiB, which can be 20 MB once parsed, before the caller has proved its key.

@@ -1,5 +1,7 @@
 # Bug 48: a stranger's unread HTTP/2 requests took 9 GB
 
+**Found by.** The review of the clients and the API.
+
 **How it showed.** 128 connections that sent 2.4 MB and read nothing held 567 MiB, and one address may have 2,048.
 
 **Cause.** Each connection may have 250 requests, and an answer that is not read keeps its goroutine for 10 s. The limiters counted a request only while its handler ran, and never one that was refused.

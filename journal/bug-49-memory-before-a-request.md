@@ -1,5 +1,7 @@
 # Bug 49: a stranger took 1 GB at the API before any request began
 
+**Found by.** The review of hangs and unbounded work.
+
 **How it showed.** 2,000 hellos that offered 32,000 protocols held 1,089 MiB, and 2,000 heads of HTTP/1.1 with 4,000 empty fields held 949 MiB.
 
 **Cause.** Only the limit on connections applied until a handler ran.

@@ -1,5 +1,7 @@
 # Bug 5: a sound checkpoint was restored with a wrong key
 
+**Found by.** The review of the ledger's rules.
+
 **How it showed.** A ledger node that restarted while a notice of a new key stood could come back with other bytes for that key. It halted a checkpoint and a half later, and again after every restart.
 It happened when the key ended within the last ten bytes of the decoder's buffer, which any member could arrange.
 

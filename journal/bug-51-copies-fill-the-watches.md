@@ -1,5 +1,7 @@
 # Bug 51: copies of an instruction that gets no outcome shut desks out of every relay
 
+**Found by.** The review of the clients and the API.
+
 **How it showed.** On a healthy, idle chain every submission got `too many instructions are pending`, for four minutes. One counterparty could do that to one desk with copies of a DVP, and a few tiny leaves could do it to all with petitions.
 
 **Cause.** A relay keeps a watch for each pending instruction, and one that gets no outcome stays for over 128 heights. Every copy counted against the instruction's sender, each validator counted as a sender, and at the limit whole submissions were refused.

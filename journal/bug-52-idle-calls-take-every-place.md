@@ -1,5 +1,7 @@
 # Bug 52: one member's idle calls stopped every TypeScript desk, and `Await`
 
+**Found by.** The review of the clients and the API, and the review of the limits that our documents admitted.
+
 **How it showed.** Sixteen `GetStatus` calls at each relay took all the places for waiting. Every `Submit` that asked to wait was then refused, and so was `Await` for a ref that had settled.
 
 **Cause.** There was one semaphore for all callers, and a call that found it full was refused.

@@ -1,5 +1,7 @@
 # Bug 54: small relays filled the voting loop with made-up votes
 
+**Found by.** The review of consensus.
+
 **How it showed.** 150 relays kept 14,400 tallies open. Each further vote then took 0.7 ms, and their quotas admit 3,000 a second.
 
 **Cause.** Each relay could keep 96 tallies open, and each new statement is compared with all of them. Votes that never reach a quorum are never checked, so nobody was banned.

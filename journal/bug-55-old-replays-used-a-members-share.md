@@ -1,5 +1,7 @@
 # Bug 55: one relay shut a member out by replaying its old instructions
 
+**Found by.** The review of the mempool.
+
 **How it showed.** A relay with 1% of stake and no member's key kept sending a member's settled transfers, once they were too old. Every honest relay then turned that member away as overloaded, for as long as the attack lasted.
 
 **Cause.** The mempool took an instruction for a replay only if the ledger could find its outcome. A relay that is no archive finds none for a forgotten ref, so the replays stood in their sender's line.

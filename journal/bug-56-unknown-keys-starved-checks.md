@@ -1,5 +1,7 @@
 # Bug 56: batches with an unknown key starved all honest checks
 
+**Found by.** The review of the mempool.
+
 **How it showed.** One relay with 1% of stake and no member's key sent batches of forgeries, each ending with a key version that doesn't exist. Other relays checked nothing else,
 so a transfer got into a block only when its own batcher proposed. Nobody was banned.
 

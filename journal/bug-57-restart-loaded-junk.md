@@ -1,5 +1,7 @@
 # Bug 57: a restart loaded gigabytes of junk, and charged it to honest relays
 
+**Found by.** The review of the mempool.
+
 **How it showed.** One relay sent replays within its quota. A victim that held 6 MB of them held 145 MB after a restart, with blocks of 1 MiB. And after a restart of all relays, a transfer that was sent to the relay which the junk named as its batcher took 23.8 s to reach a block.
 
 **Cause.** The pool forgets such batches in seconds, but the store keeps them for 512 heights, and a restart loaded them all. It believed the batcher that each named. It also took all their instructions for fresh, so they stood in their members' lines.

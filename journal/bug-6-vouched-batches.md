@@ -1,5 +1,7 @@
 # Bug 6: a batch that was vouched for was gone after a restart
 
+**Found by.** The review of storage, and the review of the mempool.
+
 **How it showed.** A faulty proposer named a batch that had been final a minute before, and the power failed everywhere between that block's seal and its closing block's. Every ledger node then stayed one block behind for good,
 with the batch on every disk.
 

@@ -1,5 +1,7 @@
 # Bug 60: any member could stop another's gateway
 
+**Found by.** The review of the desks' and operators' commands.
+
 **How it showed.** 60,000 payments of a cent kept a gateway on a line of 50 Mbit/s from its inbox for good. 40,000 unmatched instructions held up a cancellation for two minutes.
 
 **Cause.** Each turn threw away what it had fetched after 10 s, or after 256 replies. And no message was taken until every receipt had been read.

@@ -1,5 +1,7 @@
 # Bug 61: one relay's answer took a desk or an observer to gigabytes
 
+**Found by.** The review of the clients and the API.
+
 **How it showed.** An answer of 16 MiB of empty elements took the client's heap to 1.6 GiB, and it accepted 128 MiB from each relay. An observer took 0.6 GiB for 16 MiB.
 
 **Cause.** Only the server counted a message's elements before it decoded them.

@@ -1,5 +1,7 @@
 # Bug 62: in a stall, one relay grew an observer's memory without end
 
+**Found by.** The review of the clients and the API.
+
 **How it showed.** A relay that sent batches which were in no block added 7 MB a second to an observer's heap.
 
 **Cause.** The observer remembered its check of every batch until a block became final. The bound on batches was for one stream, and the liar was soon dialled again.

@@ -1,5 +1,7 @@
 # Bug 63: one relay padded the proofs that others store and serve
 
+**Found by.** The review of storage.
+
 **How it showed.** An archive that caught up from a quick liar stored 23.9 MB where its peers stored 0.4, with proofs of up to 97 kB in place of 530 bytes.
 
 **Cause.** Any later seal, with the headers in between, is a true proof, and the first true answer was stored. Observers did the same.

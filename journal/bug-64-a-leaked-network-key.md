@@ -1,5 +1,7 @@
 # Bug 64: a leaked network key took its validator offline after it had been replaced
 
+**Found by.** The review of changes of stake, keys and versions.
+
 **How it showed.** A retired validator put another's old network key in its own row. The other's node, which still had that key's file, started again as the thief, and said that it had retired.
 
 **Cause.** A node took the first row that had any of its keys for its own. Nothing said which row a key was meant for.

@@ -1,5 +1,7 @@
 # Bug 65: one operator could undo its own removal
 
+**Found by.** The review of the ledger's rules.
+
 **How it showed.** The operator handed in first a copy of the amendment with its own approval, and then revoked its key in favour of the same key. The copy was retracted, and the original was refused as a replay.
 Getting a new key into the table first did the same.
 

@@ -1,5 +1,7 @@
 # Bug 66: others could use up a member's quota of positions
 
+**Found by.** The review of the ledger's rules.
+
 **How it showed.** Dated payments of one cent, netted together, filled a member's whole quota. So did coupons in many currencies. Its own trades then ended as `limit reached`.
 
 **Cause.** Netting checked each unsolicited trade against the count from before the cycle. A payout's cash can't be refused, and yet it counted.

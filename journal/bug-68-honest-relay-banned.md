@@ -1,5 +1,7 @@
 # Bug 68: an honest relay was banned for a false transition, or for keys that cancel
 
+**Found by.** The review of the limits that our documents admitted, and the review of consensus.
+
 **How it showed.** A relay that had done nothing wrong was cut off for 7 s, in two ways.
 
 **Cause.** A block's hash doesn't cover its transition. A relay that had missed a change took the transition of a ratified block on trust, and passed on a false one.

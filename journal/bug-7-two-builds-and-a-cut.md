@@ -1,5 +1,7 @@
 # Bug 7: two builds and a cut of 3 s stopped the chain for good
 
+**Found by.** The review of the limits that our documents admitted.
+
 **How it showed.** Half of the relays had a build with a flaw, and the halves were cut off from each other for 3 s. Each half certified its own closing block. The Ratify votes split 20 to 20, and going back to the old build didn't help.
 
 **Cause.** An Execute certificate needed under half of the ledger nodes' stake. Collectors waited for a majority only once they had seen a rival vote, and the cut hid those. The Once rule then kept the validators split, and a closing height had no other iteration.

@@ -1,5 +1,7 @@
 # Bug 70: one relay wrote 15 GB a day to every log
 
+**Found by.** The review of hangs and unbounded work.
+
 **How it showed.** A relay that called and hung up got two lines each time: 9,880 in 5 s.
 
 **Cause.** Neither its calls nor the lines were limited.

@@ -1,5 +1,7 @@
 # Bug 72: nine ways to deny service
 
+**Found by.** The review of the limits that our documents admitted.
+
 **How it showed.** By reading.
 
 **Cause.** In each, work or room is charged to nobody, or to a name that is merely claimed.

@@ -1,5 +1,7 @@
 # Bug 73: with 30% away, wrong clocks on 6% stopped all transfers
 
+**Found by.** The outside check of the promises, and the review of the limits that our documents admitted.
+
 **How it showed.** With one clock a day fast, nothing was confirmed for as long as the outage lasted. With one 30 s fast or slow, transfers waited 32 to 35 s at a day's end. No status named a clock.
 
 **Cause.** A validator refuses a block of a day that has ended by its clock, or that is ahead of its clock. That is what keeps [record times and days' statements](backdating.md) right, and nothing could tell it that its clock was wrong.

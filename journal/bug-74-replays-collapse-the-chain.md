@@ -2,6 +2,8 @@
 
 **Known issue.** Replays from faulty relays are now held to their stake's share. But on machines with little to spare, a flood that begins just before a burst can still stall transfers. No answer is wrong. The operators' remedy is to take those relays' stake away.
 
+**Found by.** The review of the mempool, and the outside check of the promises.
+
 **How it showed.** In the simulator, 24 equal validators on 8 cores carry 3,000 rows a second with a third of their time. With 29% of stake playing `replay`, 195,901 rows of 240,000 had no answer.
 
 **Cause.** A batch costs its sender nothing. A relay takes twelve blocks' worth from others whatever its own speed, and reads and decodes even what it then drops. Honest proposers fill blocks with the replays, which frees the senders' room, and a full block is followed at once. So nothing limits the rate.

@@ -1,5 +1,7 @@
 # Bug 75: a censor held a member to three transfers a block
 
+**Found by.** The review of the mempool, and the review of the limits that our documents admitted.
+
 **How it showed.** With a ticket or one member's key, a full block could take 537 of 5,907 waiting transfers, and use 155 KB of its 6 MB. In the simulator another member's transfer waited 15 s.
 
 **Cause.** A batch costs at least one place in a block's list, or 6 KiB. The censor copied three of each member's transfers, one to a batch, and relays counted those places against the member's share.

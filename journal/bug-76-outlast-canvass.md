@@ -1,5 +1,7 @@
 # Bug 76: `outlast-canvass` takes over 10 s
 
+**Found by.** The review of the limits that our documents admitted.
+
 **How it showed.** On 40 equal stakes the suite plays seed 0, which took 9.90 s. Seeds 4 and 7 took 10.48 and 10.33 s. Any change sends a seed another way, and seed 3 has since taken 11.55 s.
 
 **Cause.** A relay holds every waiting batch against a proposer, but its answer to a canvass lists only a block's worth. A faulty relay may have thousands waiting at each other relay, so no proposer can learn of them all, and each refusal costs an iteration.

@@ -2,6 +2,8 @@
 
 **Known issue.** When hundreds of validators return to machines that only just carry all their ledger nodes, transfers can wait 15 to 20 s once most of those are back. On a machine with no idle core, a small relay may also answer no desk for 30 s or more after its return. Leave relays [spare cores](../docs/operating.md#hardware), and bring validators back in groups.
 
+**Found by.** The review of the limits that our documents admitted.
+
 **How it showed.** On one machine, `tail-stampede` on 500 validators waited 19 to 27 s when 400 returned, and `tag-team` on 120 waited 31.4 s. With 15 Mbit/s for 12 ledger nodes, 152 rows of 75,000 had an answer after 55 s.
 
 ## Returns

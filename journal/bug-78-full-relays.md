@@ -1,5 +1,7 @@
 # Bug 78: small relays that dropped votes took 12.7 s when the large ones were full
 
+**Found by.** The review of the limits that our documents admitted.
+
 **How it showed.** Three large relays with one core each sent most leaves to small relays, which held 29.6% of stake and dropped their votes. A transfer waited 12.7 s, and the test allowed 20.
 
 **Cause.** A leaf went back to the full relays only at its sixth repeat, about 10 s into the height.

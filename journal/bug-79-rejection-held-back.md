@@ -1,5 +1,7 @@
 # Bug 79: two liars held back a rejection for ever, and an instruction that grew too old waited 16 s
 
+**Found by.** The review of the clients and the API, and the outside check of the promises.
+
 **How it showed.** Five relays of seven rejected a transfer, and after 150 blocks the desk had no answer. With no fault at all, an instruction that grew too old while it was pending was answered after 12 to 16 s.
 
 **Cause.** The client believed no rejection while any working relay held a copy and had not rejected it. Two liars' copies never ran out together. And an honest relay said nothing of an instruction that its block had dropped, so its copy counted for six blocks.

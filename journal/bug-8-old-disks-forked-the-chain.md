@@ -4,6 +4,8 @@
 
 The rest is mended, but for two limits: [snapshots of whole machines](limit-snapshots-of-a-machine.md), and [what retired keys hide](limit-retired-keys.md).
 
+**Found by.** The outside check of the promises.
+
 **How it showed.** 32.5% of stake was cut off. Then 36% was put back from older copies of its disks, and reached only that group. There were two final chains, 2,766 receipts were void, and every node said `healthy`.
 After a first fix, copies were noticed. But with snapshots only 3 nodes of 30 raised the alarm, and the rest went on giving receipts.
 

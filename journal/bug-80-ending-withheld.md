@@ -1,5 +1,7 @@
 # Bug 80: two liars withheld a trade's ending, and TypeScript drew relays by number
 
+**Found by.** The review of the clients and the API.
+
 **How it showed.** When both copies of an open trade were at liars, the desk had its ending 27 s after it settled. With 30% of stake split into 200 silent relays, 44 of 200 TypeScript desks had reached no sound relay after 11 s.
 
 **Cause.** The Go client moved a copy only every 30 s. TypeScript shuffled the relays without regard to stake, and held at most six calls.

@@ -2,6 +2,8 @@
 
 **Known issue.** While much stake is away, ledger nodes that are very slow stop all transfers if they hold more than the reserve of relays makes up for, although their validators vote. Act on `ShortOfCores` and `SlowDisk`, and give a relay a machine that keeps up. One in an endless loop is replaced only after 20 s.
 
+**Found by.** The outside check of the promises, and the review of the limits that our documents admitted.
+
 **How it showed.** With 30% of stake away, ledger nodes of another 15% were held to 0.005 core, and transfers waited for as long as that lasted. A needed ledger node in an endless loop was never replaced.
 
 **Cause.** A Check certificate needed ledger nodes with 37% of stake, and those that still worked held less. [Bug 1's fix](bug-1-receipts-for-lost-blocks.md) asks for more. The watchdog took any running thread for work.

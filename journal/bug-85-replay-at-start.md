@@ -1,5 +1,7 @@
 # Bug 85: one power cut or flipped bit made an archive replay the whole chain before it started
 
+**Found by.** The review of storage.
+
 **How it showed.** After a power cut in a snapshot sync, or one flipped bit in a remembered ref, an archive executed all its 322 blocks before it answered anything. For a year of chain that is six days.
 
 **Cause.** With no usable checkpoint, opening the ledger replayed every stored block, without trying a peer. And an import relied on its staged pieces to finish after a crash, but never synced them.

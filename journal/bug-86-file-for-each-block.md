@@ -1,5 +1,7 @@
 # Bug 86: a new archive kept a file for every block
 
+**Found by.** The review of storage.
+
 **How it showed.** 300 blocks took 304 files, where its peers had 6. That is 31 million files in one folder for each year of chain.
 
 **Cause.** A new archive takes a snapshot sync, so its whole history is a gap, and each repaired block got a file of its own.

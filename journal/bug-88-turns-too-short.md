@@ -1,5 +1,7 @@
 # Bug 88: full blocks, or a change that was never ready, kept other changes from starting
 
+**Found by.** The review of changes of stake, keys and versions.
+
 **How it showed.** With 85% of stake ready, new keys never came into force while blocks were full. With 95% ready, an upgrade that added a relay never started while another change waited. Each was proposed and withdrawn in turn.
 
 **Cause.** Consensus waits 27 s by the clock for stragglers, afresh at each proposal, and the change's turn ended sooner. A turn was 60 heights, which full blocks hurry to 16 s.

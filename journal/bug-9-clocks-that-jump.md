@@ -1,5 +1,7 @@
 # Bug 9: six seconds of fast clocks made every transfer expire for two days
 
+**Found by.** The outside check of the promises.
+
 **How it showed.** The clocks of 70% of stake jumped two days ahead, and back after 6 s. Every later transfer was refused as expired, and every node said that it was healthy.
 
 **Cause.** A block may be dated as late as its voters' clocks allow, and the chain's time never goes back. Nodes followed the wall clock wherever it went, and never compared it with the chain.

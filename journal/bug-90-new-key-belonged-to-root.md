@@ -1,5 +1,7 @@
 # Bug 90: `rotate-keys` as root took the validator offline
 
+**Found by.** The review of the desks' and operators' commands.
+
 **How it showed.** The command said that the new keys were in force. The validator could not read them, lost its links, and would not start again.
 
 **Cause.** The new file belonged to whoever ran the command.

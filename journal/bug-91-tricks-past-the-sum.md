@@ -2,6 +2,8 @@
 
 **Known issue.** By arithmetic, an attacker with 30% of stake can now and then keep a transfer waiting for a few seconds over 10, by [combining known tricks](../docs/protocol.md#what-the-sum-does-not-cover). No answer is wrong: wait for the receipt, and don't send the transfer again under a new ref.
 
+**Found by.** The review of consensus, and the review of the limits that our documents admitted.
+
 **How it showed.** A faulty collector put a ticket with no signature on a closing block, and relays sent their votes to it in place of the honest proposer. That could add 1.4 s to the protocol's sum of 9.8 s.
 The protocol lists eight more tricks that the sum leaves out. On 40 equal stakes, `flicker` kept a simulated desk waiting for 10 s or more in 4 seeds of 231, and 12.9 s at worst.
 

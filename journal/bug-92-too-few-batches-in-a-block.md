@@ -1,5 +1,7 @@
 # Bug 92: the genesis allowed a `max_block_batches` that breaks the 10 s
 
+**Found by.** The review of the limits that our documents admitted, and the outside check of the promises.
+
 **How it showed.** With room for 32 batches in a block, a backlog made rows wait 11 s on idle cores, and 57 s under `logjam`.
 
 **Cause.** The parameter could be as low as 1, though every busy relay needs a place in every block.

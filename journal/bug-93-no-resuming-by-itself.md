@@ -1,5 +1,7 @@
 # Bug 93: the chain didn't always resume by itself, or within 5 s
 
+**Found by.** The outside check of the promises.
+
 **How it showed.** 36% of stake came back on empty disks. Every validator was connected, and nothing was confirmed again. Separately, four validators with a bare quorum and clocks five minutes apart took 5.8 to 7.7 s to resume, in 14 seeds of 20.
 
 **Cause.** A validator without its record waits for a chain that can't move without it. In the second case, every candidate jumps to its proposer's clock in a height that has stalled, and in the next. The slow clock refuses the jump, so those heights end empty.

@@ -2,6 +2,8 @@
 
 **Known issue.** A table of over 365 equal stakes can take 25 s or more to start, while its relays dial each other. Send no transfers until then.
 
+**Found by.** The review of the limits that our documents admitted.
+
 **How it showed.** An upgrade starts with 90% ready. Then 30% of stake, all of which had signed Ready, falls silent. 70% is honest and connected, but a seventh of that can't follow, and nothing is confirmed.
 On 2,000 equal stakes in the simulator, the first rows waited 13.8 s while 1,407 relays dialled each other. By arithmetic, an attacker that owned the stand-ins for the anchors could hold one round up for a minute.
 

@@ -2,6 +2,8 @@
 
 **Known issue.** On one run of an earlier design, desks got no more receipts after a third outage in a row, though blocks went on. We have not found the cause or seen it again. If you do, keep the nodes' logs and `/health`.
 
+**Found by.** The review of the limits that our documents admitted.
+
 **How it showed.** `tag-team` on 250 validators and 15 small VMs, at `62eb38a`: 72,180 rows were late, all after the third drop. The run's record was not kept.
 
 **Cause.** Unknown. At that commit a relay voted only once it had checked and executed, so one slow relay that the quorum needed could leave nothing but empty blocks. That is a guess.

@@ -1,5 +1,7 @@
 # Bug 99: a relay that had just retired was left unread
 
+**Found by.** The simulator, during the work on bug 1.
+
 **How it showed.** With a first try at [bug 1](bug-1-receipts-for-lost-blocks.md)'s threshold, `tidelab sim --changes --seed 6200471` stopped with "v1 leaves honest v4 unread for 268 ms". The threshold only sent the seed that way.
 
 **Cause.** After a pause, v4 sent v1 about 120 messages, well within a relay's quota of 768. But v1 had just learnt of the handover that retired v4, and so charged them to a stranger's quota of 96.
