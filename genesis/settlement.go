@@ -18,6 +18,9 @@ type Settlement struct {
 	// moment's date. Otherwise days run from midnight UTC.
 	DayLength Milliseconds `json:"day_ms,omitempty"`
 	// ClosedAtWeekends and Holidays, which must be in order, say which days are not business days.
+	// ClosedAtWeekends keeps a market's calendar, which is no gain to measure. `tidewater genesis` turns it on. It is
+	// off for a devnet or a bench, whose dated trades would otherwise wait over a weekend: turn it on there to test a
+	// calendar. See journal/lifecycle.md.
 	ClosedAtWeekends bool               `json:"closed_at_weekends,omitempty"`
 	Holidays         []instruction.Date `json:"holidays,omitempty"`
 	Tolerances       []Tolerance        `json:"tolerances,omitempty"`

@@ -98,6 +98,9 @@ type Instruction struct {
 	Governance
 
 	// Unsolicited lets other members deliver to the opened account bonds that its member has not signed for.
+	// That saves the member a signature for each delivery, which we have not measured. It is off by default, because
+	// anyone can then put dust into the account. Turn it on for an account that is to take plain transfers from other
+	// members. See journal/accounts.md.
 	Unsolicited bool
 	// Record is a payout's record time, in Unix milliseconds. The payout goes to whoever holds the bond after the last
 	// block before that time. It is the start of the day after the record date, or zero to count the holders at once.

@@ -22,6 +22,12 @@ type Schedule struct {
 	Due int64
 	// GiveUp, if not zero, is the time at which the trade lapses, unless the calendar makes it lapse sooner.
 	GiveUp int64
+
+	// Wait, Hold and Partial are terms of a trade, and are off by default because each changes what its sender has
+	// agreed to. With Wait and Partial a trade can settle that would be refused, by how many more we have not measured,
+	// and with Hold it is matched before its sender is ready. Turn each on where the trade's terms ask for it. See
+	// journal/lifecycle.md.
+
 	// Wait has a trade that is short wait for what it lacks. Both sides must ask for that.
 	Wait bool
 	// Hold puts the trade on hold from the start, until its sender releases it.

@@ -113,6 +113,9 @@ overridden, together with all malicious stake, stays below a third.`,
 		},
 	}
 	command.Flags().StringVar(&directory, "home", ".", "the validator's home directory")
+	// The override ends a stall that lost records have caused: in a rehearsal, 3 s later (journal/desk-commands.md). It
+	// is off by default, because the validator may then sign twice. Give the flag only if the chain can't move without
+	// this validator. See journal/limit-lost-records.md.
 	command.Flags().BoolVar(&accepted, "accept-the-risk", false, "count this validator's stake within the faulty third")
 	return command
 }

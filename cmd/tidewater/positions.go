@@ -50,6 +50,8 @@ for the next: up to 48 s with the default parameters. With --latest it takes the
 	}
 	command.Flags().StringVar(&account, "account", "", "list only this account")
 	command.Flags().StringVar(&proof, "proof", "", "save a statement with its proof in this `FILE`")
+	// --latest saves the wait for the next checkpoint, which is up to 96 s. It is off by default, because the statement
+	// may then lack what the desk has just settled. Give it if any recent height will do. See journal/statements.md.
 	command.Flags().BoolVar(&latest, "latest", false, "with --proof, don't wait for the statement to cover the newest block")
 	d.addFlags(command)
 	command.MarkFlagsMutuallyExclusive("account", "proof")

@@ -42,6 +42,9 @@ that is in force. If you were interrupted, or did not send from here, run it aga
 		RunE: func(command *cobra.Command, _ []string) error { return r.replace(command) },
 	}
 	command.Flags().StringVar(&r.newKey, "new-key", "", "the new key's `FILE`")
+	// --cancel-waiting keeps what a thief has left waiting from being carried out, which is no gain to measure. It is
+	// off by default, because it also stops the member's own trades. Give it if the old key may have been stolen. See
+	// journal/lifecycle.md.
 	command.Flags().BoolVar(&r.cancelWaiting, "cancel-waiting", false, "also cancel what waits on your signature, but only hold a trade that the other side has agreed to")
 	command.Flags().BoolVar(&r.operatorOnly, "operator-only", false, "the member's key has been replaced already")
 	cli.Require(command, "new-key")

@@ -37,6 +37,9 @@ func (d *delivery) addFlags(command *cobra.Command) {
 }
 
 func (d *delivery) addNoWait(command *cobra.Command) {
+	// --no-wait saves waiting for a trade's ending, which may be days away; we have not measured it. It is off by
+	// default, because a command that has ended well would then not mean that the trade has settled. Give it in a
+	// script that asks for the ending later. See journal/lifecycle.md.
 	command.Flags().BoolVar(&d.noWait, "no-wait", false, "if it stays open, print the receipt that says so and stop")
 }
 

@@ -45,6 +45,9 @@ The exit status is 0 only if every receipt is genuine. A genuine receipt may be 
 	flags := command.Flags()
 	flags.StringVar(&v.genesis, "genesis", "genesis.json", "the network's genesis `FILE`")
 	flags.StringVar(&v.handovers, "handovers", "", handoversUsage)
+	// --check-keys finds a genesis file with a key that was made from others' keys, whose owner could forge their
+	// votes. That gain has no figure. It is off by default, because it costs a signature check for each validator, and
+	// says the same every time. Give it once for each new file. See journal/console.md.
 	flags.BoolVar(&v.checkKeys, "check-keys", false, "also check the validators' proofs of possession; do so once for a genesis file that is new to you")
 	flags.BoolVar(&v.quiet, "quiet", false, "print only those that fail, and then the count")
 	flags.BoolVar(&v.json, "json", false, "print a JSON object for each receipt")

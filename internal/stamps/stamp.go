@@ -27,10 +27,19 @@ type Stamper struct {
 	Signers []instruction.Signer
 	// NewSince is the desk's word that none of these refs was signed before this time, so that nodes needn't remember
 	// further back. It is a time, and not a bare "the ref is new", so that it stays true if the command is run again.
+	// It spares the desk an archive; we have not measured the wait that this saves. It is off by default, because a
+	// false word can get a payment made twice. Give it if no archive can be reached, and the desk's own records bear it
+	// out. See journal/bug-25-true-new-since.md.
 	NewSince time.Time
 	// Renew gives a ref a new signing time in place of the book's, if nodes show that the ref is still unused.
+	// An instruction that has become too old can then be sent after all, which is no gain to measure. It is off by
+	// default, because a retry must otherwise be the same instruction, and not a new order to pay. Turn it on when one
+	// was too old and is still wanted. See journal/bug-23-archive-behind.md.
 	Renew bool
 	// Exclusive is the desk's word that the ref is sent with this instruction alone, until its signing time has come.
+	// It is --postdate. A draft is then good for a day, and not only for the window of refs, which is ten minutes on a
+	// busy network. It is off by default, because a desk that breaks this word can pay twice. Turn it on for a draft
+	// whose cosigners need longer. See journal/bug-24-once-drafted.md.
 	Exclusive bool
 }
 

@@ -23,6 +23,9 @@ import (
 func main() {
 	only := flag.String("only", "", "a regular expression for the names or files of the mutants to try")
 	atOnce := flag.Int("at-once", 2, "number of mutants side by side")
+	// -quick saves trying a survivor on the other packages; we have not measured how much. It is off by default,
+	// because it may call a mutant alive that another package's test would kill. Give it while writing a test for one
+	// mutant. See journal/mutants.md.
 	quick := flag.Bool("quick", false, "run only the packages that a mutant names, even if it survives them")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)

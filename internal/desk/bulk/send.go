@@ -20,6 +20,9 @@ const (
 // Options say how a file is sent.
 type Options struct {
 	// InOrder holds each line back until the line before it has been answered.
+	// A line can then spend what the one before it brought, which is no gain to measure. It is off by default, because
+	// each line then takes seconds, while 60,000 lines at once took 8.8 s when their file was resumed. Turn it on for a
+	// short file whose lines depend on each other. See journal/desk-commands.md.
 	InOrder bool
 	// Life is the time from a line's signing to its expiry.
 	Life    time.Duration

@@ -48,6 +48,9 @@ type Settings struct {
 	// It is 0 for a bond that is not listed.
 	FaceDecimals map[string]int
 	// Headers puts a header on the messages that are not replies to any message, such as allegements.
+	// A back office can then route those as it does the others, which is no gain to measure. It is off by default,
+	// because a reply has a header only if its message had one, and these have no message to go by. Turn it on if the
+	// back office sends headers. journal/iso20022.md is the gateway's entry, though it doesn't weigh this choice.
 	Headers bool
 }
 

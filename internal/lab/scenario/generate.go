@@ -45,6 +45,9 @@ type Recipe struct {
 	// BurstRate is the number of transfers a second in the scenarios burst and overload.
 	BurstRate int
 	// FixedPositions has every row move only what both its accounts held at the start, so that the ledger doesn't grow.
+	// That tells a slowdown with time from one with size: a run's worst rate was 68%, 41% and 71% of its best without
+	// it, and 67%, 40% and 73% with it. It is off by default, because a real ledger grows. Turn it on for such a
+	// comparison. See journal/overload.md.
 	FixedPositions bool
 }
 

@@ -46,13 +46,20 @@ type Options struct {
 	// Without is a signing rule to leave out, to show that a run can fail.
 	Without chain.Rule
 	// Changes has operators change the table, the parameters and the version during the faults.
+	// It found bug 1, with seed 6204075. Like Forgetful and Rivals it is off by default, since it sends every seed
+	// another way, and plain runs are wanted too. Turn it on for a share of any sweep, and after work on governance.
+	// See journal/one-simulator.md.
 	Changes bool
 	// Schedules has desks send payouts, and trades that have dates or wait, on a calendar whose days are a second long.
 	Schedules bool
 	// Forgetful makes the ledger remember refs for only seconds, and has desks send signing times from both inside
 	// and outside that window.
+	// It found an instruction that was refused twice within 60 seeds. It is off by default, as Changes is. Turn it on
+	// after work on refs or signing times. See journal/ref-window.md.
 	Forgetful bool
 	// Rivals adds the loss of a validator's directory alone, and ends with delays that get rival blocks ratified.
+	// Without bug 2's fix, 4 of its first 30 seeds stop for good. It is off by default, as Changes is. Turn it on after
+	// work on the waits of consensus. See journal/bug-2-closing-block-never-attested.md.
 	Rivals bool
 	// Trace, if not nil, is told what happens, and with Messages every message.
 	Trace    io.Writer

@@ -30,6 +30,9 @@ type Study struct {
 	// Strategy, if not empty, is the only attack to try.
 	Strategy string
 	// Changes has the operators change the table throughout an attack.
+	// That plays the attack against joint quorums: 35 attacks on 100 validators then made desks wait 6.66 s at worst.
+	// It is off by default, so that a wait is the attack's alone. Turn it on after work on changes of the table. See
+	// journal/joint-quorums.md.
 	Changes bool
 	// Trace, if not nil, is told what happens, and with Messages every message.
 	Trace    io.Writer

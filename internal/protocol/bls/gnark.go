@@ -9,6 +9,11 @@ import (
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
 )
 
+// The build tag portable chooses this file although cgo is there, so that the tests check each library against the
+// other. It gains no speed: a seal by 1,400 validators takes 1.8 ms, and with blst 1.9 ms. It is off by default,
+// because one library is enough for a node, and only blst signs in constant time. Turn it on to test a desk's build.
+// See journal/integrators.md.
+
 // The arithmetic, by gnark-crypto. blst.go has the same functions.
 
 type (

@@ -60,8 +60,10 @@ func (h Home) IsObserver() bool { return h.Paths.Permit != "" }
 
 // Observers says what a relay does for members' observers.
 type Observers struct {
-	// Serve lets observers follow this relay's feed of final blocks. It is off by default, because the feed shows every
-	// member's instructions to any member that runs an observer.
+	// Serve lets observers follow this relay's feed of final blocks, so that a member can check every block itself.
+	// That gain is trust, and has no figure. It is off by default, because the feed shows every member's instructions
+	// to any member that runs an observer, and what has been shown can't be taken back. Turn it on, at several relays,
+	// once the members have agreed to that. See journal/observers.md.
 	Serve bool `toml:"serve"`
 }
 
@@ -81,6 +83,9 @@ type Ledger struct {
 	Admin string `toml:"admin"`
 	// Link is set only if the ledger node is on a machine of its own. It is the address at which the ledger node
 	// listens for its validator. Each of the two proves to the other that it has the key in the file LinkKey.
+	// With it, whoever takes over the ledger node can't read the vote key, which is no gain to measure. It is off by
+	// default, because it takes a second machine, and the ledger is opened again after each broken link. Set it to put
+	// that key out of reach of all that desks talk to. See journal/two-processes.md.
 	Link    string `toml:"link"`
 	LinkKey string `toml:"link_key"`
 }
@@ -102,9 +107,16 @@ type TLS struct {
 
 // History says how many final blocks stay on disk.
 type History struct {
+	// Archive keeps every block, so that a receipt or a ref of any age can be looked up. It is off by default, because
+	// the disk then fills for ever: the index of refs alone takes 15 GB a day (docs/storage.md). But init turns it on
+	// for the three largest founders. Turn it on at another relay if fewer archives than that are left, or its own
+	// desks need old receipts. See journal/bug-19-no-archive.md.
 	Archive    bool   `toml:"archive"`
 	KeepBlocks uint64 `toml:"keep_blocks"`
 	// ForksResolvedTo is as in epoch.History.ResolveForks.
+	// It lets a node that a fork has halted run again, which is no gain to measure. It is off, at 0, because proofs of
+	// a fork up to that height are then ignored. Set it only once the operators have agreed on one chain. See
+	// journal/bug-8-old-disks-forked-the-chain.md.
 	ForksResolvedTo uint64 `toml:"forks_resolved_to"`
 }
 

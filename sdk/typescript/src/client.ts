@@ -35,6 +35,8 @@ interface Connections {
   /**
    * Those of the nodes that you run, or trust as if you did. Their word needs no proof. With pinnedPost give
    * their keys, in hexadecimal, since any validator could answer at an address. With fetch give their URLs.
+   * A query then takes one call, and not a third of stake; we have not measured the wait that this saves. There are none by
+   * default, because a node that is believed wrongly can get a payment made twice. See journal/credible-nodes.md.
    */
   own?: string[];
   /** By default fetch, which needs nodes with ordinary certificates. See pinnedPost for the others. */

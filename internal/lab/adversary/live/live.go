@@ -79,6 +79,9 @@ func (h *host) followPlot() {
 	if plot.Behaviour == "" {
 		return
 	}
+	// TIDEWATER_AMBUSH makes equivocators wait for their turn to propose, with which four of ten replaced a block
+	// within 4 to 7 s in 18 runs. It is off by default, because they are honest meanwhile. Set it to show that a fork
+	// would be noticed. See journal/faults.md.
 	known := adversary.Plot{Sides: func() [][]int { return h.plot().Sides }, Patient: os.Getenv("TIDEWATER_AMBUSH") != ""}
 	for _, accomplice := range plot.Accomplices {
 		known.Accomplices.Add(stake.Index(accomplice))
