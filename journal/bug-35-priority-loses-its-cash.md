@@ -10,6 +10,7 @@
 But the cash may come from netting itself. So if netting's set passes over a trade with priority, it [searches for a set that has that trade](../docs/lifecycle.md#what-priority-promises), and changes nothing unless it finds one.
 The search misses nothing until its steps run out, and members have equal shares of those. After that, one pass for each member still gives the trade whatever comes without that member's rivals.
 The search first missed that any member could use up another's steps, by offering it a payment out of a puzzle of 31 trades. A case of five trades then went wrong, as did 11 of 1,500 small random ones. The last eighth of the steps now goes to sets that add only the member's own trades, and none of those goes wrong.
+That missed the usual gridlock, in which the set must gain a counterparty's payment: the same offer spoilt 148 of 567 small random ones among three members. Now that eighth also tries a few trades of each other member, and it spoils none.
 In 500,000 random sets of up to ten trades, no subset did better by priority. What is left is [a limit](limit-priority-in-a-large-circle.md).
 
 Four earlier fixes failed. Netting twice let a retry put a thief's trade on hold in between, which the second netting then settled. Netting in rounds ran out of time with 200 circles, and then went by value.
@@ -30,5 +31,5 @@ These are random payments in gridlock, all of one member, over six blocks. Each 
 | 2,000, 20,000, 2,000 | 1,895 | 1,855 | 10,725 | 10,953 |
 
 **Test.** `TestTheTradeWithPriorityGetsTheCashHoweverItArrives` and the others in its file, among them `TestNettingKeepsTheRivalsThatLeaveEnoughForTheTradeWithPriority`, `TestTradesWithPriorityThatCannotBeCoveredHoldUpNoVeryLongCircle` and `TestTheCircleWithPriorityGetsTheCashThatTwoNeed`.
-`FuzzNoSubsetOfASmallDayDoesBetterByPriority`, `TestATradeWhoseSearchRunsOutStillGetsWhatComesWithoutARival`, `TestAMembersPuzzlesLeaveAnotherItsSteps`, `TestAPaymentOutOfAPuzzleDoesNotLeadItsPayeesSearchAstray`, `TestAgreesWithNaiveLedgerWhenTradesCompete`.
+`FuzzNoSubsetOfASmallDayDoesBetterByPriority`, `TestATradeWhoseSearchRunsOutStillGetsWhatComesWithoutARival`, `TestAMembersPuzzlesLeaveAnotherItsSteps`, `TestAPaymentOutOfAPuzzleDoesNotLeadItsPayeesSearchAstray`, `TestAPaymentOutOfAPuzzleDoesNotHideTheCashThatOtherMembersBring`, `TestAgreesWithNaiveLedgerWhenTradesCompete`.
 The limit is shown by `TestNettingFindsTheOneSetOfManyRivalsThatLeavesEnough`, which is expected to fail.

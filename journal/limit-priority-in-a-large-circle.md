@@ -14,6 +14,6 @@ Watching one cycle would then answer subset sum. Amounts have 47 bits, so a tabl
 
 So unless P = NP, beyond some size netting must either let the circle settle, or let a hopeless trade stop it for good. It lets it settle. The position never holds enough for the urgent payment, so no [queue](../docs/lifecycle.md#rules) is jumped.
 [What is promised](../docs/lifecycle.md#what-priority-promises) holds at any size, and the size at which the search stops is a choice: each further trade doubles its steps.
-Other members' payments to a position count towards that size, if its trade needs the set to gain a trade of some other member.
+Other members' payments to a position count towards that size, if its trade needs more than a few trades of some other member to be tried, or if those payments and the trades behind them run to thousands.
 
 `TestNettingFindsTheOneSetOfAFewRivalsThatLeavesEnough` plays this with 15 numbers, and `TestNettingFindsTheOneSetOfManyRivalsThatLeavesEnough`, which is expected to fail, with 40.

@@ -195,16 +195,29 @@ func TestAMembersPuzzlesLeaveAnotherItsSteps(t *testing.T) {
 	}
 }
 
-// Member 1 offers position 0 the payment that its puzzle can't cover.
-func TestAPaymentOutOfAPuzzleDoesNotLeadItsPayeesSearchAstray(t *testing.T) {
-	lure, circle := puzzle(3, 30)
-	lure.Standing, lure.Cash.To = Ordinary, 0
-	outsiders := append(circle, lure)
+// lure has member 1 offer position 0 the payment that its puzzle can't cover.
+func lure(at int32) []Candidate {
+	hopeless, circle := puzzle(at, 30)
+	hopeless.Standing, hopeless.Cash.To = Ordinary, 0
+	outsiders := append(circle, hopeless)
 	for i := range outsiders {
 		outsiders[i].Member = 1
 	}
+	return outsiders
+}
+
+func TestAPaymentOutOfAPuzzleDoesNotLeadItsPayeesSearchAstray(t *testing.T) {
 	own := []Candidate{urgent(0, 2, 150), pay(1, 0, 400), pay(0, 1, 200), pay(0, 1, 200), pay(0, 1, 110)}
-	if taken, _ := Choose(append(own, outsiders...), []int64{100, 100, 0, 0, 4000}, Budget); !taken[0] {
+	if taken, _ := Choose(append(own, lure(3)...), []int64{100, 100, 0, 0, 4000}, Budget); !taken[0] {
+		t.Error("the urgent payment is passed over")
+	}
+}
+
+// The urgent payment is covered only if member 0 pays by way of member 3, and not directly.
+func TestAPaymentOutOfAPuzzleDoesNotHideTheCashThatOtherMembersBring(t *testing.T) {
+	honest := []Candidate{urgent(0, 3, 148), pay(1, 0, 296), pay(0, 1, 252), pay(0, 2, 182), pay(2, 1, 230)}
+	honest[1].Member, honest[4].Member = 2, 3
+	if taken, _ := Choose(append(honest, lure(4)...), []int64{38, 76, 50, 0, 0, 4000}, Budget); !taken[0] {
 		t.Error("the urgent payment is passed over")
 	}
 }

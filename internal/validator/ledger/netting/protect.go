@@ -55,7 +55,7 @@ func (s *solver) mayHaveRival(number int32) bool {
 
 // makeRoomFor searches for a set that has a trade. It spends up to half of its steps on those that keep every protected
 // trade too. But any member can lead a search into its own puzzle, by a payment that it can't quite cover. So the last
-// eighth of the steps is kept for the sets that add only trades of the member that pays for the search.
+// eighth of the steps is kept for searches that try only a few trades of each other member.
 func (s *solver) makeRoomFor(number int32) bool {
 	defer s.unfix()
 	half, eighth := s.steps/2, s.steps/8
@@ -65,19 +65,38 @@ func (s *solver) makeRoomFor(number int32) bool {
 	if s.steps > eighth {
 		return false
 	}
-	found := s.search(number, 0, true, &s.candidates[number].Member)
-	if !found {
-		s.steps = 0 // Another set may have the trade.
+	for _, each := range [...]int{0, 8, 64} {
+		if s.search(number, 0, true, &ration{s.candidates[number].Member, each, map[uint32]int{}}) {
+			return true
+		}
 	}
+	s.steps = 0 // Another set may have the trade.
+	return false
+}
+
+// search is like include, but leaves some of the steps unspent, and sets the solver's sparing and ration meanwhile.
+func (s *solver) search(number int32, reserve int, sparing bool, ration *ration) bool {
+	s.steps, s.sparing, s.ration = s.steps-reserve, sparing, ration
+	found := s.include(number)
+	s.steps, s.sparing, s.ration = s.steps+reserve, false, nil
 	return found
 }
 
-// search is like include, but leaves some of the steps unspent, and sets the solver's sparing and only meanwhile.
-func (s *solver) search(number int32, reserve int, sparing bool, only *uint32) bool {
-	s.steps, s.sparing, s.only = s.steps-reserve, sparing, only
-	found := s.include(number)
-	s.steps, s.sparing, s.only = s.steps+reserve, false, nil
-	return found
+// A ration is how often a search may take or drop a trade of each member but its payer. If that is never, it may still
+// drop them, since it can't otherwise drop a payment on which they depend.
+type ration struct {
+	payer uint32
+	each  int
+	spent map[uint32]int
+}
+
+// spend counts the taking or dropping of a member's trade, and reports whether it is allowed.
+func (r *ration) spend(member uint32, take bool) bool {
+	if r == nil || member == r.payer || r.each == 0 && !take {
+		return true
+	}
+	r.spent[member]++
+	return r.spent[member] <= r.each
 }
 
 // enlarge makes a claim that is in the set as large as it can be, since the trades that it stands for may need more.

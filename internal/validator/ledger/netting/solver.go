@@ -21,8 +21,8 @@ type solver struct {
 	protected []bool
 	// sparing forbids dropping a protected trade.
 	sparing bool
-	// only, unless it is nil, is the one member whose trades may be added to the set.
-	only *uint32
+	// ration is nil unless the search in hand may change only so many of other members' trades.
+	ration *ration
 	// net is what the set leaves in each position, and best is the most that it could leave, given what is fixed.
 	net, best []int64
 	// trail lists the trades that are fixed.
@@ -120,7 +120,7 @@ func (s *solver) force(number int32, take bool) bool {
 	if s.taken[number] == take {
 		return true
 	}
-	if !s.mayFlip(number) {
+	if !s.mayFlip(number) || !s.ration.spend(s.candidates[number].Member, take) {
 		return false
 	}
 	s.flip(number)
@@ -144,11 +144,7 @@ func (s *solver) mayFlip(number int32) bool {
 			return false
 		}
 	}
-	forbidden := s.sparing && s.protected[number]
-	if !s.taken[number] {
-		forbidden = s.only != nil && *s.only != s.candidates[number].Member
-	}
-	return !s.fixed[number] && !s.exhausted() && !forbidden
+	return !s.fixed[number] && !s.exhausted() && !(s.sparing && s.taken[number] && s.protected[number])
 }
 
 // takeProtected takes the protected trades that debit a position before a rival. A claim is not taken in this way, since
