@@ -200,15 +200,15 @@ func (c *amendmentCheck) screenEvidence(terms *epoch.Convict) error {
 // screenRotation screens a validator's new keys. That validator hands them in, or an operator does: a thief of the
 // validator's network key can crowd out all that is sent in its name, and an operator's amendments are always checked.
 // They must be newer than any that were accepted, or that thief or one operator could bring back what was retracted.
-// But a serial that has yet to come doesn't bind the validator, since a thief of its vote key may have signed that.
+// But the validator may go below a serial that has yet to come, since a thief of its vote key may have signed that.
 func (c *amendmentCheck) screenRotation(terms *epoch.RotateKeys) error {
-	last := c.amendments.keysLapse[uint64(terms.Validator)]
+	lapse, last := lapseOf(c.amendment.Serial), c.amendments.keysLapse[uint64(terms.Validator)]
 	switch {
 	case !c.isOwnRotation() && !slices.Contains(c.members.roles.Operators, c.sender):
 		return fmt.Errorf("only validator %d can send it, or an operator", terms.Validator)
 	case c.amendments.rotated.isUsedUp(uint64(terms.Validator), c.now):
 		return errNoTries
-	case lapseOf(c.amendment.Serial) <= last && (!c.isOwnRotation() || last <= lapseOf(uint64(c.now))):
+	case lapse == last, lapse < last && (!c.isOwnRotation() || last <= lapseOf(uint64(c.now))):
 		return fmt.Errorf("%w: keys for validator %d with that serial or a later one were accepted", epoch.ErrReplay, terms.Validator)
 	case anyWaiting(c.amendments, func(other *epoch.RotateKeys) bool { return other.Validator == terms.Validator }):
 		return fmt.Errorf("%w: new keys for validator %d are waiting already", errNoRoom, terms.Validator)

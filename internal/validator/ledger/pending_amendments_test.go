@@ -515,3 +515,13 @@ func TestAThiefOfANetworkKeyCannotBringBackKeysThatWereRetracted(t *testing.T) {
 	c.serial = uint64(c.now)
 	c.expect(instruction.Settled, c.rotate(0))
 }
+
+// The validator's clock is an hour fast, so the serial of its keys has yet to come.
+func TestRetractedKeysDoNotComeBackBeforeTheTimeOfTheirSerial(t *testing.T) {
+	c := newCouncil(t, 4)
+	c.serial = uint64(c.now + time.Hour.Milliseconds())
+	rotation := c.rotate(0)
+	c.expect(instruction.Settled, rotation)
+	c.expect(instruction.Settled, retraction(0))
+	c.expect(instruction.AmendmentRefused, rotation)
+}

@@ -145,7 +145,7 @@ func (n *Ledger) amend(in instruction.Instruction, now int64) instruction.Outcom
 		return instruction.AmendmentRefused
 	case rekeys && a.keysFullAt[validator]-now > 7*day:
 		return instruction.LimitReached
-	case rekeys && a.hasAccepted(validator, amendment.Serial) && (validator != in.By || !a.hasAccepted(validator, uint64(now)+1)):
+	case rekeys && a.hasAccepted(validator, amendment.Serial) && (validator != in.By || !a.hasAccepted(validator, max(amendment.Serial, uint64(now))+1)):
 		return instruction.AmendmentRefused
 	}
 	if refusal := n.screen(in.By, amendment); refusal != 0 {
