@@ -64,14 +64,13 @@ func (d *desk) send(ctx context.Context, order *order) {
 		options = append(options, client.Via(order.via))
 	}
 	row, sent, sender := order.row, d.now(), d.senders[in.Sender()%uint64(len(d.senders))]
+	ended := new(atomic.Bool)
 	done := func(ending *receipt.Ending, err error) {
+		ended.Store(true)
 		d.note(record.Answer{Row: row, Sent: sent}, ending.AsReceipt(), err)
 	}
 	if in.Kind == instruction.Deliver && in.ValidateUnsigned() == nil {
-		other := workload.BuyersSide(in)
-		// The buyer's side needs no answer of its own. If it fails to reach the ledger, that shows as a row without an
-		// ending.
-		defer sender.Submit(ctx, &other, func(*receipt.Ending, error) {}, append(slices.Clip(options), d.signersOf(&other))...)
+		defer d.buy(ctx, sender, workload.BuyersSide(in), options, ended)
 	}
 	if d.workload.Transfers[row].MayStayOpen() {
 		options = append(slices.Clip(options), client.OnStep(func(step receipt.Step) { d.noteStep(row, step.Receipt) }))
@@ -80,6 +79,18 @@ func (d *desk) send(ctx context.Context, order *order) {
 	if err := sender.Submit(ctx, &in, done, append(slices.Clip(options), d.signersOf(&in))...); err != nil {
 		done(nil, err)
 	}
+}
+
+// buy sends the buyer's side of a matched row. It needs no answer of its own: if it fails to reach the ledger, that
+// shows as a row without an ending. But a buyer that is at its quota is refused if it comes before the seller. It then
+// tries again under a new ref, since a side that matches needs no room.
+func (d *desk) buy(ctx context.Context, sender *client.Client, in instruction.Instruction, options []client.SubmitOption, rowEnded *atomic.Bool) {
+	done := func(ending *receipt.Ending, err error) {
+		if err == nil && ending.Outcome == instruction.TooManyOpen && !rowEnded.Load() {
+			go d.buy(ctx, sender, workload.BuyersSide(in), options, rowEnded)
+		}
+	}
+	_ = sender.Submit(ctx, &in, done, append(slices.Clip(options), d.signersOf(&in))...)
 }
 
 func (d *desk) noteStep(row int, verified *receipt.Receipt) {
