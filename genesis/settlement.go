@@ -24,14 +24,15 @@ type Settlement struct {
 	ClosedAtWeekends bool               `json:"closed_at_weekends,omitempty"`
 	Holidays         []instruction.Date `json:"holidays,omitempty"`
 	Tolerances       []Tolerance        `json:"tolerances,omitempty"`
-	// MaxOpen is how many open instructions one member may have; 0 means a share of what all may have, up to DefaultMaxOpen.
+	// MaxOpen is how many open instructions one member may have; 0 means a share of what all may have, and up to
+	// DefaultMaxOpen while there is room to spare.
 	MaxOpen uint32 `json:"max_open,omitempty"`
 	// MaxAccounts and MaxPositions are each member's quotas; 0 means a share of what all may have.
 	MaxAccounts  uint32 `json:"max_accounts,omitempty"`
 	MaxPositions uint32 `json:"max_positions,omitempty"`
 }
 
-// DefaultMaxOpen is the default on a network of up to 16 members. It lets eight have a million instructions open between them.
+// DefaultMaxOpen is the most that a member may have open by default. It lets eight have a million instructions open between them.
 const DefaultMaxOpen = 1 << 17
 
 // MostAccounts and MostPositions bound a member's quotas.

@@ -218,6 +218,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [111](bug-111-newcomers-at-a-strangers-address.md) | a stranger keeps out new connections from its own address | **open** |
 | [112](bug-112-a-poll-outvoted-right-clocks.md) | a poll outvoted right clocks, and a day that had ended stayed open | **open** |
 | [113](bug-113-many-members-use-up-claims.md) | a censor with several members' keys can use up a batcher's claims | **open** |
+| [114](bug-114-busy-member-refused.md) | a busy member's trades were refused on a nearly empty ledger | mended |
 
 | What no design can mend | |
 |---|---|

@@ -40,7 +40,7 @@ func AddSettlementFlags(flags *pflag.FlagSet, s *genesis.Settlement, closedAtWee
 		s.Tolerances = append(slices.DeleteFunc(s.Tolerances, func(t genesis.Tolerance) bool { return t.Currency == tolerance.Currency }), tolerance)
 		return err
 	})
-	flags.Uint32Var(&s.MaxOpen, "max-open", 0, "how many open instructions one member may have (default: its share of 2 million)")
+	flags.Uint32Var(&s.MaxOpen, "max-open", 0, "how many open instructions one member may have (default: its share of 2 million, or 131072 while there is room)")
 	flags.Uint32Var(&s.MaxAccounts, "max-accounts", 0, "how many accounts one member may open (default: its share of 33 million)")
 	flags.Uint32Var(&s.MaxPositions, "max-positions", 0, "how many positions one member may have (default: its share of 268 million)")
 }

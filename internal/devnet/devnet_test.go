@@ -179,10 +179,10 @@ func TestTheQuotasFitAWorkloadWithOneLargeMember(t *testing.T) {
 		w.Holdings = append(w.Holdings, workload.Holding{Account: workload.Account{Number: 1 + number}, Asset: "EUR", Quantity: 1})
 	}
 	waiting := workload.Terms{Kind: workload.Pay, To: workload.Account{Member: 1}, Currency: "EUR", Amount: 9, GiveUp: 1000}
-	w.Transfers = slices.Repeat([]workload.Transfer{{Terms: waiting}}, 2000)
+	w.Transfers = slices.Repeat([]workload.Transfer{{Terms: waiting}}, 20_000)
 	file := newGenesis(options, 1)
 	must.Get(openingOf(w).Encode(io.Discard, file))
-	if got := file.Settlement; got.MaxOpen != 16_000 || got.MaxAccounts != 80_002 || got.MaxPositions != 160_004 {
+	if got := file.Settlement; got.MaxOpen != 160_000 || got.MaxAccounts != 80_002 || got.MaxPositions != 160_004 {
 		t.Errorf("the quotas are %+v", got)
 	}
 }

@@ -51,6 +51,8 @@ var mutants = []mutant{
 		`draft.Len() == perChange[a.track]`, `draft.Len() == epoch.MaxAmendments`, []string{ledger}},
 	{"a proof that passed vouches for any key", chain + "/keys.go",
 		`[]byte{0}, key[:], proof[:]`, `[]byte{0}, proof[:]`, []string{chain}},
+	{"a busy member's side of a trade is refused on an empty ledger", ledger + "/limits.go",
+		`limits.SpareOpen = spareOpen`, `limits.SpareOpen = 0 * spareOpen`, []string{ledger}},
 	{"a retracted amendment can be brought back", ledger + "/amend.go",
 		`c.amendment.Serial <= last`, `c.amendment.Serial < last`, []string{ledger}},
 	{"an operator's replaced key still approves amendments", ledger + "/amend.go",

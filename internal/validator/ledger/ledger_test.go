@@ -132,6 +132,14 @@ func TestAgreesWithNaiveLedgerOnWhatMembersLeaveOthers(t *testing.T) {
 	}
 }
 
+func TestAgreesWithNaiveLedgerOnSpareRoomForOpenTrades(t *testing.T) {
+	limits := standardLimits
+	limits.Open, limits.SpareOpen = 1, 8
+	if seen := runTrials(t, limits); seen[instruction.TooManyOpen] == 0 {
+		t.Errorf("the trials never reached the limit: %v", seen)
+	}
+}
+
 func TestAgreesWithNaiveLedgerWhenTradesCompete(t *testing.T) {
 	limits := standardLimits
 	limits.Positions, limits.Unsolicited = 18, 16
@@ -436,12 +444,12 @@ func TestTheDefaultQuotasLeaveRoomForEveryMember(t *testing.T) {
 	if !limits.mayMakeAsset(32_767, 100_000) || limits.mayMakeAsset(32_768, 100_000) || limits.mayMakeAsset(limits.AssetsMade, limits.SpareAssets) {
 		t.Error("an issuer can't have 32,768 of the spare assets, or can have more")
 	}
-	if open := members * int64(limits.Open); open > 1<<22 {
+	if open := members*int64(limits.Open) + int64(limits.SpareOpen); open > 1<<22 {
 		t.Errorf("the members can keep %d trades in every relay's memory", open)
 	}
 	const tradeSize, accountSize, positionSize = 2000, 45, 16
 	if each := limits.Open*tradeSize + limits.Accounts*accountSize + limits.Positions*positionSize; each > 60<<20 {
-		t.Errorf("one member can take %d bytes of every relay's memory", each)
+		t.Errorf("one member's share takes %d bytes of every relay's memory", each)
 	}
 }
 

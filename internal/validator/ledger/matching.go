@@ -55,7 +55,8 @@ func (x *execution) enter(p *prepared, body []byte) instruction.Outcome {
 // isAtQuota reports whether a trade's sender has no room for it, if it matches nothing and stays open.
 func (x *execution) isAtQuota(t *trade) bool {
 	limits, pair := &x.ledger.Limits, t.pair()
-	return x.register.shareOf(pair.sender).open >= limits.Open || t.isUnagreed() && x.queues.unagreed[pair] >= limits.Unagreed
+	return !limits.mayOpen(x.register.shareOf(pair.sender).open, x.register.byNumber.size) ||
+		t.isUnagreed() && x.queues.unagreed[pair] >= limits.Unagreed
 }
 
 // matchFor returns the unmatched trade that is the other side of an instruction, or nil. If several match, it takes the

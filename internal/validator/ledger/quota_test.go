@@ -86,3 +86,66 @@ func TestAMemberMayHaveOnlySoManyUnmatchedInstructionsWithAnother(t *testing.T) 
 		t.Errorf("%q", got)
 	}
 }
+
+// foundAmong180 returns a depository whose quotas are those of a network of 180 members.
+func foundAmong180(t *testing.T, settlement genesis.Settlement) *depository {
+	d := newDepository(t)
+	d.Limits = limitsOf(&genesis.File{Members: make([]genesis.Member, 180), Settlement: settlement})
+	return d
+}
+
+// keepOpen has a member enter trades within its own account that stay short.
+func (d *depository) keepOpen(member uint64, count int) {
+	var trades []instruction.Instruction
+	for i := range count {
+		trades = append(trades, sale(instruction.FOP, fmt.Sprint("short ", d.now, " ", i), member, member, 9999, 0, waits))
+	}
+	d.block(trades...)
+}
+
+// The buyer's side comes first. Were it refused, the seller's would wait for it until it lapsed.
+func TestAMemberWithItsWholeShareOpenCanStillTradeWhileThereIsRoom(t *testing.T) {
+	d := foundAmong180(t, genesis.Settlement{})
+	d.keepOpen(1, d.Limits.Open)
+	d.expect("buying unmatched", sale(instruction.Receive, "buying", 0, 1, 1, 1, waits))
+	d.expect("selling settled 1 for 1, buying settled 1 for 1", sale(instruction.Deliver, "selling", 0, 1, 1, 1, waits))
+}
+
+func TestOthersCanUseUpTheSpareRoomButNotAMembersShare(t *testing.T) {
+	d := foundAmong180(t, genesis.Settlement{})
+	d.Limits.Open, d.Limits.SpareOpen = 2, 10
+	short := func(ref string, member uint64) instruction.Instruction {
+		return sale(instruction.FOP, ref, member, member, 9999, 0, waits)
+	}
+	d.keepOpen(1, 9)
+	d.expect("last awaiting securities, over too many open instructions", short("last", 1), short("over", 1))
+	d.expect("a awaiting securities, b awaiting securities, c too many open instructions", short("a", 0), short("b", 0), short("c", 0))
+}
+
+func TestAQuotaThatTheGenesisSetsHasNoSpareRoom(t *testing.T) {
+	d := foundAmong180(t, genesis.Settlement{MaxOpen: 3})
+	d.keepOpen(1, 3)
+	d.expect("buying too many open instructions", sale(instruction.Receive, "buying", 0, 1, 1, 1, waits))
+}
+
+// The naive ledger is given its limits, so only this test holds them to docs/ledger.md.
+func TestTheDefaultQuotasAreThoseOfTheDocuments(t *testing.T) {
+	got, want := foundAmong180(t, genesis.Settlement{}).Limits, standardLimits
+	want.Accounts, want.Positions, want.Unsolicited = 186_413, 1_491_308, 745_654
+	want.Open, want.SpareOpen, want.Unagreed, want.AssetsMade, want.SpareAssets = 11_650, 1<<20, 1456, 4369, 1<<18-1
+	if got != want {
+		t.Errorf("\n got %+v\nwant %+v", got, want)
+	}
+	if !got.mayOpen(131_071, 1<<20-1) || got.mayOpen(131_072, 131_072) {
+		t.Error("a member can't have 131,072 instructions open, or can have more")
+	}
+}
+
+func TestAFittedQuotaOfOpenInstructionsIsNoLessThanTheSpareRoom(t *testing.T) {
+	for needed, want := range map[int]uint32{11_650: 0, 11_651: 131_072, 200_000: 200_000} {
+		file := &genesis.File{Members: make([]genesis.Member, 180)}
+		if FitQuotas(file, Limits{Open: needed}); file.Settlement.MaxOpen != want {
+			t.Errorf("a need of %d gives the quota %d, want %d", needed, file.Settlement.MaxOpen, want)
+		}
+	}
+}

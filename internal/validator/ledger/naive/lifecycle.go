@@ -161,7 +161,11 @@ func (n *Ledger) enter(in instruction.Instruction) instruction.Outcome {
 		n.remove(other)
 	}
 	t.day = n.file.Calendar().DateAt(max(n.due(t), n.now))
-	full := other == nil && (n.openOf(in.Sender()) >= n.limits.Open || n.buries(t))
+	quota := n.limits.Open
+	if len(n.trades) < n.limits.SpareOpen {
+		quota = max(quota, 131_072)
+	}
+	full := other == nil && (n.openOf(in.Sender()) >= quota || n.buries(t))
 	outcome, moved := n.advance(t, !full)
 	if full && !outcome.Ended() {
 		return instruction.TooManyOpen
