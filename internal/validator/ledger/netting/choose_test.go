@@ -35,7 +35,7 @@ func TestWhatIsChosen(t *testing.T) {
 		balances   []int64
 		want       []bool
 	}{
-		"not a rival that a claim can do without, but one that it needs": { // Without the 120 too, the 210 would not come back.
+		"not a rival that a claim can do without, but one that it needs": { // Without the 110 too, the 210 would not come back.
 			[]Candidate{claim(0, 150), pay(0, 1, 900), pay(1, 0, 900), pay(1, 0, 210), pay(0, 1, 120), pay(0, 1, 110)},
 			[]int64{100, 100}, []bool{false, true, true, true, false, true},
 		},
@@ -175,7 +175,27 @@ func TestATradeWhoseSearchRunsOutStillGetsWhatComesWithoutARival(t *testing.T) {
 	if !taken[cash] || !putOff[rival] {
 		t.Errorf("the cash comes: %v, and the rival takes it: %v", taken[cash], taken[rival])
 	}
-	if slices.Contains(putOff[:cash], true) {
+	if slices.Contains(putOff[:cash], true) || !taken[cash-1] {
+		t.Error("a circle is put off for a payment that can't settle")
+	}
+}
+
+// The rival feeds a chain that is too long for the few steps that the member's puzzles leave.
+func TestAMembersOwnPuzzlesDoNotCostItWhatComesWithoutARival(t *testing.T) {
+	const puzzles, chain = 300, 20_000
+	first, rest, balances := []Candidate{urgent(1, 2, 100)}, []Candidate{pay(0, 1, 150), pay(1, 3, 150)}, []int64{150, 0, 0, 0}
+	for range chain {
+		rest, balances = append(rest, pay(int32(len(balances)-1), int32(len(balances)), 150)), append(balances, 0)
+	}
+	for range puzzles {
+		hopeless, circle := puzzle(int32(len(balances)), 30)
+		first, rest, balances = append(first, hopeless), append(rest, circle...), append(balances, 0, 4000, 0)
+	}
+	taken, putOff := Choose(append(first, rest...), balances, Budget)
+	if cash, rival := len(first), len(first)+1; !taken[cash] || taken[rival] || !putOff[rival] {
+		t.Errorf("the cash comes: %v, and the rival takes it: %v", taken[cash], taken[rival])
+	}
+	if slices.Contains(putOff[len(first)+2+chain:], true) || !taken[len(taken)-1] {
 		t.Error("a circle is put off for a payment that can't settle")
 	}
 }
