@@ -184,6 +184,16 @@ func (n *Network) AreCredible(certificates ...*Certificate) bool {
 	})
 }
 
+// StillHasKey reports whether a validator has a key with which it voted in an electorate, so that retired keys can't forge
+// its vote.
+func (n *Network) StillHasKey(validator stake.Index, electorate Electorate) bool {
+	if !n.HasRetired(electorate) {
+		return true
+	}
+	then, err := n.For(electorate)
+	return err == nil && n.Directory.Current().sharesKey(then, validator)
+}
+
 // hasPresentSigners reports whether a third of the latest table's stake signed a certificate of an electorate, with the
 // keys that it has now.
 func (n *Network) hasPresentSigners(then *Network, certificate *Certificate) bool {
@@ -192,12 +202,16 @@ func (n *Network) hasPresentSigners(then *Network, certificate *Certificate) boo
 		now = n.Directory.Current()
 	}
 	for signer := range certificate.Signers.All() {
-		isIn := func(table *Membership) bool {
-			return int(signer) < min(len(table.VoteKeys), len(now.next.VoteKeys)) && *table.VoteKeys[signer] == *now.next.VoteKeys[signer]
-		}
-		if isIn(then.old) || isIn(then.next) {
+		if now.sharesKey(then, signer) {
 			held += now.Table.Of(signer)
 		}
 	}
 	return held > now.Table.Total()-stake.Quorum(now.Table.Total())
+}
+
+func (n *Network) sharesKey(then *Network, validator stake.Index) bool {
+	isIn := func(table *Membership) bool {
+		return int(validator) < min(len(table.VoteKeys), len(n.next.VoteKeys)) && *table.VoteKeys[validator] == *n.next.VoteKeys[validator]
+	}
+	return isIn(then.old) || isIn(then.next)
 }

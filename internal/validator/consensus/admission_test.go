@@ -46,3 +46,14 @@ func TestAVoteOfARetiredKeyDoesNotMakeASigningRecordCountAsLost(t *testing.T) {
 		}
 	}
 }
+
+// The record is from before a handover, so it may lack votes from after it too.
+func TestAVoteInARetiredTableWithAKeyThatIsStillItsOwnShowsARecordToBeOld(t *testing.T) {
+	c := newTestCore(t, aRelay)
+	forgotten := c.chain.Vote(chain.Statement{Kind: chain.Seal, Height: 5}, aRelay)
+	c.chain.Change(10, c.chain.Rotate(aRelay+1, "another's new keys"))
+	c.Core = New(Config{History: c.chain.History, Self: aRelay, Keyring: c.chain.Keyring, Records: []Record{FirstRecord()}}, &timer.Clock{Now: c.clock.Now})
+	if _, err := c.AddOwnVote(forgotten); err != nil || c.standing() != WithoutRecord {
+		t.Errorf("its standing is %v: %v", c.standing(), err)
+	}
+}

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
@@ -352,6 +354,18 @@ func TestARelayIsBannedOnlyOnceForAFalseReminder(t *testing.T) {
 	victim.Receive(c.now, relayD, garbled)
 	if effects := victim.Receive(c.now.Add(time.Hour), relayD, garbled); len(effects.Offences) > 0 {
 		t.Errorf("the offences are %v", effects.Offences)
+	}
+}
+
+// A vote with a replaced key is neither believed nor an offence, but to see that takes its table, which is slow to rebuild.
+func TestARelayGetsOneReminderOfARetiredTable(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("a restart", "await all attested 4.* within=20s\nstop c\nstart c")
+	old := &Reminder{c.Vote(chain.Statement{Kind: chain.Ratify, Height: 5, Block: chain.Hash{1}}, relayC)}
+	victim := c.validators[relayC].router
+	must.Do(epoch.HistoryOf(victim.network()).Extend(c.Change(100, c.Rotate(relayC, "new"))))
+	if effects := victim.Receive(c.now, relayD, old); len(effects.Offences) > 0 || !victim.misremember.Has(relayD) {
+		t.Errorf("the offences are %v, and it ignores the reminders of %v", effects.Offences, victim.misremember)
 	}
 }
 
