@@ -112,7 +112,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [5](bug-5-wrong-key-in-a-checkpoint.md) | a sound checkpoint was restored with a wrong key | mended |
 | [6](bug-6-vouched-batches.md) | a batch that was vouched for was gone after a restart | mended |
 | [7](bug-7-two-builds-and-a-cut.md) | two builds and a cut of 3 s stopped the chain for good | mended |
-| [8](bug-8-old-disks-forked-the-chain.md) | old disks forked the chain, with no alarm | **open** |
+| [8](bug-8-old-disks-forked-the-chain.md) | old disks forked the chain, with no alarm | mended |
 | [9](bug-9-clocks-that-jump.md) | six seconds of fast clocks made every transfer expire for two days | mended |
 | [10](bug-10-archive-loses-blocks.md) | an archive lost blocks that its peers had | mended |
 | [11](bug-11-guide-deletes-archives.md) | the guide to a bad upgrade deleted the archives | mended |

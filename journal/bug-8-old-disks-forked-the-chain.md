@@ -1,8 +1,6 @@
 # Bug 8: old disks forked the chain, with no alarm
 
-**Known issue.** Whoever has gathered the keys of a retired table, and runs a relay, can still show a false block of that table's time to an observer that has yet to pass it. The observer then raises its alarm. Destroy retired keys, and compare a new observer's newest block with a relay's.
-
-The rest is mended, but for two limits: [snapshots of whole machines](limit-snapshots-of-a-machine.md), and [what retired keys hide](limit-retired-keys.md).
+Two limits are left: [snapshots of whole machines](limit-snapshots-of-a-machine.md), and [what retired keys hide](limit-retired-keys.md).
 
 **Found by.** The outside check of the promises.
 
@@ -24,20 +22,24 @@ A true proof would halt the chain that is kept for ever, so operators can declar
 *Retired keys.* The first fixes took no seal of a retired table for a fork, so any handover hid one. Now a seal counts while its signers who still have their keys hold a third of stake.
 A ledger node takes a block without such a seal only from a third of stake, or else turns to a checkpoint.
 
-An observer can't do that. It follows three relays, few may serve observers, and it takes no checkpoint. What is left to try is to have it fetch headers backwards from a credible block before it replays any that retired keys could have sealed.
-That needs a new call of the feed, and has not been built. Nor can an observer pass a proof on, so if no validator remembers one of the chains, only its observers halt.
+An observer can't do that, since few relays may serve observers, and it takes no checkpoint. So it takes a retired table's block only as [an ancestor of the latest handover's](../docs/observers.md#retired-keys), and when it is behind it first asks every relay for handovers.
+It also shows relays the proof of a fork, since observers may be all that is left of one chain.
 
 The first fixes missed four things. One vote forged with a retired key made a sound record count as lost, so a retired table could keep a stalled chain from resuming after a power cut.
 A ledger node kept an alarm that its validator had withdrawn. A backup made of hard links passed for the record after one restart. And a peer could have any number of costly proofs checked, by naming an unknown table in each.
+The fix for the first of these went too far: any handover hid a true vote that a record lacked. Now only a vote with a key that has been replaced is ignored.
 
 **Cost.** A validator that is moved to another disk, or whose file system doesn't keep inode numbers, votes again only once the chain has moved. If a third or more come back on copies, the chain [stalls until operators override](limit-lost-records.md).
 After a fork nothing is confirmed until operators have chosen a chain. Each sync of the record also renames a file, and each rewriting writes the note.
 A validator that skips blocks sends one more small message to each relay that it talks to. A ledger node that has slept while half of the keys were replaced fetches each proof from many relays, and may wait 8 s.
+An observer that is behind a handover fetches the proofs of the blocks up to it twice more, and shows no progress until it has had them once. If any relay is silent, it waits 5 s for it: at each start, every five minutes while it catches up, and after a stall that long.
 
-Formats: the log's first record is 48 bytes longer. There are the messages Landmark and Forked, in consensus and on the link, `fork` in the feed and in introductions, an epoch's id in their questions, and `history.forks_resolved_to`.
+Formats: the log's first record is 48 bytes longer. There are the messages Landmark and Forked, in consensus and on the link, `fork` in the feed's requests and answers and in introductions, an epoch's id in their questions, and `history.forks_resolved_to`.
 
 **Test.** `TestAnOldLogIsNoticedThoughItIsTheSameFile`, `TestACurrentLogIsNotTakenForAnOldOne`, `TestACopyOfTheLogKeepsItsVotesButNothingThatVouchesForThem`, `TestASigningRecordThatIsPutBackFromABackupCountsAsLost`, `TestAValidatorThatIsShownALaterVoteOfItsOwnStopsRelyingOnItsRecord`, `TestAVoteOfARetiredKeyDoesNotMakeASigningRecordCountAsLost`.
 
 `TestEveryNodeOfBothChainsHaltsOnceTheNetworkIsWhole`, `TestAForkHaltsEveryNodeThoughTheChainsHaveHandedOver`, `TestAForkIsFoundWhenOnlyLeavesAreLeftOfTheFirstChain`, `TestValidatorsThatWereAwayAreShownTheForkByOthersThatHaveRestarted`, `TestOneValidatorsProofOfAForkHaltsEveryValidatorAndObserver`, `TestOnlySealsOfTwoChainsProveAFork`, `TestAProofOfAForkThatLacksAQuorumHaltsNobodyElse`, `TestAPeerGetsOneTryAtProvingAForkWhateverTableItNames`, `TestTheProofOfAForkThatOperatorsHaveResolvedHaltsNobodyAgain`.
 
-`TestAValidatorWithdrawsAnAlarmThatRetiredKeysHaveCaused`, `TestALedgerNodeThatRetiredKeysHaveHaltedIsStartedAgain`, `TestRetiredKeysCannotLeadALaggingNodeOffTheChain`, `TestAValidatorFollowsNoBlockThatRetiredKeysCouldHaveSealed`, `TestTheKeysOfARetiredTableCannotHaltAValidator`. `TestRetiredKeysCannotLeadAnObserverOffTheChain` is expected to fail.
+`TestAValidatorWithdrawsAnAlarmThatRetiredKeysHaveCaused`, `TestALedgerNodeThatRetiredKeysHaveHaltedIsStartedAgain`, `TestRetiredKeysCannotLeadALaggingNodeOffTheChain`, `TestAValidatorFollowsNoBlockThatRetiredKeysCouldHaveSealed`, `TestTheKeysOfARetiredTableCannotHaltAValidator`. `TestAVoteInARetiredTableWithAKeyThatIsStillItsOwnShowsARecordToBeOld`, `TestARelayGetsOneReminderOfARetiredTable`.
+
+`TestRetiredKeysCannotLeadAnObserverOffTheChain`, `TestAnObserverThatHasBeenAwaySurveysTheRelaysAgain`, `TestAnObserverThatIsShownTwoSuccessionsOfTablesBelievesNeither`, `TestAHandoverAtAForgedHeightHidesNoLaterOneFromAnObserver`, `TestARivalHandoverThatLacksAQuorumHaltsNoObserver`, `TestAnObserversProofOfAForkHaltsEveryValidator`, `TestAFalseProofOfAForkIsRefusedAndUsesUpOnlyItsMembersTry`.

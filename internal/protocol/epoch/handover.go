@@ -11,6 +11,9 @@ import (
 // MaxHandoverSize bounds a handover's encoding.
 const MaxHandoverSize = MaxChangeSize + 4096
 
+// ErrOutOfOrder means that a handover is soundly sealed, but is no higher than the one before. So one of the two is forged.
+var ErrOutOfOrder = errors.New("it is out of order")
+
 // A Handover proves an epoch to anyone who knows the epoch before. It shows that a quorum of each of the two tables
 // sealed a block together, with votes that signed the change's hash. The tables may seal several blocks together, and
 // any of those makes a valid handover.
@@ -32,7 +35,7 @@ func (h *Handover) verify(joint *chain.Network) error {
 // the table before it.
 func (h *Handover) follows(earlier *chain.Header) error {
 	if h.Header.Height <= earlier.Height {
-		return fmt.Errorf("its block, of height %d, does not come after that of height %d", h.Header.Height, earlier.Height)
+		return fmt.Errorf("%w: its block, of height %d, does not come after that of height %d", ErrOutOfOrder, h.Header.Height, earlier.Height)
 	}
 	return nil
 }

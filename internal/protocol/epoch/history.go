@@ -95,6 +95,7 @@ func (h *History) Fork() *History {
 	defer h.mutex.Unlock()
 	fork := &History{scheme: h.scheme, built: h.built, checked: h.checked, entries: slices.Clone(h.entries), proposals: slices.Clone(h.proposals)}
 	fork.first = h.first.Within(fork)
+	fork.ResolveForks(h.ResolvedTo())
 	return fork
 }
 
@@ -298,14 +299,14 @@ func (h *History) verify(handover *Handover, last *entry, proposed *proposal) (n
 	} else {
 		next, err = last.epoch.amend(h.scheme, handover.Change, (*Draft).prove)
 	}
-	if err := cmp.Or(err, handover.follows(&last.header)); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	joint, err := h.jointly(last.epoch, next)
 	if err != nil {
 		return nil, err
 	}
-	return next, handover.verify(joint)
+	return next, cmp.Or(handover.verify(joint), handover.follows(&last.header))
 }
 
 // add appends an epoch, unless base is no longer the latest epoch, and reports whether it did.

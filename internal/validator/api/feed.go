@@ -40,6 +40,8 @@ type feedShare struct {
 	streams int
 	// paidAt is when all the bytes that were charged to this budget will have been paid for, at the budget's rate.
 	paidAt time.Time
+	// triedAt is when the member's observers last had the proof of a fork checked.
+	triedAt time.Time
 }
 
 // A feed is one observer's stream.
@@ -72,6 +74,9 @@ func (s *Server) Follow(ctx context.Context, request *v1.FollowRequest, stream *
 		return err
 	}
 	defer s.feeds.leave(f.share)
+	if len(request.Fork) > 0 {
+		return f.takeFork()
+	}
 	if len(request.Nonce) == len(chain.Nonce{}) && s.backend.OfferNonce != nil {
 		f.nonce = new(chain.Nonce(request.Nonce))
 	}
@@ -148,6 +153,33 @@ func (f *feed) checkStanding() error {
 		return unauthenticated(fmt.Errorf("member %d is suspended", f.permit.Member))
 	}
 	return nil
+}
+
+// takeFork halts the relay if the observer's proof is true.
+func (f *feed) takeFork() error {
+	if !f.feeds.tryFork(f.share) {
+		return overloaded("this member's observers have just had a proof checked")
+	}
+	fork, err := chain.DecodeFork(f.request.Fork)
+	if err == nil {
+		err = fork.Verify(f.backend.Network)
+	}
+	if err != nil {
+		return invalid("fork", "%v", err)
+	}
+	f.backend.FoundFork(fork)
+	return nil
+}
+
+// tryFork reports whether a member may have a proof checked now.
+func (f *feeds) tryFork(share *feedShare) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if time.Since(share.triedAt) < forkPause {
+		return false
+	}
+	share.triedAt = time.Now()
+	return true
 }
 
 // offerNonce offers the observer's nonce whenever the feed has to wait for a block, since a proposer may have left it out.

@@ -30,6 +30,10 @@ func permitOf(chainID chain.Hash, member, version uint64, life time.Duration) ac
 
 // follow opens a feed at node 0, and returns it once it has sent its first message.
 func follow(ctx context.Context, c *apitest.Chain, credential []byte) (*connect.ServerStreamForClient[v1.FollowResponse], error) {
+	return callFeed(ctx, c, &v1.FollowRequest{Credential: credential})
+}
+
+func callFeed(ctx context.Context, c *apitest.Chain, request *v1.FollowRequest) (*connect.ServerStreamForClient[v1.FollowResponse], error) {
 	transport := &http.Transport{TLSClientConfig: access.KeyTLS(func(key genesis.Key) error {
 		if key != c.Genesis.Validators[0].NetworkKey {
 			return errors.New("this is not node 0")
@@ -37,7 +41,7 @@ func follow(ctx context.Context, c *apitest.Chain, credential []byte) (*connect.
 		return nil
 	})}
 	service := tidewaterv1connect.NewFeedServiceClient(&http.Client{Transport: transport}, "https://"+c.Nodes[0].Address)
-	stream, err := service.Follow(ctx, &v1.FollowRequest{Credential: credential})
+	stream, err := service.Follow(ctx, request)
 	if err == nil && !stream.Receive() {
 		err = stream.Err()
 	}
@@ -73,6 +77,23 @@ func TestAnObserversPermitProvesItsMember(t *testing.T) {
 	must.Get(follow(t.Context(), c, permitOf(c.ID, 2, 0, time.Hour).Credential(observerKey, 0)))
 	if proved := c.Nodes[0].Server().Streaming(); !slices.Equal(proved, []uint64{2}) {
 		t.Errorf("it has proved the members %v", proved)
+	}
+}
+
+func TestAFalseProofOfAForkIsRefusedAndUsesUpOnlyItsMembersTry(t *testing.T) {
+	c := apitest.Start(t, 4)
+	seal := func(block byte) *chain.Certificate {
+		return c.Certify(chain.Statement{Kind: chain.Seal, Height: 2, Block: chain.Hash{block}}, 0)
+	}
+	proof := (&chain.Fork{Lower: seal(1), Higher: seal(2)}).Append(nil)
+	for _, try := range []struct {
+		member uint64
+		want   connect.Code
+	}{{999, connect.CodeUnauthenticated}, {1, connect.CodeInvalidArgument}, {1, connect.CodeResourceExhausted}, {2, connect.CodeInvalidArgument}} {
+		request := &v1.FollowRequest{Credential: permitOf(c.ID, try.member, 0, time.Hour).Credential(observerKey, 0), Fork: proof}
+		if _, err := callFeed(t.Context(), c, request); connect.CodeOf(err) != try.want {
+			t.Errorf("%+v: %v", try, err)
+		}
 	}
 }
 

@@ -94,6 +94,8 @@ type Backend struct {
 	ObserverOf *uint64
 	// ServesObservers has a relay offer its feed.
 	ServesObservers bool
+	// FoundFork halts a relay that serves observers, for a proof that has been verified.
+	FoundFork func(*chain.Fork)
 	// OfferNonce, if not nil, tries once to get the nonce of a member's observer into a block.
 	OfferNonce func(member uint64, nonce chain.Nonce)
 	// A validator has neither Ledger nor Pool, and answers only the calls in forLeaves.

@@ -122,6 +122,20 @@ func TestOneValidatorsProofOfAForkHaltsEveryValidatorAndObserver(t *testing.T) {
 	}
 }
 
+func TestAnObserversProofOfAForkHaltsEveryValidator(t *testing.T) {
+	n := startNetwork(t, 4)
+	observer, _ := n.startObserver()
+	observer.stop()
+	n.check(store.WriteFork(disk.OS{}, observer.home.Paths.Data, n.forkBy(n.validators[1:]...)))
+	observer.start()
+	for _, v := range n.validators {
+		v.awaitFork()
+	}
+	for _, v := range append([]*validator{observer}, n.validators...) {
+		v.stopHalted()
+	}
+}
+
 func TestTheProofOfAForkThatOperatorsHaveResolvedHaltsNobodyAgain(t *testing.T) {
 	n := startNetwork(t, 4)
 	for _, v := range n.validators[1:] {

@@ -167,7 +167,7 @@ func (l *ledgerNode) open() (err error) {
 }
 
 func (l *ledgerNode) backend() api.Backend {
-	backend := api.Backend{Self: l.table.Self, ServesObservers: l.Home.Observers.Serve, OfferNonce: l.offerNonce, Interceptors: l.wiring.Interceptors}
+	backend := api.Backend{Self: l.table.Self, ServesObservers: l.Home.Observers.Serve, OfferNonce: l.offerNonce, FoundFork: l.foundFork, Interceptors: l.wiring.Interceptors}
 	if l.node.Status().Relay {
 		backend.Ledger, backend.Pool = l.node.Replica(), l
 	}
@@ -179,6 +179,10 @@ func (l *ledgerNode) backend() api.Backend {
 
 func (l *ledgerNode) offerNonce(member uint64, nonce chain.Nonce) {
 	l.loop.inTurn(func(time.Time) { l.link.Send(link.ObserverNonce{Member: member, Nonce: nonce}) })
+}
+
+func (l *ledgerNode) foundFork(fork *chain.Fork) {
+	l.loop.urgently(func(now time.Time) { l.node.FoundFork(now, fork) })
 }
 
 // followValidator passes the validator's notices to the ledger node. It ends the node when the link ends, so no desk is

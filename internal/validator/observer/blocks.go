@@ -2,7 +2,6 @@ package observer
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -23,18 +22,21 @@ func (o *Observer) apply(ctx context.Context, block *wholeBlock) error {
 	if ctx.Err() != nil { // The observer is stopping, and the ledger node may not have finished the previous block.
 		return ctx.Err()
 	}
-	if block.Height <= o.replica.Final().Height {
-		if own, err := o.replica.Block(block.Height); err == nil && own.Header != block.Header {
-			return o.raiseAlarm(ctx, block, errors.New("another block of this height is final too"))
+	switch final := o.replica.Final(); {
+	case block.Height <= final.Height:
+		if own, err := o.replica.Block(block.Height); err == nil && own.Header != block.Header && o.history.First().AreCredible(block.Seal()) {
+			return o.haltForConflict(ctx, own, block.FinalBlock)
 		}
 		return nil
+	case block.Parent != final.Hash():
+		return o.haltForConflict(ctx, final, block.FinalBlock)
 	}
 	for _, batch := range block.batches {
 		o.checks.start(batch, block.Height)
 	}
 	for _, batch := range block.batches {
 		if fault := o.checks.verdict(batch, block.Height); fault != nil {
-			return o.raiseAlarm(ctx, block, fmt.Errorf("batch %v: %w", batch.Digest, fault))
+			return o.raiseAlarm(ctx, block.Block, fmt.Errorf("batch %v: %w", batch.Digest, fault))
 		}
 	}
 	if err := o.keepHandover(block.Finality); err != nil {
@@ -67,8 +69,8 @@ func (o *Observer) makeFinal(ctx context.Context, block *wholeBlock) error {
 
 // raiseAlarm tells the ledger node that a final block is false. It returns only once the observer has been told to
 // stop, so that no other block is applied meanwhile.
-func (o *Observer) raiseAlarm(ctx context.Context, block *wholeBlock, fault error) error {
-	o.config.OnLoop(func(now time.Time) { o.node.FoundFalse(now, block.Block, fault) })
+func (o *Observer) raiseAlarm(ctx context.Context, block *chain.Block, fault error) error {
+	o.config.OnLoop(func(now time.Time) { o.node.FoundFalse(now, block, fault) })
 	<-ctx.Done()
 	return ctx.Err()
 }

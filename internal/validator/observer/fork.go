@@ -3,6 +3,7 @@ package observer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 // observer has been told to stop.
 //
 // An observer that is behind may not know that the proof's table has retired, or may not know that table yet. So it first
-// asks all the relays for their handovers. One honest answer is enough.
+// surveys the relays.
 func (o *Observer) heedFork(ctx context.Context, source *relay, ended error) error {
 	fork, shown := errors.AsType[*chain.Fork](ended)
 	if !shown {
@@ -26,23 +27,41 @@ func (o *Observer) heedFork(ctx context.Context, source *relay, ended error) err
 	if err != nil {
 		return nil
 	}
-	var asking sync.WaitGroup
-	for _, address := range o.relays.addresses() {
-		asking.Go(func() { _ = o.fetchHandovers(ctx, address) }) // Most may have halted.
+	if err := o.survey(ctx); err != nil || fork.Verify(o.history.First()) != nil {
+		return err
 	}
-	if asking.Wait(); ctx.Err() != nil || fork.Verify(o.history.First()) != nil {
-		return nil
-	}
+	return o.haltFor(ctx, fork)
+}
+
+// haltFor is raiseAlarm for a proof that has been verified.
+func (o *Observer) haltFor(ctx context.Context, fork *chain.Fork) error {
 	o.config.OnLoop(func(now time.Time) { o.node.FoundFork(now, fork) })
 	<-ctx.Done()
 	return ctx.Err()
 }
 
-func (r *relays) addresses() (all []string) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, each := range r.all {
-		all = append(all, each.api)
+// haltForConflict raises the alarm for a block that is of another chain than one of the observer's own, with a proof if
+// their seals make one.
+func (o *Observer) haltForConflict(ctx context.Context, own, other chain.FinalBlock) error {
+	if fork := chain.FindFork(own.Lineage(), other.Lineage()); fork != nil && fork.Verify(o.history.First()) == nil {
+		return o.haltFor(ctx, fork)
 	}
-	return all
+	return o.raiseAlarm(ctx, other.Block, fmt.Errorf("it conflicts with the final block of height %d", own.Height))
+}
+
+// passOn shows a proof to all the relays, since observers may be all that is left of one of the chains.
+func (o *Observer) passOn(ctx context.Context, fork *chain.Fork) {
+	ctx, cancel := context.WithTimeout(ctx, showTime)
+	defer cancel()
+	var showing sync.WaitGroup
+	for _, each := range o.relays.copies() {
+		showing.Go(func() {
+			s := &stream{Observer: o, relay: &each, fork: fork.Append(nil)}
+			if answers, err := s.open(ctx); err == nil {
+				answers.Receive()
+				answers.Close()
+			}
+		})
+	}
+	showing.Wait()
 }

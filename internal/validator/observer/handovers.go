@@ -20,29 +20,42 @@ import (
 // the answerer's key. Handovers carry their own proof, and the validator there may have a new key that only those
 // handovers would show to be its own.
 func (o *Observer) fetchHandovers(ctx context.Context, address string) error {
-	ctx, cancel := context.WithTimeout(ctx, handoverTime)
+	asking, cancel := context.WithTimeout(ctx, handoverTime)
 	defer cancel()
-	history := o.history
-	desk := tidewaterv1connect.NewDeskServiceClient(newCaller(func(genesis.Key) error { return nil }), address, frugal.Options(maxHandoversBytes, maxMessageFields))
-	for {
-		had := history.Latest()
-		page, err := desk.ListHandovers(ctx, &v1.ListHandoversRequest{AfterEpoch: had.Number})
+	return listHandovers(asking, address, o.history.Latest().Number, func(handover *epoch.Handover) error {
+		if err := o.surveyIfBehind(ctx, address); err != nil {
+			return err
+		}
+		return o.history.Extend(handover)
+	})
+}
+
+// listHandovers passes take each handover that an address lists after an epoch, until either fails.
+func listHandovers(ctx context.Context, address string, after uint32, take func(*epoch.Handover) error) error {
+	desk := newDesk(address, maxHandoversBytes)
+	for more := true; more; {
+		page, err := desk.ListHandovers(ctx, &v1.ListHandoversRequest{AfterEpoch: after})
 		if err != nil {
 			return err
 		}
 		for _, listed := range page.Handovers {
 			handover, err := epoch.DecodeHandover(listed.GetProof())
-			if err == nil {
-				err = history.Extend(handover)
+			if err != nil || handover.Change.Number <= after {
+				return errLie
 			}
-			if err != nil {
+			if err := take(handover); err != nil {
 				return err
 			}
+			after = handover.Change.Number
 		}
-		if !page.More || history.Latest() == had {
-			return nil
-		}
+		more = page.More && len(page.Handovers) > 0
 	}
+	return nil
+}
+
+// newDesk returns a client for answers that prove themselves, so it takes any key.
+func newDesk(address string, maxBytes int) tidewaterv1connect.DeskServiceClient {
+	return tidewaterv1connect.NewDeskServiceClient(newCaller(func(genesis.Key) error { return nil }), address, frugal.Options(maxBytes, maxMessageFields))
 }
 
 func newCaller(accept func(genesis.Key) error) *http.Client {

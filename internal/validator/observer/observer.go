@@ -9,7 +9,9 @@
 //	stream     turning one relay's messages into whole, proven blocks
 //	blocks     checking their signatures, and handing them to the ledger node
 //	handovers  following the stake table as it changes
-//	fork       halting when a relay shows that the chain has forked
+//	survey     asking all relays for handovers that one of them may hide
+//	ancestry   telling old blocks from what retired keys have forged
+//	fork       halting when the chain has forked, and passing the proof on
 //	standing   telling the ledger node whether it may answer desks
 //	forward    passing desks' submissions on to relays
 //	repair     fetching damaged blocks again
@@ -65,8 +67,10 @@ type Observer struct {
 	handovers *roster.Handovers
 	relays    *relays
 	checks    signatureChecks
-	// applying is held while a block is checked and made final.
-	applying sync.Mutex
+	// applying is held while a block is checked and made final. It guards ancestors.
+	applying  sync.Mutex
+	ancestors ancestors
+	surveys   surveys
 	state
 
 	// newDoubt is for new blocks. repairDoubts are for old ones, by height, since repairs go from gap to gap.
@@ -119,6 +123,9 @@ func (o *Observer) Run(ctx context.Context) error {
 	group.Go(func() error { o.keepRepairing(running); return nil })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
+	}
+	if fork := o.node.Status().Fork; fork != nil {
+		o.passOn(context.WithoutCancel(ctx), fork)
 	}
 	return nil
 }

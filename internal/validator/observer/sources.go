@@ -91,6 +91,23 @@ func (r *relays) roster() *roster.Roster {
 	return r.known
 }
 
+// copies returns the relays as they are now.
+func (r *relays) copies() (all []relay) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, each := range r.all {
+		all = append(all, *each)
+	}
+	return all
+}
+
+func (r *relays) addresses() (all []string) {
+	for _, each := range r.copies() {
+		all = append(all, each.api)
+	}
+	return all
+}
+
 // any returns a relay at random, or nil if none offers an API.
 func (r *relays) any() *relay {
 	r.mutex.Lock()
@@ -176,6 +193,9 @@ func (o *Observer) followRelays(ctx context.Context) error {
 		before, failure := o.replica.Final().Height, error(nil)
 		s := &stream{Observer: o, relay: source, next: before + 1, firstPatience: factor * o.patience()}
 		ended := s.run(ctx, func(block *wholeBlock) (err error) {
+			if err := o.checkAncestry(ctx, source, block); err != nil {
+				return err
+			}
 			if block.Height > o.replica.Final().Height {
 				if block, err = o.newDoubt.resolveInTurn(block, source.number, time.Now()); err != nil {
 					return err
@@ -190,7 +210,7 @@ func (o *Observer) followRelays(ctx context.Context) error {
 		if failure = cmp.Or(failure, o.heedFork(ctx, source, ended)); failure != nil {
 			return failure
 		}
-		o.streamEnded(source, s.next > before+1 && !errors.Is(ended, errLongProof), ended)
+		o.streamEnded(source, s.next > before+1 && !errors.Is(ended, errLongProof) && !errors.Is(ended, errUnvouched), ended)
 		// The patience doubles while no block gets through, so that even a large block on a slow link arrives in the
 		// end.
 		if o.replica.Final().Height > before {

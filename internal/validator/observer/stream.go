@@ -34,6 +34,7 @@ const (
 
 var (
 	errLie      = errors.New("it sent what no honest relay would")
+	errForged   = fmt.Errorf("%w: a block that is not of the chain which the present table has sealed", errLie)
 	errLate     = errors.New("it has not sent the next block in time")
 	errOtherKey = errors.New("a key that is not its own answers at its address")
 	errRotation = errors.New("it is another relay's turn")
@@ -63,6 +64,8 @@ type stream struct {
 	// repairs is set for a stream of old blocks, which come with their outcomes.
 	repairs       bool
 	firstPatience time.Duration
+	// fork is the proof that the stream is opened to show, if any.
+	fork []byte
 
 	held      map[chain.Hash]heldBatch
 	heldBytes uint64
@@ -74,8 +77,8 @@ type heldBatch struct {
 }
 
 // run passes each block to take, and returns why the stream ended.
-func (s *stream) run(ctx context.Context, take func(*wholeBlock) error) error {
-	ctx, end := context.WithCancelCause(ctx)
+func (s *stream) run(observing context.Context, take func(*wholeBlock) error) error {
+	ctx, end := context.WithCancelCause(observing)
 	defer end(nil)
 	defer time.AfterFunc(streamLife+rand.N(streamLife), func() { end(errRotation) }).Stop()
 	overdue := time.AfterFunc(greetingTime, func() { end(errLate) })
@@ -90,7 +93,7 @@ func (s *stream) run(ctx context.Context, take func(*wholeBlock) error) error {
 	for waitingSince := time.Now(); messages.Receive(); waitingSince = time.Now() {
 		overdue.Stop()
 		patience -= time.Since(waitingSince)
-		block, err := s.receive(ctx, messages.Msg())
+		block, err := s.receive(observing, messages.Msg()) // A survey may outlast the stream.
 		if block != nil {
 			err = take(block)
 			moved := time.Duration(max(block.Time, chainTime)-chainTime) * time.Millisecond
@@ -118,7 +121,7 @@ func (s *stream) open(ctx context.Context) (*connect.ServerStreamForClient[v1.Fo
 	})
 	feed := tidewaterv1connect.NewFeedServiceClient(caller, s.relay.api, frugal.Options(maxMessageBytes, maxMessageFields))
 	return feed.Follow(ctx, &v1.FollowRequest{
-		Credential: permit.Credential(s.config.Key, s.relay.number), FromHeight: s.next, WithOutcomes: s.repairs, Nonce: s.waitingNonce(),
+		Credential: permit.Credential(s.config.Key, s.relay.number), FromHeight: s.next, WithOutcomes: s.repairs, Nonce: s.waitingNonce(), Fork: s.fork,
 	})
 }
 
@@ -132,6 +135,9 @@ func (s *stream) receive(ctx context.Context, message *v1.FollowResponse) (block
 		return nil, err
 	}
 	if len(message.Block) > 0 {
+		if err := s.surveyIfBehind(ctx); err != nil {
+			return nil, err
+		}
 		block, err = s.assemble(message)
 		if errors.Is(err, chain.ErrUnknownElectorate) && s.fetchHandovers(ctx, s.relay.api) == nil {
 			block, err = s.assemble(message)

@@ -7,7 +7,14 @@ const (
 	// greetingTime is how long a relay has to connect and send its first message: four round trips of 160 ms, and slack.
 	greetingTime = 1500 * time.Millisecond
 	// handoverTime is how long a validator has to send the handovers that are lacking. What has come by then is kept.
+	// A survey ends once it has had no news for that long.
 	handoverTime = 5 * time.Second
+	// ancestryTime is how long one relay may keep the others waiting while it sends old headers. Whole pages are kept.
+	ancestryTime = 5 * time.Second
+	// showTime is how long relays have to take the proof of a fork.
+	showTime = 5 * time.Second
+	// surveyLife is how long an observer that is behind relies on a survey.
+	surveyLife = 5 * time.Minute
 	// lagMargin is how much longer than a block interval a relay may take over the next block.
 	// Heights that need emergency mode take about that much longer.
 	lagMargin = 2 * time.Second

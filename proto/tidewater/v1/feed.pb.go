@@ -33,7 +33,9 @@ type FollowRequest struct {
 	// Also send each block's outcomes as they are stored, to repair a history.
 	WithOutcomes bool `protobuf:"varint,3,opt,name=with_outcomes,json=withOutcomes,proto3" json:"with_outcomes,omitempty"`
 	// 16 random bytes, or none. The relay gets their digest into a block, which shows the observer that the block is new.
-	Nonce         []byte `protobuf:"bytes,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce []byte `protobuf:"bytes,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The proof of a fork, from an observer that has halted for it. The relay checks it, and sends no blocks.
+	Fork          []byte `protobuf:"bytes,5,opt,name=fork,proto3" json:"fork,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +94,13 @@ func (x *FollowRequest) GetWithOutcomes() bool {
 func (x *FollowRequest) GetNonce() []byte {
 	if x != nil {
 		return x.Nonce
+	}
+	return nil
+}
+
+func (x *FollowRequest) GetFork() []byte {
+	if x != nil {
+		return x.Fork
 	}
 	return nil
 }
@@ -190,7 +199,7 @@ var File_tidewater_v1_feed_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x17tidewater/v1/feed.proto\x12\ftidewater.v1\"\x8b\x01\n" +
+	"\x17tidewater/v1/feed.proto\x12\ftidewater.v1\"\x9f\x01\n" +
 	"\rFollowRequest\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\fR\n" +
@@ -198,7 +207,8 @@ const file_tidewater_v1_feed_proto_rawDesc = "" +
 	"\vfrom_height\x18\x02 \x01(\x04R\n" +
 	"fromHeight\x12#\n" +
 	"\rwith_outcomes\x18\x03 \x01(\bR\fwithOutcomes\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\fR\x05nonce\"\xb8\x01\n" +
+	"\x05nonce\x18\x04 \x01(\fR\x05nonce\x12\x12\n" +
+	"\x04fork\x18\x05 \x01(\fR\x04fork\"\xb8\x01\n" +
 	"\x0eFollowResponse\x12\x18\n" +
 	"\abatches\x18\x01 \x03(\fR\abatches\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\fR\x05block\x12\x1a\n" +

@@ -1,0 +1,112 @@
+package observer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+// An old block's seal may be by keys that have since been replaced, which an attacker may have gathered. So a block of a
+// retired table counts only if it is an ancestor of the latest handover's block, which the present table has sealed. The
+// observer first follows the parents' hashes down from there. That takes nobody's word, so one archive is enough.
+
+// pageHeights is how many headers are fetched at once.
+const pageHeights = 256
+
+var errUnvouched = errors.New("it has not sent the headers that vouch for an old block")
+
+// ancestors are the latest handover's header and some of its ancestors', highest first. On the way down only one of each
+// page is kept, since the chain may be years long, and so each page is fetched again on the way up.
+type ancestors []chain.Header
+
+// checkAncestry checks that a new block is of the true chain, and so is every later header in its proof, since desks are
+// told of those too. If the relay is slow, it gives up, and the next relay goes on from there.
+func (o *Observer) checkAncestry(ctx context.Context, source *relay, block *wholeBlock) error {
+	proof := block.Finality
+	if !o.history.First().HasRetired(proof.Seal.Electorate) {
+		return nil
+	}
+	o.applying.Lock()
+	defer o.applying.Unlock()
+	if block.Height <= o.replica.Final().Height {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, ancestryTime)
+	defer cancel()
+	o.ancestors.span(block.Height, o.history.Handovers(o.history.Latest().Number-1, 1)[0].Header)
+	switch genuine, err := o.ancestors.at(ctx, source.api, proof.Reach()); {
+	case err != nil:
+		return fmt.Errorf("%w: %w", errUnvouched, err)
+	case genuine != proof.Headers[len(proof.Headers)-1]:
+		return errForged
+	}
+	return nil
+}
+
+// span forgets the headers below a height, and makes sure that a handover's is the highest.
+func (a *ancestors) span(from uint64, handover chain.Header) {
+	*a = (*a)[:a.below(from)]
+	if len(*a) == 0 || (*a)[0] != handover {
+		*a = slices.Insert(*a, 0, handover)
+	}
+}
+
+// below returns the place of the first header that is below a height.
+func (a ancestors) below(height uint64) int {
+	return sort.Search(len(a), func(i int) bool { return a[i].Height < height })
+}
+
+// at returns the header of a height, and fetches what that takes from an address.
+func (a *ancestors) at(ctx context.Context, address string, height uint64) (chain.Header, error) {
+	for place := a.below(height); place > 0; place = a.below(height) {
+		child := (*a)[place-1]
+		if child.Height == height {
+			return child, nil
+		}
+		page, err := fetchAncestors(ctx, address, child, min(child.Height-height, pageHeights))
+		if err != nil {
+			return chain.Header{}, err
+		}
+		if child.Height-height > pageHeights {
+			page = page[pageHeights-1:]
+		}
+		*a = slices.Insert(*a, place, page...)
+	}
+	return chain.Header{}, errForged // No retired table has sealed anything above the latest handover.
+}
+
+// fetchAncestors returns so many of a header's nearest ancestors, highest first.
+func fetchAncestors(ctx context.Context, address string, child chain.Header, count uint64) (page ancestors, err error) {
+	desk := newDesk(address, maxMessageBytes)
+	for had := uint64(0); had < count; had = uint64(len(page)) {
+		listed, err := desk.ListBlocks(ctx, &v1.ListBlocksRequest{FromHeight: child.Height - count + had, Limit: uint32(count - had)})
+		if err != nil {
+			return nil, err
+		}
+		if len(listed.Blocks) == 0 || uint64(len(listed.Blocks)) > count-had {
+			return nil, errors.New("it has not listed the blocks that were asked for")
+		}
+		for _, block := range listed.Blocks {
+			r := wire.NewReader(block.GetFinality())
+			proof := chain.ReadFinality(r)
+			if r.Finish() != nil {
+				return nil, errLie
+			}
+			page = append(page, *proof.Header())
+		}
+	}
+	slices.Reverse(page)
+	for _, header := range page {
+		if header.Hash() != child.Parent {
+			return nil, errForged
+		}
+		child = header
+	}
+	return page, nil
+}
