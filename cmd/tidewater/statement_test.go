@@ -42,3 +42,19 @@ func TestAStatementOfMovementsGoesByDateAndHasWhatFailedOrWaits(t *testing.T) {
 	}
 	expect("statement --key 2.key --to 2020-01-01", "", "no block before")
 }
+
+// Blocks are dated an hour back, so yesterday has ended by the clock and not on the chain.
+func TestNoStatementIsGivenForADayThatHasEndedButMayStillGetMovements(t *testing.T) {
+	chain := apitest.Start(t, 2, func(file *genesis.File) {
+		file.Time, file.Settlement.DayLength = uint64(time.Now().Add(-150*time.Minute).UnixMilli()), 2*3600_000
+	})
+	chain.Lag = time.Hour
+	expect := openDeskOn(t, chain)
+	for chain.Nodes[0].Ledger().Final().Height == 0 || chain.Nodes[1].Ledger().Final().Height == 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	expect("statement --key 2.key --to today", "closing,", "")
+	if printed, err := runLine(t.Context(), "statement --key 2.key --to yesterday --timeout 3s"); err == nil {
+		t.Errorf("it printed\n%s", printed)
+	}
+}

@@ -88,11 +88,12 @@ func Draw(ctx context.Context, c *client.Client, signer instruction.Signer, from
 }
 
 // DrawBetween is Draw for the blocks whose times are from one moment up to, and not including, another.
-// If the chain has not reached that, it runs to the newest final height.
+// If that is still to come, it runs to the newest final height. If it has passed, the chain must have passed it too.
 func DrawBetween(ctx context.Context, c *client.Client, signer instruction.Signer, from, until time.Time) (*AccountStatement, error) {
-	before, err := c.LastHeightBefore(ctx, from)
-	if err != nil {
-		return nil, err
+	if !until.After(time.Now()) {
+		if err := awaitBlockFrom(ctx, c, until); err != nil {
+			return nil, err
+		}
 	}
 	last, err := c.LastHeightBefore(ctx, until)
 	if err != nil {
@@ -101,7 +102,33 @@ func DrawBetween(ctx context.Context, c *client.Client, signer instruction.Signe
 	if last == 0 {
 		return nil, fmt.Errorf("the chain has no block before %s", until.UTC().Format(time.RFC3339))
 	}
+	// This comes second, since a block that is dated before the period may have become final meanwhile.
+	before, err := c.LastHeightBefore(ctx, from)
+	if err != nil {
+		return nil, err
+	}
+	if from.Before(until) {
+		before = min(before, last)
+	}
 	return Draw(ctx, c, signer, before+1, last)
+}
+
+// awaitBlockFrom waits until a block is final that is dated at a moment or later, so that no more can be dated before it.
+func awaitBlockFrom(ctx context.Context, c *client.Client, moment time.Time) error {
+	const patience, askAgain = time.Minute, 100 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		newest, err := c.Final(ctx)
+		if err != nil && ctx.Err() == nil || err == nil && int64(newest.Time) >= moment.UnixMilli() {
+			return err
+		}
+		select {
+		case <-time.After(askAgain):
+		case <-ctx.Done():
+			return fmt.Errorf("more movements may yet be dated before %s, since no later block is known to be final: %w", moment.UTC().Format(time.RFC3339), ctx.Err())
+		}
+	}
 }
 
 func (s *AccountStatement) note(r *receipt.Receipt) {
