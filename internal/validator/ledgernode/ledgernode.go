@@ -143,11 +143,9 @@ type Node struct {
 	// fork is the proof, if the alarm is for a fork. comparing are the peers whose landmarks are being looked up.
 	fork      *chain.Fork
 	comparing map[stake.Index]bool
-	// gap is the first gap in an archive's history, or zero.
-	gap      store.Gap
-	rollCall link.RollCall
-	evidence atomic.Pointer[[]chain.Evidence]
-	status   atomic.Pointer[Status]
+	rollCall  link.RollCall
+	evidence  atomic.Pointer[[]chain.Evidence]
+	status    atomic.Pointer[Status]
 }
 
 // Open locks the data directory and recovers what is in it, which may take seconds. So it takes a clock in place of the
@@ -190,11 +188,8 @@ func (n *Node) openLedger() (err error) {
 	case !errors.Is(err, fs.ErrNotExist) || c.Observer:
 		return err
 	}
-	if n.replica, err = replica.Open(settings); err != nil {
-		return err
-	}
-	n.gap = n.firstGap()
-	return nil
+	n.replica, err = replica.Open(settings)
+	return err
 }
 
 // start sets the mempool, catch-up and the follower to work on a ledger that is open.
@@ -367,15 +362,10 @@ type jobs struct{ *Node }
 
 func (j jobs) Start(slow job.Job) {
 	var diverged error
-	var gap store.Gap
 	j.pings.Start(job.Job{Lane: slow.Lane, Cost: slow.Cost, Work: func() error {
 		err := slow.Work()
 		if errors.Is(err, replica.ErrDiverged) || errors.Is(err, chain.ErrFork) {
 			diverged, err = err, nil
-		}
-		// The Repair lane looks for gaps every second and repairs them, so this keeps the status fresh.
-		if slow.Lane == job.Repair {
-			gap = j.firstGap()
 		}
 		return err
 	}, Done: func(now time.Time) {
@@ -385,9 +375,6 @@ func (j jobs) Start(slow job.Job) {
 		}
 		if slow.Done != nil && !j.halted() {
 			slow.Done(now)
-		}
-		if slow.Lane == job.Repair {
-			j.gap = gap
 		}
 		j.settle(now)
 	}})

@@ -105,7 +105,7 @@ func (n *Node) assess() Status {
 	n.caughtUp = usable && (n.caughtUp || fetched && n.standing.Condition != condition.CatchingUp)
 	status := Status{
 		Condition: n.standing.Condition, Relay: n.relay, Observer: n.config.Observer, Unsure: !n.isSure() || n.halted(), Fetched: fetched && n.standing.Connected,
-		Final: n.final, Alarm: n.alarm, Fork: n.fork, Validator: n.standing, Roster: n.roster, Electorate: n.electorate(), gap: n.gap, lacking: n.lackingInStall(), seated: seated,
+		Final: n.final, Alarm: n.alarm, Fork: n.fork, Validator: n.standing, Roster: n.roster, Electorate: n.electorate(), gap: n.firstGap(), lacking: n.lackingInStall(), seated: seated,
 		LacksArchive: n.catchUp.LacksArchive(), unreached: n.unreachedInStall(),
 	}
 	switch {
@@ -113,7 +113,7 @@ func (n *Node) assess() Status {
 		status.Condition = condition.Halted
 	case !n.caughtUp:
 		status.Condition = condition.CatchingUp
-	case n.gap != store.Gap{} && (status.Condition == condition.Healthy || status.Condition == condition.Emergency):
+	case status.gap != store.Gap{} && (status.Condition == condition.Healthy || status.Condition == condition.Emergency):
 		status.Condition = condition.Repairing
 	}
 	return status
@@ -144,15 +144,12 @@ func (n *Node) unreachedInStall() (u unreached) {
 	return u
 }
 
-// firstGap returns an archive's lowest gap, or zero if there is none or this is no archive. It may wait for the disk,
-// so it must not be called on the loop.
+// firstGap returns an archive's lowest gap, or zero if there is none or this is no archive.
 func (n *Node) firstGap() store.Gap {
-	if n.config.Store.Archive {
-		if gaps := n.store.Gaps(); len(gaps) > 0 {
-			return gaps[0]
-		}
+	if !n.config.Store.Archive {
+		return store.Gap{}
 	}
-	return store.Gap{}
+	return n.store.FirstGap()
 }
 
 // Reason says in words why all is not well, or is empty.

@@ -93,3 +93,13 @@ func TestALedgerNodeIsUnsureOfAHeightThatAnEarlierOneMayHavePassed(t *testing.T)
 		}
 	}
 }
+
+// A snapshot sync leaves the gap, and the repairs begin only later. The operator may throw away an old copy meanwhile.
+func TestAnArchiveIsNotHealthyForAMomentWhileItLacksHistory(t *testing.T) {
+	n := newTestNode(t)
+	n.config.Store.Archive = true
+	must.Succeed(t, n.store.LeaveGapTo(141))
+	if status := n.at(141, 141, 20); status.Condition != condition.Repairing {
+		t.Errorf("it is %v", status.Condition)
+	}
+}

@@ -189,6 +189,17 @@ func (s *Store) Gaps() []Gap {
 	return slices.Clone(s.gaps.gaps)
 }
 
+// FirstGap returns the lowest gap, or zero. Unlike Gaps it never waits for the disk, and so may name heights that have
+// just been pruned.
+func (s *Store) FirstGap() Gap {
+	s.gaps.mutex.Lock()
+	defer s.gaps.mutex.Unlock()
+	if len(s.gaps.gaps) == 0 {
+		return Gap{}
+	}
+	return s.gaps.gaps[0]
+}
+
 // Check reads a block and its batches. If they need repair, IsGap is true of the error.
 func (s *Store) Check(height uint64) error {
 	_, err := s.check(height)
