@@ -94,8 +94,11 @@ func (d *delivery) transfer(ctx context.Context, c *client.Client, in *instructi
 		return r, err
 	}
 	changed, err := d.signing.stamper.Reconcile(ctx, in)
-	if err := d.signing.signAfter(err); err != nil || len(changed) == 0 {
-		return r, err
+	if err := d.signing.signAfter(err); err != nil {
+		return nil, err
+	}
+	if len(changed) == 0 {
+		return r, nil
 	}
 	return c.Instruct(ctx, in)
 }

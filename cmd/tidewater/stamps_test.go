@@ -236,3 +236,21 @@ func TestTheSendersWordForOnePostdatedDraftDoesNotCoverTheNext(t *testing.T) {
 	expect("cosign A.draft --key 1.key"+archive, "", "add --renew")
 	expect("cosign A.draft --key 1.key --renew --postdate"+archive, "yet_to_sign nobody", "")
 }
+
+// The desk's own node lacks the block that has settled the first run's copy, and so says that the ref is unused.
+func TestAPaymentThatHasSettledIsNotCalledRefusedOnTheWordOfANodeThatIsBehind(t *testing.T) {
+	chain := apitest.Start(t, 4)
+	expect := openDeskOn(t, chain)
+	must.Do(os.WriteFile("A.csv", []byte("ref,kind,from_member,from_account,to_member,to_account,isin,quantity\nA,FOP,1,0,2,7,"+apitest.Bond+",5\n"), 0o600))
+	current := " --own-node " + chain.Genesis.Validators[1].Name + "@" + chain.Nodes[1].Address
+	expect("transfer --ref first "+fiveOfTheBond+current, "outcome settled", "")
+	chain.Nodes[3].Fail(apitest.CutOff)
+	expect("transfer --ref A "+fiveOfTheBond+current, "outcome settled", "")
+	chain.Nodes[0].Fail(apitest.Denying) // So no node that the desk reaches will show the use.
+	nodes := fmt.Sprint(" --timeout 3s --node ", chain.Nodes[0].Address, " --own-node ", chain.Genesis.Validators[3].Name, "@", chain.Nodes[3].Address)
+	for _, line := range []string{"transfer --ref A " + fiveOfTheBond, "submit A.csv --key 1.key"} {
+		if printed, err := runLine(t.Context(), line+nodes+" --stamps "+t.TempDir()); strings.Contains(fmt.Sprint(printed, err), "already used") {
+			t.Errorf("%s failed with %v, and printed\n%s", line, err, printed)
+		}
+	}
+}

@@ -208,18 +208,43 @@ func (s Stamper) Reconcile(ctx context.Context, refused ...*instruction.Instruct
 	for i, in := range refused {
 		names[i] = Name{in.Sender(), in.Ref}
 	}
-	uses, err := s.usesOf(ctx, names, s.NewSince)
+	users, err := s.usersOf(ctx, names)
 	if err != nil {
 		return nil, err
 	}
 	var entries []entry
 	for i, in := range refused {
-		if user := uses[names[i]].By; user != nil && sameButForStamp(*in, user) {
+		if user := users[names[i]]; user != nil && sameButForStamp(*in, user) {
 			in.Stamp = user.Stamp
 			changed, entries = append(changed, i), append(entries, entry{Name: names[i], stamp: user.Stamp, replaces: true})
 		}
 	}
 	return changed, s.Book.assign(entries)
+}
+
+// usersOf returns the instructions that have used the signers' refs among some names. The refs are known to be used, so
+// a node that shows no use is behind, or has pruned it, and the nodes are asked until one does.
+func (s Stamper) usersOf(ctx context.Context, names []Name) (map[Name]*instruction.Instruction, error) {
+	users := map[Name]*instruction.Instruction{}
+	left := slices.DeleteFunc(slices.Clone(names), func(name Name) bool { return !s.signsFor(name.Sender) })
+	for len(left) > 0 {
+		uses, err := s.usesOf(ctx, left, s.NewSince)
+		for name, use := range uses {
+			users[name] = use.By
+		}
+		if left = slices.DeleteFunc(left, func(name Name) bool { return users[name] != nil }); err == nil && len(left) > 0 {
+			select {
+			case <-time.After(askAgain):
+			case <-ctx.Done():
+				err = ctx.Err()
+			}
+		}
+		if err != nil {
+			return nil, fmt.Errorf("ref %q has been used, and no node has shown by what. It may have been this very instruction, so "+
+				"use no new ref, but run this again, with an archive if the ref is old: %w", left[0].Ref, err)
+		}
+	}
+	return users, nil
 }
 
 func sameButForStamp(in instruction.Instruction, other *instruction.Instruction) bool {
