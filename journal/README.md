@@ -219,6 +219,12 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [112](bug-112-a-poll-outvoted-right-clocks.md) | a poll outvoted right clocks, and a day that had ended stayed open | **open** |
 | [113](bug-113-many-members-use-up-claims.md) | a censor with several members' keys can use up a batcher's claims | **open** |
 | [114](bug-114-busy-member-refused.md) | a busy member's trades were refused on a nearly empty ledger | mended |
+| [120](bug-120-a-days-last-movements.md) | a statement of a day that had just ended lacked its last movements | mended |
+| [121](bug-121-a-healthy-archive-with-a-gap.md) | an archive said that it was healthy while it lacked its history | mended |
+| [123](bug-123-settled-but-called-refused.md) | a payment that had settled was answered `ref already used` | mended |
+| [124](bug-124-a-repeated-release.md) | a repeated release undid a later hold, on a trade that was older than the gateway | mended |
+| [125](bug-125-a-partial-release.md) | a release of part of a trade released all of it | mended |
+| [126](bug-126-an-own-hold.md) | a member's own hold was reported as the other side's | mended |
 
 | What no design can mend | |
 |---|---|

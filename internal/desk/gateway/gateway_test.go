@@ -305,3 +305,43 @@ func TestAMemberWhoseAdmissionIsPrunedIsNotTakenForItsOwnClient(t *testing.T) {
 		sese.024.bic ICAG
 		sese.024.number CMIS`)
 }
+
+func TestARepeatedReleaseUndoesNoHoldOfATradeFromBeforeTheFirstStart(t *testing.T) {
+	o := inMemory(t)
+	o.send("first", o.sale("S"))
+	o.settle()
+	o.root, o.received = "afresh", nil
+	o.restart()
+	release := o.request(hold, "S", append(withID("R"), "true<", "false<")...)
+	o.send("a", release)
+	o.settle()
+	o.send("b", o.request(hold, "S", withID("H")...))
+	o.settle()
+	o.restart()
+	o.send("c", release)
+	o.send("d", o.request(cancel, "S", withID("C")...))
+	o.settle()
+	if got := o.summary(); !strings.Contains(got, "sese.031.c REFE") || len(o.gateway.Requests.rows) > 0 {
+		t.Errorf("it remembers requests about %d trades, and has replied\n%s", len(o.gateway.Requests.rows), got)
+	}
+}
+
+func TestAReleaseOfAPartOrForALaterDateReleasesNothing(t *testing.T) {
+	for details, want := range map[string]string{
+		"<Qty><FaceAmt>100</FaceAmt></Qty>":                               "INVM",
+		"<AcctOwnrTxId>S</AcctOwnrTxId><Qty><Unit>100</Unit></Qty>":       "INVM",
+		"<Qty><AmtsdVal>500</AmtsdVal></Qty>":                             "INVM",
+		"<FctvDt><Dt>2030-01-02</Dt></FctvDt>":                            "INVM",
+		"<XpryDt><Dt>2030-01-02</Dt></XpryDt>":                            "INVM",
+		"<Qty><FaceAmt>500</FaceAmt></Qty>":                               "Cmpltd",
+		"<AcctOwnrTxId>T</AcctOwnrTxId><Qty><FaceAmt>100</FaceAmt></Qty>": "Cmpltd",
+	} {
+		o := inMemory(t)
+		o.send("a", o.sale("S", "<Ind>false", "<Ind>true"))
+		o.send("b", o.request(hold, "S", "true<", "false<", "</ReqDtls>", "$0<AddtlInf>"+details+"</AddtlInf>"))
+		o.settle()
+		if got := o.summary(); !strings.Contains(got, "sese.031.b "+want) {
+			t.Errorf("with %s it has replied\n%s", details, got)
+		}
+	}
+}

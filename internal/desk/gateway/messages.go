@@ -198,8 +198,8 @@ func (g *Gateway) takeRequests(a arrival) (trouble error) {
 		if a.ID() != "" {
 			e.RequestID = fmt.Sprint(index, " ", a.ID())
 		}
-		if target := g.Entries.rows[e.Target]; faults == nil && target != nil {
-			in.Target, faults = cmp.Or(target.Ref, e.Target), target.objectTo(e)
+		if target := cmp.Or(g.Entries.rows[e.Target], new(entry)); faults == nil {
+			in.Target, faults = cmp.Or(target.Ref, e.Target), g.objectTo(request, e, target)
 		}
 		if faults != nil {
 			g.reject(a, index, faults)
@@ -211,15 +211,16 @@ func (g *Gateway) takeRequests(a arrival) (trouble error) {
 	return nil
 }
 
-// objectTo returns why a request about this trade may not be sent, or nil if it may.
-func (e *entry) objectTo(request *entry) iso20022.Faults {
+// objectTo returns why a request, whose entry is e, may not be sent, or nil if it may. The target is blank for a trade
+// that has no entry.
+func (g *Gateway) objectTo(request iso20022.Request, e, target *entry) iso20022.Faults {
 	switch {
-	case e.source().ForbidsRequests():
+	case target.source().ForbidsRequests():
 		return faultOf("OTHR", "The instruction said that it may be neither modified nor cancelled (ModCxlAllwd).")
-	case slices.Contains(e.Requests, request.RequestID):
+	case slices.Contains(g.requestsAbout(e.Target), e.RequestID):
 		return faultOf("REFE", "This message repeats the BizMsgIdr of an earlier request, which is unaffected.")
 	}
-	return nil
+	return g.desk.CheckQuantities(request, target.instruction())
 }
 
 // enterTrade enters a trade whose TxId is free. The earlier entry is that of a rejected try, or nil.

@@ -123,7 +123,7 @@ func (g *Gateway) note(r *receipt.Receipt) {
 	switch {
 	case source.Kind != "" && !isTrade:
 		g.reply(e.Label, source.Answer(e.Request, r.Outcome, g.outcomeOf(e.Target)))
-		g.noteRequest(e, !r.Outcome.Refused())
+		g.noteRequest(e, !r.Outcome.Refused() && !g.outcomeOf(e.Target).Ended())
 	case !isTrade, source.Kind == "" && (r.Outcome == instruction.RefUsed || r.Outcome == instruction.Expired):
 	case !own && in.Kind.OneSided():
 		g.noteAllegement(r)
@@ -131,6 +131,9 @@ func (g *Gateway) note(r *receipt.Receipt) {
 		g.report(r, e, source)
 	}
 	g.post(r, source)
+	if own && r.Outcome.Ended() && usesRef(r) {
+		g.Requests.set(g.nameOf(in.Ref), nil)
+	}
 	// A trade that was sent some other way may have been corrected already, under a ref that we know nothing of.
 	e.Correctable = isTrade && source.Kind != "" && iso20022.IsRejection(r, source, e.Outcome) && r.Outcome != instruction.RefUsed
 	e.Outcome, e.Rejected, e.Ended = r.Outcome, false, 0

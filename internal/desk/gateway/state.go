@@ -21,6 +21,9 @@ type state struct {
 	Entries table[string, entry] `json:",omitzero"`
 	// TxIDs maps a ref to its trade's TxId, for each entry whose Ref is set.
 	TxIDs table[string, string] `json:",omitzero"`
+	// Requests has, by TxId, the ids of the requests to hold, release or cancel an open trade that are on their way or
+	// have taken effect. The trade may be older than the gateway, and have no entry.
+	Requests table[string, []string] `json:",omitzero"`
 	// Alleged are the other members' unmatched instructions of which notice has been given, by sender and ref.
 	Alleged table[string, struct{}] `json:",omitzero"`
 	// Postings are the movements of bonds since the last day's statement. Queries are the statements that are still to
@@ -72,8 +75,6 @@ type entry struct {
 	Correctable bool `json:",omitzero"`
 	// Ended is when the instruction ended or was rejected, in Unix milliseconds. It is 0 until then.
 	Ended int64 `json:",omitzero"`
-	// Requests are the ids of the requests to hold, release or cancel a trade that are on their way or have taken effect.
-	Requests []string `json:",omitzero"`
 	// Target is the TxId that a request is about, and RequestID identifies the request, if its message has a BizMsgIdr.
 	Target    string `json:",omitzero"`
 	RequestID string `json:",omitzero"`
@@ -121,19 +122,29 @@ func (s *state) setEntry(name string, e *entry) {
 	s.Entries.set(name, e)
 }
 
-// noteRequest records, in the entry of the trade that a request is about, whether the request stands: that is, whether
-// it is on its way or has taken effect. While it stands, a repeat of its message is refused, since a release that is
-// sent again must not undo a later hold. A request that has failed may be sent again.
+// noteRequest records whether a request stands: that is, whether it is on its way or has taken effect. While it stands,
+// a repeat of its message is refused, since a release that is sent again must not undo a later hold. A request that has
+// failed may be sent again.
 func (s *state) noteRequest(request *entry, stands bool) {
-	target := s.Entries.rows[request.Target]
-	if target == nil || request.RequestID == "" {
+	if request.RequestID == "" {
 		return
 	}
-	target.Requests = slices.DeleteFunc(target.Requests, func(id string) bool { return id == request.RequestID })
+	ids := slices.DeleteFunc(s.requestsAbout(request.Target), func(id string) bool { return id == request.RequestID })
 	if stands {
-		target.Requests = append(target.Requests, request.RequestID)
+		ids = append(ids, request.RequestID)
 	}
-	s.setEntry(request.Target, target)
+	if len(ids) == 0 {
+		s.Requests.set(request.Target, nil)
+	} else {
+		s.Requests.set(request.Target, &ids)
+	}
+}
+
+func (s *state) requestsAbout(id string) []string {
+	if ids := s.Requests.rows[id]; ids != nil {
+		return *ids
+	}
+	return nil
 }
 
 // nextRef makes a ref of the gateway's own for the next entry. The hint is for people who read it.
@@ -160,7 +171,7 @@ type changeLog interface {
 }
 
 func (s *state) tables() []changeLog {
-	return []changeLog{&s.Entries, &s.TxIDs, &s.Alleged, &s.Postings, &s.Queries, &s.Admitted}
+	return []changeLog{&s.Entries, &s.TxIDs, &s.Requests, &s.Alleged, &s.Postings, &s.Queries, &s.Admitted}
 }
 
 // A table is a map that knows which of its rows have changed.

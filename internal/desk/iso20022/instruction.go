@@ -122,19 +122,36 @@ func (r *reader) readSecurities() {
 		r.fail("DSEC", "The ISIN %.16s is malformed, or has the wrong check digit.", r.in.ISIN)
 	}
 	quantity := quantityOf(r.body)
-	if quantity == nil || !slices.Contains([]string{"FaceAmt", "Unit", "DgtlTknUnit"}, quantity.name) {
+	if !isQuantity(quantity) {
 		r.fail("DQUA", "SttlmQty must be one FaceAmt or Unit. An amortised value alone does not say how much is to move.")
 		return
 	}
-	decimals := 0
-	if quantity.name == "FaceAmt" {
-		decimals = r.FaceDecimals[r.in.ISIN]
-	}
-	units, valid := instruction.ParseDecimal(quantity.text, decimals)
-	if !valid || units == 0 {
-		r.fail("DQUA", "The quantity %.24s must be above zero, of at most 18 digits, and a multiple of %s.", quantity.text, instruction.FormatDecimal(1, decimals))
+	units, valid := r.unitsOf(quantity, r.in.ISIN)
+	if !valid {
+		least := instruction.FormatDecimal(1, r.decimalsOf(quantity, r.in.ISIN))
+		r.fail("DQUA", "The quantity %.24s must be above zero, of at most 18 digits, and a multiple of %s.", quantity.text, least)
 	}
 	r.in.Quantity = units
+}
+
+func isQuantity(e *element) bool {
+	return e != nil && slices.Contains([]string{"FaceAmt", "Unit", "DgtlTknUnit"}, e.name)
+}
+
+func (d *Desk) decimalsOf(quantity *element, isin string) int {
+	if quantity.name != "FaceAmt" {
+		return 0
+	}
+	return d.FaceDecimals[isin]
+}
+
+// unitsOf returns a quantity of a bond in the ledger's units. It is valid only above zero.
+func (d *Desk) unitsOf(quantity *element, isin string) (units uint64, valid bool) {
+	if !isQuantity(quantity) {
+		return 0, false
+	}
+	units, valid = instruction.ParseDecimal(quantity.text, d.decimalsOf(quantity, isin))
+	return units, valid && units > 0
 }
 
 // readPayment reads the currency and the amount. It ignores the amount of a free delivery, which is only information,

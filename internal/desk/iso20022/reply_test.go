@@ -222,3 +222,15 @@ func TestAnIssueAndARepaymentArePostedAsCorporateActions(t *testing.T) {
 	}
 	messagetest.Validate(t, report)
 }
+
+func TestAHoldOnATransferBetweenOwnAccountsIsTheOwnersOwn(t *testing.T) {
+	m, in, _ := read(deskOf(2), messagetest.Example(t, "receive.sese.023.xml"))
+	in.From.Member = in.To.Member
+	for kind, held := range map[instruction.Kind]instruction.Sides{instruction.FOP: instruction.FromSide, instruction.DVP: instruction.BothSides} {
+		in.Kind = kind
+		written := string(encode(deskOf(2).Report(receiptOf(in, instruction.OnHold, instruction.Progress{Held: held}), m, 0)[0]))
+		if !strings.Contains(written, "PREA") || strings.Contains(written, "PRCY") {
+			t.Errorf("%v:\n%s", kind, written)
+		}
+	}
+}

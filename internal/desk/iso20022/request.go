@@ -14,6 +14,8 @@ type Request struct {
 	Instruction instruction.Instruction
 	// Faults are the reasons to reject it.
 	Faults Faults
+	// quantities are those that a sese.030 gives for its trade.
+	quantities []*element
 }
 
 // ReadRequests returns the requests in a sese.020 or a sese.030, of which there is at least one. An error means that
@@ -28,10 +30,12 @@ func (d *Desk) ReadRequests(m *Message) ([]Request, error) {
 		if !isText(r.in.Target, instruction.MaxRefLength) || r.in.Target == noReference {
 			r.fail("NRGN", "The instruction must be named by your own reference for it, which was its TxId.")
 		}
+		var quantities []*element
 		if m.Kind == ModificationRequest {
 			r.readModification()
+			quantities = r.readAdditions(m.body.all("AddtlInf"))
 		}
-		requests = append(requests, Request{r.in, r.faults})
+		requests = append(requests, Request{r.in, r.faults, quantities})
 	}
 	return requests, whole.err
 }
@@ -71,6 +75,34 @@ func (r *reader) readModification() {
 	default:
 		r.in.Kind = instruction.Release
 	}
+}
+
+// readAdditions reads the further information of a sese.030, as far as it is about the request's trade, and returns the
+// quantities in it.
+func (r *reader) readAdditions(additions []*element) (quantities []*element) {
+	for _, addition := range additions {
+		if cmp.Or(addition.textAt("AcctOwnrTxId"), r.in.Target) != r.in.Target {
+			continue
+		}
+		if addition.has("FctvDt") || addition.has("XpryDt") {
+			r.fail("INVM", "A hold or a release takes effect at once and lasts until it is undone, so it can have no FctvDt or XpryDt.")
+		}
+		if addition.has("Qty") {
+			quantities = append(quantities, addition.at("Qty").chosen())
+		}
+	}
+	return quantities
+}
+
+// CheckQuantities rejects a request that gives a quantity other than its trade's, since it may be meant for that part
+// alone. The trade is the zero Instruction if its terms are not known.
+func (d *Desk) CheckQuantities(request Request, trade *instruction.Instruction) Faults {
+	for _, quantity := range request.quantities {
+		if units, valid := d.unitsOf(quantity, trade.ISIN); !valid || units != trade.Quantity {
+			return fault("INVM", "Only a whole trade can be held or released, and AddtlInf/Qty is not known to be the whole. Leave it out.")
+		}
+	}
+	return nil
 }
 
 // ForbidsRequests reports whether an instruction says that it may not be modified or cancelled.

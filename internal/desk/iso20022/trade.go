@@ -56,8 +56,12 @@ func (t *trade) ownRef() *element {
 	return leaf("AcctOwnrTxId", pick(t.in.Sender() == t.Owner.Member, t.in.Ref, noReference))
 }
 
+// ownSide is both sides for one instruction that moves bonds between the owner's accounts.
 func (t *trade) ownSide() instruction.Sides {
-	if t.receives {
+	switch {
+	case t.in.From.Member == t.in.To.Member && !t.in.Kind.OneSided():
+		return instruction.BothSides
+	case t.receives:
 		return instruction.ToSide
 	}
 	return instruction.FromSide
