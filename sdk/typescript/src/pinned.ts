@@ -62,9 +62,10 @@ function postIf(accept: (key: string, url: string, signal: AbortSignal, headers?
     signal.addEventListener("abort", abort);
     try {
       await new Promise((resolve, reject) => socket.once("secureConnect", resolve).on("error", reject));
-      await accept(networkKey(socket), url, signal, headers);
+      const key = networkKey(socket); // Node.js 20 gives a socket's certificate only once.
+      await accept(key, url, signal, headers);
       if (socket.destroyed) throw new Error("the connection has ended");
-      identified?.(networkKey(socket));
+      identified?.(key);
       return await exchange(socket, url, body, headers);
     } finally {
       signal.removeEventListener("abort", abort);

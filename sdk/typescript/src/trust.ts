@@ -25,8 +25,8 @@ export class Trust {
   /** credible is true of the desk's own node, and of validators with so much stake that one of them must be honest. */
   credible(speakers: Speaker[]): boolean {
     const table = this.table();
-    const names = new Set(speakers.map(({ node, key }) => key ?? node));
-    const spoke = (relay: number) => names.has(toHex(table.validators[relay].networkKey)) || names.has(this.urlOf(table, relay) ?? "");
+    const names = new Set<string | undefined>(speakers.map(({ node, key }) => key ?? node));
+    const spoke = (relay: number) => names.has(toHex(table.validators[relay].networkKey)) || names.has(this.urlOf(table, relay));
     const held = table.relays.filter(spoke).reduce((sum, relay) => sum + table.validators[relay].stake, 0n);
     return this.includesOwn(speakers) || 3n * held >= table.totalStake;
   }

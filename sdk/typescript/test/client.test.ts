@@ -107,6 +107,7 @@ test("believes a rejection by a third of stake", async () => {
 test("believes no rejection by a small node, however many addresses it has, unless it is the desk's own", async () => {
   const small = Array(7).fill(keys.at(-1));
   for (const lie of ["rejecting", "forgetting"]) await assert.rejects(submit(Array(7).fill(lie), 30_000, small), /^Undecided: unconfirmed/);
+  await assert.rejects(submit(["rejecting"], 30_000, [""]), Undecided);
   await assert.rejects(submit(["rejecting"], 30_000, small, ["https://rejecting/0"]), Undecided);
   await assert.rejects(submit(["rejecting"], 30_000, small, [small[0]]), Rejected);
 });

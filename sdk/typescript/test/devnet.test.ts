@@ -83,6 +83,14 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
     await assert.rejects(client.submit({ ...signed, terms: trade("T-3", 2n) }), Rejected);
   });
 
+  await t.test("one small relay's word is not enough, and all relays' word is, however they are listed", async () => {
+    const genesis = devnet.genesis();
+    const forged = { ...(await devnet.sign(trade("T-4", 1n), 1, 2)), terms: trade("T-4", 2n) };
+    const smallest = genesis.relays.reduce((a, b) => (genesis.validators[b].stake < genesis.validators[a].stake ? b : a));
+    const ask = (nodes: string[] | { addresses: string }) => new Client({ genesis, nodes, post: pinnedPost(genesis) }).submit(forged, t.signal);
+    await Promise.all([assert.rejects(ask([devnet.nodes()[smallest]]), Undecided), assert.rejects(ask({ addresses: devnet.read("addresses.csv") }), Rejected)]);
+  });
+
   await t.test("the relays are exactly the nodes that take submissions", async () => {
     const post = pinnedPost(devnet.genesis());
     const takes = (node: string) => post(`${node}/tidewater.v1.DeskService/Submit`, '{"instructions":["AA=="]}', t.signal).then(() => true, () => false);
