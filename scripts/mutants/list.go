@@ -115,6 +115,8 @@ var mutants = []mutant{
 		`return users[name] != nil`, `return true`, []string{"cmd/tidewater"}},
 	{"a statement ends before its day does", "internal/desk/statement/statement.go",
 		`if !until.After(time.Now()) {`, `if until.IsZero() {`, []string{"cmd/tidewater"}},
+	{"the gateway takes what one listing of the inbox shows", gateway + "/folders.go",
+		`return second[:agreed], nil`, `return first, nil`, []string{gateway}},
 	{"a repeated TxId is a new instruction", gateway + "/messages.go",
 		`earlier := g.tradeOf(in.Ref)`, `earlier := g.tradeOf("")`, []string{gateway}},
 	{"the gateway counts an ended trade that is not synced", gateway + "/ended.go",

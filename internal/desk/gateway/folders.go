@@ -153,10 +153,7 @@ func (f folders) sync(names ...string) error {
 // is renamed before it is read, so the back office can use the same name again at any moment.
 func (f folders) claim(read uint64) error {
 	_, unread, claimedErr := f.list(inboxFolder, claimedPrefix, read)
-	names, err := f.fs.List(f.path(inboxFolder))
-	names = slices.DeleteFunc(names, func(name string) bool {
-		return !strings.EqualFold(filepath.Ext(name), messageSuffix) || strings.HasPrefix(name, ".")
-	})
+	names, err := f.arrived()
 	names = names[:min(len(names), max(0, turnSize-len(unread)))]
 	if err := errors.Join(claimedErr, err); err != nil || len(names) == 0 {
 		return err
@@ -172,6 +169,28 @@ func (f folders) claim(read uint64) error {
 		}
 	}
 	return f.sync(inboxFolder)
+}
+
+// arrived returns the first messages in the inbox, in order, with none missing that came before one of them.
+//
+// A long listing is no snapshot: if A and then B arrive during it, it may have B alone. A second listing then has A too.
+// So the messages count only as far as two listings agree.
+func (f folders) arrived() ([]string, error) {
+	var listings [2][]string
+	for i := range listings {
+		names, err := f.fs.List(f.path(inboxFolder))
+		listings[i] = slices.DeleteFunc(names, func(name string) bool {
+			return !strings.EqualFold(filepath.Ext(name), messageSuffix) || strings.HasPrefix(name, ".")
+		})
+		if err != nil || len(listings[i]) == 0 {
+			return nil, err
+		}
+	}
+	first, second, agreed := listings[0], listings[1], 0
+	for agreed < min(len(first), len(second)) && first[agreed] == second[agreed] {
+		agreed++
+	}
+	return second[:agreed], nil
 }
 
 // readClaimed reads a claimed message. Of a file that is too large it reads only one byte over the limit, which is

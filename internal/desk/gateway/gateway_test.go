@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -342,6 +343,38 @@ func TestAReleaseOfAPartOrForALaterDateReleasesNothing(t *testing.T) {
 		o.settle()
 		if got := o.summary(); !strings.Contains(got, "sese.031.b "+want) {
 			t.Errorf("with %s it has replied\n%s", details, got)
+		}
+	}
+}
+
+// A crowdedInbox is listed in pieces, and a.xml and then b.xml arrive during one listing, which has passed the place of
+// the first by then.
+type crowdedInbox struct {
+	disk.FS
+	// before counts the listings that come before that one.
+	before int
+}
+
+func (c *crowdedInbox) List(directory string) ([]string, error) {
+	names, err := c.FS.List(directory)
+	if slices.Contains(names, "b.xml") {
+		names = slices.DeleteFunc(names, func(name string) bool { return name == "a.xml" && c.before >= 0 || name == "b.xml" && c.before > 0 })
+		c.before--
+	}
+	return names, err
+}
+
+func TestACancellationDoesNotOvertakeAnInstructionThatAListingHasMissed(t *testing.T) {
+	for before := range 8 {
+		o := newOffice(t, &crowdedInbox{disk.NewMemory(), before}, "gateway")
+		o.send("a", o.sale("S"))
+		o.send("b", o.request(cancel, "S"))
+		for range before {
+			o.turn()
+		}
+		o.settle()
+		if got := o.summary(); !strings.Contains(got, "sese.027.b") || strings.Contains(got, "NRGN") {
+			t.Errorf("after %d listings it has replied\n%s", before, got)
 		}
 	}
 }
