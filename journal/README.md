@@ -225,6 +225,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [124](bug-124-a-repeated-release.md) | a repeated release undid a later hold, on a trade that was older than the gateway | mended |
 | [125](bug-125-a-partial-release.md) | a release of part of a trade released all of it | mended |
 | [126](bug-126-an-own-hold.md) | a member's own hold was reported as the other side's | mended |
+| [127](bug-127-typescript-believed-one-relay.md) | the TypeScript client believed one relay's word, or nobody's | mended |
+| [128](bug-128-messages-out-of-order.md) | a cancellation overtook its instruction in the gateway's inbox | mended |
+| [129](bug-129-too-old-but-settled.md) | a command that was run again after the window said `never was` of a payment that had settled | mended |
 
 | What no design can mend | |
 |---|---|

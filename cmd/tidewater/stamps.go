@@ -89,16 +89,16 @@ func (s *signing) signAfter(err error) error {
 // same instruction was sent before with another signing time. transfer then sends it again with that time, and gets the
 // original receipt. Otherwise the desk would think that its instruction had failed, and send it again under a new ref.
 func (d *delivery) transfer(ctx context.Context, c *client.Client, in *instruction.Instruction) (*receipt.Receipt, error) {
-	r, err := c.Instruct(ctx, in)
-	if err != nil || r.Outcome != instruction.RefUsed || d.signing == nil {
-		return r, err
+	r, refusal := c.Instruct(ctx, in)
+	if !stamps.SaysRefIsUsed(r, refusal) || d.signing == nil {
+		return r, refusal
 	}
 	changed, err := d.signing.stamper.Reconcile(ctx, in)
 	if err := d.signing.signAfter(err); err != nil {
 		return nil, err
 	}
 	if len(changed) == 0 {
-		return r, nil
+		return r, refusal
 	}
 	return c.Instruct(ctx, in)
 }

@@ -254,3 +254,21 @@ func TestAPaymentThatHasSettledIsNotCalledRefusedOnTheWordOfANodeThatIsBehind(t 
 		}
 	}
 }
+
+// This machine has noted a signing time and sent nothing. Another has then settled the same instruction.
+func TestACommandWhoseCopyIsTooOldGetsTheReceiptOfAnotherMachines(t *testing.T) {
+	chain := apitest.StartWithArchives(t, 2, 2, forgetful)
+	expect := openDeskOn(t, chain)
+	must.Do(os.WriteFile("A.csv", []byte("ref,kind,from_member,from_account,to_member,to_account,isin,quantity\nA,FOP,1,0,2,7,"+apitest.Bond+",5\n"), 0o600))
+	books := []string{" --stamps " + t.TempDir(), " --stamps " + t.TempDir()}
+	for _, book := range books {
+		expect("transfer --ref A --sign-only "+fiveOfTheBond+book, "", "")
+	}
+	// The draft is postdated, so it is not too old however slow this machine is.
+	expect("transfer --ref A --draft A.draft --postdate --expires-in 1h "+fiveOfTheBond, "", "")
+	expect("cosign A.draft --submit", "outcome settled", "")
+	awaitForgetting(chain)
+	expect("transfer --ref A "+fiveOfTheBond+books[0], "outcome settled", "")
+	expect("submit A.csv --key 1.key"+books[1], "settled", "")
+	expect("positions --key 2.key --account 7", "7 "+apitest.Bond+" 5", "")
+}

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // askAgain is the pause before nodes that are behind are asked again. It is small beside a block's 2 s.
@@ -200,7 +202,16 @@ func (s Stamper) signsFor(member uint64) bool {
 	return slices.ContainsFunc(s.Signers, func(signer instruction.Signer) bool { return signer.Member == member })
 }
 
-// Reconcile is for instructions that were refused because their ref was used. The ref may have been used by the very
+// SaysRefIsUsed reports whether the answer to an instruction is that another has used its ref. The ledger says so by
+// an outcome, and an archive by the rejection of an instruction that is too old.
+func SaysRefIsUsed(r *receipt.Receipt, err error) bool {
+	if rejection, rejected := errors.AsType[*client.RejectedError](err); rejected {
+		return rejection.Field == "stamp" && strings.Contains(rejection.Problem, "another instruction used its ref")
+	}
+	return err == nil && r.Outcome == instruction.RefUsed
+}
+
+// Reconcile is for instructions whose answer SaysRefIsUsed. The ref may have been used by the very
 // same instruction with another signing time. Reconcile then gives the refused instruction that signing time, so that
 // sending it again gets the original receipt. It returns the indexes of the instructions that it changed.
 func (s Stamper) Reconcile(ctx context.Context, refused ...*instruction.Instruction) (changed []int, _ error) {

@@ -52,7 +52,7 @@ func Send(ctx context.Context, c *client.Client, lines []Line, options Options, 
 	var refused []*instruction.Instruction
 	stamp := func(next int) error { return stampAhead(ctx, lines, next, options) }
 	err := send(ctx, c, lines, options, stamp, func(answer Answer) error {
-		if answer.Err != nil || answer.Receipt.Outcome != instruction.RefUsed {
+		if !stamps.SaysRefIsUsed(answer.Receipt, answer.Err) {
 			return each(answer)
 		}
 		held, refused = append(held, answer), append(refused, &lines[answer.Index].Instruction)
