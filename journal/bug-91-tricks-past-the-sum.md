@@ -14,9 +14,13 @@ The protocol lists eight more tricks that the sum leaves out. On 40 equal stakes
 **The veto is much rarer.** With every trip at 75 ms it was the worst of the six strategies that we played so, and took 9.5 s, or 9.7 s with framing. The attacker's own votes gave some relays the attestation early, and they gave up on the seal `T/6` later, before an honest round could end.
 They now wait for a whole round from the block's ratification too, as the sum always allowed. In 36 seeds of `veto-blocks` the p99 fell from 7.5 to 6.4 s, and the worst wait from 9.5 to 7.8 s. An attacker that has all of the round's collectors can still delay the seal for longer.
 
-**`flicker` was a fault of the study's desk.** In the four runs that we traced, the transfer was sent to four or more relays in turn, each within a trip of its being cut off. That desk waited 2 s for a relay that never got the transfer, which is just the attack's period. The Go client waits 0.35 to 1 s. The TypeScript client sends two copies at once, and four more after 3.2 s.
+**`flicker` was a fault of the study's desk.** In the four runs that we traced, the transfer was sent to four or more relays in turn, each within a trip of its being cut off. That desk waited 2 s for a relay that never got the transfer, which is just the attack's period. The Go client waits 0.35 to 1 s. The TypeScript client sent two copies at once, and four more after 3.2 s.
 A first remedy had the desk wait 0.7 s, which is quicker than either client can be. Now it waits the 2 s for the first two such relays, and only after that 1 s, so it sends no copy sooner than either client would.
 In 120 seeds the old desk was late in 4 before the mempool got its lanes, and in 5 after, with the same p99. One of those 5 was the seed of the tests. With the new desk none of 300 is late, and the worst waits 9.1 s. With the real Go client, 40 runs of 9,000 rows had none late, and the worst waited 6.0 s.
+
+**The TypeScript client was slower than that desk in another way.** The desk has always turned from a relay that is gone after 0.7 s, and the client waited 3.2 s for one that was silent. Now it sends its third copy after 1.3 s, and another every 0.64 s.
+We gave a study's desk each of the two schedules, with relays drawn blindly for each transfer, and played 30 seeds on 40 equal stakes. The worst wait fell from 9.2 to 6.4 s under `flicker`, and from 9.2 to 6.0 s in an outage.
+With the studies' own desk the same seeds give 6.5 and 5.0 s: it replaces all its dead relays at once, and never picks a faulty one. So their waits measure consensus, and it is the plays, with the real Go client, that measure failover.
 
 **The other tricks are open.** We built one remedy or two for each, and played 12 seeds on 40 equal stakes, at the usual distances. None was worth keeping.
 
@@ -33,6 +37,6 @@ In 120 seeds the old desk was late in 4 before the mempool got its lanes, and in
 
 No attack that is written stacks all of its tricks on one transfer, so these figures can't show that the sum holds. To get it under 10 s with a rival takes about 3 s out of it, and the censor's height (3.8 s) is the only term that large. That is a new rule for censorship, and has not been built.
 
-**Cost.** On a quick network, a seal that really is spoilt is given up about 0.35 s later. The sum is unchanged.
+**Cost.** On a quick network, a seal that really is spoilt is given up about 0.35 s later. The sum is unchanged. The TypeScript client asks up to five relays in a healthy wait of 2.7 s, where it asked two. They have the instruction already, so each costs a call, a lookup and a receipt, and with `pinnedPost` [a handshake](bug-46-empty-submissions.md).
 
-**Test.** `TestAClosingBlockCannotBeGivenATicket`, `TestAnAttestationThatIsShownEarlyEarnsNoVeto`, `TestRelaysThatAreCutOffInTurnKeepThePromisedWait`. `TestARivalThatFewRelaysAreShownHoldsUpNoHonestBlock` is expected to fail, and shows one trick's cause.
+**Test.** `TestAClosingBlockCannotBeGivenATicket`, `TestAnAttestationThatIsShownEarlyEarnsNoVeto`, `TestRelaysThatAreCutOffInTurnKeepThePromisedWait`, `TestAStudysDeskKeepsThePromisedWaitThoughItsRelaysAreCutOffInTurn`, and the TypeScript client's "turns from silent nodes as soon as the desk of the simulator's studies does". `TestARivalThatFewRelaysAreShownHoldsUpNoHonestBlock` is expected to fail, and shows one trick's cause.

@@ -162,6 +162,17 @@ func TestARetiredRelayLeavesThoughItSkipsAHeight(t *testing.T) {
 	}
 }
 
+// These seeds once cut off each relay just as the desk turned to it.
+func TestAStudysDeskKeepsThePromisedWaitThoughItsRelaysAreCutOffInTurn(t *testing.T) {
+	t.Parallel()
+	study := Study{Stakes: must.Get(stake.Generate("equal", 40, 0)), Parameters: withRelays(8), Share: 0.3, Strategy: "flicker"}
+	for _, seed := range []uint64{56, 208, 265} {
+		if worst := must.Get(study.Attack(seed)).Waits.Quantile(1); worst >= promisedWait {
+			t.Errorf("with seed %d a transfer waited %v", seed, worst)
+		}
+	}
+}
+
 // farApart is a study of 40 equal stakes in which every trip takes nearly the 80 ms that the protocol's sum allows.
 func farApart(t *testing.T, strategy string) Study {
 	study := smallStudy(t, 40)

@@ -41,7 +41,7 @@ interface Connections {
   own?: string[];
   /** By default fetch, which needs nodes with ordinary certificates. See pinnedPost for the others. */
   post?: Post;
-  /** How long an instruction may go unanswered before four more nodes get it. By default, long enough for a block to have passed it over. */
+  /** How long an instruction may go unanswered before six nodes have it. By default, long enough for a block to have passed it over. */
   patienceMs?: number;
 }
 
@@ -83,8 +83,10 @@ interface Said { status: any; finalHeight?: string }
 
 /** An instruction starts at two nodes, so that losing one costs no time. */
 const firstCopies = 2;
-/** It goes to four more each time that a block must have passed it over. */
+/** It has gone to four more each time that a block must have passed it over. */
 const copiesPerWait = 4;
+/** A relay that is cut off looks like one that waits for a block. So the copies go out meanwhile, one by one, but no closer than this. */
+const minCopyGapMs = 640;
 const maxCopies = 16;
 /** An open trade is followed at nodes of which one must be honest, or else at this many. */
 const maxFollowers = 6;
@@ -412,9 +414,10 @@ class Search {
     const tick = () => {
       if (signal.aborted) return this.end(new Undecided(`no ending yet: ${this.trouble}`));
       if (this.steppedAt > 0n) return this.follow();
-      if (performance.now() - started >= (this.waits + 1) * this.patienceMs) this.losePatience();
+      const waited = performance.now() - started;
+      if (waited >= (this.waits + 1) * this.patienceMs) this.losePatience();
       this.decide();
-      this.widen(Math.min(maxCopies, firstCopies + copiesPerWait * this.waits));
+      this.widen(this.copiesAfter(waited));
     };
     const ticker = setInterval(tick, tickMs);
     tick();
@@ -424,6 +427,11 @@ class Search {
     for (const { call } of this.calls.values()) call.abort(answered);
     if (result instanceof Error) throw result;
     return result;
+  }
+
+  private copiesAfter(waitedMs: number): number {
+    const gapMs = Math.max(minCopyGapMs, this.patienceMs / (copiesPerWait + 1));
+    return Math.min(maxCopies, Math.max(firstCopies + copiesPerWait * this.waits, 1 + Math.floor(waitedMs / gapMs)));
   }
 
   /**

@@ -287,6 +287,26 @@ test("does not start again with mute nodes that have kept it waiting", async () 
   assert.ok(asked.slice(0, 2).some((url) => url.includes("heard")), `it started at ${asked}`);
 });
 
+// The simulator's studies hold the promised wait for a desk that tries another relay every 700 ms while they are silent.
+test("turns from silent nodes as soon as the desk of the simulator's studies does", async (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  t.mock.timers.enable({ apis: ["setInterval"] });
+  const [asked, stop] = [new Set<string>(), new AbortController()];
+  const nodes = Array.from({ length: 40 }, (_, i) => `https://silent/${i}`);
+  const client = new Client({ genesis, nodes, patienceMs: 3_200, post: (url, _body, signal) => (asked.add(url), behaviours.silent(signal)) });
+  const ending = client.submit({ ...ours.instruction, signatures }, stop.signal);
+  const copies = [asked.size];
+  while ((now += 100) <= 12_000) {
+    t.mock.timers.tick(100);
+    if (now % 700 === 0) copies.push(asked.size);
+  }
+  stop.abort();
+  t.mock.timers.tick(100);
+  await assert.rejects(ending, Undecided);
+  assert.deepEqual(copies, [2, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 13, 14, 15, 16, 16, 16, 16]);
+});
+
 test("a burst of submissions takes few calls, and one that is given up on ends no other's", async () => {
   const [calls, sent, stop] = [[] as AbortSignal[], new EventTarget(), new AbortController()];
   const [allSent, stopped] = [once(sent, "all"), once(sent, "stopped")];
