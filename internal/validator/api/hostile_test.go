@@ -78,15 +78,16 @@ func (r *recorder) Read([]byte) (int, error) { return 0, net.ErrClosed }
 // An attack makes one connection to an address, and leaves it open. The node may hang up at any point.
 type attack func(t *testing.T, address string)
 
-// offering sends a ClientHello with so many protocols, and nothing more.
-func offering(protocols int) attack {
+// offering sends a ClientHello with so many protocols, and nothing more. It may wait until the node has had time for it.
+func offering(protocols int, waits bool) attack {
 	hello, config := new(recorder), gatetest.Config("h2")
 	config.NextProtos = append(slices.Repeat([]string{"a"}, protocols), "h2")
 	_ = tls.Client(hello, config).Handshake()
 	return func(t *testing.T, address string) {
 		socket := gatetest.Dial(t, address)
-		_, _ = socket.Write(hello.written)
-		_, _ = socket.Read(make([]byte, 1)) // The node has had time for it.
+		if _, _ = socket.Write(hello.written); waits {
+			_, _ = socket.Read(make([]byte, 1))
+		}
 	}
 }
 
@@ -112,8 +113,10 @@ func TestAStrangersConnectionsHoldLittleMemory(t *testing.T) {
 		attack
 		connections, mostMiB int
 	}{
-		"huge hellos":               {offering(32_000), 256, 16},
-		"hellos that fit":           {offering(2800), 1000, 72},
+		"huge hellos":               {offering(32_000, true), 256, 16},
+		"huge hellos at once":       {offering(32_000, false), 256, 16},
+		"hellos that fit":           {offering(2800, true), 1000, 72},
+		"hellos that fit, at once":  {offering(2800, false), 1000, 72},
 		"huge heads":                {sending("http/1.1", endlessHead(20_000)), 256, 16},
 		"heads that fit":            {sending("http/1.1", endlessHead(12_000)), 512, 96},
 		"heads in place of HTTP/2":  {sending("h2", endlessHead(12_000)), 512, 96},
@@ -267,7 +270,6 @@ func TestAPlaceholderTakesLittleMemory(t *testing.T) {
 // The calls are over twenty times what a node has room for, so they wait, or are rightly refused.
 func TestNobodyIsHungUpOnForAnHonestBurstOfCalls(t *testing.T) {
 	d, start := newDesk(t), make(chan struct{})
-	d.ctx = t.Context() // A slow machine can take a minute over them, which is not what this is about.
 	var calls sync.WaitGroup
 	var lost atomic.Int64
 	for range 180 {
