@@ -27,7 +27,8 @@ import (
 // A quorum's word is wrong if too many clocks were slow, as when all machines were paused and only a few have been put
 // right. Those few would then go on voting for a day that has ended, though enough clocks had since been put right to stop
 // that. So a pollster whose machine's clock is later than the time that it goes by *objects*: it asks who else has such a
-// clock. If over a third has, the askers forget what the quorum said.
+// clock. If over a third has, the askers forget how late the quorum said it could be. Likewise if too many clocks were
+// fast: a pollster whose machine's clock is earlier polls for that time, and over a third undoes the other bound.
 //
 // Validators answer polls by their clocks as they are, and never as corrected, so errors don't add up.
 
@@ -194,18 +195,17 @@ func (c *Core) doubtsClock(now reading) bool {
 // PollTime returns the time for this validator's own poll, and whether that is to object.
 func (c *Core) PollTime() (polled time.Time, objects bool) {
 	machine, earliest := c.readClocks().machine, c.Time().Earliest
-	if machine.Sub(earliest) > maxClockError {
-		return machine, true
+	if machine.Sub(earliest).Abs() > maxClockError {
+		return machine, machine.After(earliest)
 	}
 	return earliest, false
 }
 
-// NeedsPoll reports whether a poll would correct a peer that takes the time to be in a span, or would object.
+// NeedsPoll reports whether a poll would correct a peer that takes the time to be in a span, or would test this validator's own correction.
 // A message that is slow to arrive makes its sender's clock look slow, so for that the tip must agree.
 func (c *Core) NeedsPoll(theirs Span) bool {
 	own, tip := c.Time(), c.forest.TipBlock()
-	_, objects := c.PollTime()
-	return objects || theirs.isWide() || theirs.Latest.Sub(own.Latest) > maxClockError ||
+	return c.readClocks().machine.Sub(own.Earliest).Abs() > maxClockError || theirs.isWide() || theirs.Latest.Sub(own.Latest) > maxClockError ||
 		tip != nil && timer.Earlier(own.Earliest, time.UnixMilli(int64(tip.Time))).Sub(theirs.Earliest) > maxClockError
 }
 
@@ -238,18 +238,22 @@ func (c *Core) AddTimeProof(proof *chain.TimeProof) (news bool, err error) {
 		return false, nil
 	}
 	asked, now, at, objects := k.questions[place].at, c.readClocks(), time.UnixMilli(int64(proof.Poll.Time)), proof.Poll.Objects
-	polled := spanOf(at, asked, now)
-	overturns := objects && at.Sub(k.bounds(now).Latest) > chain.PollSlack
+	polled, bounds := spanOf(at, asked, now), k.bounds(now)
+	isLater := at.Sub(bounds.Latest) > chain.PollSlack
+	isEarlier := !objects && bounds.Earliest.Sub(polled.Latest) > now.kept.Sub(asked.kept)
 	bearsOut := !objects && k.own(asked).span().isWide() && polled.clamp(asked.machine).Equal(asked.machine)
 	isQuorums := !objects && network.Table.IsQuorum(proof.Certificate.Signers)
-	if !overturns && !bearsOut && !isQuorums {
+	if !isLater && !isEarlier && !bearsOut && !isQuorums {
 		return false, nil
 	}
 	if err := proof.Verify(network); err != nil {
 		return false, err
 	}
-	if overturns {
-		k.provenAt = reading{}
+	if isLater {
+		k.proven.Latest = endOfTime
+	}
+	if isEarlier {
+		k.proven.Earliest = time.Time{}
 	}
 	if bearsOut {
 		k.borneOutAt = asked

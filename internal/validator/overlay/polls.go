@@ -46,7 +46,11 @@ func (r *Router) askTime() {
 	if r.leaf != nil {
 		pollsters = slices.DeleteFunc(slices.Clone(pollsters), func(relay stake.Index) bool { return !slices.Contains(r.leaf.uplinks, relay) })
 	}
-	r.send(&TimeQuery{nonce, r.core.Time()}, pollsters...)
+	query := &TimeQuery{nonce, r.core.Time()}
+	r.send(query, pollsters...)
+	if r.relay != nil && slices.Contains(pollsters, r.self) { // It may be the only relay whose machine's clock is right.
+		r.receiveTimeQuery(r.self, query)
+	}
 }
 
 func (r *Router) receiveTimeQuery(from stake.Index, query *TimeQuery) {
@@ -134,6 +138,7 @@ func (r *Router) reportPoll() {
 	}
 	s.taken.Certificate = sum
 	r.send(&TimeProof{new(s.taken)}, s.askedBy...)
+	_, _ = r.core.AddTimeProof(&s.taken) // The sum has been verified.
 	if t.HasQuorum() {
 		s.askedBy = nil
 	}

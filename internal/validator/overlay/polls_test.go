@@ -118,15 +118,15 @@ func TestAPollThatAnsweredAMachinesOriginalProvesNothingToItsCopy(t *testing.T) 
 }
 
 // putRightInTurn plays machines that were all paused over the day's end. The clocks of b and e, with 30% of stake, are put
-// right first, and the others outvote them in a poll. Once a's is right too, half of all stake has right clocks. Then
+// right first, and the others outvote them in a poll. Once a third clock is right too, over a third of stake is. Then
 // comes the story, and a transfer, which the slow clocks would date on the day that has ended.
-func putRightInTurn(t *testing.T, story string) {
+func putRightInTurn(t *testing.T, third stake.Index, story string) {
 	c := newClusterWithDays(t, time.Minute)
 	c.mustPlay("pause", "await all attested 4.*")
 	c.validators[relayB].setClock(time.Minute)
 	c.validators[leafE].setClock(time.Minute)
 	c.mustPlay("pause", "run 5s")
-	c.validators[relayA].setClock(time.Minute)
+	c.validators[third].setClock(time.Minute)
 	c.mustPlay("pause", story+"\ntransfer\nrun 10s")
 	if slices.ContainsFunc(c.final, func(b chain.FinalBlock) bool { return slices.Contains(b.Batches, c.transfer) }) {
 		t.Errorf("sent after the day's end, and dated %v", c.dateOfTransfer(0))
@@ -134,14 +134,43 @@ func putRightInTurn(t *testing.T, story string) {
 }
 
 func TestRightClocksThatAPollOutvotedCountAgainOnceTheyHoldAThird(t *testing.T) {
-	putRightInTurn(t, "run 3s")
+	putRightInTurn(t, relayA, "run 3s")
+}
+
+func TestARelayThatAPollOutvotedCountsAgainThoughNoOtherRelayIsRight(t *testing.T) {
+	putRightInTurn(t, leafF, "run 6s")
 }
 
 func TestRightClocksThatAPollOutvotedCountAgainThoughTheRestOfTheirThirdIsCutOff(t *testing.T) {
 	if openbug.Fails(t, 112, "sent after the day's end") {
 		return
 	}
-	putRightInTurn(t, "drop from=a\nrun 3s")
+	putRightInTurn(t, relayA, "drop from=a\nrun 3s")
+}
+
+// The clocks of 70% start an hour fast, and outvote those of b and e in a poll. Once one more is put right, over a third of
+// stake has right clocks, and must date and judge blocks by them. If that is a leaf's, only b can poll for the right time.
+func TestRightClocksThatFastOnesOutvotedCountAgainOnceTheyHoldAThird(t *testing.T) {
+	for _, third := range []stake.Index{relayA, leafF} {
+		t.Run(nameOf(third), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t)
+			for _, fast := range []stake.Index{relayA, relayC, relayD, leafF} {
+				c.validators[fast].jump, c.validators[fast].lost = time.Hour, -time.Hour
+			}
+			c.mustPlay("fast", "stop acdf\nstart acdf\nrun 20s")
+			if !c.validators[relayB].router.Status().Corrected {
+				t.Fatal("no poll has outvoted it")
+			}
+			c.validators[third].jump, c.validators[third].lost = 0, 0
+			c.mustPlay("right", fmt.Sprintf("stop %s\nstart %[1]s\nrun 10s", nameOf(third)))
+			for _, right := range []stake.Index{relayB, leafE} {
+				if fast := c.validators[right].router.core.Time().Latest.Sub(c.now); fast != 0 {
+					t.Errorf("the time of %s is still %v fast", nameOf(right), fast)
+				}
+			}
+		})
+	}
 }
 
 // A clock has been corrected from two days fast. Then some say that their clocks have reached a time.
@@ -168,6 +197,56 @@ func TestAnObjectionUndoesACorrectionOnlyIfAThirdOfStakeContradictsIt(t *testing
 		taken := b.router.core.Time()
 		if !taken.Earliest.Equal(c.now) || (taken.Latest.Sub(c.now)-test.latest).Abs() > 2*time.Second {
 			t.Errorf("with %s, it takes the time to be %v to %v later", name, taken.Earliest.Sub(c.now), taken.Latest.Sub(c.now))
+		}
+	}
+}
+
+// The clock of b starts slow, and a poll corrects it. Then liars and a few fast clocks say that it is later still.
+func TestAnObjectionSetsNoClockBack(t *testing.T) {
+	c := newCluster(t)
+	b := c.validators[relayB]
+	b.jump, b.lost = -time.Minute, time.Minute
+	c.mustPlay("poll", "stop b\nstart b\nawait all attested 8.*")
+	b.jump += 2 * time.Second // So that it asks again.
+	proof := b.proofOf(c.now.Add(5 * time.Second))
+	b.jump -= 2 * time.Second
+	proof.Poll.Objects = true
+	proof.Certificate = c.Certify(proof.Poll.Statement(), relayA, relayC)
+	if news, err := b.router.core.AddTimeProof(proof); !news {
+		t.Fatalf("the objection was not heard: %v", err)
+	}
+	if slow := c.now.Sub(b.router.core.Time().Earliest); slow > 2*time.Second {
+		t.Errorf("its time is %v slow", slow)
+	}
+}
+
+// The clock of b starts an hour slow, and a poll corrects it. Then some sign for a time that is at most the true one.
+func TestASlowClockStaysCorrectedUnlessAThirdOfStakeShowsAnEarlierTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		behind, slow  time.Duration
+		objects, late bool
+		signers       []stake.Index
+	}{
+		"40%":                     {behind: time.Hour, slow: time.Hour, signers: []stake.Index{relayA, relayB}},
+		"30%":                     {behind: time.Hour, signers: []stake.Index{relayB, leafE}},
+		"an objection":            {behind: time.Hour, objects: true},
+		"a true answer held back": {late: true, signers: []stake.Index{relayA, relayC}},
+	} {
+		c := newCluster(t)
+		b := c.validators[relayB]
+		b.jump, b.lost = -time.Hour, time.Hour
+		c.mustPlay("poll", "stop b\nstart b\nawait all attested 8.*\nstop acdef")
+		b.jump += 2 * time.Second // So that it asks again.
+		proof := b.proofOf(c.now.Add(-test.behind))
+		b.jump -= 2 * time.Second
+		proof.Poll.Objects = test.objects
+		proof.Certificate = c.Certify(proof.Poll.Statement(), test.signers...)
+		if test.late {
+			c.mustPlay("late", "run 10s")
+		}
+		b.router.core.AddTimeProof(proof)
+		if slow := c.now.Sub(b.router.core.Time().Earliest); (slow - test.slow).Abs() > 3*time.Second {
+			t.Errorf("with %s, its time is %v slow", name, slow)
 		}
 	}
 }
