@@ -228,6 +228,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [127](bug-127-typescript-believed-one-relay.md) | the TypeScript client believed one relay's word, or nobody's | mended |
 | [128](bug-128-messages-out-of-order.md) | a cancellation overtook its instruction in the gateway's inbox | mended |
 | [129](bug-129-too-old-but-settled.md) | a command that was run again after the window said `never was` of a payment that had settled | mended |
+| [130](bug-130-far-apart-clocks-after-a-partition.md) | after a partition, a bare quorum whose clocks are far apart takes 6 s to resume | **open** |
 
 | What no design can mend | |
 |---|---|

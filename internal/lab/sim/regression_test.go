@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
@@ -175,6 +176,33 @@ func TestAFalseRefusalDoesNotSilenceATrueOne(t *testing.T) {
 			if expectTransfer(t, w, time.Minute); w.now-began > 5*time.Second {
 				t.Errorf("%d validators, seed %d: the first receipt took %v", len(stakes), seed, w.now-began)
 			}
+		}
+	}
+}
+
+// No validator reaches any other for 15 s. With equal clocks the first receipt then takes 3.3 s at most.
+func TestABareQuorumWhoseClocksAreFarApartResumesWithinFiveSecondsOfAPartition(t *testing.T) {
+	if openbug.Fails(t, 130, "the first receipt took") {
+		return
+	}
+	for seed := range uint64(24) {
+		w := must.Get(Study{Stakes: []uint64{3300, 3300, 3300, 100}, Parameters: withRelays(4)}.world(seed)).warmUp()
+		w.drop(stake.SetOf(0), true)
+		resetClocks(w, w.machines[1:3], 5*time.Minute)
+		w.run(4 * time.Second)
+		for i, m := range w.machines {
+			m.side = 1 + i
+		}
+		w.run(15 * time.Second)
+		for _, m := range w.machines {
+			m.side = 0
+		}
+		healed, waiting := w.now, slices.Clone(w.load.waiting)
+		w.runUntil(time.Minute, func() bool {
+			return slices.ContainsFunc(waiting, func(sent *transfer) bool { return sent.confirmedAt != 0 })
+		})
+		if w.now-healed > 5*time.Second {
+			t.Fatalf("seed %d: the first receipt took %v", seed, w.now-healed)
 		}
 	}
 }
