@@ -26,9 +26,10 @@ import (
 //
 // A quorum's word is wrong if too many clocks were slow, as when all machines were paused and only a few have been put
 // right. Those few would then go on voting for a day that has ended, though enough clocks had since been put right to stop
-// that. So a pollster whose machine's clock is later than the time that it goes by *objects*: it asks who else has such a
-// clock. If over a third has, the askers forget how late the quorum said it could be. Likewise if too many clocks were
-// fast: a pollster whose machine's clock is earlier polls for that time, and over a third undoes the other bound.
+// that. So a pollster *objects* if its machine's clock is later than the time that it goes by, or showed a later day than
+// the tip's when that was ratified: it asks who else has such a clock. If over a third has, everyone forgets how late the
+// quorum said it could be. That only brings a validator back to its own clock, so it takes no nonce. Likewise if too many clocks
+// were fast: a pollster whose machine's clock is earlier polls for that time, and over a third undoes the askers' other bound.
 //
 // Validators answer polls by their clocks as they are, and never as corrected, so errors don't add up.
 
@@ -188,8 +189,19 @@ func (c *Core) doubtsClock(now reading) bool {
 	if tip == nil || tip.Height == 0 {
 		return false
 	}
-	age := now.machine.Sub(time.UnixMilli(int64(tip.Time))) - now.kept.Sub(c.height.enteredAt)
+	age := c.tipRatifiedAt(now).Sub(time.UnixMilli(int64(tip.Time)))
 	return age < -maxClockError || age > c.timers.interval+maxClockError
+}
+
+// tipRatifiedAt returns when the tip was ratified, by the machine's clock as it is now.
+func (c *Core) tipRatifiedAt(now reading) time.Time {
+	return now.machine.Add(-now.kept.Sub(c.height.enteredAt))
+}
+
+// isTipBackdated reports whether a quorum has ratified a block of a day that had ended by the machine's clock.
+func (c *Core) isTipBackdated(now reading) bool {
+	tip := c.forest.TipBlock()
+	return tip != nil && tip.Height > 0 && c.doubtsClock(now) && int64(tip.Time) < c.startOfDay(c.tipRatifiedAt(now).Add(-maxClockError))
 }
 
 // PollTime returns the time for this validator's own poll, and whether that is to object.
@@ -198,7 +210,7 @@ func (c *Core) PollTime() (polled time.Time, objects bool) {
 	if machine.Sub(earliest).Abs() > maxClockError {
 		return machine, machine.After(earliest)
 	}
-	return earliest, false
+	return earliest, c.isTipBackdated(c.readClocks())
 }
 
 // NeedsPoll reports whether a poll would correct a peer that takes the time to be in a span, or would test this validator's own correction.
@@ -229,20 +241,43 @@ func (c *Core) AnswerPoll(poll *chain.Poll) (vote Vote, signed bool) {
 	return Vote{Vote: chain.Vote{Statement: statement, Signer: c.self, Signature: signer.Sign(c.network.Message(statement))}}, true
 }
 
-// AddTimeProof takes the result of a poll, if that answers a question of this validator's.
+// AddTimeProof takes the result of a poll, if that is an objection, or answers a question of this validator's.
 func (c *Core) AddTimeProof(proof *chain.TimeProof) (news bool, err error) {
-	k := &c.timekeeper
-	place := slices.IndexFunc(k.questions, func(q question) bool { return !q.answered && slices.Contains(proof.Nonces, q.nonce) })
 	network, active := c.Active(proof.Poll.Electorate)
-	if !active || place < 0 {
+	switch {
+	case !active:
+		return false, nil
+	case proof.Poll.Objects:
+		return c.addObjection(network, proof)
+	}
+	return c.addAnswer(network, proof)
+}
+
+// addObjection drops an upper bound that over a third of the machines' clocks have passed, and any answer that is still to come.
+func (c *Core) addObjection(network *chain.Network, proof *chain.TimeProof) (news bool, err error) {
+	k := &c.timekeeper
+	if !k.isPassedBy(&proof.Poll, c.readClocks()) {
 		return false, nil
 	}
-	asked, now, at, objects := k.questions[place].at, c.readClocks(), time.UnixMilli(int64(proof.Poll.Time)), proof.Poll.Objects
-	polled, bounds := spanOf(at, asked, now), k.bounds(now)
-	isLater := at.Sub(bounds.Latest) > chain.PollSlack
-	isEarlier := !objects && bounds.Earliest.Sub(polled.Latest) > now.kept.Sub(asked.kept)
-	bearsOut := !objects && k.own(asked).span().isWide() && polled.clamp(asked.machine).Equal(asked.machine)
-	isQuorums := !objects && network.Table.IsQuorum(proof.Certificate.Signers)
+	if err := proof.Verify(network); err != nil {
+		return false, err
+	}
+	k.dropUpperBound()
+	k.close(len(k.questions))
+	return true, nil
+}
+
+func (c *Core) addAnswer(network *chain.Network, proof *chain.TimeProof) (news bool, err error) {
+	k := &c.timekeeper
+	place := slices.IndexFunc(k.questions, func(q question) bool { return !q.answered && slices.Contains(proof.Nonces, q.nonce) })
+	if place < 0 {
+		return false, nil
+	}
+	asked, now := k.questions[place].at, c.readClocks()
+	polled := spanOf(time.UnixMilli(int64(proof.Poll.Time)), asked, now)
+	isLater, isEarlier := k.isPassedBy(&proof.Poll, now), k.bounds(now).Earliest.Sub(polled.Latest) > now.kept.Sub(asked.kept)
+	bearsOut := k.own(asked).span().isWide() && polled.clamp(asked.machine).Equal(asked.machine)
+	isQuorums := network.Table.IsQuorum(proof.Certificate.Signers)
 	if !isLater && !isEarlier && !bearsOut && !isQuorums {
 		return false, nil
 	}
@@ -250,7 +285,7 @@ func (c *Core) AddTimeProof(proof *chain.TimeProof) (news bool, err error) {
 		return false, err
 	}
 	if isLater {
-		k.proven.Latest = endOfTime
+		k.dropUpperBound()
 	}
 	if isEarlier {
 		k.proven.Earliest = time.Time{}
@@ -261,8 +296,20 @@ func (c *Core) AddTimeProof(proof *chain.TimeProof) (news bool, err error) {
 	if isQuorums {
 		k.learn(polled, asked)
 	}
-	for i := range place + 1 {
+	k.close(place + 1)
+	return true, nil
+}
+
+// isPassedBy reports whether the clocks of a poll's signers are beyond the upper bound.
+func (k *timekeeper) isPassedBy(poll *chain.Poll, now reading) bool {
+	return time.UnixMilli(int64(poll.Time)).Sub(k.bounds(now).Latest) > chain.PollSlack
+}
+
+func (k *timekeeper) dropUpperBound() { k.proven.Latest = endOfTime }
+
+// close takes no more answers to so many of the oldest questions.
+func (k *timekeeper) close(count int) {
+	for i := range count {
 		k.questions[i].answered = true
 	}
-	return true, nil
 }

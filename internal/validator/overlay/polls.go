@@ -14,18 +14,19 @@ import (
 //	TimeQuery   whoever doubts its clock -> the pollsters that it is connected to
 //	Poll        a pollster that disagrees with it -> every relay -> its leaves
 //	Votes       as in any round, with the pollster as the only collector
-//	TimeProof   the pollster -> all who asked
+//	TimeProof   the pollster -> all who asked, or if it objects, every relay -> its leaves
 //
 // Three relays may poll for each block of transfers, once each. That bounds what false queries and faulty pollsters
 // cost, and a healthy network takes no polls at all. A relay has its answer within a second. A leaf must wait until one
-// of its uplinks is a pollster.
+// of its uplinks is a pollster. An objection waits for nobody to ask.
 
 // A pollster is a relay's part in taking polls.
 type pollster struct {
 	// queries has the nonces for its next poll, and pollAt is when to take that, or zero.
 	queries map[stake.Index]chain.Nonce
 	pollAt  time.Time
-	// taken is its last poll, with the last sum of votes that it has sent out. askedBy are the owners of its nonces.
+	// taken is its last poll, with the last sum of votes that it has sent out. askedBy are the owners of its nonces,
+	// or all relays if it objects.
 	taken   chain.TimeProof
 	askedBy []stake.Index
 }
@@ -34,6 +35,8 @@ type pollster struct {
 type shownPoll struct {
 	from      stake.Index
 	statement chain.Statement
+	// upheld is set once the proof of an objection has been passed on.
+	upheld bool
 }
 
 // askTime sends the core's question, if it has one.
@@ -60,10 +63,10 @@ func (r *Router) receiveTimeQuery(from stake.Index, query *TimeQuery) {
 	}
 }
 
-// takePoll starts a poll if any query is waiting and it is this relay's turn, once other queries have had time to come.
+// takePoll starts a poll in this relay's turn, if it objects or any query is waiting, once other queries have had time to come.
 func (r *Router) takePoll() {
 	s, network, height := r.relay, r.core.Latest(), r.core.Attempt().Height|1
-	if len(s.queries) == 0 || s.taken.Poll.Height == height || !slices.Contains(network.Pollsters(height), r.self) {
+	if s.taken.Poll.Height == height || !slices.Contains(network.Pollsters(height), r.self) || len(s.queries) == 0 && !r.objects() {
 		s.pollAt = time.Time{}
 		return
 	}
@@ -73,13 +76,15 @@ func (r *Router) takePoll() {
 	if !r.clock.Due(s.pollAt) {
 		return
 	}
-	s.askedBy = slices.SortedFunc(maps.Keys(s.queries), r.largestFirst)
-	s.askedBy, s.taken = s.askedBy[:min(len(s.askedBy), maxBundled)], chain.TimeProof{}
-	for _, asker := range s.askedBy {
-		s.taken.Nonces = append(s.taken.Nonces, s.queries[asker])
+	polled, objects := r.core.PollTime()
+	s.askedBy, s.taken = r.core.Relays(), chain.TimeProof{}
+	if !objects {
+		s.askedBy = slices.SortedFunc(maps.Keys(s.queries), r.largestFirst)[:min(len(s.queries), maxBundled)]
+		for _, asker := range s.askedBy {
+			s.taken.Nonces = append(s.taken.Nonces, s.queries[asker])
+		}
 	}
 	clear(s.queries)
-	polled, objects := r.core.PollTime()
 	s.taken.Poll = chain.Poll{
 		Pollster: r.self, Electorate: network.Electorate, Height: height,
 		Time: uint64(polled.UnixMilli()), Objects: objects, Nonces: chain.NoncesHash(s.taken.Nonces),
@@ -87,6 +92,11 @@ func (r *Router) takePoll() {
 	poll := &Poll{s.taken.Poll}
 	r.broadcast(poll)
 	r.receivePoll(r.self, poll)
+}
+
+func (r *Router) objects() bool {
+	_, objects := r.core.PollTime()
+	return objects
 }
 
 // receivePoll answers a poll, and passes it on to this relay's leaves.
@@ -104,7 +114,7 @@ func (r *Router) receivePoll(from stake.Index, poll *Poll) {
 		!slices.Contains(network.Pollsters(poll.Height), poll.Pollster) {
 		return
 	}
-	r.polls = append(r.polls, shownPoll{from, statement})
+	r.polls = append(r.polls, shownPoll{from: from, statement: statement})
 	vote, signed := r.core.AnswerPoll(&poll.Poll)
 	if r.relay != nil {
 		r.send(poll, r.relay.subscribers...)
@@ -137,9 +147,27 @@ func (r *Router) reportPoll() {
 		return
 	}
 	s.taken.Certificate = sum
-	r.send(&TimeProof{new(s.taken)}, s.askedBy...)
-	_, _ = r.core.AddTimeProof(&s.taken) // The sum has been verified.
+	proof := &TimeProof{new(s.taken)}
+	r.send(proof, s.askedBy...)
+	_, _ = r.receiveTimeProof(r.self, proof) // Its votes have been checked.
 	if t.HasQuorum() {
 		s.askedBy = nil
 	}
+}
+
+// receiveTimeProof takes the result of a poll. A relay passes an objection on to its leaves, once. An old one doesn't count,
+// or liars could keep using what fast clocks signed before they were put right.
+func (r *Router) receiveTimeProof(from stake.Index, message *TimeProof) (news bool, err error) {
+	proof, statement := message.Proof, message.Proof.Poll.Statement()
+	if proof.Poll.Objects && (len(proof.Nonces) > 0 || !r.isTimely(statement)) {
+		return false, nil
+	}
+	if place := slices.Index(r.polls, shownPoll{from: from, statement: statement}); proof.Poll.Objects && r.relay != nil && place >= 0 {
+		if err := proof.Verify(r.core.Latest()); err != nil {
+			return false, err
+		}
+		r.polls[place].upheld = true
+		r.send(message, r.relay.subscribers...)
+	}
+	return r.core.AddTimeProof(proof)
 }

@@ -173,6 +173,39 @@ func TestRightClocksThatFastOnesOutvotedCountAgainOnceTheyHoldAThird(t *testing.
 	}
 }
 
+// All machines were paused over the day's end. The leaves' clocks are put right first, and are outvoted. Then a is restarted
+// with a right clock, so it has no jump to doubt, and with the leaves holds 40% of stake.
+func TestLeavesThatAPollOutvotedCountAgainThoughNoRelayWasOutvoted(t *testing.T) {
+	c := newClusterWithDays(t, time.Minute)
+	c.mustPlay("pause", "await all attested 4.*")
+	c.validators[leafE].setClock(time.Minute)
+	c.validators[leafF].setClock(time.Minute)
+	c.mustPlay("pause", "run 5s\nstop a")
+	if !c.validators[leafE].router.Status().Corrected || !c.validators[leafF].router.Status().Corrected {
+		t.Fatal("the leaves have not been outvoted")
+	}
+	c.validators[relayA].jump, c.validators[relayA].lost = time.Minute, -time.Minute
+	c.mustPlay("right", "start a\nrun 10s\ntransfer\nrun 10s")
+	if slices.ContainsFunc(c.final, func(b chain.FinalBlock) bool { return slices.Contains(b.Batches, c.transfer) }) {
+		t.Errorf("sent after the day's end, and dated %v", c.dateOfTransfer(0))
+	}
+}
+
+// Liars kept what clocks signed that were fast at the time.
+func TestAnOldObjectionUndoesNoCorrection(t *testing.T) {
+	c := newCluster(t)
+	b := c.validators[relayB]
+	b.jump = 48 * time.Hour
+	c.mustPlay("poll", "await all attested 10.* within=20s")
+	for _, height := range []uint64{3, 11} {
+		poll := chain.Poll{Height: height, Time: uint64(c.now.Add(b.jump).UnixMilli()), Nonces: chain.NoncesHash(nil), Objects: true}
+		b.router.Receive(b.kept(), relayA, &TimeProof{&chain.TimeProof{Poll: poll, Certificate: c.Certify(poll.Statement())}})
+		if stands := b.router.Status().Corrected; stands != (height == 3) {
+			t.Errorf("after an objection of height %d, the correction stands: %t", height, stands)
+		}
+	}
+}
+
 // A clock has been corrected from two days fast. Then some say that their clocks have reached a time.
 func TestAnObjectionUndoesACorrectionOnlyIfAThirdOfStakeContradictsIt(t *testing.T) {
 	for name, test := range map[string]struct {
