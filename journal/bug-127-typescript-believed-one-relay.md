@@ -8,4 +8,4 @@
 
 **Fix.** The key is read once, and an unknown address matches nobody.
 
-**Test.** In `sdk/typescript/test`, "one small relay's word is not enough, and all relays' word is, however they are listed" and "believes no rejection by a small node, however many addresses it has, unless it is the desk's own"
+**Test.** sdk/typescript/test/devnet.test.ts, sdk/typescript/test/client.test.ts

@@ -61,17 +61,21 @@ test("a client whose relays have all gone finds the new ones, and pins their tab
   const proofs: string[] = JSON.parse(savedByGo).handovers.map((each: string) => Buffer.from(each, "hex").toString("base64"));
   const addresses = ["validator,api", ...genesis.validators.map((_, index) => `${index},https://founder-${index}`)].join("\n");
 
-  // The founders only give the first handover. The newcomer gives the others, a page at a time.
+  // The founders only give the first handover. The newcomer gives the others, a page at a time. Those retire it, so they
+  // come only after its answer, whenever the client's search happens to ask it.
+  let answered = false;
   const post = async (url: string, body: string) => {
     const isNewcomer = url.startsWith("https://newcomer.example/");
     if (url.endsWith("/Submit")) return isNewcomer ? JSON.stringify({ statuses: [{ stage: "STAGE_FINAL", receipt: compact }] }) : Promise.reject(new Error("no relay"));
-    const page = isNewcomer ? [0, 1, 3].indexOf(JSON.parse(body).afterEpoch) : 0;
-    return JSON.stringify({ handovers: [{ proof: proofs[page] }], more: isNewcomer && page < 2 });
+    const givesAll = isNewcomer && answered;
+    const page = givesAll ? [0, 1, 3].indexOf(JSON.parse(body).afterEpoch) : 0;
+    return JSON.stringify({ handovers: page < 0 ? [] : [{ proof: proofs[page] }], more: givesAll && page >= 0 && page < 2 });
   };
   const client = new Client({ verifier: loadVerifier(join(directory, "genesis.json")), nodes: { addresses }, post });
   const signatures = instruction.signatures.map((signer) => ({ ...signer, signature: new Uint8Array(64) }));
   assert.equal((await client.submit({ ...instruction, signatures })).block.height, 13n);
 
+  answered = true;
   await client.fetchHandovers("https://newcomer.example");
   assert.equal(readFileSync(join(directory, "handovers.json"), "utf8"), savedByGo);
   const { latest } = loadVerifier(join(directory, "genesis.json")).history;
