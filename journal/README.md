@@ -229,6 +229,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [128](bug-128-messages-out-of-order.md) | a cancellation overtook its instruction in the gateway's inbox | mended |
 | [129](bug-129-too-old-but-settled.md) | a command that was run again after the window said `never was` of a payment that had settled | mended |
 | [130](bug-130-far-apart-clocks-after-a-partition.md) | after a partition, a bare quorum whose clocks are far apart takes 6 s to resume | **open** |
+| [131](bug-131-an-old-key-and-a-reused-ref.md) | archives rejected a settled payment, once a new key had used its ref again | mended |
 
 | What no design can mend | |
 |---|---|

@@ -540,7 +540,7 @@ var mutants = []mutant{
 	{"a ledger node's API is not told what is known to be final", node + "/status.go",
 		`KnownFinal: validator.Final, `, ``, []string{node}},
 	{"a retry under replaced keys is rejected once its block is pruned", replica + "/admission.go",
-		`return &PrunedUseError{Open: first.Open}`, `return rejection`, []string{replica}},
+		`return &PrunedUseError{Open: latest.Open}`, `return rejection`, []string{replica}},
 	{"one node's word makes a ref new", client + "/used.go",
 		`s.client.credible(sayNew)`, `true`, []string{client}},
 	{"a copy that expired passes for the ending of its ref", client + "/used.go",

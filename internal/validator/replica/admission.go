@@ -69,27 +69,30 @@ func (r *Replica) checkAgainstLedger(in *instruction.Instruction) error {
 	case rejection == nil || tooOld && !r.hasArchived(view):
 		return nil
 	}
-	// Recall reads an old block only if the terms match, and that takes time. So we first check that these keys may
-	// read whichever instruction used the ref. Otherwise the holder of a replaced key could guess at the terms, and
-	// tell a right guess by how long the answer took.
-	first, used, err := r.FindEver(in.Sender(), in.Ref)
-	if err != nil {
-		return nil // It may be a retry. If it is not, its block gives it no outcome.
-	}
-	if !used {
+	latest, used, err := r.FindEver(in.Sender(), in.Ref)
+	if err == nil && !used {
 		return rejection
 	}
+	place, answered, termsErr := r.FindTerms(in)
+	if err != nil || termsErr != nil {
+		return nil // It may be a retry. If it is not, its block gives it no outcome.
+	}
+	// Whether these keys may read an outcome takes an old block to say, and so takes time. We read one for other terms
+	// too. Otherwise the holder of a replaced key could guess at the terms, and tell a right guess by how long it took.
+	if !answered {
+		place = latest
+	}
 	if !r.hasCurrentKey(in) {
-		if may, err := r.mayRead(in, first); err != nil {
-			return &PrunedUseError{Open: first.Open}
+		if may, err := r.mayRead(in, place); err != nil {
+			return &PrunedUseError{Open: latest.Open}
 		} else if !may {
 			return rejection
 		}
 	}
-	if _, answered := r.Recall(in); answered {
-		return nil
+	if !answered {
+		return rejection
 	}
-	return rejection
+	return nil
 }
 
 // Recall finds the outcome that a desk's instruction has already had, as FindTerms does, but only if the keys that

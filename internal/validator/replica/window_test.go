@@ -166,3 +166,29 @@ func TestEveryCheckpointThatIsKeptKeepsItsRefs(t *testing.T) {
 		}
 	}
 }
+
+func TestAnArchiveRejectsNoSettledTransferWhoseRefANewKeyHasUsedAgain(t *testing.T) {
+	archive := newForgetfulWorld(t).validatorWith(archiveOptions)
+	signed := func(in instruction.Instruction, member, version uint64) *instruction.Instruction {
+		in.Stamp = int64(archive.Final().Time)
+		in.Sign(archive.world.ID, ledgertest.Signer(member, version))
+		return &in
+	}
+	in := transfer("twice")
+	in.From.Member = 3
+	first := signed(in, 3, 0)
+	settled := archive.settle(first.Encode())
+	archive.settle(signed(instruction.Instruction{Kind: instruction.ReplaceKey, Ref: "key", Expiry: 1 << 50, By: 3, Key: ledgertest.Key(3, 1)}, 3, 0).Encode())
+	archive.leadStamped(6 * testInterval)
+	in.Quantity++
+	second := signed(in, 3, 1)
+	archive.settle(second.Encode())
+	if place, _ := archive.Recall(first); place.Height != settled.Height || archive.checkAgainstLedger(first) != nil {
+		t.Errorf("it is at %v, and the archive says: %v", place, archive.checkAgainstLedger(first))
+	}
+	second.Signatures = nil
+	second.Sign(archive.world.ID, ledgertest.Signer(3, 0))
+	if archive.checkAgainstLedger(second) == nil {
+		t.Error("the old key may ask about the second")
+	}
+}
