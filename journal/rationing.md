@@ -52,7 +52,7 @@ We first had a relay work that out from which of its batches were skipped. That 
 Our first build collapsed just as the old code did. Waste is found by the checks, and once those fell behind, the attackers' debts drained and they were let in again. So what is dropped now counts as waste too.
 
 The prototype's case now has no late row, with 5.4 s at worst, and the median computer is 48% busy. With all 24 as relays, on the same cores, three seeds took 8.0, 6.4 and 5.5 s.
-That harder case at first collapsed again. Each relay had let in other replays of what was waiting, and offered them all to each proposer, which passed them on. So a batch without a claim is now offered only if it is mostly not copies. It is [still marginal](bug-74-replays-collapse-the-chain.md).
+That harder case at first collapsed again. Each relay had let in other replays of what was waiting, and offered them all to each proposer, which passed them on. So a batch without a claim is now offered only if it is mostly not copies. It stayed marginal until relays could be [told to stop](bug-74-replays-collapse-the-chain.md).
 
 In the simulator, with 30 validators on 12 cores, `logjam` has no late row, and nor has `siege` at 3,000 a second without its members' floods, which the simulator can't play.
 
@@ -61,7 +61,7 @@ Honest load is untouched. On 200 equal stakes, with 150 relays, a burst of 12,00
 What lanes don't bound:
 
 - **Fresh instructions.** Faulty relays with a member's key can keep blocks full, as before. The window doesn't bind them, and the room of twelve blocks does.
-- **What an honest relay may send in vain,** such as others' bundles. A liar can send four blocks of that in each interval before it is left unread. It is hashed at most, and never checked. That is [bug 110](bug-110-false-bundles-are-read.md).
+- **What an honest relay may send in vain,** such as others' bundles. A liar can send four blocks of that in each interval before it is left unread. That is enough to stall machines with little to spare, and is [bug 110](bug-110-false-bundles-are-read.md).
 
 ## What a block owes
 

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
@@ -16,6 +18,8 @@ func TestReplaysThatAreTooOldDoNotUseUpTheirSendersShare(t *testing.T) {
 	for _, m := range w.machines {
 		m.storeOptions.Archive = false
 	}
+	w.expectLiars()
+	w.liars.launch(adversary.Plot{Accomplices: stake.SetOf(3)}, stake.SetOf(3))
 	w.warmUp()
 	victim, liar := w.machines[0], w.machines[3]
 	old, fresh := w.load.signedTransfer("old", 0), w.load.signedTransfer("fresh", 0)
@@ -30,8 +34,11 @@ func TestReplaysThatAreTooOldDoNotUseUpTheirSendersShare(t *testing.T) {
 	}
 	fresh.Stamp, fresh.encoded = dawn.Add(w.now).UnixMilli(), nil
 	w.desks.sign(&fresh)
-	expect(t, w, promisedWait, "the replays are held", func() bool { return victim.ledgerNode.ledger.PoolStats().PendingBatches >= 40 })
-	if victim.ledgerNode.ledger.Flooding([][]byte{fresh.encoded}) {
+	ledger := victim.ledgerNode.ledger
+	if w.runUntil(promisedWait, func() bool { return ledger.Flooding([][]byte{fresh.encoded}) }) {
 		t.Error("the member is turned away as overloaded")
+	}
+	if read := ledger.PoolStats().ReceivedBytes; read < 2*uint64(parameters.MaxBlockBytes) {
+		t.Errorf("only %d KB of replays have come", read>>10)
 	}
 }

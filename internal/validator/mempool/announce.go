@@ -43,16 +43,20 @@ func (p *Pool) announce() {
 		}
 	}
 	p.noteTold(digests...)
-	for some := range slices.Chunk(digests, maxRequests) {
-		p.tellAll(message{kind: kindAnnouncement, digests: some})
-	}
+	p.announceTo(digests, p.others)
 	p.planAnnouncement()
 }
 
-func (p *Pool) tellAll(m message) {
+func (p *Pool) announceTo(digests []chain.Hash, relays []stake.Index) {
+	for some := range slices.Chunk(digests, maxRequests) {
+		p.tell(message{kind: kindAnnouncement, digests: some}, relays)
+	}
+}
+
+func (p *Pool) tell(m message, relays []stake.Index) {
 	m.final = p.chain.final
 	payload := m.encode()
-	for _, relay := range p.others {
+	for _, relay := range relays {
 		p.config.Peers.Send(relay, payload)
 	}
 }

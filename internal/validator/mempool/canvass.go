@@ -53,7 +53,7 @@ func (p *Pool) Canvass(now time.Time) {
 	}
 	slices.Sort(m.fingerprints)
 	m.fingerprints = m.fingerprints[:min(len(m.fingerprints), maxCanvassed)]
-	p.tellAll(m)
+	p.tell(m, p.others)
 }
 
 // fingerprint shortens a digest to a quarter of its size. The salt keeps a batcher from making two batches with the

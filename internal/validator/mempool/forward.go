@@ -135,13 +135,23 @@ func (p *Pool) needsForwarders(batches []*Batch) bool {
 	return len(p.regions) > 0 && (size > smallCut || 3*p.busyBatchers() < len(p.others))
 }
 
+// sendDirectly sends the batches to each relay, or only announces them if it has asked for that.
 func (p *Pool) sendDirectly(batches []*Batch, to []stake.Index) {
+	wanting := slices.DeleteFunc(slices.Clone(to), p.isStoppedBy)
 	for _, batch := range batches {
 		payload := batchPayload(batch.Signed())
-		for _, relay := range to {
+		for _, relay := range wanting {
 			p.config.Peers.Send(relay, payload)
 		}
 	}
+	p.announceTo(digestsOf(batches), slices.DeleteFunc(slices.Clone(to), func(relay stake.Index) bool { return !p.isStoppedBy(relay) }))
+}
+
+func digestsOf(batches []*Batch) (digests []chain.Hash) {
+	for _, batch := range batches {
+		digests = append(digests, batch.Digest)
+	}
+	return digests
 }
 
 // broadcast sends a cut's batches to all the other relays. Those in first get them without a forwarder between. It
@@ -164,20 +174,24 @@ func (p *Pool) broadcast(batches []*Batch, first []stake.Index) (forwarded bool)
 		}
 		signed := p.sign(batches[:count])
 		for _, r := range p.regions {
-			p.sendToRegion(r, signed, served)
+			p.sendToRegion(r, signed, digestsOf(batches[:count]), served)
 		}
 		batches = batches[count:]
 	}
 	return true
 }
 
-func (p *Pool) sendToRegion(r *region, signed bundle, served stake.Set) {
+func (p *Pool) sendToRegion(r *region, signed bundle, digests []chain.Hash, served stake.Set) {
 	forwarders, next := p.onDuty(r)
 	rest := slices.DeleteFunc(slices.Clone(r.relays), func(relay stake.Index) bool { return served.Has(relay) || slices.Contains(forwarders, relay) })
 	p.shuffle(rest)
 	for i, forwarder := range forwarders {
-		signed.group = stake.SetOf(rest[i*len(rest)/len(forwarders) : (i+1)*len(rest)/len(forwarders)]...)
-		p.probe(forwarder, message{kind: kindBundle, bundle: signed})
+		group := rest[i*len(rest)/len(forwarders) : (i+1)*len(rest)/len(forwarders)]
+		if signed.group = stake.SetOf(group...); p.isStoppedBy(forwarder) {
+			p.announceTo(digests, append(slices.Clip(group), forwarder))
+		} else {
+			p.probe(forwarder, message{kind: kindBundle, bundle: signed})
+		}
 	}
 	for _, relay := range next {
 		if p.now.Sub(p.config.Health.HeardAt(relay)) > standbyPingInterval {
@@ -226,7 +240,8 @@ func (p *Pool) receiveBundle(from stake.Index, m message) {
 }
 
 // takeBundle reports whether a bundle is genuine and within its batcher's lane. A forwarder passes on only such a bundle,
-// and only if it has taken every batch in it, and passed none on before. So a batcher can't get a forwarder left unread.
+// and only if most of it is batches that it has taken, and has not passed on before. So a batcher can't get a forwarder
+// left unread with copies.
 func (p *Pool) takeBundle(from stake.Index, b bundle) bool {
 	size, smallest, own := 0, MaxSize, quota{source: b.batcher}
 	for _, data := range b.batches {
@@ -241,20 +256,37 @@ func (p *Pool) takeBundle(from stake.Index, b bundle) bool {
 		p.spill(from, size)
 		return false
 	}
-	isNew := from == b.batcher
 	for _, batch := range batches {
 		if p.receiveBatch(b.batcher, batch) != taken {
 			p.spill(from, batch.Size)
 		}
-		h := p.held.byDigest[batch.Digest]
-		if isNew = isNew && h != nil && !h.forwarded; isNew {
-			h.forwarded = true
-		}
 	}
-	if isNew {
+	if from == b.batcher && p.markForwarded(from, batches) {
 		p.passOn(b)
 	}
 	return true
+}
+
+// markForwarded records that a relay has asked for these batches to be passed on, and reports whether they are mostly new.
+// Anyone can put a batch in a bundle, and be quicker than its batcher. So a batch is new once from its batcher, and once from
+// all others.
+func (p *Pool) markForwarded(from stake.Index, batches []*Batch) (areNew bool) {
+	added, all := 0.0, 0.0
+	for _, batch := range batches {
+		all += laneCost(batch.Size)
+		h := p.held.byDigest[batch.Digest]
+		if h == nil {
+			continue
+		}
+		mark := &h.forwardedForOther
+		if from == batch.Batcher {
+			mark = &h.forwarded
+		}
+		if !*mark {
+			*mark, added = true, added+laneCost(batch.Size)
+		}
+	}
+	return 2*added > all
 }
 
 // open returns a bundle's batches, if it is genuine and its batcher's lane takes a batch of that size.

@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -12,7 +11,8 @@ import (
 //
 // Desks use few relays, so an honest relay often sends far more than its lane. It may, for as long as its batches hold
 // more fresh instructions than replays. Once its replays are ahead by the lane's depth it is wasteful, and what it sends
-// beyond the lane is dropped unchecked. If it goes on sending that, its link is left unread.
+// beyond the lane is dropped unchecked. It is then told to stop sending its batches unasked, and only announces them for a
+// while. If it goes on, its link is left unread.
 //
 // So a third of stake can make the others check about a block of replays in each interval, however fast it sends. Others
 // can make an honest relay look wasteful, by getting copies of its instructions in first. That relay keeps its lane,
@@ -26,8 +26,11 @@ const (
 	smallBatch, largePart = MaxSize / 8, 0.75
 	// leastLaneCost is what a batch takes of a lane however small it is, since each costs a packet and a write.
 	leastLaneCost = 2 << 10
-	// excessRate is how much more than its lane a relay may have read and dropped, as a fraction of the lane.
-	excessRate = 0.25
+	// wasteSample is how many of a batch's instructions are looked at, if it must wait for its check.
+	wasteSample = 16
+	// excessRate is how much more than its lane a relay may have read and dropped, as a fraction of the lane. It may have
+	// leastExcessRate blocks in each interval, if that is more, so that nobody is stopped for over two minutes or so.
+	excessRate, leastExcessRate = 0.25, 1.0 / 64
 	// An honest relay too can send what is dropped: late answers, what it passes on, and batches for which there is no room.
 	// It may send spareRate blocks of that in each interval, and spareDepth at once.
 	spareRate, spareDepth = 4, 8
@@ -36,15 +39,18 @@ const (
 // A lane is what one quota's batches have lately cost this relay. Its levels are in bytes, and drain at rate.
 type lane struct {
 	rate, depth float64
+	// excessRate is how fast excess drains.
+	excessRate float64
 	// warnedAt is when its relay was last sent a warning.
 	drainedAt, warnedAt time.Time
-	// settledAt is when a batch last came of which a good part had outcomes already.
-	settledAt time.Time
 	// used counts all the batches that were taken. wasted counts their replays less their fresh instructions, and so is
 	// usually negative.
 	used, wasted float64
 	// excess counts what was dropped by its sender's fault, and spare what was dropped otherwise.
 	excess, spare float64
+	// toldAt is when excess last rose from zero. excused is the part of excess that may have been on its way by then.
+	toldAt  time.Time
+	excused float64
 }
 
 // lane returns a quota's lane as it is now.
@@ -56,9 +62,10 @@ func (p *Pool) lane(q quota) *lane {
 	}
 	l.rate = p.blockRate() * p.laneShare(q.source)
 	l.depth = max(2*l.rate*p.blockInterval().Seconds(), leastDepth)
+	l.excessRate = max(excessRate*l.rate, leastExcessRate*p.blockRate())
 	seconds := max(p.now.Sub(l.drainedAt).Seconds(), 0)
 	drain := func(level, rate float64) float64 { return max(level-rate*seconds, min(level, 0)) }
-	l.used, l.wasted, l.excess = drain(l.used, l.rate), drain(l.wasted, l.rate), drain(l.excess, excessRate*l.rate)
+	l.used, l.wasted, l.excess = drain(l.used, l.rate), drain(l.wasted, l.rate), drain(l.excess, l.excessRate)
 	l.spare, l.drainedAt = drain(l.spare, spareRate*p.blockRate()), p.now
 	return l
 }
@@ -111,22 +118,46 @@ func (p *Pool) refuses(q quota, load int) bool {
 	return true
 }
 
-// weigh counts what a batch that has just been held has brought. If that makes its sender wasteful, its large batches that
-// wait for a check are dropped too.
-func (p *Pool) weigh(h *heldBatch) {
-	fresh, all := freshBytes(h.charges)
-	l, part := p.lane(h.quota()), float64(fresh)/float64(all)
-	if settled := slices.DeleteFunc(slices.Clone(h.answered), func(is bool) bool { return !is }); 4*len(settled) > len(h.Bodies) {
-		l.settledAt = p.now
+// presume returns the waste that a sample finds in a batch which must wait for its check, or zero if that is mostly fresh.
+//
+// Waste drains at the lane's rate. If only checks found it, a relay that checks more slowly than the liars' lanes carry would
+// never find them wasteful, and would go on reading all that they send. So would one that is catching up, and checks nothing.
+// What a relay passes on is spared, since that may be the copies that a proposer has just repacked for its block.
+func (p *Pool) presume(q quota, batch *Batch) float64 {
+	if q.passedOn || p.intake.uncheckedBytes < maxVerifications*verificationSize {
+		return 0
 	}
+	count, replays := min(len(batch.Bodies), wasteSample), 0
+	for i := range count {
+		start, end := i*len(batch.Bodies)/count, (i+1)*len(batch.Bodies)/count
+		if body := batch.Bodies[start+p.random.IntN(end-start)]; p.batchWith(p.held.key(body)) != nil || p.isAnsweredNow(body) {
+			replays++
+		}
+	}
+	return max(wasteOf(batch.Load, 1-float64(replays)/float64(count)), 0)
+}
+
+// wasteOf returns a batch's replays less its fresh instructions, given the part that is fresh.
+func wasteOf(load int, part float64) float64 { return laneCost(load)*(1-part) - float64(load)*part }
+
+// weigh counts what a batch that has just been held has brought, in place of what was presumed.
+func (p *Pool) weigh(a *arrival) {
+	fresh, all := freshBytes(a.charges)
+	p.blame(a.heldBatch, wasteOf(a.Load, float64(fresh)/float64(all))-a.presumed)
+}
+
+// blame counts some waste against a batch's sender. If that makes it wasteful, its large batches that wait for a check are
+// dropped.
+func (p *Pool) blame(h *heldBatch, bytes float64) {
+	l := p.lane(h.quota())
 	wasWasteful := l.isWasteful()
-	p.waste(h.quota(), laneCost(h.Load)*(1-part)-float64(h.Load)*part)
+	p.waste(h.quota(), bytes)
 	p.warn(h.source)
 	if !wasWasteful && l.isWasteful() {
 		p.dropWaiting(func(a *arrival) bool {
 			doomed := a.quota() == h.quota() && a.Load > smallBatch && a.namedAt <= p.chain.final && !p.isOffered(a.Digest)
 			if doomed {
-				p.waste(h.quota(), laneCost(a.Load))
+				p.waste(h.quota(), laneCost(a.Load)-a.presumed)
 			}
 			return doomed
 		})
@@ -159,21 +190,27 @@ func (p *Pool) spill(from stake.Index, size int) {
 	p.countDropped(from, size, &p.lane(quota{source: from}).spare, spareRate*p.blockRate(), spareDepth*float64(p.limits.block))
 }
 
-// exceed counts a message that was read in vain, and that an honest relay seldom sends. But an attacker can have
-// an honest relay batch copies of what waits, so a relay is at fault only if it has lately sent what has settled.
+// exceed counts a message that was read in vain, and that an honest relay sends only until it is told to stop.
+//
+// Nothing in the batches shows whether their sender is at fault, since an attacker can have an honest relay batch copies.
+// What shows it is that the sender goes on. So up to a block, which covers the largest cut, is excused for a moment,
+// or while batches may be queued in the links. The sender is told to stop until its excess has drained, so that nothing
+// adds up from one time to the next.
 func (p *Pool) exceed(from stake.Index, size int) {
-	if p.now.Sub(p.lane(quota{source: from}).settledAt) > maxWasteTime {
-		p.spill(from, size)
-	} else {
-		p.abuse(from, size)
+	l := p.lane(quota{source: from})
+	if l.excess == 0 {
+		l.toldAt = p.now
 	}
+	if p.now.Sub(l.toldAt) < stopGrace || p.isCongested() {
+		l.excused = min(l.excess+laneCost(size), float64(p.limits.block))
+	}
+	p.countDropped(from, size, &l.excess, l.excessRate, l.excused+l.depth)
+	length := time.Duration(l.excess / l.excessRate * float64(time.Second))
+	p.config.Peers.Send(from, message{kind: kindStop, stamp: uint64(length.Microseconds())}.encode())
 }
 
-// abuse counts a message that was read in vain by its sender's fault.
-func (p *Pool) abuse(from stake.Index, size int) {
-	l := p.lane(quota{source: from})
-	p.countDropped(from, size, &l.excess, excessRate*l.rate, l.depth)
-}
+// isStoppedBy reports whether a relay must be sent none of this relay's batches unasked.
+func (p *Pool) isStoppedBy(relay stake.Index) bool { return p.now.Before(p.stoppedUntil[relay]) }
 
 // countDropped raises a level. If that passes its depth, the sender is left unread until it has drained.
 func (p *Pool) countDropped(from stake.Index, size int, level *float64, rate, depth float64) {

@@ -1,10 +1,12 @@
 package mempool
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/openbug"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -43,6 +45,22 @@ func TestARelayThatSendsFalseBundlesWithoutPauseIsReadNoFasterThanItsLane(t *tes
 	payload, _ := w.batchOf(w.relays[1], w.settled(1)...)
 	payload = message{kind: kindBundle, bundle: bundle{batcher: 1, batches: [][]byte{payload[1:]}}}.encode()
 	w.every(20*ms, 10*second, func() { liar.sendTo(payload, victim) })
+	w.run(10 * second)
+	if read := int(victim.pool.Stats().ReceivedBytes); read > 3*victim.pool.limits.block {
+		t.Errorf("it read %d KB", read>>10)
+	}
+}
+
+func TestARelayThatSendsReplaysUnderAnothersNameIsReadNoFasterThanItsLane(t *testing.T) {
+	if openbug.Fails(t, 110, "it read") {
+		return
+	}
+	w := newStalledWorld(t, 40, smallBlocks)
+	victim, liar, junk := w.relays[0], w.relays[3], w.settled(1)
+	w.every(20*ms, 10*second, func() {
+		payload, _ := w.batchOf(w.relays[1], junk...)
+		liar.sendTo(payload, victim)
+	})
 	w.run(10 * second)
 	if read := int(victim.pool.Stats().ReceivedBytes); read > 3*victim.pool.limits.block {
 		t.Errorf("it read %d KB", read>>10)
@@ -133,18 +151,77 @@ func TestAnHonestRelayThatBatchesCopiesForManyMembersIsNotLeftUnread(t *testing.
 	}
 }
 
+// Nothing settles, so no batch shows that its sender is at fault.
+func TestARelayThatGoesOnCopyingWhatWaitsIsLeftUnread(t *testing.T) {
+	w := newStalledWorld(t, 24)
+	victim, liar, waiting := w.relays[0], w.relays[1], w.makeUpForAll(5)
+	w.every(100*ms, 10*second, func() {
+		payload, _ := w.batchOf(liar, waiting...)
+		liar.sendTo(payload, victim)
+	})
+	w.run(10 * second)
+	if read := int(victim.pool.Stats().ReceivedBytes); read > 2*victim.pool.limits.block/3 {
+		t.Errorf("it read %d KB", read>>10)
+	}
+}
+
+// A liar gets copies of all that a member gives an honest relay to the judge first, and some have settled by the time that
+// they come from that relay. With 40 relays the judge is now and then its forwarder.
+func TestAnHonestRelayStopsWhenToldAndSoIsNeverLeftUnread(t *testing.T) {
+	t.Parallel()
+	for _, relays := range []int{24, 40} {
+		for _, forgets := range []bool{false, true} {
+			w := newStalledWorld(t, relays)
+			judge, honest, liar := w.relays[0], w.relays[1], w.relays[2]
+			w.lose = func(_, to stake.Index, _ []byte) bool { return to > liar.index }
+			late, _ := w.batchOf(honest, w.settled(1)...)
+			honest.sendTo(late, judge)
+			w.every(second, 8*second, func() {
+				transfers := w.makeUpForAll(25)
+				for some := range slices.Chunk(transfers, 900) {
+					payload, _ := w.batchOf(liar, some...)
+					liar.sendTo(payload, judge)
+				}
+				honest.insist(transfers, func(*transfer) {})
+			})
+			if forgets {
+				w.every(100*ms, 10*second, func() { w.listUnknown(liar, judge, maxRemembered) })
+			}
+			w.run(10 * second)
+			if honest.pool.stoppedUntil[judge.index].IsZero() && !forgets || !judge.unread[honest.index].IsZero() {
+				t.Errorf("%d relays, forgetting (%t): it was not told to stop, or was left unread", relays, forgets)
+			}
+			small := w.makeUp(1, sound)
+			honest.submit(small)
+			w.until(5*second, "the judge gets its small batches", func() bool { return judge.holds(small) })
+		}
+	}
+}
+
+// listUnknown has a relay announce so many batches that nobody has.
+func (w *world) listUnknown(from, to *node, count int) {
+	digests := make([]chain.Hash, count)
+	for index := range digests {
+		w.serial++
+		binary.BigEndian.PutUint64(digests[index][:], w.serial)
+	}
+	from.pool.announceTo(digests, []stake.Index{to.index})
+}
+
 // Other relays have dropped the liar's batch, and must fetch a thousand replays for the sake of one transfer.
 func TestAProposerNamesNoBatchOfReplaysForOneFreshInstruction(t *testing.T) {
-	if openbug.Fails(t, 74, "for one transfer") {
-		return
-	}
 	w := newStalledWorld(t, 3)
 	proposer, liar := w.relays[0], w.relays[1]
 	payload, digest := w.batchOf(liar, append(w.settled(2), w.makeUp(1, sound))...)
-	liar.sendTo(payload, proposer)
+	liar.sendTo(payload, w.relays[0], w.relays[2])
 	w.run(second)
-	if slices.Contains(proposer.pool.Select(w.now, nil), digest) {
+	selected := proposer.pool.Select(w.now, nil)
+	if slices.Contains(selected, digest) {
 		t.Error("it names a full batch for one transfer")
+	}
+	w.run(second)
+	if judge, block := w.relays[2].pool, w.blockOf(1, selected...); judge.Holds(block) != chain.Held || judge.Censors(block, nil, w.now) {
+		t.Error("another relay lacks the block's batches, or finds that it leaves the transfer out")
 	}
 }
 
@@ -225,5 +302,69 @@ func TestLiarsCannotGetAForwarderLeftUnreadByPaddingTheirBundles(t *testing.T) {
 	w.run(6 * second)
 	if read := int(judge.pool.Stats().ReceivedBytes); len(judge.unread) > 0 || read > 2*judge.pool.limits.block {
 		t.Errorf("it read %d KB, and left %v unread", read>>10, judge.unread)
+	}
+}
+
+// Together the liars' lanes carry more than the slow relay checks, and one that is catching up checks nothing.
+func TestARelayThatIsBehindWithItsChecksStillLeavesReplayersUnread(t *testing.T) {
+	for _, way := range []string{"slow", "catching up"} {
+		for _, hasSettled := range []bool{true, false} {
+			w := newStalledWorld(t, 13, smallBlocks)
+			victim, honest, liars, junk := w.relays[0], w.relays[1], w.relays[9:], w.settled(1)
+			victim.slowness, victim.catchingUp = 400, way == "catching up"
+			for _, one := range junk {
+				one.final = hasSettled
+			}
+			w.every(50*ms, 5*second, func() {
+				for _, liar := range liars {
+					payload, _ := w.batchOf(liar, junk...)
+					liar.sendTo(payload, victim)
+				}
+			})
+			var fresh []chain.Hash
+			w.every(500*ms, 5*second, func() { fresh = append(fresh, w.plant(honest, 900, sound, victim)) })
+			w.run(6 * second)
+			if waiting := victim.pool.intake.uncheckedBytes; waiting > 4*victim.pool.limits.block {
+				t.Errorf("%s, settled (%t): %d KB wait for a check", way, hasSettled, waiting>>10)
+			}
+			if len(victim.unread) != len(liars) {
+				t.Errorf("%s, settled (%t): it left %d relays unread", way, hasSettled, len(victim.unread))
+			}
+			if !victim.unread[honest.index].IsZero() || slices.ContainsFunc(fresh, func(digest chain.Hash) bool { return !victim.pool.has(digest) }) {
+				t.Errorf("%s, settled (%t): it held an honest relay to its lane", way, hasSettled)
+			}
+		}
+	}
+}
+
+// The liar has had the batch first, and signs a bundle of it, with nobody to pass that on to.
+func TestALiarCannotKeepAForwarderFromPassingOnABatchersBundle(t *testing.T) {
+	w := newStalledWorld(t, 40)
+	judge, batcher, forwarder, liar := w.relays[0], w.relays[1], w.relays[3], w.relays[6]
+	payload, digest := w.batchOf(batcher, w.makeUp(1, sound))
+	batch, _ := Decode(payload[1:])
+	liar.sendTo(message{kind: kindBundle, bundle: liar.pool.sign([]*Batch{batch})}.encode(), forwarder)
+	signed := batcher.pool.sign([]*Batch{batch})
+	signed.group.Add(judge.index)
+	batcher.sendTo(message{kind: kindBundle, bundle: signed}.encode(), forwarder)
+	if w.run(second); !judge.has(digest) {
+		t.Error("it was not passed on")
+	}
+}
+
+// A proposer passes on what its canvass has brought in. A liar has had the forwarder pass on one tiny batch of those before.
+func TestOneTinyOldBatchDoesNotKeepABundleFromBeingPassedOn(t *testing.T) {
+	w := newStalledWorld(t, 40)
+	judge, proposer, forwarder, liar := w.relays[0], w.relays[1], w.relays[3], w.relays[6]
+	payload, _ := w.batchOf(w.relays[2], w.makeUp(1, sound))
+	tiny, _ := Decode(payload[1:])
+	payload, digest := w.batchOf(w.relays[2], w.makeUpForAll(1)...)
+	rare, _ := Decode(payload[1:])
+	liar.sendTo(message{kind: kindBundle, bundle: liar.pool.sign([]*Batch{tiny})}.encode(), forwarder)
+	signed := proposer.pool.sign([]*Batch{tiny, rare})
+	signed.group.Add(judge.index)
+	proposer.sendTo(message{kind: kindBundle, bundle: signed}.encode(), forwarder)
+	if w.run(second); !judge.has(digest) {
+		t.Error("it was not passed on")
 	}
 }

@@ -66,6 +66,8 @@ const (
 	maxWasteTime = 30 * time.Second
 	// warningInterval is how often a relay is told that it is wasteful.
 	warningInterval = time.Second
+	// stopGrace is ample for a relay to hear that it must stop, and for what it had sent by then to be read.
+	stopGrace = time.Second
 	// maxUnread is the longest that a relay's link is left unread for one message.
 	maxUnread = 2 * time.Second
 	// stallTime without a final block makes a relay turn submissions away, so that a stall

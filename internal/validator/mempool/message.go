@@ -26,13 +26,15 @@ const (
 	kindCanvass                         // I am about to propose, and have these
 	kindOffer                           // your canvass lacks these
 	kindWarning                         // too much of what you send is replays
+	kindStop                            // I have dropped your batches, so only announce them for a while
 	kindCount
 )
 
 // message has the fields of every kind but kindBatch, which is the batch and no more.
 type message struct {
 	kind kind
-	// stamp is the time of an inventory or a bundle by its sender's clock. The acknowledgement returns it.
+	// stamp is the time of an inventory or a bundle by its sender's clock. The acknowledgement returns it. In
+	// kindStop it is a length of time.
 	stamp uint64
 	// final is the final height of its sender.
 	final   uint64

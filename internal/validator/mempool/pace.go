@@ -101,7 +101,7 @@ func (p *Pool) mayBeInLinks(digest chain.Hash) bool {
 		return false
 	}
 	if p.requests.of[digest].missedAt.IsZero() {
-		p.requests.update(digest, func(r *requested) { r.missedAt = p.now })
+		p.updateRequest(digest, func(r *requested) { r.missedAt = p.now })
 	}
 	r := p.requests.of[digest]
 	gap := min(max(2*r.madeAt.Sub(r.missedAt), leastCongestedGap), mostCongestedGap)

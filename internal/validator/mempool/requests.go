@@ -30,6 +30,8 @@ const (
 type requests struct {
 	of      map[chain.Hash]requested
 	repeats *rate.Limiter
+	// forgottenAt is when all of those were last forgotten, for want of room.
+	forgottenAt time.Time
 }
 
 // requested is what is remembered of the requests for one batch.
@@ -42,16 +44,24 @@ type requested struct {
 }
 
 func newRequests() requests {
-	return requests{map[chain.Hash]requested{}, rate.NewLimiter(repeatRate, repeatBurst)}
+	return requests{of: map[chain.Hash]requested{}, repeats: rate.NewLimiter(repeatRate, repeatBurst)}
 }
 
-func (r requests) update(digest chain.Hash, change func(*requested)) {
+func (p *Pool) updateRequest(digest chain.Hash, change func(*requested)) {
+	r := &p.requests
 	known, found := r.of[digest]
 	if !found && len(r.of) >= maxRemembered {
 		clear(r.of)
+		r.forgottenAt = p.now
 	}
 	change(&known)
 	r.of[digest] = known
+}
+
+// mayHaveRequested reports whether a batch that has come may be an answer. A liar can make this relay forget its requests, by
+// listing thousands of batches, and an honest relay must not be blamed for answering them.
+func (p *Pool) mayHaveRequested(digest chain.Hash) bool {
+	return !p.requests.of[digest].madeAt.IsZero() || p.now.Sub(p.requests.forgottenAt) < maxWasteTime
 }
 
 // mayRepeat reports whether a batch that was last requested at that time may be requested again. That uses up one of
@@ -68,7 +78,7 @@ func (p *Pool) takeTurns(f *fetch, missing []chain.Hash) (due []chain.Hash) {
 			continue
 		}
 		if last := p.requests.of[digest].fetchedAt; p.now.Sub(last) >= minFetchWait+2*p.lag() && (p.mayRepeat(last) || f.spendRepeat()) {
-			p.requests.update(digest, func(r *requested) { r.fetchedAt = p.now })
+			p.updateRequest(digest, func(r *requested) { r.fetchedAt = p.now })
 			due = append(due, digest)
 		}
 	}
@@ -97,7 +107,7 @@ func (p *Pool) mayRequestListed(from stake.Index, digest chain.Hash) bool {
 
 func (p *Pool) request(from stake.Index, digests []chain.Hash) {
 	for _, digest := range digests {
-		p.requests.update(digest, func(r *requested) { r.madeAt = p.now })
+		p.updateRequest(digest, func(r *requested) { r.madeAt = p.now })
 	}
 	for some := range slices.Chunk(digests, maxDigests) {
 		p.config.Peers.Send(from, message{kind: kindRequest, digests: some}.encode())

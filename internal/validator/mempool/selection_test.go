@@ -131,8 +131,8 @@ func TestAMemberGetsItsShareOfABlockHoweverItsTransfersArePacked(t *testing.T) {
 		w.run(4 * second)
 		_, served := w.expectHonestBlock()
 		given := slices.DeleteFunc(slices.Clone(w.transfers), func(one *transfer) bool { return one.member != 1 || !served[one] })
-		if len(given) < len(dense) {
-			t.Errorf("with tiny batches (%t), the member is given %d transfers", isTiny, len(given))
+		if len(given) < len(dense) || isTiny && !served[dense[0]] {
+			t.Errorf("with tiny batches (%t), the member is given %d transfers, or not the dense ones", isTiny, len(given))
 		}
 	}
 }
@@ -211,6 +211,17 @@ func TestAProposerRepacksWhatWaitsInTooManyBatches(t *testing.T) {
 	if _, served := w.expectHonestBlock(); len(served) != len(transfers) {
 		t.Errorf("the block has %d of %d transfers", len(served), len(transfers))
 	}
+}
+
+// The repacked batches are all copies, and come faster than they are checked.
+func TestHalfABlockThatAProposerHasRepackedNeedNotBeFetched(t *testing.T) {
+	w := newStalledWorld(t, 14, smallBlocks)
+	transfers := w.makeUpForAll(36)
+	w.sendSingly(w.relays[2], transfers[:len(transfers)/2])
+	w.sendSingly(w.relays[3], transfers[len(transfers)/2:])
+	w.run(6 * second)
+	w.after(35*ms, func() { w.plantMany(4, 900, w.relays[4], w.relays[1]) })
+	w.expectHonestBlock()
 }
 
 func TestAProposerRepacksNoMoreThanItMust(t *testing.T) {

@@ -26,11 +26,15 @@ func (p *Pool) askAgainAbout(h *heldBatch) {
 func (p *Pool) sampleWaiting() {
 	for _, h := range p.held.pending() {
 		for start := 0; start < len(h.Bodies) && h.askedAt < p.chain.final; start += sampleStride {
-			var in instruction.Instruction
 			index := start + p.random.IntN(min(sampleStride, len(h.Bodies)-start))
-			if !p.isSpent(h, index) && in.ParseBody(h.Bodies[index]) == nil && p.config.Answered(&in) {
+			if !p.isSpent(h, index) && p.isAnsweredNow(h.Bodies[index]) {
 				p.askAgainAbout(h)
 			}
 		}
 	}
+}
+
+func (p *Pool) isAnsweredNow(body []byte) bool {
+	var in instruction.Instruction
+	return in.ParseBody(body) == nil && p.config.Answered(&in)
 }
