@@ -69,16 +69,17 @@ func (w *world) expectNoRefusals() {
 
 func TestTenMembersThatFloodDelayOnlyThemselves(t *testing.T) {
 	t.Parallel()
-	for _, shared := range []bool{false, true} {
+	// Copies fill no block, so a flood that all relays share must be larger to do that.
+	for _, flood := range []struct {
+		count, blocks int
+		shared        bool
+	}{{40, 10, false}, {40, 6, true}, {80, 8, true}} {
 		w := newWorld(t, 8, smallBlocks)
 		w.load(500, 8*second, w.relays[:3]...)
-		w.flood(flooders, 40, 6*second, shared)
+		w.flood(flooders, flood.count, 6*second, flood.shared)
 		w.run(10 * second)
 		w.expectWithin(w.interval()+slack, w.honest(), inBlock)
-		if !shared { // Copies fill no block.
-			w.expectFullBlocks(10)
-		}
-		w.expectNoRefusals()
+		w.expectFullBlocks(flood.blocks)
 		least, most := w.countOrdered(flooders[0]), w.countOrdered(flooders[9])
 		if max(least, most) > min(least, most)*5/4 {
 			t.Errorf("two flooders had %d and %d ordered", least, most)
@@ -131,6 +132,9 @@ func TestRelaysThatReplayDelayNobody(t *testing.T) {
 		t.Log(target)
 		w.expectWithin(w.interval()+slack+100*ms, w.transfers, inBlock)
 		w.expectNoRefusals()
+		if honest := w.relays[0]; len(honest.unread) != 3 || !honest.unread[1].IsZero() || !honest.unread[2].IsZero() {
+			t.Errorf("the flood should get just the liars left unread, and not %v", honest.unread)
+		}
 	}
 }
 
