@@ -178,7 +178,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [71](bug-71-what-a-revoked-key-could-still-do.md) | a revoked key still read later blocks, and a thief's serial blocked an operator's new key | mended |
 | [72](bug-72-denial-of-service.md) | nine ways to deny service | mended |
 | [73](bug-73-wrong-clocks.md) | with 30% away, wrong clocks on 6% stopped all transfers | mended |
-| [74](bug-74-replays-collapse-the-chain.md) | replays from 29% of stake leave most rows unanswered | **open** |
+| [74](bug-74-replays-collapse-the-chain.md) | replays from 29% of stake leave most rows unanswered | mended |
 | [75](bug-75-a-censor-holds-a-member-back.md) | a censor held a member to three transfers a block | mended |
 | [76](bug-76-outlast-canvass.md) | `outlast-canvass` takes over 10 s | mended |
 | [77](bug-77-collapse-on-crowded-machines.md) | mass returns on crowded machines, and too little bandwidth | **open** |
@@ -221,6 +221,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [114](bug-114-busy-member-refused.md) | a busy member's trades were refused on a nearly empty ledger | mended |
 | [120](bug-120-a-days-last-movements.md) | a statement of a day that had just ended lacked its last movements | mended |
 | [121](bug-121-a-healthy-archive-with-a-gap.md) | an archive said that it was healthy while it lacked its history | mended |
+| [122](bug-122-a-transfer-shares-a-censors-batch.md) | a transfer that shares a batch with a censor's own is owed nothing | **open** |
 | [123](bug-123-settled-but-called-refused.md) | a payment that had settled was answered `ref already used` | mended |
 | [124](bug-124-a-repeated-release.md) | a repeated release undid a later hold, on a trade that was older than the gateway | mended |
 | [125](bug-125-a-partial-release.md) | a release of part of a trade released all of it | mended |

@@ -12,4 +12,8 @@ One member thus holds 24 of an honest batcher's numbers. Each further member is 
 **Fix.** None yet. No reserve of a fixed size is enough, so a batcher must be able to take a number back. A claim could name the height at which it was made, and count only for the next few blocks, both for what is owed and for doubles.
 That changes the format, and judges and proposers who are a height apart must still agree.
 
+We worked that design out, and did not build it. Judges need not agree on a height, if a double is two claims with the same number *and* date, and a judge insists only on a claim that has not lapsed by its own tip.
+But each date that still counts adds to what a liar can make a proposer fetch, so a batcher could have only about one new number for each block. All that it batches again would share that one batch, and two keys are enough to make a block
+[owe such a batch nothing](bug-122-a-transfer-shares-a-censors-batch.md). The test would pass, and the censor would go on. So that bug must be mended first.
+
 **Test.** `TestACensorWithManyMembersKeysCannotUseUpABatchersNumbers`

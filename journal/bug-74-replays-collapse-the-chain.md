@@ -30,6 +30,7 @@ The sample at first took in what a relay passes on too, and then dropped honest 
 | With the sample and repacking | 3,246 | 11.7 s | 8 |
 | With stops too, but a whole block excused however late it comes, for 30 s | 89,861 | | 3 |
 | **With a block excused for only 1 s** | 0 | 6.4 s | 0 |
+| The same, as it is now | 0 | 7.0 s | 0 |
 | No attack, for 26 s | 0 | 3.9 s | 0 |
 
 Five more draws of the computers' speeds, played to the end of the first burst at least, had no late row, and 5.9 s at worst. In each, up to five ledger nodes fell behind in that burst. In the one that was played on, they were back by 25 s.

@@ -20,7 +20,7 @@ import (
 //
 // Once a final block has held a double, every relay has seen it, so its batcher's claims are void for a while and no block
 // need show another. Nobody is banned, since an honest batcher can make a double when it restarts or a block is
-// replaced. Its desks' other relays then make the claims: see isWronged.
+// replaced. Its desks' other relays then make the claims: see wrongedBy.
 //
 // A signature is checked only when a judgement turns on it, which is seldom.
 

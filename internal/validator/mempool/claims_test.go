@@ -194,3 +194,40 @@ func TestANumberIsNotUsedAgainWhileItsExpiredBatchIsStillFresh(t *testing.T) {
 		t.Errorf("once its transfer is final, only %v are free", free)
 	}
 }
+
+// shareABatch has a censor's members each give a quiet relay a few transfers, which then share a batch with the victim's one.
+// The censor fills each block with one of those members' transfers, so the batch ranks too high to be owed a place.
+func shareABatch(t *testing.T, plotters ...uint64) {
+	w := newStalledWorld(t, 3, smallBlocks)
+	judge, batcher, censor := w.relays[0], w.relays[1], w.relays[2]
+	batcher.submit(w.makeUp(members-1, sound))
+	for _, plotter := range plotters {
+		batcher.insist(w.makeUpFor(plotter, 3), func(*transfer) {})
+	}
+	var branch []*chain.Block
+	for turn := range 2 {
+		w.run(500 * ms)
+		var stuffing []chain.Hash
+		for range 5 {
+			payload, digest := w.numberedBatchOf(censor, MaxClaims, w.makeUpFor(plotters[turn%len(plotters)], 900)...)
+			censor.sendTo(payload, judge, batcher)
+			stuffing = append(stuffing, digest)
+		}
+		w.run(second)
+		block := w.blockOf(uint64(len(branch)+1), stuffing...)
+		if isRefused := judge.pool.Censors(block, branch, w.now); isRefused != (turn == 1) {
+			t.Fatalf("whether block %d may leave the victim's transfer out is %t", turn+1, !isRefused)
+		}
+		branch = append(slices.Clip(branch), block, w.blockOf(block.Height+1))
+		w.everywhere(func(n *node) { n.pool.Ratified(w.now, branch) })
+	}
+}
+
+func TestATransferThatSharesABatchWithACensorsOwnIsLeftOutOnlyOnce(t *testing.T) { shareABatch(t, 1) }
+
+func TestATransferIsLeftOutOnlyOnceThoughACensorsMembersShareItsBatchesInTurn(t *testing.T) {
+	if openbug.Fails(t, 122, "whether block 2 may leave") {
+		return
+	}
+	shareABatch(t, 1, 2)
+}

@@ -18,7 +18,7 @@ type submission struct {
 	// letDown says that this relay once gave up on a batch that had the instruction. From then on it relies only on
 	// its own batches for this instruction.
 	letDown bool
-	// wronged says that it is queued because a block has left it out for want of a claim.
+	// wronged says that it is queued because a block has left it out: see wrongedBy.
 	wronged  bool
 	isQueued bool
 	waiters  []*waiter
