@@ -219,6 +219,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [112](bug-112-a-poll-outvoted-right-clocks.md) | a poll outvoted right clocks, and a day that had ended stayed open | **open** |
 | [113](bug-113-many-members-use-up-claims.md) | a censor with several members' keys can use up a batcher's claims | **open** |
 | [114](bug-114-busy-member-refused.md) | a busy member's trades were refused on a nearly empty ledger | mended |
+| [115](bug-115-priority-with-both-legs.md) | a trade of top priority that had lacked both legs lost its cash | **open** |
+| [116](bug-116-a-part-that-became-cheaper.md) | a part that the buyer could pay for never settled | mended |
+| [117](bug-117-priority-in-a-backlog.md) | priority was ignored when more trades fell due than a cycle takes | mended |
+| [118](bug-118-two-revocations.md) | an agreed trade was cancelled when both sides revoked their keys at once | mended |
+| [119](bug-119-a-circle-after-a-suspension.md) | a circle was not netted once its suspended member was back | mended |
 | [120](bug-120-a-days-last-movements.md) | a statement of a day that had just ended lacked its last movements | mended |
 | [121](bug-121-a-healthy-archive-with-a-gap.md) | an archive said that it was healthy while it lacked its history | mended |
 | [122](bug-122-a-transfer-shares-a-censors-batch.md) | a transfer that shares a batch with a censor's own is owed nothing | **open** |

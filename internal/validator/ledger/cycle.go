@@ -44,6 +44,9 @@ const (
 	retryWork, hurriedRetryWork = 16, 4
 )
 
+// outOfTurnShares divides Limits.Work into the allowance that each member has for retries out of turn.
+const outOfTurnShares = 8
+
 // maxFollowWork bounds the search from one trade, and with it the circles that are found among very many trades.
 const maxFollowWork = 256
 
@@ -99,10 +102,12 @@ func (x *execution) cycle() {
 func (x *execution) takeTimetable() (due []*trade) {
 	r := x.register
 	pivots := make([]timetableKey, len(r.shares))
+	for member := range pivots {
+		pivots[member] = timetableHead(uint32(member), instruction.Top)
+	}
 	r.timetableTurn = r.inTurn(r.timetableTurn, timetableWork*x.ledger.Limits.Work, func(s *share) bool { return s.open > 0 }, func(member uint32) (work int, more bool) {
-		pivots[member][0] = uint64(member)
-		next, found := x.queues.timetable.seek(pivots[member])
-		if !found || next.member() != member || next.time() > x.block.Time {
+		next, found := x.queues.seekTimetable(pivots[member], x.block.Time)
+		if !found {
 			return 0, false
 		}
 		pivots[member] = next.successor()
@@ -196,6 +201,9 @@ func (x *execution) sweep(c *candidates) {
 		t := r.trade(next.number())
 		s.swept = t.shortEntry()
 		s.unswept--
+		if x.isOverpriced(t) {
+			c.add(t)
+		}
 		work = 1 + x.follow(c, t)
 		spent += work
 		return work, s.unswept > 0

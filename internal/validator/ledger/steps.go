@@ -32,12 +32,7 @@ func (x *execution) try(t *trade, near hints) (instruction.Outcome, instruction.
 	if x.members.list[t.seller.member].suspended || x.members.list[t.buyer.member].suspended {
 		return instruction.MemberSuspended, t.progress()
 	}
-	part := t.remaining()
-	if t.partial {
-		if held := x.balance(positionKey{t.seller, t.bond}); held < part.Quantity && held >= t.leastPart() {
-			part = t.part(held)
-		}
-	}
+	part := x.deliverable(t)
 	switch outcome := x.settle(&exchange{t.kind, t.seller.near(near.seller), t.buyer.near(near.buyer), t.bond, t.cash, part}); {
 	case outcome == instruction.Settled:
 		return t.book(part)
@@ -49,6 +44,17 @@ func (x *execution) try(t *trade, near hints) (instruction.Outcome, instruction.
 		return outcome, t.progress()
 	}
 	return t.step, t.progress()
+}
+
+// deliverable returns what a try would settle: all that is left, or the part that the seller holds if the trade allows that.
+func (x *execution) deliverable(t *trade) instruction.Movement {
+	left := t.remaining()
+	if t.partial {
+		if held := x.balance(positionKey{t.seller, t.bond}); held < left.Quantity && held >= t.leastPart() {
+			return t.part(held)
+		}
+	}
+	return left
 }
 
 // book adds a part that has just moved to the trade's total, and returns the trade's outcome: Settled or PartlySettled.
