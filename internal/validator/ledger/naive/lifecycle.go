@@ -111,6 +111,9 @@ func (t *trade) sidesOf(member uint64) (sides instruction.Sides) {
 	return sides & t.agreed()
 }
 
+// isOneMembers reports whether only one member has signed for a trade.
+func (t *trade) isOneMembers() bool { return t.sidesOf(t.sides[0].Sender()) == t.agreed() }
+
 func (n *Ledger) due(t *trade) int64 { return n.onBusinessDay(t.terms().Schedule.Due) }
 
 func (n *Ledger) onBusinessDay(due int64) int64 {
@@ -254,20 +257,29 @@ func (t *trade) allowsParts() bool {
 	return t.terms().From != t.terms().To && t.all(func(s instruction.Schedule) bool { return s.Partial })
 }
 
-func (n *Ledger) try(t *trade, partial bool) (instruction.Outcome, instruction.Movement) {
-	whole, total := t.terms(), &t.progress.Total
-	least := func() uint64 {
-		if partial {
-			return min(whole.Quantity-total.Quantity, (whole.Quantity+99)/100)
-		}
-		return whole.Quantity
+// least returns the fewest securities with which a trade can go on.
+func (t *trade) least(partial bool) uint64 {
+	whole := t.terms().Quantity
+	if partial {
+		return min(whole-t.progress.Total.Quantity, (whole+99)/100)
 	}
+	return whole
+}
+
+// nextPart returns the transfer that a try attempts.
+func (n *Ledger) nextPart(t *trade, partial bool) instruction.Instruction {
+	whole, total := t.terms(), t.progress.Total
 	part := whole
 	part.Quantity, part.Amount = whole.Quantity-total.Quantity, whole.Amount-total.Amount
-	if held := n.positions[position{whole.From, whole.ISIN}]; held >= least() && held < part.Quantity {
+	if held := n.positions[position{whole.From, whole.ISIN}]; held >= t.least(partial) && held < part.Quantity {
 		paid := new(big.Int).Mul(big.NewInt(int64(whole.Amount)), big.NewInt(int64(total.Quantity+held)))
 		part.Quantity, part.Amount = held, paid.Div(paid, big.NewInt(int64(whole.Quantity))).Uint64()-total.Amount
 	}
+	return part
+}
+
+func (n *Ledger) try(t *trade, partial bool) (instruction.Outcome, instruction.Movement) {
+	whole, total, part := t.terms(), &t.progress.Total, n.nextPart(t, partial)
 	outcome := instruction.MemberSuspended
 	if !n.suspended(t) {
 		n.noting(func() { outcome = n.settle(part) })
@@ -278,10 +290,10 @@ func (n *Ledger) try(t *trade, partial bool) (instruction.Outcome, instruction.M
 		moved = instruction.Movement{Quantity: part.Quantity, Amount: part.Amount}
 		total.Quantity, total.Amount = total.Quantity+part.Quantity, total.Amount+part.Amount
 		if total.Quantity < whole.Quantity {
-			outcome, t.step, t.need = instruction.PartlySettled, instruction.AwaitingSecurities, least()
+			outcome, t.step, t.need = instruction.PartlySettled, instruction.AwaitingSecurities, t.least(partial)
 		}
 	case outcome == instruction.ShortOfSecurities && waits:
-		outcome, t.step, t.need = instruction.AwaitingSecurities, instruction.AwaitingSecurities, least()
+		outcome, t.step, t.need = instruction.AwaitingSecurities, instruction.AwaitingSecurities, t.least(partial)
 	case outcome == instruction.ShortOfCash && waits:
 		outcome, t.step, t.need = instruction.AwaitingCash, instruction.AwaitingCash, part.Amount
 	}
@@ -390,10 +402,10 @@ func (n *Ledger) catchUp(t *trade) bool {
 	switch {
 	case n.overdue(t):
 		n.step(t, instruction.Lapsed)
-	case t.revoked == t.agreed():
+	case t.revoked != 0 && t.isOneMembers():
 		n.step(t, instruction.Cancelled)
 	case t.revoked != 0:
-		if t.revoked == t.progress.Cancelling {
+		if t.revoked&t.progress.Cancelling != 0 {
 			n.addLeaf(*t.request, instruction.Cancelled)
 			n.refs.noteUse(*t.request)
 			t.request, t.progress.Cancelling = nil, 0

@@ -42,7 +42,7 @@ func (n *Ledger) where(is func(*trade) bool) []*trade {
 	return slices.DeleteFunc(slices.Clone(n.trades), func(t *trade) bool { return !is(t) })
 }
 
-// noting notes which positions a change credits, of those that trades lacked before it.
+// noting notes whether a change moves any position, and which it credits of those that trades lacked before it.
 func (n *Ledger) noting(change func()) {
 	var lacked []position
 	for _, t := range n.where((*trade).isShort) {
@@ -55,11 +55,9 @@ func (n *Ledger) noting(change func()) {
 	before := maps.Clone(n.positions)
 	change()
 	for at, quantity := range n.positions {
-		if quantity > before[at] {
-			n.changedSinceSweep = true
-			if slices.Contains(lacked, at) {
-				n.credited[at] = true
-			}
+		n.changedSinceSweep = n.changedSinceSweep || quantity != before[at]
+		if quantity > before[at] && slices.Contains(lacked, at) {
+			n.credited[at] = true
 		}
 	}
 }
@@ -114,6 +112,14 @@ func (n *Ledger) timetableTime(t *trade) int64 {
 	return n.lapse(t) + 1
 }
 
+// priorityAsDue puts a trade that is about to lapse with the rest, whatever its priority.
+func (t *trade) priorityAsDue() instruction.Priority {
+	if t.step == instruction.AwaitingDate {
+		return t.priority()
+	}
+	return instruction.Normal
+}
+
 func (n *Ledger) byPrecedence(a, b *trade) int {
 	return cmp.Or(cmp.Compare(b.priority(), a.priority()), cmp.Compare(a.day, b.day), cmp.Compare(b.terms().Amount, a.terms().Amount),
 		cmp.Compare(b.terms().Quantity, a.terms().Quantity), slices.Index(n.trades, a)-slices.Index(n.trades, b))
@@ -122,7 +128,9 @@ func (n *Ledger) byPrecedence(a, b *trade) int {
 func (n *Ledger) cycle() {
 	due := slices.DeleteFunc(n.inTurn(func(member uint64) []*trade {
 		timetable := n.where(func(t *trade) bool { return t.sides[0].Sender() == member && n.timetableTime(t) <= n.now })
-		slices.SortStableFunc(timetable, func(a, b *trade) int { return cmp.Compare(n.timetableTime(a), n.timetableTime(b)) })
+		slices.SortStableFunc(timetable, func(a, b *trade) int {
+			return cmp.Or(cmp.Compare(b.priorityAsDue(), a.priorityAsDue()), cmp.Compare(n.timetableTime(a), n.timetableTime(b)))
+		})
 		return timetable
 	}), n.catchUp)
 	slices.SortFunc(due, n.byPrecedence)
@@ -130,17 +138,28 @@ func (n *Ledger) cycle() {
 		n.tryDue(due[0])
 	}
 	n.retry()
-	var putOff []*trade
+	var taken, putOff []*trade
 	if len(due) > 0 || n.changedSinceSweep {
-		var taken []*trade
+		for _, t := range n.trades {
+			n.reprice(t)
+		}
 		taken, putOff = n.pick(append(n.where((*trade).isShort), due...))
-		n.changedSinceSweep = len(putOff) > 0
 		n.net(taken)
 	}
 	for _, t := range due {
 		if slices.Contains(n.trades, t) && (t.waits() || !slices.Contains(putOff, t) || n.now > n.lapse(t)) {
 			n.tryDue(t)
 		}
+	}
+}
+
+// reprice has a trade that waits for the price of a part wait for less, if a try would now cost less.
+func (n *Ledger) reprice(t *trade) {
+	if t.step != instruction.AwaitingCash || !t.allowsParts() {
+		return
+	}
+	if part := n.nextPart(t, true); part.Quantity <= n.positions[t.legs()[0].from] && part.Amount < t.need {
+		t.need, n.credited[t.lacks()] = max(part.Amount, 1), true
 	}
 }
 
@@ -184,10 +203,27 @@ func (n *Ledger) tryShort(t *trade) {
 }
 
 func (n *Ledger) tryDue(t *trade) {
+	n.tryOutOfTurn(t.priority())
 	for n.givesWayTo(t) != nil {
 		n.tryShort(n.givesWayTo(t))
+		n.tryOutOfTurn(t.priority())
 	}
 	n.proceed(t)
+}
+
+// tryOutOfTurn tries the covered trades above a priority, until there are none.
+func (n *Ledger) tryOutOfTurn(above instruction.Priority) {
+	admission := func(t *trade) int { return slices.Index(n.admitted, t.lacks().account.Member) }
+	for {
+		covered := n.where(func(t *trade) bool { return n.isCovered(t) && t.priority() > above })
+		if len(covered) == 0 {
+			return
+		}
+		first := slices.MinFunc(covered, func(a, b *trade) int {
+			return cmp.Or(cmp.Compare(b.priority(), a.priority()), admission(a)-admission(b), n.byPosition(a.lacks(), b.lacks()))
+		})
+		n.tryShort(n.firstCovered(first.lacks()))
+	}
 }
 
 func (n *Ledger) proceed(t *trade) {
@@ -205,6 +241,7 @@ func (n *Ledger) isCovered(t *trade) bool { return t.isShort() && t.need <= n.po
 
 func (n *Ledger) retry() {
 	for turn := 0; len(n.credited) > 0; turn++ {
+		n.tryOutOfTurn(instruction.Normal)
 		own := slices.DeleteFunc(slices.Collect(maps.Keys(n.credited)), func(at position) bool { return at.account.Member != n.admitted[turn%len(n.admitted)] })
 		if len(own) == 0 {
 			continue
@@ -224,6 +261,7 @@ func (n *Ledger) retry() {
 // pick shares package netting with the real ledger. We take nothing on trust but the choice of trades.
 func (n *Ledger) pick(candidates []*trade) (taken, putOff []*trade) {
 	slices.SortFunc(candidates, n.byPrecedence)
+	considered := len(candidates)
 	candidates, trades, positions := n.nettingProblem(candidates)
 	var offered []netting.Candidate
 	var about []*trade // A claim is about no one trade.
@@ -249,6 +287,7 @@ func (n *Ledger) pick(candidates []*trade) (taken, putOff []*trade) {
 			putOff = append(putOff, t)
 		}
 	}
+	n.changedSinceSweep = len(putOff) > 0 || len(candidates) < considered
 	return taken, putOff
 }
 
