@@ -31,6 +31,7 @@ The sample at first took in what a relay passes on too, and then dropped honest 
 | With stops too, but a whole block excused however late it comes, for 30 s | 89,861 | | 3 |
 | **With a block excused for only 1 s** | 0 | 6.4 s | 0 |
 | The same, as it is now | 0 | 7.0 s | 0 |
+| The same without the sample, for 30 s | 90,208 | | |
 | No attack, for 26 s | 0 | 3.9 s | 0 |
 
 Five more draws of the computers' speeds, played to the end of the first burst at least, had no late row, and 5.9 s at worst. In each, up to five ledger nodes fell behind in that burst. In the one that was played on, they were back by 25 s.
@@ -38,5 +39,6 @@ Five more draws of the computers' speeds, played to the end of the first burst a
 
 **Cost.** Two new messages, the warning and the stop. An honest relay that an attacker makes look wasteful serves members that are over their shares at half of its lane, for up to 30 s after the attack.
 While it is stopped, its batches take a round trip longer, and no relay that has stopped it forwards them. It can still be left unread by a relay that is over a second behind on its link, for 2 s for each batch that is in the link beyond the depth. No run has shown that.
+A network that has [collapsed with no attacker](bug-77-collapse-on-crowded-machines.md) seems to fare worse. In five crowded returns that were late either way, the mean of the late rows rose from 28,000 to 36,000, and was 31,000 without the sample. We have not traced that. Five that were on time still are.
 
 **Test.** `TestABatcherIsNotLeftUnreadForBatchesThatALiarHasPassedOnFirst`, `TestLiarsCannotGetAForwarderLeftUnreadByPaddingTheirBundles`, `TestALiarCannotKeepAForwarderFromPassingOnABatchersBundle`, `TestOneTinyOldBatchDoesNotKeepABundleFromBeingPassedOn`, `TestHalfABlockThatAProposerHasRepackedNeedNotBeFetched`, `TestReplaysCostOtherRelaysAtMostABlockInEachInterval`, `TestARelayThatSendsReplaysWithoutPauseIsLeftUnread`, `TestOneRelayMayCarryAllTheLoadWhileOthersReplayIt`, `TestARelayThatIsMadeToLookWastefulKeepsItsLaneForOtherMembers`, `TestAnHonestRelayThatBatchesCopiesForManyMembersIsNotLeftUnread`, `TestARelayThatGoesOnCopyingWhatWaitsIsLeftUnread`, `TestAnHonestRelayStopsWhenToldAndSoIsNeverLeftUnread`, `TestARelayThatIsBehindWithItsChecksStillLeavesReplayersUnread` and `TestAProposerNamesNoBatchOfReplaysForOneFreshInstruction`
