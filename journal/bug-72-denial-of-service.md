@@ -16,7 +16,7 @@
 | 4 | Unmatched instructions bury their counterparty's lists and gateway | **Mended.** One member may leave 1,456 unmatched with another, by default among 180, where it was 131,072. The first fix missed the `FOP` and `PAY` that wait, which fill the same lists. They count too. A flood of any instructions that name a member still delays that member's gateway. |
 | 5 | A statement of millions of positions outlasts the Go client's 30 s | **Mended.** Both clients allow that time for each page. A checkpoint has a mark for every 16,384 positions, from which the node reads. At first the garbage collector could take the TypeScript client's timer for a page, so that a silent node held it for half an hour. |
 | 6 | Forged accusations use up a relay's eight checks in a height | **Mended.** A failed check expels the sender of the false vote, and only true accusations count. A tally is compared with all that conflict with it, where four made-up ones could take the places of the true one. |
-| 7 | A thief of a network key uses up its validator's tries | **Mended.** New keys have tries of their own, which only the vote key can spend. Once the others are spent, they are checked in the places for "anyone". A thief can still flood those, and a relay's admission checks, so an operator may hand the keys in too. The first fix let the thief send retracted keys again, which undid the retraction and spent a try each time. The second still let it if the validator's clock was ahead. |
+| 7 | A thief of a network key uses up its validator's tries | **Mended.** New keys have tries of their own, which only the vote key can spend. Once the others are spent, they are checked in the places for "anyone". A thief can still flood those, and a relay's admission checks, so an operator may hand the keys in too. The first fix let the thief send retracted keys again, which undid the retraction and spent a try each time. The second still let it if the validator's clock was ahead, and the third once other keys with a later serial had been accepted. The ledger now keeps each serial for its week. |
 | 8 | The default quotas allow gigabytes, and 32 issuers can use up all assets | **Mended.** The founding members have equal shares of fixed totals. By our figures for each item, one of 180 can take 55 MB, where it was 700 MB, and all together 10 GB. They can't use up the assets. A common pool could be smaller, but others could use up a member's room in it. Shares alone were too little for open trades: see [bug 114](bug-114-busy-member-refused.md). |
 | 9 | The link's key is enough to give a remote ledger node a false chain | **Mended.** It checks every certificate and handover. |
 
@@ -27,5 +27,5 @@ The first fix made that a limit which nothing could raise, even for a network's 
 For item 7, snapshots have two more lists, and `rotate-keys` has the flag `--key`.
 
 **Test.** 1: `TestAFloodOfCallsFromOneAddressEvictsNoOthersHandshake`, `TestNoFloodOfCallsEvictsAValidatorsHandshake`, `TestStrangersHandshakesAreRationed`. 2: sdk/typescript/test/handovers.test.ts. 3: `TestCopiesOfAMembersInstructionKeepNobodyOut`. 9: `TestALedgerNodeOnAnotherMachineBelievesNoCertificateOrHandoverWithoutAQuorum`.
-6: `TestForgedAccusationsHideNoTrueOne`, `TestMadeUpVotesThatComeFirstHideNoEvidence`, `TestForgedAccusationsCostOneCheckAndABan`. 7: `TestAThiefOfANetworkKeyCannotKeepItsValidatorFromReplacingIt`, `TestAnOperatorCanHandInTheKeysThatAThiefCrowdsOut`, `TestAnOperatorCannotBringBackKeysThatWereRetracted`, `TestAThiefOfANetworkKeyCannotBringBackKeysThatWereRetracted`, `TestRetractedKeysDoNotComeBackBeforeTheTimeOfTheirSerial`.
+6: `TestForgedAccusationsHideNoTrueOne`, `TestMadeUpVotesThatComeFirstHideNoEvidence`, `TestForgedAccusationsCostOneCheckAndABan`. 7: `TestAThiefOfANetworkKeyCannotKeepItsValidatorFromReplacingIt`, `TestAnOperatorCanHandInTheKeysThatAThiefCrowdsOut`, `TestAnOperatorCannotBringBackKeysThatWereRetracted`, `TestAThiefOfANetworkKeyCannotBringBackKeysThatWereRetracted`, `TestRetractedKeysDoNotComeBackBeforeTheTimeOfTheirSerial`, `TestRetractedKeysDoNotComeBackBelowASerialThatHasYetToCome`.
 4: `TestOneMembersUnmatchedInstructionsDoNotBuryAnothersTrade`, `TestOneMembersWaitingPaymentsDoNotBuryAnothersTrade`, `TestAMemberMayHaveOnlySoManyUnmatchedInstructionsWithAnother`. 5: `TestAPageOfAStatementIsMadeWithoutReadingTheWholeBook`, `TestThePagesOfALongStatementAddUpWhereverTheyStart`, `TestEachPageOfAStatementHasItsOwnTime`, sdk/typescript/test/client.test.ts. 8: `TestTheDefaultQuotasLeaveRoomForEveryMember`, `TestTheQuotasFitAWorkloadWithOneLargeMember`, `TestAgreesWithNaiveLedgerOnWhatMembersLeaveOthers`.

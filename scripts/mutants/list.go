@@ -53,6 +53,8 @@ var mutants = []mutant{
 		`[]byte{0}, key[:], proof[:]`, `[]byte{0}, proof[:]`, []string{chain}},
 	{"a busy member's side of a trade is refused on an empty ledger", ledger + "/limits.go",
 		`limits.SpareOpen = spareOpen`, `limits.SpareOpen = 0 * spareOpen`, []string{ledger}},
+	{"retracted keys come back below a serial that has yet to come", ledger + "/amend.go",
+		`return used || place`, `return used && place == len(accepted)-1 || place`, []string{ledger}},
 	{"a retracted amendment can be brought back", ledger + "/amend.go",
 		`c.amendment.Serial <= last`, `c.amendment.Serial < last`, []string{ledger}},
 	{"an operator's replaced key still approves amendments", ledger + "/amend.go",

@@ -129,7 +129,8 @@ func (x *execution) takeCheck(c *amendmentCheck) bool {
 // noteRotation records that a validator's new keys were accepted.
 func (a *pendingAmendments) noteRotation(validator, serial uint64, now int64) {
 	a.rotated.spend(validator, now)
-	a.keysLapse[validator] = max(a.keysLapse[validator], lapseOf(serial))
+	a.keysLapse[validator] = append(slices.Clone(a.keysLapse[validator]), lapseOf(serial))
+	slices.Sort(a.keysLapse[validator])
 }
 
 // lapseOf returns the first time at which an amendment with a serial is too old to be accepted.
@@ -199,16 +200,13 @@ func (c *amendmentCheck) screenEvidence(terms *epoch.Convict) error {
 
 // screenRotation screens a validator's new keys. That validator hands them in, or an operator does: a thief of the
 // validator's network key can crowd out all that is sent in its name, and an operator's amendments are always checked.
-// They must be newer than any that were accepted, or that thief or one operator could bring back what was retracted.
-// But the validator may go below a serial that has yet to come, since a thief of its vote key may have signed that.
 func (c *amendmentCheck) screenRotation(terms *epoch.RotateKeys) error {
-	lapse, last := lapseOf(c.amendment.Serial), c.amendments.keysLapse[uint64(terms.Validator)]
 	switch {
 	case !c.isOwnRotation() && !slices.Contains(c.members.roles.Operators, c.sender):
 		return fmt.Errorf("only validator %d can send it, or an operator", terms.Validator)
 	case c.amendments.rotated.isUsedUp(uint64(terms.Validator), c.now):
 		return errNoTries
-	case lapse == last, lapse < last && (!c.isOwnRotation() || last <= lapseOf(uint64(c.now))):
+	case c.isReplayedRotation(uint64(terms.Validator)):
 		return fmt.Errorf("%w: keys for validator %d with that serial or a later one were accepted", epoch.ErrReplay, terms.Validator)
 	case anyWaiting(c.amendments, func(other *epoch.RotateKeys) bool { return other.Validator == terms.Validator }):
 		return fmt.Errorf("%w: new keys for validator %d are waiting already", errNoRoom, terms.Validator)
@@ -218,6 +216,15 @@ func (c *amendmentCheck) screenRotation(terms *epoch.RotateKeys) error {
 		return fmt.Errorf("%w: another validator has asked for it", epoch.ErrKeyUsed)
 	}
 	return nil
+}
+
+// isReplayedRotation reports whether new keys are no newer than some that were accepted. Otherwise a thief of the
+// network key, or one operator, could bring back what was retracted. But the validator may go below a serial that has
+// yet to come, since a thief of its vote key may have signed that. Even then it can't use a serial twice.
+func (c *amendmentCheck) isReplayedRotation(validator uint64) bool {
+	accepted := c.amendments.keysLapse[validator]
+	place, used := slices.BinarySearch(accepted, lapseOf(c.amendment.Serial))
+	return used || place < len(accepted) && (!c.isOwnRotation() || accepted[len(accepted)-1] <= lapseOf(uint64(c.now)))
 }
 
 // screenOperatorKey screens a new key with which an operator approves amendments. It must be the key

@@ -115,8 +115,9 @@ type pendingAmendments struct {
 	serials [trackCount]uint64
 	// spent are the senders' tries, and rotated the validators' tries for new keys: see maxTries.
 	spent, rotated tries
-	// keysLapse has, for each validator, the time at which the last of its accepted new keys get too old to send again.
-	keysLapse map[uint64]int64
+	// keysLapse has, for each validator, the times at which its accepted new keys get too old to send again, in order.
+	// Its tries keep them to about 16.
+	keysLapse map[uint64][]int64
 	// answerable has, for each recent epoch, the time until which the keys that it replaced can still convict their validators.
 	answerable map[uint64]int64
 }
@@ -127,7 +128,7 @@ func (x *execution) ownPendingAmendments() *pendingAmendments {
 		own := *x.amendments
 		own.waiting, own.answerable = slices.Clone(own.waiting), stillToCome(own.answerable, x.block.Time)
 		own.spent, own.rotated = stillToCome(own.spent, x.block.Time), stillToCome(own.rotated, x.block.Time)
-		own.keysLapse = stillToCome(own.keysLapse, x.block.Time)
+		own.keysLapse = allStillToCome(own.keysLapse, x.block.Time)
 		x.amendments = &own
 	}
 	return x.amendments
@@ -137,6 +138,16 @@ func stillToCome(times map[uint64]int64, now int64) map[uint64]int64 {
 	kept := map[uint64]int64{}
 	maps.Copy(kept, times)
 	maps.DeleteFunc(kept, func(_ uint64, at int64) bool { return at <= now })
+	return kept
+}
+
+func allStillToCome(lists map[uint64][]int64, now int64) map[uint64][]int64 {
+	kept := map[uint64][]int64{}
+	for key, times := range lists {
+		if first, _ := slices.BinarySearch(times, now+1); first < len(times) {
+			kept[key] = times[first:]
+		}
+	}
 	return kept
 }
 

@@ -25,7 +25,7 @@ func (e encoder) pendingAmendments(a *pendingAmendments) {
 	e.numbers(a.serials[:]...)
 	e.times(a.spent)
 	e.times(a.rotated)
-	e.times(a.keysLapse)
+	e.listsOfTimes(a.keysLapse)
 	e.times(a.answerable)
 	switch {
 	case a.Change == nil:
@@ -53,6 +53,16 @@ func (e encoder) times(times map[uint64]int64) {
 	}
 }
 
+func (e encoder) listsOfTimes(lists map[uint64][]int64) {
+	e.number(len(lists))
+	for _, key := range slices.Sorted(maps.Keys(lists)) {
+		e.numbers(key, uint64(len(lists[key])))
+		for _, time := range lists[key] {
+			e.numbers(uint64(time))
+		}
+	}
+}
+
 func (d *decoder) pendingAmendments() *pendingAmendments {
 	a := &pendingAmendments{Succession: &Succession{Epoch: decodeSized(d, epoch.Read)}}
 	for count := d.count(unlimited); count > 0 && d.err == nil; count-- {
@@ -66,7 +76,7 @@ func (d *decoder) pendingAmendments() *pendingAmendments {
 	for i := range a.serials {
 		a.serials[i] = d.number()
 	}
-	a.spent, a.rotated, a.keysLapse, a.answerable = d.times(), d.times(), d.times(), d.times()
+	a.spent, a.rotated, a.keysLapse, a.answerable = d.times(), d.times(), d.listsOfTimes(), d.times()
 	switch d.number() {
 	case noChange:
 		return a
@@ -122,4 +132,15 @@ func (d *decoder) times() map[uint64]int64 {
 		times[key] = int64(d.number())
 	}
 	return times
+}
+
+func (d *decoder) listsOfTimes() map[uint64][]int64 {
+	lists := map[uint64][]int64{}
+	for count := d.count(unlimited); count > 0 && d.err == nil; count-- {
+		key := d.number()
+		for length := d.count(unlimited); length > 0 && d.err == nil; length-- {
+			lists[key] = append(lists[key], int64(d.number()))
+		}
+	}
+	return lists
 }

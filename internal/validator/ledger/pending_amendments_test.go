@@ -525,3 +525,17 @@ func TestRetractedKeysDoNotComeBackBeforeTheTimeOfTheirSerial(t *testing.T) {
 	c.expect(instruction.Settled, retraction(0))
 	c.expect(instruction.AmendmentRefused, rotation)
 }
+
+func TestRetractedKeysDoNotComeBackBelowASerialThatHasYetToCome(t *testing.T) {
+	c := newCouncil(t, 4)
+	var rotations []instruction.Instruction
+	for _, ahead := range []time.Duration{time.Hour, 2 * time.Hour, 0} {
+		c.serial = uint64(c.now + ahead.Milliseconds())
+		rotations = append(rotations, c.rotate(0))
+		c.expect(instruction.Settled, rotations[len(rotations)-1])
+		c.expect(instruction.Settled, retraction(0))
+	}
+	for _, rotation := range rotations {
+		c.expect(instruction.AmendmentRefused, rotation)
+	}
+}

@@ -145,7 +145,8 @@ func (n *Ledger) amend(in instruction.Instruction, now int64) instruction.Outcom
 		return instruction.AmendmentRefused
 	case rekeys && a.keysFullAt[validator]-now > 7*day:
 		return instruction.LimitReached
-	case rekeys && a.hasAccepted(validator, amendment.Serial) && (validator != in.By || !a.hasAccepted(validator, max(amendment.Serial, uint64(now))+1)):
+	case rekeys && slices.Contains(a.serialsOfKeys(validator), amendment.Serial),
+		rekeys && a.hasAccepted(validator, amendment.Serial) && (validator != in.By || !a.hasAccepted(validator, uint64(now)+1)):
 		return instruction.AmendmentRefused
 	}
 	if refusal := n.screen(in.By, amendment); refusal != 0 {
@@ -178,10 +179,16 @@ func (n *Ledger) amend(in instruction.Instruction, now int64) instruction.Outcom
 
 // hasAccepted reports whether a validator has had new keys with this serial or a higher one.
 func (a *PendingAmendments) hasAccepted(validator, serial uint64) bool {
-	return slices.ContainsFunc(a.everAccepted, func(old *epoch.Amendment) bool {
-		of, _ := rekeyed(old)
-		return of == validator && old.Serial >= serial
-	})
+	return slices.ContainsFunc(a.serialsOfKeys(validator), func(old uint64) bool { return old >= serial })
+}
+
+func (a *PendingAmendments) serialsOfKeys(validator uint64) (serials []uint64) {
+	for _, old := range a.everAccepted {
+		if of, _ := rekeyed(old); of == validator {
+			serials = append(serials, old.Serial)
+		}
+	}
+	return serials
 }
 
 func (a *PendingAmendments) accept(amendment, original *epoch.Amendment) {
