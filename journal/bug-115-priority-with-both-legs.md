@@ -10,7 +10,12 @@
 
 **Fix.** In part. The short trades with priority that a block has covered are tried [out of turn](../docs/lifecycle.md#rules), before any lesser trade. A block has time for about 1,000 of those, and then for 30 more of each member's.
 An index of each trade under both legs would have no such limit. But to find one whose other leg is covered takes a search among all of the buyer's trades, for each try.
+Nor can that DVP simply be tried at once, since the seller's trades ahead of it may take the bonds. The buyer's other payments would have to wait for the seller's whole backlog.
+
+Run again on four real validators, the DVP settled in the block that brought both legs, whichever member had been admitted first, and the payment went on waiting.
 
 **Cost.** A block may try about 1,000 more trades, and 30 for each member. Outcomes come in another order, so all nodes must have the same rule.
+In `BenchmarkFullBlock` and `BenchmarkBacklog`, bugs 115 to 119 together changed the time of a block by between -14% and +7%, in one run on a busy machine. Those blocks try nothing out of turn.
+At first each credit searched its position's queue anew, at no charge. With 80 days' trades in the queue, a cycle of 24,000 due trades took 380 ms in place of 90. It now takes 140.
 
 **Test.** `TestATradeWithPriorityThatLackedBothLegsGetsTheCash`, and for what is open `TestATradeWithPriorityThatLackedBothLegsGetsTheCashBehindItsSellersBacklog`

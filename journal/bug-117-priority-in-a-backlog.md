@@ -8,6 +8,9 @@
 
 **Fix.** A member's due trades are taken by priority. A DVP is in its seller's timetable, so that is not enough for its buyer. A new index has the dated trades with priority by the positions that they debit, and nothing of lower priority passes one that a cycle has left behind.
 
-**Cost.** 80 bytes for each dated DVP with priority. A due trade that waits for a seller's backlog uses up a turn of its own member's in each cycle meanwhile.
+Run again on four real validators, the payment of `top` priority settled in the first cycle of the 30,500, and the normal one waited for cash.
 
-**Test.** `TestTheTradeWithPriorityGetsTheCashThoughManyFallDueAtOnce`
+**Cost.** 80 bytes for each dated DVP with priority. A due trade that waits for a seller's backlog uses up a turn of its own member's in each cycle meanwhile.
+So a seller's backlog can now delay its buyer's lesser trades with others, for as long as the seller has more due trades of at least that DVP's priority ahead of it than its turns take. The buyer ends that by holding the DVP.
+
+**Test.** `TestTheTradeWithPriorityGetsTheCashThoughManyFallDueAtOnce`, `TestALedgerThatUndoesBlocksKeepsToOneThatIsRestoredInABacklog`

@@ -8,4 +8,6 @@
 
 **Fix.** It is cancelled only if one member has all those sides.
 
+Run again on four real validators, the trade was put on hold in the block of the two revocations.
+
 **Test.** `TestAnAgreedTradeIsOnlyHeldWhenBothSidesRevokeTheirKeysAtOnce`

@@ -8,6 +8,8 @@
 
 **Fix.** Sweeps go on while netting leaves out any candidate, whatever the reason.
 
+Run again on four real validators, the circle settled after the `REINSTATE`, without another credit.
+
 **Cost.** A quiet ledger with such a trade goes on sweeping, at the usual pace of a twentieth of a core at most.
 
 **Test.** `TestACircleIsNettedOnceItsSuspendedMemberIsBack`

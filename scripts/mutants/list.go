@@ -661,6 +661,8 @@ var mutants = []mutant{
 		`candidates[i] = x.reprice(t)`, `candidates[i] = t`, []string{ledger}},
 	{"a sweep passes a part that has become cheaper", ledger + "/cycle.go",
 		`if x.isOverpriced(t) {`, `if false {`, []string{ledger}},
+	{"a sweep that has repriced parts stops short of another", ledger + "/retries.go",
+		`x.register.changedSinceSweep = true`, `_ = x`, []string{ledger}},
 	{"a member's due trades are taken without regard to priority", ledger + "/queues.go",
 		`time, priority = t.due, t.priority`, `time = t.due`, []string{ledger}},
 	{"a trade takes the cash of a due one with priority that a cycle has left behind", ledger + "/priority.go",

@@ -78,7 +78,7 @@ func (l *Ledger) IsLongCycleDue() bool {
 
 func (x *execution) cycle() {
 	r := x.ownRegister()
-	r.lastCycle, x.leastNeeds = x.block.Time, map[positionKey]*leastNeeds{}
+	r.lastCycle = x.block.Time
 	due := x.takeTimetable()
 	slices.SortFunc(due, byPrecedence)
 	// Netting picks trades by value, and could give another trade what a trade with priority needs. So the due trades

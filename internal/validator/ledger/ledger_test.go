@@ -451,6 +451,9 @@ func TestTheDefaultQuotasLeaveRoomForEveryMember(t *testing.T) {
 	if each := limits.Open*tradeSize + limits.Accounts*accountSize + limits.Positions*positionSize; each > 60<<20 {
 		t.Errorf("one member's share takes %d bytes of every relay's memory", each)
 	}
+	if most := genesis.DefaultMaxOpen*tradeSize + limits.Accounts*accountSize + limits.Positions*positionSize; most > 295e6 {
+		t.Errorf("with the spare room, one member can take %d bytes of every relay's memory", most)
+	}
 }
 
 // Accounts hold from none to four assets, so marks fall within accounts, between them, and anywhere in a group.

@@ -27,8 +27,8 @@ type register struct {
 	retryTurn, timetableTurn, sweepTurn, revocationTurn uint32
 	// lastCycle is the block time of the last cycle. nextSweep is the earliest block time for the next sweep.
 	lastCycle, nextSweep int64
-	// changedSinceSweep says that another sweep might find more: a trade has fallen short since the last sweep, a
-	// position has changed while some trades were short, or netting had to leave a candidate out.
+	// changedSinceSweep says that another sweep might find more: since the last sweep a trade has fallen short or been
+	// repriced, a position has changed while some trades were short, or netting had to leave a candidate out.
 	changedSinceSweep bool
 }
 
