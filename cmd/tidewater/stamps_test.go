@@ -143,10 +143,10 @@ func TestATransferThatWasOnceDraftedSettlesOnlyOnce(t *testing.T) {
 	expect("transfer --ref A --draft A.draft "+fiveOfTheBond+archive+plain, "", "")
 	expect("transfer --ref A --draft late.draft --postdate "+fiveOfTheBond+archive+postdated, "", "")
 	settleAndForget(t, archive, chain.Nodes...)
-	expect("transfer --ref A "+fiveOfTheBond+archive+plain, "", "too old")
+	expect("transfer --ref A "+fiveOfTheBond+archive+plain, "outcome settled", "") // That is the first receipt.
 	expect("cosign A.draft --submit"+archive, "", "too old")
 	expect("cosign late.draft --submit --key 1.key"+archive+postdated, "", "both could settle")
-	expect("transfer --ref A "+fiveOfTheBond+archive+postdated, "outcome settled", "") // That is the first receipt.
+	expect("transfer --ref A "+fiveOfTheBond+archive+postdated, "outcome settled", "")
 	expectFive(t, archive)
 }
 
