@@ -1,6 +1,6 @@
 # Bug 77: mass returns on crowded machines, and too little bandwidth
 
-**Known issue.** When hundreds of validators return to machines that only just carry all their ledger nodes, transfers can wait 15 to 20 s once most of those are back. On a machine with no idle core, a small relay may also answer no desk for 30 s or more after its return. Leave relays [spare cores](../docs/operating.md#hardware), and bring validators back in groups.
+**Known issue.** When hundreds of validators return to machines that only just carry all their ledger nodes, transfers can wait 20 to 40 s. That is worse than at `cf174e89`, where it was about 20 s. Small networks have more ledger nodes than they had then, and tip over on fewer cores too. On a machine with no idle core, a small relay may also answer no desk for 30 s or more after its return. Leave relays [spare cores](../docs/operating.md#hardware), and bring validators back in groups.
 
 **Found by.** The review of the limits that our documents admitted.
 
@@ -35,7 +35,18 @@ And a ledger node that is back divides the rate at which it repairs its history 
 
 Each figure is one run, and so near the limit small things decide. We could not make the short `tag-team` tip over, and have not played the one with 120 validators again.
 
-**What is left.** With the turns, the 500 waited under 5 s for the first 28 s after the return. Once nearly all 137 ledger nodes were back, heights took over 5 s, and stayed so. That machine had twice waited 10.6 s with everyone up and no fault.
+**That gain did not last.** We played the same `tail-stampede` on later commits, in turn with `cf174e89`, on a machine of 32 cores that ran nothing else. Each row is one machine, and the machines differ, so compare only within a row.
+
+| Commit | Its worst waits | Late rows | Worst waits of `cf174e89` | Late rows |
+|---|---|---|---|---|
+| `bb2bf01c`, with lanes, the API's budget and slower repairs | 31.6, 41.4, 42.3 s | 220,000, 322,000, 217,000 | 17.9, 17.9, 26.2 s | 63,000, 135,000, 279,000 |
+| `2707b5f2`, where idle cores shorten the turns | 33.3, 21.2, 32.6 s | 237,000, 126,000, 103,000 | 22.6, 19.0, 19.9 s | 167,000, 58,000, 79,000 |
+
+At `2707b5f2` the worst rows are those sent 10 to 30 s after the return, and no height takes over 9.4 s. With no fault the 500 took 19.3, 19.5 and 20.8 cores at `2993f4b5`, against 18.4 and 18.9 at `cf174e89`, so the steady load is not the cause.
+A third such run of `cf174e89`, on a busy host, tipped over with no fault at all: 28.2 cores, three times the votes' traffic, and 21 s.
+The outside check shows the same on 30 validators and four cores, which now have 24 ledger nodes. When 30% returned on empty and old disks in a burst, rows waited 33.1 s. On eight cores they waited 2.9 s, and only 2.7 cores were busy on average.
+
+**What is left.** With the turns alone, the 500 waited under 5 s for the first 28 s after the return. Once nearly all 137 ledger nodes were back, heights took over 5 s, and stayed so. That machine had twice waited 10.6 s with everyone up and no fault.
 Repairs begin at just that time, so the first thing to do is to play it with the slower repairs, and to profile it from 140 s on. If heights are still slow, try the first two rules below there:
 in the profiled run a ledger node executed 25 blocks for 18 heights, and three heights of nine were empty. The simulator's case is too small to set those rules off.
 Since idle cores shorten the turns, that case has no late row, but its last ledger node is back only after 30 s. Without any turns all are back after 13 to 18 s, and an outage 10 s after the return makes rows late.
