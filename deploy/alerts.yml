@@ -55,7 +55,7 @@ groups:
         expr: tidewater_condition{condition="repairing"} == 1
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "The archive {{ $labels.instance }} lacks old blocks, and has not got them back. Its /health says which."}
+        annotations: {summary: "The archive {{ $labels.instance }} lacks old blocks or their signatures, and has not got them back. Its /health says which."}
 
       - alert: TidewaterNoArchive
         expr: tidewater_no_archive == 1

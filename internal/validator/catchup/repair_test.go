@@ -457,3 +457,21 @@ func TestACrowdedMachineFillsItsGapsMoreSlowlyButNeverStops(t *testing.T) {
 		t.Errorf("the gap took %v, and %v on a crowded machine, and %v on a starved one", roomy, crowded, starved)
 	}
 }
+
+// Its scrub would find that out too, but it may take hours to get there.
+func TestARelayThatBecomesAnArchiveKnowsAtOnceThatItMayLackSignatures(t *testing.T) {
+	c := newCluster(t, 4, archive)
+	relay := c.nodes[3]
+	c.run(time.Minute)
+	relay.options = store.Options{KeepHeights: 1000}
+	relay.restart()
+	c.extend(transfers(50))
+	c.follow(4, c.nodes[:3]...)
+	must.Succeed(t, c.catchUp(relay))
+	relay.options = archive
+	relay.losePower()
+	if unsigned := relay.Store.Unsigned(); !slices.Equal(unsigned, []store.Gap{{First: 1, Last: 4}}) {
+		t.Fatalf("it takes only %v to lack signatures", unsigned)
+	}
+	relay.awaitSignatures()
+}

@@ -11,7 +11,7 @@ const (
 	Healthy
 	// Emergency means that the first iterations of the open height have failed.
 	Emergency
-	// Repairing means that an archive has a gap in its history.
+	// Repairing means that an archive has a gap in its history, or lacks desks' signatures for some of it.
 	Repairing
 	// Stalled means that the open height has had no quorum for some time, or that the relay's ledger node is cut off
 	// from the others.

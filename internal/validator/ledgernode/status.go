@@ -37,9 +37,9 @@ type Status struct {
 	Electorate *chain.Network
 
 	// These are for Reason.
-	gap, lacking store.Gap
-	seated       bool
-	unreached    unreached
+	gap, unsigned, lacking store.Gap
+	seated                 bool
+	unreached              unreached
 }
 
 // unreached counts the relays that answered the last roll call, but whose ledger nodes are out of reach.
@@ -105,15 +105,19 @@ func (n *Node) assess() Status {
 	n.caughtUp = usable && (n.caughtUp || fetched && n.standing.Condition != condition.CatchingUp)
 	status := Status{
 		Condition: n.standing.Condition, Relay: n.relay, Observer: n.config.Observer, Unsure: !n.isSure() || n.halted(), Fetched: fetched && n.standing.Connected,
-		Final: n.final, Alarm: n.alarm, Fork: n.fork, Validator: n.standing, Roster: n.roster, Electorate: n.electorate(), gap: n.firstGap(), lacking: n.lackingInStall(), seated: seated,
+		Final: n.final, Alarm: n.alarm, Fork: n.fork, Validator: n.standing, Roster: n.roster, Electorate: n.electorate(), lacking: n.lackingInStall(), seated: seated,
 		LacksArchive: n.catchUp.LacksArchive(), unreached: n.unreachedInStall(),
+	}
+	if n.config.Store.Archive { // The gaps come first, since a repair marks a block as unsigned before it closes the gap.
+		status.gap = n.store.FirstGap()
+		status.unsigned = n.store.FirstUnsigned(n.final.Height)
 	}
 	switch {
 	case n.halted():
 		status.Condition = condition.Halted
 	case !n.caughtUp:
 		status.Condition = condition.CatchingUp
-	case status.gap != store.Gap{} && (status.Condition == condition.Healthy || status.Condition == condition.Emergency):
+	case cmp.Or(status.gap, status.unsigned) != store.Gap{} && (status.Condition == condition.Healthy || status.Condition == condition.Emergency):
 		status.Condition = condition.Repairing
 	}
 	return status
@@ -144,12 +148,12 @@ func (n *Node) unreachedInStall() (u unreached) {
 	return u
 }
 
-// firstGap returns an archive's lowest gap, or zero if there is none or this is no archive.
-func (n *Node) firstGap() store.Gap {
-	if !n.config.Store.Archive {
-		return store.Gap{}
+// repairs says what an archive is fetching.
+func (s Status) repairs() string {
+	if s.gap != (store.Gap{}) {
+		return fmt.Sprintf("blocks %d to %d of the archive are damaged or missing, and it is asking its peers for them", s.gap.First, s.gap.Last)
 	}
-	return n.store.FirstGap()
+	return fmt.Sprintf("blocks %d to %d of the archive may lack desks' signatures, and it is asking its peers for those", s.unsigned.First, s.unsigned.Last)
 }
 
 // Reason says in words why all is not well, or is empty.
@@ -167,8 +171,7 @@ func (s Status) Reason() string {
 		return fmt.Sprintf("%s; relays that answered the last roll call, but whose ledger nodes are out of reach: %d, of which validator %d is the largest",
 			theirs, s.unreached.count, s.unreached.largest)
 	case s.Condition == condition.Repairing:
-		own := fmt.Sprintf("blocks %d to %d of the archive are damaged or missing, and it is asking its peers for them", s.gap.First, s.gap.Last)
-		return strings.TrimSuffix(own+"; "+theirs, "; ")
+		return strings.TrimSuffix(s.repairs()+"; "+theirs, "; ")
 	case s.LacksArchive && s.Condition == condition.Healthy && theirs == "":
 		return "no relay in reach is an archive, so old blocks and their receipts may be pruned for good"
 	case s.Condition != condition.CatchingUp || s.Observer && theirs != "":

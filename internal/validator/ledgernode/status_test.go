@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/validator/link"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
@@ -101,5 +102,19 @@ func TestAnArchiveIsNotHealthyForAMomentWhileItLacksHistory(t *testing.T) {
 	must.Succeed(t, n.store.LeaveGapTo(141))
 	if status := n.at(141, 141, 20); status.Condition != condition.Repairing {
 		t.Errorf("it is %v", status.Condition)
+	}
+}
+
+// The only other copy may be on a retired archive, which its operator stops once this one is healthy.
+func TestAnArchiveIsNotHealthyWhileItLacksSignatures(t *testing.T) {
+	n := newTestNode(t)
+	n.config.Store.Archive = true
+	must.Succeed(t, n.store.MarkUnsigned(store.Gap{First: 100, Last: store.EndOfTime}))
+	if status := n.at(141, 141, 20); status.Condition != condition.Repairing || !strings.Contains(status.Reason(), "100 to 141") {
+		t.Errorf("it is %v: %s", status.Condition, status.Reason())
+	}
+	n.store.MarkSigned(store.Gap{First: 100, Last: 141})
+	if status := n.at(141, 141, 20); status.Condition != condition.Healthy {
+		t.Errorf("with every signature it is %v: %s", status.Condition, status.Reason())
 	}
 }

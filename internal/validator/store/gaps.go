@@ -77,6 +77,15 @@ func (l *gapList) replace(gaps []Gap) {
 	l.gaps, l.unsaved = gaps, l.unsaved || !slices.Equal(gaps, l.gaps)
 }
 
+func (l *gapList) firstUpTo(limit uint64) Gap {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.gaps) == 0 || l.gaps[0].First > limit {
+		return Gap{}
+	}
+	return Gap{l.gaps[0].First, min(l.gaps[0].Last, limit)}
+}
+
 func (l *gapList) progress() uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -116,25 +125,38 @@ func (s *Store) saveList(list *gapList) error {
 	return s.fail(disk.WriteFile(s.fs, filepath.Join(s.directory, list.name), record.Append(nil, kindGaps, contents)))
 }
 
-// loadGaps reads the list of gaps and the list of unsigned heights, and gets by if either file is corrupt. If the gaps
-// are lost, Scrub starts from the oldest height and finds them again. If the unsigned heights are lost, every height is
-// taken to lack its signatures.
+// loadGaps reads the list of gaps and the list of unsigned heights, and gets by if either file is corrupt or missing. If
+// the gaps are lost, Scrub starts from the oldest height and finds them again. If the unsigned heights are lost, every
+// height is taken to lack its signatures. So is every height of a store that has just become an archive, since only an
+// archive keeps that list.
 func (s *Store) loadGaps() error {
-	if err := s.loadList(&s.gaps); err != nil && !errors.Is(err, ErrCorrupt) {
+	if err := s.loadList(&s.gaps); err != nil && !isLost(err) {
 		return err
 	}
-	if err := s.loadList(&s.unsigned); !errors.Is(err, ErrCorrupt) {
+	if !s.options.Archive {
+		return s.removeList(&s.unsigned)
+	}
+	if err := s.loadList(&s.unsigned); !isLost(err) {
 		return err
 	}
 	s.unsigned.add(Gap{1, EndOfTime})
 	return nil
 }
 
-func (s *Store) loadList(list *gapList) error {
-	contents, err := s.readSingleRecord(filepath.Join(s.directory, list.name))
-	if errors.Is(err, fs.ErrNotExist) {
+func isLost(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) }
+
+func (s *Store) removeList(list *gapList) error {
+	if err := s.fs.Remove(filepath.Join(s.directory, list.name)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
+		return err
+	}
+	return s.fs.SyncDirectory(s.directory)
+}
+
+func (s *Store) loadList(list *gapList) error {
+	contents, err := s.readSingleRecord(filepath.Join(s.directory, list.name))
+	if err != nil {
 		return err
 	}
 	r := wire.NewReader(contents)
@@ -191,14 +213,11 @@ func (s *Store) Gaps() []Gap {
 
 // FirstGap returns the lowest gap, or zero. Unlike Gaps it never waits for the disk, and so may name heights that have
 // just been pruned.
-func (s *Store) FirstGap() Gap {
-	s.gaps.mutex.Lock()
-	defer s.gaps.mutex.Unlock()
-	if len(s.gaps.gaps) == 0 {
-		return Gap{}
-	}
-	return s.gaps.gaps[0]
-}
+func (s *Store) FirstGap() Gap { return s.gaps.firstUpTo(EndOfTime) }
+
+// FirstUnsigned returns the lowest heights that are marked as unsigned, up to a limit, or zero. It never waits for the
+// disk.
+func (s *Store) FirstUnsigned(limit uint64) Gap { return s.unsigned.firstUpTo(limit) }
 
 // Check reads a block and its batches. If they need repair, IsGap is true of the error.
 func (s *Store) Check(height uint64) error {

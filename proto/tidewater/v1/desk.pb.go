@@ -165,8 +165,8 @@ const (
 	Condition_CONDITION_STALLED Condition = 3
 	// This node is behind, and gives no answer about the ledger.
 	Condition_CONDITION_CATCHING_UP Condition = 4
-	// This node keeps the archive, but some old blocks are damaged or missing. It is
-	// fetching them again, and does everything else as usual.
+	// This node keeps the archive, but some old blocks are damaged or missing, or lack desks' signatures. It is
+	// fetching them, and does everything else as usual.
 	Condition_CONDITION_REPAIRING Condition = 5
 	// This validator has lost its stake, and no longer follows the chain.
 	Condition_CONDITION_RETIRED Condition = 6
