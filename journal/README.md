@@ -236,6 +236,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [129](bug-129-too-old-but-settled.md) | a command that was run again after the window said `never was` of a payment that had settled | mended |
 | [130](bug-130-far-apart-clocks-after-a-partition.md) | after a partition, a bare quorum whose clocks are far apart takes 6 s to resume | **open** |
 | [131](bug-131-an-old-key-and-a-reused-ref.md) | archives rejected a settled payment, once a new key had used its ref again | mended |
+| [132](bug-132-a-healthy-archive-without-signatures.md) | an archive said that it was healthy while it lacked desks' signatures | mended |
+| [133](bug-133-a-list-of-operators-with-a-dead-key.md) | a waiting list of operators brought in a replaced key, and locked governance | mended |
 
 | What no design can mend | |
 |---|---|

@@ -113,3 +113,21 @@ func TestAnOperatorHandsInAValidatorsNewKeys(t *testing.T) {
 		t.Error(said)
 	}
 }
+
+// The new key settles about when the list's change starts. Either the list is retracted, or the command replaces the key
+// in the table too.
+func TestAMemberThatReplacesItsKeyWhileItIsAppointedIsLeftWithNoDeadKey(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 1s")
+	succeed := func(line string) string { return strings.TrimSpace(clitest.Self.Succeed(t, dir, line)) }
+	old := must.Get(readSigners([]string{filepath.Join(dir, "members/2.key")}))[0]
+	succeed("keygen member --member 2 --version 1 --out new.key")
+	succeed(fmt.Sprintf("set-operators --key members/1.key --threshold 1 2=%x", old.Secret.Public()))
+	succeed("replace-key --key members/2.key --new-key new.key --ref K")
+	operator := "members/1.key"
+	if strings.Contains(strings.Join(strings.Fields(succeed("governance --wait --json")), ""), `"operators":["2"]`) {
+		operator = "new.key"
+	}
+	succeed("set-stake 0=101 --key " + operator)
+}

@@ -35,7 +35,8 @@ Once it has settled the old key can neither sign nor read, not even to repeat th
 were interrupted, ask with the new one: tidewater status REF --key NEW.
 
 An operator's key is also in the table, and this goes on to replace it there. Keep the old key until
-that is in force. If you were interrupted, or did not send from here, run it again with --operator-only.`,
+that is in force. If you were interrupted, or did not send from here, run it again with --operator-only.
+A waiting set-operators that would appoint the old key is retracted, and must be signed again.`,
 		Example: `  tidewater keygen member --member 7 --version 1 --out desk-1.key
   tidewater replace-key --key desk.key --new-key desk-1.key --ref K-1`,
 		Args: cobra.NoArgs,
@@ -72,10 +73,13 @@ func (r *replacement) replace(command *cobra.Command) error {
 		}
 	}
 	return r.desk.run(command, func(ctx context.Context, c *client.Client) error {
-		if err := c.FetchHandovers(ctx); err != nil {
-			return err
+		// The ledger has retracted any list that would appoint the old key, unless it had started. So a state in which
+		// one still waits is from before the replacement.
+		state, err := governance.ReadUntil(ctx, c, func(s *governance.State) bool { return !s.MayAppoint(old.Member, genesis.Key(old.Secret.Public().(ed25519.PublicKey))) })
+		if err != nil {
+			return fmt.Errorf("keep the old key, and run this again with --operator-only: %w", err)
 		}
-		operator, is := c.Verifier().History().Latest().Operator(old.Member)
+		operator, is := state.Base().Operator(old.Member)
 		if !is || operator.Key == genesis.Key(in.Key) {
 			return nil
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -100,6 +101,15 @@ func (s *State) Base() *epoch.Epoch {
 		return s.Next
 	}
 	return s.Epoch
+}
+
+// MayAppoint reports whether a waiting list of operators names a member with a key that Base doesn't have for it.
+func (s *State) MayAppoint(member uint64, key genesis.Key) bool {
+	sitting, _ := s.Base().Operator(member)
+	return sitting.Key != key && slices.ContainsFunc(s.Waiting, func(amendment *epoch.Amendment) bool {
+		list, appoints := amendment.Terms.(*epoch.SetOperators)
+		return appoints && slices.ContainsFunc(list.Operators, func(named epoch.Operator) bool { return named.Member == member && named.Key == key })
+	})
 }
 
 // Contains reports whether an amendment is among some. It may have gained or lost approvals there.

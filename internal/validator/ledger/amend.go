@@ -232,7 +232,7 @@ func (c *amendmentCheck) isReplayedRotation(validator uint64) bool {
 // serial, which a thief could so put a week ahead.
 func (c *amendmentCheck) screenOperatorKey(terms *epoch.ReplaceOperatorKey) error {
 	switch operator, _ := c.amendments.base().Operator(terms.Member); {
-	case c.sender != terms.Member || !c.isPresentKey(terms.Member, terms.Key):
+	case c.sender != terms.Member || !c.members.isPresentKey(terms.Member, terms.Key):
 		return fmt.Errorf("only member %d can send it, and only for its present key", terms.Member)
 	case operator.Key == terms.Key:
 		return fmt.Errorf("operator %d has that key already", terms.Member)
@@ -240,11 +240,6 @@ func (c *amendmentCheck) screenOperatorKey(terms *epoch.ReplaceOperatorKey) erro
 		return fmt.Errorf("%w: a new key for operator %d is waiting already", errNoRoom, terms.Member)
 	}
 	return nil
-}
-
-func (c *amendmentCheck) isPresentKey(id uint64, key genesis.Key) bool {
-	m := c.members.find(id)
-	return m != nil && m.keys[len(m.keys)-1].key == instruction.Key(key)
 }
 
 // screenOperators screens an amendment that the operators have approved. That includes two checks that package epoch
@@ -273,7 +268,7 @@ func (c *amendmentCheck) screenOperators() error {
 		named = append(named, terms.Operators...)
 	}
 	for _, operator := range named {
-		if !c.isPresentKey(operator.Member, operator.Key) || c.members.find(operator.Member).suspended {
+		if !c.members.isPresentKey(operator.Member, operator.Key) || c.members.find(operator.Member).suspended {
 			return fmt.Errorf("member %d is not an operator in good standing with that key", operator.Member)
 		}
 	}

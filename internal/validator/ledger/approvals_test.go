@@ -159,6 +159,50 @@ func TestASuspensionLeavesEnoughOfTheNextOperators(t *testing.T) {
 	}
 }
 
+// expectUsableKeys completes every change, and checks that the table then has each operator's present key.
+func (c *council) expectUsableKeys() {
+	c.Helper()
+	for c.Membership().Succession().Change != nil {
+		c.complete()
+	}
+	for _, operator := range c.Membership().Succession().Epoch.Operators {
+		if operator.Key != genesis.Key(ledgertest.Key(operator.Member, c.versions[operator.Member])) {
+			c.Errorf("operator %d has a key that it has replaced", operator.Member)
+		}
+	}
+}
+
+func TestAListOfOperatorsNeverBringsInAReplacedKey(t *testing.T) {
+	for _, kind := range []instruction.Kind{instruction.ReplaceKey, instruction.RevokeKey} {
+		t.Run(kind.String()+" by a newcomer", func(t *testing.T) {
+			c := newCouncil(t, 4)
+			c.expect(instruction.Settled, c.approved(c.operators(2, 0, 77), 0, 1))
+			c.changeKey(kind, 77)
+			c.expectUsableKeys()
+		})
+		t.Run(kind.String()+" by a newcomer whose change has started", func(t *testing.T) {
+			c := newCouncil(t, 4)
+			c.expect(instruction.Settled, c.approved(c.operators(2, 0, 77), 0, 1))
+			c.run(Block{Starts: 1})
+			c.changeKey(kind, 77)
+			c.expect(instruction.Settled, c.operatorKey(77, 1, c.serial+1))
+			c.run(Block{Retires: true})
+			c.expectUsableKeys()
+		})
+		for first, wait := range map[string]uint64{"the list": 0, "the key": fullTurn} {
+			t.Run(kind.String()+" by an operator, and "+first+" starts first", func(t *testing.T) {
+				c := newCouncil(t, 4)
+				c.expect(instruction.Settled, c.approved(c.operators(2, 0, rogue), 0, 1))
+				c.changeKey(kind, rogue)
+				c.expect(instruction.Settled, c.operatorKey(rogue, 1, c.serial+1))
+				c.now += fullTurnIntervals * int64(genesis.DefaultParameters().BlockInterval)
+				c.idle(wait)
+				c.expectUsableKeys()
+			})
+		}
+	}
+}
+
 func TestAThiefsSerialKeepsNoOperatorFromReplacingItsKey(t *testing.T) {
 	c := newCouncil(t, 4)
 	weekAhead := uint64(c.now + serialReach.Milliseconds())

@@ -69,6 +69,11 @@ func (m *members) find(id uint64) *member {
 	return nil
 }
 
+func (m *members) isPresentKey(id uint64, key genesis.Key) bool {
+	holder := m.find(id)
+	return holder != nil && holder.keys[len(holder.keys)-1].key == instruction.Key(key)
+}
+
 // withBIC returns the member that has a BIC, or nil. Only an Admit or a desk's query asks this, so it scans the list
 // and keeps no index.
 func (m *members) withBIC(bic string) *member {

@@ -160,6 +160,7 @@ func (x *execution) followHeader() {
 		own := x.ownPendingAmendments()
 		own.Succession = &Succession{now.Epoch, now.Change, now.Next, true}
 		own.discard(own.isProposed)
+		x.retractOutdatedLists()
 		x.strikeApprovals(func(member uint64) bool {
 			before, _ := now.Epoch.Operator(member)
 			after, _ := now.Next.Operator(member)

@@ -107,6 +107,7 @@ func (n *Ledger) followHeader(now int64) {
 	}
 	if a.Next != nil && a.starts == a.Next.Number {
 		a.Waiting, a.started = without(a.Waiting, a.change), true
+		n.retractReplacedKeys()
 		a.strike(a.isReplaced)
 	}
 	a.starts, a.retires = 0, false

@@ -85,6 +85,19 @@ func (a *PendingAmendments) disown(member uint64) {
 	}))
 }
 
+func (n *Ledger) retractReplacedKeys() {
+	a := &n.Amendments
+	for _, amendment := range a.inTrack(table) {
+		if list, is := amendment.Terms.(*epoch.SetOperators); is {
+			for _, named := range list.Operators {
+				if sitting, _ := a.base().Operator(named.Member); named.Key != sitting.Key && instruction.Key(named.Key) != n.Members[named.Member].Key {
+					a.withdraw([]*epoch.Amendment{amendment})
+				}
+			}
+		}
+	}
+}
+
 func (n *Ledger) suspend(id uint64) instruction.Outcome {
 	a := &n.Amendments
 	if a.started {

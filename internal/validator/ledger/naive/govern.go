@@ -68,6 +68,7 @@ func (n *Ledger) giveKey(id uint64, key instruction.Key) instruction.Outcome {
 	}
 	n.Members[id], n.pastKeys[id] = member, had
 	delete(n.notices, id)
+	n.retractReplacedKeys()
 	return instruction.Settled
 }
 
