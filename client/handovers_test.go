@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -36,6 +37,29 @@ func moveEveryone(network *apitest.Chain) []*epoch.Amendment {
 	return []*epoch.Amendment{
 		network.Ordered(&epoch.SetStakes{Newcomers: []epoch.Newcomer{newcomer}, Stakes: []epoch.Stake{{Validator: 0}}}),
 		network.Rotate(1, "moved", func(k *epoch.RotateKeys) { k.Addresses.API = moved.Address }),
+	}
+}
+
+// A validator that has lost its keys is retired, and added again.
+func TestADesksOwnNodeIsTheOneValidatorOfThatNameWithStake(t *testing.T) {
+	t.Parallel()
+	for _, retired := range []bool{true, false} {
+		network := apitest.Start(t, 2)
+		founders, again := nodesOf(network), network.Newcomer("again", 1)
+		again.Name, again.Addresses.API = network.Genesis.Validators[0].Name, network.AddNode(2, "again").Address
+		terms := &epoch.SetStakes{Newcomers: []epoch.Newcomer{again}}
+		if retired {
+			terms.Stakes = []epoch.Stake{{Validator: 0}}
+		}
+		network.Run(testInterval)
+		c := startClient(t, Options{Genesis: network.Genesis, Nodes: founders})
+		network.StartChange(network.Ordered(terms))
+		settleUntil(t, c, network, 1)
+		options := &Options{Nodes: []Node{{Name: again.Name, Address: again.Addresses.API, Own: true}}, OnlyNodes: true}
+		ranked := latestTable(c.Verifier()).rank(options, rand.New(rand.NewPCG(0, 0)))
+		if len(ranked) != 1 || ranked[0].Own != retired || retired && ranked[0].Address != again.Addresses.API {
+			t.Errorf("the first of that name is retired: %t; the candidates are %+v", retired, ranked)
+		}
 	}
 }
 

@@ -38,17 +38,15 @@ func latestTable(verifier *receipt.Verifier) table {
 // listed nodes whose names aren't in the table. Faults are bounded in stake, not in the number of nodes, so drawing by
 // stake keeps most of the pool sound.
 func (t table) rank(options *Options, random *rand.Rand) (candidates []*candidate) {
-	named, known := map[string]bool{}, map[string]stake.Index{}
-	for index, validator := range slices.Backward(t.Validators) {
-		known[validator.Name] = stake.Index(index)
-	}
+	named := map[string]bool{}
+	known, shared := t.names()
 	for place, node := range options.Nodes {
 		validator, found := known[node.Name]
 		if !found || node.Name == "" {
 			candidates = append(candidates, &candidate{Node: node, listed: node, place: place, weight: 1})
 			continue
 		}
-		named[node.Name] = true
+		named[node.Name], node.Own = true, node.Own && !shared[node.Name]
 		if t.network.IsRelay(validator) {
 			candidates = append(candidates, t.relay(validator, node))
 		}
@@ -64,6 +62,22 @@ func (t table) rank(options *Options, random *rand.Rand) (candidates []*candidat
 	}
 	slices.SortFunc(candidates, byTurn)
 	return candidates
+}
+
+// names returns the validator that each name stands for: the first that has it and has stake, or else the first that has
+// it. A validator that has lost its keys is retired and added again, most likely under the same name. While several with
+// stake share a name it can't tell which is a desk's own: the older may have been stolen, and the newer be a stranger.
+func (t table) names() (known map[string]stake.Index, shared map[string]bool) {
+	known, shared = map[string]stake.Index{}, map[string]bool{}
+	for index, validator := range t.Validators {
+		switch earlier, found := known[validator.Name]; {
+		case !found, validator.Stake > 0 && t.Validators[earlier].Stake == 0:
+			known[validator.Name] = stake.Index(index)
+		case validator.Stake > 0:
+			shared[validator.Name] = true
+		}
+	}
+	return known, shared
 }
 
 // relay returns the candidate for a relay. The relay is dialled first at its address on the chain, which is likely to
