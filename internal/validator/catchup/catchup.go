@@ -55,6 +55,8 @@ type Config struct {
 	Health  *health.View
 	Store   *store.Store
 	Replica *replica.Replica
+	// Backup, if not nil, is an older store of this chain, in which repairs look before they ask any peer.
+	Backup *store.Store
 	// MayRead reports whether a peer is served. Answers hold every member's affairs, so only relays should be.
 	// Anyone may answer, since answers are checked.
 	MayRead func(peer stake.Index) bool

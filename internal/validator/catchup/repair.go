@@ -170,8 +170,13 @@ func (r *repairs) beginNext(s *stretch) {
 	next.height, next.passed = s.take()
 	r.underWay = append(r.underWay, next)
 	var needed bool
+	network := r.Network
 	r.start(job.Repair, answerCost, func() error {
-		needed = r.inspect(next)
+		if needed = r.inspect(next); needed && r.Backup != nil {
+			if err := next.takeFrom(r.Backup, network); err != nil {
+				r.Logger.Debug("the backup can't give a block", "height", next.height, "error", err)
+			}
+		}
 		return r.Store.Err()
 	}, func(now time.Time) {
 		if needed {

@@ -475,3 +475,33 @@ func TestARelayThatBecomesAnArchiveKnowsAtOnceThatItMayLackSignatures(t *testing
 	}
 	relay.awaitSignatures()
 }
+
+// The only archive has lost its disk, and no peer has the old blocks.
+func TestAnArchiveFillsItsGapFromABackupButBelievesNothingFalseInIt(t *testing.T) {
+	const forged = 9
+	c := newCluster(t, 4, archive)
+	keeper, returning := c.nodes[0], c.nodes[3]
+	c.nodes[1].stop() // A crowd would not fetch a checkpoint.
+	c.nodes[2].stop()
+	c.extend(transfers(50))
+	c.follow(70, keeper)
+	backup := must.Get(store.Open(disk.NewMemory(), "backup", archive))
+	for height := uint64(1); height <= 64; height++ {
+		block := store.WholeBlock{Final: must.Get(keeper.Store.Block(height)), Batches: c.batches[height-1], Outcomes: must.Get(keeper.Store.Outcomes(height))}
+		if height == forged {
+			block.Final.Finality = c.finals[height].Finality
+		}
+		must.Succeed(t, backup.Append(block))
+	}
+	refuse(unavailable, func(request message) bool {
+		return request.patient && request.kind != askHoldings && request.height <= 64
+	}, keeper)
+	returning.Backup = backup
+	must.Succeed(t, c.catchUp(returning))
+	c.run(2 * time.Minute)
+	if gaps, want := returning.Store.Gaps(), []store.Gap{{First: forged, Last: forged}}; !slices.Equal(gaps, want) || !slices.Equal(returning.Store.Unsigned(), want) {
+		t.Fatalf("it lacks the blocks %v, and the signatures of %v", gaps, returning.Store.Unsigned())
+	}
+	keeper.conduct = nil
+	returning.awaitSignatures()
+}

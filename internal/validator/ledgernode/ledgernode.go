@@ -27,6 +27,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -121,6 +122,7 @@ type Node struct {
 	// network is that of the genesis. It can check the proofs of every known epoch.
 	network *chain.Network
 	store   *store.Store
+	backup  *store.Store // or nil: see openBackup
 	replica *replica.Replica
 	health  health.View
 	pool    *mempool.Pool
@@ -165,6 +167,7 @@ func Open(config Config, clock func() time.Time) (_ *Node, err error) {
 	if err := n.openLedger(); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
+	n.openBackup(options)
 	n.start(clock())
 	n.reportFork()
 	n.publish()
@@ -192,6 +195,19 @@ func (n *Node) openLedger() (err error) {
 	return err
 }
 
+// openBackup opens the older data directory that an operator may have put inside an archive's, to fill its gaps. The
+// node can do without that, so it only logs a failure.
+func (n *Node) openBackup(options store.Options) {
+	c, directory := &n.config, filepath.Join(n.config.Data, "backup")
+	if !options.Archive || !store.Exists(c.Files, directory) {
+		return
+	}
+	var err error
+	if n.backup, err = store.Open(c.Files, directory, options); err != nil {
+		c.Log.Error("can't use the backup", "directory", directory, "error", err)
+	}
+}
+
 // start sets the mempool, catch-up and the follower to work on a ledger that is open.
 func (n *Node) start(now time.Time) {
 	c := &n.config
@@ -213,7 +229,7 @@ func (n *Node) start(now time.Time) {
 	}, now)
 	n.catchUp = catchup.New(catchup.Config{
 		Network: c.History.Current(), Self: n.self, Seed: n.seedFor("catch-up"), Health: &n.health,
-		Jobs: jobs{n}, Peers: channel{n, peer.CatchUp}, Store: n.store, Replica: n.replica, Logger: c.Log,
+		Jobs: jobs{n}, Peers: channel{n, peer.CatchUp}, Store: n.store, Backup: n.backup, Replica: n.replica, Logger: c.Log,
 		Archive: c.Store.Archive, Arrived: n.pool.Arrived, Applied: n.fetched, Lacking: n.turnToRetired, ExtraPieces: c.ExtraPieces,
 		MayRead: func(other stake.Index) bool { return n.roster.IsRelay(other) },
 	})
@@ -235,7 +251,12 @@ func (n *Node) seedFor(part string) [32]byte {
 
 // Close releases the data directory, once no job is running. It needn't sync:
 // whatever matters was synced before anything relied on it.
-func (n *Node) Close() error { return n.store.Close() }
+func (n *Node) Close() (err error) {
+	if n.backup != nil {
+		err = n.backup.Close()
+	}
+	return errors.Join(err, n.store.Close())
+}
 
 // Err returns why the node can't go on, unless the reason is an alarm. It asks the store each time, since anyone who
 // reads the store may have found that the disk has failed.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -401,4 +402,20 @@ func TestBadSectorsAtTheHeadsOfTheLastSegmentsStopNoStart(t *testing.T) {
 		t.Error("the earlier blocks are gone")
 	}
 	expectGaps(t, scrub(s), Gap{kept + 1, 200})
+}
+
+// The disk was lost, so the numbers of the segments began again. The backup's higher numbers then look as if they were missing.
+func TestASegmentOfAnEarlierLifeIsRefusedAndHidesNoBlock(t *testing.T) {
+	lost, files := disk.NewMemory(), disk.NewMemory()
+	backup, s := open(t, lost, archive), open(t, files, archive)
+	must.Succeed(t, errors.Join(grow(backup, 100), s.SkipTo(120), grow(s, 140), s.Close()))
+	stray := s.path(segmentFolder, s.tail.segment+1)
+	must.Succeed(t, disk.WriteFile(files, stray, must.Get(disk.ReadFile(lost, stray))))
+	if s, err := Open(files, "data", archive); err == nil {
+		t.Fatalf("the log ended at 140, and now ends at %d", s.Height())
+	} else if !errors.Is(err, ErrUnusable) || !strings.Contains(err.Error(), stray) {
+		t.Fatal(err)
+	}
+	must.Succeed(t, files.Remove(stray))
+	must.Succeed(t, check(open(t, files, archive), 140))
 }

@@ -17,6 +17,9 @@ import (
 // an old record that the disk has damaged, with confirmed blocks after it. The two look alike, so both are handled
 // alike: we take what is sound, leave the file as it is, and write on in a new segment.
 
+// segmentsCheckedAtStart is how many of the newest segments every start checks for their order.
+const segmentsCheckedAtStart = 256
+
 // recoverLog finds where the log ends, and which heights before that are missing.
 func (s *Store) recoverLog() error {
 	segments, err := s.prepare(segmentFolder)
@@ -30,12 +33,49 @@ func (s *Store) recoverLog() error {
 	if err := s.recoverTail(segments); err != nil {
 		return err
 	}
+	if err := s.checkOrder(segments); err != nil {
+		return err
+	}
 	if s.options.Archive {
 		s.oldest.segment, s.oldest.height = 1, 1
 	} else if err := s.findOldest(segments[0]); err != nil {
 		return err
 	}
 	return s.noteMissingSegments(segments)
+}
+
+// checkOrder refuses a segment that begins below the one before it. Segments are numbered as they are written, so one
+// from a backup that was made before the disk was lost has other heights than its number says. It would be taken for the
+// log's end, or mislead the search for a height, and hide sound blocks either way.
+//
+// An archive has too many segments to open at each start. So all are checked only if the log ends below a checkpoint, as
+// it does when older segments have been put after the newest.
+func (s *Store) checkOrder(segments []uint64) error {
+	if !slices.ContainsFunc(s.checkpoints, func(height uint64) bool { return height > s.tail.height() }) {
+		segments = segments[max(0, len(segments)-segmentsCheckedAtStart):]
+	}
+	var before, reached uint64
+	for _, segment := range segments {
+		first, err := s.firstHeightOf(segment)
+		switch {
+		case errors.Is(err, ErrCorrupt): // Its heights are a gap.
+		case err != nil:
+			return err
+		case first < reached:
+			return fmt.Errorf("%w: %s begins at height %d, but %s before it at %d. Move aside any files that were copied into that folder: see \"Backups\" in the operator's guide",
+				ErrUnusable, s.path(segmentFolder, segment), first, s.path(segmentFolder, before), reached)
+		default:
+			before, reached = segment, first
+		}
+	}
+	return nil
+}
+
+func (s *Store) firstHeightOf(segment uint64) (uint64, error) {
+	reader := s.newReader()
+	defer reader.close()
+	header, err := reader.readHeader(segment)
+	return header.first, err
 }
 
 // recoverTail chooses where writing goes on: in the last segment if all of that is sound, and otherwise in a new

@@ -1,0 +1,36 @@
+package catchup
+
+import (
+	"errors"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store"
+)
+
+// takeFrom gives a repair all that it lacks from a backup, or else leaves it as it is. The backup is believed no more
+// than a peer, since it may be another network's, or have been put aside for a fault.
+func (r *repair) takeFrom(backup *store.Store, network *chain.Network) error {
+	listing, err := backup.Listing(r.height)
+	if err != nil {
+		return err
+	}
+	final := listing.Final
+	if err := errors.Join(final.Verify(network), replica.CheckOutcomes(final, listing.Outcomes)); err != nil {
+		return err
+	}
+	batches, err := backup.RepairedBatches(r.height) // If there is such a copy, it is the one with signatures.
+	if err != nil {
+		if batches, err = backup.Batches(r.height); err != nil {
+			return err
+		}
+	}
+	for i, data := range batches {
+		if batch, err := mempool.Decode(data); err != nil || batch.Digest != final.Batches[i] || r.stretch.signed && batch.Signed() == nil {
+			return errors.New("a batch is not the block's, or lacks its signatures")
+		}
+	}
+	r.final, r.batches, r.outcomes.Record = final, batches, listing.Outcomes
+	return nil
+}
