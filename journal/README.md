@@ -238,6 +238,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [131](bug-131-an-old-key-and-a-reused-ref.md) | archives rejected a settled payment, once a new key had used its ref again | mended |
 | [132](bug-132-a-healthy-archive-without-signatures.md) | an archive said that it was healthy while it lacked desks' signatures | mended |
 | [133](bug-133-a-list-of-operators-with-a-dead-key.md) | a waiting list of operators brought in a replaced key, and locked governance | mended |
+| [134](bug-134-a-backup-that-hid-blocks.md) | copying files from a backup restored nothing, and hid the blocks that an archive still had | mended |
+| [135](bug-135-own-node-by-a-name-used-twice.md) | a validator that was added again under its name could not be a desk's own node | mended |
 
 | What no design can mend | |
 |---|---|
