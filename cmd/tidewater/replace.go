@@ -75,7 +75,9 @@ func (r *replacement) replace(command *cobra.Command) error {
 	return r.desk.run(command, func(ctx context.Context, c *client.Client) error {
 		// The ledger has retracted any list that would appoint the old key, unless it had started. So a state in which
 		// one still waits is from before the replacement.
-		state, err := governance.ReadUntil(ctx, c, func(s *governance.State) bool { return !s.MayAppoint(old.Member, genesis.Key(old.Secret.Public().(ed25519.PublicKey))) })
+		state, err := governance.ReadUntil(ctx, c, func(s *governance.State) bool {
+			return !s.MayAppoint(old.Member, genesis.Key(old.Secret.Public().(ed25519.PublicKey)))
+		})
 		if err != nil {
 			return fmt.Errorf("keep the old key, and run this again with --operator-only: %w", err)
 		}
