@@ -8,4 +8,6 @@
 
 **Fix.** The copy is gone. The status reads the store's list, under a lock that never waits for the disk.
 
+**Rerun.** In five returns the archive never falsely said `healthy`, and it kept its old `ledger/`.
+
 **Test.** `TestAnArchiveIsNotHealthyForAMomentWhileItLacksHistory`

@@ -10,4 +10,6 @@
 
 **Cost.** The gateway's journal has a new table. A gateway that has lost its state still knows no id from before.
 
+**Rerun.** The tester's two cases now get `REFE`, and the trade stays on hold.
+
 **Test.** `TestARepeatedReleaseUndoesNoHoldOfATradeFromBeforeTheFirstStart`

@@ -10,4 +10,8 @@
 
 **Cost.** A request that gives the remainder of a partly settled trade is refused too, and so is one with a quantity for a trade that the gateway has no entry for. Both pass without it.
 
-**Test.** `TestAReleaseOfAPartOrForALaterDateReleasesNothing`
+**Rerun.** The tester's release now gets `INVM`.
+
+**What the fix left.** All 1,000 still settled if the `AddtlInf` named `NONREF`, or a reference of the request's own: it was taken to be about another trade. Now an addition counts for every request of its message, unless it names the trade of one of them.
+
+**Test.** `TestAReleaseOfAPartOrForALaterDateReleasesNothing`, `TestAQuantityForOneRequestOfAMessageDoesNotCountForAnother`

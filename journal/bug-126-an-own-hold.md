@@ -8,4 +8,8 @@
 
 **Fix.** Both sides of such an instruction are the member's.
 
-**Test.** `TestAHoldOnATransferBetweenOwnAccountsIsTheOwnersOwn`
+**Rerun.** The tester's hold is now advised with `PREA`.
+
+**What the fix left.** Such a transfer's shortage was still the other side's: `CLAC` if it was sent as `RECE`, and `CMON` if as `DELI`. The reasons for shortages now go by the same sides as those for holds.
+
+**Test.** `TestAHoldOnATransferBetweenOwnAccountsIsTheOwnersOwn`, `TestAShortageOfATransferBetweenOwnAccountsIsTheOwnersOwn`

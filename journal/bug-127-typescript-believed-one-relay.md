@@ -8,4 +8,6 @@
 
 **Fix.** The key is read once, and an unknown address matches nobody.
 
+**Rerun.** Each of the tester's six cases now gets the same answer as its control.
+
 **Test.** sdk/typescript/test/devnet.test.ts, sdk/typescript/test/client.test.ts

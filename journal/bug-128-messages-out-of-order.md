@@ -10,4 +10,6 @@
 
 **Cost.** One more listing in a turn that has messages.
 
+**Rerun.** None of 36,000 messages was taken out of order, and none of 10,000 with 30,000 idle files in the inbox and a gateway that was killed. The tester found another way out of order: [bug 137](bug-137-a-hold-overtaken-by-the-other-side.md).
+
 **Test.** `TestACancellationDoesNotOvertakeAnInstructionThatAListingHasMissed`

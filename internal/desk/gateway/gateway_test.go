@@ -71,6 +71,76 @@ func TestRequestsKeepTheirOrderAndAreNotRepeated(t *testing.T) {
 		sese.024.f CMIS`)
 }
 
+// ownTrade returns the two sides, D and R, of a trade between member 1's accounts 1 and B.
+func (o *office) ownTrade(held string) (deliver, receive []byte) {
+	o.offer(instruction.Instruction{Kind: instruction.Open, Ref: "B", To: instruction.Account{Member: 1, ID: "B"}})
+	o.settle()
+	terms := []string{"<Ind>false", "<Ind>" + held, "APMT", "FREE", "<SttlmAmt>.*</OthrAmts>", "", "<DlvrgSttlmPties>.*</DlvrgSttlmPties>", "", "<Pty2>.*</Pty2>", ""}
+	deliver = o.sale("D", append(terms, `M002ZZ22XXX(\S*\s*<SfkpgAcct><Id>)1`, "M001ZZ22XXX${1}B")...)
+	receive = o.sale("R", append(terms, "M002", "M001", "DELI", "RECE", "RcvgSttlmPties", "DlvrgSttlmPties", `(</SttlmQty>\s*<SfkpgAcct><Id>)1`, "${1}B")...)
+	return deliver, receive
+}
+
+// expectHeldUntil checks that the trade D is on hold, and that a release of one side is all that it lacks.
+func (o *office) expectHeldUntil(released string) {
+	o.Helper()
+	o.settle()
+	if got := o.summary(); strings.Contains(got, "sese.025") {
+		o.Fatalf("it has settled:\n%s", got)
+	}
+	o.send("z", o.request(hold, released, "true<", "false<"))
+	o.settle()
+	if got := o.summary(); !strings.Contains(got, "sese.025") {
+		o.Fatalf("it never settles:\n%s", got)
+	}
+}
+
+func TestAHoldIsNotOvertakenByTheInstructionOfItsTradesOtherSide(t *testing.T) {
+	o := inMemory(t)
+	deliver, receive := o.ownTrade("false")
+	o.send("a", deliver)
+	o.send("b", o.request(hold, "D"))
+	o.send("c", receive)
+	o.expectHeldUntil("D")
+}
+
+func TestAHoldIsNotOvertakenByTheReleaseOfItsTradesOtherSide(t *testing.T) {
+	for _, older := range []string{"", "D", "R", "DR"} {
+		t.Run("sides from before the first start: "+older, func(t *testing.T) {
+			o := inMemory(t)
+			deliver, receive := o.ownTrade("true")
+			instruct := func(beforeStart bool) {
+				for id, side := range map[string][]byte{"D": deliver, "R": receive} {
+					if strings.Contains(older, id) == beforeStart {
+						o.send(id, side)
+					}
+				}
+				o.settle()
+			}
+			instruct(true)
+			o.root, o.received = "afresh", nil
+			o.restart()
+			instruct(false)
+			o.send("a", o.request(hold, "R", "true<", "false<"))
+			o.send("b", o.request(hold, "R"))
+			o.send("c", o.request(hold, "D", "true<", "false<"))
+			o.expectHeldUntil("R")
+		})
+	}
+}
+
+func TestBothSidesOfATradeBetweenOwnAccountsAreSentAtOnce(t *testing.T) {
+	o := inMemory(t)
+	deliver, receive := o.ownTrade("false")
+	o.send("a", deliver)
+	o.send("b", receive)
+	o.turn()
+	o.turn()
+	if len(o.pool) != 2 {
+		t.Errorf("%d were sent", len(o.pool))
+	}
+}
+
 func TestACancellationThatComesTooLateSaysSo(t *testing.T) {
 	o := inMemory(t)
 	o.offer(o.purchase("P", 1100))
@@ -335,7 +405,7 @@ func TestAReleaseOfAPartOrForALaterDateReleasesNothing(t *testing.T) {
 		"<FctvDt><Dt>2030-01-02</Dt></FctvDt>":                            "INVM",
 		"<XpryDt><Dt>2030-01-02</Dt></XpryDt>":                            "INVM",
 		"<Qty><FaceAmt>500</FaceAmt></Qty>":                               "Cmpltd",
-		"<AcctOwnrTxId>T</AcctOwnrTxId><Qty><FaceAmt>100</FaceAmt></Qty>": "Cmpltd",
+		"<AcctOwnrTxId>T</AcctOwnrTxId><Qty><FaceAmt>100</FaceAmt></Qty>": "INVM",
 	} {
 		o := inMemory(t)
 		o.send("a", o.sale("S", "<Ind>false", "<Ind>true"))
@@ -344,6 +414,18 @@ func TestAReleaseOfAPartOrForALaterDateReleasesNothing(t *testing.T) {
 		if got := o.summary(); !strings.Contains(got, "sese.031.b "+want) {
 			t.Errorf("with %s it has replied\n%s", details, got)
 		}
+	}
+}
+
+func TestAQuantityForOneRequestOfAMessageDoesNotCountForAnother(t *testing.T) {
+	o := inMemory(t)
+	o.send("a", o.sale("S"))
+	o.send("b", o.sale("T"))
+	o.send("c", o.request(hold, "S", "<ReqDtls>(.*>)S(<.*)</ReqDtls>",
+		"$0<ReqDtls>${1}T$2</ReqDtls><AddtlInf><AcctOwnrTxId>T</AcctOwnrTxId><Qty><FaceAmt>100</FaceAmt></Qty></AddtlInf>"))
+	o.settle()
+	if got := o.summary(); !strings.Contains(got, "sese.031.c INVM") || !strings.Contains(got, "sese.024.a CMIS PREA") || strings.Contains(got, "b CMIS PREA") {
+		t.Error(got)
 	}
 }
 

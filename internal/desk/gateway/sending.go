@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,20 +54,20 @@ func (g *Gateway) withoutReceipt() (count int) {
 
 // send hands the client the committed instructions that it has not been given yet. Two instructions that are on their
 // way at once may reach the ledger in either order. So an instruction waits for the receipt of any earlier instruction
-// about the same trade.
+// about the same trade: see precedence.
 func (g *Gateway) send(ctx context.Context) {
-	busy := map[string]bool{}
+	ahead := newPrecedence()
 	var due []*entry
 	var signed []*instruction.Instruction
 	for _, e := range g.unanswered {
-		trade := cmp.Or(e.Target, g.nameOf(e.instruction().Ref))
-		if !busy[trade] && e.sending == nil {
+		about := g.subjectOf(e)
+		if e.sending == nil && !ahead.holdsUp(about) {
 			in := *e.instruction()
 			in.Signatures = nil // It is signed afresh, since the member may have replaced its key. The terms stay the same.
 			due, signed = append(due, e), append(signed, &in)
 		}
 		if !e.sending.hasReceipt() {
-			busy[trade] = true
+			ahead.add(about)
 		}
 	}
 	instruction.SignTogether(g.chainID, g.Signer, signed...)

@@ -234,3 +234,16 @@ func TestAHoldOnATransferBetweenOwnAccountsIsTheOwnersOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortageOfATransferBetweenOwnAccountsIsTheOwnersOwn(t *testing.T) {
+	for member, example := range map[uint64]string{1: "deliver.sese.023.xml", 2: "receive.sese.023.xml"} {
+		m, in, _ := read(deskOf(member), messagetest.Example(t, example))
+		in.Kind, in.From.Member, in.To.Member = instruction.DVP, member, member
+		for outcome, want := range map[instruction.Outcome]string{instruction.AwaitingSecurities: "LACK", instruction.AwaitingCash: "MONY"} {
+			written := string(encode(deskOf(member).Report(receiptOf(in, outcome, instruction.Progress{}), m, 0)[0]))
+			if !strings.Contains(written, want) || strings.Contains(written, "other side") {
+				t.Errorf("%s, %v:\n%s", example, outcome, written)
+			}
+		}
+	}
+}

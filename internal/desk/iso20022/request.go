@@ -23,6 +23,11 @@ type Request struct {
 func (d *Desk) ReadRequests(m *Message) ([]Request, error) {
 	whole := &reader{Desk: d, body: m.body}
 	whole.checkOwner(m.body.at("AcctOwnr"), "SAFE")
+	targets := map[string]bool{}
+	for _, details := range m.requestDetails() {
+		target := targetOf(details)
+		targets[target] = target != "" && target != noReference
+	}
 	var requests []Request
 	for _, details := range m.requestDetails() {
 		r := &reader{Desk: d, body: details, faults: slices.Clone(whole.faults)}
@@ -33,7 +38,7 @@ func (d *Desk) ReadRequests(m *Message) ([]Request, error) {
 		var quantities []*element
 		if m.Kind == ModificationRequest {
 			r.readModification()
-			quantities = r.readAdditions(m.body.all("AddtlInf"))
+			quantities = r.readAdditions(m.body.all("AddtlInf"), targets)
 		}
 		requests = append(requests, Request{r.in, r.faults, quantities})
 	}
@@ -77,11 +82,11 @@ func (r *reader) readModification() {
 	}
 }
 
-// readAdditions reads the further information of a sese.030, as far as it is about the request's trade, and returns the
-// quantities in it.
-func (r *reader) readAdditions(additions []*element) (quantities []*element) {
+// readAdditions reads the further information of a sese.030, and returns the quantities in it. An addition counts for
+// this request unless it names another of the message's targets.
+func (r *reader) readAdditions(additions []*element, targets map[string]bool) (quantities []*element) {
 	for _, addition := range additions {
-		if cmp.Or(addition.textAt("AcctOwnrTxId"), r.in.Target) != r.in.Target {
+		if named := addition.textAt("AcctOwnrTxId"); named != r.in.Target && targets[named] {
 			continue
 		}
 		if addition.has("FctvDt") || addition.has("XpryDt") {

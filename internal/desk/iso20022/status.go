@@ -117,14 +117,15 @@ func (t *trade) pending(r *receipt.Receipt) *element {
 	}
 	now, due := int64(r.Time), t.in.Schedule.Due
 	shortOfSecurities := r.Outcome == instruction.AwaitingSecurities || r.Outcome == instruction.PartlySettled
+	delivers, pays := t.ownSide()&instruction.FromSide != 0, t.ownSide()&instruction.ToSide != 0
 	add(now < due, "FUTU", "The settlement date has not come.")
 	add(r.Progress.Held&t.ownSide() != 0, "PREA", "You have put it on hold.")
 	add(r.Progress.Held&^t.ownSide() != 0, "PRCY", "The other side has put it on hold.")
 	add(r.Progress.Total.Quantity > 0, "PART", "A part has settled.")
-	add(shortOfSecurities && !t.receives, "LACK", "Your account is short of the securities.")
-	add(shortOfSecurities && t.receives, "CLAC", "The other side is short of the securities.")
-	add(r.Outcome == instruction.AwaitingCash && t.receives, "MONY", "Your account is short of the cash.")
-	add(r.Outcome == instruction.AwaitingCash && !t.receives, "CMON", "The other side is short of the cash.")
+	add(shortOfSecurities && delivers, "LACK", "Your account is short of the securities.")
+	add(shortOfSecurities && !delivers, "CLAC", "The other side is short of the securities.")
+	add(r.Outcome == instruction.AwaitingCash && pays, "MONY", "Your account is short of the cash.")
+	add(r.Outcome == instruction.AwaitingCash && !pays, "CMON", "The other side is short of the cash.")
 	return reasons(pick(due != 0 && t.dateAt(now) > t.dateAt(due), "SttlmSts/Flng", "SttlmSts/Pdg"), why...)
 }
 
