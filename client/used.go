@@ -17,8 +17,9 @@ import (
 
 // A Use is what nodes know of a ref's past. If it is zero they can't say, and the ref must not be taken for new.
 type Use struct {
-	// By is the instruction that has used the ref, from a verified receipt.
-	By *instruction.Instruction
+	// By is the instruction that has used the ref, and Receipt the verified receipt that shows it.
+	By      *instruction.Instruction
+	Receipt *receipt.Receipt
 	// NewUntil is set if credible nodes have searched far enough back and found no use. It is then safe to give the
 	// instruction any signing time up to NewUntil, however far behind those nodes are. Suppose that the ref was used in
 	// a block that they have not seen. While the ledger remembers that use, the ref can't be used again. And by the
@@ -133,7 +134,7 @@ func (n *Connection) uses(ctx context.Context, signer instruction.Signer, refs [
 			if err != nil {
 				return nil, err
 			}
-			uses[status.Ref] = Use{By: &r.Instruction}
+			uses[status.Ref] = Use{By: &r.Instruction, Receipt: r}
 		}
 	}
 	return uses, nil

@@ -11,6 +11,9 @@ type Milliseconds uint32
 // Duration converts to the standard type.
 func (m Milliseconds) Duration() time.Duration { return time.Duration(m) * time.Millisecond }
 
+// MaxClockAllowance is the ClockAllowance, in milliseconds, of a network whose RefWindow is two minutes or more.
+const MaxClockAllowance = 30_000
+
 // Parameters are the settings that all validators must share. The measurements
 // behind the defaults are in journal/parameters.md.
 type Parameters struct {
@@ -162,3 +165,6 @@ func (p Parameters) Validate() error {
 	}
 	return nil
 }
+
+// ClockAllowance is how far a desk's clock may be ahead of a block's before its instructions count as postdated.
+func (p Parameters) ClockAllowance() Milliseconds { return min(p.RefWindow/4, MaxClockAllowance) }

@@ -241,6 +241,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [134](bug-134-a-backup-that-hid-blocks.md) | copying files from a backup restored nothing, and hid the blocks that an archive still had | mended |
 | [135](bug-135-own-node-by-a-name-used-twice.md) | a validator that was added again under its name could not be a desk's own node | mended |
 | [137](bug-137-a-hold-overtaken-by-the-other-side.md) | a hold was overtaken by a later message about the other side of the same trade | mended |
+| [138](bug-138-in-order-went-on.md) | `submit --in-order` went on after a line whose fate was unknown | mended |
 
 | What no design can mend | |
 |---|---|

@@ -10,4 +10,8 @@
 
 **Cost.** Such a statement waits for a block, and in a stall fails after a minute.
 
+**Rerun.** None of 8 days was wrong, and in a stall the command failed with its new message 3 times of 3.
+
+**What the fix left.** The opening of a day that had just begun lacked the last movements of the day before, on 5 days of 5. The command now waits for the chain to pass the period's start too, if that has passed. Then none of 5 was wrong. So in a stall over midnight, today's statement fails as well.
+
 **Test.** `TestNoStatementIsGivenForADayThatHasEndedButMayStillGetMovements`

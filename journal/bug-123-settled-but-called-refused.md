@@ -10,4 +10,8 @@
 
 **Cost.** If every node in reach has pruned that receipt, different terms under an old ref get an error at the timeout, and not the refusal.
 
-**Test.** `TestAPaymentThatHasSettledIsNotCalledRefusedOnTheWordOfANodeThatIsBehind`
+**Rerun.** All of 90 second runs said `settled`: 20 with an observer, 45 with relays and 25 of `submit`.
+
+**What the fix left.** `cosign --submit` never asked what had used the ref, and said `refused` of a trade that a standby had drafted and settled. With the sender's key it now asks, and gives that receipt, as it did in the tester's rerun. Nobody else can ask, so without that key it reports no refusal, but says that the instruction may have settled with another stamp. And a single command's advice to ask an archive was replaced by "no ending yet", since it comes at the timeout. It is now shown.
+
+**Test.** `TestAPaymentThatHasSettledIsNotCalledRefusedOnTheWordOfANodeThatIsBehind`, `TestADraftWhoseTwinHasGotInIsNotCalledRefused`

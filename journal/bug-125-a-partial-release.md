@@ -12,6 +12,6 @@
 
 **Rerun.** The tester's release now gets `INVM`.
 
-**What the fix left.** All 1,000 still settled if the `AddtlInf` named `NONREF`, or a reference of the request's own: it was taken to be about another trade. Now an addition counts for every request of its message, unless it names the trade of one of them.
+**What the fix left.** All 1,000 still settled if the `AddtlInf` named `NONREF`, or a reference of the request's own: it was taken to be about another trade. Now an addition counts for every request of its message, unless it names the trade of one of them. In a rerun both got `INVM`.
 
 **Test.** `TestAReleaseOfAPartOrForALaterDateReleasesNothing`, `TestAQuantityForOneRequestOfAMessageDoesNotCountForAnother`

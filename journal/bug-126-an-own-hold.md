@@ -10,6 +10,6 @@
 
 **Rerun.** The tester's hold is now advised with `PREA`.
 
-**What the fix left.** Such a transfer's shortage was still the other side's: `CLAC` if it was sent as `RECE`, and `CMON` if as `DELI`. The reasons for shortages now go by the same sides as those for holds.
+**What the fix left.** Such a transfer's shortage was still the other side's: `CLAC` if it was sent as `RECE`, and `CMON` if as `DELI`. The reasons for shortages now go by the same sides as those for holds, and a rerun gave `LACK` and `MONY`.
 
 **Test.** `TestAHoldOnATransferBetweenOwnAccountsIsTheOwnersOwn`, `TestAShortageOfATransferBetweenOwnAccountsIsTheOwnersOwn`

@@ -10,4 +10,6 @@
 
 **Cost.** Such messages wait for a receipt at each change between instructing, holding, releasing and cancelling, even if they are about different trades. A burst of one kind waits for nothing.
 
+**Rerun.** The trade stayed on hold in all of the tester's cases.
+
 **Test.** `TestAHoldIsNotOvertakenByTheInstructionOfItsTradesOtherSide`, `TestAHoldIsNotOvertakenByTheReleaseOfItsTradesOtherSide`

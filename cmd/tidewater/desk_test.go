@@ -215,6 +215,17 @@ func TestAFileCanBeSentAgain(t *testing.T) {
 	expect("submit chain.csv --key 1.key --in-order", "2 settled", "")
 }
 
+// One small node's rejection is not believed, so for all that the desk knows the first line may yet settle.
+func TestLinesInOrderStopAtOneWhoseFateIsUnknown(t *testing.T) {
+	chain := apitest.Start(t, 4)
+	expect, rest := openDeskOn(t, chain), ","+apitest.Bond+",5,"+time.Now().UTC().Format(time.RFC3339)+"\n"
+	clitest.WriteText(t, ".", "two.csv", "ref,kind,from_member,from_account,to_member,to_account,isin,quantity,stamp\nA,FOP,1,0,44,7"+rest+"B,FOP,1,0,2,7"+rest)
+	const submit = "submit two.csv --key 1.key --in-order"
+	expect(submit+" --node "+chain.Nodes[0].Address, "0 settled, 0 open, 0 refused, 0 rejected, 2 unknown", "nothing after line 2 was sent")
+	expect("status B --key 1.key"+ownNode(chain, 0), "status unknown", "")
+	expect(submit+ownNode(chain, 0), "1 settled, 0 open, 0 refused, 1 rejected", "1 of 2")
+}
+
 func TestASecondFileKeepsTheReceiptsOfTheFirst(t *testing.T) {
 	_, expect := openDesk(t)
 	const header = "ref,kind,from_member,from_account,to_member,to_account,isin,quantity\n"

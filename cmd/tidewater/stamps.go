@@ -85,15 +85,19 @@ func (s *signing) signAfter(err error) error {
 	return err
 }
 
-// transfer sends an instruction, and returns its first receipt. The answer may be "ref already used" only because the
-// same instruction was sent before with another signing time. transfer then sends it again with that time, and gets the
+// transfer sends an instruction, and returns its first receipt. The answer may be "ref already used" or "never was" though
+// the same instruction has settled with another signing time. transfer then sends it again with that time, and gets the
 // original receipt. Otherwise the desk would think that its instruction had failed, and send it again under a new ref.
 func (d *delivery) transfer(ctx context.Context, c *client.Client, in *instruction.Instruction) (*receipt.Receipt, error) {
 	r, refusal := c.Instruct(ctx, in)
-	if !stamps.SaysRefIsUsed(r, refusal) || d.signing == nil {
+	refused, mayHaveTwin := stamps.MayHaveTwin(in, r, refusal)
+	switch {
+	case !mayHaveTwin:
 		return r, refusal
+	case d.signing == nil:
+		return d.lookUpTwin(ctx, c, refused, r, refusal)
 	}
-	changed, err := d.signing.stamper.Reconcile(ctx, in)
+	changed, err := d.signing.stamper.Reconcile(ctx, refused)
 	if err := d.signing.signAfter(err); err != nil {
 		return nil, err
 	}
@@ -101,6 +105,19 @@ func (d *delivery) transfer(ctx context.Context, c *client.Client, in *instructi
 		return r, refusal
 	}
 	return c.Instruct(ctx, in)
+}
+
+// lookUpTwin is for a draft, which can't be signed again with another signing time. It returns the receipt of the same
+// instruction with another, if there is one, and otherwise the draft's own answer.
+func (d *delivery) lookUpTwin(ctx context.Context, c *client.Client, draft stamps.Refused, r *receipt.Receipt, refusal error) (*receipt.Receipt, error) {
+	twins, err := stamps.Stamper{Client: c, Signers: d.cosigners}.Twins(ctx, draft)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%w. But %w", cmp.Or(refusal, errors.New("this draft has moved nothing, since its ref is taken")), err)
+	case twins[0] != nil:
+		return twins[0], nil
+	}
+	return r, refusal
 }
 
 // latestStamp returns the signing time to which a draft is postdated. That is its expiry, unless the expiry is further

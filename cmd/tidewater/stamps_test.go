@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -271,4 +272,64 @@ func TestACommandWhoseCopyIsTooOldGetsTheReceiptOfAnotherMachines(t *testing.T) 
 	expect("transfer --ref A "+fiveOfTheBond+books[0], "outcome settled", "")
 	expect("submit A.csv --key 1.key"+books[1], "settled", "")
 	expect("positions --key 2.key --account 7", "7 "+apitest.Bond+" 5", "")
+}
+
+// Two machines have each drafted the same instruction, and the other machine's draft has got in.
+func TestADraftWhoseTwinHasGotInIsNotCalledRefused(t *testing.T) {
+	_, expect := openDesk(t)
+	draft := func(line, name string, ahead time.Duration) (book string) {
+		book = newBook(t)
+		expect(line+" --draft "+name+" --stamp "+time.Now().Add(ahead).Format(time.RFC3339)+book, "", "")
+		return book
+	}
+	here := draft("transfer --ref A "+fiveOfTheBond, "here", -time.Minute)
+	draft("transfer --ref A "+fiveOfTheBond, "standby", 0)
+	otherTerms := draft("transfer --ref A "+fiveOfTheBond+" --quantity 6", "other", 0)
+	first := expect("cosign standby --submit", "outcome settled", "")
+	for range 2 {
+		if again := expect("cosign here --submit --key 1.key"+here, "", ""); again != first {
+			t.Errorf("it got\n%s", again)
+		}
+	}
+	if printed := expect("cosign here --submit", "", "may have settled with another stamp"); strings.Contains(printed, "already used") {
+		t.Errorf("without the sender's key it printed\n%s", printed)
+	}
+	expect("cosign other --submit --key 1.key"+otherTerms, "outcome ref already used", "refused")
+
+	here = draft("deliver --ref B --key 1.key"+trade, "here", -time.Minute)
+	expect("deliver --ref B --no-wait --key 1.key"+trade+newBook(t), "unmatched", "")
+	expect("cosign here --submit --no-wait --key 1.key"+here, "unmatched", "")
+	expect("cosign here --submit --timeout 2s --key 1.key"+here, "", "no ending yet")
+}
+
+func TestADraftThatIsTooOldGetsTheReceiptOfItsTwin(t *testing.T) {
+	chain := apitest.StartWithArchives(t, 2, 2, forgetful)
+	expect, archive := openDeskOn(t, chain), ownNode(chain, 0)
+	expect("transfer --ref A --draft A.draft "+fiveOfTheBond+archive, "", "")
+	awaitForgetting(chain)
+	expect("cosign A.draft --submit --key 1.key"+archive, "", "it never was. To have it carried out now")
+	settleAndForget(t, archive, chain.Nodes...)
+	expect("cosign A.draft --submit --key 1.key"+archive, "outcome settled", "")
+	expect("cosign A.draft --submit"+archive, "", "may have settled with another stamp")
+}
+
+// The archive is right that this machine's copy never was carried out, but lacks the block that has settled another's.
+func TestAPaymentThatHasSettledIsNotDeniedOnTheWordOfAnArchiveThatIsBehind(t *testing.T) {
+	chain := apitest.StartWithArchives(t, 4, 2, forgetful)
+	expect, behind := openDeskOn(t, chain), ownNode(chain, 1)
+	must.Do(os.WriteFile("A.csv", []byte("ref,kind,from_member,from_account,to_member,to_account,isin,quantity\nA,FOP,1,0,2,7,"+apitest.Bond+",5\n"), 0o600))
+	expect("transfer --ref A --sign-only "+fiveOfTheBond+behind, "", "")
+	awaitForgetting(chain)
+	waitFor(t, func() bool {
+		_, err := runLine(t.Context(), "transfer --ref A "+fiveOfTheBond+behind)
+		return strings.Contains(fmt.Sprint(err), "never was")
+	}, func() string { return "the archive never says that it never was" })
+	chain.Nodes[1].Fail(apitest.CutOff)
+	settleAndForget(t, ownNode(chain, 0))
+	for _, line := range []string{"transfer --ref A " + fiveOfTheBond, "submit A.csv --key 1.key"} {
+		printed, err := runLine(t.Context(), line+behind+" --timeout 3s")
+		if !errors.Is(err, stamps.ErrTwinUnknown) || strings.Contains(fmt.Sprint(printed, err), "never was") {
+			t.Errorf("%s failed with %v, and printed\n%s", line, err, printed)
+		}
+	}
 }

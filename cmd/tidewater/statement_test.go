@@ -57,4 +57,7 @@ func TestNoStatementIsGivenForADayThatHasEndedButMayStillGetMovements(t *testing
 	if printed, err := runLine(t.Context(), "statement --key 2.key --to yesterday --timeout 3s"); err == nil {
 		t.Errorf("it printed\n%s", printed)
 	}
+	if printed, err := runLine(t.Context(), "statement --key 2.key --from today --timeout 1s"); err == nil {
+		t.Errorf("today's opening is yesterday's closing, but it printed\n%s", printed)
+	}
 }

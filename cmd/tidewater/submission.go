@@ -27,8 +27,9 @@ type delivery struct {
 	desk
 	receipt string
 	noWait  bool
-	// signing is nil if the instruction has its signing time and signatures already.
-	signing *signing
+	// signing is nil if the instruction has its signing time and signatures already. cosigners are then the keys at hand.
+	signing   *signing
+	cosigners []instruction.Signer
 }
 
 func (d *delivery) addFlags(command *cobra.Command) {
@@ -56,7 +57,7 @@ func (d *delivery) send(command *cobra.Command, in *instruction.Instruction) err
 			}
 			r, err = d.follow(ctx, command, c, in, r)
 		}
-		if err != nil && ctx.Err() != nil {
+		if err != nil && ctx.Err() != nil && !errors.Is(err, stamps.ErrTwinUnknown) {
 			return fmt.Errorf("no ending yet, and it may still settle: run the same command again to find out (%w)", ctx.Err())
 		}
 		if err != nil {
@@ -93,6 +94,10 @@ func (d *delivery) follow(ctx context.Context, command *cobra.Command, c *client
 		return nil, err
 	}
 	command.PrintErrf("Waiting for its ending; interrupting does not cancel it.\nheight %d: %v\n", first.Height, first.Outcome)
+	if first.Instruction.Stamp != in.Stamp { // It is a draft's twin, whose signatures we lack.
+		ending, err := c.Await(ctx, d.cosigners[0], in.Ref)
+		return ending.AsReceipt(), err
+	}
 	var ending *receipt.Receipt
 	failure := make(chan error, 1)
 	err := c.Submit(ctx, in, func(r *receipt.Ending, err error) { ending = r.AsReceipt(); failure <- err }, client.OnStep(func(step receipt.Step) {

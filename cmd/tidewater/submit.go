@@ -32,7 +32,8 @@ A trade may also have these, which mean what deliver's flags do:
   trade_date,settlement_date,due,give_up,wait,hold,partial,priority,common_ref,from_client,to_client
 An amount is in its currency's decimals, such as 497.50.
 
-Lines settle independently and in any order, unless --in-order is given.
+Lines settle independently and in any order, unless --in-order is given. That goes on after a line
+that is refused or rejected, and stops at one whose fate is unknown.
 
 After an interruption, run the same command again: no line can settle twice, and each gets its
 first receipt. That is also how to learn what became of those that stayed open. The exit status

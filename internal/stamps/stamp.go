@@ -6,12 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // askAgain is the pause before nodes that are behind are asked again. It is small beside a block's 2 s.
@@ -200,67 +198,6 @@ func (s Stamper) decide(questions []question, uses map[Name]client.Use) (left []
 
 func (s Stamper) signsFor(member uint64) bool {
 	return slices.ContainsFunc(s.Signers, func(signer instruction.Signer) bool { return signer.Member == member })
-}
-
-// SaysRefIsUsed reports whether the answer to an instruction is that another has used its ref. The ledger says so by
-// an outcome, and an archive by the rejection of an instruction that is too old.
-func SaysRefIsUsed(r *receipt.Receipt, err error) bool {
-	if rejection, rejected := errors.AsType[*client.RejectedError](err); rejected {
-		return rejection.Field == "stamp" && strings.Contains(rejection.Problem, "another instruction used its ref")
-	}
-	return err == nil && r.Outcome == instruction.RefUsed
-}
-
-// Reconcile is for instructions whose answer SaysRefIsUsed. The ref may have been used by the very
-// same instruction with another signing time. Reconcile then gives the refused instruction that signing time, so that
-// sending it again gets the original receipt. It returns the indexes of the instructions that it changed.
-func (s Stamper) Reconcile(ctx context.Context, refused ...*instruction.Instruction) (changed []int, _ error) {
-	names := make([]Name, len(refused))
-	for i, in := range refused {
-		names[i] = Name{in.Sender(), in.Ref}
-	}
-	users, err := s.usersOf(ctx, names)
-	if err != nil {
-		return nil, err
-	}
-	var entries []entry
-	for i, in := range refused {
-		if user := users[names[i]]; user != nil && sameButForStamp(*in, user) {
-			in.Stamp = user.Stamp
-			changed, entries = append(changed, i), append(entries, entry{Name: names[i], stamp: user.Stamp, replaces: true})
-		}
-	}
-	return changed, s.Book.assign(entries)
-}
-
-// usersOf returns the instructions that have used the signers' refs among some names. The refs are known to be used, so
-// a node that shows no use is behind, or has pruned it, and the nodes are asked until one does.
-func (s Stamper) usersOf(ctx context.Context, names []Name) (map[Name]*instruction.Instruction, error) {
-	users := map[Name]*instruction.Instruction{}
-	left := slices.DeleteFunc(slices.Clone(names), func(name Name) bool { return !s.signsFor(name.Sender) })
-	for len(left) > 0 {
-		uses, err := s.usesOf(ctx, left, s.NewSince)
-		for name, use := range uses {
-			users[name] = use.By
-		}
-		if left = slices.DeleteFunc(left, func(name Name) bool { return users[name] != nil }); err == nil && len(left) > 0 {
-			select {
-			case <-time.After(askAgain):
-			case <-ctx.Done():
-				err = ctx.Err()
-			}
-		}
-		if err != nil {
-			return nil, fmt.Errorf("ref %q has been used, and no node has shown by what. It may have been this very instruction, so "+
-				"use no new ref, but run this again, with an archive if the ref is old: %w", left[0].Ref, err)
-		}
-	}
-	return users, nil
-}
-
-func sameButForStamp(in instruction.Instruction, other *instruction.Instruction) bool {
-	in.Stamp = other.Stamp
-	return in.SameTerms(other)
 }
 
 func (s Stamper) usesOf(ctx context.Context, names []Name, since time.Time) (map[Name]client.Use, error) {

@@ -1,7 +1,9 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -19,7 +21,7 @@ const (
 
 // Options say how a file is sent.
 type Options struct {
-	// InOrder holds each line back until the line before it has been answered.
+	// InOrder holds each line back until the line before it has a receipt, or has been rejected.
 	// A line can then spend what the one before it brought, which is no gain to measure. It is off by default, because
 	// each line then takes seconds, while 60,000 lines at once took 8.8 s when their file was resumed. Turn it on for a
 	// short file whose lines depend on each other. See journal/desk-commands.md.
@@ -45,17 +47,18 @@ type Answer struct {
 // Send signs and submits the lines, and passes on each answer as it comes, on the caller's goroutine. If it fails, the
 // lines without an answer may still settle.
 func Send(ctx context.Context, c *client.Client, lines []Line, options Options, each func(Answer) error) error {
-	// held are the answers that say "ref already used", and refused their instructions. This same file may have used
-	// those refs, sent from another machine with other signing times. So the answers are held back until Reconcile has
-	// found out, and the lines whose signing times it corrects have been sent again.
+	// held are the answers that say "ref already used" or "never was", and refused their instructions. This same file
+	// may have used those refs, sent from another machine with other signing times. So the answers are held back until
+	// Reconcile has found out, and the lines whose signing times it corrects have been sent again.
 	var held []Answer
-	var refused []*instruction.Instruction
+	var refused []stamps.Refused
 	stamp := func(next int) error { return stampAhead(ctx, lines, next, options) }
 	err := send(ctx, c, lines, options, stamp, func(answer Answer) error {
-		if !stamps.SaysRefIsUsed(answer.Receipt, answer.Err) {
-			return each(answer)
+		in, mayHaveTwin := stamps.MayHaveTwin(&lines[answer.Index].Instruction, answer.Receipt, answer.Err)
+		if !mayHaveTwin {
+			return cmp.Or(each(answer), options.mustStopAt(lines, answer))
 		}
-		held, refused = append(held, answer), append(refused, &lines[answer.Index].Instruction)
+		held, refused = append(held, answer), append(refused, in)
 		return nil
 	})
 	if err != nil {
@@ -80,6 +83,15 @@ func Send(ctx context.Context, c *client.Client, lines []Line, options Options, 
 		err = each(held[i])
 	}
 	return err
+}
+
+// mustStopAt fails if lines are sent in order, and more would follow one whose fate is unknown. That one may yet settle.
+func (o Options) mustStopAt(lines []Line, answer Answer) error {
+	_, rejected := errors.AsType[*client.RejectedError](answer.Err)
+	if !o.InOrder || answer.Err == nil || rejected || answer.Index == len(lines)-1 {
+		return nil
+	}
+	return fmt.Errorf("nothing after line %d was sent, since it is not known what became of that line", lines[answer.Index].Number)
 }
 
 func (o Options) window() int {

@@ -88,10 +88,14 @@ func Draw(ctx context.Context, c *client.Client, signer instruction.Signer, from
 }
 
 // DrawBetween is Draw for the blocks whose times are from one moment up to, and not including, another.
-// If that is still to come, it runs to the newest final height. If it has passed, the chain must have passed it too.
+// If that is still to come, it runs to the newest final height. The chain must have passed each of the two moments
+// that has passed, since the opening is the closing of the period before.
 func DrawBetween(ctx context.Context, c *client.Client, signer instruction.Signer, from, until time.Time) (*AccountStatement, error) {
-	if !until.After(time.Now()) {
-		if err := awaitBlockFrom(ctx, c, until); err != nil {
+	for _, moment := range []time.Time{until, from} {
+		if moment.After(time.Now()) {
+			continue
+		}
+		if err := awaitBlockFrom(ctx, c, moment); err != nil {
 			return nil, err
 		}
 	}

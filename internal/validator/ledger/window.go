@@ -20,7 +20,7 @@ import (
 
 const (
 	// MaxClockAllowance is how far, in milliseconds, a desk's clock may be ahead of a block's before its instructions count as postdated.
-	MaxClockAllowance = 30_000
+	MaxClockAllowance = genesis.MaxClockAllowance
 	// marksPerWindow is how many Marks are set in the span of one window. Refs are forgotten a Mark at a time, and so
 	// in steps of about a 32nd of the window.
 	marksPerWindow = 32
@@ -75,7 +75,7 @@ func (x *execution) moveWindow() {
 	if window > 0 && m.Newest.Edge-last.Edge > window/marksPerWindow && m.Newest.Refs-last.Refs >= uint64(parameters.RefsKept)/marksPerWindow {
 		m.marks = append(slices.Clip(m.marks), m.Newest)
 	}
-	m.Newest.Height, m.Newest.Edge = x.height, max(m.Newest.Edge, now+min(window/4, MaxClockAllowance))
+	m.Newest.Height, m.Newest.Edge = x.height, max(m.Newest.Edge, now+int64(parameters.ClockAllowance()))
 	for len(m.marks) > 0 && mayForget(parameters, m.marks[0], m.Newest, now) {
 		m.Forgotten, m.marks = m.marks[0], m.marks[1:]
 	}
