@@ -234,12 +234,13 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [127](bug-127-typescript-believed-one-relay.md) | the TypeScript client believed one relay's word, or nobody's | mended |
 | [128](bug-128-messages-out-of-order.md) | a cancellation overtook its instruction in the gateway's inbox | mended |
 | [129](bug-129-too-old-but-settled.md) | a command that was run again after the window said `never was` of a payment that had settled | mended |
-| [130](bug-130-far-apart-clocks-after-a-partition.md) | after a partition, a bare quorum whose clocks are far apart takes 6 s to resume | **open** |
+| [130](bug-130-far-apart-clocks-after-a-partition.md) | after a partition, a bare quorum whose clocks are far apart takes up to 8 s to resume | **open** |
 | [131](bug-131-an-old-key-and-a-reused-ref.md) | archives rejected a settled payment, once a new key had used its ref again | mended |
 | [132](bug-132-a-healthy-archive-without-signatures.md) | an archive said that it was healthy while it lacked desks' signatures | mended |
 | [133](bug-133-a-list-of-operators-with-a-dead-key.md) | a waiting list of operators brought in a replaced key, and locked governance | mended |
 | [134](bug-134-a-backup-that-hid-blocks.md) | copying files from a backup restored nothing, and hid the blocks that an archive still had | mended |
 | [135](bug-135-own-node-by-a-name-used-twice.md) | a validator that was added again under its name could not be a desk's own node | mended |
+| [136](bug-136-a-ledger-node-ignored-the-poll.md) | a ledger node went by a clock that a poll had shown to be wrong | mended |
 | [137](bug-137-a-hold-overtaken-by-the-other-side.md) | a hold was overtaken by a later message about the other side of the same trade | mended |
 | [138](bug-138-in-order-went-on.md) | `submit --in-order` went on after a line whose fate was unknown | mended |
 

@@ -17,7 +17,7 @@ What is left is a program that itself hands such an instruction to a relay that 
 The first fix had the TypeScript client ask for the newest block, which a node refuses if it is behind or has restarted in a stall. So it then got no receipt for what had settled and expired long before. Now any block will do.
 
 **Cost.** The receipt comes only when the chain's time has passed the expiry. In a healthy chain that adds a block, for an instruction that expired in the last 3 s or so. In one that lags or has stalled it adds the lag, even if an earlier copy has a receipt already.
-A desk or an observer whose clock is fast keeps back whatever expires within that clock's error, until it has expired, and so answers that much later. A relay whose clock is fast doesn't say that such an instruction is replicated, so the client turns to another.
+A desk or an observer whose clock is fast keeps back whatever expires within that clock's error, until it has expired, and so answers that much later. A relay whose clock is fast doesn't say that such an instruction is replicated, so the client turns to another. That lasts until [a poll corrects the clock](bug-136-a-ledger-node-ignored-the-poll.md).
 What a relay holds back counts in its member's share there.
 
 **Test.** `TestWhatHasExpiredIsSentOnlyOnceTheChainsTimeHasPassedThat`, `sdk/typescript/test/client.test.ts`, `TestAnInstructionThatIsFirstSentAfterItsExpiryGetsThatOutcomeThoughTheChainsTimeLags`, `TestWhatIsTooLateByTheClockIsBatchedOnlyOnceTheChainAgrees`.

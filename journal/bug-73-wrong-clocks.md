@@ -23,7 +23,7 @@ The lower bound outlasted the setting of the clock, so fast clocks that had all 
 **Cost.** A tenth kind of vote and three messages. A network with right clocks takes no polls. False queries can cause three more rounds of votes for each block of transfers, each with one collector.
 On 2,000 simulated validators, one relay's false queries raised what the median validator sends from 1.6 to 2.7 KB/s, and what the busiest receives from 158 to 201.
 A corrected clock is up to 1.5 s off, and drifts by up to 9 s a day until the next poll. It counts as right only if the assumption about clocks held at its poll, and its machine has not stood still unnoticed since. [Any fix has that price](limit-started-with-a-wrong-date.md#what-a-correction-must-assume), and [bug 112](bug-112-a-poll-outvoted-right-clocks.md) is what it can come to.
-Only votes and blocks go by the corrected time. The ledger node still judges tokens by its machine's, so the clock must be set all the same.
+At first only votes and blocks went by the corrected time. Since [bug 136](bug-136-a-ledger-node-ignored-the-poll.md) the ledger node does too.
 
 **Test.** `TestAClockThatJumpsJustBeforeItIsNeededStopsNoTransfer`, `TestOneValidatorThatStartedWithAnotherDateDoesNotStopTransfersInAnOutage`, `TestAClockThatHasJumpedToALaterDayIsCorrectedBeforeItIsNeeded`, `TestANeededClockThatIsPutRightAfterAPauseStopsNoTransfer`,
 `TestNeededClocksThatJumpBackStopNoTransferAtADaysEnd`, `TestAPollSaysNothingOfHowLateItIsOnceTheClockHasBeenSet`, `TestAPollFromBeforeAJumpProvesNothing`, `TestAClockThatIsSlewedRightAfterAPollIsTakenForRight`,

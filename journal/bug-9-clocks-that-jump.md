@@ -8,7 +8,7 @@
 
 **Fix.** Package `steady` sees a jump of over 2 s against the monotonic clock, and counts on from the old time. The jump may have put the clock right, so either time may be true.
 A validator then dates and paces blocks by the earlier, and refuses those of a day that has ended by the later. The node says so, with the alert `ClockJumped`, and is not healthy while its clock is far from the chain's time.
-Tokens, permits and signing times go by the old time. The doubt ends:
+Tokens, permits and signing times go by the old time, unless [a poll](bug-136-a-ledger-node-ignored-the-poll.md) shows it to be wrong. The doubt ends:
 
 - at once, if the machine was suspended for that long (Linux says so), or no final block has yet fitted the old time;
 - when a final block is ahead of the old time, and nearer the new, or [a poll](bug-73-wrong-clocks.md) shows which time is right;

@@ -16,7 +16,7 @@ The first fix missed a liar that tells only the validator with the right clock. 
 Now whoever has heard a refusal tells all its neighbours, and each peer whose Sync it answers.
 
 In 210 seeds of the two tests, a new transfer had its receipt within 5.0 s in all but one. That one took 5.5 s: the chain had confirmed others after 1.1 s, and the clocks then cost it an ordinary height.
-We have not played it on real processes, or on a large network. After a partition it can still take 6 s: [bug 130](bug-130-far-apart-clocks-after-a-partition.md).
+We have not played it on real processes, or on a large network. After a partition it can still take 8 s: [bug 130](bug-130-far-apart-clocks-after-a-partition.md).
 
 **Cost.** The message Refusal, which may cross every link once after a stall, and goes with each answer to a Sync. A liar can have one empty block made after a stall. It can also cut the next height's trial from 4.2 to 2.7 s on relays that have checked a candidate, where an honest block needs 1.8 s.
 

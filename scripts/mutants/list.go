@@ -329,6 +329,8 @@ var mutants = []mutant{
 		`candidate.Ticket != nil && `, `false && `, []string{mempool}},
 	{"a relay batches what has expired by its own clock", mempool + "/shares.go",
 		` || p.isOverdue(s) {`, ` {`, []string{mempool}},
+	{"a relay holds back by a clock that a poll has shown to be wrong", mempool + "/submit.go",
+		`p.config.TrueTime(p.now)`, `p.now`, []string{mempool}},
 	{"a canvass lists a batch that may yet be dropped", mempool + "/canvass.go",
 		`if h.stage == pending { // An`, `if h.stage < ordered { // An`, []string{mempool}},
 	{"a canvass is never answered", mempool + "/pool.go",

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
 // These pin what docs/promises.md assumes of clocks. journal/clocks.md says why it assumes that much.
@@ -95,6 +97,53 @@ func sendAfterItsExpiry(t *testing.T, w *world, relays []*machine) {
 	if _, outcome := must.Get(ledger.Outcomes(place.Height)).Leaf(place.Index); outcome != instruction.Expired {
 		t.Errorf("its outcome is %q", outcome)
 	}
+}
+
+// withCorrectedRelays has the desks send only to three relays, whose wrong clocks a poll has corrected.
+func withCorrectedRelays(t *testing.T, skew time.Duration) (*world, *spy) {
+	w := unstarted(t, withRelays(15), slices.Repeat([]uint64{100}, 20)...)
+	watch := w.spy()
+	resetClocks(w.warmUp(), w.machines[:3], skew)
+	w.run(2 * promisedWait)
+	copy(w.load.entries[:], slices.Repeat(w.machines[:3], entryRelays))
+	return w, watch
+}
+
+func TestARelayWhoseFastClockAPollHasCorrectedHoldsBackNothingThatIsInTime(t *testing.T) {
+	w, _ := withCorrectedRelays(t, 48*time.Hour)
+	w.drop(stake.SetOf(3, 4, 5, 6, 7, 8), true)
+	timely := sendExpiringIn(w, time.Minute)
+	expect(t, w, promisedWait, "it is answered", func() bool { return timely.confirmedAt != 0 })
+}
+
+// The chain's time lags because it has stalled.
+func TestARelayWhoseClockAPollHasCorrectedHoldsBackWhatHasExpired(t *testing.T) {
+	for _, skew := range []time.Duration{-2 * time.Minute, 48 * time.Hour} {
+		t.Run(skew.String(), func(t *testing.T) {
+			w, watch := withCorrectedRelays(t, skew)
+			w.drop(stake.SetOf(3, 4, 5, 6, 7, 8, 9), true)
+			w.run(2 * promisedWait)
+			late, timely := sendExpiringIn(w, -5*time.Second), sendExpiringIn(w, time.Minute)
+			batched := map[*transfer]bool{}
+			watch.lets = func(_, _ stake.Index, _ peer.Channel, payload []byte) bool {
+				for _, sent := range []*transfer{late, timely} {
+					batched[sent] = batched[sent] || bytes.Contains(payload, []byte(sent.Ref))
+				}
+				return true
+			}
+			if w.run(5 * time.Second); batched[late] || !batched[timely] {
+				t.Errorf("what is late is batched: %t, and what is in time: %t", batched[late], batched[timely])
+			}
+		})
+	}
+}
+
+func sendExpiringIn(w *world, life time.Duration) *transfer {
+	sent := w.load.newTransfer()
+	sent.Expiry, sent.encoded = dawn.Add(w.now+life).UnixMilli(), nil
+	w.desks.sign(&sent.order)
+	w.load.submit(sent)
+	return sent
 }
 
 // A fast clock does what an attacker would: it proposes a time that is far ahead, and backs any other that is.

@@ -140,7 +140,7 @@ type request struct {
 func (f *front) admit(p *process, s *stream) (err error) {
 	if f.server == nil {
 		f.process, f.checker, f.sender, f.resolved = p, p.program.NewThread(), p.program.NewQueue(), p.ledger.Replica().Final().Height+1
-		backend := api.Backend{Network: p.history.First(), Self: p.index, Ledger: p.ledger.Replica(), Pool: f, Status: f.status, Now: p.clock}
+		backend := api.Backend{Network: p.history.First(), Self: p.index, Ledger: p.ledger.Replica(), Pool: f, Status: f.status, Now: func() time.Time { return p.ledger.TrueTime(p.clock()) }}
 		if p.agent != nil {
 			backend.Pool = p.agent.WrapPool(f)
 		}

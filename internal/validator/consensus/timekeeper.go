@@ -115,6 +115,18 @@ func (k *timekeeper) corrects(now reading) bool {
 	return own.Earliest.Before(proven.Earliest) || own.Latest.After(proven.Latest)
 }
 
+// correction returns where a poll shows the true time to be, if it shows either time of a reading to be wrong. Otherwise
+// it returns the zero Span.
+func (k *timekeeper) correction(now reading) Span {
+	switch own := k.own(now).span(); {
+	case k.corrects(now):
+		return k.bounds(now)
+	case now.span().isWide() && !own.isWide(): // The jump has been borne out.
+		return own
+	}
+	return Span{}
+}
+
 // ask draws a nonce, unless one has been drawn for this height and the clock has not been set since. The clock goes
 // into it, since a machine that is resumed from a snapshot has the same secret as its original.
 func (k *timekeeper) ask(now reading, height uint64, secret []byte) (nonce chain.Nonce, due bool) {

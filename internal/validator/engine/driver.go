@@ -75,6 +75,7 @@ func (e *Engine) receiveConsensus(now time.Time, from stake.Index, payload []byt
 // asked for before them is on disk: see outbox.
 func (e *Engine) carryOut(now time.Time, effects overlay.Effects) {
 	e.noteStatus(now, e.router.Status())
+	e.tellCorrection(now)
 	if fork := e.core.Fork; fork != nil {
 		e.raiseAlarm(now, fork)
 		return

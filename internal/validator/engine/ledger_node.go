@@ -35,6 +35,8 @@ type ledgerNode struct {
 	epoch       uint32
 	hasFounders bool
 	standing    link.Standing
+	// correctedAt is when the last Correction was sent, or zero if none stands.
+	correctedAt time.Time
 }
 
 // Attach starts a link to a ledger node, when there is no other.
@@ -175,6 +177,25 @@ func (e *Engine) tellStanding(status Status) {
 	e.ledger.Send(standing)
 	if status.Condition == condition.Stalled { // The roll call is usually sent with each final block, and a stall has none.
 		e.tellRollCall(e.router.Presence())
+	}
+}
+
+// correctionGap is the least time between two Corrections. They are repeated because one that is slow to be read sets the
+// ledger node's time back by as much, until the next.
+const correctionGap = 250 * time.Millisecond
+
+// tellCorrection passes on what polls have shown of the time. The core's status must be of this moment.
+func (e *Engine) tellCorrection(now time.Time) {
+	if !e.isFollowed() {
+		return
+	}
+	switch l, correction := e.ledger, link.Correction(e.core.Correction); {
+	case !correction.IsZero() && now.Sub(l.correctedAt) >= correctionGap:
+		l.correctedAt = now
+		l.Send(correction)
+	case correction.IsZero() && !l.correctedAt.IsZero():
+		l.correctedAt = time.Time{}
+		l.Send(correction)
 	}
 }
 

@@ -15,6 +15,7 @@
 //	membership    who is who, as the validator tells it; retired archives
 //	status        whether it is current enough to answer desks
 //	desks         submissions
+//	clock         the true time, if a poll has shown that the clock is wrong
 //	observing     taking blocks that are final already
 //	pings         showing the validator that it doesn't hang
 package ledgernode
@@ -143,11 +144,12 @@ type Node struct {
 	alarm   string
 	stopped error
 	// fork is the proof, if the alarm is for a fork. comparing are the peers whose landmarks are being looked up.
-	fork      *chain.Fork
-	comparing map[stake.Index]bool
-	rollCall  link.RollCall
-	evidence  atomic.Pointer[[]chain.Evidence]
-	status    atomic.Pointer[Status]
+	fork       *chain.Fork
+	comparing  map[stake.Index]bool
+	rollCall   link.RollCall
+	evidence   atomic.Pointer[[]chain.Evidence]
+	status     atomic.Pointer[Status]
+	correction atomic.Pointer[correction]
 }
 
 // Open locks the data directory and recovers what is in it, which may take seconds. So it takes a clock in place of the
@@ -225,6 +227,7 @@ func (n *Node) start(now time.Time) {
 		Answered: n.replica.IsDoneWith, Forged: n.foundFalse, Roster: batchers{n},
 		CatchingUp: func(now time.Time) bool { return n.catchUp.Progressing(now) },
 		Congested:  n.congested,
+		TrueTime:   n.TrueTime,
 		Changed:    func(time.Time) { n.starved, n.news = false, true },
 	}, now)
 	n.catchUp = catchup.New(catchup.Config{
@@ -289,6 +292,8 @@ func (n *Node) take(now time.Time, notice link.Notice) {
 		n.takeStanding(now, notice)
 	case link.Opening:
 		n.pool.NextOpening(now, notice.At, notice.Proposer)
+	case link.Correction:
+		n.correction.Store(&correction{notice, now})
 	case link.Attested:
 		n.config.Listener.Attested(notice.Header)
 	case link.RollCall:

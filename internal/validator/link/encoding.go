@@ -16,7 +16,8 @@ import (
 )
 
 // A message is a byte for its kind, and then its fields in order. A time is given as its distance
-// from the moment of sending, since the two ends may be on machines whose clocks disagree.
+// from the moment of sending, since the two ends may be on machines whose clocks disagree. Only a Correction,
+// which is by neither clock, has Unix milliseconds.
 
 const (
 	validatedKind byte = iota + 1
@@ -41,6 +42,7 @@ const (
 	forkedKind
 	landmarkKind
 	observerNonceKind
+	correctionKind
 )
 
 // maxReasonLength is far more than any reason takes.
@@ -65,6 +67,8 @@ func AppendNotice(out []byte, notice Notice, now time.Time) []byte {
 		return n.append(append(out, standingKind))
 	case Opening:
 		return appendIndex(appendTime(append(out, openingKind), n.At, now), n.Proposer)
+	case Correction:
+		return appendUnixMilli(appendUnixMilli(append(out, correctionKind), n.Earliest), n.Latest)
 	case Attested:
 		return n.Header.Append(append(out, attestedKind))
 	case RollCall:
@@ -100,6 +104,8 @@ func ReadNotice(r *wire.Reader, now time.Time) Notice {
 		return readStanding(r)
 	case openingKind:
 		return Opening{At: readTime(r, now), Proposer: readIndex(r)}
+	case correctionKind:
+		return Correction{Earliest: readUnixMilli(r), Latest: readUnixMilli(r)}
 	case attestedKind:
 		return Attested{Header: chain.ReadHeader(r)}
 	case rollCallKind:
@@ -232,6 +238,12 @@ func readTime(r *wire.Reader, now time.Time) time.Time {
 	}
 	return now.Add(time.Duration(r.Uint64()))
 }
+
+func appendUnixMilli(out []byte, at time.Time) []byte {
+	return binary.BigEndian.AppendUint64(out, uint64(at.UnixMilli()))
+}
+
+func readUnixMilli(r *wire.Reader) time.Time { return time.UnixMilli(int64(r.Uint64())).UTC() }
 
 func appendChange(out []byte, change *epoch.Change) []byte {
 	if change == nil {

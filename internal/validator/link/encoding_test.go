@@ -34,6 +34,7 @@ func examples(t testing.TB) (notices []Notice, reports []Report) {
 		Table{2, ed25519.NewKeyFromSeed(hash[:]), []epoch.Addresses{{Peer: "a:1", API: "a:2", Region: "east", Ledger: "a:4"}}, []*epoch.Handover{{Change: change, Header: block.Header, Seal: seal}}, true, change},
 		Standing{condition.Stalled, "why", true, false, 1, 2, 3, 4, 5, true}, Opening{sentAt.Add(time.Second), 1},
 		Attested{block.Header}, RollCall{7, stake.SetOf(1, 3)}, Caught{chain.Evidence{First: vote, Second: vote}}, Landmark{seal, 3}, forked,
+		Correction{}, Correction{time.UnixMilli(1).UTC(), time.Unix(1<<40, 0).UTC()},
 	}
 	reports = []Report{
 		Progress{true, final, false}, Progress{false, chain.FinalBlock{Block: new(chain.Block)}, true}, Executed{hash, 7, results, change},

@@ -57,6 +57,13 @@ type Opening struct {
 	Proposer stake.Index
 }
 
+// A Correction says between which times the true time is, as it is sent. It is repeated for as long as a poll shows that
+// the validator's clock is wrong. The zero value withdraws it.
+type Correction struct{ Earliest, Latest time.Time }
+
+// IsZero reports whether the ledger node should go by its own clock.
+func (c Correction) IsZero() bool { return c.Latest.IsZero() }
+
 // Attested says that this very block has an attestation.
 type Attested struct{ Header chain.Header }
 
@@ -69,9 +76,10 @@ type RollCall struct {
 // Caught is the proof that a validator broke a signing rule. It replaces any earlier proof against the same validator.
 type Caught struct{ Proof chain.Evidence }
 
-func (Table) notice()    {}
-func (Standing) notice() {}
-func (Opening) notice()  {}
-func (Attested) notice() {}
-func (RollCall) notice() {}
-func (Caught) notice()   {}
+func (Table) notice()      {}
+func (Standing) notice()   {}
+func (Opening) notice()    {}
+func (Correction) notice() {}
+func (Attested) notice()   {}
+func (RollCall) notice()   {}
+func (Caught) notice()     {}

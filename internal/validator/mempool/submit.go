@@ -123,7 +123,7 @@ func deadlineOf(body []byte) int64 {
 // until a final block is dated after the deadline. No later block can be dated earlier, so it then gets a receipt that
 // says that it came too late.
 func (p *Pool) isOverdue(s *submission) bool {
-	return int64(p.chain.finalTime) <= s.deadline && s.deadline < p.now.UnixMilli()
+	return int64(p.chain.finalTime) <= s.deadline && s.deadline < p.config.TrueTime(p.now).UnixMilli()
 }
 
 func (p *Pool) addWaiter(s *submission, w *waiter) {

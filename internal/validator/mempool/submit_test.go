@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
 // makeUpWith makes an instruction, and lets a test change it.
@@ -54,4 +55,35 @@ func TestWhatOneRelayHoldsBackIsReplicatedOnceAnotherBatchesIt(t *testing.T) {
 	payload, _ := w.batchOf(w.relays[1], late)
 	w.relays[1].sendTo(payload, w.relays...)
 	w.until(second, "the desk is told", func() bool { return !late.replicated.IsZero() })
+}
+
+func TestARelayJudgesADeadlineByItsCorrectedClock(t *testing.T) {
+	for _, slowBy := range []time.Duration{-time.Minute, time.Minute} {
+		w := newStalledWorld(t, 3)
+		w.run(2 * time.Minute)
+		w.everywhere(func(n *node) {
+			block := w.blockOf(1)
+			block.Time = uint64(epoch.UnixMilli())
+			n.finalize(block)
+		})
+		w.relays[0].slowBy = slowBy
+		sent := w.makeUpWith(func(in *instruction.Instruction) { in.Expiry = w.now.Add(slowBy / 2).UnixMilli() })
+		w.relays[0].submit(sent)
+		if w.run(second); w.relays[1].holds(sent) != (slowBy < 0) {
+			t.Errorf("with a clock that is slow by %v, it is batched: %t", slowBy, w.relays[1].holds(sent))
+		}
+	}
+}
+
+func TestASlowClockThatIsCorrectedBlamesNoBlockForLeavingOutANewBatch(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	n, block := w.relays[0], w.blockOf(1)
+	n.slowBy, block.Time = time.Hour, uint64(w.now.Add(time.Hour).UnixMilli())
+	payload, digest := w.batchOf(w.relays[1], w.makeUp(1, sound))
+	w.relays[1].sendTo(payload, n)
+	w.run(second)
+	n.do(func() { n.pool.Ratified(w.now, []*chain.Block{block}) })
+	if passes := n.pool.held.byDigest[digest].passes; passes != 0 {
+		t.Errorf("a block from before the batch came counts as %d passes", passes)
+	}
 }

@@ -300,6 +300,8 @@ type node struct {
 	written     []chain.Hash
 	finals      map[chain.Hash]bool
 	finalHeight uint64
+	// slowBy is how slow a poll has shown its clock to be.
+	slowBy time.Duration
 }
 
 func (n *node) boot() {
@@ -312,6 +314,7 @@ func (n *node) boot() {
 		Changed:    func(time.Time) { n.changes++ },
 		CatchingUp: func(time.Time) bool { return n.catchingUp },
 		Congested:  n.congested,
+		TrueTime:   func(now time.Time) time.Time { return now.Add(n.slowBy) },
 		Forged:     func(_ *chain.Block, fault error) { n.alarm = fault },
 	}, n.now)
 	n.do(func() {})

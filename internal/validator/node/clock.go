@@ -17,6 +17,8 @@ func (f *front) compareClock(dated uint64) {
 	f.clock.Compare(time.UnixMilli(int64(dated)), parameters.ClockTolerance.Duration()+parameters.BlockInterval.Duration())
 }
 
+func (l *ledgerProcess) trueTime() time.Time { return l.node.TrueTime(l.clock.Now()) }
+
 func (v *validator) machineTime() (now time.Time, slewed time.Duration) {
 	return v.Now(), time.Duration(v.slewed.Load())
 }
