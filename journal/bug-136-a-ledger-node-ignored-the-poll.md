@@ -18,4 +18,4 @@ Where [a poll outvotes a right clock](bug-112-a-poll-outvoted-right-clocks.md), 
 Nobody polls for an observer, or for a ledger node on a machine of its own whose validator's clock is right.
 
 **Test.** `TestARelayWhoseFastClockAPollHasCorrectedHoldsBackNothingThatIsInTime`, `TestARelayWhoseClockAPollHasCorrectedHoldsBackWhatHasExpired`, `TestARelayJudgesADeadlineByItsCorrectedClock`, `TestASlowClockThatIsCorrectedBlamesNoBlockForLeavingOutANewBatch`,
-`TestANodeWhoseClockIsFarFromTheChainsTimeIsNotHealthyUntilItIsPutRight` and `TestACorrectionRunsOnAndMovesOnlyAClockThatIsOutsideIt`.
+`TestAJumpThatAPollBearsOutIsPassedOnAsACorrection`, `TestANodeWhoseClockIsFarFromTheChainsTimeIsNotHealthyUntilItIsPutRight` and `TestACorrectionRunsOnAndMovesOnlyAClockThatIsOutsideIt`.

@@ -428,3 +428,20 @@ func TestFalseQueriesAndPollsCostFewVotes(t *testing.T) {
 	a.mustPlay("flood", "transfer")
 	a.dateOfTransfer(5 * time.Second)
 }
+
+// A ledger node keeps to the old time after a jump, as its validator did until the poll.
+func TestAJumpThatAPollBearsOutIsPassedOnAsACorrection(t *testing.T) {
+	c := newClusterWithDays(t, time.Minute)
+	c.mustPlay("pause", "await all attested 4.*\nstop ae\nrun 5s")
+	b := c.validators[relayB]
+	if correction := b.router.Status().Correction; !correction.Latest.IsZero() {
+		t.Errorf("a right clock is corrected to %v", correction)
+	}
+	paused := b.router
+	c.mustPlay("pause", "stop b\nrun 1m")
+	b.router, b.lost = paused, time.Minute
+	c.mustPlay("pause", "transfer\nrun 10s")
+	if status := b.router.Status(); status.Corrected || status.Correction != b.router.core.Time() {
+		t.Errorf("it goes by %v, and passes on %v", b.router.core.Time(), status.Correction)
+	}
+}
