@@ -243,6 +243,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [136](bug-136-a-ledger-node-ignored-the-poll.md) | a ledger node went by a clock that a poll had shown to be wrong | mended |
 | [137](bug-137-a-hold-overtaken-by-the-other-side.md) | a hold was overtaken by a later message about the other side of the same trade | mended |
 | [138](bug-138-in-order-went-on.md) | `submit --in-order` went on after a line whose fate was unknown | mended |
+| [140](bug-140-honest-relay-held-to-its-lane.md) | an honest relay stays held to its lane after a short partition | **open** |
 
 | What no design can mend | |
 |---|---|

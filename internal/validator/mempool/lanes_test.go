@@ -134,6 +134,34 @@ func TestARelayThatIsMadeToLookWastefulKeepsItsLaneForOtherMembers(t *testing.T)
 	}
 }
 
+// The relay was cut off with a file, which has settled through others by the time that its batches arrive. Its lane is
+// 350 transfers a second at most. With 28 relays it uses forwarders.
+func TestARelayWhoseOldBatchesArriveAfterAPartitionSoonCarriesFreshLoadAgain(t *testing.T) {
+	if openbug.Fails(t, 140, "that is over|is stranded") {
+		return
+	}
+	t.Parallel()
+	for _, relays := range []int{13, 28} {
+		w := newWorld(t, relays, smallBlocks)
+		healed := w.relays[1]
+		for range 8 {
+			payload, _ := w.batchOf(healed, w.settled(3)...)
+			healed.sendTo(payload, w.relays...)
+			w.run(100 * ms)
+		}
+		w.run(second)
+		old := len(w.transfers)
+		w.every(250*ms, 10*second, func() {
+			for range 250 {
+				w.makeUp(2, sound)
+			}
+			healed.insist(w.transfers[len(w.transfers)-250:], func(*transfer) {})
+		})
+		w.run(16 * second)
+		w.expectWithin(3*w.interval(), w.transfers[old:], inBlock)
+	}
+}
+
 // In a stall desks send their transfers again, and a liar's copies have reached another relay first.
 func TestAnHonestRelayThatBatchesCopiesForManyMembersIsNotLeftUnread(t *testing.T) {
 	w := newStalledWorld(t, 24)
