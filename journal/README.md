@@ -214,7 +214,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [107](bug-107-no-receipt-as-a-permit-changes.md) | a desk got no receipt through an observer whose permit was changing | mended |
 | [108](bug-108-old-blocks-withheld-in-a-stall.md) | in a stall for a lost block, no node gave the blocks and receipts that it had | mended |
 | [109](bug-109-typescript-bursts.md) | a burst of 900 submissions by the TypeScript client waited over 10 s | mended |
-| [110](bug-110-false-bundles-are-read.md) | a relay that poses as a forwarder is read at four blocks an interval | **open** |
+| [110](bug-110-false-bundles-are-read.md) | a relay that poses as a forwarder is read far beyond its lane | **open** |
 | [111](bug-111-newcomers-at-a-strangers-address.md) | a stranger keeps out new connections from its own address | **open** |
 | [112](bug-112-a-poll-outvoted-right-clocks.md) | a poll outvoted right clocks, and a day that had ended stayed open | **open** |
 | [113](bug-113-many-members-use-up-claims.md) | a censor with several members' keys can use up a batcher's claims | **open** |
@@ -243,6 +243,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [136](bug-136-a-ledger-node-ignored-the-poll.md) | a ledger node went by a clock that a poll had shown to be wrong | mended |
 | [137](bug-137-a-hold-overtaken-by-the-other-side.md) | a hold was overtaken by a later message about the other side of the same trade | mended |
 | [138](bug-138-in-order-went-on.md) | `submit --in-order` went on after a line whose fate was unknown | mended |
+| [139](bug-139-offered-replays-are-read.md) | a proposer reads and checks the replays that it is offered | **open** |
 | [140](bug-140-honest-relay-held-to-its-lane.md) | an honest relay stays held to its lane after a short partition | **open** |
 
 | What no design can mend | |

@@ -1,27 +1,42 @@
-# Bug 110: a relay that poses as a forwarder is read at four blocks an interval
+# Bug 110: a relay that poses as a forwarder is read far beyond its lane
 
-**Known issue.** A faulty relay that dresses its replays as batches which it only passes on, or as answers, can make the others read about 12 MB a second that they then drop. On machines with little to spare, relays with 29% of stake can stall transfers in that way. No answer is wrong. The operators' remedy is to take those relays' stake away.
+**Known issue.** A faulty relay can still make each other relay read about 4.5 MB in vain before it is left unread, and as much again once three minutes have forgiven that. On machines with little to spare, relays with 29% of stake that do so together can make transfers late. No answer is wrong. The operators' remedy is to take those relays' stake away.
 
 **Found by.** A developer, during the work on bug 74.
 
-**How it showed.** By argument, as [bug 74](bug-74-replays-collapse-the-chain.md) was mended, and then in the mempool's model. Before that there was no limit at all.
-We then played bug 74's case, with 24 relays on 8 cores, and had the attackers put another's name on each batch. **215,890 rows of 240,000 had no answer** after 60 s. So that bug's fix stops only a liar that sends replays as its own.
+**How it showed.** By argument, as [bug 74](bug-74-replays-collapse-the-chain.md) was mended, and then in the mempool's model.
+We then played bug 74's case, with 24 relays on 8 cores, and had the attackers put another's name on each batch. **215,890 rows of 240,000 had no answer** after 60 s.
 
-**Cause.** An honest relay also sends what is dropped: another's bundle that has come by a second way, a proposer's repacked or rare batches, a late answer, or a batch for a relay that has no room. A faulty batcher chooses its forwarders, so it can make any of them send copies.
-A limit as low as a lane would thus let it get honest relays left unread, which is worse. So such messages have a limit of their own, which doesn't follow stake, and a liar can make its messages look like them.
+**Cause.** An honest relay too sends what is dropped, and a liar can make it: another's bundle that has come by a second way, a repacked batch, a late answer, or a batch that finds no room. Nothing bounded that at the sender.
+So the receiver had to excuse four blocks of it in each interval, and a liar could dress its replays as any of those. Requests were remembered by digest alone, so one excused any number of answers from anybody.
 
-**Fix.** None yet. We held what a relay passes on to twice its lane, and in a run of slow heights under `replay` an honest proposer was left unread. So each cause needs a way for an honest relay to stop. A warning could tell a forwarder to pass nothing on to this relay for a while, and a request could excuse only one answer. The limit could then be the lane.
-The price is that an attacker could turn forwarding off, so that batches came only once they were announced.
+**Fix.** In part: the rate is mended, and the first burst is only smaller. Each link has a [tab](../docs/network.md#overload), of the bytes that were read in vain, whatever name they bore. The sender asks for that count through the same link, and keeps within it.
+So the receiver can leave unread whoever doesn't, with no guess at how late a message may be. What is excused falls from eight blocks and 12 MB a second to 0.7 of a block and 49 KB a second.
 
-The *stop* that mended bug 74 could carry that warning. We did not extend it, since a liar would only take the next of these ways, and all must be closed together.
-
-| The liar sends | What an honest relay needs, if that is to count against it |
+| The liar sends | Now |
 |---|---|
-| Batches under another's name | A stop of its own for what it passes on, or each slow height would stop its proposers' own batches too |
-| Bundles, false or true | A forwarder must send no relay more at once than is excused. Today liars can have it send 8 MiB, and then 64 MiB a second |
-| What it has announced, and was then asked for | A request must say how many bytes the lane has room for, since a listing gives no sizes |
-| Anything that was once requested, or is final | Requests must be remembered for each relay, and excuse one answer each. Today they are remembered by digest, and a liar that lists 8,192 batches has them all forgotten, which excuses any batch for 30 s |
+| Batches under another's name, or bundles, false or true | They go on its tab. A forwarder whose tab is full only lists the batches |
+| What it has announced, and was then asked for | That goes on the tab too. An honest relay's answers wait for room |
+| What was once requested, or is final | A block's or a canvass's request excuses one answer, from the relay that was asked. What a canvass asks for is [bug 139](bug-139-offered-replays-are-read.md) |
 
-A lower limit for all alone won't do. These attackers send 1.4 MB a second each, which is less than an honest forwarder may.
+Our first build had two tabs, and also excused a block of late batches. Each disguise alone then made no row late, but a liar that mixed them had all three excuses, and 166,686 were late. So there is one tab.
 
-**Test.** `TestARelayThatSendsFalseBundlesWithoutPauseIsReadNoFasterThanItsLane` and `TestARelayThatSendsReplaysUnderAnothersNameIsReadNoFasterThanItsLane`
+| One run each | Late | No answer | Worst wait |
+|---|---|---|---|
+| Simulated, under another's name, before | 200,957 | 216,327 | |
+| The same, after | 0 | 0 | 7.6 s |
+| Five disguises mixed, with the highest limit at 4.3 MB and no step for small batches | 0 | 0 | 7.2 s |
+| **Five disguises mixed, as it is now** | **31,639** | 0 | 18.8 s |
+| 14 real validators on 4 cores, under another's name, before | 126,403 of 210,000 | 0 | 19.7 s |
+| The same, after, with answers that waited in another way | 1,023 | 0 | 10.2 s |
+| The same, as it is now | 0 | 0 | 6.5 s |
+
+The two mixed runs differ little in what is excused, so that case is on the edge. The real runs shared a busy machine, and their attackers shared the 4 cores. There plain `replay`, under the attackers' own names, had 72,257 late rows before this fix and 56,623 after, with 24 s at worst. We have not traced that, and have no run without an attack to compare.
+
+To try next: a smaller tab. It is half a block only so that a proposer can send what it has repacked at once, and a receiver could grant that much to the next proposer alone.
+
+**Cost.** Four new kinds of message, and a flag in requests. A query and its statement follow each 256 KiB of batches on a link, and a link carries at most 3.9 MB of a relay's own batches in a round trip.
+An attacker can fill honest forwarders' tabs, so that batches take a round trip longer, and leave a relay about 0.4 MB in a round trip for its own. A proposer that repacks half a block twice within two minutes may have to let the second be fetched.
+A relay that has restarted knows its tabs only once its links have brought the first statements.
+
+**Test.** `TestARelayThatSendsFalseBundlesWithoutPauseIsReadNoFasterThanItsLane`, `TestARelayThatSendsReplaysUnderAnothersNameIsReadNoFasterThanItsLane`, `TestNoDisguiseGetsReplaysReadWithoutEnd`, `TestLiarsCannotGetAForwarderLeftUnreadWithWhatTheGroupHasAlready` and the others in `tabs_test.go`. What is left: `TestALiarIsLeftUnreadBeforeAQuarterOfABlockHasBeenReadInVain`

@@ -35,7 +35,7 @@ The sample at first took in what a relay passes on too, and then dropped honest 
 | No attack, for 26 s | 0 | 3.9 s | 0 |
 
 Five more draws of the computers' speeds, played to the end of the first burst at least, had no late row, and 5.9 s at worst. In each, up to five ledger nodes fell behind in that burst. In the one that was played on, they were back by 25 s.
-**A liar that dresses its replays as what it only passes on, or as answers, still stalls this case.** That is [bug 110](bug-110-false-bundles-are-read.md).
+**A liar that dresses its replays as what it only passes on, or as answers, still stalled this case.** That was [bug 110](bug-110-false-bundles-are-read.md).
 
 **Cost.** Two new messages, the warning and the stop. An honest relay that an attacker makes look wasteful serves members that are over their shares at half of its lane, for up to 30 s after the attack.
 While it is stopped, its batches take a round trip longer, and no relay that has stopped it forwards them. It can still be left unread by a relay that is over a second behind on its link, for 2 s for each batch that is in the link beyond the depth. No run has shown that.

@@ -164,7 +164,7 @@ func KeepAsking(a *Attack) { a.repeatTo(a.honestRelays, a.relays, a.timeout(), s
 func DrainRelays(a *Attack) {
 	hoard, groups, turn := a.hoard(), a.victimGroups(), 0
 	a.listeners = append(a.listeners, func(_ *Agent, _ stake.Index, arrived packet) bool {
-		return !arrived.is(peer.Batch, batchItself) || len(arrived.payload) < mempool.MaxSize/2
+		return !arrived.is(peer.Batch, batchFetched) || len(arrived.payload) < mempool.MaxSize/2
 	})
 	a.every(turnLength, func() {
 		if hoard.isEmpty() || len(a.relays) == 0 {

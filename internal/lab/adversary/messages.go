@@ -187,8 +187,8 @@ func (c *Coalition) falseHint(place forest.Place, epoch uint32) overlay.Message 
 
 // These are the first bytes of the mempool's and catch-up's messages, whose packages don't export their formats.
 const (
-	batchItself, batchInventory, batchRequest, batchBundle, batchCanvass, batchOffer = 1, 2, 3, 5, 7, 8
-	catchUpAskBatches, catchUpAnswer                                                 = 3, 9
+	batchItself, batchInventory, batchRequest, batchBundle, batchCanvass, batchOffer, batchFetched = 1, 2, 3, 5, 7, 8, 12
+	catchUpAskBatches, catchUpAnswer                                                               = 3, 9
 	// An answer's header is followed by five numbers, which say what its sender holds.
 	catchUpHeaderSize, catchUpHoldings = 9, 5
 )
@@ -244,7 +244,7 @@ func (a *Agent) batchOf(instructions ...[]byte) []byte {
 func digestOf(batch []byte) chain.Hash { return sha256.Sum256(mempool.Unsigned(batch[1:])) }
 
 func requestForBatches(digests ...chain.Hash) []byte {
-	return chain.AppendHashes([]byte{batchRequest}, digests)
+	return wire.AppendBool(chain.AppendHashes([]byte{batchRequest}, digests), false)
 }
 
 // canvassesAt returns the final height of a relay that is canvassing.

@@ -14,7 +14,7 @@ func TestARelayAsksForNoBatchWhileItCatchesUp(t *testing.T) {
 	n.catchingUp = true
 	block := w.blockOf(1, w.plantMany(8, 1, w.relays[1], w.relays[2:]...)...)
 	w.submit(w.relays[1])
-	w.lose = func(_, to stake.Index, payload []byte) bool { return to == n.index && kind(payload[0]) == kindBatch }
+	w.lose = func(_, to stake.Index, payload []byte) bool { return to == n.index && kind(payload[0]).isBatch() }
 	w.run(second) // That batch is lost, and its batcher goes on listing it.
 	w.lose = nil
 	n.do(func() { n.pool.Ratified(w.now, []*chain.Block{block}) })

@@ -85,7 +85,7 @@ func FuzzMessage(f *testing.F) {
 	f.Add(batchPayload(signed))
 	f.Add(batchPayload(withSignatures(signed, nil)))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		if m, err := decodeMessage(payload); err == nil && m.kind != kindBatch && !bytes.Equal(m.encode(), payload) {
+		if m, err := decodeMessage(payload); err == nil && !m.kind.isBatch() && !bytes.Equal(m.encode(), payload) {
 			t.Errorf("%x has a second spelling", payload)
 		}
 		w := newStalledWorld(t, 2)

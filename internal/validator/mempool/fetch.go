@@ -170,7 +170,7 @@ func (p *Pool) ask(f *fetch) {
 		}
 	}
 	for _, source := range slices.Sorted(maps.Keys(requests)) {
-		p.request(source, requests[source])
+		p.request(source, requests[source], false)
 	}
 	f.tries++
 }

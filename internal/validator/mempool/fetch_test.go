@@ -337,7 +337,7 @@ func TestListingWhatNobodyHasDoesNotSlowAFetchFromFaultyHubs(t *testing.T) {
 	n, proposer, liars := w.relays[0], w.relays[1], w.relays[14:]
 	w.lose = func(from, to stake.Index, payload []byte) bool {
 		if from >= liars[0].index {
-			return kind(payload[0]) == kindBatch && to != proposer.index
+			return kind(payload[0]).isBatch() && to != proposer.index
 		}
 		return withoutInventories(from, to, payload)
 	}
@@ -360,7 +360,7 @@ func TestARelayThatIsSlowToReadAsksForFewCopiesOfABacklog(t *testing.T) {
 		if m, _ := decodeMessage(payload); from == n.index && m.kind == kindRequest {
 			asked += len(m.digests)
 		}
-		return to == n.index && kind(payload[0]) == kindBatch
+		return to == n.index && kind(payload[0]).isBatch()
 	}
 	w.run(second)
 	for i, other := range w.relays[1:] {

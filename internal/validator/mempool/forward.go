@@ -135,16 +135,20 @@ func (p *Pool) needsForwarders(batches []*Batch) bool {
 	return len(p.regions) > 0 && (size > smallCut || 3*p.busyBatchers() < len(p.others))
 }
 
-// sendDirectly sends the batches to each relay, or only announces them if it has asked for that.
+// sendDirectly sends the batches to each relay, or only announces them if it has asked for that, or its tab is full.
 func (p *Pool) sendDirectly(batches []*Batch, to []stake.Index) {
-	wanting := slices.DeleteFunc(slices.Clone(to), p.isStoppedBy)
+	withheld := map[stake.Index][]chain.Hash{}
 	for _, batch := range batches {
 		payload := batchPayload(batch.Signed())
-		for _, relay := range wanting {
-			p.config.Peers.Send(relay, payload)
+		for _, relay := range to {
+			if p.isStoppedBy(relay) || !p.sendOnTab(relay, payload, p.errandOf(passingOn, batch), batch) {
+				withheld[relay] = append(withheld[relay], batch.Digest)
+			}
 		}
 	}
-	p.announceTo(digestsOf(batches), slices.DeleteFunc(slices.Clone(to), func(relay stake.Index) bool { return !p.isStoppedBy(relay) }))
+	for _, relay := range to {
+		p.announceTo(withheld[relay], []stake.Index{relay})
+	}
 }
 
 func digestsOf(batches []*Batch) (digests []chain.Hash) {
@@ -174,36 +178,38 @@ func (p *Pool) broadcast(batches []*Batch, first []stake.Index) (forwarded bool)
 		}
 		signed := p.sign(batches[:count])
 		for _, r := range p.regions {
-			p.sendToRegion(r, signed, digestsOf(batches[:count]), served)
+			p.sendToRegion(r, signed, batches[:count], served)
 		}
 		batches = batches[count:]
 	}
 	return true
 }
 
-func (p *Pool) sendToRegion(r *region, signed bundle, digests []chain.Hash, served stake.Set) {
+func (p *Pool) sendToRegion(r *region, signed bundle, batches []*Batch, served stake.Set) {
 	forwarders, next := p.onDuty(r)
 	rest := slices.DeleteFunc(slices.Clone(r.relays), func(relay stake.Index) bool { return served.Has(relay) || slices.Contains(forwarders, relay) })
 	p.shuffle(rest)
 	for i, forwarder := range forwarders {
 		group := rest[i*len(rest)/len(forwarders) : (i+1)*len(rest)/len(forwarders)]
-		if signed.group = stake.SetOf(group...); p.isStoppedBy(forwarder) {
-			p.announceTo(digests, append(slices.Clip(group), forwarder))
-		} else {
-			p.probe(forwarder, message{kind: kindBundle, bundle: signed})
+		signed.group = stake.SetOf(group...)
+		payload, e := message{kind: kindBundle, stamp: p.stamp(), final: p.chain.final, bundle: signed}.encode(), p.errandOf(passingOn, batches...)
+		switch isStopped := p.isStoppedBy(forwarder); {
+		case !isStopped && p.sendOnTab(forwarder, payload, e, batches...):
+			p.expectAnswer(forwarder)
+		case isStopped || e != passingOn: // What a proposer can't pass on is better fetched through hubs.
+			p.announceTo(digestsOf(batches), append(slices.Clip(group), forwarder))
 		}
 	}
 	for _, relay := range next {
 		if p.now.Sub(p.config.Health.HeardAt(relay)) > standbyPingInterval {
-			p.probe(relay, message{kind: kindInventory})
+			p.config.Peers.Send(relay, message{kind: kindInventory, stamp: p.stamp(), final: p.chain.final}.encode())
+			p.expectAnswer(relay)
 		}
 	}
 }
 
-// probe sends a message that is acknowledged at once, and so shows whether a relay is there.
-func (p *Pool) probe(relay stake.Index, m message) {
-	m.stamp, m.final = p.stamp(), p.chain.final
-	p.config.Peers.Send(relay, m.encode())
+// expectAnswer follows a message that is acknowledged at once, and so shows whether a relay is there.
+func (p *Pool) expectAnswer(relay stake.Index) {
 	p.config.Health.Expect(relay, p.now.Add(p.config.Health.Patience(relay)))
 }
 
@@ -248,21 +254,24 @@ func (p *Pool) takeBundle(from stake.Index, b bundle) bool {
 		size, smallest = size+len(data), min(smallest, len(data))
 	}
 	if from == b.batcher && p.refuses(own, smallest) {
+		p.noteVain(from, size)
 		p.exceed(from, size)
 		return false
 	}
 	batches := p.open(from, b, smallest)
 	if len(batches) == 0 {
-		p.spill(from, size)
+		p.noteVain(from, size)
 		return false
 	}
 	for _, batch := range batches {
-		if p.receiveBatch(b.batcher, batch) != taken {
-			p.spill(from, batch.Size)
+		if from == b.batcher {
+			p.chargeUnasked(from, batch, p.receiveStraight(from, batch))
+		} else if p.receiveBatch(b.batcher, batch) != taken {
+			p.noteVain(from, batch.Size)
 		}
 	}
 	if from == b.batcher && p.markForwarded(from, batches) {
-		p.passOn(b)
+		p.passOn(b, batches)
 	}
 	return true
 }
@@ -317,13 +326,13 @@ func (p *Pool) isGenuine(b bundle, batches []*Batch) bool {
 
 // passOn sends a bundle to the group that its batcher named. The bytes count against the batcher's rate limits, as if
 // the batcher had requested them.
-func (p *Pool) passOn(b bundle) {
+func (p *Pool) passOn(b bundle, batches []*Batch) {
 	group := slices.DeleteFunc(slices.Collect(b.group.All()), func(relay stake.Index) bool { return !p.mesh.Has(relay) || relay == p.config.Self })
 	b.group = nil
 	payload := message{kind: kindBundle, final: p.chain.final, digests: p.recent(), bundle: b}.encode()
 	for _, relay := range group[:min(len(group), 2*p.groupSize())] {
 		if r := p.requester(b.batcher); r.forwarding.AllowN(p.now, len(payload)) {
-			p.sendFor(r, parcel{to: relay, payload: payload, size: len(payload)})
+			p.sendFor(r, parcel{to: relay, kind: kindBundle, batches: batches, payload: payload, size: len(payload)})
 		}
 	}
 }

@@ -157,7 +157,7 @@ func (p *Pool) requestListed(from stake.Index, m message, mayAsk func(chain.Hash
 			lack = append(lack, digest)
 		}
 	}
-	p.request(from, lack)
+	p.request(from, lack, m.kind != kindOffer)
 }
 
 // receiveAcknowledgement believes its sender, since a lie does little harm. A false stamp only spoils

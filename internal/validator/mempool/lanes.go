@@ -31,9 +31,6 @@ const (
 	// excessRate is how much more than its lane a relay may have read and dropped, as a fraction of the lane. It may have
 	// leastExcessRate blocks in each interval, if that is more, so that nobody is stopped for over two minutes or so.
 	excessRate, leastExcessRate = 0.25, 1.0 / 64
-	// An honest relay too can send what is dropped: late answers, what it passes on, and batches for which there is no room.
-	// It may send spareRate blocks of that in each interval, and spareDepth at once.
-	spareRate, spareDepth = 4, 8
 )
 
 // A lane is what one quota's batches have lately cost this relay. Its levels are in bytes, and drain at rate.
@@ -46,8 +43,8 @@ type lane struct {
 	// used counts all the batches that were taken. wasted counts their replays less their fresh instructions, and so is
 	// usually negative.
 	used, wasted float64
-	// excess counts what was dropped by its sender's fault, and spare what was dropped otherwise.
-	excess, spare float64
+	// excess counts what was dropped by its sender's fault.
+	excess float64
 	// toldAt is when excess last rose from zero. excused is the part of excess that may have been on its way by then.
 	toldAt  time.Time
 	excused float64
@@ -66,7 +63,7 @@ func (p *Pool) lane(q quota) *lane {
 	seconds := max(p.now.Sub(l.drainedAt).Seconds(), 0)
 	drain := func(level, rate float64) float64 { return max(level-rate*seconds, min(level, 0)) }
 	l.used, l.wasted, l.excess = drain(l.used, l.rate), drain(l.wasted, l.rate), drain(l.excess, l.excessRate)
-	l.spare, l.drainedAt = drain(l.spare, spareRate*p.blockRate()), p.now
+	l.drainedAt = p.now
 	return l
 }
 
@@ -122,9 +119,8 @@ func (p *Pool) refuses(q quota, load int) bool {
 //
 // Waste drains at the lane's rate. If only checks found it, a relay that checks more slowly than the liars' lanes carry would
 // never find them wasteful, and would go on reading all that they send. So would one that is catching up, and checks nothing.
-// What a relay passes on is spared, since that may be the copies that a proposer has just repacked for its block.
-func (p *Pool) presume(q quota, batch *Batch) float64 {
-	if q.passedOn || p.intake.uncheckedBytes < maxVerifications*verificationSize {
+func (p *Pool) presume(batch *Batch) float64 {
+	if p.intake.uncheckedBytes < maxVerifications*verificationSize {
 		return 0
 	}
 	count, replays := min(len(batch.Bodies), wasteSample), 0
@@ -183,11 +179,6 @@ func (p *Pool) isHeldToLane() bool {
 	}
 	l, table := p.lane(quota{source: p.config.Self}), p.config.Network.Table
 	return table.Sum(warners) > table.Total()/3 && l.used+float64(p.submissions.queued.total) > l.depth/2
-}
-
-// spill counts a message that was read in vain, and that an honest relay may well have sent.
-func (p *Pool) spill(from stake.Index, size int) {
-	p.countDropped(from, size, &p.lane(quota{source: from}).spare, spareRate*p.blockRate(), spareDepth*float64(p.limits.block))
 }
 
 // exceed counts a message that was read in vain, and that an honest relay sends only until it is told to stop.

@@ -37,9 +37,6 @@ func TestARelayThatSendsReplaysWithoutPauseIsLeftUnread(t *testing.T) {
 
 // The liar poses as a forwarder, of bundles that their batcher never signed.
 func TestARelayThatSendsFalseBundlesWithoutPauseIsReadNoFasterThanItsLane(t *testing.T) {
-	if openbug.Fails(t, 110, "it read") {
-		return
-	}
 	w := newStalledWorld(t, 40, smallBlocks)
 	victim, liar := w.relays[0], w.relays[3]
 	payload, _ := w.batchOf(w.relays[1], w.settled(1)...)
@@ -52,9 +49,6 @@ func TestARelayThatSendsFalseBundlesWithoutPauseIsReadNoFasterThanItsLane(t *tes
 }
 
 func TestARelayThatSendsReplaysUnderAnothersNameIsReadNoFasterThanItsLane(t *testing.T) {
-	if openbug.Fails(t, 110, "it read") {
-		return
-	}
 	w := newStalledWorld(t, 40, smallBlocks)
 	victim, liar, junk := w.relays[0], w.relays[3], w.settled(1)
 	w.every(20*ms, 10*second, func() {

@@ -59,6 +59,8 @@ const (
 	catchUpPoll = 50 * time.Millisecond
 	// requestLifetime is how long a request waits for a batch to arrive here. The asker has gone elsewhere by then.
 	requestLifetime = maxFetchWait
+	// answerTime is how long an answer is awaited at least. It is far above what the queues on its way can add up to.
+	answerTime = 30 * time.Second
 	// roundTime is the least that a round lasts. Batches age in rounds, and a round ends with a final
 	// block, so nothing expires during a stall, nor all at once when many blocks become final together.
 	roundTime = time.Second
@@ -68,6 +70,8 @@ const (
 	warningInterval = time.Second
 	// stopGrace is ample for a relay to hear that it must stop, and for what it had sent by then to be read.
 	stopGrace = time.Second
+	// queryInterval is how often a relay whose tab is full asks whether it still is, if it has something to send.
+	queryInterval = 250 * time.Millisecond
 	// maxUnread is the longest that a relay's link is left unread for one message.
 	maxUnread = 2 * time.Second
 	// stallTime without a final block makes a relay turn submissions away, so that a stall

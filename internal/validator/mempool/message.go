@@ -17,7 +17,7 @@ const maxDigests, maxBundled = 512, 16
 type kind byte
 
 const (
-	kindBatch           kind = iota + 1 // a signed batch, from its batcher or as requested
+	kindBatch           kind = iota + 1 // a signed batch, which was not asked for
 	kindInventory                       // I have these batches, and you should too
 	kindRequest                         // send me these, now or when you get them
 	kindAcknowledgement                 // of your inventory, these had reached me
@@ -27,14 +27,21 @@ const (
 	kindOffer                           // your canvass lacks these
 	kindWarning                         // too much of what you send is replays
 	kindStop                            // I have dropped your batches, so only announce them for a while
+	kindAnswer                          // a signed batch that was listed, and then asked for
+	kindFetched                         // a signed batch that a block or a canvass asked for
+	kindQuery                           // I have put so much on your tab: how much have you read in vain?
+	kindStatement                       // as of that query, this much
 	kindCount
 )
 
-// message has the fields of every kind but kindBatch, which is the batch and no more.
+// isBatch reports whether a message of this kind is a batch and no more.
+func (k kind) isBatch() bool { return k == kindBatch || k == kindAnswer || k == kindFetched }
+
+// message has the fields of every kind that is not just a batch.
 type message struct {
 	kind kind
 	// stamp is the time of an inventory or a bundle by its sender's clock. The acknowledgement returns it. In
-	// kindStop it is a length of time.
+	// kindStop it is a length of time, and in a query or a statement a number of bytes.
 	stamp uint64
 	// final is the final height of its sender.
 	final   uint64
@@ -44,6 +51,10 @@ type message struct {
 	bundle bundle
 	// fingerprints take the place of digests in a canvass, whose stamp is their salt.
 	fingerprints []uint64
+	// wasListed says of a request that no block or canvass waits for it, so that its answers go on the tab.
+	wasListed bool
+	// vain is a statement's count.
+	vain uint64
 }
 
 // A bundle is batches that their batcher has signed for, so that another relay can pass them on.
@@ -70,6 +81,12 @@ func (m message) encode() []byte {
 		return out
 	}
 	out = chain.AppendHashes(out, m.digests)
+	if m.kind == kindRequest {
+		out = wire.AppendBool(out, m.wasListed)
+	}
+	if m.kind == kindStatement {
+		out = binary.AppendUvarint(out, m.vain)
+	}
 	for _, c := range m.claims {
 		out = append(binary.BigEndian.AppendUint32(out, uint32(c.batcher)), c.number)
 	}
@@ -96,14 +113,16 @@ func readBundle(r *wire.Reader) bundle {
 	return b
 }
 
-func batchPayload(data []byte) []byte { return append([]byte{byte(kindBatch)}, data...) }
+func (k kind) payload(batch []byte) []byte { return append([]byte{byte(k)}, batch...) }
+
+func batchPayload(batch []byte) []byte { return kindBatch.payload(batch) }
 
 func decodeMessage(payload []byte) (message, error) {
 	if len(payload) == 0 || payload[0] == 0 || kind(payload[0]) >= kindCount {
 		return message{}, errors.New("unknown kind of mempool message")
 	}
 	m, r := message{kind: kind(payload[0])}, wire.NewReader(payload[1:])
-	if m.kind == kindBatch {
+	if m.kind.isBatch() {
 		return m, nil
 	}
 	if m.kind != kindRequest {
@@ -116,6 +135,10 @@ func decodeMessage(payload []byte) (message, error) {
 		return m, r.Finish()
 	}
 	m.digests = chain.ReadHashes(r, maxDigests)
+	m.wasListed = m.kind == kindRequest && r.Bool()
+	if m.kind == kindStatement {
+		m.vain = r.Uvarint()
+	}
 	for m.kind == kindOffer && len(m.claims) < len(m.digests) && r.Remaining() > 0 {
 		m.claims = append(m.claims, claim{stake.Index(r.Uint32()), r.Byte()})
 	}
@@ -128,7 +151,7 @@ func decodeMessage(payload []byte) (message, error) {
 // BatchesIn returns the encoded batches that a message carries, if any.
 func BatchesIn(payload []byte) [][]byte {
 	m, err := decodeMessage(payload)
-	if err == nil && m.kind == kindBatch {
+	if err == nil && m.kind.isBatch() {
 		return [][]byte{payload[1:]}
 	}
 	return m.bundle.batches

@@ -34,12 +34,13 @@ type outflow struct {
 	resumeAt time.Time
 }
 
-// A parcel is a message that waits in the outflow. It has a payload, or else a batch, which is copied into a payload
-// only as it leaves.
+// A parcel is a message that waits in the outflow. A bundle has its payload. A single batch is copied into one only as it
+// leaves.
 type parcel struct {
 	to       stake.Index
+	kind     kind
+	batches  []*Batch
 	payload  []byte
-	batch    *Batch
 	size     int
 	queuedAt time.Time
 }
@@ -71,15 +72,30 @@ func (p *Pool) sendParcels() {
 				o.resumeAt = p.now.Add(outflowTick)
 				return
 			}
-			if next.batch != nil {
-				next.payload = batchPayload(next.batch.Signed())
-			}
-			p.config.Peers.Send(next.to, next.payload)
+			p.dispatch(r, next)
 			o.clock = r.virtualTime
 			r.virtualTime += float64(next.size) / p.stakeShare(r.relay)
 		}
 		if r.parcels = r.parcels[1:]; len(r.parcels) == 0 {
 			r.parcels, o.waiting = nil, slices.DeleteFunc(o.waiting, func(other *requester) bool { return other == r })
+		}
+	}
+}
+
+// dispatch sends a parcel whose turn has come. If the tab has no room, an answer waits for the next statement. A bundle's
+// batches are only listed, and are asked for if they are missing.
+func (p *Pool) dispatch(r *requester, next parcel) {
+	switch batch := next.batches[0]; next.kind {
+	case kindFetched:
+		p.config.Peers.Send(next.to, next.kind.payload(batch.Signed()))
+	case kindAnswer:
+		sent := p.sendOnTab(next.to, next.kind.payload(batch.Signed()), p.errandOf(answering, batch), batch)
+		if t := p.tab(next.to); !sent {
+			t.waiting = append(t.waiting[max(len(t.waiting)-maxRequests+1, 0):], waitingAnswer{batch.Digest, p.now})
+		}
+	default:
+		if !p.sendOnTab(next.to, next.payload, passingOn, next.batches...) && !p.lane(quota{source: r.relay}).isWasteful() {
+			p.sendInventory(digestsOf(next.batches), next.to)
 		}
 	}
 }

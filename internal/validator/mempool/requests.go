@@ -30,8 +30,16 @@ const (
 type requests struct {
 	of      map[chain.Hash]requested
 	repeats *rate.Limiter
-	// forgottenAt is when all of those were last forgotten, for want of room.
-	forgottenAt time.Time
+	// awaited has the answers that blocks and canvasses have asked each relay for since turnedAt, and in the answerTime
+	// before that.
+	awaited  [2]map[stake.Index]*awaited
+	turnedAt time.Time
+}
+
+// awaited counts the answers that one relay may yet send. Those beyond maxRemembered batches are only counted, as others.
+type awaited struct {
+	of     map[key]int
+	others int
 }
 
 // requested is what is remembered of the requests for one batch.
@@ -44,7 +52,7 @@ type requested struct {
 }
 
 func newRequests() requests {
-	return requests{of: map[chain.Hash]requested{}, repeats: rate.NewLimiter(repeatRate, repeatBurst)}
+	return requests{of: map[chain.Hash]requested{}, repeats: rate.NewLimiter(repeatRate, repeatBurst), awaited: [2]map[stake.Index]*awaited{{}, {}}}
 }
 
 func (p *Pool) updateRequest(digest chain.Hash, change func(*requested)) {
@@ -52,16 +60,43 @@ func (p *Pool) updateRequest(digest chain.Hash, change func(*requested)) {
 	known, found := r.of[digest]
 	if !found && len(r.of) >= maxRemembered {
 		clear(r.of)
-		r.forgottenAt = p.now
 	}
 	change(&known)
 	r.of[digest] = known
 }
 
-// mayHaveRequested reports whether a batch that has come may be an answer. A liar can make this relay forget its requests, by
-// listing thousands of batches, and an honest relay must not be blamed for answering them.
-func (p *Pool) mayHaveRequested(digest chain.Hash) bool {
-	return !p.requests.of[digest].madeAt.IsZero() || p.now.Sub(p.requests.forgottenAt) < maxWasteTime
+// await notes that a relay has been asked for a batch, in a request whose answer goes on no tab.
+func (p *Pool) await(from stake.Index, digest chain.Hash) {
+	r := &p.requests
+	if p.now.Sub(r.turnedAt) >= answerTime {
+		r.awaited, r.turnedAt = [2]map[stake.Index]*awaited{{}, r.awaited[0]}, p.now
+	}
+	if r.awaited[0][from] == nil {
+		r.awaited[0][from] = &awaited{of: map[key]int{}}
+	}
+	if a, k := r.awaited[0][from], p.held.key(digest[:]); a.of[k] > 0 || len(a.of) < maxRemembered {
+		a.of[k]++
+	} else {
+		a.others++
+	}
+}
+
+// isAnswer reports whether a block or a canvass has asked this relay for this batch. Each request excuses one answer.
+func (p *Pool) isAnswer(from stake.Index, digest chain.Hash) bool {
+	k := p.held.key(digest[:])
+	for _, all := range slices.Backward(p.requests.awaited[:]) {
+		if a := all[from]; a != nil && a.of[k] > 0 {
+			a.of[k]--
+			return true
+		}
+	}
+	for _, all := range slices.Backward(p.requests.awaited[:]) {
+		if a := all[from]; a != nil && a.others > 0 {
+			a.others--
+			return true
+		}
+	}
+	return false
 }
 
 // mayRepeat reports whether a batch that was last requested at that time may be requested again. That uses up one of
@@ -105,11 +140,15 @@ func (p *Pool) mayRequestListed(from stake.Index, digest chain.Hash) bool {
 	return p.mayRepeat(last) || p.random.Uint64N(table.Total()) < table.Of(from)
 }
 
-func (p *Pool) request(from stake.Index, digests []chain.Hash) {
+// request asks a relay for some batches. wasListed says that no block or canvass waits for them.
+func (p *Pool) request(from stake.Index, digests []chain.Hash, wasListed bool) {
 	for _, digest := range digests {
 		p.updateRequest(digest, func(r *requested) { r.madeAt = p.now })
+		if !wasListed {
+			p.await(from, digest)
+		}
 	}
 	for some := range slices.Chunk(digests, maxDigests) {
-		p.config.Peers.Send(from, message{kind: kindRequest, digests: some}.encode())
+		p.config.Peers.Send(from, message{kind: kindRequest, digests: some, wasListed: wasListed}.encode())
 	}
 }

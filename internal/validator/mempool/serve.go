@@ -35,53 +35,65 @@ type requester struct {
 	// parcels wait for their turn in the outflow, which goes by virtualTime.
 	parcels     []parcel
 	virtualTime float64
-	// earlyRequests has the batches that the relay asked for before they were held here, and when it asked.
-	earlyRequests map[chain.Hash]time.Time
+	// earlyRequests has the batches that the relay asked for before they were held here.
+	earlyRequests map[chain.Hash]earlyRequest
 	// lookingUp says that the disk is being read for it.
 	lookingUp bool
 	// canvassedAt is when a canvass from the relay was last answered.
 	canvassedAt time.Time
 }
 
+type earlyRequest struct {
+	madeAt    time.Time
+	wasListed bool
+}
+
+func (e earlyRequest) isLive(now time.Time) bool { return now.Sub(e.madeAt) < requestLifetime }
+
 func (p *Pool) requester(relay stake.Index) *requester {
 	if p.requesters[relay] == nil {
 		limit := rate.Limit(max(servingRate/max(len(p.others), 1), minServingRate))
 		p.requesters[relay] = &requester{
 			allowance: rate.NewLimiter(limit, p.limits.block), forwarding: rate.NewLimiter(limit, forwardingBurst),
-			relay: relay, earlyRequests: map[chain.Hash]time.Time{},
+			relay: relay, earlyRequests: map[chain.Hash]earlyRequest{},
 		}
 	}
 	return p.requesters[relay]
 }
 
-func (p *Pool) serve(to stake.Index, digests []chain.Hash) {
+func (p *Pool) serve(to stake.Index, m message) {
 	r := p.requester(to)
-	if len(r.earlyRequests)+len(digests) > maxEarlyRequests {
+	if len(r.earlyRequests)+len(m.digests) > maxEarlyRequests {
 		clear(r.earlyRequests)
 	}
 	var absent []chain.Hash
-	for _, digest := range digests {
+	for _, digest := range m.digests {
 		h := p.held.byDigest[digest]
 		if h != nil && h.stage != checking {
-			p.answer(to, h.Batch)
+			p.answer(to, h.Batch, m.wasListed)
 			continue
 		}
-		r.earlyRequests[digest] = p.now
+		before := r.earlyRequests[digest] // A block that still waits must not be put on the tab.
+		r.earlyRequests[digest] = earlyRequest{p.now, m.wasListed && (before.wasListed || !before.isLive(p.now))}
 		if h == nil && len(absent) < maxLookups {
 			absent = append(absent, digest)
 		}
 	}
-	p.lookUp(to, absent)
+	p.lookUp(to, absent, m.wasListed)
 }
 
-func (p *Pool) answer(to stake.Index, batch *Batch) {
+func (p *Pool) answer(to stake.Index, batch *Batch, wasListed bool) {
+	kind := kindFetched
+	if wasListed {
+		kind = kindAnswer
+	}
 	if r, size := p.requesters[to], 1+batch.Size; r.allowance.AllowN(p.now, size) {
-		p.sendFor(r, parcel{to: to, batch: batch, size: size})
+		p.sendFor(r, parcel{to: to, kind: kind, batches: []*Batch{batch}, size: size})
 	}
 }
 
 // lookUp serves batches that have been final for a while, and are only on disk.
-func (p *Pool) lookUp(to stake.Index, digests []chain.Hash) {
+func (p *Pool) lookUp(to stake.Index, digests []chain.Hash, wasListed bool) {
 	r := p.requesters[to]
 	if len(digests) == 0 || r.lookingUp || r.allowance.TokensAt(p.now) < MaxSize {
 		return
@@ -101,7 +113,7 @@ func (p *Pool) lookUp(to stake.Index, digests []chain.Hash) {
 		Done: func(now time.Time) {
 			p.now, r.lookingUp = now, false
 			for _, batch := range batches {
-				p.answer(to, batch)
+				p.answer(to, batch, wasListed)
 			}
 		},
 	})
@@ -114,8 +126,8 @@ func (p *Pool) answerEarlyRequests(h *heldBatch) {
 		if r == nil {
 			continue
 		}
-		if askedAt, asked := r.earlyRequests[h.Digest]; asked && p.now.Sub(askedAt) < requestLifetime {
-			p.answer(relay, h.Batch)
+		if early := r.earlyRequests[h.Digest]; early.isLive(p.now) {
+			p.answer(relay, h.Batch, early.wasListed)
 		}
 		delete(r.earlyRequests, h.Digest)
 	}
