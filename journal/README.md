@@ -245,6 +245,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [138](bug-138-in-order-went-on.md) | `submit --in-order` went on after a line whose fate was unknown | mended |
 | [139](bug-139-offered-replays-are-read.md) | a proposer reads and checks the replays that it is offered | **open** |
 | [140](bug-140-honest-relay-held-to-its-lane.md) | an honest relay stays held to its lane after a short partition | **open** |
+| [143](bug-143-refused-for-a-held-back-trade.md) | one seller's backlog made a payment between two other members fail | mended |
+| [144](bug-144-no-candidates-between-sweeps.md) | between sweeps, short trades that fitted into a cycle were not all candidates | mended |
+| [149](bug-149-a-sellers-backlog-delays-others.md) | a seller's backlog delays its buyer's trades with others | **open** |
+| [150](bug-150-no-candidate-loses-its-other-leg.md) | among more short trades than a cycle takes, a DVP with priority can lose its other leg | **open** |
+| [151](bug-151-refused-for-want-of-a-backlog.md) | a due trade is refused for want of one that is left in another member's backlog | **open** |
 
 | What no design can mend | |
 |---|---|

@@ -83,19 +83,35 @@ func (x *execution) cycle() {
 	slices.SortFunc(due, byPrecedence)
 	// Netting picks trades by value, and could give another trade what a trade with priority needs. So the due trades
 	// with priority are first tried alone, and so are the short trades that those or a payout have covered.
-	for len(due) > 0 && due[0].priority > instruction.Normal {
-		x.tryDue(due[0])
-		due = due[1:]
+	top, due := cutPriority(due, instruction.Top)
+	for _, t := range top {
+		x.tryDue(t, nil)
+	}
+	high, due := cutPriority(due, instruction.High)
+	delayed := x.delayedAmong(high, instruction.High)
+	for _, t := range high {
+		x.tryDue(t, delayed)
 	}
 	x.retry(hurriedRetryWork * x.ledger.Limits.Work)
-	putOff := x.net(x.gather(due))
+	gathered := x.gather(due)
+	putOff := x.net(gathered)
+	delayed = x.delayedAmong(slices.Concat(high, gathered), instruction.Normal)
 	for _, t := range due {
 		// A trade that doesn't wait has only one try. So if netting has put it off, it stays due until its time is up.
 		if r.trade(t.number) != nil && (t.wait || !putOff[t.number] || x.block.Time > t.lapse) {
-			x.tryDue(t)
+			x.tryDue(t, delayed)
 		}
 	}
 	r.examined = r.numbered
+}
+
+// cutPriority cuts the leading trades of one priority from the rest.
+func cutPriority(trades []*trade, priority instruction.Priority) (leading, rest []*trade) {
+	count := 0
+	for count < len(trades) && trades[count].priority == priority {
+		count++
+	}
+	return trades[:count], trades[count:]
 }
 
 // takeTimetable ends the trades that are overdue, and returns those that have fallen due.
@@ -134,14 +150,13 @@ func (c *candidates) add(t *trade) bool {
 }
 
 // gather chooses a cycle's candidates. It takes all the due trades and all the short trades if they are few enough to
-// net, and one of two things holds: the short trades don't outnumber the due trades, or it is time for a sweep and
-// something has changed. Otherwise it takes the due trades, and the trades that follow reaches from three kinds of
-// start: the due trades, the short trades that are new since the last cycle, and, if it is time, those that the sweep
-// passes.
+// net, unless none is due and nothing has changed. Otherwise it takes the due trades, and the trades that follow reaches
+// from three kinds of start: the due trades, the short trades that are new since the last cycle, and, if it is time,
+// those that the sweep passes.
 func (x *execution) gather(due []*trade) []*trade {
 	r, limit := x.register, x.ledger.Limits.Work
 	short, sweeping := x.queues.short.size, x.block.Time >= r.nextSweep
-	if len(due)+short <= candidateWork*limit && (len(due) >= short || sweeping && (r.changedSinceSweep || len(due) > 0)) {
+	if len(due)+short <= candidateWork*limit && (len(due) > 0 || short == 0 || r.changedSinceSweep) {
 		return x.gatherAll(due)
 	}
 	c := &candidates{has: make(map[uint64]bool, len(due))}

@@ -1,0 +1,116 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
+)
+
+// behindBacklog enters more dated trades of member 3's than four cycles take, then its DVP with member 1 for one cent,
+// and then some further trades. It returns the outcomes of so many blocks from the due time on, without the backlog's.
+func behindBacklog(d *depository, due int64, blocks int, further ...instruction.Instruction) (got []string) {
+	d.Limits.Work = 2
+	top := instruction.Schedule{Wait: true, Due: due, Priority: instruction.Top}
+	var trades []instruction.Instruction
+	for i := range 50 {
+		trades = append(trades, sale(instruction.FOP, fmt.Sprint("ahead ", i), 3, 2, 1, 0, top))
+	}
+	d.block(slices.Concat(trades, []instruction.Instruction{sale(instruction.DVP, "urgent", 3, 1, 1, 1, top)}, further)...)
+	for len(got) == 0 {
+		got = d.block()
+	}
+	for range blocks - 1 {
+		got = append(got, d.block()...)
+	}
+	return slices.DeleteFunc(got, func(leaf string) bool { return strings.HasPrefix(leaf, "ahead") })
+}
+
+// Everyone has 1,000. "first" must wait for the DVP, and each further payment needs the one before it.
+func TestADueTradeKeepsItsOneTryWhileItsCashIsHeldBack(t *testing.T) {
+	for _, priority := range []instruction.Priority{instruction.Normal, instruction.High} {
+		for _, secondWaits := range []bool{false, true} {
+			d := newDepository(t)
+			once := instruction.Schedule{Due: d.now + 3000, Priority: priority}
+			second := once
+			second.Wait = secondWaits
+			got := behindBacklog(d, once.Due, 20, payment("spend", 0, 3, 1000_00, instruction.Schedule{}), payment("spend", 77, 3, 1000_00, instruction.Schedule{}),
+				payment("first", 1, 0, 100_00, once), payment("second", 0, 77, 100_00, second), payment("third", 77, 2, 100_00, once),
+				payment("hopeless", 2, 3, 9999_00, once))
+			if !hasLeaf(got, "third settled") || !hasLeaf(got, "hopeless short of cash") {
+				t.Errorf("with %v priority, and a second that waits: %v: %q", priority, secondWaits, got)
+			}
+		}
+	}
+}
+
+func TestASellersBacklogDelaysNoTradeBetweenOthers(t *testing.T) {
+	if openbug.Fails(t, 149, "the payment has not settled") {
+		return
+	}
+	d := newDepository(t)
+	once := instruction.Schedule{Due: d.now + 3000}
+	if got := behindBacklog(d, once.Due, 2, payment("other", 1, 0, 100_00, once)); !hasLeaf(got, "other settled") {
+		t.Errorf("the payment has not settled: %q", got)
+	}
+}
+
+func TestADueTradeKeepsItsOneTryWhileItsCashIsInThePayersBacklog(t *testing.T) {
+	if openbug.Fails(t, 151, "onward short of cash") {
+		return
+	}
+	d := newDepository(t)
+	once := instruction.Schedule{Due: d.now + 3000}
+	if got := behindBacklog(d, once.Due, 20, payment("cash", 3, 0, 100_00, once), payment("onward", 0, 77, 1100_00, once)); !hasLeaf(got, "onward settled") {
+		t.Errorf("%q", got)
+	}
+}
+
+// amongShortTrades enters 100 payments that can never settle, with some further trades, and returns the outcomes of the next blocks.
+func amongShortTrades(d *depository, further ...instruction.Instruction) []string {
+	for i := range 100 {
+		further = append(further, payment(fmt.Sprint("stuck ", i), 77, 2, 9999_00, waits))
+	}
+	d.block(further...)
+	d.block()
+	// As after a sweep of many thousands.
+	d.tip().register.nextSweep = d.now + 60_000
+	return slices.Concat(d.block(), d.block(), d.block())
+}
+
+// Neither of the dated payments covers "there" by itself.
+func TestDueTradesAreNettedWithAllShortTradesBetweenSweeps(t *testing.T) {
+	d := newDepository(t)
+	once := instruction.Schedule{Due: d.now + 4000}
+	got := amongShortTrades(d, payment("there", 0, 1, 6000_00, waits), payment("half", 1, 0, 3000_00, once), payment("rest", 1, 0, 3000_00, once))
+	if !hasLeaf(got, "half settled") || !hasLeaf(got, "rest settled") {
+		t.Errorf("%q", got)
+	}
+}
+
+// bothLegsFallDue checks that a DVP of top priority gets the cash, when two deliveries bring its bonds in the same cycle.
+func bothLegsFallDue(t *testing.T, d *depository) {
+	dated := instruction.Schedule{Wait: true, Due: d.now + 4000}
+	got := amongShortTrades(d, payment("all", 1, 2, 1000_00, instruction.Schedule{}),
+		sale(instruction.DVP, "urgent", 3, 1, 110, 100_00, urgently), payment("ordinary", 1, 2, 100_00, waits),
+		sale(instruction.FOP, "half", 0, 3, 5, 0, dated), sale(instruction.FOP, "rest", 0, 3, 5, 0, dated), payment("cash", 0, 1, 100_00, dated))
+	if !hasLeaf(got, "urgent settled") {
+		t.Errorf("%q", got)
+	}
+}
+
+func TestATradeWithPriorityGetsBothLegsFromNettingBetweenSweeps(t *testing.T) {
+	bothLegsFallDue(t, newDepository(t))
+}
+
+func TestATradeWithPriorityGetsBothLegsFromNettingAmongMoreShortTradesThanItTakes(t *testing.T) {
+	if openbug.Fails(t, 150, "ordinary settled") {
+		return
+	}
+	d := newDepository(t)
+	d.Limits.Work = 12
+	bothLegsFallDue(t, d)
+}
