@@ -247,6 +247,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [140](bug-140-honest-relay-held-to-its-lane.md) | an honest relay stays held to its lane after a short partition | **open** |
 | [143](bug-143-refused-for-a-held-back-trade.md) | one seller's backlog made a payment between two other members fail | mended |
 | [144](bug-144-no-candidates-between-sweeps.md) | between sweeps, short trades that fitted into a cycle were not all candidates | mended |
+| [148](bug-148-objections-left-no-poll-for-a-jump.md) | after a stall over a day's end, objections left no poll to bear out a jump | mended |
 | [149](bug-149-a-sellers-backlog-delays-others.md) | a seller's backlog delays its buyer's trades with others | **open** |
 | [150](bug-150-no-candidate-loses-its-other-leg.md) | among more short trades than a cycle takes, a DVP with priority can lose its other leg | **open** |
 | [151](bug-151-refused-for-want-of-a-backlog.md) | a due trade is refused for want of one that is left in another member's backlog | **open** |

@@ -23,7 +23,7 @@ And an objection went only to those who had asked that pollster, for which a lea
 What is left [can't be mended](limit-started-with-a-wrong-date.md#what-a-correction-must-assume) unless one fast clock may again stop all transfers in an outage. It arises only just after the assumption about clocks has failed, when the slow clocks could backdate by themselves,
 or if a corrected machine stands still and nobody sets its clock. We keep the polls, since one wrong clock is far likelier than either.
 
-**Cost.** A flag in a poll. A pollster whose clock is wrong corrects nobody, and polls whenever it is its turn. An objection that succeeds sends about 400 bytes to every validator, and a faulty pollster can make one in each turn. Liars who hold over a third together with the wrong clocks can undo their correction, but could have prevented it as well.
+**Cost.** A flag in a poll. A pollster whose clock is wrong corrects nobody, and polls whenever it is its turn. Objections took the place of other polls, which caused [bug 148](bug-148-objections-left-no-poll-for-a-jump.md). An objection that succeeds sends about 400 bytes to every validator, and a faulty pollster can make one in each turn. Liars who hold over a third together with the wrong clocks can undo their correction, but could have prevented it as well.
 
 **Test.** `TestRightClocksThatAPollOutvotedCountAgainOnceTheyHoldAThird`, `TestRightClocksThatFastOnesOutvotedCountAgainOnceTheyHoldAThird`, `TestAnObjectionUndoesACorrectionOnlyIfAThirdOfStakeContradictsIt`, `TestARelayThatAPollOutvotedCountsAgainThoughNoOtherRelayIsRight`, `TestLeavesThatAPollOutvotedCountAgainThoughNoRelayWasOutvoted`, `TestAnOldObjectionUndoesNoCorrection`, `TestAnObjectionSetsNoClockBack` and `TestASlowClockStaysCorrectedUnlessAThirdOfStakeShowsAnEarlierTime`.
 `TestRightClocksThatAPollOutvotedCountAgainThoughTheRestOfTheirThirdIsCutOff` shows the limit, and is expected to fail.

@@ -211,18 +211,28 @@ func (c *Core) tipRatifiedAt(now reading) time.Time {
 }
 
 // isTipBackdated reports whether a quorum has ratified a block of a day that had ended by the machine's clock.
+// It is a false alarm after a stall over a day's end, until a block has a proposer again.
 func (c *Core) isTipBackdated(now reading) bool {
 	tip := c.forest.TipBlock()
 	return tip != nil && tip.Height > 0 && c.doubtsClock(now) && int64(tip.Time) < c.startOfDay(c.tipRatifiedAt(now).Add(-maxClockError))
 }
 
-// PollTime returns the time for this validator's own poll, and whether that is to object.
-func (c *Core) PollTime() (polled time.Time, objects bool) {
+// PollTime returns the time for the poll with which this validator answers queries.
+func (c *Core) PollTime() time.Time {
 	machine, earliest := c.readClocks().machine, c.Time().Earliest
 	if machine.Sub(earliest).Abs() > maxClockError {
-		return machine, machine.After(earliest)
+		return machine
 	}
-	return earliest, c.isTipBackdated(c.readClocks())
+	return earliest
+}
+
+// Objects reports whether this validator has reason to object, in a poll for the same time.
+func (c *Core) Objects() bool {
+	now := c.readClocks()
+	if ahead := now.machine.Sub(c.Time().Earliest); ahead.Abs() > maxClockError {
+		return ahead > 0
+	}
+	return c.isTipBackdated(now)
 }
 
 // NeedsPoll reports whether a poll would correct a peer that takes the time to be in a span, or would test this validator's own correction.

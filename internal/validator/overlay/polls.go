@@ -16,25 +16,34 @@ import (
 //	Votes       as in any round, with the pollster as the only collector
 //	TimeProof   the pollster -> all who asked, or if it objects, every relay -> its leaves
 //
-// Three relays may poll for each block of transfers, once each. That bounds what false queries and faulty pollsters
-// cost, and a healthy network takes no polls at all. A relay has its answer within a second. A leaf must wait until one
-// of its uplinks is a pollster. An objection waits for nobody to ask.
+// Three relays may poll for each block of transfers: once to answer queries, and once to object. That bounds what false
+// queries and faulty pollsters cost, and a healthy network takes no polls at all. A relay has its answer within a second.
+// A leaf must wait until one of its uplinks is a pollster. An objection waits for nobody to ask.
+//
+// Neither kind may use up the other's turn. After a stall over a day's end every pollster objects until there is a new
+// block, which may need the votes of those who are waiting for an answer. And liars can always keep a query waiting.
 
 // A pollster is a relay's part in taking polls.
 type pollster struct {
-	// queries has the nonces for its next poll, and pollAt is when to take that, or zero.
-	queries map[stake.Index]chain.Nonce
-	pollAt  time.Time
-	// taken is its last poll, with the last sum of votes that it has sent out. askedBy are the owners of its nonces,
-	// or all relays if it objects.
-	taken   chain.TimeProof
-	askedBy []stake.Index
+	// queries has the nonces for its next answer.
+	queries           map[stake.Index]chain.Nonce
+	answer, objection ownPoll
+}
+
+// An ownPoll is a pollster's last poll of one kind.
+type ownPoll struct {
+	// taken has the last sum of votes that has been sent to the recipients.
+	taken      chain.TimeProof
+	recipients []stake.Index
+	// nextAt is when to take the next, or zero.
+	nextAt time.Time
 }
 
 // A shownPoll is one that a peer has shown this validator, or that it has taken itself.
 type shownPoll struct {
 	from      stake.Index
 	statement chain.Statement
+	objects   bool
 	// upheld is set once the proof of an objection has been passed on.
 	upheld bool
 }
@@ -59,44 +68,50 @@ func (r *Router) askTime() {
 func (r *Router) receiveTimeQuery(from stake.Index, query *TimeQuery) {
 	if r.core.NeedsPoll(query.Span) {
 		r.relay.queries[from] = query.Nonce
-		r.takePoll()
+		r.takePolls()
 	}
 }
 
-// takePoll starts a poll in this relay's turn, if it objects or any query is waiting, once other queries have had time to come.
-func (r *Router) takePoll() {
-	s, network, height := r.relay, r.core.Latest(), r.core.Attempt().Height|1
-	if s.taken.Poll.Height == height || !slices.Contains(network.Pollsters(height), r.self) || len(s.queries) == 0 && !r.objects() {
-		s.pollAt = time.Time{}
-		return
-	}
-	if s.pollAt.IsZero() {
-		s.pollAt = r.clock.Now.Add(r.pollWait())
-	}
-	if !r.clock.Due(s.pollAt) {
-		return
-	}
-	polled, objects := r.core.PollTime()
-	s.askedBy, s.taken = r.core.Relays(), chain.TimeProof{}
-	if !objects {
-		s.askedBy = slices.SortedFunc(maps.Keys(s.queries), r.largestFirst)[:min(len(s.queries), maxBundled)]
-		for _, asker := range s.askedBy {
-			s.taken.Nonces = append(s.taken.Nonces, s.queries[asker])
+// takePolls answers the queries that are waiting, and objects if there is reason to.
+func (r *Router) takePolls() {
+	s := r.relay
+	if r.isPollDue(&s.answer, len(s.queries) > 0) {
+		askers := slices.SortedFunc(maps.Keys(s.queries), r.largestFirst)[:min(len(s.queries), maxBundled)]
+		s.answer = ownPoll{recipients: askers}
+		for _, asker := range askers {
+			s.answer.taken.Nonces = append(s.answer.taken.Nonces, s.queries[asker])
 		}
+		clear(s.queries)
+		r.startPoll(&s.answer.taken, false)
 	}
-	clear(s.queries)
-	s.taken.Poll = chain.Poll{
-		Pollster: r.self, Electorate: network.Electorate, Height: height,
-		Time: uint64(polled.UnixMilli()), Objects: objects, Nonces: chain.NoncesHash(s.taken.Nonces),
+	if r.isPollDue(&s.objection, r.core.Objects()) {
+		s.objection = ownPoll{recipients: r.core.Relays()}
+		r.startPoll(&s.objection.taken, true)
 	}
-	poll := &Poll{s.taken.Poll}
+}
+
+// isPollDue reports whether a poll has been wanted for pollWait in a turn of this relay's that has had none of its kind.
+func (r *Router) isPollDue(last *ownPoll, wanted bool) bool {
+	height := r.core.Attempt().Height | 1
+	if !wanted || last.taken.Poll.Height == height || !slices.Contains(r.core.Latest().Pollsters(height), r.self) {
+		last.nextAt = time.Time{}
+		return false
+	}
+	if last.nextAt.IsZero() {
+		last.nextAt = r.clock.Now.Add(r.pollWait())
+	}
+	return r.clock.Due(last.nextAt)
+}
+
+// startPoll fills in the poll for a proof's nonces, and sends it out.
+func (r *Router) startPoll(proof *chain.TimeProof, objects bool) {
+	proof.Poll = chain.Poll{
+		Pollster: r.self, Electorate: r.core.Latest().Electorate, Height: r.core.Attempt().Height | 1,
+		Time: uint64(r.core.PollTime().UnixMilli()), Objects: objects, Nonces: chain.NoncesHash(proof.Nonces),
+	}
+	poll := &Poll{proof.Poll}
 	r.broadcast(poll)
 	r.receivePoll(r.self, poll)
-}
-
-func (r *Router) objects() bool {
-	_, objects := r.core.PollTime()
-	return objects
 }
 
 // receivePoll answers a poll, and passes it on to this relay's leaves.
@@ -107,14 +122,15 @@ func (r *Router) receivePoll(from stake.Index, poll *Poll) {
 	statement, network := poll.Statement(), r.core.Latest()
 	r.polls = slices.DeleteFunc(r.polls, func(shown shownPoll) bool { return !r.isTimely(shown.statement) })
 	isRepeat := slices.ContainsFunc(r.polls, func(shown shownPoll) bool {
-		return shown.from == from && shown.statement.Height == statement.Height && shown.statement.Iteration == statement.Iteration
+		return shown.from == from && shown.objects == poll.Objects &&
+			shown.statement.Height == statement.Height && shown.statement.Iteration == statement.Iteration
 	})
 	isRouted := r.relay != nil && from == poll.Pollster || r.leaf != nil && slices.Contains(r.leaf.uplinks, from)
 	if isRepeat || !isRouted || poll.Electorate != network.Electorate || !r.isTimely(statement) || !network.Votable(statement) ||
 		!slices.Contains(network.Pollsters(poll.Height), poll.Pollster) {
 		return
 	}
-	r.polls = append(r.polls, shownPoll{from: from, statement: statement})
+	r.polls = append(r.polls, shownPoll{from: from, statement: statement, objects: poll.Objects})
 	vote, signed := r.core.AnswerPoll(&poll.Poll)
 	if r.relay != nil {
 		r.send(poll, r.relay.subscribers...)
@@ -131,27 +147,26 @@ func (r *Router) isPolled(statement chain.Statement) bool {
 	return slices.ContainsFunc(r.polls, func(shown shownPoll) bool { return shown.statement == statement })
 }
 
-// reportPoll sends the sum of the votes in this relay's poll to those who asked. It does so when they pass a third of
+// reportPoll sends the sum of the votes in a poll of this relay's to its recipients. It does so when they pass a third of
 // stake, and again when they are a quorum.
-func (r *Router) reportPoll() {
-	s := r.relay
-	if len(s.askedBy) == 0 {
+func (r *Router) reportPoll(own *ownPoll) {
+	if len(own.recipients) == 0 {
 		return
 	}
-	t := s.byStatement[s.taken.Poll.Statement()]
-	if t == nil || !t.HasQuorum() && (s.taken.Certificate != nil || !t.Weight().Reaches(t.network.OverAThird(t.statement))) {
+	t := r.relay.byStatement[own.taken.Poll.Statement()]
+	if t == nil || !t.HasQuorum() && (own.taken.Certificate != nil || !t.Weight().Reaches(t.network.OverAThird(t.statement))) {
 		return
 	}
 	sum, _ := r.addUp(t)
 	if sum == nil {
 		return
 	}
-	s.taken.Certificate = sum
-	proof := &TimeProof{new(s.taken)}
-	r.send(proof, s.askedBy...)
+	own.taken.Certificate = sum
+	proof := &TimeProof{new(own.taken)}
+	r.send(proof, own.recipients...)
 	_, _ = r.receiveTimeProof(r.self, proof) // Its votes have been checked.
 	if t.HasQuorum() {
-		s.askedBy = nil
+		own.recipients = nil
 	}
 }
 
@@ -162,7 +177,7 @@ func (r *Router) receiveTimeProof(from stake.Index, message *TimeProof) (news bo
 	if proof.Poll.Objects && (len(proof.Nonces) > 0 || !r.isTimely(statement)) {
 		return false, nil
 	}
-	if place := slices.Index(r.polls, shownPoll{from: from, statement: statement}); proof.Poll.Objects && r.relay != nil && place >= 0 {
+	if place := slices.Index(r.polls, shownPoll{from: from, statement: statement, objects: true}); r.relay != nil && place >= 0 {
 		if err := proof.Verify(r.core.Latest()); err != nil {
 			return false, err
 		}

@@ -445,3 +445,33 @@ func TestAJumpThatAPollBearsOutIsPassedOnAsACorrection(t *testing.T) {
 		t.Errorf("it goes by %v, and passes on %v", b.router.core.Time(), status.Correction)
 	}
 }
+
+// The site is down over a day's end. Some machines were paused, and have their clocks put right. The others boot, and
+// object to the tip, which is of the day before. The quorum needs the paused ones, so their jump must be borne out too.
+func TestPollstersThatObjectStillBearOutAJump(t *testing.T) {
+	for name, test := range map[string]struct {
+		paused []stake.Index
+		booted string
+	}{
+		"40% paused":          {[]stake.Index{relayB, leafE, leafF}, "acd"},
+		"one paused, 30% off": {[]stake.Index{relayB}, "cdf"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newClusterWithDays(t, time.Minute)
+			c.mustPlay("down", "await all attested 4.*")
+			routers := map[stake.Index]*Router{}
+			for _, paused := range test.paused {
+				routers[paused] = c.validators[paused].router
+			}
+			c.mustPlay("down", "stop abcdef\nrun 1m")
+			for paused, router := range routers {
+				c.validators[paused].router, c.validators[paused].lost = router, time.Minute
+			}
+			c.mustPlay("up", "start "+test.booted+"\ntransfer")
+			if dated := c.dateOfTransfer(10 * time.Second); dated < time.Minute {
+				t.Errorf("sent after the day's end, and dated %v", dated)
+			}
+		})
+	}
+}
