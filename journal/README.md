@@ -251,6 +251,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [149](bug-149-a-sellers-backlog-delays-others.md) | a seller's backlog delays its buyer's trades with others | **open** |
 | [150](bug-150-no-candidate-loses-its-other-leg.md) | among more short trades than a cycle takes, a DVP with priority can lose its other leg | **open** |
 | [151](bug-151-refused-for-want-of-a-backlog.md) | a due trade is refused for want of one that is left in another member's backlog | **open** |
+| [152](bug-152-an-ambush-gave-itself-away.md) | the lab's equivocators gave their own fork away | mended |
 
 | What no design can mend | |
 |---|---|

@@ -44,6 +44,8 @@ Each figure is one run, and so near the limit small things decide. We could not 
 
 At `2707b5f2` the worst rows are those sent 10 to 30 s after the return, and no height takes over 9.4 s. With no fault the 500 took 19.3, 19.5 and 20.8 cores at `2993f4b5`, against 18.4 and 18.9 at `cf174e89`, so the steady load is not the cause.
 A third such run of `cf174e89`, on a busy host, tipped over with no fault at all: 28.2 cores, three times the votes' traffic, and 21 s.
+We also played the first 148 s on one machine with the turns alone, and with the turns on top of the lanes and the API's budget (`a6e9c209`). The worst waits were 15.9, 25.2 and 16.5 s, against 19.3 and 20.1 s, and a third run on a very busy host that left rows unanswered.
+So those two fixes may cost about 3 s, and the rest probably came after `a6e9c209`: with the pacing for full links, the slower repairs, or the rule by which founders take no turns. That rule may also take a validator for a founder that has lost its disk and is started twice. We have tested none of these.
 The outside check shows the same on 30 validators and four cores, which now have 24 ledger nodes. When 30% returned on empty and old disks in a burst, rows waited 33.1 s. On eight cores they waited 2.9 s, and only 2.7 cores were busy on average.
 
 **What is left.** With the turns alone, the 500 waited under 5 s for the first 28 s after the return. Once nearly all 137 ledger nodes were back, heights took over 5 s, and stayed so. That machine had twice waited 10.6 s with everyone up and no fault.

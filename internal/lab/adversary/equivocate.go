@@ -102,8 +102,12 @@ func (e *equivocator) mayShow(to stake.Index, message overlay.Message) bool {
 			return true
 		}
 	}
-	if _, is := message.(*overlay.Candidate); is {
+	switch message.(type) {
+	case *overlay.Candidate:
 		e.hear(message)
+	case *overlay.Forked:
+		// Its own engine sees both twins sealed first, and would halt a side before that side has reported its twin.
+		return !e.attack.allowsAmbush()
 	}
 	if certificateIn(message) != nil || validatedIn(message) != nil {
 		e.repeat(message)
