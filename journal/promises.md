@@ -3,6 +3,41 @@
 [The promises](../docs/promises.md) are checked by the audit and by a second checker, on records of what clients sent and got back while validators failed.
 This page keeps the results, newest first, with every run that missed.
 
+## After the fixes for floods, clocks and forks
+
+An independent check played 45 runs of real processes on one machine at `2993f4b5`, with seed 972700, and most cases once. Its judge noticed all 28 records that were falsified to test it. These broke a promise:
+
+| Case | What happened | Why |
+|---|---|---|
+| 36% of stake is rolled back to true snapshots, and reaches only those who were cut off | Two final chains, with 3,234 and 5,331 receipts. All 30 nodes halted when they met. With 30% nothing broke | [A limit](limit-snapshots-of-a-machine.md) |
+| 68% lose their ledgers while 28% is cut off | 773 receipts lost their block, and the chain stopped | [A limit](limit-copies-of-a-block.md) |
+| 36% returns on empty or copied disks | It stalls | [A limit](limit-lost-records.md) |
+| 71% starts with clocks two days fast | 7,297 rows expired a day early | [A limit](limit-a-quorums-clocks.md) |
+| With 30% away, another 4% gets a wrong date, or starts 30 s slow over a day's end | Waits of 47.9 and 22.0 s | [A limit](limit-started-with-a-wrong-date.md) |
+| On 80 validators with 30% away, ledger nodes of 6% keep crashing, or are very slow | Waits of 46.7 and 38.5 s | [105](bug-105-crashed-ledger-nodes-in-an-outage.md), [83](bug-83-slow-ledger-nodes.md) |
+| On four cores, 30% returns on empty and old disks in a burst, or equivocates in one | Waits of 37.7 and 24.0 s. On eight cores none was late. **At `cf174e89` four were enough** | [77](bug-77-collapse-on-crowded-machines.md) |
+| Three more cases of outages on four cores | Validators were back after 11.4 to 19.9 s, and dated trades waited 11.7 s | [77](bug-77-collapse-on-crowded-machines.md) |
+| `siege` on 12 cores, and the same at 3,000 a second | Waits of 15.3 s. At 3,000, 41 dated rows were just late, and no ordinary one | Probably [110](bug-110-false-bundles-are-read.md) and 77; not traced |
+
+In each siege one trade stayed unmatched, since its flooding buyer was at [its own quota](bug-114-busy-member-refused.md). Four new cases were played again after errors in the cases themselves, and two false alarms about the gateway were the checker's.
+The cases with clocks that jump or are wrong before an outage, with one slow ledger node on 30 validators, and `logjam` now keep every promise. So do revoked keys, dismissals, convictions and a new version. Nothing ran on 2,000 validators.
+
+## After the numbered bugs' first fixes
+
+An independent check played 57 runs of real processes on one machine, with 18 to 100 validators, on commits from `d399b7e8` to `1e78fa21`. Most cases ran once, and before the last of those. These broke a promise:
+
+| Case | What happened | Why |
+|---|---|---|
+| 36% of stake is rolled back with its files' identities, and reaches only those who were cut off | Two final chains. Only 3 nodes of 30 raised the alarm, 32 s after the cut healed | [8](bug-8-old-disks-forked-the-chain.md) |
+| Relays with 49.6% lose their ledgers while the others are cut off | 460 receipts lost their block, and the chain stopped. With 39% nothing broke | [A limit](limit-copies-of-a-block.md) |
+| 36% returns on empty or copied disks | It stalls, and no longer forks | [A limit](limit-lost-records.md) |
+| 70% starts with fast clocks | Instructions expire early | [9](bug-9-clocks-that-jump.md) |
+| 70% of clocks jump for 6 s | A wait of 10.2 s | [9](bug-9-clocks-that-jump.md) |
+| A needed validator's clock shows another date | Waits of 32 to 48 s | [73](bug-73-wrong-clocks.md) |
+| Ledger nodes are very slow, or one keeps crashing, in an outage | Waits of 38 and 35 s | [83](bug-83-slow-ledger-nodes.md), [105](bug-105-crashed-ledger-nodes-in-an-outage.md) |
+
+The other cases kept every promise, among them `siege` at 3,000 transfers a second (6.6 s at worst), `logjam`, `skewed` and `sleepers`. Nothing ran on 2,000 validators.
+
 ## With backlogs and attackers together
 
 Someone who had written none of the system listed the promises afresh, and played five new schedules on new stake tables at `5ac29ca`.
@@ -45,22 +80,6 @@ In the simulator, the first 66 s of the first made no row late, with 32 batches 
 - In about 16,000 polls of single transfers, none had an outcome or a receipt before it was final, and none went back from final.
 
 **Not shown.** Only three attested blocks were replaced, each by a lower iteration: one in `logjam` at `928cd7d`, and one in each trial. None was in `flicker`. The exact replay was skipped in the first `siege`, since rows went unanswered.
-
-## After the numbered bugs' first fixes
-
-An independent check played 57 runs of real processes on one machine, with 18 to 100 validators, on commits from `d399b7e8` to `1e78fa21`. Most cases ran once, and before the last of those. These broke a promise:
-
-| Case | What happened | Why |
-|---|---|---|
-| 36% of stake is rolled back with its files' identities, and reaches only those who were cut off | Two final chains. Only 3 nodes of 30 raised the alarm, 32 s after the cut healed | [8](bug-8-old-disks-forked-the-chain.md) |
-| Relays with 49.6% lose their ledgers while the others are cut off | 460 receipts lost their block, and the chain stopped. With 39% nothing broke | [A limit](limit-copies-of-a-block.md) |
-| 36% returns on empty or copied disks | It stalls, and no longer forks | [A limit](limit-lost-records.md) |
-| 70% starts with fast clocks | Instructions expire early | [9](bug-9-clocks-that-jump.md) |
-| 70% of clocks jump for 6 s | A wait of 10.2 s | [9](bug-9-clocks-that-jump.md) |
-| A needed validator's clock shows another date | Waits of 32 to 48 s | [73](bug-73-wrong-clocks.md) |
-| Ledger nodes are very slow, or one keeps crashing, in an outage | Waits of 38 and 35 s | [83](bug-83-slow-ledger-nodes.md), [105](bug-105-crashed-ledger-nodes-in-an-outage.md) |
-
-The other cases kept every promise, among them `siege` at 3,000 transfers a second (6.6 s at worst), `logjam`, `skewed` and `sleepers`. Nothing ran on 2,000 validators.
 
 ## With ledger nodes as processes of their own
 
