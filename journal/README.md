@@ -247,6 +247,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [140](bug-140-honest-relay-held-to-its-lane.md) | an honest relay stays held to its lane after a short partition | **open** |
 | [143](bug-143-refused-for-a-held-back-trade.md) | one seller's backlog made a payment between two other members fail | mended |
 | [144](bug-144-no-candidates-between-sweeps.md) | between sweeps, short trades that fitted into a cycle were not all candidates | mended |
+| [145](bug-145-netting-spends-a-parts-other-leg.md) | netting brought a part of top priority one leg, and spent the other | **open** |
+| [146](bug-146-a-stale-price-hides-a-part.md) | a part of top priority waited at a stale price, and lost to a normal trade | mended |
+| [147](bug-147-expired-then-rejected.md) | an instruction that had expired was rejected, once its key had been replaced | mended |
 | [148](bug-148-objections-left-no-poll-for-a-jump.md) | after a stall over a day's end, objections left no poll to bear out a jump | mended |
 | [149](bug-149-a-sellers-backlog-delays-others.md) | a seller's backlog delays its buyer's trades with others | **open** |
 | [150](bug-150-no-candidate-loses-its-other-leg.md) | among more short trades than a cycle takes, a DVP with priority can lose its other leg | **open** |

@@ -71,6 +71,10 @@ func (r *Replica) checkAgainstLedger(in *instruction.Instruction) error {
 	}
 	latest, used, err := r.FindEver(in.Sender(), in.Ref)
 	if err == nil && !used {
+		// The outcome Expired leaves its ref unused. If its block is pruned, any other answer would confirm a guess at the terms.
+		if _, expired := r.Recall(in); expired {
+			return nil
+		}
 		return rejection
 	}
 	place, answered, termsErr := r.FindTerms(in)

@@ -192,3 +192,31 @@ func TestAnArchiveRejectsNoSettledTransferWhoseRefANewKeyHasUsedAgain(t *testing
 		t.Error("the old key may ask about the second")
 	}
 }
+
+func TestAnExpiredTransferIsNotRejectedOnceItsKeyHasBeenReplaced(t *testing.T) {
+	archive := newForgetfulWorld(t).validatorWith(archiveOptions)
+	signed := func(in instruction.Instruction, version uint64) *instruction.Instruction {
+		in.Stamp = int64(archive.Final().Time)
+		in.Sign(archive.world.ID, ledgertest.Signer(3, version))
+		return &in
+	}
+	late := transfer("late")
+	late.From.Member, late.Expiry = 3, 1
+	own := signed(late, 0)
+	archive.settle(own.Encode())
+	archive.settle(signed(instruction.Instruction{Kind: instruction.ReplaceKey, Ref: "key", Expiry: 1 << 50, By: 3, Key: ledgertest.Key(3, 1)}, 0).Encode())
+	late.Ref = "the new key's"
+	foreign := signed(late, 1)
+	archive.settle(foreign.Encode())
+	foreign.Signatures = nil
+	foreign.Sign(archive.world.ID, ledgertest.Signer(3, 0))
+	for _, when := range []string{"within the window", "after it"} {
+		if err := archive.checkAgainstLedger(own); err != nil {
+			t.Errorf("%s: %v", when, err)
+		}
+		if archive.checkAgainstLedger(foreign) == nil {
+			t.Errorf("%s, the old key may ask about what the new one signed", when)
+		}
+		archive.leadStamped(6 * testInterval)
+	}
+}

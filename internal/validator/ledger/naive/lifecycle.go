@@ -266,14 +266,20 @@ func (t *trade) least(partial bool) uint64 {
 	return whole
 }
 
+// price returns what the next part costs, if it has this quantity.
+func (t *trade) price(quantity uint64) uint64 {
+	whole, total := t.terms(), t.progress.Total
+	paid := new(big.Int).Mul(big.NewInt(int64(whole.Amount)), big.NewInt(int64(total.Quantity+quantity)))
+	return paid.Div(paid, big.NewInt(int64(whole.Quantity))).Uint64() - total.Amount
+}
+
 // nextPart returns the transfer that a try attempts.
 func (n *Ledger) nextPart(t *trade, partial bool) instruction.Instruction {
 	whole, total := t.terms(), t.progress.Total
 	part := whole
 	part.Quantity, part.Amount = whole.Quantity-total.Quantity, whole.Amount-total.Amount
 	if held := n.positions[position{whole.From, whole.ISIN}]; held >= t.least(partial) && held < part.Quantity {
-		paid := new(big.Int).Mul(big.NewInt(int64(whole.Amount)), big.NewInt(int64(total.Quantity+held)))
-		part.Quantity, part.Amount = held, paid.Div(paid, big.NewInt(int64(whole.Quantity))).Uint64()-total.Amount
+		part.Quantity, part.Amount = held, t.price(held)
 	}
 	return part
 }

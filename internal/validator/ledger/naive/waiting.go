@@ -140,7 +140,7 @@ func (n *Ledger) cycle() {
 	n.retry()
 	var taken, putOff []*trade
 	if len(due) > 0 || n.changedSinceSweep {
-		for _, t := range n.trades {
+		for _, t := range slices.SortedFunc(slices.Values(n.trades), n.byPrecedence) {
 			n.reprice(t)
 		}
 		taken, putOff = n.pick(append(n.where((*trade).isShort), due...))
@@ -153,12 +153,16 @@ func (n *Ledger) cycle() {
 	}
 }
 
-// reprice has a trade that waits for the price of a part wait for less, if a try would now cost less.
+// reprice has a trade that waits for the price of a part wait for less, if a try would now cost less. If the seller
+// has too little for any part, it waits for securities.
 func (n *Ledger) reprice(t *trade) {
 	if t.step != instruction.AwaitingCash || !t.allowsParts() {
 		return
 	}
-	if part := n.nextPart(t, true); part.Quantity <= n.positions[t.legs()[0].from] && part.Amount < t.need {
+	if n.positions[t.legs()[0].from] < t.least(true) {
+		t.step, t.need = instruction.AwaitingSecurities, t.least(true)
+		n.report(t, t.step, instruction.Movement{}, false)
+	} else if part := n.nextPart(t, true); part.Amount < t.need {
 		t.need, n.credited[t.lacks()] = max(part.Amount, 1), true
 	}
 }
@@ -271,7 +275,7 @@ func (n *Ledger) pick(candidates []*trade) (taken, putOff []*trade) {
 				offered, about = append(offered, n.offer(t, trades[i])), append(about, t)
 			}
 		}
-		for _, claim := range n.claims(candidates, positions, priority) {
+		for _, claim := range append(n.claimsForParts(candidates, trades, priority), n.claims(candidates, positions, priority)...) {
 			offered, about = append(offered, claim), append(about, nil)
 		}
 	}
@@ -301,6 +305,22 @@ func (n *Ledger) offer(t *trade, legs netting.Trade) netting.Candidate {
 	}
 	offered.Member = uint32(slices.Index(n.admitted, payer))
 	return offered
+}
+
+// claimsForParts returns the claims of one priority that are on two positions at once.
+func (n *Ledger) claimsForParts(candidates []*trade, trades []netting.Trade, priority instruction.Priority) (claims []netting.Candidate) {
+	for i, t := range candidates {
+		if priority == instruction.Normal || t.priority() != priority || !t.isShort() || !t.allowsParts() || len(t.debits()) < 2 {
+			continue
+		}
+		claim := n.offer(t, trades[i])
+		claim.Standing, claim.Securities.Quantity, claim.Cash.Quantity = netting.Claim, int64(t.least(true)), int64(t.need)
+		if t.step == instruction.AwaitingSecurities {
+			claim.Cash.Quantity = int64(max(t.price(t.least(true)), 1))
+		}
+		claims = append(claims, claim)
+	}
+	return claims
 }
 
 // claims returns the claims of one priority on the positions that the candidates debit.

@@ -29,7 +29,7 @@ const (
 	// Urgent candidates have priority. They and the claims come before the ordinary ones.
 	Urgent
 	// A Claim stands for the trades with priority that wait for a position, and that can't be netted or can settle in
-	// parts. It debits the least that one of them needs, as a Cash leg whose To is ignored.
+	// parts. It debits the least that one of them needs, as a Cash leg. A claim for one trade's part has both legs. To is ignored.
 	Claim
 )
 

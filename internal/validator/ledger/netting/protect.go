@@ -21,7 +21,8 @@ func (s *solver) protect() (undecided []int32, changed bool) {
 		}
 		if s.protected[number] = s.makeRoomFor(number); s.protected[number] {
 			changed = true
-			s.enlarge(number)
+			s.enlarge(number, &s.candidates[number].Securities)
+			s.enlarge(number, &s.candidates[number].Cash)
 		}
 		if s.exhausted() {
 			undecided = append(undecided, number)
@@ -99,13 +100,12 @@ func (r *ration) spend(member uint32, take bool) bool {
 	return r.spent[member] <= r.each
 }
 
-// enlarge makes a claim that is in the set as large as it can be, since the trades that it stands for may need more.
-func (s *solver) enlarge(number int32) {
-	leg := &s.candidates[number].Cash
+// enlarge makes a leg of a claim that is in the set as large as it can be, since the trades that it stands for may need more.
+func (s *solver) enlarge(number int32, leg *Leg) {
 	resize := func(quantity int64) {
 		s.best[leg.To], leg.Quantity = quantity, quantity
 	}
-	for found := s.candidates[number].Standing == Claim; found; {
+	for found := s.candidates[number].Standing == Claim && leg.moves(); found; {
 		s.flip(number)
 		has := s.net[leg.From]
 		if found = has < s.best[leg.From]; found {

@@ -36,7 +36,7 @@ type decision struct {
 	flipped bool
 }
 
-// newSolver starts with the empty set. Each claim credits a position of its own, which nothing else uses.
+// newSolver starts with the empty set. Each leg of a claim credits a position of its own, which nothing else uses.
 func newSolver(candidates []Candidate, balances []int64) *solver {
 	count := len(candidates)
 	s := &solver{candidates: slices.Clone(candidates), taken: make([]bool, count), fixed: make([]bool, count),
@@ -44,7 +44,8 @@ func newSolver(candidates []Candidate, balances []int64) *solver {
 	trades := make([]Trade, count)
 	for number, candidate := range candidates {
 		if candidate.Standing == Claim {
-			s.candidates[number].Cash.To, s.net = int32(len(s.net)), append(s.net, 0)
+			claim := &s.candidates[number]
+			claim.Securities.To, claim.Cash.To, s.net = int32(len(s.net)), int32(len(s.net)+1), append(s.net, 0, 0)
 		} else {
 			trades[number] = candidate.Trade
 		}
