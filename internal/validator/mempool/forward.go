@@ -245,21 +245,22 @@ func (p *Pool) receiveBundle(from stake.Index, m message) {
 	p.requestListed(from, m, func(digest chain.Hash) bool { return p.requests.of[digest].madeAt.IsZero() })
 }
 
-// takeBundle reports whether a bundle is genuine and within its batcher's lane. A forwarder passes on only such a bundle,
-// and only if most of it is batches that it has taken, and has not passed on before. So a batcher can't get a forwarder
-// left unread with copies.
+// takeBundle reports whether a bundle is genuine, and within its batcher's lane or trusted. A forwarder passes on only such
+// a bundle, and only if most of it is batches that it has taken, and has not passed on before. So a batcher can't get a
+// forwarder left unread with copies.
 func (p *Pool) takeBundle(from stake.Index, b bundle) bool {
 	size, smallest, own := 0, MaxSize, quota{source: b.batcher}
 	for _, data := range b.batches {
 		size, smallest = size+len(data), min(smallest, len(data))
 	}
-	if from == b.batcher && p.refuses(own, smallest) {
+	batches := p.open(from, b)
+	isTrusted := slices.ContainsFunc(batches, func(batch *Batch) bool { return p.trusts(own, batch) })
+	if !isTrusted && from == b.batcher && p.refuses(own, smallest) {
 		p.noteVain(from, size)
 		p.exceed(from, size)
 		return false
 	}
-	batches := p.open(from, b, smallest)
-	if len(batches) == 0 {
+	if len(batches) == 0 || !isTrusted && !p.lane(own).takes(smallest) {
 		p.noteVain(from, size)
 		return false
 	}
@@ -298,9 +299,9 @@ func (p *Pool) markForwarded(from stake.Index, batches []*Batch) (areNew bool) {
 	return 2*added > all
 }
 
-// open returns a bundle's batches, if it is genuine and its batcher's lane takes a batch of that size.
-func (p *Pool) open(from stake.Index, b bundle, size int) (batches []*Batch) {
-	if !p.mesh.Has(b.batcher) || !p.lane(quota{source: b.batcher}).takes(size) {
+// open returns a bundle's batches, if it is genuine.
+func (p *Pool) open(from stake.Index, b bundle) (batches []*Batch) {
+	if !p.mesh.Has(b.batcher) {
 		return nil
 	}
 	for _, data := range b.batches {

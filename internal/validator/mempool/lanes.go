@@ -11,8 +11,8 @@ import (
 //
 // Desks use few relays, so an honest relay often sends far more than its lane. It may, for as long as its batches hold
 // more fresh instructions than replays. Once its replays are ahead by the lane's depth it is wasteful, and what it sends
-// beyond the lane is dropped unchecked. It is then told to stop sending its batches unasked, and only announces them for a
-// while. If it goes on, its link is left unread.
+// beyond the lane is dropped unchecked, unless a sample finds it fresh: see trusts. It is then told to stop sending its
+// batches unasked, and only announces them for a while. If it goes on, its link is left unread.
 //
 // So a third of stake can make the others check about a block of replays in each interval, however fast it sends. Others
 // can make an honest relay look wasteful, by getting copies of its instructions in first. That relay keeps its lane,
@@ -26,8 +26,11 @@ const (
 	smallBatch, largePart = MaxSize / 8, 0.75
 	// leastLaneCost is what a batch takes of a lane however small it is, since each costs a packet and a write.
 	leastLaneCost = 2 << 10
-	// wasteSample is how many of a batch's instructions are looked at, if it must wait for its check.
+	// wasteSample is how many of a batch's instructions are looked at, if it must wait for its check or is beyond the lane.
 	wasteSample = 16
+	// trustDepth is how much of a block may be taken on trust at once. What then proves to be waste is forgiven at trustRate,
+	// a fraction of the lane.
+	trustDepth, trustRate = 0.25, 0.25
 	// excessRate is how much more than its lane a relay may have read and dropped, as a fraction of the lane. It may have
 	// leastExcessRate blocks in each interval, if that is more, so that nobody is stopped for over two minutes or so.
 	excessRate, leastExcessRate = 0.25, 1.0 / 64
@@ -43,6 +46,8 @@ type lane struct {
 	// used counts all the batches that were taken. wasted counts their replays less their fresh instructions, and so is
 	// usually negative.
 	used, wasted float64
+	// trusted counts the batches that were taken on trust, and that no check has borne out.
+	trusted float64
 	// excess counts what was dropped by its sender's fault.
 	excess float64
 	// toldAt is when excess last rose from zero. excused is the part of excess that may have been on its way by then.
@@ -63,7 +68,7 @@ func (p *Pool) lane(q quota) *lane {
 	seconds := max(p.now.Sub(l.drainedAt).Seconds(), 0)
 	drain := func(level, rate float64) float64 { return max(level-rate*seconds, min(level, 0)) }
 	l.used, l.wasted, l.excess = drain(l.used, l.rate), drain(l.wasted, l.rate), drain(l.excess, l.excessRate)
-	l.drainedAt = p.now
+	l.trusted, l.drainedAt = drain(l.trusted, trustRate*l.rate), p.now
 	return l
 }
 
@@ -104,6 +109,16 @@ func (p *Pool) waste(q quota, bytes float64) {
 	l.wasted = min(max(l.wasted+bytes, -float64(p.limits.block)/4), l.depth+l.rate*maxWasteTime.Seconds())
 }
 
+// trusts reports whether a batch is beyond its lane, and is to be taken even so because a sample finds it mostly fresh.
+//
+// An honest relay is wasteful after a partition, if what it batched meanwhile has settled through others. Its fresh batches
+// must get in, or they would add to the debt that they should pay off. A liar can fool a sample, so only so much is taken
+// until checks have borne it out.
+func (p *Pool) trusts(q quota, batch *Batch) bool {
+	l := p.lane(q)
+	return !l.takes(batch.Load) && l.trusted < max(l.depth, trustDepth*float64(p.limits.block)) && p.sampleWaste(batch) < 0
+}
+
 // refuses reports whether a batch is beyond its lane. That then counts as waste, or a relay that sends without pause
 // would be out of its lane again whenever its batches had to wait for their checks.
 func (p *Pool) refuses(q quota, load int) bool {
@@ -123,6 +138,11 @@ func (p *Pool) presume(batch *Batch) float64 {
 	if p.intake.uncheckedBytes < maxVerifications*verificationSize {
 		return 0
 	}
+	return max(p.sampleWaste(batch), 0)
+}
+
+// sampleWaste estimates wasteOf for a batch that has yet to be taken in.
+func (p *Pool) sampleWaste(batch *Batch) float64 {
 	count, replays := min(len(batch.Bodies), wasteSample), 0
 	for i := range count {
 		start, end := i*len(batch.Bodies)/count, (i+1)*len(batch.Bodies)/count
@@ -130,16 +150,25 @@ func (p *Pool) presume(batch *Batch) float64 {
 			replays++
 		}
 	}
-	return max(wasteOf(batch.Load, 1-float64(replays)/float64(count)), 0)
+	return wasteOf(batch.Load, 1-float64(replays)/float64(count))
 }
 
 // wasteOf returns a batch's replays less its fresh instructions, given the part that is fresh.
 func wasteOf(load int, part float64) float64 { return laneCost(load)*(1-part) - float64(load)*part }
 
-// weigh counts what a batch that has just been held has brought, in place of what was presumed.
+// weigh counts what a batch that has just been held has brought, in place of what was presumed. One that a block has named
+// is outside the lanes.
 func (p *Pool) weigh(a *arrival) {
-	fresh, all := freshBytes(a.charges)
-	p.blame(a.heldBatch, wasteOf(a.Load, float64(fresh)/float64(all))-a.presumed)
+	waste := 0.0
+	if a.stage == pending && a.namedAt <= p.chain.final {
+		fresh, all := freshBytes(a.charges)
+		waste = wasteOf(a.Load, float64(fresh)/float64(all))
+		p.blame(a.heldBatch, waste-a.presumed)
+	}
+	if a.isOnTrust && waste <= 0 {
+		l := p.lane(a.quota())
+		l.trusted = max(l.trusted-laneCost(a.Load), 0)
+	}
 }
 
 // blame counts some waste against a batch's sender. If that makes it wasteful, its large batches that wait for a check are
@@ -148,7 +177,9 @@ func (p *Pool) blame(h *heldBatch, bytes float64) {
 	l := p.lane(h.quota())
 	wasWasteful := l.isWasteful()
 	p.waste(h.quota(), bytes)
-	p.warn(h.source)
+	if bytes > 0 {
+		p.warn(h.source)
+	}
 	if !wasWasteful && l.isWasteful() {
 		p.dropWaiting(func(a *arrival) bool {
 			doomed := a.quota() == h.quota() && a.Load > smallBatch && a.namedAt <= p.chain.final && !p.isOffered(a.Digest)
@@ -160,7 +191,8 @@ func (p *Pool) blame(h *heldBatch, bytes float64) {
 	}
 }
 
-// warn tells a relay, now and then, that it is wasteful or half way there.
+// warn tells a relay, now and then, that it is wasteful or half way there. It is called only when waste is added, so a
+// relay that sends no more replays is soon free to pay its debt off.
 func (p *Pool) warn(relay stake.Index) {
 	if l := p.lane(quota{source: relay}); l.wasted > l.depth/2 && p.now.Sub(l.warnedAt) >= warningInterval {
 		l.warnedAt = p.now

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
@@ -131,9 +130,6 @@ func TestARelayThatIsMadeToLookWastefulKeepsItsLaneForOtherMembers(t *testing.T)
 // The relay was cut off with a file, which has settled through others by the time that its batches arrive. Its lane is
 // 350 transfers a second at most. With 28 relays it uses forwarders.
 func TestARelayWhoseOldBatchesArriveAfterAPartitionSoonCarriesFreshLoadAgain(t *testing.T) {
-	if openbug.Fails(t, 140, "that is over|is stranded") {
-		return
-	}
 	t.Parallel()
 	for _, relays := range []int{13, 28} {
 		w := newWorld(t, relays, smallBlocks)
@@ -153,6 +149,25 @@ func TestARelayWhoseOldBatchesArriveAfterAPartitionSoonCarriesFreshLoadAgain(t *
 		})
 		w.run(16 * second)
 		w.expectWithin(3*w.interval(), w.transfers[old:], inBlock)
+	}
+}
+
+// Each batch is one new instruction many times over, so a sample finds no replay in it. They go straight to the intake, so
+// that only the lane holds them back.
+func TestALiarThatFoolsTheSampleIsStillHeldToItsLane(t *testing.T) {
+	w := newStalledWorld(t, 13, smallBlocks)
+	victim, liar := w.relays[0], w.relays[3]
+	w.every(50*ms, 10*second, func() {
+		payload, _ := w.batchOf(liar, slices.Repeat([]*transfer{w.makeUp(1, sound)}, 900)...)
+		batch, _ := Decode(payload[1:])
+		victim.do(func() {
+			victim.pool.now = w.now
+			victim.pool.receiveBatch(liar.index, batch)
+			victim.pool.startChecks()
+		})
+	})
+	if w.run(10 * second); victim.checked > 12*900 {
+		t.Errorf("it checked %d replays", victim.checked)
 	}
 }
 
