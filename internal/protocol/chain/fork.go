@@ -43,6 +43,7 @@ type Fork struct {
 	Between []Header
 	// Changes are there if the chains have replaced one table in two ways, so that neither knows the other's electorate.
 	// The seals are then those of the two handovers, in any order of height, and these are their changes, encoded.
+	// If only Lower's chain has replaced the table, there may be one: Lower is then that handover's seal.
 	Changes [][]byte
 }
 
@@ -116,6 +117,9 @@ func (f *Fork) electorates(network *Network) (lower, higher *Network, err error)
 	switch {
 	case len(f.Changes) == 0 && f.conflicts():
 		lower, errs[0] = network.For(f.Lower.Electorate)
+		higher, errs[1] = network.For(f.Higher.Electorate)
+	case len(f.Changes) == 1 && f.conflicts() && network.Directory != nil:
+		lower, errs[0] = network.Directory.Joint(f.Changes[0])
 		higher, errs[1] = network.For(f.Higher.Electorate)
 	case len(f.Changes) == 2 && f.Lower.Kind == Seal && f.Higher.Kind == Seal && network.Directory != nil:
 		lower, errs[0] = network.Directory.Joint(f.Changes[0])

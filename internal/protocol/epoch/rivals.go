@@ -32,6 +32,16 @@ func (h *History) ForkWith(rival *Handover) *chain.Fork {
 	return &chain.Fork{Lower: own.Seal, Higher: rival.Seal, Changes: [][]byte{own.Change.Append(nil), rival.Change.Append(nil)}}
 }
 
+// ForkPast returns the proof that the chain has forked, if a seal is a true one of a table that had retired by its height,
+// or else nil. The proof holds the change, since the seal's own chain has never heard of it.
+func (h *History) ForkPast(seal *chain.Certificate) *chain.Fork {
+	next := h.Handovers(seal.Electorate.Epoch(), 1)
+	if len(next) == 0 || seal.Height < next[0].Seal.Height {
+		return nil
+	}
+	return &chain.Fork{Lower: next[0].Seal, Higher: seal, Changes: [][]byte{next[0].Change.Append(nil)}}
+}
+
 // Joint implements chain.Directory.
 func (h *History) Joint(encoded []byte) (*chain.Network, error) {
 	r := wire.NewReader(encoded)

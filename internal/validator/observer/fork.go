@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
 
 // heedFork raises the alarm if a relay has ended its stream with the true proof of a fork. It then returns only once the
@@ -31,6 +32,37 @@ func (o *Observer) heedFork(ctx context.Context, source *relay, ended error) err
 		return err
 	}
 	return o.haltFor(ctx, fork)
+}
+
+// findFork returns the proof, if any, that a block from an address is of another chain. It prefers one that rests on no table
+// which only the observer's chain has had, so that the other chain's relays can check it too.
+func (o *Observer) findFork(ctx context.Context, address string, other chain.FinalBlock) *chain.Fork {
+	holds := func(fork *chain.Fork) bool { return fork != nil && fork.Verify(o.history.First()) == nil }
+	if fork := o.history.ForkPast(other.Seal()); holds(fork) {
+		return fork
+	}
+	if fork := o.findRival(ctx, address); holds(fork) {
+		return fork
+	}
+	if fork := chain.FindFork(o.replica.Final().Lineage(), other.Lineage()); holds(fork) {
+		return fork
+	}
+	return nil
+}
+
+// findRival returns the fork that the first rival handover at an address shows if its seal is true, or nil.
+func (o *Observer) findRival(ctx context.Context, address string) (fork *chain.Fork) {
+	ctx, cancel := context.WithTimeout(ctx, handoverTime)
+	defer cancel()
+	history := o.history.Fork()
+	_ = listHandovers(ctx, address, 0, func(handover *epoch.Handover) error { // If it fails, nothing is proven.
+		err := history.Extend(handover)
+		if errors.Is(err, epoch.ErrConflict) {
+			fork = history.ForkWith(handover)
+		}
+		return err
+	})
+	return fork
 }
 
 // haltFor is raiseAlarm for a proof that has been verified.

@@ -60,7 +60,7 @@ func newDesk(address string, maxBytes int) tidewaterv1connect.DeskServiceClient 
 
 func newCaller(accept func(genesis.Key) error) *http.Client {
 	return &http.Client{Transport: &http.Transport{
-		TLSClientConfig: access.KeyTLS(accept), TLSHandshakeTimeout: greetingTime, DisableKeepAlives: true, DisableCompression: true,
+		TLSClientConfig: access.KeyTLS(accept), TLSHandshakeTimeout: handoverTime, DisableKeepAlives: true, DisableCompression: true,
 		MaxResponseHeaderBytes: frugal.MaxHeaderBytes,
 	}}
 }

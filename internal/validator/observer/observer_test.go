@@ -181,6 +181,8 @@ func (w *world) start(feeds ...tidewaterv1connect.FeedServiceHandler) *running {
 		handler.Handle(tidewaterv1connect.NewFeedServiceHandler(each))
 		if desk, answers := each.(tidewaterv1connect.DeskServiceHandler); answers {
 			handler.Handle(tidewaterv1connect.NewDeskServiceHandler(desk))
+		} else {
+			handler.Handle(tidewaterv1connect.DeskServiceListHandoversProcedure, connect.NewUnaryHandlerSimple(tidewaterv1connect.DeskServiceListHandoversProcedure, archive{}.ListHandovers))
 		}
 		server := &http.Server{Handler: handler, ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)}
 		go server.Serve(listener)

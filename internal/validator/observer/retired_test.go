@@ -140,6 +140,28 @@ func TestRetiredKeysCannotLeadAnObserverOffTheChain(t *testing.T) {
 	}
 }
 
+// A restarting relay fails the first calls for its handovers.
+type restarting struct {
+	archive
+	calls *atomic.Int64
+}
+
+func (r restarting) ListHandovers(ctx context.Context, request *v1.ListHandoversRequest) (*v1.ListHandoversResponse, error) {
+	if r.calls.Add(1) <= 2 {
+		return nil, connect.NewError(connect.CodeUnavailable, nil)
+	}
+	return r.archive.ListHandovers(ctx, request)
+}
+
+func TestASurveyAsksAgainARelayWhoseCallHasFailed(t *testing.T) {
+	w := newWorld(t, 2)
+	genuine := w.makeChain(forgery{})
+	forger, honest := w.archiveOf(w.makeChain(atAnotherTime), "unused-", 1), w.archiveOf(genuine, "successor-", 2)
+	afterForger(&honest, &forger)
+	forger.handovers = nil
+	w.expectChain(w.start(forger, restarting{honest, new(atomic.Int64)}), genuine)
+}
+
 // The table retires while the observer's machine is paused, just after a survey.
 func TestAnObserverThatHasBeenAwaySurveysTheRelaysAgain(t *testing.T) {
 	w, paused := newWorld(t, 2), new(atomic.Int64)
@@ -191,6 +213,15 @@ func TestAnObserverThatIsShownTwoSuccessionsOfTablesBelievesNeither(t *testing.T
 			}
 			w.expectRivals(w.start(forger, honest))
 		})
+	}
+}
+
+// Each handover leaves most keys as they were. But later ones, which the observer has not seen, may have retired them.
+func TestRivalHandoversAreNamedThoughTheyMakeAProofOfAFork(t *testing.T) {
+	w := newWorld(t, 2)
+	o := w.start(w.archiveOf(w.makeChain(atAnotherTime), "usurper-", 1), w.archiveOf(w.makeChain(forgery{}), "successor-", 1))
+	if w.expectRivals(o); o.Status().Fork == nil {
+		t.Error("it has no proof to pass on")
 	}
 }
 

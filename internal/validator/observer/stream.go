@@ -142,16 +142,29 @@ func (s *stream) receive(ctx context.Context, message *v1.FollowResponse) (block
 		if errors.Is(err, chain.ErrUnknownElectorate) && s.fetchHandovers(ctx, s.relay.api) == nil {
 			block, err = s.assemble(message)
 		}
-		if errors.Is(err, chain.ErrUnknownElectorate) {
-			return nil, err
-		} else if err != nil {
-			return nil, fmt.Errorf("%w: %w", errLie, err)
+		if err != nil {
+			return nil, s.explain(ctx, message.Block, err)
 		}
 		s.next++
 	}
 	s.relays.noteVerdict(s.relay, accepted)
 	s.noteRelayStatus(message, s.replica.Final())
 	return block, nil
+}
+
+// explain says why a relay has sent a block that is refused. It need not be lying: it may be on another chain, whose
+// tables or terms are not the observer's.
+func (s *stream) explain(ctx context.Context, encoded []byte, refusal error) error {
+	r := wire.NewReader(encoded)
+	if block := chain.ReadFinalBlock(r); r.Finish() == nil {
+		if fork := s.findFork(ctx, s.relay.api, block); fork != nil {
+			return fork // heedFork surveys the relays before it believes this.
+		}
+	}
+	if errors.Is(refusal, chain.ErrUnknownElectorate) {
+		return refusal
+	}
+	return fmt.Errorf("%w: %w", errLie, refusal)
 }
 
 func (s *stream) hold(encoded [][]byte) error {

@@ -3,6 +3,7 @@ package observer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"sync"
 	"time"
@@ -58,8 +59,8 @@ func (o *Observer) survey(ctx context.Context, others ...string) error {
 	switch s.answers.Wait(); {
 	case ctx.Err() != nil:
 		return ctx.Err()
-	case s.fork != nil:
-		return o.haltFor(ctx, s.fork)
+	case s.fork != nil: // It holds by the succession that came first, which may be the forger's. Relays judge it by their own.
+		return o.raiseAlarm(ctx, o.replica.Final().Block, fmt.Errorf("%w, or else %w", errRivalHandovers, s.fork))
 	case s.hasRivals:
 		return o.raiseAlarm(ctx, o.replica.Final().Block, errRivalHandovers)
 	}
@@ -95,10 +96,22 @@ func (s *survey) ask(ctx context.Context, addresses []string) {
 		if !s.asked[address] {
 			s.asked[address] = true
 			s.answers.Go(func() {
-				_ = listHandovers(ctx, address, s.from, func(handover *epoch.Handover) error { return s.take(ctx, handover) }) // Any may be down, or lie.
+				for !s.hear(ctx, address) && pause(ctx, surveyPause) {
+				}
 			})
 		}
 	}
+}
+
+// hear reports whether an address has answered. A call that fails is no answer, since an honest relay may be restarting.
+// A handover that is refused is one, so that a liar gets only one checked in vain.
+func (s *survey) hear(ctx context.Context, address string) bool {
+	var refusal error
+	err := listHandovers(ctx, address, s.from, func(handover *epoch.Handover) error {
+		refusal = s.take(ctx, handover)
+		return refusal
+	})
+	return err == nil || refusal != nil || errors.Is(err, errLie)
 }
 
 func (s *survey) take(ctx context.Context, handover *epoch.Handover) error {

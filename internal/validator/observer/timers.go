@@ -13,6 +13,8 @@ const (
 	ancestryTime = 5 * time.Second
 	// showTime is how long relays have to take the proof of a fork.
 	showTime = 5 * time.Second
+	// surveyPause is the pause before a survey calls a relay again, after a call that has failed.
+	surveyPause = 200 * time.Millisecond
 	// surveyLife is how long an observer that is behind relies on a survey.
 	surveyLife = 5 * time.Minute
 	// lagMargin is how much longer than a block interval a relay may take over the next block.
