@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -89,6 +92,12 @@ func TestANodeWhoseClockIsFarFromTheChainsTimeIsNotHealthyUntilItIsPutRight(t *t
 		_, err := v.api.Positions(t.Context(), n.member)
 		return err == nil
 	})
+	// By the node's slow clock, this token would be good for most of a day.
+	ctx, call := connect.NewClientContext(t.Context())
+	call.RequestHeader().Set("Authorization", "Bearer "+must.Get(v.api.Token(ctx, n.member, -time.Hour)))
+	if _, err := v.api.Service().ListPositions(ctx, &v1.ListPositionsRequest{}); err == nil || !strings.Contains(err.Error(), "the token has expired") {
+		t.Errorf("to a token that expired an hour ago it says %v", err)
+	}
 	v.clockOffset.Store(0)
 	v.awaitCondition(v1.Condition_CONDITION_HEALTHY)
 }
