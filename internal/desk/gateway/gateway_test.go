@@ -129,6 +129,29 @@ func TestAHoldIsNotOvertakenByTheReleaseOfItsTradesOtherSide(t *testing.T) {
 	}
 }
 
+func TestHoldsAndReleasesOfDifferentOldTradesTakeTwoRounds(t *testing.T) {
+	o := inMemory(t)
+	trades := strings.Split("ABCDEFG", "")
+	for _, id := range trades {
+		o.send(id, o.sale(id))
+	}
+	o.settle()
+	o.root, o.received = "afresh", nil
+	o.restart()
+	o.settle()
+	for i, id := range trades {
+		o.send(id, o.request(hold, id, "true<", []string{"true<", "false<"}[i%2]))
+	}
+	for round, want := range []int{4, 3} {
+		o.turn()
+		o.turn()
+		if len(o.pool) != want {
+			t.Fatalf("round %d has %d requests, want %d", round, len(o.pool), want)
+		}
+		o.step()
+	}
+}
+
 func TestBothSidesOfATradeBetweenOwnAccountsAreSentAtOnce(t *testing.T) {
 	o := inMemory(t)
 	deliver, receive := o.ownTrade("false")

@@ -8,8 +8,9 @@ import (
 
 // A subject says what an entry does, and to which trade.
 type subject struct {
-	txID   string
-	action actions
+	txID string
+	// stops means that the entry is a hold or a cancellation. Any other may set a trade free to settle.
+	stops bool
 	// twoSided means that the member may have instructed the trade's other side too, under another TxId. That side has
 	// the same terms. They are zero if the trade has no entry to give them, as when it is older than the gateway.
 	twoSided bool
@@ -23,21 +24,9 @@ type matchingTerms struct {
 	quantity uint64
 }
 
-// actions is a set of the things that a message can do to a trade.
-type actions uint8
-
-const (
-	instructing actions = 1 << iota
-	holding
-	releasing
-	cancelling
-)
-
-var actionOfRequest = map[instruction.Kind]actions{instruction.Hold: holding, instruction.Release: releasing, instruction.Cancel: cancelling}
-
 func (s *state) subjectOf(e *entry) subject {
 	in := e.instruction()
-	about := subject{txID: cmp.Or(e.Target, s.nameOf(in.Ref)), action: cmp.Or(actionOfRequest[in.Kind], instructing), twoSided: true}
+	about := subject{txID: cmp.Or(e.Target, s.nameOf(in.Ref)), stops: in.Kind == instruction.Hold || in.Kind == instruction.Cancel, twoSided: true}
 	if trade := s.Entries.rows[about.txID]; trade != nil && trade.Signed != nil {
 		t := trade.instruction()
 		about.twoSided = t.Kind.OneSided() && t.From.Member == t.To.Member
@@ -50,32 +39,28 @@ func (s *state) subjectOf(e *entry) subject {
 //
 // Those about the same TxId must. But a trade between the member's own accounts may have two TxIds, D and R. If the back
 // office instructs D, holds D and instructs R, then R must wait too, or the trade would settle before its hold came.
-// Only the ledger knows which two sides match, so any with the same terms are taken for one trade. The same action on
-// both sides has the same effect in either order, so a burst of instructions, or of releases, is still sent at once.
+// Only the ledger knows which two sides match, so any with the same terms are taken for one trade. That may take in many
+// trades, so only what could set one free waits, and only for what would stop it. A hold that comes early frees nothing,
+// and one that waited for other trades might come too late.
 type precedence struct {
 	txIDs map[string]bool
-	// byTerms and all have the actions on trades that may be two-sided.
-	byTerms map[matchingTerms]actions
-	all     actions
+	// stopping has the terms of the trades that may be two-sided, and have a hold or a cancellation on its way.
+	stopping map[matchingTerms]bool
 }
 
 func newPrecedence() *precedence {
-	return &precedence{txIDs: map[string]bool{}, byTerms: map[matchingTerms]actions{}}
+	return &precedence{txIDs: map[string]bool{}, stopping: map[matchingTerms]bool{}}
 }
 
 func (p *precedence) add(s subject) {
 	p.txIDs[s.txID] = true
-	if s.twoSided {
-		p.byTerms[s.terms] |= s.action
-		p.all |= s.action
+	if s.twoSided && s.stops {
+		p.stopping[s.terms] = true
 	}
 }
 
 func (p *precedence) holdsUp(s subject) bool {
 	var unknown matchingTerms
-	onOtherSide := p.byTerms[s.terms] | p.byTerms[unknown]
-	if s.terms == unknown {
-		onOtherSide = p.all
-	}
-	return p.txIDs[s.txID] || s.twoSided && onOtherSide&^s.action != 0
+	otherSideStops := p.stopping[s.terms] || p.stopping[unknown] || s.terms == unknown && len(p.stopping) > 0
+	return p.txIDs[s.txID] || s.twoSided && !s.stops && otherSideStops
 }
