@@ -63,6 +63,29 @@ func TestADesksOwnNodeIsTheOneValidatorOfThatNameWithStake(t *testing.T) {
 	}
 }
 
+func TestARunningClientStopsBelievingItsOwnNodeOnceANamesakeHasStake(t *testing.T) {
+	t.Parallel()
+	for _, shared := range []bool{true, false} {
+		network := apitest.Start(t, 4)
+		nodes, newcomer := nodesOf(network), network.Newcomer("newcomer", 1)
+		nodes[0], newcomer.Addresses.API = own(nodes[0]), network.AddNode(4, "newcomer").Address
+		if shared {
+			newcomer.Name = nodes[0].Name
+		}
+		network.Run(testInterval)
+		c := startClient(t, Options{Genesis: network.Genesis, Nodes: nodes})
+		eventually(t, "its own node is believed", func() bool { return c.believes(stake.SetOf(0)) })
+		network.StartChange(network.Ordered(&epoch.SetStakes{Newcomers: []epoch.Newcomer{newcomer}}))
+		settleUntil(t, c, network, 1)
+		c.mutex.Lock()
+		c.followTable(c.now())
+		c.mutex.Unlock()
+		if believed := c.believes(stake.SetOf(0)); believed == shared {
+			t.Errorf("its name is shared: %t; it is believed: %t", shared, believed)
+		}
+	}
+}
+
 func TestItFollowsTheRelaysThroughAChangeAndPinsTheHandover(t *testing.T) {
 	t.Parallel()
 	network := apitest.Start(t, 2)

@@ -21,6 +21,8 @@ type table struct {
 	network *chain.Network
 	// since is the height of the handover that brought this table in.
 	since uint64
+	// namesakes are the validators that their name doesn't single out. None of them counts as a desk's own: see names.
+	namesakes stake.Set
 }
 
 func latestTable(verifier *receipt.Verifier) table {
@@ -30,6 +32,12 @@ func latestTable(verifier *receipt.Verifier) table {
 	t.network, _ = history.Network(chain.Alone(t.Number))
 	if t.Number > 0 {
 		t.since = history.Handovers(t.Number-1, 1)[0].Header.Height
+	}
+	known, shared := t.names()
+	for index, validator := range t.Validators {
+		if shared[validator.Name] || known[validator.Name] != stake.Index(index) {
+			t.namesakes.Add(stake.Index(index))
+		}
 	}
 	return t
 }

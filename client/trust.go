@@ -36,7 +36,7 @@ func (c *Client) credible(nodes stake.Set) bool {
 
 func (c *Client) includesOwn(nodes stake.Set) bool {
 	for own := range c.own.All() {
-		if nodes.Has(own) {
+		if nodes.Has(own) && !c.table.namesakes.Has(own) {
 			return true
 		}
 	}
@@ -53,7 +53,7 @@ func (c *Client) believes(nodes stake.Set) bool {
 // weightOf is how much a node's word counts: its stake, or all stake if it is the desk's own node.
 func (c *Client) weightOf(l *link) uint64 {
 	table := c.table.network.Table
-	if l.node.Own {
+	if l.node.Own && !c.table.namesakes.Has(l.validator) {
 		return table.Total()
 	}
 	return table.Sum(stake.SetOf(l.validator))
