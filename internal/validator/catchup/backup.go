@@ -34,3 +34,30 @@ func (r *repair) takeFrom(backup *store.Store, network *chain.Network) error {
 	r.final, r.batches, r.outcomes.Record = final, batches, listing.Outcomes
 	return nil
 }
+
+// heldBy returns the heights that a backup holds, oldest first. It may wait for the disk.
+func heldBy(backup *store.Store) (held []store.Gap) {
+	if backup == nil {
+		return nil
+	}
+	first := backup.Oldest()
+	for _, gap := range append(backup.Gaps(), store.Gap{First: backup.Height() + 1}) {
+		if first < gap.First {
+			held = append(held, store.Gap{First: first, Last: gap.First - 1})
+		}
+		first = gap.Last + 1
+	}
+	return held
+}
+
+// overlap returns the heights that are in both lists.
+func overlap(some, others []store.Gap) (both []store.Gap) {
+	for _, a := range some {
+		for _, b := range others {
+			if part := (store.Gap{First: max(a.First, b.First), Last: min(a.Last, b.Last)}); part.First <= part.Last {
+				both = append(both, part)
+			}
+		}
+	}
+	return both
+}

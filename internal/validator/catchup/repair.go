@@ -105,7 +105,7 @@ func (r *repairs) look(now time.Time) {
 	}
 	scrub, idle := !now.Before(r.scrubAt), len(r.stretches)+len(r.underWay) == 0
 	var scrubbed bool
-	var gaps, unsigned []store.Gap
+	var gaps, unsigned, backedUp []store.Gap
 	r.looking = true
 	r.start(job.Repair, 0, func() (err error) {
 		if scrub {
@@ -114,7 +114,7 @@ func (r *repairs) look(now time.Time) {
 		if err != nil {
 			r.Logger.Error("can't read the history", "error", err)
 		}
-		gaps, unsigned = r.Store.Gaps(), r.Store.Unsigned()
+		gaps, unsigned, backedUp = r.Store.Gaps(), r.Store.Unsigned(), heldBy(r.Backup)
 		return r.Store.SaveGaps()
 	}, func(now time.Time) {
 		r.looking, r.lacking = false, slices.Concat(gaps, unsigned)
@@ -122,18 +122,20 @@ func (r *repairs) look(now time.Time) {
 			r.scrubAt = now.Add(scrubRest)
 		}
 		if idle && !now.Before(r.passAt) {
-			r.plan(gaps, unsigned)
+			r.plan(gaps, unsigned, backedUp)
 			r.widenSearch(r.failed && len(r.stretches) > 0)
 			r.failed = false
 		}
 	})
 }
 
-// plan lists the stretches of a pass. What relays have goes first, since they may prune it.
-func (r *repairs) plan(gaps, unsigned []store.Gap) {
+// plan lists the stretches of a pass. What relays have goes first, since they may prune it. What the backup has comes
+// next, in stretches of its own, since the search of the rest passes over most heights.
+func (r *repairs) plan(gaps, unsigned, backedUp []store.Gap) {
 	claimedGaps, otherGaps := r.fetcher.divide(gaps)
 	claimedUnsigned, otherUnsigned := r.fetcher.divide(unsigned)
 	r.addStretches(claimedGaps, claimedUnsigned)
+	r.addStretches(overlap(gaps, backedUp), overlap(unsigned, backedUp))
 	r.addStretches(otherGaps, otherUnsigned)
 }
 

@@ -505,3 +505,27 @@ func TestAnArchiveFillsItsGapFromABackupButBelievesNothingFalseInIt(t *testing.T
 	keeper.conduct = nil
 	returning.awaitSignatures()
 }
+
+func TestAnArchiveFindsABackupsBlocksInTheMiddleOfItsGap(t *testing.T) {
+	c := newCluster(t, 4, archive)
+	keeper, returning := c.nodes[0], c.nodes[3]
+	c.nodes[1].stop() // A crowd would not fetch a checkpoint.
+	c.nodes[2].stop()
+	c.extend(transfers(50))
+	c.follow(70, keeper)
+	returning.Backup = must.Get(store.Open(disk.NewMemory(), "backup", archive))
+	for _, height := range []uint64{25, 35, 45, 55} {
+		must.Succeed(t, returning.Backup.LeaveGapTo(height-1))
+		block := store.WholeBlock{Final: must.Get(keeper.Store.Block(height)), Batches: c.batches[height-1], Outcomes: must.Get(keeper.Store.Outcomes(height))}
+		must.Succeed(t, returning.Backup.Append(block))
+	}
+	refuse(unavailable, func(request message) bool {
+		return request.patient && request.kind != askHoldings && request.height <= 64
+	}, keeper)
+	must.Succeed(t, c.catchUp(returning))
+	keeper.stop() // Now no peer even claims the old blocks.
+	c.run(30 * time.Second)
+	if gaps, want := returning.Store.Gaps(), []store.Gap{{First: 1, Last: 24}, {First: 26, Last: 34}, {First: 36, Last: 44}, {First: 46, Last: 54}, {First: 56, Last: 64}}; !slices.Equal(gaps, want) {
+		t.Fatalf("it lacks the blocks %v", gaps)
+	}
+}
