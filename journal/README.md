@@ -257,6 +257,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [150](bug-150-no-candidate-loses-its-other-leg.md) | among more short trades than a cycle takes, a DVP with priority can lose its other leg | **open** |
 | [151](bug-151-refused-for-want-of-a-backlog.md) | a due trade is refused for want of one that is left in another member's backlog | **open** |
 | [152](bug-152-an-ambush-gave-itself-away.md) | the lab's equivocators gave their own fork away | mended |
+| [153](bug-153-twin-behind-a-replaced-key.md) | a draft was called rejected or expired, though its twin had settled | mended |
+| [154](bug-154-twin-behind-a-reused-ref.md) | a twin that had settled was called another instruction, once its ref had been used again | mended |
+| [155](bug-155-backup-amid-a-gap.md) | an archive passed over a backup's blocks if they lay in the middle of its gap | mended |
 | [156](bug-156-a-hold-waited-for-other-trades.md) | a hold waited for every request before it about other trades, and its trade settled meanwhile | mended |
 | [157](bug-157-a-running-client-believed-a-namesake.md) | a client that learned of a shared name while it ran still believed a validator of that name as its own | mended |
 

@@ -85,7 +85,7 @@ func (s *signing) signAfter(err error) error {
 	return err
 }
 
-// transfer sends an instruction, and returns its first receipt. The answer may be "ref already used" or "never was" though
+// transfer sends an instruction, and returns its first receipt. The answer may be a refusal or a rejection though
 // the same instruction has settled with another signing time. transfer then sends it again with that time, and gets the
 // original receipt. Otherwise the desk would think that its instruction had failed, and send it again under a new ref.
 func (d *delivery) transfer(ctx context.Context, c *client.Client, in *instruction.Instruction) (*receipt.Receipt, error) {
@@ -113,11 +113,18 @@ func (d *delivery) lookUpTwin(ctx context.Context, c *client.Client, draft stamp
 	twins, err := stamps.Stamper{Client: c, Signers: d.cosigners}.Twins(ctx, draft)
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("%w. But %w", cmp.Or(refusal, errors.New("this draft has moved nothing, since its ref is taken")), err)
+		return nil, fmt.Errorf("%w. But %w", cmp.Or(refusal, whyUnmoved(r)), err)
 	case twins[0] != nil:
 		return twins[0], nil
 	}
 	return r, refusal
+}
+
+func whyUnmoved(r *receipt.Receipt) error {
+	if r != nil && r.Outcome == instruction.Expired {
+		return errors.New("this draft has moved nothing, since it has expired")
+	}
+	return errors.New("this draft has moved nothing, since its ref is taken")
 }
 
 // latestStamp returns the signing time to which a draft is postdated. That is its expiry, unless the expiry is further

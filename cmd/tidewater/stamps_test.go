@@ -333,3 +333,40 @@ func TestAPaymentThatHasSettledIsNotDeniedOnTheWordOfAnArchiveThatIsBehind(t *te
 		}
 	}
 }
+
+func TestADraftWhoseCosignerHasReplacedItsKeyGetsTheReceiptOfItsTwin(t *testing.T) {
+	_, expect := openDesk(t)
+	const redeem = "redeem --from 2/7 --quantity 4 --key 1.key --key 2.key --isin " + apitest.Bond
+	expect("transfer --ref first "+fiveOfTheBond, "outcome settled", "")
+	here := newBook(t)
+	expect(redeem+" --ref A --draft A.draft"+here, "", "")
+	expect(redeem+" --ref B --draft B.draft"+here, "", "")
+	first := expect(redeem+" --ref A", "outcome settled", "")
+	expect("keygen member --member 2 --version 1 --out new.key", "", "")
+	expect("replace-key --key 2.key --new-key new.key --ref K", "outcome settled", "")
+	if again := expect("cosign A.draft --submit --key 1.key"+here, "", ""); again != first {
+		t.Errorf("it got\n%s", again)
+	}
+	expect("cosign B.draft --submit --key 1.key"+here, "", "the key has been replaced")
+}
+
+func TestADraftThatHasExpiredGetsTheReceiptOfALaterTwin(t *testing.T) {
+	_, expect := openDesk(t)
+	here := newBook(t)
+	expect("transfer --ref A --draft A.draft --expires-in 1ms --stamp "+time.Now().Add(-time.Minute).Format(time.RFC3339)+" "+fiveOfTheBond+here, "", "")
+	expect("transfer --ref first "+fiveOfTheBond, "outcome settled", "")
+	expect("cosign A.draft --submit --key 1.key"+here, "outcome expired", "refused")
+	expect("transfer --ref A "+fiveOfTheBond, "outcome settled", "")
+	expect("cosign A.draft --submit --key 1.key"+here, "outcome settled", "")
+}
+
+func TestATwinIsNotDeniedBecauseOtherTermsHaveUsedItsRefSince(t *testing.T) {
+	chain := apitest.StartWithArchives(t, 2, 2, forgetful)
+	expect, archive := openDeskOn(t, chain), ownNode(chain, 0)
+	expect("transfer --ref A --draft A.draft "+fiveOfTheBond+archive, "", "")
+	settleAndForget(t, archive, chain.Nodes...)
+	stamp := " --stamp " + time.Now().Add(time.Hour).UTC().Format(time.RFC3339)
+	expect("transfer --ref A "+fiveOfTheBond+" --quantity 6"+stamp+archive+newBook(t), "outcome settled", "")
+	expect("cosign A.draft --submit --key 1.key"+archive, "", "may have settled with another stamp")
+	expect("transfer --ref A "+fiveOfTheBond+archive, "", "may have settled with another stamp")
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -23,18 +24,32 @@ var ErrTwinUnknown = errors.New("this very instruction may have settled with ano
 // A Refused is an instruction that has moved nothing, though a twin may have.
 type Refused struct {
 	*instruction.Instruction
-	// refIsUsed is false if an archive has said that it knows of no use of the ref. That archive may be behind.
+	// refIsUsed is false if the answer has named no use of the ref. There may be one all the same.
 	refIsUsed bool
+	// firstUsedAt is the height of the ref's first use, if an archive has named it.
+	firstUsedAt uint64
 }
 
 // MayHaveTwin reports whether the answer to an instruction is one that a twin could have caused or outlived: the
-// outcome "ref already used", or an archive's rejection of what is too old.
+// outcomes "ref already used" and "expired", an archive's rejection of what is too old, or the nodes' rejection on grounds
+// that may have arisen since: a replaced key, a change among the operators, or a full quota of postdated refs.
 func MayHaveTwin(in *instruction.Instruction, r *receipt.Receipt, err error) (Refused, bool) {
+	refused := Refused{Instruction: in}
 	if rejection, rejected := errors.AsType[*client.RejectedError](err); rejected {
-		refIsUsed := strings.Contains(rejection.Problem, "another instruction used its ref")
-		return Refused{in, refIsUsed}, rejection.Field == "stamp" && strings.Contains(rejection.Problem, "never was")
+		var height string
+		_, height, refused.refIsUsed = strings.Cut(rejection.Problem, "another instruction used its ref, at height ")
+		refused.firstUsedAt, _ = strconv.ParseUint(height, 10, 64)
+		says := func(field, words string) bool {
+			return rejection.Field == field && strings.Contains(rejection.Problem, words)
+		}
+		byState := says("stamp", "too many others") || says("signatures", "operator") || says("signatures", "has been replaced")
+		return refused, says("stamp", "never was") || byState && rejection.Nodes > 0
 	}
-	return Refused{in, true}, err == nil && r.Outcome == instruction.RefUsed
+	if err != nil {
+		return refused, false
+	}
+	refused.refIsUsed = r.Outcome == instruction.RefUsed
+	return refused, refused.refIsUsed || r.Outcome == instruction.Expired
 }
 
 func (r Refused) name() Name { return Name{r.Sender(), r.Ref} }
@@ -67,8 +82,14 @@ func (s Stamper) Twins(ctx context.Context, refused ...Refused) ([]*receipt.Rece
 	}
 	twins := make([]*receipt.Receipt, len(refused))
 	for i, in := range refused {
-		if use := uses[in.name()]; use.By != nil && sameButForStamp(*in.Instruction, use.By) {
+		switch use := uses[in.name()]; {
+		case use.By == nil:
+		case sameButForStamp(*in.Instruction, use.By):
 			twins[i] = use.Receipt
+		case in.firstUsedAt != 0 && in.firstUsedAt != use.Receipt.Height:
+			// Nodes show one use of a ref, but a ref that has been forgotten can have had several.
+			return nil, fmt.Errorf("ref %q: this copy has moved nothing, but %w. Other terms have the ref at height %d: "+
+				"look in your statement for what used it at height %d", in.Ref, ErrTwinUnknown, use.Receipt.Height, in.firstUsedAt)
 		}
 	}
 	return twins, nil

@@ -47,7 +47,7 @@ type Answer struct {
 // Send signs and submits the lines, and passes on each answer as it comes, on the caller's goroutine. If it fails, the
 // lines without an answer may still settle.
 func Send(ctx context.Context, c *client.Client, lines []Line, options Options, each func(Answer) error) error {
-	// held are the answers that say "ref already used" or "never was", and refused their instructions. This same file
+	// held are the answers that a twin could have caused or outlived, and refused their instructions. This same file
 	// may have used those refs, sent from another machine with other signing times. So the answers are held back until
 	// Reconcile has found out, and the lines whose signing times it corrects have been sent again.
 	var held []Answer
