@@ -9,7 +9,7 @@
 **Cause.** As in [bug 115](bug-115-priority-with-both-legs.md), a short trade is in one queue only. Claims were read from the queues, so the DVP had one only on the leg that it lacked. As a candidate it counted only as a whole.
 
 **Fix.** In part. Such a candidate has a [claim](../docs/lifecycle.md#what-priority-promises) on both legs at once. A separate claim on the other leg would have kept the buyer's cash out of netting for as long as the bonds didn't come.
-What is left: a claim grows to all that its positions can be left with, so a second claim that shares one of them finds no room, and its other leg goes unprotected. A trade that is no candidate has no such claim, which is [bug 150](bug-150-no-candidate-loses-its-other-leg.md).
+What is left: a claim can grow to all that its trade has left to settle, even if the set has that trade too, so a second claim that shares one of its positions may find no room, and its other leg goes unprotected. A trade that is no candidate has no such claim, which is [bug 150](bug-150-no-candidate-loses-its-other-leg.md). At first a claim grew without limit, which was [bug 159](bug-159-a-parts-claim-keeps-all-the-cash.md).
 
 Run again on four real validators, 40 bonds settled for 400 in both cases, and the normal trade went on waiting.
 

@@ -701,6 +701,8 @@ var mutants = []mutant{
 		`candidates[i] = x.reprice(t)`, `candidates[i] = t`, []string{ledger}},
 	{"a part with priority has a claim on only one leg", ledger + "/priority.go",
 		`case t.isShort() && legs.Securities`, `case false && legs.Securities`, []string{ledger}},
+	{"a part's claim keeps all of its buyer's cash", ledger + "/netting/protect.go",
+		`claim.Whole.priceOf(claim.Securities.Quantity))`, `math.MaxInt64)`, []string{ledger}},
 	{"a part whose seller has run out waits at its old price", ledger + "/retries.go",
 		`(x.lacksAnyPart(t) || max(`, `(false || max(`, []string{ledger}},
 	{"an expired instruction is rejected once its key has been replaced", replica + "/admission.go",

@@ -314,6 +314,7 @@ func (n *Ledger) claimsForParts(candidates []*trade, trades []netting.Trade, pri
 			continue
 		}
 		claim := n.offer(t, trades[i])
+		claim.Whole = netting.Size{Securities: int64(t.legs()[0].quantity), Cash: int64(t.legs()[1].quantity)}
 		claim.Standing, claim.Securities.Quantity, claim.Cash.Quantity = netting.Claim, int64(t.least(true)), int64(t.need)
 		if t.step == instruction.AwaitingSecurities {
 			claim.Cash.Quantity = int64(max(t.price(t.least(true)), 1))

@@ -2,6 +2,7 @@ package netting
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 )
 
@@ -18,6 +19,18 @@ type Candidate struct {
 	Standing Standing
 	// Member pays for the search for a set that has this trade.
 	Member uint32
+	// Whole is set only in a claim for one trade's part. It is what that trade has left to settle.
+	Whole Size
+}
+
+// A Size is the quantities of a trade's legs.
+type Size struct{ Securities, Cash int64 }
+
+// priceOf returns the share of the cash that goes with some of the securities, rounded up.
+func (s Size) priceOf(securities int64) int64 {
+	high, low := bits.Mul64(uint64(s.Cash), uint64(min(securities, s.Securities)))
+	price, rest := bits.Div64(high, low, uint64(s.Securities))
+	return int64(price + min(rest, 1))
 }
 
 // Standing says whether a candidate may be passed over.

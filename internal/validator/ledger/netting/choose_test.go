@@ -208,7 +208,7 @@ func TestAMembersPuzzlesLeaveAnotherItsSteps(t *testing.T) {
 		hopeless, circle := puzzle(int32(len(balances)), 30)
 		first, rest, balances = append(first, hopeless), append(rest, circle...), append(balances, 0, 4000, 0)
 	}
-	first = append(first, Candidate{urgent(0, 2, 150).Trade, Urgent, 1})
+	first = append(first, Candidate{Trade: urgent(0, 2, 150).Trade, Standing: Urgent, Member: 1})
 	taken, _ := Choose(slices.Concat(first, rest, []Candidate{pay(1, 0, 400), pay(0, 1, 200), pay(0, 1, 200), pay(0, 1, 110)}), balances, Budget)
 	if !taken[len(first)-1] {
 		t.Error("the urgent payment is passed over")

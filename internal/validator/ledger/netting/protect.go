@@ -1,6 +1,9 @@
 package netting
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // protect goes through the trades with priority, in order. If the set passes one over, it searches for a set that has
 // that trade. Unless it finds none, the trade is protected from then on. A later search may still drop it, but only
@@ -21,8 +24,7 @@ func (s *solver) protect() (undecided []int32, changed bool) {
 		}
 		if s.protected[number] = s.makeRoomFor(number); s.protected[number] {
 			changed = true
-			s.enlarge(number, &s.candidates[number].Securities)
-			s.enlarge(number, &s.candidates[number].Cash)
+			s.enlarge(number)
 		}
 		if s.exhausted() {
 			undecided = append(undecided, number)
@@ -100,15 +102,28 @@ func (r *ration) spend(member uint32, take bool) bool {
 	return r.spent[member] <= r.each
 }
 
-// enlarge makes a leg of a claim that is in the set as large as it can be, since the trades that it stands for may need more.
-func (s *solver) enlarge(number int32, leg *Leg) {
+// enlarge lets a claim that is in the set grow, since the trades that it stands for may need more. A claim for one
+// trade's part takes no more than that part could use, or it would put off payments that the buyer can well afford.
+func (s *solver) enlarge(number int32) {
+	switch claim := &s.candidates[number]; {
+	case claim.Standing != Claim:
+	case claim.Whole == Size{}:
+		s.enlargeLeg(number, &claim.Cash, math.MaxInt64)
+	default:
+		s.enlargeLeg(number, &claim.Securities, claim.Whole.Securities)
+		s.enlargeLeg(number, &claim.Cash, claim.Whole.priceOf(claim.Securities.Quantity))
+	}
+}
+
+// enlargeLeg makes one leg of a claim as large as it can be, up to a limit.
+func (s *solver) enlargeLeg(number int32, leg *Leg, limit int64) {
 	resize := func(quantity int64) {
 		s.best[leg.To], leg.Quantity = quantity, quantity
 	}
-	for found := s.candidates[number].Standing == Claim && leg.moves(); found; {
+	for found := leg.moves(); found && leg.Quantity < limit; {
 		s.flip(number)
-		has := s.net[leg.From]
-		if found = has < s.best[leg.From]; found {
+		has := min(s.net[leg.From], limit)
+		if found = has < min(s.best[leg.From], limit); found {
 			resize(has + 1)
 			found = s.makeRoomFor(number)
 		}
