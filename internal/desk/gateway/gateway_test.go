@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022/messagetest"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -149,6 +150,37 @@ func TestHoldsAndReleasesOfDifferentOldTradesTakeTwoRounds(t *testing.T) {
 			t.Fatalf("round %d has %d requests, want %d", round, len(o.pool), want)
 		}
 		o.step()
+	}
+}
+
+// Each release waits for the hold of the trade before it, which may be its other side for all that the gateway knows.
+func TestReleasingAndThenHoldingEachOfManyOldTradesTakesFewRounds(t *testing.T) {
+	if openbug.Fails(t, 156, "rounds for 7 trades") {
+		return
+	}
+	o := inMemory(t)
+	trades := strings.Split("ABCDEFG", "")
+	for _, id := range trades {
+		o.send(id, o.sale(id))
+	}
+	o.settle()
+	o.root, o.received = "afresh", nil
+	o.restart()
+	o.settle()
+	for _, id := range trades {
+		o.send(id+"1", o.request(hold, id, "true<", "false<"))
+		o.send(id+"2", o.request(hold, id))
+	}
+	rounds := 0
+	for range 4 * len(trades) {
+		o.turn()
+		if o.turn(); len(o.pool) > 0 {
+			rounds++
+		}
+		o.step()
+	}
+	if rounds > 4 {
+		t.Errorf("it took %d rounds for %d trades", rounds, len(trades))
 	}
 }
 
