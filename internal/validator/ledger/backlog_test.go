@@ -47,6 +47,35 @@ func TestADueTradeKeepsItsOneTryWhileItsCashIsHeldBack(t *testing.T) {
 	}
 }
 
+// Member 0 is to get a cent, or a sum that its payer doesn't have. Neither covers "hopeless".
+func TestATradeThatNoHeldBackCreditCoversHoldsUpNothing(t *testing.T) {
+	for _, credit := range []uint64{1, 99_999_00} {
+		for _, wait := range []bool{false, true} {
+			d := newDepository(t)
+			once := instruction.Schedule{Due: d.now + 3000}
+			high := instruction.Schedule{Due: once.Due, Priority: instruction.High}
+			hopeless := high
+			hopeless.Wait = wait
+			got := behindBacklog(d, once.Due, 2, payment("held back", 1, 0, credit, high),
+				payment("hopeless", 0, 2, 9999_00, hopeless), payment("funded", 0, 77, 100_00, once))
+			if !hasLeaf(got, "funded settled") {
+				t.Errorf("with a credit of %d, and a hopeless trade that waits: %v: %q", credit, wait, got)
+			}
+		}
+	}
+}
+
+func TestADueTradeKeepsItsOneTryThoughAShortTradeGivesWayToIt(t *testing.T) {
+	d := newDepository(t)
+	high := instruction.Schedule{Due: d.now + 3000, Priority: instruction.High}
+	top := instruction.Schedule{Due: high.Due, Priority: instruction.Top}
+	got := behindBacklog(d, high.Due, 20, payment("spend", 0, 3, 1000_00, instruction.Schedule{}), payment("old", 0, 2, 5_00, waits),
+		payment("cover", 77, 0, 5_00, top), payment("held back", 1, 0, 110_00, high), payment("onward", 0, 2, 100_00, high))
+	if !hasLeaf(got, "onward settled") || !hasLeaf(got, "old settled") {
+		t.Errorf("%q", got)
+	}
+}
+
 func TestASellersBacklogDelaysNoTradeBetweenOthers(t *testing.T) {
 	if openbug.Fails(t, 149, "the payment has not settled") {
 		return

@@ -85,21 +85,18 @@ func (x *execution) cycle() {
 	// with priority are first tried alone, and so are the short trades that those or a payout have covered.
 	top, due := cutPriority(due, instruction.Top)
 	for _, t := range top {
-		x.tryDue(t, nil)
+		x.tryDue(t, func() bool { return false })
 	}
 	high, due := cutPriority(due, instruction.High)
-	delayed := x.delayedAmong(high, instruction.High)
-	for _, t := range high {
-		x.tryDue(t, delayed)
-	}
+	x.tryHigh(high)
 	x.retry(hurriedRetryWork * x.ledger.Limits.Work)
 	gathered := x.gather(due)
 	putOff := x.net(gathered)
-	delayed = x.delayedAmong(slices.Concat(high, gathered), instruction.Normal)
+	delayed := x.delayedAmong(slices.Concat(high, gathered))
 	for _, t := range due {
 		// A trade that doesn't wait has only one try. So if netting has put it off, it stays due until its time is up.
 		if r.trade(t.number) != nil && (t.wait || !putOff[t.number] || x.block.Time > t.lapse) {
-			x.tryDue(t, delayed)
+			x.tryDue(t, func() bool { return x.staysDueFor(t, delayed) })
 		}
 	}
 	r.examined = r.numbered
