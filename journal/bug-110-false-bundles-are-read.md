@@ -1,6 +1,6 @@
 # Bug 110: a relay that poses as a forwarder is read far beyond its lane
 
-**Known issue.** A faulty relay can still make each other relay read about 4.5 MB in vain before it is left unread, and as much again once three minutes have forgiven that. On machines with little to spare, relays with 29% of stake that do so together can make transfers late. No answer is wrong. The operators' remedy is to take those relays' stake away.
+**Known issue.** A faulty relay can still make each other relay read about 4.5 MB in vain before it is left unread, and as much again once three minutes have forgiven that. On machines with little to spare, relays with 29% of stake that do so together can make transfers late. No answer is wrong. The operators' remedy is to take those relays' stake away. On real machines with little to spare, plain floods of replays have also made transfers wait 12 to 24 s, which we have not traced.
 
 **Found by.** A developer, during the work on bug 74.
 

@@ -22,6 +22,9 @@ An independent check played 45 runs of real processes on one machine at `2993f4b
 In each siege one trade stayed unmatched, since its flooding buyer was at [its own quota](bug-114-busy-member-refused.md). Four new cases were played again after errors in the cases themselves, and two false alarms about the gateway were the checker's.
 The cases with clocks that jump or are wrong before an outage, with one slow ledger node on 30 validators, and `logjam` now keep every promise. So do revoked keys, dismissals, convictions and a new version. Nothing ran on 2,000 validators.
 
+Eighteen cases were played again at `102ddb3b`, with seed 431177, once each and with the same checker. None gave a wrong answer, and sixteen kept every promise. The cases of the limits, of bugs 83 and 105, and of empty and old disks in a burst were not among them.
+**The siege at 3,000 a second had become worse:** ordinary rows waited 12.2 s and dated ones 14.5 s, on a busy machine. We have not traced that, and the fixes for bugs 110 and 140 lie between the two runs. In the other case a validator was back after 11.3 s, on four cores.
+
 ## After the numbered bugs' first fixes
 
 An independent check played 57 runs of real processes on one machine, with 18 to 100 validators, on commits from `d399b7e8` to `1e78fa21`. Most cases ran once, and before the last of those. These broke a promise:
