@@ -36,6 +36,8 @@ An observer that is behind a handover fetches the proofs of the blocks up to it 
 
 Formats: the log's first record is 48 bytes longer. There are the messages Landmark and Forked, in consensus and on the link, `fork` in the feed's requests and answers and in introductions, an epoch's id in their questions, and `history.forks_resolved_to`.
 
+One case of `TestRetiredKeysCannotLeadAnObserverOffTheChain` failed in 21 of 48 runs on busy cores. Its forgery is signed with three keys of four that are still in use, which is a true fork, and the test passed only if it looked before the observer had halted. It now allows that halt, with a proof that verifies, and still demands the true blocks.
+
 **Test.** `TestAnOldLogIsNoticedThoughItIsTheSameFile`, `TestACurrentLogIsNotTakenForAnOldOne`, `TestACopyOfTheLogKeepsItsVotesButNothingThatVouchesForThem`, `TestASigningRecordThatIsPutBackFromABackupCountsAsLost`, `TestAValidatorThatIsShownALaterVoteOfItsOwnStopsRelyingOnItsRecord`, `TestAVoteOfARetiredKeyDoesNotMakeASigningRecordCountAsLost`.
 
 `TestEveryNodeOfBothChainsHaltsOnceTheNetworkIsWhole`, `TestAForkHaltsEveryNodeThoughTheChainsHaveHandedOver`, `TestAForkIsFoundWhenOnlyLeavesAreLeftOfTheFirstChain`, `TestValidatorsThatWereAwayAreShownTheForkByOthersThatHaveRestarted`, `TestOneValidatorsProofOfAForkHaltsEveryValidatorAndObserver`, `TestOnlySealsOfTwoChainsProveAFork`, `TestAProofOfAForkThatLacksAQuorumHaltsNobodyElse`, `TestAPeerGetsOneTryAtProvingAForkWhateverTableItNames`, `TestTheProofOfAForkThatOperatorsHaveResolvedHaltsNobodyAgain`.

@@ -89,6 +89,24 @@ func (w *world) expectChain(o *running, genuine []*v1.FollowResponse) {
 	if status := w.await(o, hasEnded); hasHalted(status) {
 		w.t.Fatalf("retired keys have halted it: %s", status.Reason())
 	}
+	w.expectBlocks(o, genuine)
+}
+
+// expectChainOrFork is for a forgery by keys that mostly are still in use. That is a true fork, which must halt an
+// observer that comes to hold both seals. Whether it does so before it has ended depends on its streams.
+func (w *world) expectChainOrFork(o *running, genuine []*v1.FollowResponse) {
+	w.t.Helper()
+	if status := w.await(o, hasEnded); hasHalted(status) {
+		if status.Fork == nil || status.Fork.Verify(w.History.First()) != nil {
+			w.t.Fatalf("it has halted without the proof of a fork: %s", status.Reason())
+		}
+		genuine = genuine[:max(o.Replica().Final().Height, falseHeight)]
+	}
+	w.expectBlocks(o, genuine)
+}
+
+func (w *world) expectBlocks(o *running, genuine []*v1.FollowResponse) {
+	w.t.Helper()
 	for i, message := range genuine {
 		if !bytes.Equal(must.Get(o.Replica().Block(uint64(i+1))).Append(nil), message.Block) {
 			w.t.Errorf("it has a forged block or proof at height %d", i+1)
@@ -135,7 +153,11 @@ func TestRetiredKeysCannotLeadAnObserverOffTheChain(t *testing.T) {
 					_, w.NetworkKeys[number] = w.Secrets(fmt.Sprint("successor-", number))
 				}
 			}
-			w.expectChain(w.start(forger, honest, honest, honest), genuine)
+			if o := w.start(forger, honest, honest, honest); c.replaced == 1 {
+				w.expectChainOrFork(o, genuine)
+			} else {
+				w.expectChain(o, genuine)
+			}
 		})
 	}
 }
