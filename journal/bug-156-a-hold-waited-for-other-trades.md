@@ -1,6 +1,6 @@
 # Bug 156: a hold waited for every request before it about other trades, and its trade settled meanwhile
 
-**Known issue.** If a back office releases and then holds each of many trades that are older than its gateway, or between its own accounts with the same terms, each trade takes about 4 s in turn. One that has yet to be reached can settle before its hold. Send the holds in a batch of their own.
+**Known issue.** If a back office releases and then holds both sides of each of many trades between its own accounts, in turn, and those trades are older than its gateway or have the same accounts, bond and quantity, each side takes about 4 s. They reach the ledger in the order of the files, but a trade that has yet to be reached, and is not on hold, can settle meanwhile. Send the holds in a batch of their own.
 
 **Found by.** A review of the fix for bug 137, on real processes.
 
@@ -9,9 +9,12 @@
 **Cause.** Since the fix for bug 137, any trade without an entry may be the other side of any other. A message waited for every earlier one that did something else to such a trade, so the requests made one chain, with a receipt at each link.
 
 **Fix.** In part. A hold or a cancellation waits only for its own TxId, since it frees nothing by coming early. An instruction or a release waits for the other side's holds and cancellations, and for nothing else of that side.
+When a release has to wait so, the gateway also lists the member's open trades, which gives it the terms of those that are older than itself. And two deliveries, or two receipts, are no longer taken for sides of one trade.
 
-**Cost.** A hold or a cancellation of one side of a trade between own accounts may overtake an earlier instruction or release of the other, and stop a trade that would have settled in the order of the files. A release still waits for earlier holds of trades that may be its other side. So a burst that releases and then holds each of many such trades still takes two receipts for each trade, during which those not yet reached stay as they were.
+**What is left.** No receipt or listing says which two sides have matched, and a listing shows only one of them. Sides that alternate, and could all match each other, still make one chain.
+
+**Cost.** A hold or a cancellation of one side of a trade between own accounts may overtake an earlier instruction or release of the other, and stop a trade that would have settled in the order of the files. A burst of requests about old trades may cost a listing of all the member's open trades.
 
 **Rerun.** All 25 requests were answered in 4.2 s, and the trade stayed on hold.
 
-**Test.** `TestHoldsAndReleasesOfDifferentOldTradesTakeTwoRounds`, and for what is open `TestReleasingAndThenHoldingEachOfManyOldTradesTakesFewRounds`
+**Test.** `TestHoldsAndReleasesOfDifferentOldTradesTakeTwoRounds`, `TestReleasingAndThenHoldingEachOfManyOldTradesTakesFewRounds`, `TestReleasingAndThenHoldingManyEqualDeliveriesBetweenOwnAccountsTakesFewRounds`, and for what is open `TestReleasingAndThenHoldingBothSidesOfManyEqualTradesTakesFewRounds`

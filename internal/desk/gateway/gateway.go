@@ -17,6 +17,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
@@ -37,6 +38,8 @@ const (
 	// statementRetry is the pause after nodes have failed to give a statement. Each request makes a node list the
 	// member's positions, so it is not repeated at every turn.
 	statementRetry = 5 * time.Second
+	// listingRetry is the same for the member's open trades. It is shorter, since releases wait for those.
+	listingRetry = time.Second
 	// instructionLife is the time to an instruction's expiry. It is long enough never to matter: the
 	// network's window on refs decides how late an instruction can get in.
 	instructionLife = remembered
@@ -65,6 +68,7 @@ type Network interface {
 	SubmitForFirst(context.Context, *instruction.Instruction, func(*receipt.Receipt, error), ...client.SubmitOption) error
 	Uses(ctx context.Context, signer instruction.Signer, refs []string, since time.Time) (map[string]client.Use, error)
 	Statement(ctx context.Context, signer instruction.Signer, atLeast uint64) (*receipt.Statement, error)
+	OpenTrades(ctx context.Context, signer instruction.Signer, counterparty *uint64) (client.OpenTrades, error)
 	Admission(ctx context.Context, signer instruction.Signer, member uint64) (*receipt.Receipt, error)
 	AdmissionOfBIC(ctx context.Context, signer instruction.Signer, bic string) (*receipt.Receipt, error)
 }
@@ -107,6 +111,8 @@ type Gateway struct {
 	replies []file
 	read    []string
 	drawing drawing
+	// listing is set while the member's open trades are being fetched.
+	listing atomic.Bool
 
 	now     func() time.Time
 	start   func(func())

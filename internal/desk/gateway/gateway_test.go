@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -106,9 +107,12 @@ func TestAHoldIsNotOvertakenByTheInstructionOfItsTradesOtherSide(t *testing.T) {
 }
 
 func TestAHoldIsNotOvertakenByTheReleaseOfItsTradesOtherSide(t *testing.T) {
-	for _, older := range []string{"", "D", "R", "DR"} {
+	for _, older := range []string{"", "D", "R", "DR", "DR, and only one is listed"} {
 		t.Run("sides from before the first start: "+older, func(t *testing.T) {
 			o := inMemory(t)
+			if strings.HasSuffix(older, "listed") {
+				o.unlisted = []string{"R"}
+			}
 			deliver, receive := o.ownTrade("true")
 			instruct := func(beforeStart bool) {
 				for id, side := range map[string][]byte{"D": deliver, "R": receive} {
@@ -137,7 +141,7 @@ func TestHoldsAndReleasesOfDifferentOldTradesTakeTwoRounds(t *testing.T) {
 		o.send(id, o.sale(id))
 	}
 	o.settle()
-	o.root, o.received = "afresh", nil
+	o.root, o.received, o.unlisted = "afresh", nil, trades
 	o.restart()
 	o.settle()
 	for i, id := range trades {
@@ -153,20 +157,9 @@ func TestHoldsAndReleasesOfDifferentOldTradesTakeTwoRounds(t *testing.T) {
 	}
 }
 
-// Each release waits for the hold of the trade before it, which may be its other side for all that the gateway knows.
-func TestReleasingAndThenHoldingEachOfManyOldTradesTakesFewRounds(t *testing.T) {
-	if openbug.Fails(t, 156, "rounds for 7 trades") {
-		return
-	}
-	o := inMemory(t)
-	trades := strings.Split("ABCDEFG", "")
-	for _, id := range trades {
-		o.send(id, o.sale(id))
-	}
-	o.settle()
-	o.root, o.received = "afresh", nil
-	o.restart()
-	o.settle()
+// expectFewRoundsToReleaseAndHold releases and then holds each trade, and counts the blocks that those requests need.
+func (o *office) expectFewRoundsToReleaseAndHold(trades []string) {
+	o.Helper()
 	for _, id := range trades {
 		o.send(id+"1", o.request(hold, id, "true<", "false<"))
 		o.send(id+"2", o.request(hold, id))
@@ -180,8 +173,49 @@ func TestReleasingAndThenHoldingEachOfManyOldTradesTakesFewRounds(t *testing.T) 
 		o.step()
 	}
 	if rounds > 4 {
-		t.Errorf("it took %d rounds for %d trades", rounds, len(trades))
+		o.Errorf("it took %d rounds for %d trades", rounds, len(trades))
 	}
+}
+
+func TestReleasingAndThenHoldingEachOfManyOldTradesTakesFewRounds(t *testing.T) {
+	o := inMemory(t)
+	trades := strings.Split("ABCDEFG", "")
+	for _, id := range trades {
+		o.send(id, o.sale(id))
+	}
+	o.settle()
+	o.root, o.received = "afresh", nil
+	o.restart()
+	o.settle()
+	o.expectFewRoundsToReleaseAndHold(trades)
+}
+
+// instructOwnSides instructs each TxId on hold, as the next of some sides in turn.
+func (o *office) instructOwnSides(trades []string, sides ...[]byte) {
+	for i, id := range trades {
+		o.send(id, regexp.MustCompile("<TxId>.<").ReplaceAll(sides[i%len(sides)], []byte("<TxId>"+id+"<")))
+	}
+	o.settle()
+}
+
+func TestReleasingAndThenHoldingManyEqualDeliveriesBetweenOwnAccountsTakesFewRounds(t *testing.T) {
+	o := inMemory(t)
+	deliver, _ := o.ownTrade("true")
+	trades := strings.Split("STUVWXY", "")
+	o.instructOwnSides(trades, deliver)
+	o.expectFewRoundsToReleaseAndHold(trades)
+}
+
+// Each release waits for the hold before it, which may be of its other side for all that the gateway knows.
+func TestReleasingAndThenHoldingBothSidesOfManyEqualTradesTakesFewRounds(t *testing.T) {
+	if openbug.Fails(t, 156, "rounds for 8 trades") {
+		return
+	}
+	o := inMemory(t)
+	deliver, receive := o.ownTrade("true")
+	trades := strings.Split("STUVWXYZ", "")
+	o.instructOwnSides(trades, deliver, receive)
+	o.expectFewRoundsToReleaseAndHold(trades)
 }
 
 func TestBothSidesOfATradeBetweenOwnAccountsAreSentAtOnce(t *testing.T) {

@@ -39,6 +39,8 @@ type network struct {
 	turnAway        error
 	// horizon is how far back the nodes in reach remember refs.
 	horizon time.Time
+	// unlisted are left out of the open trades, as one side of a matched trade between a member's own accounts is.
+	unlisted []string
 }
 
 type block struct {
@@ -157,6 +159,17 @@ func (n *network) Uses(_ context.Context, signer instruction.Signer, refs []stri
 		}
 	}
 	return uses, nil
+}
+
+// OpenTrades lists only what a gateway has sent.
+func (n *network) OpenTrades(_ context.Context, signer instruction.Signer, _ *uint64) (open client.OpenTrades, _ error) {
+	for ref := range n.terms {
+		r := n.newest(func(in *instruction.Instruction) bool { return in.Sender() == signer.Member && in.Ref == ref })
+		if r != nil && !r.Outcome.Ended() && !slices.Contains(n.unlisted, ref) {
+			open.Trades = append(open.Trades, client.OpenTrade{Instruction: r.Instruction, Step: r.Outcome})
+		}
+	}
+	return open, nil
 }
 
 func (n *network) Statement(_ context.Context, signer instruction.Signer, _ uint64) (*receipt.Statement, error) {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
@@ -11,26 +12,35 @@ type subject struct {
 	txID string
 	// stops means that the entry is a hold or a cancellation. Any other may set a trade free to settle.
 	stops bool
-	// twoSided means that the member may have instructed the trade's other side too, under another TxId. That side has
-	// the same terms. They are zero if the trade has no entry to give them, as when it is older than the gateway.
+	// twoSided means that the member may have instructed the trade's other side too, under another TxId.
 	twoSided bool
-	terms    matchingTerms
+	// side is zero if the trade's terms are not known, as at first when it is older than the gateway.
+	side side
 }
 
-// matchingTerms are some of those on which the two sides of a trade must agree.
-type matchingTerms struct {
+// A side has some of the terms by which an instruction is matched.
+type side struct {
+	kind     instruction.Kind
 	from, to instruction.Account
 	isin     string
 	quantity uint64
 }
 
+func (s side) other() side {
+	s.kind, _ = s.kind.OtherSide()
+	return s
+}
+
 func (s *state) subjectOf(e *entry) subject {
 	in := e.instruction()
 	about := subject{txID: cmp.Or(e.Target, s.nameOf(in.Ref)), stops: in.Kind == instruction.Hold || in.Kind == instruction.Cancel, twoSided: true}
+	t := e.listed.Load()
 	if trade := s.Entries.rows[about.txID]; trade != nil && trade.Signed != nil {
-		t := trade.instruction()
+		t = trade.instruction()
+	}
+	if t != nil && t.Kind.IsTrade() {
 		about.twoSided = t.Kind.OneSided() && t.From.Member == t.To.Member
-		about.terms = matchingTerms{t.From, t.To, t.ISIN, t.Quantity}
+		about.side = side{t.Kind, t.From, t.To, t.ISIN, t.Quantity}
 	}
 	return about
 }
@@ -39,28 +49,61 @@ func (s *state) subjectOf(e *entry) subject {
 //
 // Those about the same TxId must. But a trade between the member's own accounts may have two TxIds, D and R. If the back
 // office instructs D, holds D and instructs R, then R must wait too, or the trade would settle before its hold came.
-// Only the ledger knows which two sides match, so any with the same terms are taken for one trade. That may take in many
+// Only the ledger knows which two sides match, so any two that could are taken for one trade. That may take in many
 // trades, so only what could set one free waits, and only for what would stop it. A hold that comes early frees nothing,
 // and one that waited for other trades might come too late.
 type precedence struct {
 	txIDs map[string]bool
-	// stopping has the terms of the trades that may be two-sided, and have a hold or a cancellation on its way.
-	stopping map[matchingTerms]bool
+	// stopping has the sides of the trades that may be two-sided, and have a hold or a cancellation on its way.
+	stopping map[side]bool
 }
 
 func newPrecedence() *precedence {
-	return &precedence{txIDs: map[string]bool{}, stopping: map[matchingTerms]bool{}}
+	return &precedence{txIDs: map[string]bool{}, stopping: map[side]bool{}}
 }
 
 func (p *precedence) add(s subject) {
 	p.txIDs[s.txID] = true
 	if s.twoSided && s.stops {
-		p.stopping[s.terms] = true
+		p.stopping[s.side] = true
 	}
 }
 
-func (p *precedence) holdsUp(s subject) bool {
-	var unknown matchingTerms
-	otherSideStops := p.stopping[s.terms] || p.stopping[unknown] || s.terms == unknown && len(p.stopping) > 0
-	return p.txIDs[s.txID] || s.twoSided && !s.stops && otherSideStops
+func (p *precedence) holdsUp(s subject) bool { return p.txIDs[s.txID] || p.otherSideStops(s) }
+
+func (p *precedence) otherSideStops(s subject) bool {
+	var unknown side
+	return s.twoSided && !s.stops && (p.stopping[s.side.other()] || p.stopping[unknown] || s.side == unknown && len(p.stopping) > 0)
+}
+
+// lookUpOldTrades finds the terms of the trades that requests are about, where no entry gives them. Until then each
+// such trade may be the other side of any other, so that releasing and then holding each of a hundred would take two
+// hundred receipts, one after the other. It runs beside the turns, since no hold may wait for it.
+func (g *Gateway) lookUpOldTrades(ctx context.Context) {
+	var requests []*entry
+	for _, e := range g.unanswered {
+		if e.listed.Load() == nil && g.subjectOf(e).side == (side{}) {
+			requests = append(requests, e)
+		}
+	}
+	if len(requests) == 0 || g.listing.Swap(true) {
+		return
+	}
+	g.start(func() {
+		defer g.listing.Store(false)
+		open, err := g.Network.OpenTrades(ctx, g.Signer, nil)
+		if err != nil {
+			pause(ctx, listingRetry)
+			return
+		}
+		own := map[string]instruction.Instruction{}
+		for _, trade := range open.Trades {
+			if trade.Instruction.Sender() == g.Signer.Member {
+				own[trade.Instruction.Ref] = trade.Instruction
+			}
+		}
+		for _, e := range requests {
+			e.listed.Store(new(own[e.instruction().Target]))
+		}
+	})
 }

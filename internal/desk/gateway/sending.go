@@ -56,7 +56,7 @@ func (g *Gateway) withoutReceipt() (count int) {
 // way at once may reach the ledger in either order. So an instruction waits for the receipt of any earlier instruction
 // about the same trade: see precedence.
 func (g *Gateway) send(ctx context.Context) {
-	ahead := newPrecedence()
+	ahead, lookUp := newPrecedence(), false
 	var due []*entry
 	var signed []*instruction.Instruction
 	for _, e := range g.unanswered {
@@ -66,6 +66,9 @@ func (g *Gateway) send(ctx context.Context) {
 			in.Signatures = nil // It is signed afresh, since the member may have replaced its key. The terms stay the same.
 			due, signed = append(due, e), append(signed, &in)
 		}
+		if e.sending == nil && ahead.otherSideStops(about) {
+			lookUp = true
+		}
 		if !e.sending.hasReceipt() {
 			ahead.add(about)
 		}
@@ -73,6 +76,9 @@ func (g *Gateway) send(ctx context.Context) {
 	instruction.SignTogether(g.chainID, g.Signer, signed...)
 	for i, e := range due {
 		e.sending = g.submit(ctx, signed[i])
+	}
+	if lookUp {
+		g.lookUpOldTrades(ctx)
 	}
 }
 

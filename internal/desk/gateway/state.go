@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -83,6 +84,9 @@ type entry struct {
 	// Neither is saved.
 	decoded *instruction.Instruction
 	sending *sending
+	// listed is a request's trade as nodes have listed it, or the zero Instruction if they have not. It is nil until they
+	// have been asked, and is not saved either.
+	listed atomic.Pointer[instruction.Instruction]
 }
 
 func (e *entry) answered() bool { return e.Outcome != 0 || e.Rejected }
