@@ -39,7 +39,7 @@ func (o *Observer) checkAncestry(ctx context.Context, source *relay, block *whol
 	}
 	ctx, cancel := context.WithTimeout(ctx, ancestryTime)
 	defer cancel()
-	o.ancestors.span(block.Height, o.history.Handovers(o.history.Latest().Number-1, 1)[0].Header)
+	o.ancestors.span(block.Height, o.latestHandover().Headers[0])
 	switch genuine, err := o.ancestors.at(ctx, source.api, proof.Reach()); {
 	case err != nil:
 		return fmt.Errorf("%w: %w", errUnvouched, err)
@@ -47,6 +47,24 @@ func (o *Observer) checkAncestry(ctx context.Context, source *relay, block *whol
 		return errForged
 	}
 	return nil
+}
+
+// explainAncestry says why a relay's block has failed checkAncestry. The relay need not be lying: it may be on another chain.
+// The two may have parted only above that block, so the relay's block at the height of the handover is compared too.
+func (o *Observer) explainAncestry(ctx context.Context, source *relay, block *wholeBlock, refusal error) error {
+	if errors.Is(refusal, context.DeadlineExceeded) { // It is only slow, or the way down is long.
+		return refusal
+	}
+	asking, cancel := context.WithTimeout(ctx, ancestryTime)
+	defer cancel()
+	others := []chain.Lineage{block.Lineage()}
+	_ = listProofs(asking, source.api, o.latestHandover().Seal.Height, 1, func(proof *chain.Finality) { // Its chain may be shorter.
+		others = append(others, chain.Lineage{Seal: proof.Seal, Headers: proof.Headers})
+	})
+	if fork := o.findFork(ctx, source.api, others...); fork != nil {
+		return fork // heedFork surveys the relays before it believes this.
+	}
+	return refusal
 }
 
 // span forgets the headers below a height, and makes sure that a handover's is the highest.
@@ -83,23 +101,8 @@ func (a *ancestors) at(ctx context.Context, address string, height uint64) (chai
 
 // fetchAncestors returns so many of a header's nearest ancestors, highest first.
 func fetchAncestors(ctx context.Context, address string, child chain.Header, count uint64) (page ancestors, err error) {
-	desk := newDesk(address, maxMessageBytes)
-	for had := uint64(0); had < count; had = uint64(len(page)) {
-		listed, err := desk.ListBlocks(ctx, &v1.ListBlocksRequest{FromHeight: child.Height - count + had, Limit: uint32(count - had)})
-		if err != nil {
-			return nil, err
-		}
-		if len(listed.Blocks) == 0 || uint64(len(listed.Blocks)) > count-had {
-			return nil, errors.New("it has not listed the blocks that were asked for")
-		}
-		for _, block := range listed.Blocks {
-			r := wire.NewReader(block.GetFinality())
-			proof := chain.ReadFinality(r)
-			if r.Finish() != nil {
-				return nil, errLie
-			}
-			page = append(page, *proof.Header())
-		}
+	if err := listProofs(ctx, address, child.Height-count, count, func(proof *chain.Finality) { page = append(page, *proof.Header()) }); err != nil {
+		return nil, err
 	}
 	slices.Reverse(page)
 	for _, header := range page {
@@ -109,4 +112,28 @@ func fetchAncestors(ctx context.Context, address string, child chain.Header, cou
 		child = header
 	}
 	return page, nil
+}
+
+// listProofs passes take the proofs that an address lists for so many blocks from a height on. They are not verified.
+func listProofs(ctx context.Context, address string, from, count uint64, take func(*chain.Finality)) error {
+	desk := newDesk(address, maxMessageBytes)
+	for had := uint64(0); had < count; {
+		listed, err := desk.ListBlocks(ctx, &v1.ListBlocksRequest{FromHeight: from + had, Limit: uint32(count - had)})
+		if err != nil {
+			return err
+		}
+		if len(listed.Blocks) == 0 || uint64(len(listed.Blocks)) > count-had {
+			return errors.New("it has not listed the blocks that were asked for")
+		}
+		for _, block := range listed.Blocks {
+			r := wire.NewReader(block.GetFinality())
+			proof := chain.ReadFinality(r)
+			if r.Finish() != nil {
+				return errLie
+			}
+			take(proof)
+			had++
+		}
+	}
+	return nil
 }

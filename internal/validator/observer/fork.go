@@ -34,34 +34,59 @@ func (o *Observer) heedFork(ctx context.Context, source *relay, ended error) err
 	return o.haltFor(ctx, fork)
 }
 
-// findFork returns the proof, if any, that a block from an address is of another chain. It prefers one that rests on no table
-// which only the observer's chain has had, so that the other chain's relays can check it too.
-func (o *Observer) findFork(ctx context.Context, address string, other chain.FinalBlock) *chain.Fork {
+// findFork returns the proof, if any, that some lineages from an address are of another chain. It prefers one that rests on no
+// table which only the observer's chain has had, so that the other chain's relays can check it too.
+func (o *Observer) findFork(ctx context.Context, address string, others ...chain.Lineage) *chain.Fork {
 	holds := func(fork *chain.Fork) bool { return fork != nil && fork.Verify(o.history.First()) == nil }
-	if fork := o.history.ForkPast(other.Seal()); holds(fork) {
-		return fork
+	for _, other := range others {
+		if fork := o.history.ForkPast(other.Seal); holds(fork) {
+			return fork
+		}
 	}
 	if fork := o.findRival(ctx, address); holds(fork) {
 		return fork
 	}
-	if fork := chain.FindFork(o.replica.Final().Lineage(), other.Lineage()); holds(fork) {
-		return fork
+	for _, own := range []chain.Lineage{o.replica.Final().Lineage(), o.latestHandover()} {
+		for _, other := range others {
+			if fork := chain.FindFork(own, other); holds(fork) {
+				return fork
+			}
+		}
 	}
 	return nil
 }
 
+// latestHandover returns the seal and the header of the latest handover, or nothing in the first epoch.
+func (o *Observer) latestHandover() chain.Lineage {
+	latest := o.history.Latest().Number
+	if latest == 0 {
+		return chain.Lineage{}
+	}
+	handover := o.history.Handovers(latest-1, 1)[0]
+	return chain.Lineage{Seal: handover.Seal, Headers: []chain.Header{handover.Header}}
+}
+
 // findRival returns the fork that the first rival handover at an address shows if its seal is true, or nil.
+//
+// Years of handovers would take too long to list. So it starts with the latest, and goes twice as far back each time, until
+// it comes to one that the two chains share.
 func (o *Observer) findRival(ctx context.Context, address string) (fork *chain.Fork) {
 	ctx, cancel := context.WithTimeout(ctx, handoverTime)
 	defer cancel()
-	history := o.history.Fork()
-	_ = listHandovers(ctx, address, 0, func(handover *epoch.Handover) error { // If it fails, nothing is proven.
-		err := history.Extend(handover)
-		if errors.Is(err, epoch.ErrConflict) {
-			fork = history.ForkWith(handover)
+	history, shared := o.history.Fork(), false
+	for after, back := history.Latest().Number, uint32(1); after > 0 && !shared && fork == nil; back *= 2 {
+		after -= min(after, back)
+		err := listHandovers(ctx, address, after, func(handover *epoch.Handover) error {
+			err := history.Extend(handover)
+			if shared = shared || err == nil; errors.Is(err, epoch.ErrConflict) {
+				fork = history.ForkWith(handover)
+			}
+			return err
+		})
+		if err != nil && !errors.Is(err, epoch.ErrOtherBase) {
+			break
 		}
-		return err
-	})
+	}
 	return fork
 }
 

@@ -1,6 +1,8 @@
 package observer_test
 
 import (
+	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 
@@ -54,4 +56,67 @@ func (w *world) archiveOfRivalTable() archive {
 	a := archive{feed: sending(messages...)}
 	a.handovers = append(a.handovers, w.Handover(change, 3))
 	return a
+}
+
+// The observer is catching up to a handover of its chain. Then its relays are those of another, which can't show it the
+// headers that lead there.
+func TestAnObserverThatIsBehindAHandoverProvesAForkWithAnotherChain(t *testing.T) {
+	for name, c := range map[string]struct {
+		reached    int
+		otherChain func(*world, *archive)
+	}{
+		"that has kept its table":       {falseHeight - 2, func(w *world, other *archive) { w.outlast(other, chain.Alone(0)) }},
+		"that has another table":        {falseHeight - 2, func(*world, *archive) {}},
+		"that has stopped short of it":  {falseHeight, func(_ *world, other *archive) { other.handovers = nil }},
+		"that has made the same change": {falseHeight - 2, func(w *world, other *archive) { w.outlast(other, chain.Jointly(2)) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, met := newWorld(t, 2), new(atomic.Bool)
+			other, own := w.archiveOf(w.makeChain(atAnotherTime), "rival-", 1), w.archiveOf(w.makeChain(forgery{}), "successor-", 1)
+			c.otherChain(w, &other)
+			own.feed = sending(own.feed()[:c.reached]...)
+			relay := changing{own, other, met.Load}
+			o := w.start(relay, relay)
+			w.await(o, func(status ledgernode.Status) bool { return status.Final.Height == uint64(c.reached) })
+			met.Store(true)
+			if status := w.await(o, hasHalted); status.Fork == nil || status.Final.Height > uint64(c.reached) {
+				t.Errorf("it has no proof to pass on, or has followed the other chain: %+v", status)
+			}
+		})
+	}
+}
+
+// outlast takes an archive's handover away, and has an electorate seal a block at that height.
+func (w *world) outlast(a *archive, electorate chain.Electorate) {
+	header := a.handovers[0].Header
+	header.Electorate = electorate
+	a.headers, a.seal, a.handovers = append(a.headers, header), w.Certify(header.Statement(chain.Seal)), nil
+}
+
+// A longLived archive notes whether it has been asked for all its handovers, which after some years takes too long.
+type longLived struct {
+	archive
+	askedForAll *atomic.Bool
+}
+
+func (l longLived) ListHandovers(ctx context.Context, request *v1.ListHandoversRequest) (*v1.ListHandoversResponse, error) {
+	if request.AfterEpoch == 0 {
+		l.askedForAll.Store(true)
+	}
+	return l.archive.ListHandovers(ctx, request)
+}
+
+// The chains share ten handovers. Then the other makes one more, and the observer's makes three.
+func TestAnObserverFindsARivalHandoverWithoutListingAllThatCameBefore(t *testing.T) {
+	w := newWorld(t, 2)
+	other := longLived{w.archiveOf(w.makeChain(forgery{}), "unused-", 1), new(atomic.Bool)}
+	for i := range uint64(13) {
+		if i == 10 {
+			other.handovers = append(w.History.Handovers(0, 10), w.Handover(w.Propose(w.Rotate(0, "rival")), 100))
+		}
+		w.Change(20+2*i, w.Rotate(0, fmt.Sprint("successor-", i)))
+	}
+	if status := w.await(w.start(other, other), hasHalted); status.Fork == nil || other.askedForAll.Load() {
+		t.Errorf("it has asked for all handovers: %t; %s", other.askedForAll.Load(), status.Reason())
+	}
 }

@@ -194,7 +194,7 @@ func (o *Observer) followRelays(ctx context.Context) error {
 		s := &stream{Observer: o, relay: source, next: before + 1, firstPatience: factor * o.patience()}
 		ended := s.run(ctx, func(block *wholeBlock) (err error) {
 			if err := o.checkAncestry(ctx, source, block); err != nil {
-				return err
+				return o.explainAncestry(ctx, source, block, err)
 			}
 			if block.Height > o.replica.Final().Height {
 				if block, err = o.newDoubt.resolveInTurn(block, source.number, time.Now()); err != nil {

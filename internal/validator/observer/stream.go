@@ -157,7 +157,7 @@ func (s *stream) receive(ctx context.Context, message *v1.FollowResponse) (block
 func (s *stream) explain(ctx context.Context, encoded []byte, refusal error) error {
 	r := wire.NewReader(encoded)
 	if block := chain.ReadFinalBlock(r); r.Finish() == nil {
-		if fork := s.findFork(ctx, s.relay.api, block); fork != nil {
+		if fork := s.findFork(ctx, s.relay.api, block.Lineage()); fork != nil {
 			return fork // heedFork surveys the relays before it believes this.
 		}
 	}
