@@ -244,7 +244,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [137](bug-137-a-hold-overtaken-by-the-other-side.md) | a hold was overtaken by a later message about the other side of the same trade | mended |
 | [138](bug-138-in-order-went-on.md) | `submit --in-order` went on after a line whose fate was unknown | mended |
 | [139](bug-139-offered-replays-are-read.md) | a proposer reads and checks the replays that it is offered | **open** |
-| [140](bug-140-honest-relay-held-to-its-lane.md) | an honest relay stays held to its lane after a short partition | **open** |
+| [140](bug-140-honest-relay-held-to-its-lane.md) | an honest relay stays held to its lane after a short partition | mended |
 | [141](bug-141-a-survey-that-did-not-wait.md) | an observer's survey took a failed call for an answer | mended |
 | [142](bug-142-a-fork-taken-for-a-lie.md) | an observer whose chain had handed over took a fork for a lie | mended |
 | [143](bug-143-refused-for-a-held-back-trade.md) | one seller's backlog made a payment between two other members fail | mended |

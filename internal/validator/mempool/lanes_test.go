@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
@@ -153,32 +152,33 @@ func TestARelayWhoseOldBatchesArriveAfterAPartitionSoonCarriesFreshLoadAgain(t *
 	}
 }
 
-// Here the relay still holds the old batches when the partition heals.
+// Here the relay still holds the old batches when the partition heals. It may hear of the final blocks only a second later.
 func TestARelayThatWasCutOffWithALargeFileSoonCarriesFreshLoadAgain(t *testing.T) {
-	if openbug.Fails(t, 140, "that is over") {
-		return
-	}
-	w := newWorld(t, 13, smallBlocks)
-	healed := w.relays[1]
-	healed.absent = true
-	w.lose = func(from, to stake.Index, _ []byte) bool { return from == healed.index || to == healed.index }
-	for range 8000 {
-		w.makeUp(3, sound)
-	}
-	healed.insist(w.transfers, func(*transfer) {})
-	w.relays[0].insist(w.transfers, func(*transfer) {})
-	w.run(5 * second)
-	w.lose = nil
-	w.run(2 * second)
-	old := len(w.transfers)
-	w.every(250*ms, 10*second, func() {
-		for range 250 {
-			w.makeUp(2, sound)
+	t.Parallel()
+	for _, isBehind := range []bool{false, true} {
+		w := newWorld(t, 13, smallBlocks)
+		healed := w.relays[1]
+		healed.absent, healed.isBehind = true, isBehind
+		w.lose = func(from, to stake.Index, _ []byte) bool { return from == healed.index || to == healed.index }
+		for range 8000 {
+			w.makeUp(3, sound)
 		}
-		healed.insist(w.transfers[len(w.transfers)-250:], func(*transfer) {})
-	})
-	w.run(25 * second)
-	w.expectWithin(3*w.interval(), w.transfers[old:], inBlock)
+		healed.insist(w.transfers, func(*transfer) {})
+		w.relays[0].insist(w.transfers, func(*transfer) {})
+		w.run(5 * second)
+		w.lose = nil
+		w.after(second, healed.catchUp)
+		w.run(2 * second)
+		old := len(w.transfers)
+		w.every(250*ms, 10*second, func() {
+			for range 250 {
+				w.makeUp(2, sound)
+			}
+			healed.insist(w.transfers[len(w.transfers)-250:], func(*transfer) {})
+		})
+		w.run(25 * second)
+		w.expectWithin(3*w.interval(), w.transfers[old:], inBlock)
+	}
 }
 
 // Each batch is one new instruction many times over, so a sample finds no replay in it. They go straight to the intake, so

@@ -47,8 +47,20 @@ func (w *world) proposerAfter(height uint64) *node {
 
 func (w *world) everywhere(event func(*node)) {
 	for _, n := range w.relays {
+		if n.isBehind {
+			n.unheard = append(n.unheard, event)
+		} else {
+			n.do(func() { event(n) })
+		}
+	}
+}
+
+// catchUp tells a relay that is behind what the chain has done meanwhile.
+func (n *node) catchUp() {
+	for _, event := range n.unheard {
 		n.do(func() { event(n) })
 	}
+	n.isBehind, n.unheard = false, nil
 }
 
 func (w *world) schedule(opening time.Time) {

@@ -9,6 +9,10 @@ import "github.com/tidewater-clearing/tidewater/instruction"
 // Asking about all that waits after each final block would add the most work in a backlog. So a relay asks again only
 // where it matters: a judge about a batch before it blames a block for leaving that out, and a proposer that must leave
 // some batches out about a sample of each.
+//
+// A relay usually learns what has settled from the final batches that it holds. One that was cut off catches up without
+// them, so it too asks about a sample of each batch, once in a round. Its desks' instructions may have settled through
+// other relays. It would otherwise go on listing those, be charged for them each time, and count them against its window.
 
 // sampleStride is how many instructions one of the sample stands for. Leniency covers what so dense a sample can miss.
 const sampleStride = 16

@@ -281,6 +281,9 @@ type node struct {
 	paused bool
 	// absent keeps it from proposing.
 	absent bool
+	// isBehind keeps the chain's events from it, in unheard.
+	isBehind bool
+	unheard  []func(*node)
 	// slowness multiplies what its jobs cost, beyond once.
 	slowness  time.Duration
 	busyUntil time.Time
