@@ -26,6 +26,9 @@ The last three alone can take 5 s.
 | Repeating every second | 7 | 5.6 s |
 | As it is, with equal clocks | 0 | 4.1 s |
 
+A second attempt also sent votes straight to the anchors after a Refusal, which gained next to nothing: 48 of 480 runs took over 5 s, and the worst 5.8 s. Repeating every half second as well, in place of a probe, left 15, and 5.3 s.
+In some of those the stalled height had ended within 0.4 s, so no probe can be enough.
+
 So the trial would have to go too. But it is what keeps a false Refusal from [backdating what was sent in the stall](backdating.md), and the refuser may hold 1% of stake, so no weight of refusals can stand in for it.
 What is left to try is a cheap probe every second, together with a proof that the quorum needs the refuser, which would let the trial end early. That changes how blocks are dated, so it needs the model first.
 
