@@ -265,6 +265,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [158](bug-158-an-uncovered-trade-stayed-due.md) | a trade that nothing could cover stayed due, and a payment between others failed | mended |
 | [159](bug-159-a-parts-claim-keeps-all-the-cash.md) | a part worth 10 kept a buyer's million from its payments | mended |
 | [162](bug-162-a-fork-hidden-behind-a-handover.md) | an observer that was behind a handover took a fork for a lie | mended |
+| [163](bug-163-a-late-hold-was-dropped.md) | after an outage the gateway dropped a hold, and sent the release that had waited for it | mended |
+| [164](bug-164-an-early-cancellation-freed-a-trade.md) | a cancellation overtook the other side's instruction, which then matched another trade | mended |
 
 | What no design can mend | |
 |---|---|

@@ -8,7 +8,7 @@
 
 **Cause.** Since the fix for bug 137, any trade without an entry may be the other side of any other. A message waited for every earlier one that did something else to such a trade, so the requests made one chain, with a receipt at each link.
 
-**Fix.** In part. A hold or a cancellation waits only for its own TxId, since it frees nothing by coming early. An instruction or a release waits for the other side's holds and cancellations, and for nothing else of that side.
+**Fix.** In part. A hold or a cancellation waits only for its own TxId, since it frees nothing by coming early. (For a cancellation that was [not quite true](bug-164-an-early-cancellation-freed-a-trade.md).) An instruction or a release waits for the other side's holds and cancellations, and for nothing else of that side.
 When a release has to wait so, the gateway also lists the member's open trades, which gives it the terms of those that are older than itself. And two deliveries, or two receipts, are no longer taken for sides of one trade.
 
 **What is left.** No receipt or listing says which two sides have matched, and a listing shows only one of them. Sides that alternate, and could all match each other, still make one chain.

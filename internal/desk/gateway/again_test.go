@@ -27,8 +27,8 @@ func TestAHoldThatWasLateCanBeSentAgain(t *testing.T) {
 	o := inMemory(t)
 	request := o.request(hold, "S", withID("H")...)
 	o.sendAndSettle("a", o.sale("S"))
-	o.turnAway = client.ErrTooOld
-	o.sendAndSettle("late", request)
+	o.turnAway = &client.RejectedError{Field: "stamp"}
+	o.sendAndSettle("rejected", request)
 	o.turnAway = nil
 	o.restart()
 	o.sendAndSettle("again", request)
@@ -37,7 +37,7 @@ func TestAHoldThatWasLateCanBeSentAgain(t *testing.T) {
 	o.settle()
 	o.expect(`
 		sese.024.a CMIS
-		sese.031.late LATE
+		sese.031.rejected OTHR
 		sese.024.a CMIS PREA
 		sese.031.again Cmpltd
 		sese.031.repeat REFE

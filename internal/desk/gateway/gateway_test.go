@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -131,6 +132,51 @@ func TestAHoldIsNotOvertakenByTheReleaseOfItsTradesOtherSide(t *testing.T) {
 			o.send("c", o.request(hold, "D", "true<", "false<"))
 			o.expectHeldUntil("R")
 		})
+	}
+}
+
+func TestAHoldThatGrewTooOldInAnOutageStillComesBeforeTheReleaseOfTheOtherSide(t *testing.T) {
+	o := inMemory(t)
+	deliver, receive := o.ownTrade("true")
+	o.sendAndSettle("d", deliver)
+	o.sendAndSettle("r", receive)
+	o.send("a", o.request(hold, "R", "true<", "false<"))
+	o.send("b", o.request(hold, "R"))
+	o.turn()
+	o.turn()
+	o.step()
+	o.oldestStamp = o.now.UnixMilli()
+	o.restart()
+	o.send("c", o.request(hold, "D", "true<", "false<"))
+	o.expectHeldUntil("R")
+}
+
+func TestAReleaseThatGrewTooOldIsLateAndMayBeSentAgain(t *testing.T) {
+	o := inMemory(t)
+	release := o.request(hold, "S", append(withID("R"), "true<", "false<")...)
+	o.sendAndSettle("a", o.sale("S", "<Ind>false", "<Ind>true"))
+	o.turnAway = client.ErrTooOld
+	o.sendAndSettle("late", release)
+	o.turnAway = nil
+	o.sendAndSettle("again", release)
+	o.expect(`
+		sese.024.a CMIS PREA
+		sese.031.late LATE
+		sese.024.a CMIS
+		sese.031.again Cmpltd`)
+}
+
+// R matches the older delivery, which is on hold. If that were cancelled first, R would match the other, and settle.
+func TestACancellationDoesNotOvertakeTheInstructionOfItsTradesOtherSide(t *testing.T) {
+	o := inMemory(t)
+	free, receive := o.ownTrade("false")
+	o.instructOwnSides([]string{"H"}, bytes.Replace(free, []byte("<Ind>false"), []byte("<Ind>true"), 1))
+	o.instructOwnSides([]string{"F"}, free)
+	o.send("a", receive)
+	o.send("b", o.request(cancel, "H"))
+	o.settle()
+	if got := o.summary(); strings.Contains(got, "sese.025") {
+		t.Errorf("a trade has settled:\n%s", got)
 	}
 }
 

@@ -37,6 +37,8 @@ type network struct {
 	// down fails every question, turnAway every submission, and forgetful leaves everything out of the history.
 	down, forgetful bool
 	turnAway        error
+	// oldestStamp is the earliest signing time that is not too old.
+	oldestStamp int64
 	// horizon is how far back the nodes in reach remember refs.
 	horizon time.Time
 	// unlisted are left out of the open trades, as one side of a matched trade between a member's own accounts is.
@@ -140,6 +142,9 @@ func (n *network) SentHistory(ctx context.Context, signer instruction.Signer, fr
 func (n *network) SubmitForFirst(_ context.Context, in *instruction.Instruction, done func(*receipt.Receipt, error), _ ...client.SubmitOption) error {
 	if n.turnAway != nil {
 		return n.turnAway
+	}
+	if in.Stamp < n.oldestStamp {
+		return client.ErrTooOld
 	}
 	if terms := string(in.AppendTerms(nil)); !slices.Contains(n.terms[in.Ref], terms) {
 		n.terms[in.Ref] = append(n.terms[in.Ref], terms)

@@ -7,10 +7,12 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
+	"github.com/tidewater-clearing/tidewater/internal/stamps"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -66,7 +68,7 @@ func (g *Gateway) send(ctx context.Context) {
 			in.Signatures = nil // It is signed afresh, since the member may have replaced its key. The terms stay the same.
 			due, signed = append(due, e), append(signed, &in)
 		}
-		if e.sending == nil && ahead.otherSideStops(about) {
+		if e.sending == nil && ahead.otherSideHoldsUp(about) {
 			lookUp = true
 		}
 		if !e.sending.hasReceipt() {
@@ -125,13 +127,32 @@ func (g *Gateway) collectAnswers() {
 // turnedAway reports a failure to the back office, or has the instruction sent again if the failure may be temporary.
 // It keeps the entry, since a node that holds the signed instruction may yet pass it on.
 func (g *Gateway) turnedAway(e *entry, err error) {
-	faults := explain(err)
-	if faults == nil {
-		e.sending.cancel()
-		e.sending = nil
+	switch faults := explain(err); {
+	case isTooOld(err) && stops(e.instruction().Kind):
+		g.renew(e)
+	case faults != nil:
+		g.refuse(e, faults)
 		return
 	}
-	g.refuse(e, faults)
+	e.sending.cancel()
+	e.sending = nil
+}
+
+// renew gives a hold or a cancellation a new signing time, since it has waited too long for its first. To reject it would
+// let go the later messages that count on it. Its ref is the gateway's own, and the first try can never take effect now.
+func (g *Gateway) renew(e *entry) {
+	now := time.UnixMilli(max(g.now().UnixMilli(), int64(g.final.Time)))
+	in := *e.instruction()
+	in.Stamp, _ = stamps.Decide(stamps.MadeUp(now), stamps.Request{Began: now, Now: now}) // A made-up ref is new until now.
+	in.Expiry, in.Signatures = now.Add(instructionLife).UnixMilli(), nil
+	in.Sign(g.chainID, g.Signer)
+	e.Signed, e.decoded = in.Encode(), nil
+	g.setEntry(in.Ref, e)
+}
+
+func isTooOld(err error) bool {
+	rejection, rejected := errors.AsType[*client.RejectedError](err)
+	return errors.Is(err, client.ErrTooOld) || rejected && rejection.Field == "stamp" && strings.HasPrefix(rejection.Problem, "is too old")
 }
 
 // refuse rejects the message of an entry that has no receipt.
@@ -148,7 +169,7 @@ func explain(err error) iso20022.Faults {
 	rejection, rejected := errors.AsType[*client.RejectedError](err)
 	code := "OTHR"
 	switch {
-	case errors.Is(err, client.ErrTooOld), rejected && rejection.Field == "stamp" && strings.HasPrefix(rejection.Problem, "is too old"):
+	case isTooOld(err):
 		return faultOf("LATE", "It was not seen to reach the ledger within the network's window, and now it never can. Check your statement, and send it again.")
 	case !rejected:
 		return nil
