@@ -139,7 +139,8 @@ func (c *Client) Final(ctx context.Context) (*receipt.Block, error) {
 
 // knownFinal returns the height of the newest block that the client has seen final. A proof doesn't show that there is
 // no later final block, and the client's user may hold a receipt from a moment ago. So unless credible nodes have been
-// sending the client their blocks, knownFinal first asks credible nodes for their newest.
+// sending the client their blocks, knownFinal first asks credible nodes for their newest. A desk may have two
+// nodes of its own in case one is cut off, and that one can't know how far behind it is. So all that are in reach count.
 func (c *Client) knownFinal(ctx context.Context) (uint64, error) {
 	var heard stake.Set
 	c.mutex.Lock()
@@ -148,21 +149,31 @@ func (c *Client) knownFinal(ctx context.Context) (uint64, error) {
 			heard.Add(l.validator)
 		}
 	}
-	height, known := c.floor(), c.credible(heard)
+	height, known := c.floor(), c.credible(heard) && !c.ownIsUnheard(heard)
 	c.mutex.Unlock()
 	if known {
 		return height, nil
 	}
 	hear := func(from stake.Index, proven uint64) need {
 		height = max(height, proven)
-		if heard.Add(from); c.believes(heard) {
-			return needNothing
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		switch heard.Add(from); {
+		case !c.credible(heard):
+			return needWitnesses
+		case c.ownIsUnheard(heard):
+			return needConnected
 		}
-		return needWitnesses
+		return needNothing
 	}
 	ask := func(ctx context.Context, n *Connection) (uint64, error) { return n.provenHeight(ctx) }
 	err := (&canvass[uint64]{timeout: queryTimeout, ask: ask, hear: hear}).run(ctx, c)
 	return height, err
+}
+
+// ownIsUnheard reports whether a node of the desk's own is connected, or about to be, and is not among those heard.
+func (p *nodePool) ownIsUnheard(heard stake.Set) bool {
+	return p.awaitsOwn() || slices.ContainsFunc(p.links, func(l *link) bool { return l.node.Own && l.serving && !heard.Has(l.validator) })
 }
 
 // provenHeight returns the height of the node's newest final block, whose proof it verifies. It is 0 if the node says

@@ -278,3 +278,21 @@ func TestTheFinalBlockIsNotWhereOneRelayPutsIt(t *testing.T) {
 		t.Errorf("it is at height %d", block.Height)
 	}
 }
+
+func TestOfTwoOwnNodesTheOneThatIsBehindIsNotBelievedForAnsweringFirst(t *testing.T) {
+	chain := apitest.Start(t, 4)
+	for step := range 6 {
+		if chain.Step(); step == 2 {
+			chain.Nodes[0].Fail(apitest.CutOff)
+		}
+	}
+	chain.Nodes[1].Fail(apitest.Paused)
+	nodes := nodesOf(chain)
+	c := must.Get(New(Options{Genesis: chain.Genesis, Nodes: []Node{own(nodes[0]), own(nodes[1])}, OnlyNodes: true}))
+	defer c.Close()
+	must.Get(c.awaitFinal(testContext(t), 1))
+	time.AfterFunc(100*time.Millisecond, func() { chain.Nodes[1].Fail(apitest.None) })
+	if listed := must.Get(c.Positions(testContext(t), payer)); listed.Height != 5 {
+		t.Errorf("the positions are as of height %d", listed.Height)
+	}
+}

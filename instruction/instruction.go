@@ -113,8 +113,8 @@ type Instruction struct {
 	Signatures []Signature
 }
 
-// Deadline is the time of the last block in which the instruction can first be carried out: its expiry, or the time at
-// which it gives up if that is sooner.
+// Deadline is the instruction's expiry, or the time at which it gives up if that is sooner. A trade that enters after it
+// has given up still gets one try, so make this the Expiry if it must not.
 func (in *Instruction) Deadline() int64 {
 	if in.Schedule.GiveUp == 0 {
 		return in.Expiry

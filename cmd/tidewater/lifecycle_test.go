@@ -4,8 +4,10 @@ import (
 	"os"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
 )
@@ -38,6 +40,14 @@ func TestATradeIsHeldWaitsAndSettlesInParts(t *testing.T) {
 	buyer.Wait()
 	expect("cancel --key 2.key --ref B1 --target B", "outcome nothing to cancel", "refused")
 	expect("hold --key 1.key --ref A2 --target A", "outcome not open", "refused")
+}
+
+func TestATradeThatIsFirstSentAfterItsGiveUpDoesNotSettle(t *testing.T) {
+	_, expect := openDesk(t)
+	past := time.Now().Add(-time.Minute).UTC().Format(time.RFC3339)
+	expect("transfer --ref A --give-up "+past+" "+fiveOfTheBond, "outcome expired", "refused")
+	clitest.WriteText(t, ".", "late.csv", "ref,kind,from_member,from_account,to_member,to_account,isin,quantity,give_up\nB,FOP,1,0,2,7,"+apitest.Bond+",5,"+past+"\n")
+	expect("submit late.csv --key 1.key", "0 settled, 0 open, 1 refused", "1 of 1")
 }
 
 func TestTheCommandsGiveTheOptionalMatchingTerms(t *testing.T) {

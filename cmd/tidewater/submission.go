@@ -210,6 +210,7 @@ func (s *submission) sign(in instruction.Instruction, signers []instruction.Sign
 	if err := s.readTimes(&in); err != nil {
 		return nil, err
 	}
+	in.Expiry = in.Deadline()
 	if in.Kind.HasBy() {
 		in.By = signers[0].Member
 	}

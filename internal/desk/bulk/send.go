@@ -116,6 +116,7 @@ func send(ctx context.Context, c *client.Client, lines []Line, options Options, 
 			}
 			index, in := sent, lines[sent].Instruction
 			in.Expiry = time.Now().Add(options.Life).UnixMilli()
+			in.Expiry = in.Deadline()
 			if err := submit(ctx, c, &in, lines[index].signers, options, func(r *receipt.Receipt, err error) { answers <- Answer{index, r, err} }); err != nil {
 				return err
 			}

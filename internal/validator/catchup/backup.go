@@ -26,12 +26,15 @@ func (r *repair) takeFrom(backup *store.Store, network *chain.Network) error {
 			return err
 		}
 	}
+	signed := true
 	for i, data := range batches {
-		if batch, err := mempool.Decode(data); err != nil || batch.Digest != final.Batches[i] || r.stretch.signed && batch.Signed() == nil {
+		batch, err := mempool.Decode(data)
+		if err != nil || batch.Digest != final.Batches[i] || r.signed && batch.Signed() == nil {
 			return errors.New("a batch is not the block's, or lacks its signatures")
 		}
+		signed = signed && batch.Signed() != nil
 	}
-	r.final, r.batches, r.outcomes.Record = final, batches, listing.Outcomes
+	r.final, r.batches, r.outcomes.Record, r.signed = final, batches, listing.Outcomes, signed
 	return nil
 }
 

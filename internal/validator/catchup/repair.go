@@ -66,6 +66,8 @@ type repair struct {
 
 	// onlySignatures is set if the store has the block, and lacks only desks' signatures.
 	onlySignatures bool
+	// signed says that the batches have desks' signatures, or must have.
+	signed bool
 
 	final    chain.FinalBlock
 	batches  [][]byte
@@ -130,12 +132,16 @@ func (r *repairs) look(now time.Time) {
 }
 
 // plan lists the stretches of a pass. What relays have goes first, since they may prune it. What the backup has comes
-// next, in stretches of its own, since the search of the rest passes over most heights.
+// next, in stretches of its own, since the search of the rest passes over most heights. Its blocks are taken as they
+// are, since each that lacked signatures would otherwise wait for peers that have not even claimed it.
 func (r *repairs) plan(gaps, unsigned, backedUp []store.Gap) {
 	claimedGaps, otherGaps := r.fetcher.divide(gaps)
 	claimedUnsigned, otherUnsigned := r.fetcher.divide(unsigned)
 	r.addStretches(claimedGaps, claimedUnsigned)
-	r.addStretches(overlap(gaps, backedUp), overlap(unsigned, backedUp))
+	for _, part := range overlap(gaps, backedUp) {
+		r.stretches = append(r.stretches, &stretch{Gap: part})
+	}
+	r.addStretches(nil, overlap(unsigned, backedUp))
 	r.addStretches(otherGaps, otherUnsigned)
 }
 
@@ -168,7 +174,7 @@ func (r *repairs) widenSearch(lacking bool) {
 }
 
 func (r *repairs) beginNext(s *stretch) {
-	next := &repair{stretch: s}
+	next := &repair{stretch: s, signed: s.signed}
 	next.height, next.passed = s.take()
 	r.underWay = append(r.underWay, next)
 	var needed bool
@@ -193,7 +199,7 @@ func (r *repairs) beginNext(s *stretch) {
 // inspect reports whether a height still needs repair. If the block lacks only signatures, inspect copies its header
 // and outcomes from the store, so that only the batches are fetched.
 func (r *repairs) inspect(each *repair) (needed bool) {
-	if err := r.Store.Check(each.height); err != nil || !each.stretch.signed {
+	if err := r.Store.Check(each.height); err != nil || !each.signed {
 		return store.IsGap(err)
 	}
 	if _, err := r.Replica.SignedBatches(each.height); !errors.Is(err, replica.ErrUnsigned) {
@@ -254,7 +260,7 @@ func (r *repairs) charge(now time.Time, each *repair) {
 }
 
 func (r *repairs) askForBatches(now time.Time, each *repair) {
-	digests, signed := each.final.Batches[len(each.batches):], each.stretch.signed
+	digests, signed := each.final.Batches[len(each.batches):], each.signed
 	query := message{kind: askBatches, index: uint32(len(each.batches)), count: uint32(len(digests))}
 	if signed {
 		query.kind = askSignedBatches
@@ -284,7 +290,7 @@ func (r *repairs) ask(now time.Time, each *repair, query message, check func(bod
 }
 
 func (r *repairs) keep(each *repair) error {
-	if r.Archive && !each.stretch.signed {
+	if r.Archive && !each.signed {
 		if err := r.Store.MarkUnsigned(each.span()); err != nil {
 			return err
 		}
@@ -292,16 +298,16 @@ func (r *repairs) keep(each *repair) error {
 	if err := r.Store.Repair(each.final, each.batches, each.outcomes.Record); err != nil {
 		return err
 	}
-	if each.stretch.signed {
+	if each.signed {
 		r.Store.MarkSigned(each.span())
 	}
-	r.Logger.Debug("repaired a block", "height", each.height, "signed", each.stretch.signed)
+	r.Logger.Debug("repaired a block", "height", each.height, "signed", each.signed)
 	return nil
 }
 
 func (r *repairs) giveUp(now time.Time, each *repair) {
 	if each.stretch.skip == 0 {
-		r.Logger.Warn("no peer delivers a block that the history lacks", "height", each.height, "with_signatures", each.stretch.signed)
+		r.Logger.Warn("no peer delivers a block that the history lacks", "height", each.height, "with_signatures", each.signed)
 		r.widenSearch(true)
 	}
 	r.fetcher.withdraw(each.request)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
@@ -504,6 +505,35 @@ func TestAnArchiveFillsItsGapFromABackupButBelievesNothingFalseInIt(t *testing.T
 	}
 	keeper.conduct = nil
 	returning.awaitSignatures()
+}
+
+func TestAnArchiveTakesABackupsBlocksAtOnceThoughTheyLackSignatures(t *testing.T) {
+	c := newCluster(t, 4, archive)
+	keeper, returning := c.nodes[0], c.nodes[3]
+	c.nodes[1].stop() // A crowd would not fetch a checkpoint.
+	c.nodes[2].stop()
+	c.extend(transfers(50))
+	c.follow(70, keeper)
+	returning.Backup = must.Get(store.Open(disk.NewMemory(), "backup", archive))
+	for height := uint64(1); height <= 64; height++ {
+		block := store.WholeBlock{Final: must.Get(keeper.Store.Block(height)), Outcomes: must.Get(keeper.Store.Outcomes(height))}
+		for _, batch := range c.batches[height-1] {
+			if height%4 != 0 { // The others stand for empty blocks, which lack nothing.
+				batch = mempool.Unsigned(batch)
+			}
+			block.Batches = append(block.Batches, batch)
+		}
+		must.Succeed(t, returning.Backup.Append(block))
+	}
+	refuse(unavailable, func(request message) bool {
+		return request.patient && request.kind != askHoldings && request.height <= 64
+	}, keeper)
+	must.Succeed(t, c.catchUp(returning))
+	keeper.stop() // Now no peer even claims the old blocks.
+	c.run(30 * time.Second)
+	if gaps := returning.Store.Gaps(); len(gaps) > 0 || len(returning.Store.Unsigned()) == 0 {
+		t.Fatalf("it lacks the blocks %v, and the signatures of %v", gaps, returning.Store.Unsigned())
+	}
 }
 
 func TestAnArchiveFindsABackupsBlocksInTheMiddleOfItsGap(t *testing.T) {
