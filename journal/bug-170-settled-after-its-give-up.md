@@ -10,4 +10,6 @@
 
 **Cost.** A trade that a command sends just before its give-up time, and that a stall delays, is `expired` where it got one try.
 
+**Rerun.** All five forms of the tester got `expired`.
+
 **Test.** `TestATradeThatIsFirstSentAfterItsGiveUpDoesNotSettle`

@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Rerun.** With 391 blocks the archive had all that were sampled after 15 s, where it had taken 78 s.
+
 **Test.** `TestAnArchiveTakesABackupsBlocksAtOnceThoughTheyLackSignatures`
