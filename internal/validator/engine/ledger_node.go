@@ -28,9 +28,9 @@ type ledgerNode struct {
 	following bool
 	// greeted is set once the link's first notice has been sent. owesPong is set from a Ping until its answer.
 	greeted, owesPong bool
-	// headway counts its reports of Progress, and isolated is what the last one said.
-	headway  uint64
-	isolated bool
+	// headway counts its reports of Progress, and isolated and repairing are what the last one said.
+	headway             uint64
+	isolated, repairing bool
 
 	epoch       uint32
 	hasFounders bool
@@ -101,7 +101,7 @@ func (e *Engine) Hear(now time.Time, reports ...link.Report) {
 	for _, report := range others {
 		switch report := report.(type) {
 		case link.Progress:
-			e.ledger.headway, e.ledger.isolated = e.ledger.headway+1, report.Isolated
+			e.ledger.headway, e.ledger.isolated, e.ledger.repairing = e.ledger.headway+1, report.Isolated, report.Repairing
 		case link.Forked:
 			e.checkFork(report.From, report.Proof)
 		}

@@ -75,7 +75,7 @@ func (n *Node) startFollowing() {
 	if wrap := n.config.WrapHost; wrap != nil {
 		n.host = wrap(n.host)
 	}
-	n.report(link.Progress{Fresh: true, Final: n.final})
+	n.report(link.Progress{Fresh: true, Final: n.final, Repairing: n.mayLackHistory()})
 	n.reportExecuted(n.final.Hash())
 }
 

@@ -108,10 +108,7 @@ func (n *Node) assess() Status {
 		Final: n.final, Alarm: n.alarm, Fork: n.fork, Validator: n.standing, Roster: n.roster, Electorate: n.electorate(), lacking: n.lackingInStall(), seated: seated,
 		LacksArchive: n.catchUp.LacksArchive(), unreached: n.unreachedInStall(),
 	}
-	if n.config.Store.Archive { // The gaps come first, since a repair marks a block as unsigned before it closes the gap.
-		status.gap = n.store.FirstGap()
-		status.unsigned = n.store.FirstUnsigned(n.final.Height)
-	}
+	status.gap, status.unsigned = n.firstRepairs()
 	switch {
 	case n.halted():
 		status.Condition = condition.Halted
@@ -121,6 +118,20 @@ func (n *Node) assess() Status {
 		status.Condition = condition.Repairing
 	}
 	return status
+}
+
+// firstRepairs returns the lowest heights of which an archive lacks the blocks, and the lowest that may lack signatures.
+func (n *Node) firstRepairs() (gap, unsigned store.Gap) {
+	if n.config.Store.Archive { // The gaps come first, since a repair marks a block as unsigned before it closes the gap.
+		gap = n.store.FirstGap()
+		unsigned = n.store.FirstUnsigned(n.final.Height)
+	}
+	return gap, unsigned
+}
+
+// mayLackHistory reports whether this is an archive that is not known to be whole.
+func (n *Node) mayLackHistory() bool {
+	return n.config.Store.Archive && (!n.caughtUp || cmp.Or(n.firstRepairs()) != store.Gap{})
 }
 
 // lackingInStall returns the ratified blocks that a relay's ledger has yet to execute while the chain stands still, or

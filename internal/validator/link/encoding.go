@@ -127,7 +127,8 @@ func ReadNotice(r *wire.Reader, now time.Time) Notice {
 func AppendReport(out []byte, report Report) []byte {
 	switch r := report.(type) {
 	case Progress:
-		return wire.AppendBool(appendFinal(wire.AppendBool(append(out, progressKind), r.Fresh), r.Final), r.Isolated)
+		out = appendFinal(wire.AppendBool(append(out, progressKind), r.Fresh), r.Final)
+		return wire.AppendBool(wire.AppendBool(out, r.Isolated), r.Repairing)
 	case Executed:
 		out = binary.AppendUvarint(append(append(out, executedKind), r.Block[:]...), r.Height)
 		return appendChange(slices.Concat(out, r.Results.Outcomes[:], r.Results.State[:], r.Results.Change[:]), r.Change)
@@ -152,7 +153,7 @@ func AppendReport(out []byte, report Report) []byte {
 func ReadReport(r *wire.Reader) Report {
 	switch r.Byte() {
 	case progressKind:
-		return Progress{Fresh: r.Bool(), Final: readFinal(r), Isolated: r.Bool()}
+		return Progress{Fresh: r.Bool(), Final: readFinal(r), Isolated: r.Bool(), Repairing: r.Bool()}
 	case executedKind:
 		return Executed{Block: chain.ReadHash(r), Height: r.Uvarint(), Results: readResults(r), Change: readChange(r)}
 	case verdictKind:

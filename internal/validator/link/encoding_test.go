@@ -37,7 +37,7 @@ func examples(t testing.TB) (notices []Notice, reports []Report) {
 		Correction{}, Correction{time.UnixMilli(1).UTC(), time.Unix(1<<40, 0).UTC()},
 	}
 	reports = []Report{
-		Progress{true, final, false}, Progress{false, chain.FinalBlock{Block: new(chain.Block)}, true}, Executed{hash, 7, results, change},
+		Progress{true, final, false, true}, Progress{false, chain.FinalBlock{Block: new(chain.Block)}, true, false}, Executed{hash, 7, results, change},
 		Verdict{hash, true}, Selection{hash, []chain.Hash{hash}, true}, Want{hash, 7}, Pong{}, forked, ObserverNonce{7, chain.Nonce{1}},
 	}
 	return notices, reports

@@ -78,6 +78,8 @@ type Progress struct {
 	Final chain.FinalBlock
 	// Isolated means that the ledger nodes that it can reach hold too little stake to vouch for its batches.
 	Isolated bool
+	// Repairing means that it is an archive, and may lack some blocks or desks' signatures.
+	Repairing bool
 }
 
 // Executed gives what executing a block did.

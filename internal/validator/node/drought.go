@@ -26,7 +26,7 @@ func (d *drought) note(empty bool, now time.Time) {
 
 // qualify changes a status to stalled once a drought has lasted for longestDrought.
 func (d *drought) qualify(status api.Status, now time.Time) api.Status {
-	confirming := status.Condition == api.Healthy || status.Condition == api.Emergency
+	confirming := status.Condition == api.Healthy || status.Condition == api.Emergency || status.Condition == api.Repairing
 	if began := d.began.Load(); confirming && began != nil && now.Sub(*began) > longestDrought {
 		status.Condition = api.Stalled
 		status.Reason = strings.TrimSuffix("the chain moves, but only by empty blocks: ledger nodes are down, can't reach each other, or refuse every candidate; "+status.Reason, "; ")

@@ -21,3 +21,12 @@ func TestAChainThatMovesOnlyByEmptyBlocksCountsAsStalled(t *testing.T) {
 		}
 	}
 }
+
+func TestARepairDoesNotHideADrought(t *testing.T) {
+	var d drought
+	var began time.Time
+	d.note(true, began)
+	if got := d.qualify(api.Status{Condition: api.Repairing}, began.Add(2*longestDrought)).Condition; got != api.Stalled {
+		t.Errorf("the condition is %v", got)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -135,4 +136,25 @@ func TestTheContainersCommandPublishesEveryPortThatItExposes(t *testing.T) {
 			t.Errorf("port %s is not published", port)
 		}
 	}
+}
+
+// The guide has operators ask the validator's port, and delete the only other copy of the history once it says healthy.
+func TestAValidatorIsNotHealthyUntilItsArchiveIsWhole(t *testing.T) {
+	n := startNetwork(t, 1)
+	v, before := n.validators[0], n.transfer("before")
+	v.awaitVoting(before.Height + 8) // Past some checkpoints.
+	v.stop()
+	path := filepath.Join(v.home.Ledger.Data, "chain", "0000000000000001")
+	backup := filepath.Join(t.TempDir(), "ledger")
+	n.check(os.CopyFS(backup, os.DirFS(v.home.Ledger.Data)))
+	n.check(os.WriteFile(path, bytes.ReplaceAll(must.Get(os.ReadFile(path)), []byte("before"), []byte("bdfore")), 0o600))
+	v.start()
+	v.await("repairing", func(status *v1.GetNetworkResponse) bool { return status.Condition == v1.Condition_CONDITION_REPAIRING })
+	if page := n.fetch(v.home.Listen.Admin, "/health"); health(v.home.Listen.Admin) != http.StatusServiceUnavailable {
+		t.Errorf("while a block is lost, the validator says %s", page)
+	}
+	v.stop()
+	n.check(os.Rename(backup, filepath.Join(v.home.Ledger.Data, "backup")))
+	v.start()
+	v.await("healthy at its own port", func(*v1.GetNetworkResponse) bool { return health(v.home.Listen.Admin) == http.StatusOK })
 }

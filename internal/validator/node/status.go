@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -24,12 +25,19 @@ var apiConditions = [condition.Conditions]api.Condition{
 // describe is the engine's status in the API's terms.
 func (v *validator) describe() api.Status {
 	status := v.engine.Status()
-	return v.withClock(api.Status{
+	described := v.withClock(api.Status{
 		Condition: apiConditions[status.Condition], Reason: v.withShortage(status.Reason()), Voting: status.Voting, StakePresent: status.Present,
 		CatchUp: api.Progress{Height: status.Final, Target: status.Target},
 		Unsure:  status.Unsure, Halted: status.Stopped != nil, Stopped: status.Stopped != nil && !errors.Is(status.Stopped, engine.ErrAlarm), Final: status.Newest, Fork: status.Fork,
 		Electorate: status.Electorate, Proposal: v.describeProposal(status.Roster.Proposed, status.Final, status.ReadyStake), Versions: v.versions,
 	})
+	// Only the ledger node can tell that an archive is whole, and an operator may delete other copies on that word.
+	inDoubt := status.Repairing || status.Relay && !status.Followed && v.Home.History.Archive
+	if inDoubt && (described.Condition == api.Healthy || described.Condition == api.Emergency) {
+		described.Condition = api.Repairing
+		described.Reason = strings.TrimSuffix("its archive may lack blocks or signatures: its ledger node's status says which; "+described.Reason, "; ")
+	}
+	return described
 }
 
 // describe is the ledger node's status in the API's terms. What it says of voting is its validator's word.
