@@ -264,6 +264,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [157](bug-157-a-running-client-believed-a-namesake.md) | a client that learned of a shared name while it ran still believed a validator of that name as its own | mended |
 | [158](bug-158-an-uncovered-trade-stayed-due.md) | a trade that nothing could cover stayed due, and a payment between others failed | mended |
 | [159](bug-159-a-parts-claim-keeps-all-the-cash.md) | a part worth 10 kept a buyer's million from its payments | mended |
+| [160](bug-160-a-validator-healthy-without-its-archive.md) | a validator said that it was healthy while its archive lacked blocks | mended |
+| [161](bug-161-another-chains-blocks-in-a-gap.md) | an archive filled its gap with another chain's blocks | mended |
 | [162](bug-162-a-fork-hidden-behind-a-handover.md) | an observer that was behind a handover took a fork for a lie | mended |
 | [163](bug-163-a-late-hold-was-dropped.md) | after an outage the gateway dropped a hold, and sent the release that had waited for it | mended |
 | [164](bug-164-an-early-cancellation-freed-a-trade.md) | a cancellation overtook the other side's instruction, which then matched another trade | mended |

@@ -20,6 +20,9 @@ func (r *repair) takeFrom(backup *store.Store, network *chain.Network) error {
 	if err := errors.Join(final.Verify(network), replica.CheckOutcomes(final, listing.Outcomes)); err != nil {
 		return err
 	}
+	if !r.fits(final) {
+		return errOtherChain
+	}
 	batches, err := backup.RepairedBatches(r.height) // If there is such a copy, it is the one with signatures.
 	if err != nil {
 		if batches, err = backup.Batches(r.height); err != nil {

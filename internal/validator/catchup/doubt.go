@@ -41,7 +41,7 @@ type doubt struct {
 }
 
 // examine finds what is doubtful in the body of a true answer. Repairs are spared the wait for a third of stake, since few
-// have old blocks, and no later block is built on what they fetch.
+// have old blocks, and what they fetch is replaced if the next block doesn't name it.
 func (a *answer) examine(network *chain.Network, query message, body []byte) {
 	var proofs []*chain.Finality
 	switch query.kind {

@@ -31,6 +31,8 @@ const (
 	maxRepairSlowdown = 16
 )
 
+var errOtherChain = errors.New("the block is not of this node's chain")
+
 // repairs fill in what the history lacks. They run only while the relay is caught up, since nothing waits for them.
 // They fetch the blocks that were damaged or skipped by a snapshot sync and, for an archive, desks' signatures.
 type repairs struct {
@@ -68,6 +70,10 @@ type repair struct {
 	onlySignatures bool
 	// signed says that the batches have desks' signatures, or must have.
 	signed bool
+	// replaces is set if the store has a block that its child disowns.
+	replaces bool
+	// fits reports whether a block is of this node's chain, as far as the store can tell yet.
+	fits func(chain.FinalBlock) bool
 
 	final    chain.FinalBlock
 	batches  [][]byte
@@ -200,7 +206,8 @@ func (r *repairs) beginNext(s *stretch) {
 // and outcomes from the store, so that only the batches are fetched.
 func (r *repairs) inspect(each *repair) (needed bool) {
 	if err := r.Store.Check(each.height); err != nil || !each.signed {
-		return store.IsGap(err)
+		each.replaces = errors.Is(err, store.ErrDisowned)
+		return store.IsGap(err) && r.pin(each)
 	}
 	if _, err := r.Replica.SignedBatches(each.height); !errors.Is(err, replica.ErrUnsigned) {
 		r.Store.MarkSigned(each.span())
@@ -211,7 +218,22 @@ func (r *repairs) inspect(each *repair) (needed bool) {
 	if blockErr == nil && outcomesErr == nil {
 		each.final, each.outcomes.Record, each.onlySignatures = final, outcomes, true
 	}
-	return true
+	return r.pin(each)
+}
+
+// pin works out which block a repair may take. It returns false if the repair must wait: a block is replaced only on the word
+// of a child that is certain, or else one forged block could undo all the repairs below it.
+func (r *repairs) pin(each *repair) bool {
+	if own, err := r.Store.Block(each.height); err == nil && !each.replaces {
+		each.fits = func(final chain.FinalBlock) bool {
+			return final.Header == own.Header && final.Finality.Results() == own.Finality.Results()
+		}
+	} else if child, certain := r.Store.CertainChild(each.height); certain {
+		each.fits = func(final chain.FinalBlock) bool { return store.IsParent(final, child) }
+	} else if !each.replaces {
+		each.fits = func(chain.FinalBlock) bool { return true }
+	}
+	return each.fits != nil
 }
 
 // proceed asks for the next part that a repair lacks: the header, the batches or the outcomes. If it lacks nothing,
@@ -221,6 +243,9 @@ func (r *repairs) proceed(now time.Time, each *repair) {
 	case each.final.Block == nil:
 		r.ask(now, each, message{kind: askBlocks, count: 1}, func(body []byte) (func(), error) {
 			listed, err := checkBlocks(r.Network, body, each.height, 1)
+			if err == nil && !each.fits(listed[0].Final) {
+				err = errOtherChain
+			}
 			return func() { each.final = listed[0].Final }, err
 		})
 	case len(each.batches) < len(each.final.Batches):
@@ -235,7 +260,12 @@ func (r *repairs) proceed(now time.Time, each *repair) {
 		each.request = nil
 		r.goBack(each)
 		r.charge(now, each)
-		r.start(job.Repair, answerCost, func() error { return r.keep(each) }, func(time.Time) { r.finish(each) })
+		r.start(job.Repair, answerCost, func() error { return r.keep(each) }, func(time.Time) {
+			if below := each.height - 1; each.replaces && below > 0 { // Its parent is probably false too.
+				r.stretches = slices.Insert(r.stretches, 0, &stretch{Gap: store.Gap{First: below, Last: below}, signed: each.stretch.signed})
+			}
+			r.finish(each)
+		})
 	}
 }
 

@@ -559,3 +559,52 @@ func TestAnArchiveFindsABackupsBlocksInTheMiddleOfItsGap(t *testing.T) {
 		t.Fatalf("it lacks the blocks %v", gaps)
 	}
 }
+
+// forkAfter has a node that is at some height make a few final blocks of its own.
+func (n *node) forkAfter(height, count int) {
+	c := n.cluster
+	c.follow(height, n)
+	block := c.network.Child(n.Replica.Final().Block, n.Replica.Results())
+	for range count {
+		child := c.network.Child(block, n.execute(block, nil))
+		n.finalize(c.network.Finalize(block, child))
+		block = child
+	}
+}
+
+// The forger is the only peer that gives old blocks at first.
+func TestRetiredKeysCannotLeaveFalseBlocksInAnArchive(t *testing.T) {
+	c := newCluster(t, 5, archive)
+	keeper, returning, forger := c.nodes[0], c.nodes[3], c.nodes[4]
+	c.nodes[1].stop() // A crowd would not fetch a checkpoint.
+	c.nodes[2].stop()
+	forger.forkAfter(3, 20)
+	forger.stop()
+	c.follow(70, keeper)
+	refuse(unavailable, func(request message) bool { return request.patient && request.kind != askHoldings }, keeper)
+	must.Succeed(t, c.catchUp(returning))
+	c.network.RetireKeys(1000)
+	forger.restart()
+	c.run(2 * time.Minute)
+	keeper.conduct = nil
+	returning.losePower()
+	returning.awaitSignatures()
+	if returning.banned.Has(keeper.index) {
+		t.Error("it has banned the honest peer")
+	}
+}
+
+// After a fork, the operator has put the ledger of the chain that was given up to use as a backup.
+func TestABackupOfAnotherChainLeavesNoBlockInAnArchive(t *testing.T) {
+	for _, reached := range []int{20, 67} { // within the gap, and beyond it, where only signatures are wanted
+		c := newCluster(t, 4, archive)
+		keeper, forked, returning := c.nodes[0], c.nodes[1], c.nodes[3]
+		forked.forkAfter(3, reached)
+		forked.disconnect()
+		c.nodes[2].stop() // A crowd would not fetch a checkpoint.
+		c.follow(70, keeper)
+		returning.Backup = forked.Store
+		must.Succeed(t, c.catchUp(returning))
+		returning.awaitSignatures()
+	}
+}

@@ -37,7 +37,7 @@ func (o *Observer) repair(ctx context.Context, gap store.Gap) {
 		}
 		s := &stream{Observer: o, relay: source, next: height, repairs: true, firstPatience: maxPatienceFactor * o.patience()}
 		err = s.run(ctx, func(block *wholeBlock) error {
-			if block.Hash() != child.Parent || block.Finality.Results() != child.Results {
+			if !store.IsParent(block.FinalBlock, child) {
 				return errLie
 			}
 			return o.restore(block)

@@ -65,9 +65,10 @@ func (r *Replica) archiveSomeRefs() error {
 	var entries []refindex.Entry
 	height := progress.height.Load()
 	for end := min(height+blocksPerStep, view.archivingGoal()); height < end && len(entries) < entriesPerStep; height++ {
+		inDoubt := r.store.MayReplace(height + 1) // Asked first, since a false block may be replaced just after it is read.
 		outcomes, err := r.readOutcomes(height + 1)
-		if store.IsGap(err) || errors.Is(err, store.ErrPruned) || errors.Is(err, store.ErrNotFound) {
-			progress.heldUpAt.Store(view.final.Height) // The block is in a gap, which is being repaired.
+		if store.IsGap(err) || errors.Is(err, store.ErrPruned) || errors.Is(err, store.ErrNotFound) || inDoubt {
+			progress.heldUpAt.Store(view.final.Height) // The block is being repaired, and no ref can be taken back.
 			break
 		} else if err != nil {
 			return err

@@ -220,3 +220,24 @@ func TestAnExpiredTransferIsNotRejectedOnceItsKeyHasBeenReplaced(t *testing.T) {
 		archive.leadStamped(6 * testInterval)
 	}
 }
+
+// The index is never made again, so it would go on denying the transfers of the true blocks.
+func TestAnArchiveIndexesNoRepairedBlockThatMayYetBeReplaced(t *testing.T) {
+	w := newForgetfulWorld(t)
+	leader, forger, archive := w.validatorWith(archiveOptions), w.validatorWith(archiveOptions), w.validatorWith(archiveOptions)
+	links, sent := leader.leadStamped(6*testInterval + testInterval/2)
+	must.Do(archive.importFrom(leader))
+	for range 2 {
+		listing, batches, err := forger.readBlock(forger.settle().Height)
+		must.Do(errors.Join(err, archive.store.Repair(listing.Final, batches, listing.Outcomes)))
+	}
+	archive.follow(links)
+	must.Do(archive.upkeep())
+	for archive.repairFrom(leader) > 0 {
+	}
+	more, _ := leader.leadStamped(1)
+	archive.follow(more)
+	if place, _ := archive.Recall(&sent[1]); place.Height != links[1].Height {
+		t.Errorf("it puts the transfer at %v, and says: %v", place, archive.checkAgainstLedger(&sent[1]))
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/record"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/refindex"
@@ -418,4 +419,28 @@ func TestASegmentOfAnEarlierLifeIsRefusedAndHidesNoBlock(t *testing.T) {
 	}
 	must.Succeed(t, files.Remove(stray))
 	must.Succeed(t, check(open(t, files, archive), 140))
+}
+
+// Otherwise one forged block could have the true ones below it replaced, one after another.
+func TestARepairedChildIsCertainOnlyOnceNoGapIsLeftAboveIt(t *testing.T) {
+	s := open(t, disk.NewMemory(), Options{Archive: true})
+	must.Succeed(t, errors.Join(s.LeaveGapTo(3), s.Append(whole(sample(4))), s.Repair(sample(1))))
+	forged, batches, outcomes := sample(2)
+	forged.Parent, forged.Finality.Headers[0].Parent = chain.Hash{1}, chain.Hash{1}
+	must.Succeed(t, s.Repair(forged, batches, outcomes))
+	for _, step := range []struct {
+		repaired uint64
+		gaps     []Gap
+		certain  bool
+	}{{0, []Gap{{1, 1}, {3, 3}}, false}, {3, []Gap{{1, 2}}, false}, {2, []Gap{{1, 1}}, true}} {
+		if step.repaired > 0 {
+			must.Succeed(t, s.Repair(sample(step.repaired)))
+		}
+		if _, certain := s.CertainChild(1); certain != step.certain || !slices.Equal(s.Gaps(), step.gaps) {
+			t.Errorf("after height %d the gaps are %v, and height 2 is certain: %t", step.repaired, s.Gaps(), certain)
+		}
+	}
+	if err := s.Check(1); err != nil || len(s.Gaps()) > 0 {
+		t.Errorf("the true block is still in doubt: %v", err)
+	}
 }

@@ -130,6 +130,8 @@ type storedBlock struct {
 	chain.FinalBlock
 	locations []location
 	outcomes  []byte
+	// repaired is set if it is a bundle's copy, and not the log's.
+	repaired bool
 }
 
 // encodeHead encodes the part of a block's record that comes before the outcomes. The outcomes are left to the caller,

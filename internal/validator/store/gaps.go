@@ -86,6 +86,12 @@ func (l *gapList) firstUpTo(limit uint64) Gap {
 	return Gap{l.gaps[0].First, min(l.gaps[0].Last, limit)}
 }
 
+func (l *gapList) overlaps(heights Gap) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.ContainsFunc(l.gaps, func(gap Gap) bool { return gap.First <= heights.Last && heights.First <= gap.Last })
+}
+
 func (l *gapList) progress() uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -233,7 +239,9 @@ func (s *Store) check(height uint64) (size int, err error) {
 	} else if err != nil {
 		return 0, err
 	}
-	s.gaps.remove(Gap{height, height})
+	if err := s.closeGap(block); err != nil {
+		return 0, err
+	}
 	if s.options.Archive && slices.ContainsFunc(batches, s.isUnsigned) {
 		// The signatures are in a repaired copy, or nowhere.
 		if batches, err = s.RepairedBatches(height); err != nil || slices.ContainsFunc(batches, s.isUnsigned) {

@@ -18,7 +18,9 @@ func (s *Store) Repair(final chain.FinalBlock, batches [][]byte, outcomes []byte
 	if err := s.bundleOf(final.Height).add(final.Height, contents); err != nil {
 		return err
 	}
-	s.gaps.remove(Gap{final.Height, final.Height})
+	if err := s.closeGap(storedBlock{FinalBlock: final, repaired: true}); err != nil && !errors.Is(err, ErrDisowned) {
+		return err
+	}
 	return s.saveGaps()
 }
 
@@ -46,7 +48,7 @@ func (s *Store) readInstead(height uint64, reason error) (storedBlock, [][]byte,
 
 func decodeRepaired(data []byte) (block storedBlock, batches [][]byte, err error) {
 	r := wire.NewReader(data)
-	block = storedBlock{FinalBlock: chain.ReadFinalBlock(r), outcomes: r.Bytes(math.MaxInt)}
+	block = storedBlock{FinalBlock: chain.ReadFinalBlock(r), outcomes: r.Bytes(math.MaxInt), repaired: true}
 	for range block.Batches {
 		batches = append(batches, r.Bytes(math.MaxInt))
 	}

@@ -25,13 +25,27 @@ var small = Options{SegmentSize: 8 << 10}
 // sample makes up a height's block. The store verifies nothing, so nothing is signed.
 func sample(height uint64) (final chain.FinalBlock, batches [][]byte, outcomes []byte) {
 	certificate := &chain.Certificate{Statement: chain.Statement{Kind: chain.Seal}}
-	block := &chain.Block{Header: chain.Header{Height: height}, Validation: certificate}
+	block := &chain.Block{Header: chain.Header{Height: height, Parent: parentOfSample(height)}, Validation: certificate}
 	for i := range height % 4 {
 		batches = append(batches, bytes.Repeat(fmt.Appendf(nil, "batch %d of %d;", i, height), 40))
 		block.Batches = append(block.Batches, sha256.Sum256(batches[i]))
 	}
 	finality := &chain.Finality{Headers: []chain.Header{block.Header, {}}, Validation: certificate, Seal: certificate}
 	return chain.FinalBlock{Block: block, Finality: finality}, batches, fmt.Append(nil, "outcomes of ", height)
+}
+
+var sampleParents sync.Map
+
+func parentOfSample(height uint64) chain.Hash {
+	if height <= 1 {
+		return chain.Hash{}
+	}
+	if known, found := sampleParents.Load(height); found {
+		return known.(chain.Hash)
+	}
+	final, _, _ := sample(height - 1)
+	sampleParents.Store(height, final.Hash())
+	return final.Hash()
 }
 
 func whole(final chain.FinalBlock, batches [][]byte, outcomes []byte) WholeBlock {
@@ -379,7 +393,7 @@ func BenchmarkHeight(b *testing.B) {
 
 func FuzzRecordsOfTheLog(f *testing.F) {
 	final, _, outcomes := sample(3)
-	f.Add(append(storedBlock{final, make([]location, 3), nil}.encodeHead(), outcomes...))
+	f.Add(append(storedBlock{FinalBlock: final, locations: make([]location, 3)}.encodeHead(), outcomes...))
 	f.Add(segmentHeader{5, 1, 2}.encode())
 	f.Add(encodeOffsets([]int64{1, 300}))
 	f.Add(encodeHeld(map[chain.Hash]heldBatch{{1}: {since: 4}}))
