@@ -219,7 +219,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [112](bug-112-a-poll-outvoted-right-clocks.md) | a poll outvoted right clocks, and a day that had ended stayed open | **open** |
 | [113](bug-113-many-members-use-up-claims.md) | a censor with several members' keys can use up a batcher's claims | **open** |
 | [114](bug-114-busy-member-refused.md) | a busy member's trades were refused on a nearly empty ledger | mended |
-| [115](bug-115-priority-with-both-legs.md) | a trade of top priority that had lacked both legs lost its cash | **open** |
+| [115](bug-115-priority-with-both-legs.md) | a trade of top priority that had lacked both legs lost its cash | mended |
 | [116](bug-116-a-part-that-became-cheaper.md) | a part that the buyer could pay for never settled | mended |
 | [117](bug-117-priority-in-a-backlog.md) | priority was ignored when more trades fell due than a cycle takes | mended |
 | [118](bug-118-two-revocations.md) | an agreed trade was cancelled when both sides revoked their keys at once | mended |
@@ -249,13 +249,13 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [142](bug-142-a-fork-taken-for-a-lie.md) | an observer whose chain had handed over took a fork for a lie | mended |
 | [143](bug-143-refused-for-a-held-back-trade.md) | one seller's backlog made a payment between two other members fail | mended |
 | [144](bug-144-no-candidates-between-sweeps.md) | between sweeps, short trades that fitted into a cycle were not all candidates | mended |
-| [145](bug-145-netting-spends-a-parts-other-leg.md) | netting brought a part of top priority one leg, and spent the other | **open** |
+| [145](bug-145-netting-spends-a-parts-other-leg.md) | netting brought a part of top priority one leg, and spent the other | mended |
 | [146](bug-146-a-stale-price-hides-a-part.md) | a part of top priority waited at a stale price, and lost to a normal trade | mended |
 | [147](bug-147-expired-then-rejected.md) | an instruction that had expired was rejected, once its key had been replaced | mended |
 | [148](bug-148-objections-left-no-poll-for-a-jump.md) | after a stall over a day's end, objections left no poll to bear out a jump | mended |
-| [149](bug-149-a-sellers-backlog-delays-others.md) | a seller's backlog delays its buyer's trades with others | **open** |
-| [150](bug-150-no-candidate-loses-its-other-leg.md) | among more short trades than a cycle takes, a DVP with priority can lose its other leg | **open** |
-| [151](bug-151-refused-for-want-of-a-backlog.md) | a due trade is refused for want of one that is left in another member's backlog | **open** |
+| [149](bug-149-a-sellers-backlog-delays-others.md) | a seller's backlog delays its buyer's trades with others | mended |
+| [150](bug-150-no-candidate-loses-its-other-leg.md) | among more short trades than a cycle takes, a DVP with priority can lose its other leg | mended |
+| [151](bug-151-refused-for-want-of-a-backlog.md) | a due trade is refused for want of one that is left in another member's backlog | mended |
 | [152](bug-152-an-ambush-gave-itself-away.md) | the lab's equivocators gave their own fork away | mended |
 | [153](bug-153-twin-behind-a-replaced-key.md) | a draft was called rejected or expired, though its twin had settled | mended |
 | [154](bug-154-twin-behind-a-reused-ref.md) | a twin that had settled was called another instruction, once its ref had been used again | mended |
@@ -269,6 +269,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [162](bug-162-a-fork-hidden-behind-a-handover.md) | an observer that was behind a handover took a fork for a lie | mended |
 | [163](bug-163-a-late-hold-was-dropped.md) | after an outage the gateway dropped a hold, and sent the release that had waited for it | mended |
 | [164](bug-164-an-early-cancellation-freed-a-trade.md) | a cancellation overtook the other side's instruction, which then matched another trade | mended |
+| [169](bug-169-too-many-sources-to-search.md) | a backlog can delay a stranger that very many trades would pay | **open** |
 | [170](bug-170-settled-after-its-give-up.md) | a trade that was first sent days after its give-up time settled | mended |
 | [171](bug-171-the-quicker-observer-was-believed.md) | of a desk's two observers, the one that was cut off gave its old positions | mended |
 | [172](bug-172-a-backup-without-signatures-crawled.md) | an archive took a backup's blocks at a crawl if they lacked desks' signatures | mended |

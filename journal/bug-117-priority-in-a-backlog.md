@@ -11,6 +11,6 @@
 Run again on four real validators, the payment of `top` priority settled in the first cycle of the 30,500, and the normal one waited for cash.
 
 **Cost.** 80 bytes for each dated DVP with priority. A due trade that waits for a seller's backlog uses up a turn of its own member's in each cycle meanwhile.
-So a seller's backlog can now delay its buyer's lesser trades with others, for as long as the seller has more due trades of at least that DVP's priority ahead of it than its turns take. That is [bug 149](bug-149-a-sellers-backlog-delays-others.md), and it caused [bug 143](bug-143-refused-for-a-held-back-trade.md).
+So a seller's backlog could delay its buyer's lesser trades with others, for as long as the seller has more due trades of at least that DVP's priority ahead of it than its turns take. That was [bug 149](bug-149-a-sellers-backlog-delays-others.md), and it caused [bug 143](bug-143-refused-for-a-held-back-trade.md).
 
 **Test.** `TestTheTradeWithPriorityGetsTheCashThoughManyFallDueAtOnce`, `TestALedgerThatUndoesBlocksKeepsToOneThatIsRestoredInABacklog`

@@ -76,10 +76,29 @@ func TestADueTradeKeepsItsOneTryThoughAShortTradeGivesWayToIt(t *testing.T) {
 	}
 }
 
-func TestASellersBacklogDelaysNoTradeBetweenOthers(t *testing.T) {
-	if openbug.Fails(t, 149, "the payment has not settled") {
-		return
+// The payment to member 0 is held back for "dear". The one that needs it falls due a cycle later.
+func TestATradeOfTopPriorityKeepsItsOneTryWhileItsCashIsHeldBack(t *testing.T) {
+	d := newDepository(t)
+	due := d.now + 3000
+	got := behindBacklog(d, due, 20, sale(instruction.DVP, "dear", 3, 1, 9999, 1000_00, instruction.Schedule{Due: due, Priority: instruction.Top}),
+		payment("held back", 1, 0, 100_00, instruction.Schedule{Due: due, Priority: instruction.High}),
+		payment("onward", 0, 77, 1100_00, instruction.Schedule{Due: due + 1000, Priority: instruction.Top}))
+	if !hasLeaf(got, "onward settled") {
+		t.Errorf("%q", got)
 	}
+}
+
+// Member 0 has 1,000, and gets 100 more from the backlog.
+func TestAShortTradeWithPriorityKeepsItsCashWhileTheRestIsInABacklog(t *testing.T) {
+	d := newDepository(t)
+	once := instruction.Schedule{Due: d.now + 3000}
+	if got := behindBacklog(d, once.Due, 20, payment("urgent", 0, 2, 1100_00, urgently), payment("ordinary", 0, 2, 1, once),
+		payment("cash", 3, 0, 100_00, once)); !hasLeaf(got, "urgent settled") {
+		t.Errorf("%q", got)
+	}
+}
+
+func TestASellersBacklogDelaysNoTradeBetweenOthers(t *testing.T) {
 	d := newDepository(t)
 	once := instruction.Schedule{Due: d.now + 3000}
 	if got := behindBacklog(d, once.Due, 2, payment("other", 1, 0, 100_00, once)); !hasLeaf(got, "other settled") {
@@ -88,13 +107,88 @@ func TestASellersBacklogDelaysNoTradeBetweenOthers(t *testing.T) {
 }
 
 func TestADueTradeKeepsItsOneTryWhileItsCashIsInThePayersBacklog(t *testing.T) {
-	if openbug.Fails(t, 151, "onward short of cash") {
-		return
-	}
 	d := newDepository(t)
 	once := instruction.Schedule{Due: d.now + 3000}
 	if got := behindBacklog(d, once.Due, 20, payment("cash", 3, 0, 100_00, once), payment("onward", 0, 77, 1100_00, once)); !hasLeaf(got, "onward settled") {
 		t.Errorf("%q", got)
+	}
+}
+
+// The buyer has 1,000, and its DVP in the backlog is for a cent.
+func TestALesserTradeTakesOnlyWhatTheBacklogLeaves(t *testing.T) {
+	for amount, want := range map[uint64]bool{999_99: true, 1000_00: false} {
+		d := newDepository(t)
+		once := instruction.Schedule{Due: d.now + 3000}
+		if got := behindBacklog(d, once.Due, 2, payment("other", 1, 0, amount, once)); hasLeaf(got, "other") != want {
+			t.Errorf("of %d: %q", amount, got)
+		}
+	}
+}
+
+func TestABuyerThatCanPayForAllItsTradesInABacklogIsNotDelayed(t *testing.T) {
+	d := newDepository(t)
+	once := instruction.Schedule{Due: d.now + 3000}
+	trades := []instruction.Instruction{payment("other", 1, 0, 100_00, once)}
+	for i := range 2 * mostLooks {
+		trades = append(trades, sale(instruction.DVP, fmt.Sprint("ahead too ", i), 3, 1, 1, 1, instruction.Schedule{Due: once.Due, Priority: instruction.Top}))
+	}
+	if got := behindBacklog(d, once.Due, 1, trades...); !hasLeaf(got, "other settled") {
+		t.Errorf("%q", got)
+	}
+}
+
+// More of member 0's deliveries wait for bonds than a cycle takes, and the loan that would bring those is behind them.
+func TestPostponedTradesDoNotKeepOutTheOneThatTheyWaitFor(t *testing.T) {
+	d := newDepository(t)
+	d.Limits.Work = 2
+	top := instruction.Schedule{Due: d.now + 3000, Priority: instruction.Top}
+	trades := []instruction.Instruction{gift("all", 0, 3, 100), payment("spend", 2, 3, 1000_00, instruction.Schedule{}),
+		payment("loan", 0, 2, 1, instruction.Schedule{Due: top.Due}), sale(instruction.DVP, "buy", 3, 2, 1, 1, waits), sale(instruction.FOP, "bonds", 2, 0, 101, 0, waits)}
+	for i := range 40 {
+		trades = append(trades, sale(instruction.FOP, fmt.Sprint("onward ", i), 0, 1, 1, 0, top))
+	}
+	d.block(trades...)
+	got := d.idle(20)
+	for i := range 40 {
+		if !hasLeaf(got, fmt.Sprint("onward ", i, " settled")) {
+			t.Fatalf("%q", got)
+		}
+	}
+}
+
+// The seller keeps its DVP of high priority from ever having a turn, and the DVP is for all that its buyer has.
+func TestABacklogThatNeverEndsHoldsUpOthersOnlyForSoLong(t *testing.T) {
+	d := newDepository(t)
+	d.Limits.Work = 1
+	once := instruction.Schedule{Due: d.now + 2000}
+	entering := []instruction.Instruction{sale(instruction.DVP, "starved", 3, 1, 1, 1000_00, instruction.Schedule{Due: once.Due, Priority: instruction.High}),
+		payment("held back", 1, 2, 1, once)}
+	var got []string
+	for range mostPostponements + 1 {
+		for i := range timetableWork {
+			entering = append(entering, payment(fmt.Sprint("ahead ", d.now, i), 3, 3, 1, instruction.Schedule{Due: d.now + 2000, Priority: instruction.Top}))
+		}
+		d.block(entering...)
+		got, entering = slices.DeleteFunc(append(got, d.block()...), func(leaf string) bool { return strings.HasPrefix(leaf, "ahead") }), nil
+	}
+	if !slices.Equal(got, []string{"held back settled 0 for 1"}) {
+		t.Errorf("%q", got)
+	}
+}
+
+// Nothing in the backlog concerns member 0, but it takes too long to find that out.
+func TestABacklogDelaysNoStrangerThatManyTradesWouldPay(t *testing.T) {
+	if openbug.Fails(t, 169, "the payment has not settled") {
+		return
+	}
+	d := newDepository(t)
+	once := instruction.Schedule{Due: d.now + 3000}
+	trades := []instruction.Instruction{payment("hopeless", 0, 77, 9999_00, urgently), payment("funded", 0, 77, 1, once)}
+	for i := range mostLooks {
+		trades = append(trades, payment(fmt.Sprint("stuck ", i), 77, 0, 99_999_00, waits))
+	}
+	if got := behindBacklog(d, once.Due, 2, trades...); !hasLeaf(got, "funded settled") {
+		t.Errorf("the payment has not settled: %q", got)
 	}
 }
 
@@ -136,10 +230,23 @@ func TestATradeWithPriorityGetsBothLegsFromNettingBetweenSweeps(t *testing.T) {
 }
 
 func TestATradeWithPriorityGetsBothLegsFromNettingAmongMoreShortTradesThanItTakes(t *testing.T) {
-	if openbug.Fails(t, 150, "ordinary settled") {
-		return
-	}
 	d := newDepository(t)
 	d.Limits.Work = 12
 	bothLegsFallDue(t, d)
+}
+
+// The seller has so many deliveries ahead of the DVP that there is no room for it among the candidates.
+func TestATradeWithPriorityThatIsNoCandidateKeepsItsOtherLeg(t *testing.T) {
+	d := newDepository(t)
+	d.Limits.Work = 4
+	dated := instruction.Schedule{Wait: true, Due: d.now + 4000}
+	trades := []instruction.Instruction{payment("all", 1, 2, 1000_00, instruction.Schedule{}), gift("all bonds", 3, 2, 100), payment("ordinary", 1, 2, 100_00, waits),
+		sale(instruction.FOP, "bonds", 2, 3, 200, 0, dated), payment("cash", 0, 1, 100_00, dated)}
+	for i := range 2 * maxFollowWork {
+		trades = append(trades, sale(instruction.DVP, fmt.Sprint("ahead ", i), 3, 77, 2, 9999_00, urgently))
+	}
+	got := amongShortTrades(d, append(trades, sale(instruction.DVP, "urgent", 3, 1, 1, 100_00, urgently))...)
+	if got = append(got, d.idle(200)...); !hasLeaf(got, "urgent settled") {
+		t.Errorf("the normal payment has settled: %t", hasLeaf(got, "ordinary settled"))
+	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // A cycle is the work that the ledger does for open trades when no instruction asks for it. It lapses the trades that
-// are overdue, and nets those that have fallen due together with some that are short. It can take some tenths of a
+// are overdue, and nets those that have fallen due together with some that are short. It can take up to about a
 // second, so it runs only in a block without instructions. Every block of transfers is followed by such a block, its
 // closing block, whose results the transfers' receipts don't need.
 //
@@ -78,37 +78,31 @@ func (l *Ledger) IsLongCycleDue() bool {
 
 func (x *execution) cycle() {
 	r := x.ownRegister()
-	r.lastCycle = x.block.Time
+	r.lastCycle, x.backlog.beforeNetting = x.block.Time, true
 	due := x.takeTimetable()
 	slices.SortFunc(due, byPrecedence)
 	// Netting picks trades by value, and could give another trade what a trade with priority needs. So the due trades
 	// with priority are first tried alone, and so are the short trades that those or a payout have covered.
-	top, due := cutPriority(due, instruction.Top)
-	for _, t := range top {
-		x.tryDue(t, func() bool { return false })
-	}
-	high, due := cutPriority(due, instruction.High)
-	x.tryHigh(high)
-	x.retry(hurriedRetryWork * x.ledger.Limits.Work)
-	gathered := x.gather(due)
-	putOff := x.net(gathered)
-	delayed := x.delayedAmong(slices.Concat(high, gathered))
+	var rest []*trade
 	for _, t := range due {
+		if t.priority == instruction.Normal || x.isNettedFirst(t) {
+			rest = append(rest, t)
+		} else {
+			x.tryDue(t)
+		}
+	}
+	x.retry(hurriedRetryWork * x.ledger.Limits.Work)
+	x.backlog.beforeNetting = false
+	gathered := x.gather(rest)
+	putOff := x.net(gathered.trades)
+	x.backlog.gathered = gathered.has
+	for _, t := range rest {
 		// A trade that doesn't wait has only one try. So if netting has put it off, it stays due until its time is up.
-		if r.trade(t.number) != nil && (t.wait || !putOff[t.number] || x.block.Time > t.lapse) {
-			x.tryDue(t, func() bool { return x.staysDueFor(t, delayed) })
+		if t = r.trade(t.number); t != nil && (t.wait || !putOff[t.number] || x.block.Time > t.lapse) {
+			x.tryDue(t)
 		}
 	}
 	r.examined = r.numbered
-}
-
-// cutPriority cuts the leading trades of one priority from the rest.
-func cutPriority(trades []*trade, priority instruction.Priority) (leading, rest []*trade) {
-	count := 0
-	for count < len(trades) && trades[count].priority == priority {
-		count++
-	}
-	return trades[:count], trades[count:]
 }
 
 // takeTimetable ends the trades that are overdue, and returns those that have fallen due.
@@ -125,10 +119,11 @@ func (x *execution) takeTimetable() (due []*trade) {
 		}
 		pivots[member] = next.successor()
 		if t := r.trade(next.number()); !x.applyDeferred(t) {
-			due = append(due, t)
+			due, x.backlog.inHand[t.number] = append(due, t), true
 		}
 		return 1, true
 	})
+	x.noteBacklog(pivots)
 	return due
 }
 
@@ -136,6 +131,8 @@ func (x *execution) takeTimetable() (due []*trade) {
 type candidates struct {
 	trades []*trade
 	has    map[uint64]bool
+	// followed counts the trades whose credits gatherCovered has seen to.
+	followed int
 }
 
 func (c *candidates) add(t *trade) bool {
@@ -149,18 +146,27 @@ func (c *candidates) add(t *trade) bool {
 // gather chooses a cycle's candidates. It takes all the due trades and all the short trades if they are few enough to
 // net, unless none is due and nothing has changed. Otherwise it takes the due trades, and the trades that follow reaches
 // from three kinds of start: the due trades, the short trades that are new since the last cycle, and, if it is time,
-// those that the sweep passes.
-func (x *execution) gather(due []*trade) []*trade {
-	r, limit := x.register, x.ledger.Limits.Work
-	short, sweeping := x.queues.short.size, x.block.Time >= r.nextSweep
-	if len(due)+short <= candidateWork*limit && (len(due) > 0 || short == 0 || r.changedSinceSweep) {
-		return x.gatherAll(due)
-	}
-	c := &candidates{has: make(map[uint64]bool, len(due))}
+// those that the sweep passes. To those it adds the trades that could change what netting should do with them.
+func (x *execution) gather(due []*trade) *candidates {
+	c, short, limit := &candidates{has: make(map[uint64]bool, len(due))}, x.queues.short.size, x.ledger.Limits.Work
 	for _, t := range due {
 		c.add(t)
 	}
-	work := 0
+	all := len(due)+short <= candidateWork*limit && (len(due) > 0 || short == 0 || x.register.changedSinceSweep)
+	if all {
+		x.gatherAll(c)
+	} else {
+		x.searchFrom(c, due)
+	}
+	if !all || x.isBehind() {
+		x.gatherFurther(c, due, all)
+	}
+	return c
+}
+
+// searchFrom adds what follow reaches from the due trades, from the new short trades and, if it is time, in a sweep.
+func (x *execution) searchFrom(c *candidates, due []*trade) {
+	r, limit, work := x.register, x.ledger.Limits.Work, 0
 	for i := 0; i < len(due) && work < limit; i++ {
 		work += x.follow(c, due[i])
 	}
@@ -173,23 +179,21 @@ func (x *execution) gather(due []*trade) []*trade {
 			work += x.follow(c, newest)
 		}
 	}
-	if sweeping {
+	if x.block.Time >= r.nextSweep {
 		x.sweep(c)
 	}
-	return c.trades
 }
 
-// gatherAll returns the due trades and every short trade, and records that as a complete sweep.
-func (x *execution) gatherAll(due []*trade) []*trade {
-	r, all := x.register, append(make([]*trade, 0, len(due)+x.queues.short.size), due...)
+// gatherAll adds every short trade, and records that as a complete sweep.
+func (x *execution) gatherAll(c *candidates) {
+	r := x.register
 	for key := range x.queues.short.all() {
-		all = append(all, r.trade(key.number()))
+		c.add(r.trade(key.number()))
 	}
 	for member := range r.shares {
 		r.shares[member].unswept = 0
 	}
 	r.changedSinceSweep, r.nextSweep = false, x.block.Time+int64(x.queues.short.size/nettingRate)
-	return all
 }
 
 // sweep calls follow for the next few of each member's short trades, going on from where the last sweep stopped. Once

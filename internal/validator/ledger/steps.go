@@ -14,6 +14,7 @@ type hints struct{ seller, buyer hint }
 
 // advance takes a changed copy of a trade as far as it can go now, and returns its outcome.
 func (x *execution) advance(t *trade, near hints) (instruction.Outcome, instruction.Progress) {
+	t.postponed = postponement{}
 	switch {
 	case t.step == instruction.Unmatched:
 	case t.held != 0:

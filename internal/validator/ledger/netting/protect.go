@@ -22,9 +22,13 @@ func (s *solver) protect() (undecided []int32, changed bool) {
 			s.protected[number] = true
 			return
 		}
+		asked, shared := s.candidates[number].Trade, s.share(number)
 		if s.protected[number] = s.makeRoomFor(number); s.protected[number] {
 			changed = true
-			s.enlarge(number)
+			s.enlarge(number, shared)
+		} else if shared != (Size{}) {
+			s.resize(&s.candidates[number].Securities, asked.Securities.Quantity)
+			s.resize(&s.candidates[number].Cash, asked.Cash.Quantity)
 		}
 		if s.exhausted() {
 			undecided = append(undecided, number)
@@ -102,33 +106,45 @@ func (r *ration) spend(member uint32, take bool) bool {
 	return r.spent[member] <= r.each
 }
 
+// share lets a claim for one trade's part count on what earlier claims keep in its positions, and returns how much that is.
+// A claim is only the most that its trades might use. Say that one keeps all of a seller's 140 bonds and uses 100. If a
+// second found no room for that reason, nothing would keep its buyer's cash for the other 40.
+func (s *solver) share(number int32) (shared Size) {
+	if claim := &s.candidates[number]; claim.Whole != (Size{}) {
+		shared = Size{s.claimed[claim.Securities.From], s.claimed[claim.Cash.From]}
+		s.resize(&claim.Securities, max(claim.Securities.Quantity-shared.Securities, 0))
+		s.resize(&claim.Cash, max(claim.Cash.Quantity-shared.Cash, 0))
+	}
+	return shared
+}
+
+// resize changes a leg of a claim that is not in the set.
+func (s *solver) resize(leg *Leg, quantity int64) { s.best[leg.To], leg.Quantity = quantity, quantity }
+
 // enlarge lets a claim that is in the set grow, since the trades that it stands for may need more. A claim for one
 // trade's part takes no more than that part could use, or it would put off payments that the buyer can well afford.
-func (s *solver) enlarge(number int32) {
+func (s *solver) enlarge(number int32, shared Size) {
 	switch claim := &s.candidates[number]; {
 	case claim.Standing != Claim:
 	case claim.Whole == Size{}:
 		s.enlargeLeg(number, &claim.Cash, math.MaxInt64)
 	default:
 		s.enlargeLeg(number, &claim.Securities, claim.Whole.Securities)
-		s.enlargeLeg(number, &claim.Cash, claim.Whole.priceOf(claim.Securities.Quantity))
+		s.enlargeLeg(number, &claim.Cash, claim.Whole.priceOf(claim.Securities.Quantity+shared.Securities))
 	}
 }
 
 // enlargeLeg makes one leg of a claim as large as it can be, up to a limit.
 func (s *solver) enlargeLeg(number int32, leg *Leg, limit int64) {
-	resize := func(quantity int64) {
-		s.best[leg.To], leg.Quantity = quantity, quantity
-	}
-	for found := leg.moves(); found && leg.Quantity < limit; {
+	for found := true; found && leg.Quantity < limit; {
 		s.flip(number)
 		has := min(s.net[leg.From], limit)
 		if found = has < min(s.best[leg.From], limit); found {
-			resize(has + 1)
+			s.resize(leg, has+1)
 			found = s.makeRoomFor(number)
 		}
 		if !found {
-			resize(has)
+			s.resize(leg, has)
 			s.flip(number)
 		}
 	}

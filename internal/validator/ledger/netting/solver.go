@@ -25,6 +25,8 @@ type solver struct {
 	ration *ration
 	// net is what the set leaves in each position, and best is the most that it could leave, given what is fixed.
 	net, best []int64
+	// claimed is what the claims in the set keep in each position.
+	claimed []int64
 	// trail lists the trades that are fixed.
 	trail []decision
 	// steps is what the search in hand may still spend.
@@ -51,6 +53,7 @@ func newSolver(candidates []Candidate, balances []int64) *solver {
 		}
 	}
 	s.best, s.debits, s.credits = slices.Clone(s.net), make([][]int32, len(s.net)), make([][]int32, len(s.net))
+	s.claimed = make([]int64, len(s.net))
 	for _, number := range withinReach(trades, balances) {
 		for leg := range s.candidates[number].moving {
 			s.debits[leg.From], s.credits[leg.To] = append(s.debits[leg.From], number), append(s.credits[leg.To], number)
@@ -149,8 +152,12 @@ func (s *solver) mayFlip(number int32) bool {
 }
 
 // takeProtected takes the protected trades that debit a position before a rival. A claim is not taken in this way, since
-// only its own search finds how much it should have.
+// only its own search finds how much it should have. A claim for a part passes nothing over: what it keeps stays in the
+// position, and the retries hand that out in order.
 func (s *solver) takeProtected(position, rival int32) bool {
+	if s.candidates[rival].Whole != (Size{}) {
+		return true
+	}
 	for _, ahead := range s.debits[position] {
 		standing := s.candidates[ahead].Standing
 		if ahead == rival || standing == Ordinary {
@@ -181,6 +188,9 @@ func (s *solver) dropRivals(position, number int32) bool {
 func (s *solver) flip(number int32) {
 	s.taken[number] = !s.taken[number]
 	s.candidates[number].book(s.net, s.taken[number])
+	if s.candidates[number].Standing == Claim {
+		s.candidates[number].book(s.claimed, !s.taken[number])
+	}
 }
 
 // fix keeps a trade in the set, or out of it.
