@@ -37,6 +37,16 @@ func (u Use) Known() bool { return u.By != nil || !u.NewUntil.IsZero() }
 // desk can't say. A ref counts as new only if a node of the desk's own, or nodes with a third of stake, remember that
 // far back and know of no use. On a network that has ever forgotten a ref, only an archive remembers everything.
 func (c *Client) Uses(ctx context.Context, signer instruction.Signer, refs []string, since time.Time) (map[string]Use, error) {
+	return c.searchRefs(ctx, refs, func(ctx context.Context, n *Connection, refs []string) (map[string]Use, error) {
+		return n.uses(ctx, signer, refs, since)
+	})
+}
+
+// A refQuestion asks one node about some refs.
+type refQuestion func(ctx context.Context, n *Connection, refs []string) (map[string]Use, error)
+
+// searchRefs puts a question about any number of refs to credible nodes. If it fails, it still returns what is known.
+func (c *Client) searchRefs(ctx context.Context, refs []string, question refQuestion) (map[string]Use, error) {
 	const refsPerCall, callsAtOnce = 1024, 4
 	var mutex sync.Mutex
 	uses := map[string]Use{}
@@ -44,7 +54,7 @@ func (c *Client) Uses(ctx context.Context, signer instruction.Signer, refs []str
 	calls.SetLimit(callsAtOnce)
 	for some := range slices.Chunk(refs, refsPerCall) {
 		calls.Go(func() error {
-			found, err := untilAnswered(ctx, func() (map[string]Use, error) { return c.askForUses(ctx, signer, some, since) })
+			found, err := untilAnswered(ctx, func() (map[string]Use, error) { return c.askForUses(ctx, some, question) })
 			mutex.Lock()
 			defer mutex.Unlock()
 			maps.Copy(uses, found)
@@ -54,15 +64,11 @@ func (c *Client) Uses(ctx context.Context, signer instruction.Signer, refs []str
 	return uses, calls.Wait()
 }
 
-func (c *Client) askForUses(ctx context.Context, signer instruction.Signer, refs []string, since time.Time) (map[string]Use, error) {
+func (c *Client) askForUses(ctx context.Context, refs []string, question refQuestion) (map[string]Use, error) {
 	search := &refSearch{client: c, refs: refs, said: map[stake.Index]map[string]Use{}, uses: map[string]Use{}}
-	ask := func(ctx context.Context, n *Connection) (map[string]Use, error) {
-		return n.uses(ctx, signer, refs, since)
-	}
-	if err := (&canvass[map[string]Use]{timeout: queryTimeout, ask: ask, hear: search.hear}).run(ctx, c); err != nil {
-		return nil, err
-	}
-	return search.uses, nil
+	ask := func(ctx context.Context, n *Connection) (map[string]Use, error) { return question(ctx, n, refs) }
+	err := (&canvass[map[string]Use]{timeout: queryTimeout, ask: ask, hear: search.hear}).run(ctx, c)
+	return search.uses, err
 }
 
 // A refSearch works out what is known of some refs from what each node has said.
@@ -127,7 +133,7 @@ func (n *Connection) uses(ctx context.Context, signer instruction.Signer, refs [
 	uses := map[string]Use{}
 	for _, status := range response.Statuses {
 		if searched := status.Unused; searched != nil && searched.SinceMs <= max(since.UnixMilli(), 0) {
-			uses[status.Ref] = Use{NewUntil: time.UnixMilli(max(searched.UntilMs-1, int64(n.client.options.Genesis.Time), 1))}
+			uses[status.Ref] = Use{NewUntil: n.endOf(searched)}
 		}
 		if proof := proofIn(status); len(proof) > 0 {
 			r, err := n.receiptOfRef(ctx, proof, signer.Member, status.Ref)
@@ -138,6 +144,11 @@ func (n *Connection) uses(ctx context.Context, signer instruction.Signer, refs [
 		}
 	}
 	return uses, nil
+}
+
+// endOf returns the last moment of a span that a node has searched.
+func (n *Connection) endOf(searched *v1.Span) time.Time {
+	return time.UnixMilli(max(searched.UntilMs-1, int64(n.client.options.Genesis.Time), 1))
 }
 
 // usedRef reports whether a receipt is of the instruction that used a sender's ref. Other things have true receipts

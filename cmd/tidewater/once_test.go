@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -25,11 +26,13 @@ import (
 
 var sequences = flag.Int("sequences", refsInAWorld, "how many random sequences of sending one ref to play; -parallel says how many networks run at once")
 
-const refsInAWorld, stepsInASequence = 25, 5
+// Besides its refsInAWorld, a world has reusedRefs that the desk also uses for other terms.
+const refsInAWorld, reusedRefs, stepsInASequence = 25, 4, 5
 
 // The real commands and the real gateway send each ref again and again, in random ways, to real nodes that forget refs
 // after a second. Whatever the desk says is true, and so no ref may move assets twice. That holds however the steps
 // happen to be timed, so a busy machine can't fail the test, and a seed repeats the choices but not the timing.
+// Nor may a command deny a transfer that had settled before the command began.
 // The first world stalls, the second begins before its --new-since, and the third is steady: -sequences 75 plays all three.
 func TestARefMovesAssetsAtMostOnceHoweverItIsSent(t *testing.T) {
 	t.Parallel()
@@ -40,9 +43,13 @@ func TestARefMovesAssetsAtMostOnceHoweverItIsSent(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, seed)
 			played := w.play()
-			for quantity, heights := range w.movements() {
-				if moved.Add(1); len(heights) > 1 {
-					t.Errorf("a ref moved assets at the heights %v, after\n%s", heights, strings.Join(played[quantity-1].log, ""))
+			for quantity, receipts := range w.movements() {
+				s, first := played[quantity-1], receipts[0]
+				if moved.Add(1); len(receipts) > 1 {
+					t.Errorf("a ref moved assets at the heights %d and %d, after\n%s", first.Height, receipts[1].Height, strings.Join(s.log, ""))
+				}
+				if first.Height <= s.deniedAt && first.Instruction.TermsButStamp() == s.terms().TermsButStamp() {
+					t.Errorf("what settled at height %d was denied after height %d, in\n%s", first.Height, s.deniedAt, strings.Join(s.log, ""))
 				}
 			}
 		})
@@ -97,7 +104,7 @@ func (w *world) nodes(setUp int) string {
 
 func (w *world) play() (played []*sequence) {
 	random := rand.New(rand.NewPCG(w.seed, 0))
-	for number := uint64(1); number <= refsInAWorld; number++ {
+	for number := uint64(1); number <= refsInAWorld+reusedRefs; number++ {
 		played = append(played, &sequence{world: w, random: rand.New(rand.NewPCG(w.seed, number)), ref: fmt.Sprint("R", number), quantity: number})
 	}
 	if w.seed%2 == 1 {
@@ -219,20 +226,20 @@ func (w *world) startGateway(flags string) {
 	w.stopGateway = func() { cancel(); running.Wait() }
 }
 
-// movements returns the heights at which each quantity of the bond has moved. A ref is known by its quantity, since a
+// movements returns the receipts by which each quantity of the bond has moved. A ref is known by its quantity, since a
 // gateway may send it under another name.
-func (w *world) movements() map[uint64][]uint64 {
+func (w *world) movements() map[uint64][]*receipt.Receipt {
 	node := client.Node{Address: w.chain.Nodes[0].Address, Name: w.chain.Genesis.Validators[0].Name, Own: true}
 	c := must.Get(client.New(client.Options{Genesis: w.chain.Genesis, Nodes: []client.Node{node}, OnlyNodes: true}))
 	defer c.Close()
-	heights, last := map[uint64][]uint64{}, must.Get(c.Final(w.Context())).Height
+	receipts, last := map[uint64][]*receipt.Receipt{}, must.Get(c.Final(w.Context())).Height
 	must.Do(c.History(w.Context(), ledgertest.Signer(1, 0), client.Cursor{Height: 1}, last, func(r *receipt.Receipt, _ client.Cursor) error {
 		if quantity := r.Moved().Quantity; quantity > 0 {
-			heights[quantity] = append(heights[quantity], r.Height)
+			receipts[quantity] = append(receipts[quantity], r)
 		}
 		return nil
 	}))
-	return heights
+	return receipts
 }
 
 // A sequence is all that a desk with two machines does with one ref.
@@ -254,7 +261,9 @@ type sequence struct {
 	signed [][]byte
 	// posted means that a gateway has been given the ref.
 	posted bool
-	log    []string
+	// deniedAt is the height that was final when the last command began which said that the transfer had moved nothing.
+	deniedAt uint64
+	log      []string
 }
 
 func (s *sequence) play() {
@@ -266,6 +275,10 @@ func (s *sequence) play() {
 	s.books = [2]string{s.newPath(), s.newPath()}
 	ways := []func(){s.sendPlainly, s.sendFile, s.draft, s.signOnly, s.cosign, s.sendWritten}
 	switch {
+	case s.quantity > refsInAWorld:
+		s.exclusive = false
+		s.reuseASettledRef()
+		ways = []func(){s.sendPlainly, s.sendFile, s.reuse}
 	case s.steady() && s.random.IntN(3) == 0:
 		s.exclusive = true
 		s.postdateASecondCopy()
@@ -309,6 +322,25 @@ func (s *sequence) letAPostdatedDraftLapse() {
 	s.cosignAs(s.newPath()+" --postdate", s.onFirstMachine()+" --renew")
 }
 
+// reuseASettledRef has the first machine note a signing time, a standby send the transfer, and other terms use its ref.
+func (s *sequence) reuseASettledRef() {
+	s.withArchive = true
+	s.run(s.transfer() + s.onFirstMachine() + " --sign-only")
+	for range stepsInASequence {
+		if _, ok := s.run(s.transfer() + " --key " + s.dir + "/1.key --stamps " + s.newPath()); ok {
+			break
+		}
+	}
+	s.awaitForgetting()
+	s.reuse()
+}
+
+// reuse sends a payment under the ref, with a signing time of the desk's own.
+func (s *sequence) reuse() {
+	stamp := time.Now().Add(time.Duration(s.random.IntN(2)) * time.Hour).Format(time.RFC3339Nano)
+	s.run("pay --from 1/0 --to 2/7 --currency USD --amount 1 --ref " + s.ref + " --stamp " + stamp + " --key " + s.dir + "/1.key --stamps " + s.newPath())
+}
+
 func (s *sequence) onFirstMachine() string {
 	return " --key " + s.dir + "/1.key --stamps " + s.books[0]
 }
@@ -316,9 +348,12 @@ func (s *sequence) onFirstMachine() string {
 // pause waits for a moment, or more often until the ledger has just forgotten all that has happened so far.
 func (s *sequence) pause() {
 	time.Sleep(time.Duration(s.random.IntN(200)) * time.Millisecond)
-	if s.random.IntN(3) == 0 {
-		return
+	if s.random.IntN(3) > 0 {
+		s.awaitForgetting()
 	}
+}
+
+func (s *sequence) awaitForgetting() {
 	remembered := func() replica.Span {
 		_, _, span, _ := s.chain.Nodes[0].Ledger().Search(1, s.ref, false)
 		return span
@@ -381,13 +416,29 @@ func (s *sequence) asWriter() string {
 	return flags
 }
 
-func (s *sequence) sendPlainly() { s.run(s.transfer() + s.asSender()) }
+// terms are those of the command that transfer returns.
+func (s *sequence) terms() *instruction.Instruction {
+	from, to := instruction.Account{Member: 1, ID: "0"}, instruction.Account{Member: 2, ID: "7"}
+	return &instruction.Instruction{Kind: instruction.FOP, Ref: s.ref, From: from, To: to, ISIN: apitest.Bond, Quantity: s.quantity}
+}
+
+var denial = regexp.MustCompile(`refused: |rejected: |1 refused|1 rejected`)
+
+// send runs a command that sends the transfer, and notes whether the answer is that it has moved nothing.
+func (s *sequence) send(line string) {
+	height := s.chain.Nodes[0].Ledger().Final().Height
+	if output, _ := s.run(line); denial.MatchString(output + s.log[len(s.log)-1]) {
+		s.deniedAt = height
+	}
+}
+
+func (s *sequence) sendPlainly() { s.send(s.transfer() + s.asSender()) }
 
 func (s *sequence) sendFile() {
 	path := filepath.Join(s.newPath(), "lines.csv")
 	lines := fmt.Sprintf("ref,kind,from_member,from_account,to_member,to_account,isin,quantity\n%s,FOP,1,0,2,7,%s,%d\n", s.ref, apitest.Bond, s.quantity)
 	must.Do(os.WriteFile(path, []byte(lines), 0o600))
-	s.run("submit " + path + s.asSender())
+	s.send("submit " + path + s.asSender())
 }
 
 func (s *sequence) draft() {

@@ -86,38 +86,35 @@ func (s *signing) signAfter(err error) error {
 }
 
 // transfer sends an instruction, and returns its first receipt. The answer may be a refusal or a rejection though
-// the same instruction has settled with another signing time. transfer then sends it again with that time, and gets the
-// original receipt. Otherwise the desk would think that its instruction had failed, and send it again under a new ref.
+// the same instruction has settled with another signing time. transfer then returns the original receipt. Otherwise the
+// desk would think that its instruction had failed, and send it again under a new ref.
 func (d *delivery) transfer(ctx context.Context, c *client.Client, in *instruction.Instruction) (*receipt.Receipt, error) {
 	r, refusal := c.Instruct(ctx, in)
-	refused, mayHaveTwin := stamps.MayHaveTwin(in, r, refusal)
-	switch {
-	case !mayHaveTwin:
-		return r, refusal
-	case d.signing == nil:
-		return d.lookUpTwin(ctx, c, refused, r, refusal)
-	}
-	changed, err := d.signing.stamper.Reconcile(ctx, refused)
-	if err := d.signing.signAfter(err); err != nil {
-		return nil, err
-	}
-	if len(changed) == 0 {
+	if !stamps.MayHaveTwin(r, refusal) {
 		return r, refusal
 	}
-	return c.Instruct(ctx, in)
-}
-
-// lookUpTwin is for a draft, which can't be signed again with another signing time. It returns the receipt of the same
-// instruction with another, if there is one, and otherwise the draft's own answer.
-func (d *delivery) lookUpTwin(ctx context.Context, c *client.Client, draft stamps.Refused, r *receipt.Receipt, refusal error) (*receipt.Receipt, error) {
-	twins, err := stamps.Stamper{Client: c, Signers: d.cosigners}.Twins(ctx, draft)
+	found, err := d.findTwin(ctx, c, in)
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("%w. But %w", cmp.Or(refusal, whyUnmoved(r)), err)
-	case twins[0] != nil:
-		return twins[0], nil
+		return nil, err
+	case found.Twin != nil:
+		return found.Twin, nil
+	case found.Doubt != nil && d.signing == nil:
+		return nil, fmt.Errorf("%w. But %w", cmp.Or(refusal, whyUnmoved(r)), found.Doubt)
+	case found.Doubt != nil:
+		return nil, found.Doubt
 	}
 	return r, refusal
+}
+
+// findTwin also signs the instruction again with its twin's signing time, unless it is a draft, whose keys are not all
+// at hand.
+func (d *delivery) findTwin(ctx context.Context, c *client.Client, in *instruction.Instruction) (stamps.Finding, error) {
+	if d.signing == nil {
+		return stamps.Stamper{Client: c, Signers: d.cosigners}.Twins(ctx, in)[0], nil
+	}
+	findings, err := d.signing.stamper.Reconcile(ctx, in)
+	return findings[0], d.signing.signAfter(err)
 }
 
 func whyUnmoved(r *receipt.Receipt) error {

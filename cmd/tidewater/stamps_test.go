@@ -367,6 +367,27 @@ func TestATwinIsNotDeniedBecauseOtherTermsHaveUsedItsRefSince(t *testing.T) {
 	settleAndForget(t, archive, chain.Nodes...)
 	stamp := " --stamp " + time.Now().Add(time.Hour).UTC().Format(time.RFC3339)
 	expect("transfer --ref A "+fiveOfTheBond+" --quantity 6"+stamp+archive+newBook(t), "outcome settled", "")
-	expect("cosign A.draft --submit --key 1.key"+archive, "", "may have settled with another stamp")
-	expect("transfer --ref A "+fiveOfTheBond+archive, "", "may have settled with another stamp")
+	const twin = "quantity 5"
+	expect("cosign A.draft --submit --key 1.key"+archive, twin, "")
+	expect("transfer --ref A "+fiveOfTheBond+archive, twin, "")
+	expect("transfer --ref A "+fiveOfTheBond+archive+newBook(t), twin, "") // It takes the other terms' signing time.
+	expect("transfer --ref A "+fiveOfTheBond+" --quantity 7"+archive+newBook(t), "outcome ref already used", "refused")
+}
+
+// The relay has forgotten the twin of line 2, and so can't rule one out. It remembers the twin of line 3.
+func TestALineWhoseTwinIsUnknownHidesNoOtherAnswerAndStopsAFileInOrder(t *testing.T) {
+	chain := apitest.StartWithArchives(t, 2, 1, forgetful)
+	expect, relay := openDeskOn(t, chain), ownNode(chain, 1)+" --timeout 3s"
+	settleAndForget(t, ownNode(chain, 0), chain.Nodes...)
+	stamp := func(ahead time.Duration) string { return time.Now().Add(ahead).UTC().Format(time.RFC3339) }
+	expect("transfer --ref A "+fiveOfTheBond+" --quantity 6 --stamp "+stamp(time.Hour)+relay, "outcome settled", "")
+	expect("transfer --ref B "+fiveOfTheBond+" --stamp "+stamp(time.Hour)+relay, "outcome settled", "")
+	lines := "ref,kind,from_member,from_account,to_member,to_account,isin,quantity,stamp\n"
+	for _, ref := range []string{"A", "B", "C"} {
+		lines += ref + ",FOP,1,0,2,7," + apitest.Bond + ",5," + stamp(2*time.Hour) + "\n"
+	}
+	must.Do(os.WriteFile("lines.csv", []byte(lines), 0o600))
+	expect("submit lines.csv --key 1.key --in-order"+relay, "0 settled, 0 open, 0 refused, 0 rejected, 3 unknown", "nothing after line 2 was sent")
+	expect("submit lines.csv --key 1.key"+relay, "2 settled, 0 open, 0 refused, 0 rejected, 1 unknown", "may have settled with another stamp")
+	expect("submit lines.csv --key 1.key --in-order"+ownNode(chain, 0), "3 settled", "")
 }

@@ -13,7 +13,7 @@ func TestATwinIsSoughtAfterARejectionWhoseGroundsMayBeNew(t *testing.T) {
 		{Nodes: 2, Field: "stamp", Problem: "is ahead of the chain, like too many others of this sender's: check the clock"}: true,
 		{Nodes: 2, Field: "to_member", Problem: "9 is not a member"}:                                                         false,
 	} {
-		if _, sought := MayHaveTwin(nil, nil, &rejection); sought != want {
+		if sought := MayHaveTwin(nil, &rejection); sought != want {
 			t.Errorf("%v: sought is %t", &rejection, sought)
 		}
 	}

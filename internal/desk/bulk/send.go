@@ -47,40 +47,48 @@ type Answer struct {
 // Send signs and submits the lines, and passes on each answer as it comes, on the caller's goroutine. If it fails, the
 // lines without an answer may still settle.
 func Send(ctx context.Context, c *client.Client, lines []Line, options Options, each func(Answer) error) error {
-	// held are the answers that a twin could have caused or outlived, and refused their instructions. This same file
-	// may have used those refs, sent from another machine with other signing times. So the answers are held back until
-	// Reconcile has found out, and the lines whose signing times it corrects have been sent again.
+	// held are the answers that a twin could have caused or outlived. This same file may have used those refs, sent from
+	// another machine with other signing times. To find out takes a block, so that is done for all at the end, unless
+	// the next line waits for it.
 	var held []Answer
-	var refused []stamps.Refused
-	stamp := func(next int) error { return stampAhead(ctx, lines, next, options) }
-	err := send(ctx, c, lines, options, stamp, func(answer Answer) error {
-		in, mayHaveTwin := stamps.MayHaveTwin(&lines[answer.Index].Instruction, answer.Receipt, answer.Err)
-		if !mayHaveTwin {
-			return cmp.Or(each(answer), options.mustStopAt(lines, answer))
+	var doubt error
+	passOn := func(answer Answer) error {
+		if doubt == nil && errors.Is(answer.Err, stamps.ErrTwinUnknown) {
+			doubt = answer.Err
 		}
-		held, refused = append(held, answer), append(refused, in)
+		return cmp.Or(each(answer), options.mustStopAt(lines, answer))
+	}
+	err := send(ctx, c, lines, options, func(answer Answer) error {
+		switch {
+		case !stamps.MayHaveTwin(answer.Receipt, answer.Err):
+			return passOn(answer)
+		case options.InOrder:
+			return reconcile(ctx, lines, []Answer{answer}, options, passOn)
+		}
+		held = append(held, answer)
 		return nil
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		err = reconcile(ctx, lines, held, options, passOn)
 	}
-	asking, cancel := context.WithTimeout(ctx, options.Patience)
+	return cmp.Or(err, doubt)
+}
+
+// reconcile passes on each answer, or in its place the receipt of the line's twin, or the doubt whether there is one.
+func reconcile(ctx context.Context, lines []Line, held []Answer, options Options, each func(Answer) error) error {
+	refused := make([]*instruction.Instruction, len(held))
+	for i, answer := range held {
+		refused[i] = &lines[answer.Index].Instruction
+	}
+	ctx, cancel := context.WithTimeout(ctx, options.Patience)
 	defer cancel()
-	changed, err := options.Stamper.Reconcile(asking, refused...)
-	if err != nil {
-		return err
-	}
-	var again []Line
-	for _, at := range changed {
-		again = append(again, lines[held[at].Index])
-	}
-	err = send(ctx, c, again, options, func(int) error { return nil }, func(answer Answer) error {
-		first := &held[changed[answer.Index]]
-		first.Receipt, first.Err = answer.Receipt, answer.Err
-		return nil
-	})
+	findings, err := options.Stamper.Reconcile(ctx, refused...)
 	for i := 0; i < len(held) && err == nil; i++ {
-		err = each(held[i])
+		answer := held[i]
+		if found := findings[i]; found.Twin != nil || found.Doubt != nil {
+			answer.Receipt, answer.Err = found.Twin, found.Doubt
+		}
+		err = each(answer)
 	}
 	return err
 }
@@ -101,9 +109,8 @@ func (o Options) window() int {
 	return maxWindow
 }
 
-// send signs and submits the lines, with at most a window of them unanswered at once, and passes on each answer. It
-// calls prepare before it signs each line.
-func send(ctx context.Context, c *client.Client, lines []Line, options Options, prepare func(next int) error, each func(Answer) error) error {
+// send signs and submits the lines, with at most a window of them unanswered at once, and passes on each answer.
+func send(ctx context.Context, c *client.Client, lines []Line, options Options, each func(Answer) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	window := options.window()
@@ -111,7 +118,7 @@ func send(ctx context.Context, c *client.Client, lines []Line, options Options, 
 	silence, ticks := time.NewTimer(options.Patience), time.Tick(progressInterval)
 	for sent, answered := 0, 0; answered < len(lines); {
 		for ; sent < min(answered+window, len(lines)); sent++ {
-			if err := prepare(sent); err != nil {
+			if err := stampAhead(ctx, lines, sent, options); err != nil {
 				return err
 			}
 			index, in := sent, lines[sent].Instruction

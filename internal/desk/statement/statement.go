@@ -8,6 +8,7 @@ package statement
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
@@ -35,9 +36,17 @@ type AccountStatement struct {
 	Waiting       []Unsettled `json:"waiting"`
 	WaitingHeight uint64      `json:"waiting_height"`
 
-	// expired has the encoded terms of each instruction in Failed that expired.
-	expired map[string]bool
+	// fates has the instructions of the period so far, by the hash of their terms without the signing time.
+	fates map[[sha256.Size]byte]fate
 }
+
+// A fate says whether any copy of an instruction has used its ref.
+type fate uint8
+
+const (
+	wasKeptOut fate = iota + 1
+	gotIn
+)
 
 // A Movement is one change to one position.
 type Movement struct {
@@ -65,7 +74,7 @@ func Draw(ctx context.Context, c *client.Client, signer instruction.Signer, from
 	if s.FromHeight > s.ToHeight+1 {
 		return nil, fmt.Errorf("it would start at height %d and end at %d", s.FromHeight, s.ToHeight)
 	}
-	s.Movements, s.Failed, s.expired = []Movement{}, []Unsettled{}, map[string]bool{}
+	s.Movements, s.Failed, s.fates = []Movement{}, []Unsettled{}, map[[sha256.Size]byte]fate{}
 	var later []Movement
 	err = c.History(ctx, signer, client.Cursor{Height: s.FromHeight}, newest.Height, func(r *receipt.Receipt, _ client.Cursor) error {
 		if r.Height <= s.ToHeight {
@@ -135,21 +144,25 @@ func awaitBlockFrom(ctx context.Context, c *client.Client, moment time.Time) err
 	}
 }
 
+// note adds a receipt of the period. A copy that has expired, or has found its ref taken, is no failure if the same
+// instruction got in otherwise, with whatever signing time.
 func (s *AccountStatement) note(r *receipt.Receipt) {
 	s.Movements = append(s.Movements, MovementsOf(r, s.Member)...)
-	terms := string(r.Instruction.AppendTerms(nil))
-	// An earlier copy of this instruction expired. This receipt is of a later copy, so that failure no longer counts.
-	if s.expired[terms] {
-		delete(s.expired, terms)
+	terms, keptOut := r.Instruction.TermsButStamp(), r.Outcome == instruction.Expired || r.Outcome == instruction.RefUsed
+	hash := sha256.Sum256([]byte(terms))
+	switch fate := s.fates[hash]; {
+	case fate == gotIn && keptOut:
+		return
+	case fate == wasKeptOut: // This receipt is of a later copy, so the earlier failure no longer counts.
 		s.Failed = slices.DeleteFunc(s.Failed, func(u Unsettled) bool { return u.terms == terms })
 	}
-	if !r.Outcome.Refused() {
+	if s.fates[hash] = gotIn; !r.Outcome.Refused() {
 		return
 	}
 	failed := unsettled(&r.Instruction, s.Member, r.Outcome, r.Progress)
 	failed.Height, failed.Time = r.Height, time.UnixMilli(int64(r.Time)).UTC()
-	if r.Outcome == instruction.Expired {
-		failed.terms, s.expired[terms] = terms, true
+	if keptOut {
+		failed.terms, s.fates[hash] = terms, wasKeptOut
 	}
 	s.Failed = append(s.Failed, failed)
 }

@@ -35,7 +35,7 @@ func TestAMatchedTradeCountsOnce(t *testing.T) {
 }
 
 func TestACopyThatExpiredIsNoFailureIfAnotherGotIn(t *testing.T) {
-	s := &AccountStatement{Member: 1, expired: map[string]bool{}}
+	s := &AccountStatement{Member: 1, fates: map[[32]byte]fate{}}
 	note := func(ref string, amount uint64, outcome instruction.Outcome) {
 		in := instruction.Instruction{Kind: instruction.Pay, Ref: ref, From: instruction.Account{Member: 1, ID: "1"}, Currency: "USD", Amount: amount}
 		s.note(&receipt.Receipt{Block: new(receipt.Block), Instruction: in, Outcome: outcome})
@@ -48,5 +48,24 @@ func TestACopyThatExpiredIsNoFailureIfAnotherGotIn(t *testing.T) {
 	note("late twice", 3, instruction.Expired)
 	if len(s.Failed) != 2 || s.Failed[0].Ref != "corrected" || s.Failed[1].Ref != "late twice" {
 		t.Errorf("these are said to have failed: %+v", s.Failed)
+	}
+}
+
+func TestACopyIsNoFailureIfItsTwinGotIn(t *testing.T) {
+	for _, outcomes := range [][]instruction.Outcome{
+		{instruction.Expired, instruction.Settled}, {instruction.Settled, instruction.RefUsed},
+		{instruction.Expired, instruction.Unmatched, instruction.RefUsed}, {instruction.RefUsed, instruction.Settled},
+	} {
+		s := &AccountStatement{Member: 1, fates: map[[32]byte]fate{}}
+		in := instruction.Instruction{Kind: instruction.Pay, Ref: "A", From: instruction.Account{Member: 1, ID: "1"}, Currency: "USD", Amount: 1}
+		for _, outcome := range outcomes {
+			in.Stamp++
+			s.note(&receipt.Receipt{Block: new(receipt.Block), Instruction: in, Outcome: outcome})
+		}
+		in.Amount = 2
+		s.note(&receipt.Receipt{Block: new(receipt.Block), Instruction: in, Outcome: instruction.RefUsed})
+		if len(s.Failed) != 1 || s.Failed[0].Quantity != 2 {
+			t.Errorf("after %v, these are said to have failed: %+v", outcomes, s.Failed)
+		}
 	}
 }

@@ -26,8 +26,8 @@ type Unsettled struct {
 	Height uint64    `json:"height"`
 	Time   time.Time `json:"time"`
 
-	// terms are the instruction's encoded terms. They are kept only if it expired, to recognise a later copy that
-	// reached the ledger in time.
+	// terms are the instruction's encoded terms, without its signing time. They are kept only if it expired or found
+	// its ref taken, to recognise a later copy that got in.
 	terms string
 }
 

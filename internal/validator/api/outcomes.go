@@ -29,7 +29,7 @@ func (s *Server) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*
 	}
 	response := &v1.GetStatusResponse{FinalHeight: s.backend.Ledger.Final().Height}
 	response.Statuses, err = s.await(ctx, request.WaitMs, request.StepsAfterHeight, len(request.Refs), func(i int, last *v1.InstructionStatus) (*v1.InstructionStatus, error) {
-		return s.lookUp(name{token.Member, request.Refs[i]}, last)
+		return s.lookUp(name{token.Member, request.Refs[i]}, request.NthUse, last)
 	})
 	if err := cmp.Or(err, s.authorise(token)); err != nil { // The key may have been replaced during the wait.
 		return nil, err
@@ -38,8 +38,8 @@ func (s *Server) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*
 }
 
 // lookUp returns the status of a ref. It asks about the stages in the order that instructions pass through them, so
-// that an instruction that moves on meanwhile is still found.
-func (s *Server) lookUp(of name, last *v1.InstructionStatus) (*v1.InstructionStatus, error) {
+// that an instruction that moves on meanwhile is still found. If nth is not 0, it is about that use of the ref.
+func (s *Server) lookUp(of name, nth uint32, last *v1.InstructionStatus) (*v1.InstructionStatus, error) {
 	status := &v1.InstructionStatus{Ref: of.ref, Stage: v1.Stage_STAGE_UNKNOWN}
 	if s.waiting.has(of) {
 		status.Stage = v1.Stage_STAGE_PENDING
@@ -50,9 +50,7 @@ func (s *Server) lookUp(of name, last *v1.InstructionStatus) (*v1.InstructionSta
 			status.Stage, status.Height = v1.Stage_STAGE_ATTESTED, header.Height
 		}
 	}
-	// Only a ref that is unknown so far is searched for among forgotten ones. A pending instruction may be a new use of
-	// a forgotten ref, and then the caller is not asking about the old use.
-	place, final, searched, err := s.backend.Ledger.Search(of.member, of.ref, status.Stage == v1.Stage_STAGE_UNKNOWN)
+	place, final, searched, err := s.search(of, nth, status.Stage)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInternal, err)
 	}
@@ -61,6 +59,15 @@ func (s *Server) lookUp(of name, last *v1.InstructionStatus) (*v1.InstructionSta
 		return status, nil
 	}
 	return s.finalStatus(of, place, last), nil
+}
+
+func (s *Server) search(of name, nth uint32, soFar v1.Stage) (replica.Place, bool, replica.Span, error) {
+	if nth > 0 {
+		return s.backend.Ledger.SearchNth(of.member, of.ref, nth)
+	}
+	// Only a ref that is unknown so far is searched for among forgotten ones. A pending instruction may be a new use of
+	// a forgotten ref, and then the caller is not asking about the old use.
+	return s.backend.Ledger.Search(of.member, of.ref, soFar == v1.Stage_STAGE_UNKNOWN)
 }
 
 // finalStatus returns the status, with its receipt, of a leaf in a final block. last is the status from the previous

@@ -37,12 +37,31 @@ type Span struct{ Since, Until int64 }
 // searched, which tells the caller how much "not found" means.
 func (r *Replica) Search(member uint64, ref string, forgottenToo bool) (Place, bool, Span, error) {
 	f := r.finder(forgottenToo)
-	searched := Span{f.refs.Forgotten.Edge, f.refs.Newest.Edge}
-	if forgottenToo && r.hasArchived(f.view) {
-		searched.Since = 0
-	}
+	searched := r.spanOf(f)
 	place, found, err := f.latest(member, ledger.FirstKey(member, ref))
 	return place, found, searched, err
+}
+
+// SearchNth is like Search among forgotten refs too, but returns the latest leaf of the ref's nth use, from 1 for the
+// oldest that it finds.
+func (r *Replica) SearchNth(member uint64, ref string, nth uint32) (Place, bool, Span, error) {
+	f := r.finder(true)
+	searched := r.spanOf(f)
+	leaves, err := f.uses(member, ledger.FirstKey(member, ref))
+	// A ref has one use at a time, so the leaves of each are together, with its latest first.
+	uses := slices.CompactFunc(leaves, func(a, b ledger.Ref) bool { return a.Terms == b.Terms })
+	if uint64(nth) > uint64(len(uses)) {
+		return Place{}, false, searched, err
+	}
+	return f.placeOfUse(uses[len(uses)-int(nth)]), true, searched, nil
+}
+
+// spanOf returns the stretch of the chain that a finder covers from now on.
+func (r *Replica) spanOf(f finder) Span {
+	if f.archived != nil && r.hasArchived(f.view) {
+		return Span{0, f.refs.Newest.Edge}
+	}
+	return Span{f.refs.Forgotten.Edge, f.refs.Newest.Edge}
 }
 
 // FindTerms returns the latest final leaf that answers an instruction: its own, or that of the original if the

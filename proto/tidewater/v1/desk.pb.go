@@ -377,7 +377,7 @@ type InstructionStatus struct {
 	// If open: its newest step, and that step's receipt, unless the node has pruned the block.
 	Step        string `protobuf:"bytes,7,opt,name=step,proto3" json:"step,omitempty"`
 	StepReceipt []byte `protobuf:"bytes,8,opt,name=step_receipt,json=stepReceipt,proto3" json:"step_receipt,omitempty"`
-	// From GetStatus, if this node knows of no final use of the ref: how much of the chain it has searched.
+	// From GetStatus, if this node knows of no such final use of the ref: how much of the chain it has searched.
 	Unused *Span `protobuf:"bytes,9,opt,name=unused,proto3" json:"unused,omitempty"`
 	// With either receipt: what it says of the instruction and its outcome, such as "kind", "isin" and
 	// "quantity". The names and values are those of a receipt's file. They are unproven until it is verified.
@@ -1135,8 +1135,11 @@ type GetStatusRequest struct {
 	WaitMs uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// As in SubmitRequest.
 	StepsAfterHeight *uint64 `protobuf:"varint,3,opt,name=steps_after_height,json=stepsAfterHeight,proto3,oneof" json:"steps_after_height,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A ref that is forgotten can be used again. This asks for each ref's nth use that the node knows of, from 1 for the
+	// oldest, in place of its latest. If there are fewer, the status has `unused`.
+	NthUse        uint32 `protobuf:"varint,4,opt,name=nth_use,json=nthUse,proto3" json:"nth_use,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusRequest) Reset() {
@@ -1190,9 +1193,16 @@ func (x *GetStatusRequest) GetStepsAfterHeight() uint64 {
 	return 0
 }
 
+func (x *GetStatusRequest) GetNthUse() uint32 {
+	if x != nil {
+		return x.NthUse
+	}
+	return 0
+}
+
 type GetStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each ref, in order: the status of the first instruction that used it.
+	// One for each ref, in order: the status of the instruction that has used it.
 	Statuses []*InstructionStatus `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
 	// The statuses are no older than this final height. Believe none but an ending if you had verified a later block when you asked.
 	FinalHeight   uint64 `protobuf:"varint,2,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
@@ -3247,11 +3257,12 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x06fields\x18\x0f \x03(\v2+.tidewater.v1.SubmissionReceipt.FieldsEntryR\x06fields\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x89\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa2\x01\n" +
 	"\x10GetStatusRequest\x12\x12\n" +
 	"\x04refs\x18\x01 \x03(\tR\x04refs\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x121\n" +
-	"\x12steps_after_height\x18\x03 \x01(\x04H\x00R\x10stepsAfterHeight\x88\x01\x01B\x15\n" +
+	"\x12steps_after_height\x18\x03 \x01(\x04H\x00R\x10stepsAfterHeight\x88\x01\x01\x12\x17\n" +
+	"\anth_use\x18\x04 \x01(\rR\x06nthUseB\x15\n" +
 	"\x13_steps_after_height\"s\n" +
 	"\x11GetStatusResponse\x12;\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x1f.tidewater.v1.InstructionStatusR\bstatuses\x12!\n" +
