@@ -270,12 +270,15 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [163](bug-163-a-late-hold-was-dropped.md) | after an outage the gateway dropped a hold, and sent the release that had waited for it | mended |
 | [164](bug-164-an-early-cancellation-freed-a-trade.md) | a cancellation overtook the other side's instruction, which then matched another trade | mended |
 | [165](bug-165-twin-denied-after-reuse.md) | a twin that had settled was still denied, once its ref had been used again | mended |
+| [166](bug-166-amendment-run-again.md) | an amendment that was run again was called rejected, or was made twice | mended |
 | [167](bug-167-one-line-hides-the-others.md) | one line made `submit` call others unknown, and `--in-order` went on past it | mended |
 | [168](bug-168-twin-listed-as-failed.md) | a statement listed as failed what had settled as a twin | mended |
 | [169](bug-169-too-many-sources-to-search.md) | a backlog can delay a stranger that very many trades would pay | **open** |
 | [170](bug-170-settled-after-its-give-up.md) | a trade that was first sent days after its give-up time settled | mended |
 | [171](bug-171-the-quicker-observer-was-believed.md) | of a desk's two observers, the one that was cut off gave its old positions | mended |
 | [172](bug-172-a-backup-without-signatures-crawled.md) | an archive took a backup's blocks at a crawl if they lacked desks' signatures | mended |
+| [173](bug-173-upgrade-undoes-another.md) | an upgrade could silently undo one that started after it was drafted | mended |
+| [174](bug-174-dead-key-in-the-table.md) | `replace-key` could leave an operator with a dead key in the table | mended |
 
 | What no design can mend | |
 |---|---|

@@ -20,24 +20,41 @@ import (
 const amendmentHelp = operatorsHelp + `
 
 The receipt says that the amendment was accepted. It takes effect once enough stake is ready for it,
-and until it starts the operators can retract it. "tidewater governance" shows how far it has come.`
+and until it starts the operators can retract it. "tidewater governance" shows how far it has come.
+
+Running the same command again makes no second amendment, but gets the first receipt. To make the same
+amendment a second time, as after it was retracted, add --again with the serial that it had.`
 
 // proposal is the flags of every command by which the operators amend the network.
 type proposal struct {
 	delivery
-	keys  []string
-	draft string
+	keys                   []string
+	draft, stampsDirectory string
+	again                  uint64
 }
 
-// command returns a command that signs and proposes an amendment. It calls terms, after the flags have been parsed, to
+// A request is the amendment that a command line asks for.
+type request struct {
+	// name is the same whenever the same is asked for.
+	name string
+	// serial is the one that it gets if it is new.
+	serial uint64
+	terms  func(serial uint64) epoch.Terms
+}
+
+func requestFor(terms epoch.Terms) request {
+	return request{governance.Name(terms), governance.New(terms).Serial, func(uint64) epoch.Terms { return terms }}
+}
+
+// command returns a command that signs and proposes an amendment. It calls read, after the flags have been parsed, to
 // get what the amendment says.
-func (p *proposal) command(help cobra.Command, terms func(command *cobra.Command, arguments []string) (epoch.Terms, error)) *cobra.Command {
+func (p *proposal) command(help cobra.Command, read func(command *cobra.Command, arguments []string) (request, error)) *cobra.Command {
 	help.RunE = func(command *cobra.Command, arguments []string) error {
-		made, err := terms(command, arguments)
+		asked, err := read(command, arguments)
 		if err != nil {
 			return err
 		}
-		return p.propose(command, governance.New(made))
+		return p.propose(command, asked)
 	}
 	return &help
 }
@@ -45,26 +62,51 @@ func (p *proposal) command(help cobra.Command, terms func(command *cobra.Command
 func (p *proposal) addFlags(command *cobra.Command) {
 	command.Flags().StringArrayVar(&p.keys, "key", nil, "your key `FILE`; repeat it for each other operator that signs here")
 	command.Flags().StringVar(&p.draft, "draft", "", "send nothing, but write this `FILE` for the others to cosign within a day")
+	command.Flags().Uint64Var(&p.again, "again", 0, "make anew the amendment that was made with this `SERIAL`")
+	command.Flags().StringVar(&p.stampsDirectory, "stamps", "", "`DIR` of the file that notes each amendment's serial, so that a command can be run again (default: that of your key)")
 	p.delivery.addFlags(command)
 	cli.Require(command, "key")
 	command.MarkFlagsMutuallyExclusive("draft", "receipt")
 }
 
-func (p *proposal) propose(command *cobra.Command, amendment *epoch.Amendment) error {
+func (p *proposal) propose(command *cobra.Command, asked request) error {
 	signers, err := readSigners(p.keys)
 	if err != nil {
 		return err
 	}
-	draft, err := p.signDraft(governance.Carry(amendment, signers[0], time.Now().Add(waitsForOthers)), signers)
+	draft, err := p.sign(asked, asked.serial, signers) // This finds its faults before anything is noted in the book.
+	if err != nil {
+		return err
+	}
+	serial, err := bookOf(p.stampsDirectory, p.keys[0], draft.Epoch.Chain).Serial(asked.name, asked.serial, p.again)
+	if err == nil && serial != asked.serial {
+		command.PrintErrf("This is the amendment that was made at %s, and no new one.\n", formatTime(int64(serial)))
+		draft, err = p.sign(asked, serial, signers)
+	}
 	switch {
 	case err != nil:
 		return err
-	case p.draft != "":
-		return errors.Join(saveJSON(p.draft, draft), printDraft(command.OutOrStdout(), draft, p.json))
-	case draft.Lacks() != "":
-		return fmt.Errorf("%s must sign too: write a --draft for them to cosign, or give another --key", draft.Lacks())
+	case p.draft == "":
+		return p.sendAmendment(command, &draft.Instruction, draft.Amendment())
+	case draft.Expiry < time.Now().UnixMilli():
+		return fmt.Errorf("its draft has expired. %s", howToRepeat(draft.Amendment()))
 	}
-	return p.send(command, &draft.Instruction)
+	return errors.Join(saveJSON(p.draft, draft), printDraft(command.OutOrStdout(), draft, p.json))
+}
+
+// sign returns the draft of a request, which is the same each time for one serial.
+func (p *proposal) sign(asked request, serial uint64, signers []instruction.Signer) (*drafts.Draft, error) {
+	amendment := &epoch.Amendment{Terms: asked.terms(serial), Serial: serial}
+	draft, err := p.signDraft(governance.Carry(amendment, signers[0], time.UnixMilli(int64(serial)).Add(waitsForOthers)), signers)
+	switch {
+	case err != nil:
+		return nil, err
+	case draft.Amendment() == nil:
+		_, err = epoch.DecodeAmendment([]byte(draft.Instruction.Amendment))
+	case p.draft == "" && draft.Lacks() != "":
+		err = fmt.Errorf("%s must sign too: write a --draft for them to cosign, or give another --key", draft.Lacks())
+	}
+	return draft, err
 }
 
 // loadEpoch returns the latest epoch that the file of handovers proves.
@@ -110,18 +152,6 @@ func inPlainWords(fields []receipt.Field, in *instruction.Instruction, base *epo
 		}
 	}
 	return plain
-}
-
-// amendAndWait submits an amendment that needs no operators, and waits until it is in force.
-func (d *delivery) amendAndWait(ctx context.Context, command *cobra.Command, c *client.Client, amendment *epoch.Amendment, sender instruction.Signer) error {
-	r, err := governance.Submit(ctx, c, amendment, sender)
-	if err == nil {
-		err = d.conclude(command, c, r.Receipt)
-	}
-	if err != nil {
-		return err
-	}
-	return awaitInForce(ctx, command, c, amendment)
 }
 
 func awaitInForce(ctx context.Context, command *cobra.Command, c *client.Client, amendment *epoch.Amendment) error {

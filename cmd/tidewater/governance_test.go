@@ -30,7 +30,7 @@ func TestOperatorsProposeAndRetract(t *testing.T) {
 	expect("cosign west --submit --receipt west.json", "outcome settled kind AMEND", "")
 	expect("verify west.json", "verified", "")
 	expect("cosign west --key 1.key --submit", "outcome settled", "") // A copy only adds its approval.
-	expect(add+newcomer+both, "", "a key is used twice")
+	expect(add+newcomer+both+" --name east", "", "a key is used twice")
 	expect("upgrade --parameter uplinks=3 --height 900"+both, "change uplinks from 4 to 3", "")
 	expect("governance", "change 2 is proposed", "")
 

@@ -37,7 +37,7 @@ const refsInAWorld, reusedRefs, stepsInASequence = 25, 4, 5
 func TestARefMovesAssetsAtMostOnceHoweverItIsSent(t *testing.T) {
 	t.Parallel()
 	var moved atomic.Int64
-	t.Cleanup(func() { t.Logf("%d refs of %d moved assets", moved.Load(), *sequences) })
+	t.Cleanup(func() { t.Logf("%d refs moved assets", moved.Load()) })
 	for seed := range uint64((*sequences + refsInAWorld - 1) / refsInAWorld) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -36,6 +36,7 @@ were interrupted, ask with the new one: tidewater status REF --key NEW.
 
 An operator's key is also in the table, and this goes on to replace it there. Keep the old key until
 that is in force. If you were interrupted, or did not send from here, run it again with --operator-only.
+If you have replaced the key again meanwhile, give the table's key as --key and your newest as --new-key.
 A waiting set-operators that would appoint the old key is retracted, and must be signed again.`,
 		Example: `  tidewater keygen member --member 7 --version 1 --out desk-1.key
   tidewater replace-key --key desk.key --new-key desk-1.key --ref K-1`,
@@ -60,10 +61,11 @@ func (r *replacement) replace(command *cobra.Command) error {
 		return err
 	}
 	old, next := signers[0], signers[1]
-	if next.Member != old.Member || next.KeyVersion != old.KeyVersion+1 {
+	// The table may be several keys behind, if the member has replaced its key again before the second step.
+	if next.Member != old.Member || next.KeyVersion <= old.KeyVersion || next.KeyVersion > old.KeyVersion+1 && !r.operatorOnly {
 		return fmt.Errorf("--new-key: make it with `tidewater keygen member --member %d --version %d`", old.Member, old.KeyVersion+1)
 	}
-	in := instruction.Instruction{Kind: instruction.ReplaceKey, Key: instruction.Key(next.Secret.Public().(ed25519.PublicKey))}
+	in := instruction.Instruction{Kind: instruction.ReplaceKey, Key: instruction.Key(publicKeyOf(next))}
 	if r.cancelWaiting {
 		in.Kind = instruction.RevokeKey
 	}
@@ -73,23 +75,56 @@ func (r *replacement) replace(command *cobra.Command) error {
 		}
 	}
 	return r.desk.run(command, func(ctx context.Context, c *client.Client) error {
-		// The ledger has retracted any list that would appoint the old key, unless it had started. So a state in which
-		// one still waits is from before the replacement.
-		state, err := governance.ReadUntil(ctx, c, func(s *governance.State) bool {
-			return !s.MayAppoint(old.Member, genesis.Key(old.Secret.Public().(ed25519.PublicKey)))
-		})
-		if err != nil {
+		if err := replaceInTable(ctx, command, c, old, next); err != nil {
 			return fmt.Errorf("keep the old key, and run this again with --operator-only: %w", err)
 		}
-		operator, is := state.Base().Operator(old.Member)
-		if !is || operator.Key == genesis.Key(in.Key) {
+		return nil
+	})
+}
+
+// replaceInTable sees to it that a member which has replaced its key is no operator, or one with the new key in force.
+func replaceInTable(ctx context.Context, command *cobra.Command, c *client.Client, old, next instruction.Signer) error {
+	// A node that is behind may not know that the member has been appointed.
+	if _, err := governance.ReadPresent(ctx, c); err != nil {
+		return err
+	}
+	operator, err := awaitSettledKey(ctx, c, old)
+	switch {
+	case err != nil || operator == nil || operator.Key == publicKeyOf(next):
+		return err
+	case operator.Key != publicKeyOf(old):
+		return fmt.Errorf("the table has another key for operator %d, %v: give that one's file as --key", old.Member, operator.Key)
+	}
+	amendment := governance.New(&epoch.ReplaceOperatorKey{Member: old.Member, Key: publicKeyOf(next)})
+	amendment.Serial = max(amendment.Serial, operator.Serial+1) // The last may be ahead of this clock.
+	amendment.Approve(c.ChainID(), old.Member, old.Secret)
+	failure := followUp(ctx, command, c, amendment, next)
+	if failure != nil { // An earlier run's amendment may have got in first.
+		if operator, _ := awaitSettledKey(ctx, c, old); operator != nil && operator.Key == publicKeyOf(next) {
 			return nil
 		}
-		amendment := governance.New(&epoch.ReplaceOperatorKey{Member: old.Member, Key: genesis.Key(in.Key)})
-		amendment.Serial = max(amendment.Serial, operator.Serial+1) // The last may be ahead of this clock.
-		amendment.Approve(c.ChainID(), old.Member, old.Secret)
-		return followUp(ctx, command, c, amendment, next)
+	}
+	return failure
+}
+
+// awaitSettledKey returns a member as an operator, or nil, once nothing waits that would give it another key.
+func awaitSettledKey(ctx context.Context, c *client.Client, old instruction.Signer) (*epoch.Operator, error) {
+	// The ledger has retracted any list that would appoint the old key, unless it had started. So a state in which
+	// one still waits is from before the replacement.
+	state, err := governance.ReadUntil(ctx, c, func(s *governance.State) bool {
+		return !s.MayAppoint(old.Member, publicKeyOf(old)) && !s.Rekeying(old.Member)
 	})
+	if err != nil {
+		return nil, err
+	}
+	if operator, is := state.Base().Operator(old.Member); is {
+		return &operator, nil
+	}
+	return nil, nil
+}
+
+func publicKeyOf(signer instruction.Signer) genesis.Key {
+	return genesis.Key(signer.Secret.Public().(ed25519.PublicKey))
 }
 
 // followUp submits the amendment that replaces an operator's key in the stake table too, after the member has replaced

@@ -29,6 +29,7 @@ func newRotateKeysCommand() *cobra.Command {
 Run it on the validator's machine, as its user or as root. The node finds the new file by itself, and keeps voting.
 
 Back up the new file at once. Destroy the old one only when this has said that the new keys are in force.
+If it was interrupted before that, run it again: it finishes that rotation, and makes no new keys.
 A validator can do this eight times in a row, and then once a day. If a thief has its network key, and
 sends so much in its name that this is refused, have an operator send it with --key.`,
 		Example: "  tidewater rotate-keys --home /var/lib/tidewater\n  tidewater rotate-keys --home /var/lib/tidewater --keep-keys --peer north2.example:7400",
@@ -49,7 +50,10 @@ sends so much in its name that this is refused, have an operator send it with --
 			}
 			d.findFrom(command, dir, home)
 			return d.run(command, func(ctx context.Context, c *client.Client) error {
-				return d.rotate(ctx, command, c, home.Paths.Key, operator, !keepKeys, addresses)
+				e := errand{filepath.Join(dir, "rotation.json"), fmt.Sprintf("%t %q", keepKeys, addresses), func() (*epoch.Amendment, instruction.Signer, error) {
+					return rotate(ctx, command, c, home.Paths.Key, operator, !keepKeys, addresses)
+				}}
+				return d.amendAndForget(ctx, command, c, e)
 			})
 		},
 	}
@@ -72,14 +76,15 @@ func (d *desk) findFrom(command *cobra.Command, dir string, home config.Home) {
 	}
 }
 
-func (d *delivery) rotate(ctx context.Context, command *cobra.Command, c *client.Client, keyring string, operator instruction.Signer, newKeys bool, to epoch.Addresses) error {
+// rotate returns a validator's amendment, and who sends it.
+func rotate(ctx context.Context, command *cobra.Command, c *client.Client, keyring string, operator instruction.Signer, newKeys bool, to epoch.Addresses) (*epoch.Amendment, instruction.Signer, error) {
 	now, err := governance.Read(ctx, c)
 	if err != nil {
-		return err
+		return nil, operator, err
 	}
 	rotation, err := governance.Rotate(now, keyring, newKeys, to)
 	if err != nil {
-		return err
+		return nil, operator, err
 	}
 	if operator.Secret != nil {
 		rotation.Sender = operator
@@ -87,7 +92,7 @@ func (d *delivery) rotate(ctx context.Context, command *cobra.Command, c *client
 	if newKeys {
 		command.PrintErrf("The new keys of validator %d are in %s.\n", rotation.Validator, rotation.KeyFile)
 	}
-	return d.amendAndWait(ctx, command, c, rotation.Amendment, rotation.Sender)
+	return rotation.Amendment, rotation.Sender, nil
 }
 
 func newConvictCommand() *cobra.Command {
@@ -110,11 +115,14 @@ without one share a few places in each block, so a member does better to give it
 				}
 			}
 			return d.run(command, func(ctx context.Context, c *client.Client) error {
-				amendment, err := governance.Accuse(ctx, c, validator, votes)
-				if err != nil {
-					return fmt.Errorf("validator %d: %w", validator, err)
-				}
-				return d.amendAndWait(ctx, command, c, amendment, sender)
+				path := filepath.Join(filepath.Dir(d.handoversPath()), fmt.Sprintf("conviction-%d.json", validator))
+				return d.amendAndWait(ctx, command, c, errand{path, c.ChainID().String(), func() (*epoch.Amendment, instruction.Signer, error) {
+					amendment, err := governance.Accuse(ctx, c, validator, votes)
+					if err != nil {
+						err = fmt.Errorf("validator %d: %w", validator, err)
+					}
+					return amendment, sender, err
+				}})
 			})
 		},
 	}

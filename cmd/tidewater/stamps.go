@@ -37,11 +37,12 @@ func (b *stampBook) addPostdate(command *cobra.Command) {
 }
 
 func (b *stampBook) stamper(keyPath string, chainID genesis.Hash, c *client.Client, signers ...instruction.Signer) stamps.Stamper {
-	directory := b.stampsDirectory
-	if directory == "" {
-		directory = filepath.Dir(keyPath)
-	}
-	return stamps.Stamper{Book: stamps.In(directory, chainID), Client: c, Signers: signers, NewSince: b.newSince, Renew: b.renew, Exclusive: b.postdate}
+	return stamps.Stamper{Book: bookOf(b.stampsDirectory, keyPath, chainID), Client: c, Signers: signers, NewSince: b.newSince, Renew: b.renew, Exclusive: b.postdate}
+}
+
+// bookOf returns the book in a directory, or if that is empty, the one beside a key.
+func bookOf(directory, keyPath string, chainID genesis.Hash) stamps.Book {
+	return stamps.In(cmp.Or(directory, filepath.Dir(keyPath)), chainID)
 }
 
 // A signing is a draft that awaits its signing time. It has already been signed once, to find its faults before

@@ -58,13 +58,17 @@ func (d *delivery) send(command *cobra.Command, in *instruction.Instruction) err
 			r, err = d.follow(ctx, command, c, in, r)
 		}
 		if err != nil && ctx.Err() != nil && !errors.Is(err, stamps.ErrTwinUnknown) {
-			return fmt.Errorf("no ending yet, and it may still settle: run the same command again to find out (%w)", ctx.Err())
+			return noEndingYet(ctx)
 		}
 		if err != nil {
 			return adviseOnStamp(err, in)
 		}
 		return d.conclude(command, c, r)
 	})
+}
+
+func noEndingYet(ctx context.Context) error {
+	return fmt.Errorf("no ending yet, and it may still settle: run the same command again to find out (%w)", ctx.Err())
 }
 
 func (d *delivery) getReady(ctx context.Context, c *client.Client) error {

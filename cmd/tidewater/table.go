@@ -33,8 +33,8 @@ func newAddValidatorCommand() *cobra.Command {
 		Example: "  tidewater add-validator --key operator-a.key --name west --stake 2500 --public-key 8f3a...c410 \\\n" +
 			"    --peer west.example:7400 --api https://west.example:7401 --draft west.draft",
 		Args: cobra.NoArgs,
-	}, func(*cobra.Command, []string) (epoch.Terms, error) {
-		return &epoch.SetStakes{Newcomers: []epoch.Newcomer{newcomer}}, nil
+	}, func(*cobra.Command, []string) (request, error) {
+		return requestFor(&epoch.SetStakes{Newcomers: []epoch.Newcomer{newcomer}}), nil
 	})
 	command.Flags().StringVar(&newcomer.Name, "name", "", "the validator's name")
 	command.Flags().Uint64Var(&newcomer.Stake, "stake", 0, "its stake")
@@ -73,9 +73,9 @@ func newSetStakeCommand() *cobra.Command {
 		Long: "Set the stakes of the validators with these numbers, all at once. A stake of 0 retires a validator.\n" +
 			"It keeps its number, and can be given stake again." + amendmentHelp,
 		Example: "  tidewater set-stake --key operator-a.key 3=0 4=2500 --draft stakes.draft",
-	}, func(_ *cobra.Command, settings []string) (epoch.Terms, error) {
+	}, func(_ *cobra.Command, settings []string) (request, error) {
 		stakes, err := readStakes(file, settings)
-		return &epoch.SetStakes{Stakes: stakes}, err
+		return requestFor(&epoch.SetStakes{Stakes: stakes}), err
 	})
 	command.Flags().StringVar(&file, "stakes", "", "CSV `FILE` with the columns validator,stake")
 	p.addFlags(command)
@@ -116,17 +116,17 @@ func newSetOperatorsCommand() *cobra.Command {
 			"Keep the threshold below their number, so that one can lose its key." + amendmentHelp,
 		Example: "  tidewater set-operators --key operator-a.key --threshold 2 1=1ba8...aa71 2=77d0...03be 9=c51f...9a20 --draft operators.draft",
 		Args:    cobra.RangeArgs(1, epoch.MaxOperators),
-	}, func(_ *cobra.Command, settings []string) (epoch.Terms, error) {
+	}, func(_ *cobra.Command, settings []string) (request, error) {
 		for _, setting := range settings {
 			number, text, _ := strings.Cut(setting, "=")
 			member, err := strconv.ParseUint(number, 10, 64)
 			key, ok := drafts.ParseKey(text)
 			if err != nil || !ok {
-				return nil, fmt.Errorf("%q is not a member's number, =, and its public key", setting)
+				return request{}, fmt.Errorf("%q is not a member's number, =, and its public key", setting)
 			}
 			terms.Operators = append(terms.Operators, epoch.Operator{Member: member, Key: genesis.Key(key)})
 		}
-		return &terms, nil
+		return requestFor(&terms), nil
 	})
 	command.Flags().Uint32Var(&terms.Threshold, "threshold", 0, "how many of them must sign together")
 	cli.Require(command, "threshold")
@@ -136,8 +136,7 @@ func newSetOperatorsCommand() *cobra.Command {
 
 func newUpgradeCommand() *cobra.Command {
 	var p proposal
-	var terms epoch.Upgrade
-	var settings []string
+	var u upgrade
 	command := p.command(cobra.Command{
 		Use:   "upgrade --key FILE [--version NUMBER] [--parameter NAME=VALUE]... [--height HEIGHT]",
 		Short: "Ask for a protocol version or for other parameters",
@@ -146,22 +145,55 @@ func newUpgradeCommand() *cobra.Command {
 			"network even for a draft." + amendmentHelp,
 		Example: "  tidewater upgrade --key operator-a.key --version 2 --height 1200000 --draft version-2.draft",
 		Args:    cobra.NoArgs,
-	}, func(command *cobra.Command, _ []string) (epoch.Terms, error) {
-		return &terms, p.run(command, func(ctx context.Context, c *client.Client) error {
-			now, err := governance.Read(ctx, c)
-			if err != nil {
-				return err
-			}
-			terms.Version, terms.Parameters = cmp.Or(terms.Version, now.Base().Version), now.Base().Parameters
-			return cli.SetParameters(&terms.Parameters, settings)
+	}, func(command *cobra.Command, _ []string) (asked request, _ error) {
+		err := p.run(command, func(ctx context.Context, c *client.Client) (err error) {
+			asked, err = u.request(ctx, c)
+			return err
 		})
+		return asked, err
 	})
-	command.Flags().Uint32Var(&terms.Version, "version", 0, "the protocol version")
-	command.Flags().StringArrayVar(&settings, "parameter", nil, "a parameter, by its name in genesis.json, such as max_block_bytes=8388608; repeatable")
-	command.Flags().Uint64Var(&terms.Height, "height", 0, "the earliest height")
+	command.Flags().Uint32Var(&u.version, "version", 0, "the protocol version")
+	command.Flags().StringArrayVar(&u.settings, "parameter", nil, "a parameter, by its name in genesis.json, such as max_block_bytes=8388608; repeatable")
+	command.Flags().Uint64Var(&u.height, "height", 0, "the earliest height")
 	command.MarkFlagsOneRequired("version", "parameter")
 	p.addFlags(command)
 	return command
+}
+
+// upgrade is the flags of that command.
+type upgrade struct {
+	version  uint32
+	height   uint64
+	settings []string
+}
+
+// request fills in from the network what the flags leave out. The serial is the time of a block that is no later than
+// the state that was read. The ledger refuses the upgrade if another has started since that time, and so could be undone.
+func (u upgrade) request(ctx context.Context, c *client.Client) (request, error) {
+	block, err := c.Final(ctx)
+	if err != nil {
+		return request{}, err
+	}
+	now, err := governance.Read(ctx, c)
+	if err != nil {
+		return request{}, err
+	}
+	fresh, err := u.onTopOf(now.Base().Version, now.Base().Parameters)
+	return request{fmt.Sprint("upgrade ", u), block.Time, func(serial uint64) epoch.Terms {
+		for _, accepted := range now.Accepted() { // An earlier run may have filled in other values.
+			if first, upgrades := accepted.Terms.(*epoch.Upgrade); upgrades && accepted.Serial == serial {
+				if again, _ := u.onTopOf(first.Version, first.Parameters); *again == *first {
+					return first
+				}
+			}
+		}
+		return fresh
+	}}, err
+}
+
+func (u upgrade) onTopOf(version uint32, parameters genesis.Parameters) (*epoch.Upgrade, error) {
+	terms := &epoch.Upgrade{Version: cmp.Or(u.version, version), Parameters: parameters, Height: u.height}
+	return terms, cli.SetParameters(&terms.Parameters, u.settings)
 }
 
 func newRetractCommand() *cobra.Command {

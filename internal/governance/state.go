@@ -44,6 +44,8 @@ type State struct {
 	Waiting             []*epoch.Amendment
 	Issuers, CashAgents []uint64
 	Notices             []*v1.KeyNotice
+
+	history *epoch.History
 }
 
 // Read returns the state as credible nodes give it.
@@ -62,6 +64,7 @@ func read(ctx context.Context, c *client.Client, ask func(context.Context) (*v1.
 		return nil, fmt.Errorf("a relay says that epoch %d is in force, and none has its handover", said.Epoch)
 	}
 	s := &State{Height: said.FinalHeight, Epoch: inForce, Issuers: said.Issuers, CashAgents: said.CashAgents, Notices: said.Notices}
+	s.history = c.Verifier().History()
 	if err := s.decode(said); err != nil {
 		return nil, fmt.Errorf("what a relay says is under way: %w", err)
 	}
@@ -109,6 +112,14 @@ func (s *State) MayAppoint(member uint64, key genesis.Key) bool {
 	return sitting.Key != key && slices.ContainsFunc(s.Waiting, func(amendment *epoch.Amendment) bool {
 		list, appoints := amendment.Terms.(*epoch.SetOperators)
 		return appoints && slices.ContainsFunc(list.Operators, func(named epoch.Operator) bool { return named.Member == member && named.Key == key })
+	})
+}
+
+// Rekeying reports whether an operator's new key is under way.
+func (s *State) Rekeying(member uint64) bool {
+	return slices.ContainsFunc(s.UnderWay(), func(amendment *epoch.Amendment) bool {
+		key, replaces := amendment.Terms.(*epoch.ReplaceOperatorKey)
+		return replaces && key.Member == member
 	})
 }
 

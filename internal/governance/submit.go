@@ -51,8 +51,15 @@ const tryLife = 10 * time.Minute
 
 // Submit hands in an amendment, as often as it takes to find room. Its receipt says whether it was accepted, not that it is in force.
 func Submit(ctx context.Context, c *client.Client, amendment *epoch.Amendment, sender instruction.Signer) (*receipt.Ending, error) {
+	return SubmitNoting(ctx, c, amendment, sender, func(*instruction.Instruction) {})
+}
+
+// SubmitNoting is like Submit, but first gives each try to note, signed.
+func SubmitNoting(ctx context.Context, c *client.Client, amendment *epoch.Amendment, sender instruction.Signer, note func(*instruction.Instruction)) (*receipt.Ending, error) {
 	for interval := pollInterval; ; interval = min(2*interval, longestRetry) {
 		in := Carry(amendment, sender, time.Now().Add(tryLife))
+		in.Sign(c.ChainID(), sender)
+		note(&in)
 		r, err := c.Transfer(ctx, &in, sender)
 		if err != nil || r.Outcome != instruction.TooManyChanges && r.Outcome != instruction.Expired {
 			return r, err

@@ -7,6 +7,7 @@ package stamps
 
 import (
 	"bufio"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -87,6 +88,16 @@ func (b Book) Keep(names []Name, stamps []int64) error {
 		stamps[i] = entries[i].stamp
 	}
 	return err
+}
+
+// Serial returns the serial under which the operators' request for an amendment is made: the one that it had before, or
+// else fresh, which it notes. If the one that it had is spent, fresh takes its place. So a deliberate repeat names the
+// serial that it follows, and can itself be run again.
+func (b Book) Serial(request string, fresh, spent uint64) (uint64, error) {
+	name := Name{Ref: fmt.Sprintf("amendment %x", sha256.Sum256([]byte(request)))} // That is too long to be a ref.
+	entries := []entry{{Name: name, stamp: int64(fresh), renews: &entry{stamp: int64(spent)}}}
+	err := b.assign(entries)
+	return uint64(entries[0].stamp), err
 }
 
 func (e *entry) overrules(noted *entry) bool {

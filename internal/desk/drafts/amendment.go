@@ -1,6 +1,8 @@
 package drafts
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -11,7 +13,7 @@ import (
 // The operators sign an amendment itself, and not the instruction that carries it. That is because leaf validators must
 // check the operators' signatures, and they see no instructions. So each cosigner adds its approval to the amendment,
 // and then wraps the amendment in a new instruction with itself as the sender. Once the draft has enough approvals,
-// anyone can submit it.
+// anyone can submit it. To approve a second time makes the very same instruction, which gets the first receipt.
 
 // Amendment returns the amendment that the draft carries, or nil.
 func (d *Draft) Amendment() *epoch.Amendment {
@@ -25,7 +27,10 @@ func (d *Draft) Amendment() *epoch.Amendment {
 func (d *Draft) approve(amendment *epoch.Amendment, signer instruction.Signer) {
 	amendment.Approve(d.Epoch.Chain, signer.Member, signer.Secret)
 	d.Instruction = governance.Carry(amendment, signer, time.UnixMilli(d.Expiry))
-	d.Stamp = d.Expiry // So it can't become too old before it expires. Its ref is random, so that needs nobody's word.
+	// The signing time is such that it can't become too old before it expires. That needs nobody's word, since it is the
+	// serial that keeps an amendment from being made twice.
+	hash := sha256.Sum256([]byte(d.Instruction.Amendment))
+	d.Stamp, d.Ref = d.Expiry, hex.EncodeToString(hash[:16])
 }
 
 // Signers lists the members who have signed.

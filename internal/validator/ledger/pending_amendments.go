@@ -111,7 +111,8 @@ type pendingAmendments struct {
 	track     track
 	since     uint64
 	sinceTime int64
-	// serials has the highest serial that has left each track for good: see lastSerial.
+	// serials has the highest serial that has left each track for good, or if that is later, the time at which the last
+	// upgrade started: see lastSerial.
 	serials [trackCount]uint64
 	// spent are the senders' tries, and rotated the validators' tries for new keys: see maxTries.
 	spent, rotated tries
@@ -160,6 +161,9 @@ func (x *execution) followHeader() {
 		own := x.ownPendingAmendments()
 		own.Succession = &Succession{now.Epoch, now.Change, now.Next, true}
 		own.discard(own.isProposed)
+		if own.track == upgradeTrack { // An upgrade sets every parameter, so one that was made before now would undo this one.
+			own.serials[upgradeTrack] = max(own.serials[upgradeTrack], uint64(x.block.Time))
+		}
 		x.retractOutdatedLists()
 		x.strikeApprovals(func(member uint64) bool {
 			before, _ := now.Epoch.Operator(member)

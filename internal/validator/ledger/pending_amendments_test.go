@@ -539,3 +539,16 @@ func TestRetractedKeysDoNotComeBackBelowASerialThatHasYetToCome(t *testing.T) {
 		c.expect(instruction.AmendmentRefused, rotation)
 	}
 }
+
+// The second upgrade has the parameters of before the first, and a later serial.
+func TestAnUpgradeThatWasMadeBeforeAnotherStartedCannotUndoIt(t *testing.T) {
+	c, changed := newCouncil(t, 4), genesis.DefaultParameters()
+	changed.Uplinks--
+	c.expect(instruction.Settled, c.approved(&epoch.Upgrade{Version: 1, Parameters: changed}, 0, 3))
+	c.wait(time.Minute)
+	drafted := c.upgrade()
+	c.wait(time.Minute)
+	c.run(Block{Starts: c.Membership().Succession().Change.Number})
+	c.expect(instruction.AmendmentRefused, drafted)
+	c.expect(instruction.Settled, c.approved(&epoch.Upgrade{Version: 2, Parameters: changed}, 0, 3))
+}

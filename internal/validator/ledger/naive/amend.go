@@ -28,6 +28,8 @@ type PendingAmendments struct {
 	track   int
 	// serials are those that have been accepted in each track.
 	serials [3][]uint64
+	// upgradedAt is when the last upgrade started.
+	upgradedAt uint64
 	// everAccepted has all of validators' new keys, retracted or not.
 	everAccepted []*epoch.Amendment
 	// proposedAt is when the last change was proposed, and age is the number of blocks since.
@@ -107,6 +109,9 @@ func (n *Ledger) followHeader(now int64) {
 	}
 	if a.Next != nil && a.starts == a.Next.Number {
 		a.Waiting, a.started = without(a.Waiting, a.change), true
+		if a.track == upgrade {
+			a.upgradedAt = uint64(now)
+		}
 		n.retractReplacedKeys()
 		a.strike(a.isReplaced)
 	}
@@ -224,6 +229,9 @@ func (n *Ledger) screen(sender uint64, amendment *epoch.Amendment) instruction.O
 		}
 	default:
 		isNew, last := n.Amendments.originalOf(amendment) == nil, slices.Max(append([]uint64{0}, n.Amendments.serials[track(amendment)]...))
+		if track(amendment) == upgrade {
+			last = max(last, n.Amendments.upgradedAt)
+		}
 		refused = instruction.IsPetitioner(sender) || isNew && amendment.Serial <= last || newcomers(amendment) > 32
 		noRoom = isNew && (len(n.Amendments.inTrack(track(amendment))) == map[int]int{table: 16, upgrade: 1}[track(amendment)] ||
 			track(amendment) == table && newcomers(n.Amendments.Waiting...)+newcomers(amendment) > 32)

@@ -1,0 +1,116 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
+)
+
+func serialIn(printed string) string {
+	return regexp.MustCompile(`serial +(\d+)`).FindStringSubmatch(printed)[1]
+}
+
+// This chain has no consensus, so the amendments wait.
+func TestAnAmendmentThatIsRunAgainIsMadeOnceUnlessItsSerialIsNamed(t *testing.T) {
+	_, expect := openDesk(t)
+	const both, raise = " --key 0.key --key 1.key", "set-stake 1=400 --key 0.key --key 1.key"
+	twice := func(line string) (serial string) {
+		t.Helper()
+		first := expect(line, "outcome settled", "")
+		if again := expect(line, "", ""); again != first {
+			t.Errorf("%s got\n%s\nand then\n%s", line, first, again)
+		}
+		return serialIn(first)
+	}
+	twice("upgrade --parameter uplinks=3" + both)
+	twice("add-validator --name west --stake 5 --peer west:7400 --public-key " + expect("keygen validator --out west.key", "", "") + both)
+	first := twice(raise)
+	expect(raise+newBook(t), "", "under way already, with the serial "+first)
+	expect("retract --ref R --serial "+first+both, "outcome settled", "")
+	expect(raise, "serial "+first, "--again "+first)
+	if waiting := expect("governance", "", ""); strings.Contains(waiting, "to 400") {
+		t.Errorf("it has survived its retraction:\n%s", waiting)
+	}
+	second := twice(raise + " --again " + first)
+	expect("set-stake 1=100"+both, "outcome settled", "")
+	expect(raise, "serial "+second, "--again "+second)
+
+	drafted := serialIn(expect("set-stake 0=7 --key 0.key --draft one", "", ""))
+	expect("set-stake 0=7 --key 0.key --draft other", "serial "+drafted, "")
+	twice("cosign one --key 1.key --submit")
+}
+
+func TestAmendmentsThatAreInForceGetTheirFirstReceipts(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	succeed := func(line string) string { return clitest.Self.Succeed(t, dir, line) }
+	receipt := func(name string) string { return string(must.Get(os.ReadFile(filepath.Join(dir, name)))) }
+	const key = " --key members/1.key"
+	succeed("set-stake 0=101 --draft stake.draft" + key)
+	lines := []string{"cosign stake.draft --submit", "upgrade --parameter uplinks=3"}
+	for i, line := range lines {
+		succeed(fmt.Sprint(line, key, " --receipt first", i))
+	}
+	succeed("governance --wait")
+	succeed("upgrade --parameter max_block_batches=2048" + key)
+	succeed("governance --wait")
+	succeed(lines[0] + key + " --receipt again0")
+	clitest.Self.Fail(t, dir, lines[1]+key+" --receipt again1", "that is the amendment's first receipt")
+	for i, line := range lines {
+		if heightIn(receipt(fmt.Sprint("first", i))) != heightIn(receipt(fmt.Sprint("again", i))) {
+			t.Errorf("%s has got another receipt", line)
+		}
+	}
+	succeed("set-stake 0=101 --draft stake.draft --stamps ." + key)
+	succeed("set-stake 1=102" + key)
+	clitest.Self.Fail(t, dir, "cosign stake.draft --submit", "has been accepted already")
+
+	// The receipt can't be saved, so the command ends before the new keys are in force.
+	const rotate = "rotate-keys --home validators/2"
+	clitest.Self.Fail(t, dir, rotate+" --receipt absent/receipt", "absent")
+	succeed("governance --wait")
+	if said := succeed(rotate); !strings.Contains(said, "settled") || !strings.Contains(said, "In force") || strings.Contains(said, "The new keys") {
+		t.Error(said)
+	}
+	if said := succeed(rotate); !strings.Contains(said, "validator.key.3") {
+		t.Error(said)
+	}
+}
+
+func heightIn(receipt string) string { return regexp.MustCompile(`"height": .*`).FindString(receipt) }
+
+// The first new key never reaches the table, since its instruction is sent as a draft.
+func TestAnOperatorThatReplacesItsKeyTwiceCanStillReplaceItInTheTable(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	succeed := func(line string) { clitest.Self.Succeed(t, dir, line) }
+	succeed("keygen member --member 1 --version 1 --out 1.key")
+	succeed("keygen member --member 1 --version 2 --out 2.key")
+	succeed("replace-key --key members/1.key --new-key 1.key --ref K1 --draft K1.draft")
+	succeed("cosign K1.draft --submit")
+	clitest.Self.Fail(t, dir, "replace-key --key 1.key --new-key 2.key --ref K2", "the table has another key")
+	for range 2 {
+		succeed("replace-key --key members/1.key --new-key 2.key --ref K2 --operator-only")
+	}
+	succeed("set-stake 0=101 --key 2.key")
+}
+
+func TestAMemberIsNotTakenForNoOperatorOnTheWordOfANodeThatIsBehind(t *testing.T) {
+	chain := apitest.Start(t, 4)
+	expect := openDeskOn(t, chain)
+	const replace = "replace-key --key 2.key --new-key new.key --ref K"
+	expect("keygen member --member 2 --version 1 --out new.key", "", "")
+	expect("transfer --ref first "+fiveOfTheBond+ownNode(chain, 3), "outcome settled", "")
+	chain.Nodes[3].Fail(apitest.CutOff)
+	expect(replace+ownNode(chain, 0), "outcome settled", "")
+	expect(replace+" --operator-only --timeout 1s"+ownNode(chain, 3), "", "keep the old key")
+}

@@ -1,0 +1,89 @@
+package governance
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// ReadPresent is Read once the client has seen a final block that is dated now or later. That state, and any that the
+// client reads after it, has all that has happened so far, however far behind its own node was.
+func ReadPresent(ctx context.Context, c *client.Client) (*State, error) {
+	const askAgain = 100 * time.Millisecond
+	for now := time.Now().UnixMilli(); ; {
+		newest, err := c.Final(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if int64(newest.Time) >= now {
+			return Read(ctx, c)
+		}
+		if err := pause(ctx, askAgain); err != nil {
+			return nil, fmt.Errorf("the nodes are behind, or the chain has stalled, or this machine's clock is fast: %w", err)
+		}
+	}
+}
+
+// Accepted returns every amendment that is in force or under way, with those of one track in the order in which they
+// take effect.
+func (s *State) Accepted() (all []*epoch.Amendment) {
+	for _, handover := range s.history.Handovers(0, int(s.Epoch.Number)) {
+		if handover.Change.Number <= s.Epoch.Number {
+			all = append(all, handover.Change.Amendments...)
+		}
+	}
+	return append(all, s.UnderWay()...)
+}
+
+// Stands reports whether an amendment of the operators' has been accepted, and is neither retracted nor undone by a
+// later one.
+func (s *State) Stands(amendment *epoch.Amendment) bool {
+	all := s.Accepted()
+	at := slices.IndexFunc(all, amendment.SameAs)
+	return at >= 0 && !slices.ContainsFunc(all[at+1:], func(later *epoch.Amendment) bool { return undoes(later.Terms, amendment.Terms) })
+}
+
+// undoes reports whether some terms give another value to anything that earlier ones have set.
+func undoes(later, earlier epoch.Terms) bool {
+	switch later := later.(type) {
+	case *epoch.SetStakes:
+		earlier, alike := earlier.(*epoch.SetStakes)
+		if !alike {
+			return false
+		}
+		was := map[stake.Index]uint64{}
+		for _, set := range earlier.Stakes {
+			was[set.Validator] = set.Amount
+		}
+		return slices.ContainsFunc(later.Stakes, func(set epoch.Stake) bool {
+			amount, named := was[set.Validator]
+			return named && amount != set.Amount
+		})
+	case *epoch.SetOperators:
+		_, alike := earlier.(*epoch.SetOperators)
+		return alike && Name(later) != Name(earlier)
+	case *epoch.Upgrade:
+		earlier, alike := earlier.(*epoch.Upgrade)
+		return alike && (later.Version != earlier.Version || later.Parameters != earlier.Parameters)
+	}
+	return false
+}
+
+// Standing returns the last of some amendments that has these terms and stands, whatever its serial, or nil.
+func (s *State) Standing(among []*epoch.Amendment, terms epoch.Terms) *epoch.Amendment {
+	name := Name(terms)
+	for _, amendment := range slices.Backward(among) {
+		if Name(amendment.Terms) == name && s.Stands(amendment) {
+			return amendment
+		}
+	}
+	return nil
+}
+
+// Name returns a string that is the same for the same terms alone.
+func Name(terms epoch.Terms) string { return string((&epoch.Amendment{Terms: terms}).Append(nil)) }
