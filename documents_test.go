@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path"
 	"reflect"
 	"regexp"
@@ -79,6 +80,27 @@ func TestTheDocumentsLinkOnlyToHeadingsThatExist(t *testing.T) {
 				t.Errorf("%s links to %s#%s, which does not exist", document, link[1], link[2])
 			}
 		}
+	}
+}
+
+// An old config.toml could turn an archive into a relay that prunes, and is healthy without its history.
+func TestTheGuidesRestoreBringsBackTheDataButNoOldSettingsOrSigningRecord(t *testing.T) {
+	commands := regexp.MustCompile(`(?m)^    tar -C /var/lib/tidewater( .*backup\.tar.*)$`).FindAllStringSubmatch(readAll(t, ".md")["docs/operating.md"], -1)
+	if len(commands) != 2 {
+		t.Fatalf("the guide has %d commands to back up and restore", len(commands))
+	}
+	script := exec.Command("sh", "-ec", `
+		mkdir -p home/data/signing home/ledger
+		touch home/data/signing/record home/data/kept home/ledger/kept home/config.toml
+		tar -C home`+commands[0][1]+`
+		echo 'archive = true' > home/config.toml
+		rm -r home/data home/ledger
+		tar -C home`+commands[1][1]+`
+		cat home/config.toml
+		find home -type f | sort`)
+	script.Dir = t.TempDir()
+	if got := string(must.Get(script.Output())); got != "archive = true\nhome/config.toml\nhome/data/kept\nhome/ledger/kept\n" {
+		t.Errorf("after the restore:\n%s", got)
 	}
 }
 
