@@ -1,6 +1,6 @@
 # Bug 139: a proposer reads and checks the replays that it is offered
 
-**Known issue.** Faulty relays can answer each proposer's canvass with batches of replays, which it then fetches and checks whatever their lanes and tabs say. On machines with little to spare, that can make transfers late. No answer is wrong. The operators' remedy is to take those relays' stake away.
+**Known issue.** A faulty relay can answer each proposer's canvass with 32 batches of replays that it has claimed, or 4 MB, and with old batches that others once claimed. The proposer fetches and checks those whatever the lanes and tabs say. On machines with little to spare, that can make transfers late. No answer is wrong. The operators' remedy is to take those relays' stake away.
 
 **Found by.** A developer, during the work on [bug 110](bug-110-false-bundles-are-read.md).
 
@@ -10,7 +10,25 @@ We tried no larger offers, though a proposer takes 1,024 batches without a claim
 
 **Cause.** A proposer may be refused for leaving out what it was offered. So it asks for that outside lanes and tabs, since liars can fill an honest relay's. An offer gives no sizes, and proves no claim.
 
-**Fix.** None yet, and we have tried none. Batches without a claim are owed no place, so their answers could go on the tab. And a batch that lacks the claim which its sender gave for it need not be excused.
-That would leave each liar its 32 claims, or 4 MB for each proposer, since one fresh instruction makes such a batch owed.
+**Fix.** In part. Only a batch that can be owed a place is taken outside lanes and tabs. It must prove to have the claim that its offer gave, that claim must not be void, and a relay may give each claim for one batch only.
+All else that is offered is fetched as if it had been announced.
 
-**Test.** `TestAProposerReadsLittleOfTheReplaysThatItIsOffered`
+| In the model, with blocks of 1 MiB, a liar offers 128 batches | Read before | Read now | Checked before | Checked now |
+|---|---|---|---|---|
+| With no claims, or with others' | 12.8 MB | 2.5 MB | 63,000 | 7,000 |
+| All with one claim, or with void ones | 7.8 MB | 2.5 MB | 63,000 | 7,000 |
+| **With its own 32 claims** | 7.8 MB | **4.7 MB** | 63,000 | **32,000** |
+
+The first two rows are then held by the liar's tab, as any flood is, and don't begin afresh with each canvass. We did not play the simulated case again.
+
+**What is left.** One fresh instruction makes a claimed batch owed, and a copy of any waiting transfer will do. We set three ways aside, by argument.
+
+- *Count an answer with nothing fresh as vain.* An honest relay that is a height behind can be led to send such answers, and would then be left unread.
+- *Insist on no large batch that is mostly copies.* A forwarder could then get copies of an honest batch in first, and no block would owe it a place.
+- *Hold what each relay offers to its batcher's lane.* A liar can give each honest relay another lane's worth, which together is as much as its claims allow.
+
+To try next: a claim that names its height, as for [bug 113](bug-113-many-members-use-up-claims.md), would end the old batches. And a batcher's claims could be bounded in bytes as well as in number.
+
+**Cost.** A proposer checks the claim of each batch that its canvass brings in. It may miss a batch without a claim, if the relay that offers it looks wasteful or has a full tab.
+
+**Test.** `TestAProposerReadsLittleOfTheReplaysThatItIsOffered` and `TestAProposerGetsWhatItOwesFromARelayThatLiarsHaveMadeLookWasteful`. What is left: `TestAProposerReadsLittleOfTheReplaysThatALiarHasTrulyClaimed`

@@ -62,7 +62,7 @@ What lanes don't bound:
 
 - **Fresh instructions.** Faulty relays with a member's key can keep blocks full, as before. The window doesn't bind them, and the room of twelve blocks does.
 - **What an honest relay may send in vain,** such as others' bundles. A liar could send four blocks of that in each interval, which was [bug 110](bug-110-false-bundles-are-read.md). Each link now has a tab for it.
-- **What a proposer is offered.** That is [bug 139](bug-139-offered-replays-are-read.md).
+- **What a proposer is offered with a true claim.** That is [bug 139](bug-139-offered-replays-are-read.md).
 
 ## What a block owes
 

@@ -378,7 +378,7 @@ var mutants = []mutant{
 	{"a copy stays a replay though its block is replaced", mempool + "/blocks.go",
 		`h.spentBelow = 0`, ``, []string{mempool}},
 	{"a liar's offer keeps a proposer from asking anyone else", mempool + "/canvass.go",
-		`p.requestListed(relay, message{kind: kindOffer, final: p.chain.final, digests: some}, anyDigest)`, ``, []string{mempool}},
+		`p.requestOffered(relay, p.chain.final, some)`, ``, []string{mempool}},
 	{"padding excuses a censor", mempool + "/selection.go",
 		`(isThin || s.rank`, `(isThin && hasRoom || s.rank`, []string{mempool}},
 	{"a relay may send any amount of replays", mempool + "/lanes.go",

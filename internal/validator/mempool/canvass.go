@@ -21,10 +21,16 @@ const (
 // A canvass is the state of this relay's latest canvass. That takes three round trips: one to get the offers, one to
 // fetch each batch from whoever offered it first, and one to fetch any batch that was withheld from all the other
 // relays that offered it.
+//
+// A proposer may be refused for leaving out a batch with a claim, so it takes those outside lanes and tabs, which liars can
+// fill. But that goes only for a batch that proves to have the claim which its offer gave, and for one with each claim from
+// each relay. All else that is offered is fetched as if it had been announced.
 type canvass struct {
 	askAgainAt, endsAt time.Time
 	// offers has what each relay has offered, until the canvass ends.
-	offers map[stake.Index][]chain.Hash
+	offers map[stake.Index][]offered
+	// given has the batch for which each relay has first given each claim.
+	given map[givenClaim]chain.Hash
 	// claims has the claim that each of those batches was first said to have, which may be noClaim.
 	claims map[chain.Hash]claim
 	// asked counts the batches that have been requested for each claim.
@@ -33,6 +39,19 @@ type canvass struct {
 	doubles map[stake.Index]int
 	// holders has, for each offered batch that was missing or unchecked, all the relays that offered it.
 	holders map[chain.Hash]stake.Set
+	// owed has all that was offered with a claim.
+	owed map[offered]bool
+}
+
+// offered is a batch, and the claim that it is said to have, which may be noClaim.
+type offered struct {
+	digest chain.Hash
+	claim  claim
+}
+
+type givenClaim struct {
+	by    stake.Index
+	claim claim
 }
 
 // Canvass is called before this relay proposes. It asks every relay for the batches that this relay lacks, and that
@@ -42,7 +61,7 @@ func (p *Pool) Canvass(now time.Time) {
 	roundTrip := longestRoundTrip + p.lag()
 	p.canvass = canvass{
 		askAgainAt: now.Add(2 * roundTrip), endsAt: now.Add(3 * roundTrip),
-		offers: map[stake.Index][]chain.Hash{}, holders: map[chain.Hash]stake.Set{},
+		offers: map[stake.Index][]offered{}, given: map[givenClaim]chain.Hash{}, holders: map[chain.Hash]stake.Set{}, owed: map[offered]bool{},
 		claims: map[chain.Hash]claim{}, asked: map[claim]int{}, doubles: map[stake.Index]int{},
 	}
 	m := message{kind: kindCanvass, stamp: p.random.Uint64()}
@@ -106,14 +125,15 @@ func (p *Pool) receiveOffer(from stake.Index, m message) {
 	if !p.now.Before(c.endsAt) || len(c.offers[from]) >= MaxClaims*len(p.others)+p.limits.blockBatches {
 		return
 	}
-	needed := map[chain.Hash]bool{}
+	var needed []offered
 	for index, digest := range m.digests {
-		said := noClaim
-		if index < len(m.claims) {
-			said = m.claims[index]
+		o := offered{digest, noClaim}
+		if index < len(m.claims) && p.believes(from, digest, m.claims[index]) {
+			o.claim = m.claims[index]
+			c.owed[o] = true
 		}
-		if !p.has(digest) {
-			needed[digest] = p.noteOffered(from, digest, said)
+		if !p.has(digest) && p.noteOffered(from, o) && p.now.Sub(p.requests.of[digest].madeAt) >= minFetchWait {
+			needed = append(needed, o)
 		}
 		_, isNoted := c.claims[digest]
 		if holders, known := c.holders[digest]; known || isNoted || p.isBeingChecked(digest) {
@@ -121,20 +141,50 @@ func (p *Pool) receiveOffer(from stake.Index, m message) {
 			c.holders[digest] = holders
 		}
 	}
-	p.requestListed(from, m, func(digest chain.Hash) bool {
-		return needed[digest] && p.now.Sub(p.requests.of[digest].madeAt) >= minFetchWait
-	})
+	p.requestOffered(from, m.final, needed)
+}
+
+// believes reports whether a relay could insist on a batch for the claim that it gives. It couldn't if the claim is void, or
+// if it has given the same one for another batch, since it then holds a double.
+func (p *Pool) believes(from stake.Index, digest chain.Hash, said claim) bool {
+	if !p.mesh.Has(said.batcher) || said.number >= MaxClaims || p.chain.final < p.voidUntil[said.batcher] {
+		return false
+	}
+	first, known := p.canvass.given[givenClaim{from, said}]
+	if !known {
+		p.canvass.given[givenClaim{from, said}] = digest
+	}
+	return !known || first == digest
+}
+
+// requestOffered asks a relay, whose final height is given, for those of its offers that are missing.
+func (p *Pool) requestOffered(from stake.Index, final uint64, offers []offered) {
+	claimed, unclaimed := message{kind: kindOffer, final: final}, message{kind: kindAnnouncement, final: final}
+	claims := map[chain.Hash]claim{}
+	for _, o := range offers {
+		if o.claim == noClaim {
+			unclaimed.digests = append(unclaimed.digests, o.digest)
+		} else {
+			claimed.digests, claims[o.digest] = append(claimed.digests, o.digest), o.claim
+		}
+	}
+	lack := p.lacking(from, claimed, anyDigest)
+	for _, digest := range lack {
+		p.await(from, digest, claims[digest])
+	}
+	p.request(from, lack, false)
+	p.requestListed(from, unclaimed, anyDigest)
 }
 
 // noteOffered records a missing batch, and reports whether to ask for it now. From all relays together, a proposer wants a
 // block's worth of batches without a claim, and of each batcher's either all or a few doubles.
-func (p *Pool) noteOffered(from stake.Index, digest chain.Hash, said claim) (isNeeded bool) {
-	c := &p.canvass
+func (p *Pool) noteOffered(from stake.Index, o offered) (isNeeded bool) {
+	c, digest, said := &p.canvass, o.digest, o.claim
 	first, known := c.claims[digest]
 	if said == noClaim && !known && c.asked[noClaim] >= p.limits.blockBatches {
 		return false
 	}
-	c.offers[from] = append(c.offers[from], digest)
+	c.offers[from] = append(c.offers[from], o)
 	if known {
 		if first != said { // One of the two lies, so no double excuses leaving it out.
 			c.claims[digest] = noClaim
@@ -162,13 +212,13 @@ func (p *Pool) askAgainForOffers() {
 	p.canvass.askAgainAt = time.Time{}
 	isComplete, doubled := true, p.doubledBatchers()
 	for _, relay := range p.others {
-		needed := slices.DeleteFunc(slices.Clone(p.canvass.offers[relay]), func(digest chain.Hash) bool {
-			said := p.canvass.claims[digest]
+		needed := slices.DeleteFunc(slices.Clone(p.canvass.offers[relay]), func(o offered) bool {
+			said := p.canvass.claims[o.digest]
 			return said != noClaim && doubled.Has(said.batcher)
 		})
 		for some := range slices.Chunk(needed, maxRequests) {
-			p.requestListed(relay, message{kind: kindOffer, final: p.chain.final, digests: some}, anyDigest)
-			isComplete = isComplete && !slices.ContainsFunc(some, p.isUnchecked)
+			p.requestOffered(relay, p.chain.final, some)
+			isComplete = isComplete && !slices.ContainsFunc(some, func(o offered) bool { return p.isUnchecked(o.digest) })
 		}
 	}
 	if isComplete {
@@ -187,12 +237,18 @@ func (p *Pool) isOffered(digest chain.Hash) bool {
 	return slices.ContainsFunc(slices.Collect(p.canvass.holders[digest].All()), func(relay stake.Index) bool { return !p.intake.barred[relay] })
 }
 
+// mayBeOwed reports whether a batch is offered, and truly has a claim that was given for it.
+func (p *Pool) mayBeOwed(h *heldBatch) bool {
+	return p.canvass.owed[offered{h.Digest, h.claim}] && p.isOffered(h.Digest) && p.hasClaim(h)
+}
+
 // endCanvass broadcasts the rare batches that the canvass brought in, and lets the proposal go ahead. Most relays lack
 // those batches, and are about to be asked to check a candidate that names them. It sends a quarter of a block at
 // most, since a slow height has many proposers. The doubles go first, since the block may have no room for them all.
 //
 // A batch that relays with half of the relays' stake have offered is one that only the proposer had missed. After a
 // mass return that is the whole backlog, and a slow height has a dozen proposers, which would each send it to everyone.
+// Nor is a batch rare if it was here already and only waited for its check. It then waits at other relays too, and few offer it.
 func (p *Pool) endCanvass() {
 	var batches []*Batch
 	var doubles []*heldBatch
@@ -201,8 +257,9 @@ func (p *Pool) endCanvass() {
 	}
 	table, half, room := p.config.Network.Table, p.limits.relaysStake/2, p.limits.block/4
 	rare := slices.DeleteFunc(p.held.pending(), func(h *heldBatch) bool {
+		_, wasMissing := p.canvass.claims[h.Digest]
 		holders := p.canvass.holders[h.Digest]
-		return !holders.Has(h.source) || table.Sum(holders) > half || slices.Contains(doubles, h)
+		return !wasMissing || !holders.Has(h.source) || table.Sum(holders) > half || slices.Contains(doubles, h)
 	})
 	for _, h := range slices.Concat(doubles, rare[:min(len(rare), maxRequests)]) {
 		if h.Size <= room {
@@ -212,6 +269,7 @@ func (p *Pool) endCanvass() {
 	if !p.isCongested() { // Otherwise most relays lack them only because they are still in the links.
 		p.broadcast(batches, nil)
 	}
-	p.canvass = canvass{holders: p.canvass.holders} // Some of the offered batches may still wait for their check: see reject.
+	// Some of the offered batches may still wait for their check: see reject.
+	p.canvass = canvass{holders: p.canvass.holders, owed: p.canvass.owed}
 	p.config.Changed(p.now)
 }

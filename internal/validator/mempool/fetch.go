@@ -170,6 +170,9 @@ func (p *Pool) ask(f *fetch) {
 		}
 	}
 	for _, source := range slices.Sorted(maps.Keys(requests)) {
+		for _, digest := range requests[source] {
+			p.await(source, digest, noClaim)
+		}
 		p.request(source, requests[source], false)
 	}
 	f.tries++

@@ -248,6 +248,24 @@ func TestProposersThatCanvassSendNoRelayWhatItHas(t *testing.T) {
 	}
 }
 
+// Every relay has the backlog, but only its batcher has checked it, and so offers it. One batch is truly rare.
+func TestAProposerPassesOnNothingThatOnlyWaitedForItsCheck(t *testing.T) {
+	w := newStalledWorld(t, 13)
+	proposer, judge, batcher := w.relays[0], w.relays[1], w.relays[3]
+	for _, n := range w.relays {
+		n.catchingUp = n != batcher
+	}
+	batcher.insist(w.makeUpForAll(10), func(*transfer) {})
+	rare := w.plant(w.relays[2], 1, sound, batcher)
+	w.run(2 * second)
+	proposer.catchingUp, proposer.slowness = false, 2
+	proposer.do(func() { proposer.pool.Canvass(w.now) })
+	w.run(second)
+	if copies := judge.pool.Stats().DuplicateBytes; copies > 0 || judge.pool.Arrived(rare) == nil {
+		t.Errorf("a relay received %d KB of copies, or lacks the rare batch", copies>>10)
+	}
+}
+
 // A liar can aim a batch at the last moment at which it counts against the proposer.
 func TestACanvassTurnsUpAllThatIsHeldAgainstItsProposer(t *testing.T) {
 	w := newStalledWorld(t, 60)

@@ -132,7 +132,7 @@ func (p *Pool) isRecent(height uint64) bool {
 // that is far behind may list batches that became final long ago. A relay that is far ahead lists batches that will
 // be final before this relay has caught up.
 //
-// A proposer needs no room to ask for what it is offered, since it may be refused for leaving that out.
+// A proposer needs no room to ask for what it is offered with a claim, since it may be refused for leaving that out.
 func (p *Pool) takesListed(from stake.Index, m message) bool {
 	level := p.isRecent(m.final) && m.final <= p.chain.final+maxLead
 	own := quota{source: from}
@@ -148,16 +148,19 @@ func (p *Pool) receiveInventory(from stake.Index, m message) {
 
 // requestListed asks a message's sender for those of its digests that this relay lacks, and may ask for.
 func (p *Pool) requestListed(from stake.Index, m message, mayAsk func(chain.Hash) bool) {
+	p.request(from, p.lacking(from, m, mayAsk), true)
+}
+
+func (p *Pool) lacking(from stake.Index, m message, mayAsk func(chain.Hash) bool) (lack []chain.Hash) {
 	if !p.takesListed(from, m) {
-		return
+		return nil
 	}
-	var lack []chain.Hash
 	for _, digest := range m.digests {
 		if len(lack) < maxRequests && !p.has(digest) && p.intake.bad[digest] == nil && !p.mayBeInLinks(digest) && mayAsk(digest) {
 			lack = append(lack, digest)
 		}
 	}
-	p.request(from, lack, m.kind != kindOffer)
+	return lack
 }
 
 // receiveAcknowledgement believes its sender, since a lie does little harm. A false stamp only spoils

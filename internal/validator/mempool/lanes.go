@@ -182,7 +182,7 @@ func (p *Pool) blame(h *heldBatch, bytes float64) {
 	}
 	if !wasWasteful && l.isWasteful() {
 		p.dropWaiting(func(a *arrival) bool {
-			doomed := a.quota() == h.quota() && a.Load > smallBatch && a.namedAt <= p.chain.final && !p.isOffered(a.Digest)
+			doomed := a.quota() == h.quota() && a.Load > smallBatch && a.namedAt <= p.chain.final && !p.mayBeOwed(a.heldBatch)
 			if doomed {
 				p.waste(h.quota(), laneCost(a.Load)-a.presumed)
 			}

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"hash/maphash"
 	"slices"
 	"time"
 
@@ -65,8 +66,9 @@ func (p *Pool) updateRequest(digest chain.Hash, change func(*requested)) {
 	r.of[digest] = known
 }
 
-// await notes that a relay has been asked for a batch, in a request whose answer goes on no tab.
-func (p *Pool) await(from stake.Index, digest chain.Hash) {
+// await notes that a relay has been asked for a batch, in a request whose answer goes on no tab. A canvass gives the
+// claim that the batch must have, and a block gives noClaim.
+func (p *Pool) await(from stake.Index, digest chain.Hash, said claim) {
 	r := &p.requests
 	if p.now.Sub(r.turnedAt) >= answerTime {
 		r.awaited, r.turnedAt = [2]map[stake.Index]*awaited{{}, r.awaited[0]}, p.now
@@ -74,20 +76,26 @@ func (p *Pool) await(from stake.Index, digest chain.Hash) {
 	if r.awaited[0][from] == nil {
 		r.awaited[0][from] = &awaited{of: map[key]int{}}
 	}
-	if a, k := r.awaited[0][from], p.held.key(digest[:]); a.of[k] > 0 || len(a.of) < maxRemembered {
+	if a, k := r.awaited[0][from], p.answerKey(digest, said); a.of[k] > 0 || len(a.of) < maxRemembered {
 		a.of[k]++
 	} else {
 		a.others++
 	}
 }
 
+func (p *Pool) answerKey(digest chain.Hash, said claim) key {
+	return key(maphash.Comparable(p.held.seed, offered{digest, said}))
+}
+
 // isAnswer reports whether a block or a canvass has asked this relay for this batch. Each request excuses one answer.
-func (p *Pool) isAnswer(from stake.Index, digest chain.Hash) bool {
-	k := p.held.key(digest[:])
-	for _, all := range slices.Backward(p.requests.awaited[:]) {
-		if a := all[from]; a != nil && a.of[k] > 0 {
-			a.of[k]--
-			return true
+func (p *Pool) isAnswer(from stake.Index, batch *Batch) bool {
+	for _, said := range []claim{noClaim, batch.claim} {
+		k := p.answerKey(batch.Digest, said)
+		for _, all := range slices.Backward(p.requests.awaited[:]) {
+			if a := all[from]; a != nil && a.of[k] > 0 && (said == noClaim || p.hasClaim(&heldBatch{Batch: batch})) {
+				a.of[k]--
+				return true
+			}
 		}
 	}
 	for _, all := range slices.Backward(p.requests.awaited[:]) {
@@ -140,13 +148,10 @@ func (p *Pool) mayRequestListed(from stake.Index, digest chain.Hash) bool {
 	return p.mayRepeat(last) || p.random.Uint64N(table.Total()) < table.Of(from)
 }
 
-// request asks a relay for some batches. wasListed says that no block or canvass waits for them.
+// request asks a relay for some batches. Unless wasListed is set, the answers go on no tab, and the caller must await them.
 func (p *Pool) request(from stake.Index, digests []chain.Hash, wasListed bool) {
 	for _, digest := range digests {
 		p.updateRequest(digest, func(r *requested) { r.madeAt = p.now })
-		if !wasListed {
-			p.await(from, digest)
-		}
 	}
 	for some := range slices.Chunk(digests, maxDigests) {
 		p.config.Peers.Send(from, message{kind: kindRequest, digests: some, wasListed: wasListed}.encode())

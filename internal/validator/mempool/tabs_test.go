@@ -239,16 +239,16 @@ func (w *world) batchesOf(batcher *node, count int) (batches []*Batch) {
 	return batches
 }
 
-func TestAProposerReadsLittleOfTheReplaysThatItIsOffered(t *testing.T) {
-	if openbug.Fails(t, 139, "it read") {
-		return
-	}
-	w := newStalledWorld(t, 13, smallBlocks)
-	proposer, liar, junk := w.relays[0], w.relays[3], w.settled(1)
+// offerJunk has a liar answer a canvass with 128 batches of these instructions, and then send them all. The batches' own
+// numbers are as number says, and said gives the claim that the offer has for each. It returns the bytes that were read.
+func (w *world) offerJunk(proposer, liar *node, junk []*transfer, number func(index int) int, said func(index int) claim) int {
 	offer, payloads := message{kind: kindOffer}, [][]byte{}
-	for range maxRequests {
-		payload, digest := w.batchOf(liar, junk...)
+	for index := range maxRequests {
+		payload, digest := w.numberedBatchOf(liar, number(index), junk...)
 		offer.digests, payloads = append(offer.digests, digest), append(payloads, kindFetched.payload(payload[1:]))
+		if said(index) != noClaim {
+			offer.claims = append(offer.claims, said(index))
+		}
 	}
 	proposer.do(func() { proposer.pool.Canvass(w.now) })
 	liar.sendTo(offer.encode(), proposer)
@@ -257,8 +257,56 @@ func TestAProposerReadsLittleOfTheReplaysThatItIsOffered(t *testing.T) {
 		liar.sendTo(payload, proposer)
 	}
 	w.run(5 * second)
-	if read := int(proposer.pool.Stats().ReceivedBytes); read > 3*proposer.pool.limits.block {
+	return int(proposer.pool.Stats().ReceivedBytes)
+}
+
+func TestAProposerReadsLittleOfTheReplaysThatItIsOffered(t *testing.T) {
+	for _, way := range []string{"with no claims", "with others' claims", "with one claim", "with void claims"} {
+		w := newStalledWorld(t, 13, smallBlocks)
+		proposer, liar := w.relays[0], w.relays[3]
+		number, said := func(index int) int { return index }, func(int) claim { return noClaim }
+		switch way {
+		case "with others' claims":
+			said = func(index int) claim { return claim{stake.Index(4 + index/MaxClaims), uint8(index % MaxClaims)} }
+		case "with one claim":
+			number, said = func(int) int { return 0 }, func(int) claim { return claim{liar.index, 0} }
+		case "with void claims":
+			said = func(index int) claim { return claim{liar.index, uint8(index % MaxClaims)} }
+			proposer.pool.voidUntil[liar.index] = voidHeights
+		}
+		if read := w.offerJunk(proposer, liar, w.settled(1), number, said); read > 3*proposer.pool.limits.block {
+			t.Errorf("%s: it read %d KB, and checked %d replays", way, read>>10, proposer.checked)
+		}
+	}
+}
+
+func TestAProposerReadsLittleOfTheReplaysThatALiarHasTrulyClaimed(t *testing.T) {
+	if openbug.Fails(t, 139, "it read") {
+		return
+	}
+	w := newStalledWorld(t, 13, smallBlocks)
+	proposer, liar := w.relays[0], w.relays[3]
+	junk := append(w.settled(1), w.makeUp(1, sound))
+	said := func(index int) claim { return claim{liar.index, uint8(index % MaxClaims)} }
+	if read := w.offerJunk(proposer, liar, junk, func(index int) int { return index }, said); read > 3*proposer.pool.limits.block {
 		t.Errorf("it read %d KB, and checked %d replays", read>>10, proposer.checked)
+	}
+}
+
+// Liars have filled the link's tab, and have had the judge's lane for what it passes on used up.
+func TestAProposerGetsWhatItOwesFromARelayThatLiarsHaveMadeLookWasteful(t *testing.T) {
+	w := newStalledWorld(t, 40, smallBlocks)
+	proposer, judge, liar := w.relays[0], w.relays[3], w.relays[6]
+	owed := w.plantMany(8, 900, liar, judge)
+	w.fillTab(judge, proposer)
+	for range 10 {
+		payload, _ := w.batchOf(liar, w.settled(1)...)
+		batch, _ := Decode(payload[1:])
+		proposer.pool.receiveBatch(judge.index, batch)
+	}
+	proposer.do(func() { proposer.pool.Canvass(w.now) })
+	if w.run(500 * ms); !proposer.has(owed...) || len(proposer.unread) > 0 {
+		t.Errorf("it lacks some, or has left %v unread", proposer.unread)
 	}
 }
 
