@@ -1,6 +1,6 @@
 # Bug 110: a relay that poses as a forwarder is read far beyond its lane
 
-**Known issue.** A faulty relay can still make each other relay read about 4.5 MB in vain before it is left unread, and as much again once three minutes have forgiven that. On machines with little to spare, relays with 29% of stake that do so together can make transfers late. No answer is wrong. The operators' remedy is to take those relays' stake away. On real machines with little to spare, plain floods of replays have also made transfers wait 12 to 24 s, which we have not traced.
+**Known issue.** A faulty relay can still make each other relay read about 4.5 MB in vain before it is left unread, and as much again once three minutes have forgiven that. On machines with little to spare, relays with 29% of stake that do so together can make transfers late. No answer is wrong. The operators' remedy is to take those relays' stake away. Where cores are full and the attackers share them, plain floods of replays have still made transfers wait 13 s in the simulator, and 22 s on real processes.
 
 **Found by.** A developer, during the work on bug 74.
 
@@ -31,9 +31,12 @@ Our first build had two tabs, and also excused a block of late batches. Each dis
 | The same, after, with answers that waited in another way | 1,023 | 0 | 10.2 s |
 | The same, as it is now | 0 | 0 | 6.5 s |
 
-The two mixed runs differ little in what is excused, so that case is on the edge. The real runs shared a busy machine, and their attackers shared the 4 cores. There plain `replay`, under the attackers' own names, had 72,257 late rows before this fix and 56,623 after, with 24 s at worst. We have not traced that, and have no run without an attack to compare.
+The two mixed runs differ little in what is excused, so that case is on the edge. The real runs shared a busy machine, and their attackers shared the 4 cores. There plain `replay`, under the attackers' own names, had 72,257 late rows before this fix and 56,623 after, with 24 s at worst. That was partly the machine, and partly [bug 176](bug-176-lanes-ignore-a-relays-speed.md), which has runs to compare.
 
-To try next: a smaller tab. It is half a block only so that a proposer can send what it has repacked at once, and a receiver could grant that much to the next proposer alone.
+**A smaller tab failed.** With a base of a forty-eighth of a block, and steps of a thirty-second, a liar is left unread within a quarter of a block, as the test asks. But in the model a proposer then missed 96 of 311 small batches that its canvass had found.
+And a liar that sends its replays through honest forwarders had a relay check 71,000 of them, where under 10,000 are allowed. Forwarders with full tabs only list the batches, and what is then asked for seems to count against each forwarder's lane and not the liar's.
+
+To try next: have a forwarder's answer keep its batcher's signature, so that it counts against the batcher. A smaller tab may then do.
 
 **Cost.** Four new kinds of message, and a flag in requests. A query and its statement follow each 256 KiB of batches on a link, and a link carries at most 3.9 MB of a relay's own batches in a round trip.
 An attacker can fill honest forwarders' tabs, so that batches take a round trip longer, and leave a relay about 0.4 MB in a round trip for its own. A proposer that repacks half a block twice within two minutes may have to let the second be fetched.

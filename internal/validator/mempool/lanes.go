@@ -7,17 +7,20 @@ import (
 )
 
 // A replay costs its sender nothing, and costs every other relay a check. So each relay has a lane at every other: its
-// share of one block in each interval, by stake. Within its lane a relay may send what it likes.
+// share by stake of one block in each interval, or less if that other is slow: see lanesRate. Within its lane a relay
+// may send what it likes.
 //
 // Desks use few relays, so an honest relay often sends far more than its lane. It may, for as long as its batches hold
 // more fresh instructions than replays. Once its replays are ahead by the lane's depth it is wasteful, and what it sends
 // beyond the lane is dropped unchecked, unless a sample finds it fresh: see trusts. It is then told to stop sending its
 // batches unasked, and only announces them for a while. If it goes on, its link is left unread.
 //
-// So a third of stake can make the others check about a block of replays in each interval, however fast it sends. Others
-// can make an honest relay look wasteful, by getting copies of its instructions in first. That relay keeps its lane,
+// So a third of stake can make the others check at most about a block of replays in each interval, however fast it sends.
+// Others can make an honest relay look wasteful, by getting copies of its instructions in first. That relay keeps its lane,
 // is warned, and then keeps within the lane: see isHeldToLane.
 const (
+	// lanesPart is the most of a relay's speed that all lanes together may carry.
+	lanesPart = 0.5
 	// leastLane is the smallest lane, as a fraction of the mean.
 	leastLane = 0.25
 	// leastDepth is the least that a lane takes at once. It is otherwise what the lane carries in two intervals.
@@ -62,7 +65,7 @@ func (p *Pool) lane(q quota) *lane {
 		l = &lane{drainedAt: p.now}
 		p.lanes[q] = l
 	}
-	l.rate = p.blockRate() * p.laneShare(q.source)
+	l.rate = p.lanesRate() * p.laneShare(q.source)
 	l.depth = max(2*l.rate*p.blockInterval().Seconds(), leastDepth)
 	l.excessRate = max(excessRate*l.rate, leastExcessRate*p.blockRate())
 	seconds := max(p.now.Sub(l.drainedAt).Seconds(), 0)
@@ -74,6 +77,10 @@ func (p *Pool) lane(q quota) *lane {
 
 // blockRate is a block in each interval, in bytes a second.
 func (p *Pool) blockRate() float64 { return float64(p.limits.block) / p.blockInterval().Seconds() }
+
+// lanesRate is what all lanes together carry, in bytes a second. A relay that is short of processor time narrows them, or
+// replays from a third of stake could take all of that time.
+func (p *Pool) lanesRate() float64 { return min(p.blockRate(), lanesPart*p.speed()) }
 
 func (p *Pool) laneShare(relay stake.Index) float64 {
 	least, table := leastLane/float64(len(p.others)+1), p.config.Network.Table

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -400,6 +401,26 @@ func TestARelayThatIsBehindWithItsChecksStillLeavesReplayersUnread(t *testing.T)
 				t.Errorf("%s, settled (%t): it held an honest relay to its lane", way, hasSettled)
 			}
 		}
+	}
+}
+
+// The relay checks about a third of a block in each interval, which is no more than the liars' part of a block.
+func TestASlowRelaySpendsUnderAQuarterOfItsTimeOnReplays(t *testing.T) {
+	const length = 20 * second
+	w := newStalledWorld(t, 13, smallBlocks)
+	victim, junk := w.relays[0], w.settled(1)[:300]
+	victim.slowness = 40
+	w.every(500*ms, 2*length, func() {
+		for _, liar := range w.relays[9:] {
+			payload, _ := w.batchOf(liar, junk...)
+			liar.sendTo(payload, victim)
+		}
+	})
+	w.run(length)
+	before := victim.checked
+	w.run(length)
+	if spent := time.Duration(victim.checked-before) * checkCost * (1 + victim.slowness); spent > length/4 {
+		t.Errorf("it checked replays for %v of %v", spent, length)
 	}
 }
 
