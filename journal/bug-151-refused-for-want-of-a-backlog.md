@@ -27,12 +27,15 @@ At full size, 98,304 payments among 180 members fell due at once, with just the 
 | Accounts | With priority, waiting, hopeless | Refused before | After | With five times the limits | Longest block before | After |
 |---|---|---|---|---|---|---|
 | 180 | none | 2,194 | 0 | 0 | 0.13 s | 0.4 to 1.1 s |
-| 24,576 | none | 29,476 | 0 | 0 | 0.14 s | 0.6 to 1.1 s |
-| 24,576 | 10%, 55%, none | 11,707 | 0 | 0 | 0.18 s | 0.7 to 1.0 s |
+| 24,576 | none | 29,476 | 0 | 0 | 0.14 s | 0.6 to 1.2 s |
+| 24,576 | 10%, 55%, none | 11,707 | 0 | 0 | 0.18 s | 0.7 to 1.3 s |
 | 24,576 | 30%, 76%, 30% | 5,304 | 7 | 0 | 0.35 s | 1.1 to 2.1 s |
-| 180 | 30%, 76%, 30% | 4,310 | 2,045 | 5,250 | 0.38 s | 0.7 to 1.4 s |
+| 180 | 30%, 76%, 30% | 4,310 | 2,756 | 5,250 | 0.38 s | 0.7 to 1.4 s |
 
 We have not traced the seven. In the last row, netting itself misses the set among the hopeless payments.
+
+Random gridlocks with tiny limits then showed postponed trades that waited for each other, or for room that no cycle had: 8 of 1,500 had not cleared after 600 blocks. A stricter rule on whom a trade waits for left 14 of 4,000.
+So a trade also stops waiting for its sources after 64 turns, once the due backlog has been over for 128 s. All of 2,500 now clear within 246 blocks. The price is that a source which waits longer than that for a retry, and finds no room in netting, comes too late.
 
 One limit can't be removed. If a member feeds its backlog for ever, a trade that depends on it is either held up for ever or decided without it. We decide it after 2,048 blocks.
 
@@ -41,4 +44,4 @@ On four real validators, with A's payment behind 26,000 others, B's payment to C
 **Cost.** A cycle in a backlog takes at least about three times as long, as the table shows. Entering a dated trade takes about a quarter longer, and each dated or short trade takes 32 to 120 bytes more, apart from the trees' spare room.
 A trade that will fail anyway may be refused later, and one with priority may settle where it would have been refused. A search that is cut short can delay a stranger, which is [bug 169](bug-169-too-many-sources-to-search.md). The snapshot has four more fields, and all nodes must have the same rules.
 
-**Test.** `TestADueTradeKeepsItsOneTryWhileItsCashIsInThePayersBacklog`, `TestATradeOfTopPriorityKeepsItsOneTryWhileItsCashIsHeldBack`, `TestPostponedTradesDoNotKeepOutTheOneThatTheyWaitFor`, `TestABacklogThatNeverEndsHoldsUpOthersOnlyForSoLong`, `TestABacklogCostsNoTradeItsOutcomeAndDelaysNoStranger`
+**Test.** `TestADueTradeKeepsItsOneTryWhileItsCashIsInThePayersBacklog`, `TestATradeOfTopPriorityKeepsItsOneTryWhileItsCashIsHeldBack`, `TestPostponedTradesDoNotKeepOutTheOneThatTheyWaitFor`, `TestPostponedTradesDoNotWaitForEachOtherForLong`, `TestABacklogThatNeverEndsHoldsUpOthersOnlyForSoLong`, `TestABacklogCostsNoTradeItsOutcomeAndDelaysNoStranger`

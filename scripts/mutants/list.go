@@ -723,6 +723,8 @@ var mutants = []mutant{
 		`return exceeds(legs[0]) || exceeds(legs[1])`, `return exceeds(legs[0]) && exceeds(legs[1])`, []string{ledger}},
 	{"postponed trades keep out the one that they wait for", ledger + "/queues.go",
 		`if t.isPostponedDue() {`, `if false {`, []string{ledger}},
+	{"postponed trades wait for each other", ledger + "/sources.go",
+		` || x.hasWaitedInVain(t)`, ``, []string{ledger}},
 	{"a backlog that never ends holds up others for good", ledger + "/backlog.go",
 		` && t.postponed.times < mostPostponements`, ``, []string{ledger}},
 	{"a retry takes the other leg of a covered trade with priority", ledger + "/retries.go",

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 )
 
 // A busyDay is random trades among members 0, 1 and 3, which fall due within three cycles or wait already. Those members also have
@@ -180,6 +181,39 @@ func TestABacklogCostsNoTradeItsOutcomeAndDelaysNoStranger(t *testing.T) {
 	for seed := range uint64(300) {
 		if promises, story := drawBusyDay(t, seed, seed%2 == 0).broken(t); len(promises) > 0 {
 			t.Errorf("seed %d: %q%s", seed, promises, story)
+		}
+	}
+}
+
+// drawGridlock returns many trades among a few positions, most of which those can't cover.
+func drawGridlock(random *rand.Rand, due int64) (trades []instruction.Instruction) {
+	for i := range 20 + random.IntN(200) {
+		schedule := instruction.Schedule{Due: due + 1000*random.Int64N(3), Wait: random.IntN(2) == 0, Priority: instruction.Priority(random.IntN(3))}
+		if schedule.Wait && random.IntN(3) == 0 {
+			schedule.Due = 0
+		}
+		ref, from, to := fmt.Sprint(i), ledgertest.Members[random.IntN(ledgertest.Founders)], ledgertest.Members[random.IntN(ledgertest.Founders)]
+		quantity, amount := 1+random.Uint64N(200), 1+random.Uint64N(2000_00)
+		in := []instruction.Instruction{payment(ref, from, to, amount, schedule), sale(instruction.DVP, ref, from, to, quantity, amount, schedule),
+			sale(instruction.FOP, ref, from, to, quantity, 0, schedule)}[random.IntN(3)]
+		in.Schedule.Partial = schedule.Wait && in.Quantity > 0 && random.IntN(2) == 0
+		trades = append(trades, in)
+	}
+	return trades
+}
+
+func TestPostponedTradesDoNotWaitForEachOtherForLong(t *testing.T) {
+	// Among the first 1,500 seeds, these once kept trades waiting until the last limit.
+	for _, seed := range []uint64{253, 255, 342, 524, 609, 801, 907, 1142} {
+		d, random := newDepository(t), rand.New(rand.NewPCG(seed, 9))
+		d.Limits.Work = 1 + random.IntN(4)
+		trades := drawGridlock(random, d.now+2000)
+		d.block(trades...)
+		d.idle(5)
+		for blocks := 0; d.queues.postponed+d.tip().register.credited.size > 0 || d.tip().register.hasDueBacklog(); blocks++ {
+			if d.block(); blocks > mostPostponements/4 {
+				t.Fatalf("seed %d: %d trades are still postponed", seed, d.queues.postponed)
+			}
 		}
 	}
 }

@@ -98,8 +98,12 @@ func (x *execution) cycle() {
 	x.backlog.gathered = gathered.has
 	for _, t := range rest {
 		// A trade that doesn't wait has only one try. So if netting has put it off, it stays due until its time is up.
-		if t = r.trade(t.number); t != nil && (t.wait || !putOff[t.number] || x.block.Time > t.lapse) {
+		switch t = r.trade(t.number); {
+		case t == nil:
+		case t.wait || !putOff[t.number] || x.block.Time > t.lapse:
 			x.tryDue(t)
+		case x.isBehind():
+			x.postpone(t)
 		}
 	}
 	r.examined = r.numbered

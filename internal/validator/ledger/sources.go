@@ -12,10 +12,17 @@ import (
 
 // awaitsBacklog reports whether a due trade would lose its one try for want of what the backlog could bring.
 func (x *execution) awaitsBacklog(t *trade) bool {
-	if t.wait || x.block.Time > t.lapse || !x.mayWait(t) || x.isCovered(t) {
+	if t.wait || x.block.Time > t.lapse || !x.mayWait(t) || x.hasWaitedInVain(t) || x.isCovered(t) {
 		return false
 	}
 	return x.backlog.unnetted[t.number] || x.backlogCouldCover(t, x.backlog.ask(t.memberInTurn()))
+}
+
+// hasWaitedInVain reports whether a trade has had many turns, and any backlog of due trades is long over. Its sources then
+// most likely wait for room that no cycle will have, and it may hold back others meanwhile.
+func (x *execution) hasWaitedInVain(t *trade) bool {
+	const turns, milliseconds = 64, 128_000
+	return t.postponed.times >= turns && x.block.Time > x.register.lastBacklog+milliseconds && !x.register.hasDueBacklog()
 }
 
 // backlogCouldCover reports whether a trade has a source in the backlog, or may have one.
@@ -25,7 +32,7 @@ func (x *execution) backlogCouldCover(t *trade, q *question) bool {
 }
 
 // isInBacklog reports whether a source has yet to have its turn, as a trade of some priority sees it. Once a backlog of
-// due trades is over, that trade doesn't wait for a lesser one that may be held back, perhaps for that very trade.
+// due trades is over, that trade doesn't wait for a lesser one that may itself have to wait, perhaps for that very trade.
 func (x *execution) isInBacklog(source *trade, priority instruction.Priority) bool {
 	b := &x.backlog
 	switch inHand, hasNetted := b.inHand[source.number], b.gathered != nil; {
@@ -39,7 +46,7 @@ func (x *execution) isInBacklog(source *trade, priority instruction.Priority) bo
 		return x.register.hasDueBacklog() && hasNetted && !b.gathered[source.number]
 	}
 	for leg := range source.moving {
-		if source.priority < priority && !x.register.hasDueBacklog() && x.isContested(leg.from, leg.quantity, source.priority) {
+		if source.priority < priority && !x.register.hasDueBacklog() && x.queues.wantedAbove(leg.from, source.priority) > 0 {
 			return false
 		}
 	}
