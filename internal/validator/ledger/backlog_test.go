@@ -98,6 +98,15 @@ func TestAShortTradeWithPriorityKeepsItsCashWhileTheRestIsInABacklog(t *testing.
 	}
 }
 
+func TestATradeThatTheBacklogCouldNotCoverHoldsUpNothing(t *testing.T) {
+	d := newDepository(t)
+	once := instruction.Schedule{Due: d.now + 3000}
+	if got := behindBacklog(d, once.Due, 1, payment("hopeless", 0, 2, 1100_01, urgently), payment("funded", 0, 2, 1, once),
+		payment("cash", 3, 0, 100_00, once)); !hasLeaf(got, "funded settled") {
+		t.Errorf("%q", got)
+	}
+}
+
 func TestASellersBacklogDelaysNoTradeBetweenOthers(t *testing.T) {
 	d := newDepository(t)
 	once := instruction.Schedule{Due: d.now + 3000}
@@ -210,6 +219,15 @@ func TestDueTradesAreNettedWithAllShortTradesBetweenSweeps(t *testing.T) {
 	once := instruction.Schedule{Due: d.now + 4000}
 	got := amongShortTrades(d, payment("there", 0, 1, 6000_00, waits), payment("half", 1, 0, 3000_00, once), payment("rest", 1, 0, 3000_00, once))
 	if !hasLeaf(got, "half settled") || !hasLeaf(got, "rest settled") {
+		t.Errorf("%q", got)
+	}
+}
+
+func TestACircleThatACreditMakesPossibleIsNettedBetweenSweeps(t *testing.T) {
+	d := newDepository(t)
+	amongShortTrades(d, payment("there", 0, 1, 6000_00, waits), payment("back", 1, 0, 4000_00, waits))
+	d.tip().register.nextSweep = d.now + 60_000
+	if got := append(d.block(payment("loan", 3, 0, 1000_00, instruction.Schedule{})), d.block()...); !hasLeaf(got, "there settled") {
 		t.Errorf("%q", got)
 	}
 }
