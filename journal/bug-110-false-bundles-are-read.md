@@ -1,6 +1,6 @@
 # Bug 110: a relay that poses as a forwarder is read far beyond its lane
 
-**Known issue.** A faulty relay can still make each other relay read about 4.5 MB in vain before it is left unread, and as much again once three minutes have forgiven that. On machines with little to spare, relays with 29% of stake that do so together can make transfers late. No answer is wrong. The operators' remedy is to take those relays' stake away. Where cores are full and the attackers share them, plain floods of replays have still made transfers wait 13 s in the simulator, and 22 s on real processes.
+**Known issue.** A faulty relay can still make each other relay read about 4.5 MB in vain before it is left unread, and as much again once three minutes have forgiven that. On machines with little to spare, relays with 29% of stake that do so together can make transfers late. No answer is wrong. The operators' remedy is to take those relays' stake away. Where cores are full and the attackers share them, plain floods of replays have still made transfers wait 13 s in the simulator, and 14 to 22 s on real processes.
 
 **Found by.** A developer, during the work on bug 74.
 

@@ -31,8 +31,18 @@ With no attack, seed 1 takes 5.0 s. The attackers' own work shares those cores, 
 
 So they cost a second where cores are plenty. The slowest rows that we followed had gone first to an attacker's relay, which the others now leave unread.
 
-Real runs on a shared machine can't tell such differences apart. With 14 validators on 4 cores, `replay` left no row late while the rest of the machine was quiet: 8.9 s at worst, against 3.2 s with no attack.
-While it was busy, the same case left 128,882 late, with 38 s at worst, and 70,277 with this fix, with 22 s. Each is one run.
+Real runs on a shared machine can't tell such differences apart, since the same program does very differently when the other cores are busy. Each figure is one run, with 14 validators.
+
+| Late rows, and the worst wait | The other cores | Before | Now |
+|---|---|---|---|
+| No attack, on 4 cores | quiet | 0, 3.2 s | |
+| `replay` | quiet | 0, 8.9 s | |
+| No attack | busy | | 0, 4.5 s |
+| `replay` | busy | 128,882, 38 s | **70,277, 22 s** |
+| The same again | busy | 128,110, 43 s | **11,589, 17 s** |
+| The first 50 s of `siege`, with its flood, on 6 cores | busy | 52,188, 17 s | **32,760, 14 s** |
+
+Bug 74's simulated case, with 24 relays, has no late row, and 6.1 s at worst.
 
 **Cost.** An honest relay that an attacker makes look wasteful has a narrower lane at a slow relay. It judges its lane by its own speed, so a slower relay may drop some of its copies, and then can't hold those against a censor.
 A relay that has just started guesses that it is slow, until it has timed its first checks.
