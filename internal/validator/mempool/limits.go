@@ -23,6 +23,9 @@ const (
 	// windowTime is how much work relays let wait for a block. It must cover a block interval and a little
 	// more, or the window would hold back relays that can keep up.
 	windowTime = 5 * time.Second
+	// oddsInterval is how often a relay changes its odds of taking a submission: see lottery.go. It is time enough for what
+	// the others have taken to be cut and to arrive.
+	oddsInterval = time.Second
 	// speedHalfLife is how much of some work it takes for a measurement of its speed to count half.
 	speedHalfLife = 500 * time.Millisecond
 	// maxMeasured is the longest that one job is believed to have taken. The process may have been paused.

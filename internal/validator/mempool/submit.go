@@ -36,11 +36,9 @@ type submissions struct {
 	outstandingBytes int
 	// queue is the submissions that wait for the next cut, oldest first, and queued is their load. The queue may
 	// still list some that have since turned up in another relay's batch.
-	queue  []*submission
-	queued lines
-	// part is the random fraction that room.part describes, and drawnAt is when it was drawn.
-	part    float64
-	drawnAt time.Time
+	queue   []*submission
+	queued  lines
+	lottery lottery
 }
 
 // Submit takes instructions that have passed the admission check, all or none, and sees
