@@ -45,23 +45,33 @@ Each figure is one run, and so near the limit small things decide. We could not 
 At `2707b5f2` the worst rows are those sent 10 to 30 s after the return, and no height takes over 9.4 s. With no fault the 500 took 19.3, 19.5 and 20.8 cores at `2993f4b5`, against 18.4 and 18.9 at `cf174e89`, so the steady load is not the cause.
 A third such run of `cf174e89`, on a busy host, tipped over with no fault at all: 28.2 cores, three times the votes' traffic, and 21 s.
 We also played the first 148 s on one machine with the turns alone, and with the turns on top of the lanes and the API's budget (`a6e9c209`). The worst waits were 15.9, 25.2 and 16.5 s, against 19.3 and 20.1 s, and a third run on a very busy host that left rows unanswered.
-So those two fixes may cost about 3 s, and the rest probably came after `a6e9c209`: with the pacing for full links, the slower repairs, or the rule by which founders take no turns. That rule may also take a validator for a founder that has lost its disk and is started twice. We have tested none of these.
-The outside check shows the same on 30 validators and four cores, which now have 24 ledger nodes. When 30% returned on empty and old disks in a burst, rows waited 33.1 s. On eight cores they waited 2.9 s, and only 2.7 cores were busy on average.
+The outside check shows the same on 30 validators, which now have 24 ledger nodes where they had 16. On three cores its first 75 s waited 26.5 s, against 4.9 and 5.1 s at `cf174e89`. On four cores it has taken from 6 to 33 s, as the host was idle or busy.
 
-**What is left.** With the turns alone, the 500 waited under 5 s for the first 28 s after the return. Once nearly all 137 ledger nodes were back, heights took over 5 s, and stayed so. That machine had twice waited 10.6 s with everyone up and no fault.
-Repairs begin at just that time, so the first thing to do is to play it with the slower repairs, and to profile it from 140 s on. If heights are still slow, try the first two rules below there:
-in the profiled run a ledger node executed 25 blocks for 18 heights, and three heights of nine were empty. The simulator's case is too small to set those rules off.
-Since idle cores shorten the turns, that case has no late row, but its last ledger node is back only after 30 s. Without any turns all are back after 13 to 18 s, and an outage 10 s after the return makes rows late.
+### What kept it going
 
-**Tried and dropped.** Three rules against the work that a slow height makes. We played them on top of the fix, in [the simulator's case](rationing.md#slow-heights) with `--spread 1`, whose three cores barely carry the steady load.
+We traced real collapses, of that check and of a short `tail-stampede` on 160 validators and 7 cores, and counted the simulator's packets and signatures by where they came from.
+No link was ever found congested, and no relay was stopped, left unread or held to its lane. So it was neither pacing nor lanes. There were two feedbacks, both older than `cf174e89`, where returning nodes had a low priority and so seldom set them off.
 
-| At a slowness of | 0.9 | 1.0 | 1.1 |
+**Validators took late ledger nodes for faulty proposers.** Once a Check took over 0.6 s, emergency mode opened, and after 1.2 s every validator repeated its votes and asked the anchors. A height then had five to ten candidates, and 48 validators sent six times the packets.
+Votes went from a fifth of the cores to a half, at a higher priority than the ledger nodes that all were waiting for. The overlay's waits were meant to stretch, but with 36 relays only from a slowdown of 17, which is about where a collapse comes to rest.
+So a validator now allows ledger nodes a [crowded wait](../docs/protocol.md#crowded-machines) of up to 2.4 s, before it proposes a rival, appeals or repeats.
+
+**A backlog was refused while the window was empty.** A backlog comes in submissions of 1,024 rows, and a relay reckoned that every batcher was taking one too. So it took one in ten, by chance, and all the small ones.
+One submission was refused for 26 s while blocks were a fifth of the window. A relay now [doubles its odds](../docs/network.md#overload) while its refusals leave the window under half full.
+
+| In the simulator, on 3 cores | Before | With the odds | And the crowded wait |
 |---|---|---|---|
-| The fix alone | 4.6 s | 8.1 s | 34,070 rows late |
-| A slow ledger node executes no candidate that has a rival, and a wave that runs out doubles the emergency wait | 4.6 s | 8.1 s | 34,891 |
-| Those, and a crowded winner of a ticket waits a timeout for each of up to three lower candidates | 7.2 s | 11.5 s | 32,544 |
+| A short `tail-stampede` on 86 validators | 33,305 unanswered | 30,659 unanswered | **10.3 s, and 52 late** |
+| [48 equal stakes](rationing.md#slow-heights) with `--spread 1`, at a slowness of 1.0 | 18.9 s | 10.4 s | 11.8 s |
+| At 1.05, two seeds | 3,380 and 6,527 unanswered | | 13.2 and 15.9 s |
+| At 1.1, where the cores are too few for the load | 23,203 unanswered | 18,853 unanswered | 19.8 s, and 16.0 s with another seed |
 
-At 1.1 the cores are too few for the load, and the network settles about five-sixths of it.
+**Tried and dropped.** Stretching only the overlay's waits, threefold: 23.2 s at 1.1. Stretching all of them with the crowded wait was a little better, with 7.2 s at 1.0, but would slow the first repeats after every power cut.
+Opening no iteration during the crowded wait did as well as the rule above, but let a proposer waste it by showing its candidate to a few. Raising the odds until the window is full gained nothing.
+Earlier, executing no candidate that has a rival gained nothing. Nor did having winners of tickets wait for lower ones, while the repeats went on.
+
+**What is left.** A return still adds work that a full machine has no room for, and the last ledger nodes take 30 s. Where the window is smaller than a few submissions and stays half full, large ones still lose to small ones: with too few cores one waited 61 s, and most about 20 s.
+We have not tested the slower repairs or the founders' rule apart from the rest.
 
 ## Bandwidth
 
@@ -80,6 +90,7 @@ The link is an `htb` class on a loopback with an MTU of 1,500, and a queue of 60
 Cuts of at least 32 KiB brought back the stalls, and sorting a submission by its senders gained nothing that we could measure.
 
 **Cost.** After a start in a crowd, a ledger node is back up to 30 s later if the machine has no idle core meanwhile. If the chain needs it meanwhile, transfers wait about 5 s more: 8.3 s in the simulator's test, against 3.0 s.
-After a power cut of crowded machines, ledger nodes start 2 to 5 s later: with 46 real validators and 10 s of darkness, the worst wait went from 17.3 to 21.1 s, and no row was late. On a crowded machine an archive says `repairing` for up to 16 times as long. For up to 15 s after links have been congested, a missing batch is asked for 1 s later.
+After a power cut of crowded machines, ledger nodes start 2 to 5 s later: with 46 real validators and 10 s of darkness, the worst wait went from 17.3 to 21.1 s, and no row was late. From a slowdown of 8 on, a faulty proposer that withholds its candidate's batches wastes up to 2.4 s in place of 0.6 s, faulty collectors up to 1.6 s of a round, and an emergency block or a first repeat comes up to 1.8 s later.
+Whoever has had submissions refused for some seconds can then get one in at every relay at once, beyond the window. On a crowded machine an archive says `repairing` for up to 16 times as long. For up to 15 s after links have been congested, a missing batch is asked for 1 s later.
 
-**Test.** `TestLedgerNodesAreBackInTimeAfterAPowerCutOfAComputerWithCoresToSpare`, `TestRowsAreAnsweredInTimeWhenACrowdReturnsInABurstToTheComputerOfThoseWhoStayed`, `TestLedgerNodesThatWaitForTheirTurnsStartOnceTheChainNeedsThem`, `TestRelaysThatAreShortOfBandwidthSettleHalfOfWhatTheirLinesCarry`, `TestRelaysThatShareAFullLinkKeepSettlingAndSpeedUpWhenItHasRoom`, `TestFaultyRelaysCannotSlowABatcherByFeigningCongestion`, `TestACrowdedMachineFillsItsGapsMoreSlowlyButNeverStops`, `TestProposersThatCanvassSendNoRelayWhatItHas`. What is left: `TestAComputerThatOnlyJustCarriesItsRelaysKeepsTheWaitAfterACrowdHasReturned`
+**Test.** `TestCrowdedRelaysProposeNoRivalWhileACandidateAwaitsItsCheck`, `TestOnACrowdedMachineTheLowestTicketHasLongerToItselfUnlessItIsUnfit`, `TestALargeSubmissionIsSoonLetInWhileTheWindowStaysEmpty`, `TestLedgerNodesAreBackInTimeAfterAPowerCutOfAComputerWithCoresToSpare`, `TestRowsAreAnsweredInTimeWhenACrowdReturnsInABurstToTheComputerOfThoseWhoStayed`, `TestLedgerNodesThatWaitForTheirTurnsStartOnceTheChainNeedsThem`, `TestRelaysThatAreShortOfBandwidthSettleHalfOfWhatTheirLinesCarry`, `TestRelaysThatShareAFullLinkKeepSettlingAndSpeedUpWhenItHasRoom`, `TestFaultyRelaysCannotSlowABatcherByFeigningCongestion`, `TestACrowdedMachineFillsItsGapsMoreSlowlyButNeverStops`, `TestProposersThatCanvassSendNoRelayWhatItHas`. What is left: `TestAComputerThatOnlyJustCarriesItsRelaysKeepsTheWaitAfterACrowdHasReturned`

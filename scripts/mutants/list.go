@@ -356,7 +356,7 @@ var mutants = []mutant{
 	{"a question lapses before it is repeated", overlay + "/timers.go",
 		`r.backOff(2 * r.timeout())`, `2 * r.timeout()`, []string{overlay}},
 	{"a crowded relay takes slow collectors for faulty", overlay + "/timers.go",
-		`max(r.core.LeastTimeout(), r.crowdedTimeout())`, `r.core.LeastTimeout()`, []string{overlay}},
+		`max(r.core.LeastTimeout(), r.crowdedTimeout(), r.core.CrowdedWait())`, `r.core.LeastTimeout()`, []string{overlay}},
 	{"a vote that was set aside is lost", overlay + "/router.go",
 		`r.countSetAside()`, ``, []string{overlay}},
 	{"a leaf corrects its uplinks without limit", overlay + "/leaf.go",

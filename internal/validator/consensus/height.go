@@ -30,6 +30,8 @@ type height struct {
 	untimely uint32
 	// ratifying spaces out the turns that validated blocks get.
 	ratifying turns
+	// firstBackedAt is when a candidate was first backed, or zero.
+	firstBackedAt time.Time
 	// vouched are the Check and Execute statements that were signed at this height for blocks without a proposer. The
 	// closing height starts a new list. So an Execute vote that was sent and lost long before its block's parent won
 	// is signed again.

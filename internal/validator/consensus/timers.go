@@ -36,6 +36,8 @@ type timers struct {
 	doublings int
 	// relays is how many relays there are. Beyond manyRelays, the timeout grows in proportion.
 	relays int
+	// slowdown is how many times longer this validator's work takes than it would with a core to itself.
+	slowdown float64
 }
 
 // manyRelays is how many relays the genesis's timeouts allow for. A round of votes costs its collector a few packets
@@ -87,10 +89,11 @@ func (t *timers) maxSlip() time.Duration { return t.timeout / 4 }
 // emergency wait and emergency blocks double it, so the product has a cap.
 //
 // One timeout is added, since a faulty ticket can keep the honest winners waiting that long. An attacker could
-// otherwise have the empty block requested before any honest candidate was validated.
+// otherwise have the empty block requested before any honest candidate was validated. On a crowded machine they may
+// wait longer.
 func (t *timers) requestWait() time.Duration {
 	longest := max(t.parameters.EmergencyWait.Duration(), 2*t.parameters.MaxIterationTimeout.Duration())
-	return t.timeout + min(t.emergencyWait<<t.doublings, longest)
+	return max(t.timeout, t.crowdedWait()) + min(t.emergencyWait<<t.doublings, longest)
 }
 
 // readmissionWait is how long the chain must stand still before a validator that has just
@@ -129,6 +132,14 @@ func (t *timers) observeRound(round time.Duration) {
 func (t *timers) least() time.Duration {
 	factor := max(1, float64(t.relays)/manyRelays)
 	return time.Duration(min(float64(t.parameters.IterationTimeout.Duration())*factor, float64(t.parameters.MaxIterationTimeout.Duration())))
+}
+
+// crowdedWait is how long the machine's ledger nodes may need for a block because they are short of cores. They have a
+// lower priority than validators, and much more to do. It is zero up to roomySlowdown, one timeout at a slowdown of 8, and
+// four from 14 on. A faulty proposer can waste it, so it has that bound.
+func (t *timers) crowdedWait() time.Duration {
+	const roomySlowdown, mostTimeouts = 6, 4
+	return time.Duration(float64(t.least()) * min(max(t.slowdown-roomySlowdown, 0)/2, mostTimeouts))
 }
 
 // CollectorWait is the part of a timeout that a round's collectors have, before its votes go to the anchors too.

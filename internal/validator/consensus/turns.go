@@ -46,7 +46,7 @@ func (c *Core) chooseCandidates() {
 		if !c.hints.Preselected() && !c.mayBack(candidate) {
 			return
 		}
-		candidate.chosen = true
+		candidate.chosen, h.firstBackedAt = true, timer.FirstDeadline(h.firstBackedAt, c.clock.Now)
 		c.effects.Backed = append(c.effects.Backed, candidate.candidate())
 	}
 }
@@ -61,7 +61,7 @@ func (c *Core) mayBack(candidate *offer) bool {
 	case candidate.Iteration >= h.pacemaker.open || c.isRatifying():
 		return false
 	case c.hasFavouriteTicket(): // A sequential candidate that arrives this late waits too.
-		return c.clock.Due(h.pacemaker.openedAt.Add(c.timers.favouriteTime()))
+		return c.clock.Due(h.pacemaker.openedAt.Add(c.timers.favouriteTime())) && !c.awaitsCheck()
 	case candidate.Ticket == nil:
 		return true
 	}
@@ -76,9 +76,18 @@ func (c *Core) mayBack(candidate *offer) bool {
 
 // hasFavouriteTicket reports whether a candidate of emergency mode is backed, and not known to be unfit.
 func (c *Core) hasFavouriteTicket() bool {
-	return slices.ContainsFunc(c.height.candidates, func(o *offer) bool {
-		return o.chosen && o.Ticket != nil && !o.refused && o.Parent == c.forest.TipHash()
-	})
+	return slices.ContainsFunc(c.height.candidates, func(o *offer) bool { return o.Ticket != nil && c.isBacked(o) })
+}
+
+func (c *Core) isBacked(o *offer) bool {
+	return o.chosen && !o.refused && o.Parent == c.forest.TipHash()
+}
+
+// awaitsCheck reports whether the machine is crowded, and the height's first candidate was backed only lately. That is
+// probably just waiting for ledger nodes, which would get even less of the cores if a dozen rivals were voted on.
+func (c *Core) awaitsCheck() bool {
+	h := c.height
+	return slices.ContainsFunc(h.candidates, c.isBacked) && !c.clock.Due(h.firstBackedAt.Add(c.timers.crowdedWait()))
 }
 
 // isRatifying reports whether a validated block was chosen less than a timeout ago. That block will probably win.

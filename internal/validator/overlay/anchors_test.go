@@ -141,6 +141,27 @@ func TestCrowdedRelaysNeitherAppealNorRepeatWhileRoundsAreMerelySlow(t *testing.
 	}
 }
 
+// The ledger nodes' votes are what is late on a crowded machine.
+func TestCrowdedRelaysProposeNoRivalWhileACandidateAwaitsItsCheck(t *testing.T) {
+	for _, crowded := range []bool{false, true} {
+		c := newCluster(t)
+		c.mustPlay("start", "await all attested 4.* within=20s")
+		if crowded {
+			c.crowd()
+		}
+		c.mustPlay("no Check comes", "drop check 5.*\nawait all signs validate 5.0")
+		before := len(c.proposedAt)
+		c.mustPlay("they wait", "run 2s")
+		if rivals := len(c.proposedAt) - before; rivals == 0 != crowded {
+			t.Errorf("crowded: %t, and %d rivals were proposed", crowded, rivals)
+		}
+		c.mustPlay("the wait has an end", "run 1s")
+		if len(c.proposedAt) == before {
+			t.Errorf("crowded: %t, and no rival was ever proposed", crowded)
+		}
+	}
+}
+
 func TestAFaultyProposerCostsCrowdedValidatorsNoMoreTime(t *testing.T) {
 	var took []time.Duration
 	for _, crowded := range []bool{false, true} {

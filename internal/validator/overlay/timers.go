@@ -25,8 +25,7 @@ func (r *Router) timeout() time.Duration { return max(r.core.Timeout(), r.crowde
 // than it would by itself. An appeal to the anchors costs about 30 times the packets of a round, so validators that
 // took each other's slowness for faults would have time for nothing else.
 //
-// Only the overlay's waits stretch like this. The core's waits don't, or a faulty proposer could use up the extra
-// time.
+// The core's timeout doesn't stretch like this, or a faulty proposer could use up the extra time.
 func (r *Router) crowdedTimeout() time.Duration {
 	round := float64(roundWork+collectingWork*time.Duration(len(r.network().Relays()))) * r.slowdown
 	return time.Duration(min(round*3/2, float64(r.network().Parameters.MaxIterationTimeout.Duration())))
@@ -63,9 +62,9 @@ func (r *Router) answerWait() time.Duration { return r.timeout() * 2 / 3 }
 
 // collectorWait (400 ms) is how long the collectors have, before votes go to the anchors too. Unlike the other waits,
 // it doesn't stretch on a slow network. Otherwise faulty collectors could answer just in time, have that taken for a
-// slow network, and so earn a longer wait at every height. It does stretch with crowdedTimeout.
+// slow network, and so earn a longer wait at every height. It does stretch on a crowded machine.
 func (r *Router) collectorWait() time.Duration {
-	return consensus.CollectorWait(max(r.core.LeastTimeout(), r.crowdedTimeout()))
+	return consensus.CollectorWait(max(r.core.LeastTimeout(), r.crowdedTimeout(), r.core.CrowdedWait()))
 }
 
 // standingTime (1.2 s) is how long a standing question lasts: see anchors.go. A relay that is still waiting asks
@@ -90,7 +89,9 @@ func (r *Router) askAgainWait(attempts int) time.Duration {
 }
 
 // overdueWait (1.2 s) is how long after a height's opening something must have been lost.
-func (r *Router) overdueWait() time.Duration { return 2 * r.timeout() }
+func (r *Router) overdueWait() time.Duration {
+	return r.timeout() + max(r.timeout(), r.core.CrowdedWait())
+}
 
 // resendInterval (1 s) is how often a validator repeats itself in a stall, or when it has just started.
 func (r *Router) resendInterval() time.Duration { return r.timeout() * 5 / 3 }
