@@ -39,11 +39,11 @@ type request struct {
 	name string
 	// serial is the one that it gets if it is new.
 	serial uint64
-	terms  func(serial uint64) epoch.Terms
+	terms  func(serial uint64) (epoch.Terms, error)
 }
 
 func requestFor(terms epoch.Terms) request {
-	return request{governance.Name(terms), governance.New(terms).Serial, func(uint64) epoch.Terms { return terms }}
+	return request{governance.Name(terms), governance.New(terms).Serial, func(uint64) (epoch.Terms, error) { return terms, nil }}
 }
 
 // command returns a command that signs and proposes an amendment. It calls read, after the flags have been parsed, to
@@ -96,7 +96,11 @@ func (p *proposal) propose(command *cobra.Command, asked request) error {
 
 // sign returns the draft of a request, which is the same each time for one serial.
 func (p *proposal) sign(asked request, serial uint64, signers []instruction.Signer) (*drafts.Draft, error) {
-	amendment := &epoch.Amendment{Terms: asked.terms(serial), Serial: serial}
+	terms, err := asked.terms(serial)
+	if err != nil {
+		return nil, err
+	}
+	amendment := &epoch.Amendment{Terms: terms, Serial: serial}
 	draft, err := p.signDraft(governance.Carry(amendment, signers[0], time.UnixMilli(int64(serial)).Add(waitsForOthers)), signers)
 	switch {
 	case err != nil:

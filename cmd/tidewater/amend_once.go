@@ -55,10 +55,13 @@ func (d *delivery) sendAmendment(command *cobra.Command, in *instruction.Instruc
 // checkStanding fails if a receipt is of an amendment that no longer counts. Whoever means to make it a second time must
 // not take the first receipt for the second.
 func checkStanding(ctx context.Context, command *cobra.Command, c *client.Client, amendment *epoch.Amendment) error {
-	now, err := governance.Read(ctx, c)
-	if err != nil {
-		command.PrintErrf("warning: it is not known whether the amendment has since been retracted or undone: %v\n", err)
-	} else if now.Standing(now.Accepted(), amendment.Terms) == nil {
+	const doubt = "it is not known whether the amendment has since been retracted or undone"
+	switch now, err := governance.ReadPresent(ctx, c); {
+	case errors.Is(err, client.ErrUnconfirmed):
+		command.PrintErrf("warning: %s: %v\n", doubt, err)
+	case err != nil:
+		return fmt.Errorf("that is the amendment's first receipt, but %s: %w", doubt, err)
+	case now.Standing(now.Accepted(), amendment.Terms) == nil:
 		return fmt.Errorf("that is the amendment's first receipt, but it has since been retracted or dropped, or a later one has set other values. %s", howToRepeat(amendment))
 	}
 	return nil

@@ -47,6 +47,40 @@ func TestAnAmendmentThatIsRunAgainIsMadeOnceUnlessItsSerialIsNamed(t *testing.T)
 	twice("cosign one --key 1.key --submit")
 }
 
+func TestAnAmendmentIsNotCalledDoneOnTheWordOfANodeThatIsBehind(t *testing.T) {
+	chain := apitest.Start(t, 4)
+	expect := openDeskOn(t, chain)
+	const both = " --key 0.key --key 1.key"
+	expect("set-stake 1=90"+both+ownNode(chain, 3), "outcome settled", "")
+	chain.Nodes[3].Fail(apitest.CutOff)
+	expect("set-stake 1=110"+both+ownNode(chain, 0), "outcome settled", "")
+	expect("set-stake 1=90 --timeout 2s"+both+ownNode(chain, 3), "", "it is not known whether")
+}
+
+func TestAddingAValidatorAgainIsNotCalledDoneOnceItHasBeenRetired(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	succeed := func(line string) string { return clitest.Self.Succeed(t, dir, line) }
+	const key = " --key members/1.key"
+	add := "add-validator --name west --stake 1 --peer 127.0.0.1:1 --public-key " + succeed("keygen validator --out west.key") + key
+	succeed(add)
+	succeed("governance --wait")
+	succeed("set-stake 4=0" + key)
+	clitest.Self.Fail(t, dir, add, "a later one has set other values")
+}
+
+func TestAnUpgradeIsNotFilledInAgainFromAStateThatIsOlderThanItsSerial(t *testing.T) {
+	chain := apitest.Start(t, 4)
+	expect := openDeskOn(t, chain)
+	const draft = "upgrade --parameter uplinks=3 --key 0.key --draft"
+	expect("transfer --ref first "+fiveOfTheBond+ownNode(chain, 3), "outcome settled", "")
+	chain.Nodes[3].Fail(apitest.CutOff)
+	expect("transfer --ref second "+fiveOfTheBond+ownNode(chain, 0), "outcome settled", "")
+	expect(draft+" one"+ownNode(chain, 0), "", "")
+	expect(draft+" other"+ownNode(chain, 3), "", "the nodes are behind")
+}
+
 func TestAmendmentsThatAreInForceGetTheirFirstReceipts(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()

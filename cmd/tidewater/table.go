@@ -179,15 +179,18 @@ func (u upgrade) request(ctx context.Context, c *client.Client) (request, error)
 		return request{}, err
 	}
 	fresh, err := u.onTopOf(now.Base().Version, now.Base().Parameters)
-	return request{fmt.Sprint("upgrade ", u), block.Time, func(serial uint64) epoch.Terms {
+	return request{fmt.Sprint("upgrade ", u), block.Time, func(serial uint64) (epoch.Terms, error) {
+		if serial > block.Time { // The ledger would take these values for newer than they are.
+			return nil, errors.New("the nodes are behind those that an earlier run of this command asked: ask others, or wait")
+		}
 		for _, accepted := range now.Accepted() { // An earlier run may have filled in other values.
 			if first, upgrades := accepted.Terms.(*epoch.Upgrade); upgrades && accepted.Serial == serial {
 				if again, _ := u.onTopOf(first.Version, first.Parameters); *again == *first {
-					return first
+					return first, nil
 				}
 			}
 		}
-		return fresh
+		return fresh, nil
 	}}, err
 }
 

@@ -45,23 +45,47 @@ func (s *State) Accepted() (all []*epoch.Amendment) {
 func (s *State) Stands(amendment *epoch.Amendment) bool {
 	all := s.Accepted()
 	at := slices.IndexFunc(all, amendment.SameAs)
-	return at >= 0 && !slices.ContainsFunc(all[at+1:], func(later *epoch.Amendment) bool { return undoes(later.Terms, amendment.Terms) })
-}
-
-// undoes reports whether some terms give another value to anything that earlier ones have set.
-func undoes(later, earlier epoch.Terms) bool {
-	switch later := later.(type) {
-	case *epoch.SetStakes:
-		earlier, alike := earlier.(*epoch.SetStakes)
-		if !alike {
+	if at < 0 {
+		return false
+	}
+	stakes := s.stakesSetBy(amendment.Terms, all[:at])
+	for index, validator := range s.Base().Validators {
+		if validator.Convicted && stakes[stake.Index(index)] > 0 {
 			return false
 		}
-		was := map[stake.Index]uint64{}
-		for _, set := range earlier.Stakes {
-			was[set.Validator] = set.Amount
+	}
+	return !slices.ContainsFunc(all[at+1:], func(later *epoch.Amendment) bool { return undoes(later.Terms, amendment.Terms, stakes) })
+}
+
+// stakesSetBy returns the stakes that some terms give. Their newcomers come after those of the amendments before.
+func (s *State) stakesSetBy(terms epoch.Terms, before []*epoch.Amendment) map[stake.Index]uint64 {
+	table, sets := terms.(*epoch.SetStakes)
+	if !sets {
+		return nil
+	}
+	founding, _ := s.history.Epoch(0)
+	next := len(founding.Validators)
+	for _, amendment := range before {
+		if earlier, sets := amendment.Terms.(*epoch.SetStakes); sets {
+			next += len(earlier.Newcomers)
 		}
+	}
+	stakes := map[stake.Index]uint64{}
+	for i, newcomer := range table.Newcomers {
+		stakes[stake.Index(next+i)] = newcomer.Stake
+	}
+	for _, set := range table.Stakes {
+		stakes[set.Validator] = set.Amount
+	}
+	return stakes
+}
+
+// undoes reports whether some terms give another value to anything that earlier ones have set, such as those stakes.
+func undoes(later, earlier epoch.Terms, stakes map[stake.Index]uint64) bool {
+	switch later := later.(type) {
+	case *epoch.SetStakes:
 		return slices.ContainsFunc(later.Stakes, func(set epoch.Stake) bool {
-			amount, named := was[set.Validator]
+			amount, named := stakes[set.Validator]
 			return named && amount != set.Amount
 		})
 	case *epoch.SetOperators:

@@ -1,0 +1,11 @@
+# Bug 182: an upgrade that was run again through a node that was behind could undo another
+
+**Found by.** A tester of the fixes for bugs 166 and 173, on real processes.
+
+**How it showed.** An upgrade was drafted, and drafted again through an observer that had been cut off before an earlier upgrade. The second draft had the old parameters under the first one's serial. It was accepted, and put a parameter back.
+
+**Cause.** [Bug 173's fix](bug-173-upgrade-undoes-another.md) counts on an upgrade's values being no older than its serial. [Bug 166's](bug-166-amendment-run-again.md) takes the serial from an earlier run.
+
+**Fix.** The command refuses to go on if the nodes' newest block is older than the serial.
+
+**Test.** `TestAnUpgradeIsNotFilledInAgainFromAStateThatIsOlderThanItsSerial`
