@@ -279,6 +279,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [172](bug-172-a-backup-without-signatures-crawled.md) | an archive took a backup's blocks at a crawl if they lacked desks' signatures | mended |
 | [173](bug-173-upgrade-undoes-another.md) | an upgrade could silently undo one that started after it was drafted | mended |
 | [174](bug-174-dead-key-in-the-table.md) | `replace-key` could leave an operator with a dead key in the table | mended |
+| [175](bug-175-hung-up-on-for-the-nodes-slowness.md) | a node hung up on honest callers for its own slowness | mended |
 | [176](bug-176-lanes-ignore-a-relays-speed.md) | replays within their lanes can take all of a slow relay's time | mended |
 | [177](bug-177-a-proposer-passes-on-what-all-have.md) | a proposer that is behind with its checks sends everyone what they have | mended |
 | [178](bug-178-a-restore-put-back-old-settings.md) | the guide's restore put back old settings, and an archive's history was thrown away | mended |

@@ -13,7 +13,7 @@ The first three fixes worked out from the frames in both directions which stream
 
 Also, the 10 s did not hold once the socket was full, since HTTP/2 ends a stream by writing to it. A `Settle` stream could so keep 64 blocks' outcomes for good. Now a write that is stuck for 10 s ends the connection.
 
-**Cost.** Two more goroutines for each request of HTTP/2. They use `http.CloseNotifier`, which is deprecated, but alone tells when a stream has closed. A connection with two malformed requests is closed.
+**Cost.** Two more goroutines for each request of HTTP/2. They use `http.CloseNotifier`, which is deprecated, but alone tells when a stream has closed. A connection with three malformed requests is read no further.
 A lock and a look at each frame's header. Plain HTTP at the TLS port is hung up on, where net/http used to say what was wrong.
 
 **Test.** `TestACallerKeepsItsConnectionHoweverManyCallsItCancels`, `TestNoBreachOfHTTP2HidesUnreadAnswers`, `TestNoCallerCanHoldARequestOpen`, `TestAStrangersConnectionsHoldLittleMemory`, `TestACallerThatPingsAndReadsNothingIsHungUpOn`, `TestADeskKeepsItsStreamWhileAStrangerAtItsAddressReadsNoAnswers`, `TestHandlersThatAreSlowToReturnHideNoUnreadAnswers`, `TestNobodyIsHungUpOnForAnHonestBurstOfHandshakes`, `TestNobodyIsHungUpOnForAnHonestBurstOfCalls`

@@ -78,6 +78,13 @@ func (a *account) payOff() {
 	}
 }
 
+// isOverdrawn reports whether the connection is not being read until it has paid.
+func (a *account) isOverdrawn() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.owed >= overdraft
+}
+
 // await waits until less than limit is owed. It reports false if done is closed first.
 func (a *account) await(limit time.Duration, done <-chan struct{}) bool {
 	for {

@@ -242,3 +242,39 @@ func TestADeskThatHasProvedAMemberWaitsForNoStrangersConnections(t *testing.T) {
 		}
 	})
 }
+
+// The budget pays nothing for a while, as on a machine that has no time to spare.
+func TestTheWaitForItsTurnToPayIsNotHeldAgainstACaller(t *testing.T) {
+	const post, unknownKind = "\x83\x87\x84", 0xf0
+	opening, debt := http2Preface+emptySettings, strings.Repeat(frameOf(unknownKind, 0, 0, ""), 300)
+	for name, c := range map[string]struct {
+		sent  string
+		calls int64
+	}{
+		"many calls":              {opening + onEveryStream(headersFrame, 5, post), 250},
+		"a body behind a debt":    {opening + frameOf(headersFrame, 4, 1, post) + debt + frameOf(dataFrame, 1, 1, "x"), 1},
+		"a long body of HTTP/1.1": {"POST / HTTP/1.1\r\nHost: n\r\nContent-Length: 500000\r\n\r\n" + strings.Repeat("x", 500_000), 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var answered atomic.Int64
+			answer := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if _, err := io.Copy(io.Discard, r.Body); err == nil && r.Context().Err() == nil {
+					answered.Add(1)
+				}
+			})
+			pipes := make(pipeListener)
+			server, listener := newHTTPServer(t.Context(), New(Backend{}).limitCalls(answer)), limit(pipes, newLimiter(1), nil)
+			go server.Serve(listener)
+			defer server.Close()
+			go listener.budget.turns.do(t.Context(), party{}, func() { time.Sleep(3 * slowCaller) })
+			synctest.Wait()
+			caller, socket := net.Pipe()
+			pipes <- socket
+			go io.Copy(io.Discard, caller)
+			go caller.Write([]byte(c.sent))
+			if time.Sleep(4 * slowCaller); answered.Load() != c.calls {
+				t.Errorf("%s: %d of %d were answered", name, answered.Load(), c.calls)
+			}
+		})
+	}
+}

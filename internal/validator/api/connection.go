@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
 	"net/netip"
 	"sync"
@@ -85,6 +84,7 @@ func (l limitedListener) wrap(socket net.Conn) *connection {
 // goroutine of its own, whose large stack is then freed.
 func (c *connection) shakeHands(secured *gate.Conn) error {
 	c.account.budget.pay(c.party(), handshakePrice)
+	c.SetDeadline(time.Now().Add(slowCaller)) // The wait for that turn was not the caller's doing.
 	c.backlog.change(func() { c.backlog.shaking = true })
 	defer c.backlog.change(func() { c.backlog.shaking, c.backlog.head = false, 0 })
 	done := make(chan error)
@@ -138,9 +138,10 @@ func (c *connection) Read(into []byte) (int, error) {
 }
 
 // awaitReadable waits until the connection owes little, and its backlog has room. It returns how much may be read.
+// It has no deadline, since the node may be what is slow. An answer that is not read has its own, and a connection
+// that is left with nothing but malformed requests is idle.
 func (c *connection) awaitReadable(wanted int) (int, error) {
 	c.account.await(overdraft, c.closed)
-	var late <-chan time.Time
 	for {
 		select {
 		case <-c.closed: // TLS may still hold a thousand requests.
@@ -150,14 +151,9 @@ func (c *connection) awaitReadable(wanted int) (int, error) {
 		if size := c.backlog.readable(wanted); size > 0 || wanted == 0 {
 			return size, nil
 		}
-		if late == nil {
-			late = time.After(slowCaller)
-		}
 		select {
 		case <-c.backlog.changed:
 		case <-c.closed:
-		case <-late:
-			return 0, errors.Join(net.ErrClosed, c.hangUp())
 		}
 	}
 }

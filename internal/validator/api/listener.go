@@ -21,8 +21,8 @@ import (
 // So a new route needs no limits of its own on the size of a request's body, on its time, or on how many requests are
 // in progress.
 
-// newHTTPServer gives each request slowCaller to arrive and as long to be answered.
-// A handler that needs more must ask for it.
+// newHTTPServer gives a request's head slowCaller to arrive. The rest is timed from when the node takes the request up, by
+// limitPages or limitCalls, so net/http's other deadlines are only a last resort.
 func newHTTPServer(ctx context.Context, handler http.Handler) *http.Server {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)
@@ -34,8 +34,9 @@ func newHTTPServer(ctx context.Context, handler http.Handler) *http.Server {
 		Protocols:                    protocols,
 		BaseContext:                  func(net.Listener) context.Context { return ctx },
 		ConnContext:                  withConnection,
-		ReadTimeout:                  slowCaller,
-		WriteTimeout:                 slowCaller,
+		ReadHeaderTimeout:            slowCaller,
+		ReadTimeout:                  idleTimeout,
+		WriteTimeout:                 idleTimeout,
 		IdleTimeout:                  idleTimeout,
 		MaxHeaderBytes:               maxHeaderBytes,
 		HTTP2:                        http2,
@@ -57,7 +58,8 @@ func (s *Server) ServePlain(ctx context.Context, listener net.Listener, pages ht
 }
 
 // countRequests keeps each request counted for as long as net/http holds it. Over HTTP/2 that is until its stream is
-// closed, which is long after its handler has returned if the caller won't read the answer.
+// closed, which is long after its handler has returned if the caller won't read the answer. A caller that leaves
+// the end of an answer unread for slowCaller is hung up on.
 func countRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		from := connectionOf(r.Context())
@@ -66,12 +68,16 @@ func countRequests(next http.Handler) http.Handler {
 			//lint:ignore SA1019 The request's context, which replaces this, ends with the handler and not with the stream.
 			closed := w.(http.CloseNotifier).CloseNotify()
 			counted.leave = func() { backlog.change(func() { backlog.requests-- }) }
-			defer func() { go func() { <-closed; counted.leave() }() }()
+			defer func() {
+				stop := ifSlow(func() { from.hangUp() }, nil)
+				go func() { <-closed; stop(); counted.leave() }()
+			}()
 		} else {
 			from.account.charge(requestPrice)
 			backlog.change(func() { backlog.head, backlog.handling = 0, true })
 			defer backlog.change(func() { backlog.handling = false })
 			defer func() { counted.leave() }()
+			defer func() { from.SetDeadline(time.Now().Add(slowCaller)) }() // for the rest of the answer, and of the body
 		}
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), requestKey{}, counted)))
 	})
@@ -109,6 +115,7 @@ func oncePaid(next http.Handler) http.Handler {
 func limitPages(pages http.Handler) http.Handler {
 	inProgress := newLimiter(maxPages)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		http.NewResponseController(w).SetWriteDeadline(time.Now().Add(slowCaller)) // A page that needs more must ask for it.
 		if r.ContentLength != 0 {
 			w.Header().Set("Connection", "close")
 			http.Error(w, "this route takes no body", http.StatusRequestEntityTooLarge)
@@ -133,17 +140,11 @@ func (s *Server) limitCalls(service http.Handler) http.Handler {
 		}
 		defer s.open.RUnlock()
 		from, inProgress := connectionOf(r.Context()), s.streams
-		c := &call{ResponseController: http.NewResponseController(w), ReadCloser: r.Body, held: s.bytes.claim(from), bytesOnly: r.Header.Get(access.BytesOnlyHeader) != ""}
+		c := &call{ResponseController: http.NewResponseController(w), ReadCloser: r.Body, account: &from.account, held: s.bytes.claim(from), bytesOnly: r.Header.Get(access.BytesOnlyHeader) != ""}
 		defer c.held.release()
-		defer func() {
-			if !c.served.Load() && r.Context().Err() == nil {
-				from.account.charge(refusalPrice)
-			}
-		}()
 		switch r.URL.Path {
 		case tidewaterv1connect.DeskServiceSettleProcedure:
 			c.manyRequests = true
-			c.SetReadDeadline(time.Time{})
 			c.SetWriteDeadline(time.Time{})
 		case tidewaterv1connect.DeskServiceWatchBlocksProcedure, tidewaterv1connect.DeskServiceWatchOutcomesProcedure, tidewaterv1connect.FeedServiceFollowProcedure:
 			c.SetWriteDeadline(time.Time{})
@@ -152,10 +153,14 @@ func (s *Server) limitCalls(service http.Handler) http.Handler {
 			c.SetWriteDeadline(time.Now().Add(maxWait + 2*slowCaller))
 		}
 		writer := &promptWriter{ResponseWriter: w, control: c.ResponseController}
-		defer writer.begin() // This sets a deadline for what net/http has yet to flush.
+		defer writer.end()
 		if !requestOf(r.Context()).letIn(inProgress) {
 			errorWriter.Write(writer, r, overloaded("too many calls in progress"))
-			return
+			return // This is no more work than any request, and no fault of the caller's, so it has no refusalPrice.
+		}
+		defer c.end(r.Context())
+		if c.SetReadDeadline(time.Time{}); !c.manyRequests {
+			c.beginRequest()
 		}
 		r = r.WithContext(context.WithValue(r.Context(), callKey{}, c))
 		r.Body = c
@@ -168,6 +173,7 @@ func (s *Server) limitCalls(service http.Handler) http.Handler {
 type call struct {
 	*http.ResponseController
 	io.ReadCloser
+	account *account
 	// held is the call's share of maxHeldBytes.
 	held *claim
 	// manyRequests says that the call is a stream of requests, whose caller may be silent between one request and the
@@ -177,7 +183,9 @@ type call struct {
 	bytesOnly bool
 	// received is the size so far of the request that is being read.
 	received int
-	served   atomic.Bool
+	// stopTiming is nil unless a request has begun.
+	stopTiming func()
+	served     atomic.Bool
 }
 
 type callKey struct{}
@@ -191,19 +199,36 @@ func (c *call) Read(into []byte) (int, error) {
 	}
 	read, err := c.ReadCloser.Read(into)
 	if c.manyRequests && c.received == 0 && read > 0 {
-		c.SetReadDeadline(time.Now().Add(slowCaller))
+		c.beginRequest()
 	}
-	c.received += read
+	if c.received += read; err == io.EOF {
+		c.endRequest()
+	}
 	if !c.held.grow(read) {
 		return 0, noMemory()
 	}
 	return read, err
 }
 
-// endRequest resets the limits on size and time, once one of a stream's many requests has been read in full.
+// beginRequest gives the caller slowCaller to send the rest of a request, besides the time in which it is not read.
+func (c *call) beginRequest() {
+	c.stopTiming = ifSlow(func() { c.SetReadDeadline(longAgo) }, c.account.isOverdrawn)
+}
+
+// endRequest resets the limits on size and time, once a request has been read in full.
 func (c *call) endRequest() {
-	c.received = 0
-	c.SetReadDeadline(time.Time{})
+	if c.stopTiming != nil {
+		c.stopTiming()
+	}
+	c.received, c.stopTiming = 0, nil
+}
+
+// end follows the handler. It charges for a call that has failed while its caller was waiting.
+func (c *call) end(ctx context.Context) {
+	c.endRequest()
+	if !c.served.Load() && ctx.Err() == nil {
+		c.account.charge(refusalPrice)
+	}
 }
 
 // readOncePaid is for a stream whose handler is not ours. Its body may hold 8,000 requests that net/http has read already.
@@ -244,14 +269,21 @@ func (w meteredWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 type promptWriter struct {
 	http.ResponseWriter
 	control *http.ResponseController
-	writing bool
+	// stopTiming is nil unless an answer or a message has begun.
+	stopTiming func()
 }
 
 func (w *promptWriter) begin() {
-	if !w.writing {
-		w.control.SetWriteDeadline(time.Now().Add(slowCaller))
-		w.writing = true
+	if w.stopTiming == nil {
+		w.stopTiming = ifSlow(func() { w.control.SetWriteDeadline(longAgo) }, nil)
 	}
+}
+
+func (w *promptWriter) end() {
+	if w.stopTiming != nil {
+		w.stopTiming()
+	}
+	w.stopTiming = nil
 }
 
 func (w *promptWriter) Write(data []byte) (int, error) {
@@ -259,13 +291,12 @@ func (w *promptWriter) Write(data []byte) (int, error) {
 	return w.ResponseWriter.Write(data)
 }
 
-// Flush ends a stream's message, and lifts the deadline, since the node may have nothing more to send for any length of
+// Flush ends a stream's message, and its timing, since the node may have nothing more to send for any length of
 // time.
 func (w *promptWriter) Flush() {
 	w.begin()
 	w.control.Flush()
-	w.control.SetWriteDeadline(time.Time{})
-	w.writing = false
+	w.end()
 }
 
 // hold counts bytes against maxHeldBytes until the call's answer has been sent.

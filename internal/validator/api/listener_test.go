@@ -211,3 +211,34 @@ func TestACallerKeepsItsConnectionHoweverManyCallsItCancels(t *testing.T) {
 		}
 	})
 }
+
+func TestAConnectionThatIsLeftWithOnlyMalformedRequestsIsClosed(t *testing.T) {
+	for name, head := range map[string]string{"a bad field": "\x00\x01A\x00", "no path": "\x82\x87", "a field of HTTP/1.1": "\x82\x87\x84\x00\x07upgrade\x00"} {
+		synctest.Test(t, func(t *testing.T) {
+			caller, socket := net.Pipe()
+			defer caller.Close()
+			newOffice(t, 1).listener <- socket
+			go caller.Write([]byte(http2Preface + noWindow + onEveryStream(headersFrame, 5, head)))
+			caller.SetReadDeadline(time.Now().Add(3 * idleTimeout))
+			if _, err := io.Copy(io.Discard, caller); err != nil {
+				t.Errorf("with %s: %v", name, err)
+			}
+		})
+	}
+}
+
+func TestACallerThatLeavesTheEndOfAnAnswerUnreadIsHungUpOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		brief := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte("brief")) })
+		server, listener := newHTTPServer(t.Context(), New(Backend{}).limitCalls(brief)), make(pipeListener)
+		go server.Serve(limit(listener, newLimiter(1), nil))
+		defer server.Close()
+		caller, socket := net.Pipe()
+		listener <- socket
+		go caller.Write([]byte(http2Preface + noWindow + frameOf(headersFrame, 5, 1, "\x82\x87\x84")))
+		caller.SetReadDeadline(time.Now().Add(slowCaller + time.Second))
+		if _, err := io.Copy(io.Discard, caller); err != nil {
+			t.Error(err)
+		}
+	})
+}
