@@ -50,7 +50,7 @@ func (c *Client) noteProof(proof any) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if block.Height > c.shown {
+	if block.Height > c.shown && !c.table.disowns(block) {
 		c.shown, c.shownEpoch = block.Height, block.Electorate.Epoch()
 	}
 }

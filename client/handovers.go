@@ -140,9 +140,12 @@ func (n *Connection) awaitHandovers(ctx context.Context, missing *receipt.Missin
 // proven verifies something that a node has sent, with whatever handovers that takes.
 func proven[Proof any](ctx context.Context, n *Connection, verify func([]byte) (Proof, error), data []byte) (Proof, error) {
 	for {
+		known := n.client.receipts.Epoch()
 		proof, err := verify(data)
 		missing, isMissing := errors.AsType[*receipt.MissingHandoverError](err)
 		switch {
+		case err == nil && known != n.client.receipts.Epoch():
+			continue // The table that signed it may have turned out to be retired.
 		case err == nil:
 			n.client.noteProof(proof)
 			return proof, nil

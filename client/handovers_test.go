@@ -149,6 +149,24 @@ func TestAHeightThatARetiredTableMadeUpIsForgotten(t *testing.T) {
 	settleUntil(t, c, network, 1)
 }
 
+// The block stands for one whose proof was being checked while another link brought the handover.
+func TestAHeightThatATableMadeUpJustAsItRetiredIsNotTaken(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, 1)
+	network.Run(testInterval)
+	c := warmClient(t, network, nodesOf(network))
+	forged := *must.Get(c.Final(testContext(t)))
+	forged.Height = 1 << 40
+	network.StartChange(network.Ordered(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 2}}}))
+	settleUntil(t, c, network, 1)
+	c.mutex.Lock()
+	c.advance(&forged, c.now())
+	c.mutex.Unlock()
+	if c.noteProof(&forged); c.floorNow() >= forged.Height {
+		t.Errorf("it now believes no answer from below height %d", c.floorNow())
+	}
+}
+
 func TestItFetchesEveryPageOfHandoversEvenFromANodeThatIsCatchingUp(t *testing.T) {
 	t.Parallel()
 	const changes = 260

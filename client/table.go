@@ -42,6 +42,12 @@ func latestTable(verifier *receipt.Verifier) table {
 	return t
 }
 
+// disowns reports whether a block is signed by an earlier table, for a height after that had retired. The verifier
+// refuses such a block, unless it passed it just before it learned of the handover.
+func (t table) disowns(block *receipt.Block) bool {
+	return block.Electorate.Epoch() < t.Number && block.Height > t.since
+}
+
 // rank makes the line of candidates, in an order drawn by stake. The line has the relays that have an address, and any
 // listed nodes whose names aren't in the table. Faults are bounded in stake, not in the number of nodes, so drawing by
 // stake keeps most of the pool sound.
