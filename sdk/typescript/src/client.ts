@@ -5,8 +5,8 @@ import { type Authorisation, verifyAuthorisation } from "./authorisation.js";
 import type { Genesis } from "./genesis.js";
 import { MissingHandover } from "./history.js";
 import { type Instruction, type Signer, encodeInstruction, sameTerms, sender, validate } from "./instruction.js";
-import { type Ending, type Receipt, type Step, Verifier } from "./receipt.js";
-import { SharedCalls } from "./sharing.js";
+import { type Ending, type Receipt, type Step, type StepName, Verifier } from "./receipt.js";
+import { type Question, SharedCalls } from "./sharing.js";
 import { type Statement, openProof, openStatement, readList } from "./statement.js";
 import { type OpenTrade, parseOpenTrade } from "./trades.js";
 import { type Speaker, Trust } from "./trust.js";
@@ -95,6 +95,11 @@ const decisionMs = 1_200;
 const waitMs = 10_000;
 /** A call returns when all its instructions are done. One that is shared waits less, so that a slow one holds the others up little. */
 const sharedWaitMs = 3_000;
+/** Open trades are asked about for as long as they stay open, so a call that they share waits longer. An ending may be held up for that long. */
+const followingWaitMs = 5_000;
+/** New instructions are in a hurry. Open trades take fewer and fuller calls, and never one of theirs. */
+const submissionSharing = { gatherMs: 50, maxShared: 64 };
+const openTradeSharing = { gatherMs: 500, maxShared: 256 };
 /** Beyond waitMs, for the answer to travel. */
 const graceMs = 2_000;
 /** A node that failed is left alone for this long. */
@@ -102,6 +107,8 @@ const restMs = 1_000;
 /** For so long a node that has taken an instruction keeps the others' rejection from being the answer. */
 const holdMs = 6_000;
 const tickMs = 100;
+/** A desk may have thousands of open trades, and little happens to one between the ends of its calls. */
+const openTickMs = 1_000;
 /** A node whose list is older than what the client has verified is asked this often. Honest nodes learn of a block at slightly different times. */
 const staleTries = 4;
 const lagMs = 300;
@@ -149,7 +156,8 @@ export class Client {
   private timeAsks = 0;
   private askedTimeAt = -Infinity;
   private readonly post: Post;
-  private readonly shared = new SharedCalls<Said>();
+  private readonly submitting = new SharedCalls<Said>(submissionSharing);
+  private readonly following = new SharedCalls<Said>(openTradeSharing);
   private readonly trust: Trust;
   private readonly patienceMs: number;
 
@@ -226,11 +234,12 @@ export class Client {
     const deadline = schedule?.giveUp && schedule.giveUp < expiry ? schedule.giveUp : expiry;
     if (deadline < Date.now()) await this.awaitTime(deadline, signal);
     const checkFresh = this.freshness();
-    const ask = (speaker: Speaker, afterHeight: bigint, abort: AbortSignal) => this.ask(speaker, instruction, afterHeight, checkFresh, abort).catch((error) => {
+    const encoded = toBase64(encodeInstruction(instruction));
+    const ask = (speaker: Speaker, steppedAt: () => bigint, abort: AbortSignal) => this.ask(speaker, instruction, encoded, steppedAt, checkFresh, abort).catch((error) => {
       if (!(error instanceof Rejected) && abort.reason !== answered) this.search();
       throw error;
     });
-    return new Search(this.line, this.trust, this.patienceMs, ask, onStep).run(signal);
+    return new Search(this.line, this.trust, this.patienceMs, ask, signal, onStep).run();
   }
 
   /** awaitTime returns once a final block is proven to be dated after a time. It asks one node after another, without waiting for a silent one. */
@@ -354,19 +363,23 @@ export class Client {
     return toBase64(join([claims, signature])).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
   }
 
-  private async send(node: string, instructions: string[], afterHeight: bigint, signal: AbortSignal, identified: (key: string) => void): Promise<Said[]> {
-    const request = JSON.stringify({ instructions, waitMs: instructions.length > 1 ? sharedWaitMs : waitMs, stepsAfterHeight: String(afterHeight) });
+  /** send waits for steps after the lowest of the questions' heights, so that it sleeps through no step that is new to one of them. */
+  private async send(node: string, questions: Question[], signal: AbortSignal, identified: (key: string) => void): Promise<Said[]> {
+    const instructions = questions.map(({ instruction }) => instruction);
+    const afterHeight = questions.map((each) => each.afterHeight).reduce((a, b) => (a < b ? a : b));
+    const ifShared = afterHeight > 0n ? followingWaitMs : sharedWaitMs;
+    const request = JSON.stringify({ instructions, waitMs: instructions.length > 1 ? ifShared : waitMs, stepsAfterHeight: String(afterHeight) });
     const { statuses, finalHeight } = JSON.parse(await this.post(`${node}/tidewater.v1.DeskService/Submit`, request, signal, undefined, identified));
     return instructions.map((_, i) => ({ status: statuses[i], finalHeight }));
   }
 
-  /** ask gives undefined if the node holds the instruction and has no receipt yet. It notes the speaker's key. */
-  private async ask(speaker: Speaker, instruction: Instruction, afterHeight: bigint, checkFresh: (height?: string) => void, signal: AbortSignal): Promise<Receipt | undefined> {
-    const { node } = speaker;
-    const { status, finalHeight } = await this.shared.ask(
-      `${afterHeight} ${node}`,
-      { instruction: toBase64(encodeInstruction(instruction)), signal, identified: (key) => (speaker.key = key) },
-      (instructions, abort, identified) => this.send(node, instructions, afterHeight, abort, identified),
+  /** ask gives undefined if the node holds the instruction and has no new receipt, as steppedAt tells by then. It notes the speaker's key. */
+  private async ask(speaker: Speaker, instruction: Instruction, encoded: string, steppedAt: () => bigint, checkFresh: (height?: string) => void, signal: AbortSignal): Promise<Receipt | undefined> {
+    const [{ node }, afterHeight] = [speaker, steppedAt()];
+    const { status, finalHeight } = await (afterHeight > 0n ? this.following : this.submitting).ask(
+      node,
+      { instruction: encoded, afterHeight, signal, identified: (key) => (speaker.key = key) },
+      (questions, abort, identified) => this.send(node, questions, abort, identified),
     );
     if (status.stage === "STAGE_REJECTED" || status.stage === "STAGE_TOO_OLD") checkFresh(finalHeight);
     const advice = instruction.terms.stamp ? "" : adviceOnStamp;
@@ -375,7 +388,8 @@ export class Client {
       throw new Rejected(field, field === "stamp" ? problem + advice : problem);
     }
     if (status.stage === "STAGE_TOO_OLD") throw new TooOld("too old to say: it can't settle any more, but it may have; ask an archive" + advice);
-    if (status.stage !== "STAGE_FINAL" && !status.stepReceipt) return undefined;
+    // The height has no proof, but a node that lies about it gains no more than by sending no step.
+    if (status.stage !== "STAGE_FINAL" && (!status.stepReceipt || status.height === String(steppedAt()))) return undefined;
     check(status.receipt || status.stepReceipt, "the node has pruned the receipt's block");
     const receipt = await this.proven(node, signal, () => this.verifier.verify(fromBase64(status.receipt || status.stepReceipt)));
     check(sameTerms(receipt.instruction.terms, instruction.terms), "the receipt is for other terms");
@@ -392,11 +406,13 @@ class Search {
   private readonly rejecting = new Map<string, { speaker: Speaker; answer: Rejected | TooOld }>();
   /** Nodes whose last word was that they took it in. */
   private readonly holding = new Set<string>();
-  private readonly decideAt = performance.now() + holdMs;
+  private readonly startedAt = performance.now();
   private waits = 0;
   private trouble = "no node has answered";
-  private end!: (result: Ending | Error) => void;
-  /** The height of the newest step. Once there is one, the wait is no node's fault. */
+  private resolve!: (result: Ending | Error) => void;
+  private ticker?: ReturnType<typeof setInterval>;
+  /** The newest step and its height. Once there is one, the wait is no node's fault. */
+  private step?: StepName;
   private steppedAt = 0n;
   private ended = false;
 
@@ -404,29 +420,39 @@ class Search {
     private readonly line: string[],
     private readonly trust: Trust,
     private readonly patienceMs: number,
-    private readonly ask: (speaker: Speaker, afterHeight: bigint, signal: AbortSignal) => Promise<Receipt | undefined>,
+    private readonly ask: (speaker: Speaker, steppedAt: () => bigint, signal: AbortSignal) => Promise<Receipt | undefined>,
+    private readonly signal: AbortSignal,
     private readonly onStep?: (step: Step) => void,
   ) {}
 
-  async run(signal: AbortSignal): Promise<Ending> {
-    const started = performance.now();
-    const ending = new Promise<Ending | Error>((resolve) => (this.end = resolve));
-    const tick = () => {
-      if (signal.aborted) return this.end(new Undecided(`no ending yet: ${this.trouble}`));
-      if (this.steppedAt > 0n) return this.follow();
-      const waited = performance.now() - started;
-      if (waited >= (this.waits + 1) * this.patienceMs) this.losePatience();
-      this.decide();
-      this.widen(this.copiesAfter(waited));
-    };
-    const ticker = setInterval(tick, tickMs);
-    tick();
+  async run(): Promise<Ending> {
+    const ending = new Promise<Ending | Error>((resolve) => (this.resolve = resolve));
+    this.tickEvery(tickMs);
+    this.tick();
     const result = await ending;
-    this.ended = true;
-    clearInterval(ticker);
+    clearInterval(this.ticker);
     for (const { call } of this.calls.values()) call.abort(answered);
     if (result instanceof Error) throw result;
     return result;
+  }
+
+  private end(result: Ending | Error): void {
+    this.ended = true;
+    this.resolve(result);
+  }
+
+  private tickEvery(ms: number): void {
+    clearInterval(this.ticker);
+    this.ticker = setInterval(() => this.tick(), ms);
+  }
+
+  private tick(): void {
+    if (this.signal.aborted) return this.end(new Undecided(`no ending yet: ${this.trouble}`));
+    if (this.steppedAt > 0n) return this.follow();
+    const waited = performance.now() - this.startedAt;
+    if (waited >= (this.waits + 1) * this.patienceMs) this.losePatience();
+    this.decide();
+    this.widen(this.copiesAfter(waited));
   }
 
   private copiesAfter(waitedMs: number): number {
@@ -443,20 +469,26 @@ class Search {
     for (const node of this.calls.keys()) this.putLast(node);
   }
 
-  /** follow adds one node at a tick, while all that are to send the ending may be withholding it. */
+  /** follow adds nodes, while all that are to send the ending may be withholding it. */
   private follow(): void {
-    const credible = this.trust.credible([...this.calls.values()].map(({ speaker }) => speaker));
-    this.widen(Math.max(firstCopies, credible ? 0 : Math.min(maxFollowers, this.calls.size + 1)));
+    const credible = () => this.trust.credible([...this.calls.values()].map(({ speaker }) => speaker));
+    for (const node of this.freeNodes()) {
+      if (this.calls.size >= maxFollowers || (this.calls.size >= firstCopies && credible())) return;
+      void this.call(node);
+    }
   }
 
   private putLast(node: string): void {
     if (this.line.includes(node)) this.line.push(...this.line.splice(this.line.indexOf(node), 1));
   }
 
+  private freeNodes(): string[] {
+    const now = performance.now();
+    return this.line.filter((node) => !this.calls.has(node) && (this.restingUntil.get(node) ?? 0) <= now);
+  }
+
   private widen(copies: number): void {
-    const rested = (node: string) => (this.restingUntil.get(node) ?? 0) <= performance.now();
-    const free = this.line.filter((node) => !this.calls.has(node) && rested(node));
-    for (const node of free.slice(0, Math.max(0, copies - this.calls.size))) void this.call(node);
+    for (const node of this.freeNodes().slice(0, Math.max(0, copies - this.calls.size))) void this.call(node);
   }
 
   private async call(node: string): Promise<void> {
@@ -464,13 +496,15 @@ class Search {
     const deadline = setTimeout(() => call.abort(), waitMs + graceMs);
     const speaker: Speaker = { node };
     this.calls.set(node, { speaker, call });
+    const askedAt = performance.now();
     try {
-      const receipt = await this.ask(speaker, this.steppedAt, call.signal);
+      const receipt = await this.ask(speaker, () => this.steppedAt, call.signal);
       if (receipt?.status === "final") return this.end(receipt);
       if (receipt) this.takeStep(receipt);
       this.holding.add(node);
       this.rejecting.delete(node);
-      this.setAside(node, receipt?.step ?? "it is not final");
+      this.setAside(node, this.step ?? "it is not final");
+      if (this.steppedAt > 0n) this.restingUntil.set(node, askedAt + restMs); // One that has waited needs no rest as well.
     } catch (error) {
       if (this.ended) return;
       this.holding.delete(node);
@@ -480,12 +514,14 @@ class Search {
       clearTimeout(deadline);
       this.calls.delete(node);
       this.decide();
+      if (this.steppedAt > 0n && !this.ended) this.tick();
     }
   }
 
   private takeStep(step: Step): void {
     if (step.block.height <= this.steppedAt || this.ended) return;
-    this.steppedAt = step.block.height;
+    [this.step, this.steppedAt] = [step.step, step.block.height];
+    this.tickEvery(openTickMs);
     this.onStep?.(step);
   }
 
@@ -502,7 +538,7 @@ class Search {
    */
   private decide(): void {
     const awaited = [...this.calls.keys()].some((each) => !this.rejecting.has(each)) || this.holding.size > 0;
-    if (this.rejecting.size === 0 || this.steppedAt > 0n || (awaited && performance.now() < this.decideAt)) return;
+    if (this.rejecting.size === 0 || this.steppedAt > 0n || (awaited && performance.now() < this.startedAt + holdMs)) return;
     // Too old is the safer answer, so it goes first: a rejection would suggest that it never settled.
     const said = [...this.rejecting.values()].sort((a, b) => Number(b.answer instanceof TooOld) - Number(a.answer instanceof TooOld));
     // Honest nodes may differ on the figures in a reason, such as heights.

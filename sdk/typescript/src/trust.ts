@@ -11,6 +11,8 @@ export interface Speaker {
 
 /** Trust weighs nodes. */
 export class Trust {
+  private readonly relaysOfTables = new WeakMap<Table, Map<string, number[]>>();
+
   constructor(
     private readonly own: string[],
     private readonly table: () => Table,
@@ -25,10 +27,23 @@ export class Trust {
   /** credible is true of the desk's own node, and of validators with so much stake that one of them must be honest. */
   credible(speakers: Speaker[]): boolean {
     const table = this.table();
-    const names = new Set<string | undefined>(speakers.map(({ node, key }) => key ?? node));
-    const spoke = (relay: number) => names.has(toHex(table.validators[relay].networkKey)) || names.has(this.urlOf(table, relay));
-    const held = table.relays.filter(spoke).reduce((sum, relay) => sum + table.validators[relay].stake, 0n);
+    const named = this.relaysByName(table);
+    const spoke = new Set(speakers.flatMap(({ node, key }) => named.get(key ?? node) ?? []));
+    const held = [...spoke].reduce((sum, relay) => sum + table.validators[relay].stake, 0n);
     return this.includesOwn(speakers) || 3n * held >= table.totalStake;
+  }
+
+  /** relaysByName gives the relays that have each key and each URL. It is worked out once for a table. */
+  private relaysByName(table: Table): Map<string, number[]> {
+    if (this.relaysOfTables.has(table)) return this.relaysOfTables.get(table)!;
+    const named = new Map<string, number[]>();
+    for (const relay of table.relays) {
+      for (const name of [toHex(table.validators[relay].networkKey), this.urlOf(table, relay)]) {
+        if (name !== undefined) named.set(name, [...(named.get(name) ?? []), relay]);
+      }
+    }
+    this.relaysOfTables.set(table, named);
+    return named;
   }
 
   /** agreed returns an answer that credible nodes have all given, and the desk's own before any other. Answers are the same if their gists are. */

@@ -83,7 +83,13 @@ export function fromHex(text: unknown, name: string, size?: number): Uint8Array 
 }
 
 export const toBase64 = (bytes: Uint8Array): string => btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
-export const fromBase64 = (text: string): Uint8Array => Uint8Array.from(atob(text), (character) => character.charCodeAt(0));
+
+export function fromBase64(text: string): Uint8Array {
+  const characters = atob(text);
+  const bytes = new Uint8Array(characters.length);
+  for (let i = 0; i < bytes.length; i++) bytes[i] = characters.charCodeAt(i); // Uint8Array.from would take as long as the rest of a receipt's check.
+  return bytes;
+}
 
 /** Reader accepts only the one canonical spelling of each value. */
 export class Reader {

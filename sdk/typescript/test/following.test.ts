@@ -1,0 +1,114 @@
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { Client, Verifier, decodeInstruction } from "../src/index.js";
+import { Trust } from "../src/trust.js";
+import { fromBase64, toBase64, toHex } from "../src/wire.js";
+import { cases, genesis } from "./files.js";
+
+const sample = new Verifier(genesis).verify(cases[0].file!);
+const signatures = sample.instruction.signatures.map((signer) => ({ ...signer, signature: new Uint8Array(64) }));
+const keys = genesis.relays.map((relay) => toHex(genesis.validators[relay].networkKey));
+const termsOf = (ref: string) => ({ ...sample.instruction.terms, ref });
+
+/** A Standing is a trade's newest receipt. */
+interface Standing { ref: string; height: number; ended?: boolean }
+
+/** A Desk has a client whose relays wait as real ones do, on a fake clock. Its receipts are only the JSON of a Standing. */
+class Desk {
+  readonly ledger = new Map<string, Standing>();
+  /** The newest receipt that the client has passed on, of each trade. */
+  readonly heard = new Map<string, Standing>();
+  readonly work = { calls: 0, verified: 0, weighed: 0 };
+  /** The relays that answer from an old copy of the ledger. */
+  readonly liars = new Map<string, Map<string, Standing>>();
+  private readonly client = new Client({ genesis, nodes: keys.map((key) => `https://${key}`), post: (url, body, _signal, _headers, identified) => {
+    identified?.(new URL(url).host);
+    return this.answer(new URL(url).host, body);
+  } });
+  private readonly sleepers: (() => void)[] = [];
+  private now = 0;
+
+  constructor(private readonly t: TestContext) {
+    t.mock.method(Date, "now", () => 0);
+    t.mock.timers.enable({ apis: ["setInterval", "setTimeout"] });
+    // These two are not mocks, which would keep a record of every call.
+    const [{ now }, { credible }, { work }] = [performance, Trust.prototype, this];
+    t.after(() => void ([performance.now, Trust.prototype.credible] = [now, credible]));
+    performance.now = () => this.now;
+    Trust.prototype.credible = function (speakers) {
+      work.weighed++;
+      return credible.call(this, speakers);
+    };
+    this.client.verifier.verify = (receipt) => {
+      work.verified++;
+      const { ref, height, ended }: Standing = JSON.parse(Buffer.from(receipt).toString());
+      const proven = { ...sample, instruction: { ...sample.instruction, terms: termsOf(ref) }, block: { ...sample.block, height: BigInt(height) } };
+      return ended ? { ...proven, status: "final", outcome: "settled" } : { ...proven, status: "open", step: "awaiting date" };
+    };
+  }
+
+  open(ref: string, height: number): void {
+    this.ledger.set(ref, { ref, height });
+    void this.client.submit({ ...sample.instruction, terms: termsOf(ref), signatures }, new AbortController().signal, ({ block }) => this.heard.set(ref, { ref, height: Number(block.height) }))
+      .then(({ block }) => this.heard.set(ref, { ref, height: Number(block.height), ended: true }));
+  }
+
+  async pass(ms: number): Promise<void> {
+    for (const until = this.now + ms; this.now < until;) {
+      this.now += 50;
+      this.t.mock.timers.tick(50);
+      for (const wake of this.sleepers.splice(0)) wake();
+      await new Promise(setImmediate);
+    }
+  }
+
+  private async answer(key: string, body: string): Promise<string> {
+    this.work.calls++;
+    const { instructions, waitMs, stepsAfterHeight } = JSON.parse(body);
+    const refs: string[] = instructions.map((each: string) => decodeInstruction(fromBase64(each)).terms.ref);
+    const standings = () => refs.map((ref) => (this.liars.get(key) ?? this.ledger).get(ref)!);
+    const deadline = this.now + waitMs;
+    while (this.now < deadline && !standings().every(({ height, ended }) => ended || height > Number(stepsAfterHeight))) {
+      await new Promise<void>((wake) => this.sleepers.push(wake));
+    }
+    const statuses = standings().map((each) => {
+      const receipt = toBase64(Buffer.from(JSON.stringify(each)));
+      return { height: String(each.height), ...(each.ended ? { stage: "STAGE_FINAL", receipt } : { stage: "STAGE_OPEN", stepReceipt: receipt }) };
+    });
+    await new Promise(setImmediate); // Each answer arrives in a turn of its own, as from a socket.
+    return JSON.stringify({ statuses });
+  }
+}
+
+const trades = 200;
+
+/** busyDesk follows trades that were opened one by one, each at a height of its own. */
+async function busyDesk(t: TestContext): Promise<Desk> {
+  const desk = new Desk(t);
+  for (let height = 1; height <= trades; height++) {
+    desk.open(`T-${height}`, height);
+    await desk.pass(50);
+  }
+  await desk.pass(1_000);
+  assert.deepEqual(desk.heard, desk.ledger);
+  return desk;
+}
+
+test("open trades take little work while nothing happens to them", async (t) => {
+  const [desk, seconds] = [await busyDesk(t), 12];
+  assert.ok(desk.work.verified <= trades, `it has verified ${desk.work.verified} first steps`);
+  Object.assign(desk.work, { calls: 0, verified: 0, weighed: 0 });
+  await desk.pass(seconds * 1_000);
+  const { calls, verified, weighed } = desk.work;
+  assert.ok(verified === 0 && calls <= 2 * keys.length * seconds && weighed <= 4 * trades * seconds, JSON.stringify(desk.work));
+});
+
+test("open trades that share calls each get their next step and their ending, though liars repeat the old step", async (t) => {
+  const desk = await busyDesk(t);
+  for (const key of keys.slice(-4)) desk.liars.set(key, new Map(desk.ledger)); // They have a quarter of stake.
+  for (const [ref, height, ended] of [["T-1", 2, false], ["T-100", 300, true], ["T-200", 301, false], ["T-1", 302, true]] as const) {
+    desk.ledger.set(ref, ended ? { ref, height, ended } : { ref, height });
+    await desk.pass(7_000);
+    assert.deepEqual(desk.heard, desk.ledger);
+  }
+});
