@@ -1,6 +1,6 @@
 # Bug 77: mass returns on crowded machines, and too little bandwidth
 
-**Known issue.** When hundreds of validators return to machines that only just carry all their ledger nodes, transfers can wait 20 to 40 s. That is worse than at `cf174e89`, where it was about 20 s. Small networks have more ledger nodes than they had then, and tip over on fewer cores too. On a machine with no idle core, a small relay may also answer no desk for 30 s or more after its return. Leave relays [spare cores](../docs/operating.md#hardware), and bring validators back in groups.
+**Known issue.** When hundreds of validators return to machines that only just carry all their ledger nodes, transfers can still wait over 10 s. With 500 it was 20 to 40 s, against about 20 s at `cf174e89`. Two causes have been mended since, which took a smaller case from 22 s to 12 s. Small networks have more ledger nodes than they had then, and tip over on fewer cores too. On a machine with no idle core, a small relay may also answer no desk for 30 s or more after its return. Leave relays [spare cores](../docs/operating.md#hardware), and bring validators back in groups.
 
 **Found by.** The review of the limits that our documents admitted.
 
@@ -66,11 +66,19 @@ One submission was refused for 26 s while blocks were a fifth of the window. A r
 | At 1.05, two seeds | 3,380 and 6,527 unanswered | | 13.2 and 15.9 s |
 | At 1.1, where the cores are too few for the load | 23,203 unanswered | 18,853 unanswered | 19.8 s, and 16.0 s with another seed |
 
+| Real processes, one run each, on a host whose speed varied | Before | With both |
+|---|---|---|
+| A short `tail-stampede`, 110 validators on 7 cores | 22.2 s, and 97,652 late | **12.3 s, and 2,985 late** |
+| The same with 140, which is near 10 s before any fault | 22,417 unanswered | 35.0 s, and 123,258 late |
+| The outside check's first 75 s, on 4 cores, where neither tipped over | 5.9 s | 7.2 s |
+
+With 140, the votes' traffic after the return fell to a third. On an idle host, the 110 had taken 5.7 s without either change.
+
 **Tried and dropped.** Stretching only the overlay's waits, threefold: 23.2 s at 1.1. Stretching all of them with the crowded wait was a little better, with 7.2 s at 1.0, but would slow the first repeats after every power cut.
 Opening no iteration during the crowded wait did as well as the rule above, but let a proposer waste it by showing its candidate to a few. Raising the odds until the window is full gained nothing.
 Earlier, executing no candidate that has a rival gained nothing. Nor did having winners of tickets wait for lower ones, while the repeats went on.
 
-**What is left.** A return still adds work that a full machine has no room for, and the last ledger nodes take 30 s. Where the window is smaller than a few submissions and stays half full, large ones still lose to small ones: with too few cores one waited 61 s, and most about 20 s.
+**What is left.** A return still adds work that a full machine has no room for, and the last ledger nodes take 30 s. Where the window is smaller than a few submissions and stays half full, large ones still lose to small ones: in the outside check on three cores, which were full before any return, one waited 61 s with a first form of these fixes, and 55 s without.
 We have not tested the slower repairs or the founders' rule apart from the rest.
 
 ## Bandwidth
