@@ -103,7 +103,8 @@ func (p *Pool) counts(h *heldBatch) bool {
 }
 
 // needsNoRoom reports whether a batch that another relay offers or passes on is taken even if there is no room, since a
-// verdict may turn on it. That goes for two small batches with each true claim, beside those that have nothing fresh.
+// verdict may turn on it. That goes for two small batches with each true claim and a fresh instruction. A batch that has
+// nothing fresh is not one of the two, so it must not be taken this way, or a stall would let any number pile up.
 func (p *Pool) needsNoRoom(q quota, batch *Batch) bool {
 	if batch.Load > smallBatch || p.intake.barred[q.source] || !q.passedOn && !p.isOffered(batch.Digest) {
 		return false
@@ -114,7 +115,13 @@ func (p *Pool) needsNoRoom(q quota, batch *Batch) bool {
 			rivals++
 		}
 	}
-	return rivals < 2 && p.hasClaim(&heldBatch{Batch: batch})
+	return rivals < 2 && p.hasClaim(&heldBatch{Batch: batch}) && slices.ContainsFunc(batch.Bodies, p.isFresh)
+}
+
+// isFresh is the opposite of isSpent, for an instruction whose batch has yet to be taken in.
+func (p *Pool) isFresh(body []byte) bool {
+	holder := p.held.index[p.held.key(body)]
+	return (holder == nil || holder.stage < ordered) && !p.isAnsweredNow(body)
 }
 
 // noteDoubles takes a block that is about to be final.

@@ -231,3 +231,18 @@ func TestATransferIsLeftOutOnlyOnceThoughACensorsMembersShareItsBatchesInTurn(t 
 	}
 	shareABatch(t, 1, 2)
 }
+
+// Nothing expires in a stall. The liar keeps within its lane, and passes on replays that an accomplice has claimed.
+func TestReplaysWithAClaimAreNotTakenOnceThereIsNoRoom(t *testing.T) {
+	w := newStalledWorld(t, 3, smallBlocks)
+	victim, accomplice, liar := w.relays[0], w.relays[1], w.relays[2]
+	junk := w.settled(1)[:100]
+	w.every(125*ms, 150*second, func() {
+		payload, _ := w.numberedBatchOf(accomplice, 0, junk...)
+		liar.sendTo(payload, victim)
+	})
+	w.run(150 * second)
+	if held, room := victim.pool.held.totalWaiting, victim.pool.limits.intake/2; held > room+smallBatch || held < room {
+		t.Errorf("it holds %d kB, with room for %d", held>>10, room>>10)
+	}
+}
