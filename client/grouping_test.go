@@ -102,3 +102,15 @@ func TestAGroupGrowsBehindABacklogButNotForEver(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuietMembersGroupLeavesOnTimeBesideAnothersFile(t *testing.T) {
+	c := offlineClient()
+	c.ctx, c.network, c.slots = t.Context(), c.table.network, make(chan struct{}, 1)
+	c.simulation = &Simulation{Now: func() time.Time { return time.UnixMilli(0) }, After: func(time.Duration, func()) {}}
+	c.addFor(t, 1, 20_000)
+	c.slots <- struct{}{}
+	c.gather(unsignedItem{item: &item{done: func(*receipt.Ending, error) {}}})
+	if c.endGathering(c.gathering); c.gathering != nil {
+		t.Error("it goes on gathering")
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -261,5 +262,61 @@ func TestFirstCopiesGoToAsFewRelaysAsTheRateNeeds(t *testing.T) {
 		if used.Len() != want {
 			t.Errorf("%d a second went to %d relays", rate, used.Len())
 		}
+	}
+}
+
+// addFor adds so many transfers of one member's, and has a review find no room for them. It returns the submission that has
+// the last.
+func (c *Client) addFor(t *testing.T, member uint64, count int) *submission {
+	in := instruction.Instruction{Kind: instruction.FOP, From: instruction.Account{Member: member}}
+	encoded := in.Encode()
+	for _, l := range c.links {
+		l.unreplicated = window
+	}
+	for range count {
+		c.add(&item{ctx: t.Context(), encoded: encoded}, route{})
+	}
+	c.reviewSubmissions(c.now())
+	return c.queue[len(c.queue)-1]
+}
+
+// A relay refuses a whole submission for one member's sake, so the quiet member must not share one either.
+func TestAQuietMemberDoesNotWaitBehindAnothersFile(t *testing.T) {
+	c := offlineClient()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.addFor(t, 1, 20_000)
+	quiet := c.addFor(t, 2, 1)
+	for turn, l := range c.links {
+		l.unreplicated = window - 1
+		if c.reviewSubmissions(time.Now()); len(quiet.items) != 1 || quiet.copyAt(l) == nil {
+			t.Fatalf("its submission has %d instructions, and lost the room at relay %d", len(quiet.items), turn)
+		}
+		l.working = false
+	}
+}
+
+func TestMembersShareSubmissionsUnlessOneHasMuchOfABacklog(t *testing.T) {
+	for name, before := range map[string]func(*Client){
+		"a file that has been answered": func(c *Client) {
+			c.addFor(t, 1, 20_000)
+			for _, s := range c.queue {
+				c.abandon(nil, s, func(*item) error { return ErrClosed })
+			}
+		},
+		"a backlog of many members'": func(c *Client) {
+			for member := range uint64(busyShare + 1) {
+				c.addFor(t, 10+member, busyLimit)
+			}
+		},
+	} {
+		c := offlineClient()
+		c.mutex.Lock()
+		before(c)
+		c.addFor(t, 1, quietLimit)
+		if c.addFor(t, 2, 1).route.express {
+			t.Errorf("after %s, a quiet member is kept apart", name)
+		}
+		c.mutex.Unlock()
 	}
 }
