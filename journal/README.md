@@ -284,9 +284,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [177](bug-177-a-proposer-passes-on-what-all-have.md) | a proposer that is behind with its checks sends everyone what they have | mended |
 | [178](bug-178-a-restore-put-back-old-settings.md) | the guide's restore put back old settings, and an archive's history was thrown away | mended |
 | [179](bug-179-typescript-open-trades.md) | following open trades took all of the TypeScript client's thread | mended |
+| [180](bug-180-claimed-replays-in-a-stall.md) | claimed replays piled up without limit in a stall | mended |
 | [181](bug-181-a-forged-height-outlived-its-table.md) | a height that a retired table had made up could stay with the Go client | mended |
 | [182](bug-182-an-upgrade-run-again-was-stale.md) | an upgrade that was run again through a node that was behind could undo another | mended |
 | [183](bug-183-an-undone-amendment-was-called-done.md) | a repeated amendment did nothing and succeeded, though a later one had undone it | mended |
+| [184](bug-184-quiet-members-behind-a-file.md) | quiet members waited behind another member's file in the Go client | mended |
 
 | What no design can mend | |
 |---|---|
