@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -318,5 +319,21 @@ func TestMembersShareSubmissionsUnlessOneHasMuchOfABacklog(t *testing.T) {
 			t.Errorf("after %s, a quiet member is kept apart", name)
 		}
 		c.mutex.Unlock()
+	}
+}
+
+func TestAQuietMemberIsPartedFromAFileThatBeginsInItsSubmission(t *testing.T) {
+	if openbug.Fails(t, 184, "it shares a submission") {
+		return
+	}
+	c := offlineClient()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.addFor(t, 2, 1)
+	c.addFor(t, 1, 20_000)
+	for _, s := range c.queue {
+		if len(s.items) > 1 && slices.ContainsFunc(s.items, func(it *item) bool { return it.sender == 2 }) {
+			t.Error("it shares a submission with the file, and is refused with it")
+		}
 	}
 }

@@ -288,7 +288,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [181](bug-181-a-forged-height-outlived-its-table.md) | a height that a retired table had made up could stay with the Go client | mended |
 | [182](bug-182-an-upgrade-run-again-was-stale.md) | an upgrade that was run again through a node that was behind could undo another | mended |
 | [183](bug-183-an-undone-amendment-was-called-done.md) | a repeated amendment did nothing and succeeded, though a later one had undone it | mended |
-| [184](bug-184-quiet-members-behind-a-file.md) | quiet members waited behind another member's file in the Go client | mended |
+| [184](bug-184-quiet-members-behind-a-file.md) | quiet members waited behind another member's file in the Go client | **open** |
 
 | What no design can mend | |
 |---|---|

@@ -1,5 +1,7 @@
 # Bug 184: quiet members waited behind another member's file in the Go client
 
+**Known issue.** If several members use one Go client, those that send just as another begins a large file can share its first submissions, and are refused with them while that member is over its share. On flooded machines that were short of cores, they waited 23 s. No answer is wrong. Give a member that sends large files a client of its own.
+
 **Found by.** A tester of the core, on real processes, and then a review of that lead with controls.
 
 **How it showed.** One member gave a client 300,000 transfers in 3 s, with 18 validators on 6 cores. Other members that used the same client waited up to 12.8 s in one run and 16.5 s in another. With a client of their own they waited 5.2 s.
@@ -15,4 +17,6 @@ A member with over 1,024 outstanding still takes its turn behind a larger file. 
 
 The tester's case had ten members that flood and one that sends bursts, and waits of 36 s on 3 cores. On 6 cores its worst wait was 5.6 s before this fix. On 3, the cores were full and blocks were seconds late, so members with another client waited 21 s too. That is [bug 77](bug-77-collapse-on-crowded-machines.md)'s ground.
 
-**Test.** `TestAQuietMemberDoesNotWaitBehindAnothersFile`, `TestAQuietMembersGroupLeavesOnTimeBesideAnothersFile`, `TestMembersShareSubmissionsUnlessOneHasMuchOfABacklog`
+**What is left.** Run again on 3 cores, 769 rows of quiet members were late, where 10,722 had been, and the worst waited 22.8 s. It was sent 0.3 s before a burst. A submission that was formed before its member became busy is never split.
+
+**Test.** `TestAQuietMemberDoesNotWaitBehindAnothersFile`, `TestAQuietMembersGroupLeavesOnTimeBesideAnothersFile`, `TestMembersShareSubmissionsUnlessOneHasMuchOfABacklog`. `TestAQuietMemberIsPartedFromAFileThatBeginsInItsSubmission` is expected to fail.
