@@ -289,6 +289,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [182](bug-182-an-upgrade-run-again-was-stale.md) | an upgrade that was run again through a node that was behind could undo another | mended |
 | [183](bug-183-an-undone-amendment-was-called-done.md) | a repeated amendment did nothing and succeeded, though a later one had undone it | mended |
 | [184](bug-184-quiet-members-behind-a-file.md) | quiet members waited behind another member's file in the Go client | **open** |
+| [190](bug-190-typescript-asks-about-every-open-trade.md) | the TypeScript client is late if it follows many thousands of open trades | **open** |
 
 | What no design can mend | |
 |---|---|

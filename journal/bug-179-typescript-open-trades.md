@@ -17,6 +17,6 @@ With 300 trades the client used 28 s of processor time, where it had used 73 s. 
 
 **Cost.** A step or an ending of an open trade can be held up for 5.5 s by the others in its call, where that was 3 s. Once a trade is open, `submit` takes up to 1 s to notice that its signal has aborted.
 A fixed list of nodes with `pinnedPost` has six follow each trade, since their keys are not known until they are called.
-The work still grows with the number of open trades, because a call tells of all its trades, whether or not they have news. Following 5,000 took two thirds of a core. With 10,000 the worst first receipt took 8.0 s, and the last ending came 13.5 s after they were all due, which is still too late. The Go client's stream sends only news.
+The work still grows with the number of open trades, because a call tells of all its trades, whether or not they have news. Following 5,000 took two thirds of a core. With 10,000 the worst first receipt took 8.0 s, and the last ending came 13.5 s after they were all due, which is still too late: that is [bug 190](bug-190-typescript-asks-about-every-open-trade.md). The Go client's stream sends only news.
 
 **Test.** sdk/typescript/test/following.test.ts

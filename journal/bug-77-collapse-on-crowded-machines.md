@@ -1,6 +1,6 @@
 # Bug 77: mass returns on crowded machines, and too little bandwidth
 
-**Known issue.** When hundreds of validators return to machines that only just carry all their ledger nodes, transfers can still wait over 10 s. With 500 it was 20 to 40 s, against about 20 s at `cf174e89`. Two causes have been mended since, which took a smaller case from 22 s to 12 s. Small networks have more ledger nodes than they had then, and tip over on fewer cores too. On a machine with no idle core, a small relay may also answer no desk for 30 s or more after its return. Leave relays [spare cores](../docs/operating.md#hardware), and bring validators back in groups.
+**Known issue.** When hundreds of validators return to machines that only just carry all their ledger nodes, transfers can still wait over 10 s. With 500 on one machine it is 16 to 21 s. Small networks have more ledger nodes than they had at `cf174e89`, and tip over on fewer cores. On a machine with no idle core, a small relay may also answer no desk for 30 s or more after its return. Leave relays [spare cores](../docs/operating.md#hardware), and bring validators back in groups.
 
 **Found by.** The review of the limits that our documents admitted.
 
@@ -71,6 +71,11 @@ One submission was refused for 26 s while blocks were a fifth of the window. A r
 | A short `tail-stampede`, 110 validators on 7 cores | 22.2 s, and 97,652 late | **12.3 s, and 2,985 late** |
 | The same with 140, which is near 10 s before any fault | 22,417 unanswered | 35.0 s, and 123,258 late |
 | The outside check's first 75 s, on 4 cores, where neither tipped over | 5.9 s | 7.2 s |
+
+| The full `tail-stampede` on 500, in turn on one idle machine of 32 cores | Worst waits | Late rows |
+|---|---|---|
+| `cf174e89` | 28.9, 17.5, 35.9 s | 208,000, 133,000, 194,000 |
+| With both, as first built | **21.1, 16.4, 18.3 s** | **69,000, 26,000, 30,000** |
 
 With 140, the votes' traffic after the return fell to a third. On an idle host, the 110 had taken 5.7 s without either change.
 

@@ -19,6 +19,8 @@ class Desk {
   /** The newest receipt that the client has passed on, of each trade. */
   readonly heard = new Map<string, Standing>();
   readonly work = { calls: 0, verified: 0, weighed: 0 };
+  /** How many instructions all calls together have carried. */
+  carried = 0;
   /** The relays that answer from an old copy of the ledger. */
   readonly liars = new Map<string, Map<string, Standing>>();
   private readonly client = new Client({ genesis, nodes: keys.map((key) => `https://${key}`), post: (url, body, _signal, _headers, identified) => {
@@ -66,6 +68,7 @@ class Desk {
     this.work.calls++;
     const { instructions, waitMs, stepsAfterHeight } = JSON.parse(body);
     const refs: string[] = instructions.map((each: string) => decodeInstruction(fromBase64(each)).terms.ref);
+    this.carried += refs.length;
     const standings = () => refs.map((ref) => (this.liars.get(key) ?? this.ledger).get(ref)!);
     const deadline = this.now + waitMs;
     while (this.now < deadline && !standings().every(({ height, ended }) => ended || height > Number(stepsAfterHeight))) {
@@ -111,4 +114,13 @@ test("open trades that share calls each get their next step and their ending, th
     await desk.pass(7_000);
     assert.deepEqual(desk.heard, desk.ledger);
   }
+});
+
+// Once the bug is mended this test fails, and its check is to be turned round.
+test("open trades are not asked about again and again while nothing happens to them (expected to fail: bug 190)", async (t) => {
+  const desk = await busyDesk(t);
+  await desk.pass(6_000);
+  desk.carried = 0;
+  await desk.pass(12_000);
+  assert.throws(() => assert.ok(desk.carried <= trades, `${desk.carried} instructions were sent again`), /were sent again/);
 });
