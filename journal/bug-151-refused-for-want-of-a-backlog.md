@@ -36,6 +36,7 @@ We have not traced the seven. In the last row, netting itself misses the set amo
 
 Random gridlocks with tiny limits then showed postponed trades that waited for each other, or for room that no cycle had: 8 of 1,500 had not cleared after 600 blocks. A stricter rule on whom a trade waits for left 14 of 4,000.
 So a trade also stops waiting for its sources after 64 turns, once the due backlog has been over for 128 s. All of 2,500 now clear within 246 blocks. The price is that a source which waits longer than that for a retry, and finds no room in netting, comes too late.
+That bound has since given way to [one for both rules](bug-185-a-large-day-jams.md).
 
 One limit can't be removed. If a member feeds its backlog for ever, a trade that depends on it is either held up for ever or decided without it. We decide it after 2,048 blocks.
 

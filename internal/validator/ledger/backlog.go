@@ -17,6 +17,9 @@ import (
 //
 // Such a trade is postponed. Both questions are asked of one position at a time, so other trades go on as ever. While
 // due trades are left over, a question that would take too long to answer postpones the trade too.
+//
+// Postponed trades are a part of the backlog themselves, so they could keep each other waiting. But only work for which
+// a block had no time keeps the two rules in force. After that they run out, whatever the answers are: see mayWait.
 
 // A postponement is how many blocks have postponed a trade, and the time of the last.
 type postponement struct {
@@ -28,10 +31,22 @@ type postponement struct {
 // members each have 131,072 trades due, their turns take 957 cycles, and a short trade can count two blocks for each.
 const mostPostponements = 2048
 
+// A round is as many cycles as it takes to give each postponed due trade a turn, which is mostly one. Once the blocks have
+// caught up, a trade of top priority may wait for roundsEach more rounds, a high one for twice that, and a normal one for
+// three times. So the lesser trades are still held back when the higher ones have to be tried.
+const (
+	roundsEach  = 4
+	graceRounds = roundsEach * (uint64(instruction.Top) + 1)
+	// dueRounds come before those, if due trades were left over.
+	dueRounds = 2
+)
+
 // backlog is what one block knows of the backlog.
 type backlog struct {
 	// retries says that some short trades may be covered, and have had no turn.
 	retries bool
+	// cutShort says that this block has met a limit on its work, though perhaps only because of postponed trades.
+	cutShort bool
 	// beforeNetting says that a cycle has begun and has yet to net. What was held back stays so until then.
 	beforeNetting bool
 	// inHand has the due trades that this cycle has taken and has yet to try. They are no part of the backlog.
@@ -40,7 +55,8 @@ type backlog struct {
 	unnetted map[uint64]bool
 	// gathered has this cycle's candidates, once netting is over.
 	gathered map[uint64]bool
-	// netted has the candidates while the ledger decides which to hold back, and brought is what they would credit.
+	// netted has the candidates that netting would take, while the ledger decides which to hold back.
+	// brought is what the candidates would credit.
 	netted  map[uint64]bool
 	brought map[positionKey]uint64
 	// hopeful remembers, for the trades with priority that have been asked about, whether the backlog could cover them.
@@ -101,32 +117,44 @@ func (x *execution) isBehind() bool {
 }
 
 // hasDueBacklog reports whether more trades have fallen due than the cycles have yet been through.
-func (r *register) hasDueBacklog() bool { return r.backlogCycles > 0 }
+func (r *register) hasDueBacklog() bool { return r.roundsLeft > graceRounds }
 
-// noteBacklog looks at what a cycle has left in the timetable, given where each member's turns have stopped. A backlog
-// lasts until every trade that was postponed during it has had another turn, and through the cycle that gives the last.
-// It must end then even if trades are still postponed, or those could keep each other waiting.
-func (x *execution) noteBacklog(stopped []timetableKey) {
-	r := x.register
-	r.backlogCycles = max(r.backlogCycles, 1) - 1
-	for _, pivot := range stopped {
+// noteDueBacklog looks at what a cycle has left in the timetable, given where each member's turns have stopped, and how
+// many more of them went to postponed trades than to others. A member's new trades that only wait behind its postponed
+// ones start no backlog, or a few would do to keep one going.
+func (x *execution) noteDueBacklog(stopped []timetableKey, repeats []int) {
+	r, endsRound := x.register, true
+	for member, pivot := range stopped {
 		next, found := x.queues.seekTimetable(pivot, x.block.Time)
-		if found && !r.trade(next.number()).isPostponedDue() {
-			r.lastBacklog = x.block.Time
+		if !found {
+			continue
 		}
-		if found && next.time() <= r.lastBacklog {
-			r.backlogCycles = 2
+		if repeats[member] <= 0 && !r.trade(next.number()).isPostponedDue() {
+			r.roundsLeft, r.roundBegan = graceRounds+dueRounds, x.block.Time
 		}
+		x.backlog.cutShort, endsRound = true, endsRound && next.time() > r.roundBegan
 	}
+	if endsRound && r.roundsLeft > 0 {
+		r.roundsLeft, r.roundBegan = r.roundsLeft-1, x.block.Time
+	}
+}
+
+// noteRetryBacklog records that a block has had no time for some retries, and not just because it held trades back.
+func (x *execution) noteRetryBacklog() {
+	r := x.ownRegister()
+	r.roundsLeft, x.backlog.retries = max(r.roundsLeft, graceRounds), true
 }
 
 func (t *trade) isPostponedDue() bool {
 	return t.step == instruction.AwaitingDate && t.postponed.times > 0
 }
 
-// mayWait reports whether the backlog can still postpone a trade.
+// mayWait reports whether the backlog can still postpone a trade. Both rules ask this first, and nothing that they do
+// adds to the rounds that are left. A block that is cut short can postpone any one trade only a few times.
 func (x *execution) mayWait(t *trade) bool {
-	return x.isBehind() && t.postponed.times < mostPostponements
+	lesserRounds := roundsEach * uint64(t.priority)
+	return x.isBehind() && t.postponed.times < mostPostponements &&
+		(x.register.roundsLeft > lesserRounds || x.backlog.cutShort && t.postponed.times < graceRounds-lesserRounds)
 }
 
 // postpone leaves a trade for a later block. It gets no outcome for that.
@@ -160,7 +188,7 @@ func (x *execution) countUnnetted(candidates []*trade) {
 // changed the order of things. One that was postponed could otherwise take what netting is about to complete for a higher
 // one. And one that is late could lose its only try to trades that should have come after it.
 func (x *execution) isNettedFirst(t *trade) bool {
-	return t.isPostponedDue() || !t.wait && x.isLate(t) && x.giveWay(t) && !x.isCovered(t)
+	return t.isPostponedDue() && x.mayWait(t) || !t.wait && x.isLate(t) && x.giveWay(t) && !x.isCovered(t)
 }
 
 // isLate reports whether a due trade was due by an earlier cycle.
@@ -203,7 +231,7 @@ func (x *execution) withoutHeldBack(candidates []*trade) []*trade {
 		return candidates
 	}
 	b, kept := &x.backlog, slices.Clone(candidates)
-	for _, t := range candidates {
+	for _, t := range x.newNetSet(candidates).trades {
 		b.netted[t.number] = true
 	}
 	for sifting, before := 0, 0; sifting < mostSiftings && len(kept) != before; sifting++ {

@@ -102,7 +102,10 @@ func (x *execution) cycle() {
 		case t == nil:
 		case t.wait || !putOff[t.number] || x.block.Time > t.lapse:
 			x.tryDue(t)
-		case x.isBehind():
+		case t.priority > instruction.Normal && x.isCovered(t):
+			// Netting may have put off others for its sake, and no retry would find it.
+			x.tryDue(t)
+		case x.mayWait(t):
 			x.postpone(t)
 		}
 	}
@@ -112,7 +115,7 @@ func (x *execution) cycle() {
 // takeTimetable ends the trades that are overdue, and returns those that have fallen due.
 func (x *execution) takeTimetable() (due []*trade) {
 	r := x.register
-	pivots := make([]timetableKey, len(r.shares))
+	pivots, repeats := make([]timetableKey, len(r.shares)), make([]int, len(r.shares))
 	for member := range pivots {
 		pivots[member] = timetableHead(uint32(member), instruction.Top)
 	}
@@ -122,12 +125,18 @@ func (x *execution) takeTimetable() (due []*trade) {
 			return 0, false
 		}
 		pivots[member] = next.successor()
-		if t := r.trade(next.number()); !x.applyDeferred(t) {
+		t := r.trade(next.number())
+		if t.isPostponedDue() {
+			repeats[member]++
+		} else {
+			repeats[member]--
+		}
+		if !x.applyDeferred(t) {
 			due, x.backlog.inHand[t.number] = append(due, t), true
 		}
 		return 1, true
 	})
-	x.noteBacklog(pivots)
+	x.noteDueBacklog(pivots, repeats)
 	return due
 }
 

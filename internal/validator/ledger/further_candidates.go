@@ -75,7 +75,7 @@ func (x *execution) gatherCovered(c *candidates, room *allowance) {
 		for words := range credited.all() {
 			if key := words.key(); !x.gatherCoveredAt(key, c, room) && x.isWantedAbove(key, instruction.Normal) {
 				x.register.credited.add(words)
-				x.backlog.retries = true
+				x.backlog.retries, x.backlog.cutShort = true, true
 			}
 		}
 	}

@@ -27,10 +27,10 @@ type register struct {
 	retryTurn, timetableTurn, sweepTurn, revocationTurn uint32
 	// lastCycle is the block time of the last cycle. nextSweep is the earliest block time for the next sweep.
 	lastCycle, nextSweep int64
-	// lastBacklog is the time of the last cycle that had no turn for a trade which was not postponed. backlogCycles is
-	// not zero while that backlog lasts: see noteBacklog.
-	lastBacklog   int64
-	backlogCycles uint64
+	// roundsLeft is for how many more rounds a backlog can postpone trades, and roundBegan is the time of the cycle after
+	// which the present round began: see graceRounds.
+	roundBegan int64
+	roundsLeft uint64
 	// changedSinceSweep says that another sweep might find more: since the last sweep a trade has fallen short or been
 	// repriced, a position has changed while some trades were short, or netting had to leave a candidate out.
 	changedSinceSweep bool

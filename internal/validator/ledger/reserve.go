@@ -45,7 +45,7 @@ func (x *execution) couldTake(t *trade, q *question) bool {
 		return true
 	}
 	if _, known := b.hopeful[t.number]; !known {
-		b.hopeful[t.number] = x.register.hasDueBacklog() && x.backlogCouldCover(t, q)
+		b.hopeful[t.number] = (x.register.hasDueBacklog() || x.mayAwaitSources(t)) && x.backlogCouldCover(t, q)
 	}
 	return b.hopeful[t.number]
 }

@@ -12,17 +12,12 @@ import (
 
 // awaitsBacklog reports whether a due trade would lose its one try for want of what the backlog could bring.
 func (x *execution) awaitsBacklog(t *trade) bool {
-	if t.wait || x.block.Time > t.lapse || !x.mayWait(t) || x.hasWaitedInVain(t) || x.isCovered(t) {
-		return false
-	}
-	return x.backlog.unnetted[t.number] || x.backlogCouldCover(t, x.backlog.ask(t.memberInTurn()))
+	return x.mayAwaitSources(t) && !x.isCovered(t) && (x.backlog.unnetted[t.number] || x.backlogCouldCover(t, x.backlog.ask(t.memberInTurn())))
 }
 
-// hasWaitedInVain reports whether a trade has had many turns, and any backlog of due trades is long over. Its sources then
-// most likely wait for room that no cycle will have, and it may hold back others meanwhile.
-func (x *execution) hasWaitedInVain(t *trade) bool {
-	const turns, milliseconds = 64, 128_000
-	return t.postponed.times >= turns && x.block.Time > x.register.lastBacklog+milliseconds && !x.register.hasDueBacklog()
+// mayAwaitSources reports whether a trade has only one try, and can still be postponed.
+func (x *execution) mayAwaitSources(t *trade) bool {
+	return !t.wait && x.block.Time <= t.lapse && x.mayWait(t)
 }
 
 // backlogCouldCover reports whether a trade has a source in the backlog, or may have one.

@@ -1,0 +1,158 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+)
+
+// ownPayments returns a member's payments of a cent to itself, which only take up its turns.
+func ownPayments(member uint64, count int, schedule instruction.Schedule) (trades []instruction.Instruction) {
+	for i := range count {
+		trades = append(trades, payment(fmt.Sprint("own ", i), member, member, 1, schedule))
+	}
+	return trades
+}
+
+// Member 1 buys from very many accounts: with priority a bond that never comes, and without one that comes during a
+// stranger's backlog. Each of those that is held back leaves a position credited, so there are too many to look at.
+func TestHeldBackTradesDoNotKeepEachOtherHeldBack(t *testing.T) {
+	const sellers, work = mostLooks + 10, 128
+	var accounts []Account
+	for i := range sellers {
+		accounts = append(accounts, Account{instruction.Account{Member: 0, ID: fmt.Sprint(i)}, true})
+	}
+	d := foundDepository(t, []Holding{{accountOf(2), ledgertest.Bonds[1], sellers}}, accounts, func(*genesis.File) {})
+	d.Limits.Work = work
+	dated := instruction.Schedule{Due: d.now + 2000}
+	trades := ownPayments(3, timetableWork*work, dated)
+	for i, seller := range accounts {
+		never, cheap := sale(instruction.DVP, fmt.Sprint("never ", i), 0, 1, 1, 100_00, urgently), sale(instruction.DVP, fmt.Sprint("cheap ", i), 0, 1, 1, 1, waits)
+		bonds := sale(instruction.FOP, fmt.Sprint("bonds ", i), 2, 0, 1, 0, dated)
+		never.From, cheap.From, bonds.To = seller.Account, seller.Account, seller.Account
+		cheap.ISIN, bonds.ISIN = ledgertest.Bonds[1], ledgertest.Bonds[1]
+		trades = append(trades, never, cheap, bonds)
+	}
+	d.block(trades...)
+	got := d.idle(2)
+	// The seller's one other retry in each block of instructions is no backlog either.
+	for i := range 16 {
+		out, in := payment(fmt.Sprint("out ", i), 0, 2, 100, waits), payment(fmt.Sprint("in ", i), 2, 0, 100, instruction.Schedule{})
+		out.From, in.To = accounts[0].Account, accounts[0].Account
+		got = slices.Concat(got, d.block(out, in), d.block())
+	}
+	for i := range sellers {
+		if !hasLeaf(got, fmt.Sprint("cheap ", i, " settled")) {
+			t.Fatalf("trade %d is still held back", i)
+		}
+	}
+}
+
+// The seller has 50 bonds. "onward" makes a candidate for netting of the trade in parts, while that is in the backlog.
+func TestADueTradeInPartsKeepsItsBuyersCashWhenItIsNetted(t *testing.T) {
+	d := newDepository(t)
+	d.Limits.Work = 2
+	once := instruction.Schedule{Due: d.now + 2000}
+	top := instruction.Schedule{Due: once.Due, Priority: instruction.Top, Wait: true}
+	inParts := top
+	inParts.Partial = true
+	d.block(append(ownPayments(3, 20, top), gift("half", 3, 2, 50), sale(instruction.DVP, "parts", 3, 1, 100, 2000_00, inParts),
+		payment("ordinary", 1, 2, 1000_00, once), sale(instruction.FOP, "onward", 1, 77, 150, 0, once))...)
+	if got := d.idle(16); !hasLeaf(got, "parts partly settled") || !hasLeaf(got, "onward settled") {
+		t.Errorf("%q", got)
+	}
+}
+
+// Member 0 has 100 bonds. Its trade in parts is held back for a cycle by "all", which the backlog then fails to cover.
+func TestAPostponedTradeInPartsKeepsItsSellersBonds(t *testing.T) {
+	for kind, amount := range map[instruction.Kind]uint64{instruction.DVP: 200, instruction.FOP: 0} {
+		d := newDepository(t)
+		d.Limits.Work = 2
+		once := instruction.Schedule{Due: d.now + 2000}
+		top := instruction.Schedule{Due: once.Due, Priority: instruction.Top}
+		inParts := instruction.Schedule{Due: once.Due, Priority: instruction.High, Wait: true, Partial: true}
+		d.block(append(ownPayments(3, 12, top), gift("elsewhere", 3, 77, 99), sale(instruction.FOP, "sooner", 3, 77, 1, 0, top), sale(instruction.FOP, "source", 3, 0, 1, 0, once),
+			sale(instruction.FOP, "all", 0, 77, 101, 0, top), sale(kind, "parts", 0, 1, 200, amount, inParts), sale(instruction.FOP, "ordinary", 0, 2, 100, 0, once))...)
+		if got := d.idle(16); !hasLeaf(got, "parts partly settled 100") {
+			t.Errorf("%v: %q", kind, got)
+		}
+	}
+}
+
+// The DVP is too large to be netted, and "onward" makes it a candidate.
+func TestATradeThatNettingLeavesOutKeepsItsReserve(t *testing.T) {
+	const price = maxNetted + 1
+	d := foundDepository(t, []Holding{{accountOf(1), "USD", price}}, nil, func(*genesis.File) {})
+	d.Limits.Work = 2
+	once := instruction.Schedule{Due: d.now + 2000}
+	top := instruction.Schedule{Due: once.Due, Priority: instruction.Top}
+	huge, ordinary := sale(instruction.DVP, "huge", 3, 1, 1, price, top), payment("ordinary", 1, 2, 1, once)
+	huge.Currency, ordinary.Currency = "USD", "USD"
+	d.block(append(ownPayments(3, 20, top), huge, ordinary, sale(instruction.FOP, "onward", 1, 77, 101, 0, once))...)
+	if got := d.idle(16); !hasLeaf(got, "huge settled") {
+		t.Errorf("%q", got)
+	}
+}
+
+// Member 3 has 1,000, and gets 100 more by the last trade of its backlog.
+func TestAPostponedTradeDoesNotSettleAfterItsGiveUpTime(t *testing.T) {
+	for allowed, want := range map[int64]string{1000: "onward lapsed", 60_000: "onward settled"} {
+		d := newDepository(t)
+		d.Limits.Work = 2
+		once := instruction.Schedule{Due: d.now + 2000}
+		d.block(append(ownPayments(3, 50, once), sale(instruction.DVP, "cash", 3, 0, 1, 100_00, once),
+			payment("onward", 3, 77, 1100_00, instruction.Schedule{Due: once.Due, GiveUp: once.Due + allowed, Priority: instruction.Top}))...)
+		if got := d.idle(16); !hasLeaf(got, want) {
+			t.Errorf("want %s: %q", want, got)
+		}
+	}
+}
+
+// Member 0 has 100 bonds. The part that would bring it 50 more is behind its seller's retries, in an account of its own.
+func TestATradeThatIsPostponedForRetriesKeepsItsReserve(t *testing.T) {
+	parts := instruction.Account{Member: 3, ID: "parts"}
+	d := foundDepository(t, nil, []Account{{parts, true}}, func(*genesis.File) {})
+	source, bonds := sale(instruction.FOP, "source", 3, 0, 100, 0, instruction.Schedule{Wait: true, Partial: true}), gift("bonds", 2, 3, 50)
+	source.From, bonds.To = parts, parts
+	trades := []instruction.Instruction{payment("all", 3, 2, 1000_00, instruction.Schedule{}), source}
+	for i := range 400 {
+		trades = append(trades, payment(fmt.Sprint("ahead ", i), 3, 77, 1, waits))
+	}
+	d.block(trades...)
+	d.Limits.Work = 8
+	once := instruction.Schedule{Due: d.now + 2000}
+	d.block(payment("cash", 2, 3, 400, instruction.Schedule{}), bonds, sale(instruction.FOP, "ordinary", 0, 2, 10, 0, once),
+		sale(instruction.FOP, "urgent", 0, 2, 150, 0, instruction.Schedule{Due: once.Due, Priority: instruction.Top}))
+	if got := d.idle(80); !hasLeaf(got, "urgent settled") {
+		t.Errorf("%q", slices.DeleteFunc(got, func(leaf string) bool { return hasLeaf([]string{leaf}, "ahead") }))
+	}
+}
+
+// Member 0's funded payments are held back while due trades are left over, and about fill a cycle. It adds a trade now and then.
+func TestAFewNewTradesBehindPostponedOnesKeepNoBacklogGoing(t *testing.T) {
+	for funded := 2*timetableWork - 1; funded <= 2*timetableWork+1; funded++ {
+		for _, gap := range []int64{500, 1000, 2000, 3000} {
+			d := newDepository(t)
+			d.Limits.Work = 2
+			once := instruction.Schedule{Due: d.now + 2000}
+			trades := []instruction.Instruction{payment("hopeless", 0, 77, 9999_00, urgently)}
+			for i := range mostLooks {
+				trades = append(trades, payment(fmt.Sprint("stuck ", i), 77, 0, 99_999_00, waits))
+			}
+			for i := range funded {
+				trades = append(trades, payment(fmt.Sprint("funded ", i), 0, 77, 1, once))
+			}
+			for i := range 45_000 / gap {
+				trades = append(trades, sale(instruction.FOP, fmt.Sprint("new ", i), 0, 2, 1, 0, instruction.Schedule{Due: once.Due + gap*i}))
+			}
+			d.block(trades...)
+			if got := d.idle(40); !hasLeaf(got, "funded") {
+				t.Errorf("of %d payments, with a new trade every %d ms, none has settled", funded, gap)
+			}
+		}
+	}
+}
