@@ -18,6 +18,6 @@ Random days of that kind, among 16 accounts, on the ledger alone:
 
 On four validators that shared four busy cores, the day that had jammed cleared within 23 s, and about 29,260 settled.
 
-**Cost.** A trade that needs more than its 4, 8 or 12 rounds after a backlog is decided as if there were none. A large day takes more blocks than it did before bug 151 was fixed. Two fields of the snapshot have a new meaning, so all nodes must have the same rules.
+**Cost.** A trade that needs more than its 4, 8 or 12 rounds after a backlog is decided as if there were none. If the trades that are then released leave a backlog of retries, the count starts again: with a cycle of 24 trades, 4 of 117 days of 200 took from 58 to 78 blocks. A large day takes more blocks than it did before bug 151 was fixed. Two fields of the snapshot have a new meaning, so all nodes must have the same rules.
 
-**Test.** `TestALargeDayWithManyPrioritiesClearsSoonAfterItsBacklog`. For the full size, add `-day-work 4096 -day-trades 30000`.
+**Test.** `TestRetriesThatFindNothingToTryKeepNoBacklogGoing`, which is for a fault in our first version of this fix, and `TestALargeDayWithManyPrioritiesClearsSoonAfterItsBacklog`. For the full size, add `-day-work 4096 -day-trades 30000`.

@@ -85,3 +85,14 @@ func TestALargeDayWithManyPrioritiesClearsSoonAfterItsBacklog(t *testing.T) {
 		}
 	}
 }
+
+// A cycle that has no room for a position's short trades marks the position as credited, however often it has been looked at.
+func TestRetriesThatFindNothingToTryKeepNoBacklogGoing(t *testing.T) {
+	for _, seed := range []uint64{138, 145, 229} {
+		day := enterLargeDay(t, seed, 100)
+		day.Limits.Work = 2
+		if day.play(57); len(day.undecided) > 0 {
+			t.Errorf("seed %d: %d trades have had no try", seed, len(day.undecided))
+		}
+	}
+}
