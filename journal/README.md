@@ -295,6 +295,13 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [188](bug-188-settled-after-its-give-up.md) | a postponed trade settles after its give-up time | mended |
 | [189](bug-189-no-reserve-behind-retries.md) | a trade that is postponed for a backlog of retries loses its bonds to a lesser one | mended |
 | [190](bug-190-typescript-asks-about-every-open-trade.md) | the TypeScript client is late if it follows many thousands of open trades | **open** |
+| [191](bug-191-no-amendment-without-credible-nodes.md) | no amendment was sent unless a third of stake could be reached | mended |
+| [192](bug-192-judged-by-the-epoch-that-it-made.md) | an amendment in force was said to lack signatures | mended |
+| [193](bug-193-retracted-and-made-anew.md) | a second machine made a retracted amendment anew, and called it no new one | mended |
+| [194](bug-194-an-upgrade-that-stood-was-called-undone.md) | an upgrade that stood was called undone | mended |
+| [195](bug-195-the-last-try-blocked-new-keys.md) | the last try of `rotate-keys` could block the remedy for a stolen key | mended |
+| [196](bug-196-an-upgrade-was-refused-as-the-last-started.md) | an upgrade was refused if it was made just as the last one started | mended |
+| [197](bug-197-a-new-ref-was-said-to-be-signed.md) | `--postdate` said of a new ref that it was signed before | mended |
 | [205](bug-205-a-few-trades-keep-a-backlog-going.md) | a few new trades keep a backlog going | mended |
 
 | What no design can mend | |

@@ -8,6 +8,6 @@
 
 **Fix.** It leaves out a copy that got either outcome if another with the same ref and terms, and any signing time, got in during the period.
 
-**Cost.** Drawing a statement keeps a hash for each instruction of the period. A statement knows only its period, so a copy whose twin got in outside it is still listed, as the guide says.
+**Cost.** Drawing a statement keeps a hash for each instruction of the period. A statement knows only its period, so a copy whose twin got in outside it is still listed, as the guide says. That row is true: this copy ended in the period, for that reason, and moved nothing. The twin's movement is in the statement of its own period, so each statement is complete and adds up. And a twin may be sent at any later time, so to heed it would make the statement of a closed period change.
 
 **Test.** `TestACopyIsNoFailureIfItsTwinGotIn`

@@ -10,6 +10,6 @@
 
 **Cost.** If one of a desk's own nodes hangs, a command's listing waits until that node has timed out, as `status` already did. The TypeScript client is unchanged: `openTrades` asks just the nodes that it is given, and promises only a list that is no older than what that client has verified.
 
-**Rerun.** All 80 runs gave the new quantity.
+**Rerun.** All 80 runs gave the new quantity. `governance` learns its height in the same way, and none of its 80 runs answered from the observer that was cut off.
 
 **Test.** `TestOfTwoOwnNodesTheOneThatIsBehindIsNotBelievedForAnsweringFirst`

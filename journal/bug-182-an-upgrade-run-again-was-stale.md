@@ -8,4 +8,6 @@
 
 **Fix.** The command refuses to go on if the nodes' newest block is older than the serial.
 
+**Rerun.** The second draft, through the observer that was cut off, was refused. The first was accepted, and the other parameter stayed.
+
 **Test.** `TestAnUpgradeIsNotFilledInAgainFromAStateThatIsOlderThanItsSerial`

@@ -10,4 +10,6 @@
 
 **Cost.** An operators' amendment returns a block later. If the chain then stalls, or the machine's clock is fast, the command prints the receipt and fails. Without credible nodes it still only warns.
 
+**Rerun.** Both repeats printed the first receipt and failed: `set-stake` because its observer was behind, and `add-validator` because the validator had been retired.
+
 **Test.** `TestAnAmendmentIsNotCalledDoneOnTheWordOfANodeThatIsBehind`, `TestAddingAValidatorAgainIsNotCalledDoneOnceItHasBeenRetired`. A conviction has no test.

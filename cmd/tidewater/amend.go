@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
 	"github.com/tidewater-clearing/tidewater/internal/governance"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/stamps"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -40,10 +42,12 @@ type request struct {
 	// serial is the one that it gets if it is new.
 	serial uint64
 	terms  func(serial uint64) (epoch.Terms, error)
+	// keptBy is for an upgrade: see intent.
+	keptBy func(later *epoch.Upgrade) bool
 }
 
 func requestFor(terms epoch.Terms) request {
-	return request{governance.Name(terms), governance.New(terms).Serial, func(uint64) (epoch.Terms, error) { return terms, nil }}
+	return request{name: governance.Name(terms), serial: governance.New(terms).Serial, terms: func(uint64) (epoch.Terms, error) { return terms, nil }}
 }
 
 // command returns a command that signs and proposes an amendment. It calls read, after the flags have been parsed, to
@@ -74,24 +78,45 @@ func (p *proposal) propose(command *cobra.Command, asked request) error {
 	if err != nil {
 		return err
 	}
-	draft, err := p.sign(asked, asked.serial, signers) // This finds its faults before anything is noted in the book.
+	history, err := p.loadHistory()
 	if err != nil {
 		return err
 	}
-	serial, err := bookOf(p.stampsDirectory, p.keys[0], draft.Epoch.Chain).Serial(asked.name, asked.serial, p.again)
-	if err == nil && serial != asked.serial {
-		command.PrintErrf("This is the amendment that was made at %s, and no new one.\n", formatTime(int64(serial)))
-		draft, err = p.sign(asked, serial, signers)
+	book := bookOf(p.stampsDirectory, p.keys[0], history.Latest().Chain)
+	serial, err := p.serialOf(asked, book, signers)
+	if err != nil {
+		return err
 	}
+	if serial != asked.serial {
+		command.PrintErrf("This is the amendment that was made at %s, and no new one.\n", formatTime(int64(serial)))
+	}
+	draft, err := p.sign(asked, serial, signers)
 	switch {
 	case err != nil:
 		return err
 	case p.draft == "":
-		return p.sendAmendment(command, &draft.Instruction, draft.Amendment())
+		err = p.sendAmendment(command, &draft.Instruction, intent{draft.Amendment(), asked.keptBy})
+		if other, underWay := errors.AsType[underWayError](err); underWay { // From now on the request means that one.
+			_, unnoted := book.Serial(asked.name, other.serial, serial)
+			return errors.Join(err, unnoted)
+		}
+		return err
 	case draft.Expiry < time.Now().UnixMilli():
 		return fmt.Errorf("its draft has expired. %s", howToRepeat(draft.Amendment()))
 	}
 	return errors.Join(saveJSON(p.draft, draft), printDraft(command.OutOrStdout(), draft, p.json))
+}
+
+// serialOf returns the serial of a request. A new one is signed first, to find its faults before it is noted in the book.
+func (p *proposal) serialOf(asked request, book stamps.Book, signers []instruction.Signer) (uint64, error) {
+	noted, err := book.HasSerial(asked.name, p.again)
+	if err == nil && !noted {
+		_, err = p.sign(asked, asked.serial, signers)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return book.Serial(asked.name, asked.serial, p.again)
 }
 
 // sign returns the draft of a request, which is the same each time for one serial.
@@ -113,8 +138,8 @@ func (p *proposal) sign(asked request, serial uint64, signers []instruction.Sign
 	return draft, err
 }
 
-// loadEpoch returns the latest epoch that the file of handovers proves.
-func (d *desk) loadEpoch() (*epoch.Epoch, error) {
+// loadHistory returns the epochs that the file of handovers proves.
+func (d *desk) loadHistory() (*epoch.History, error) {
 	file, err := d.loadGenesis()
 	if err != nil {
 		return nil, err
@@ -124,15 +149,32 @@ func (d *desk) loadEpoch() (*epoch.Epoch, error) {
 		return nil, err
 	}
 	err = verifier.LoadHandovers(d.handoversPath())
-	return verifier.History().Latest(), err
+	return verifier.History(), err
+}
+
+// baseOf returns the epoch by which to judge and describe an instruction. That is the latest, unless it carries an
+// amendment that is in force, which may itself have changed who must sign. Then it is the epoch that was amended.
+func baseOf(history *epoch.History, in *instruction.Instruction) *epoch.Epoch {
+	latest := history.Latest()
+	amendment, err := epoch.DecodeAmendment([]byte(in.Amendment))
+	if err != nil {
+		return latest
+	}
+	for _, handover := range history.Handovers(0, int(latest.Number)) {
+		if governance.Contains(handover.Change.Amendments, amendment) {
+			amended, _ := history.Epoch(handover.Change.Number - 1)
+			return cmp.Or(amended, latest)
+		}
+	}
+	return latest
 }
 
 func (d *desk) signDraft(in instruction.Instruction, signers []instruction.Signer) (*drafts.Draft, error) {
-	latest, err := d.loadEpoch()
+	history, err := d.loadHistory()
 	if err != nil {
 		return nil, err
 	}
-	draft := &drafts.Draft{Instruction: in, Epoch: latest}
+	draft := &drafts.Draft{Instruction: in, Epoch: baseOf(history, &in)}
 	for _, signer := range signers {
 		if err := draft.Sign(signer); err != nil {
 			return nil, fmt.Errorf("--key: %w", err)

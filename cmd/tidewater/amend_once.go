@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -24,16 +26,73 @@ import (
 // serial is in the book of stamps. A validator's new keys and evidence go in instructions with random refs, and the last
 // of those is kept in a file.
 
+// An intent is an amendment of the operators', and what it is made for.
+type intent struct {
+	*epoch.Amendment
+	// keptBy reports whether a later upgrade keeps what this one was asked to set. If it is nil, every value counts.
+	keptBy func(later *epoch.Upgrade) bool
+}
+
+// standing returns the amendment by which the intent is under way or in force, or nil.
+func (i intent) standing(now *governance.State) *epoch.Amendment {
+	all := now.Accepted()
+	undoes := func(later *epoch.Amendment) bool {
+		upgrade, upgrades := later.Terms.(*epoch.Upgrade)
+		return upgrades && !i.keptBy(upgrade)
+	}
+	if at := slices.IndexFunc(all, i.SameAs); i.keptBy != nil && at >= 0 && !slices.ContainsFunc(all[at+1:], undoes) {
+		return i.Amendment
+	}
+	return now.Standing(all, i.Terms)
+}
+
+// twinUnderWay returns an amendment that is under way with the same terms and another serial, or nil.
+func (i intent) twinUnderWay(now *governance.State) *epoch.Amendment {
+	return now.Standing(slices.DeleteFunc(slices.Clone(now.UnderWay()), i.SameAs), i.Terms)
+}
+
+type underWayError struct{ serial uint64 }
+
+func (e underWayError) Error() string {
+	return fmt.Sprintf("nothing was sent: the same amendment is under way already, with the serial %d", e.serial)
+}
+
+// briefly limits a step that an amendment must be able to do without, so that there is time left for the rest.
+func (d *desk) briefly(ctx context.Context) (context.Context, context.CancelFunc) {
+	const longest = 5 * time.Second
+	return context.WithTimeout(ctx, min(longest, max(d.timeout/4, time.Second)))
+}
+
+// readIfInReach is governance.Read, but soon gives up with ErrUnconfirmed. An amendment needs no credible nodes.
+func (d *delivery) readIfInReach(ctx context.Context, c *client.Client) (*governance.State, error) {
+	ctx, cancel := d.briefly(ctx)
+	defer cancel()
+	now, err := governance.Read(ctx, c)
+	if d.reached = err == nil; !d.reached && !errors.Is(err, client.ErrUnconfirmed) {
+		err = fmt.Errorf("%w: %w", client.ErrUnconfirmed, err)
+	}
+	return now, err
+}
+
+// readPresent waits for a block of the present only if credible nodes have been in reach, or are now.
+func (d *delivery) readPresent(ctx context.Context, c *client.Client) (*governance.State, error) {
+	if !d.reached {
+		if _, err := d.readIfInReach(ctx, c); err != nil {
+			return nil, err
+		}
+	}
+	return governance.ReadPresent(ctx, c)
+}
+
 // sendAmendment submits the instruction that carries an amendment of the operators', and prints its receipt.
-func (d *delivery) sendAmendment(command *cobra.Command, in *instruction.Instruction, amendment *epoch.Amendment) error {
+func (d *delivery) sendAmendment(command *cobra.Command, in *instruction.Instruction, meant intent) error {
 	return d.run(command, func(ctx context.Context, c *client.Client) error {
 		if err := c.Ready(ctx); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
-		// Another machine may have made it. To ask takes credible nodes, which an amendment must be able to do without.
-		if now, err := governance.Read(ctx, c); err == nil && !governance.Contains(now.Accepted(), amendment) {
-			if same := now.Standing(now.UnderWay(), amendment.Terms); same != nil {
-				return fmt.Errorf("nothing was sent: the same amendment is under way already, with the serial %d", same.Serial)
+		if now, err := d.readIfInReach(ctx, c); err == nil && !governance.Contains(now.Accepted(), meant.Amendment) {
+			if twin := meant.twinUnderWay(now); twin != nil { // Another machine has made it.
+				return underWayError{twin.Serial}
 			}
 		}
 		r, err := c.Instruct(ctx, in)
@@ -41,51 +100,54 @@ func (d *delivery) sendAmendment(command *cobra.Command, in *instruction.Instruc
 		case err != nil && ctx.Err() != nil:
 			return noEndingYet(ctx)
 		case err != nil:
-			return explainFailure(ctx, c, amendment, err, func() error { return err })
+			return d.explainFailure(ctx, c, meant, err, func() error { return err })
 		case r.Outcome.Refused():
-			return explainFailure(ctx, c, amendment, errors.New(r.Outcome.String()), func() error { return d.conclude(command, c, r) })
+			return d.explainFailure(ctx, c, meant, errors.New(r.Outcome.String()), func() error { return d.conclude(command, c, r) })
 		}
 		if err := d.conclude(command, c, r); err != nil {
 			return err
 		}
-		return checkStanding(ctx, command, c, amendment)
+		return d.checkStanding(ctx, command, c, meant)
 	})
 }
 
 // checkStanding fails if a receipt is of an amendment that no longer counts. Whoever means to make it a second time must
-// not take the first receipt for the second.
-func checkStanding(ctx context.Context, command *cobra.Command, c *client.Client, amendment *epoch.Amendment) error {
+// not take the first receipt for the second. It also fails if another machine has made the same at the same time, since
+// that one would survive a retraction of this.
+func (d *delivery) checkStanding(ctx context.Context, command *cobra.Command, c *client.Client, meant intent) error {
 	const doubt = "it is not known whether the amendment has since been retracted or undone"
-	switch now, err := governance.ReadPresent(ctx, c); {
+	switch now, err := d.readPresent(ctx, c); {
 	case errors.Is(err, client.ErrUnconfirmed):
 		command.PrintErrf("warning: %s: %v\n", doubt, err)
 	case err != nil:
 		return fmt.Errorf("that is the amendment's first receipt, but %s: %w", doubt, err)
-	case now.Standing(now.Accepted(), amendment.Terms) == nil:
-		return fmt.Errorf("that is the amendment's first receipt, but it has since been retracted or dropped, or a later one has set other values. %s", howToRepeat(amendment))
+	case meant.standing(now) == nil:
+		return fmt.Errorf("that is the amendment's first receipt, but it has since been retracted or dropped, or a later one has set other values. %s", howToRepeat(meant.Amendment))
+	case meant.twinUnderWay(now) != nil && governance.Contains(now.UnderWay(), meant.Amendment):
+		return fmt.Errorf("the amendment has been accepted, but is under way twice, also with the serial %d. To take it back, retract both", meant.twinUnderWay(now).Serial)
 	}
 	return nil
 }
 
 // explainFailure is for an instruction that has failed for some reason. Another may have carried the amendment, so
 // report is called only if none has.
-func explainFailure(ctx context.Context, c *client.Client, amendment *epoch.Amendment, reason error, report func() error) error {
-	now, err := governance.ReadPresent(ctx, c)
+func (d *delivery) explainFailure(ctx context.Context, c *client.Client, meant intent, reason error, report func() error) error {
+	now, err := d.readPresent(ctx, c)
 	if err != nil {
 		return fmt.Errorf("this copy has failed (%w), but the amendment may have been accepted before: see `tidewater governance` (%w)", reason, err)
 	}
-	if same := now.Standing(now.Accepted(), amendment.Terms); same != nil {
+	if same := meant.standing(now); same != nil {
 		return fmt.Errorf("the amendment has been accepted already, with the serial %d, and is under way or in force. This copy has no receipt to show for it", same.Serial)
 	}
-	if governance.Contains(now.Accepted(), amendment) {
-		return fmt.Errorf("the amendment has been accepted already, but a later one has set other values. %s", howToRepeat(amendment))
+	if governance.Contains(now.Accepted(), meant.Amendment) {
+		return fmt.Errorf("the amendment has been accepted already, but a later one has set other values. %s", howToRepeat(meant.Amendment))
 	}
 	// A rejection leaves no trace, so the same command may pass later, unless its serial has been passed or is too old.
 	rejection, rejected := errors.AsType[*client.RejectedError](reason)
 	if rejected && rejection.Field != "stamp" && !strings.Contains(rejection.Problem, "its serial") {
 		return report()
 	}
-	return fmt.Errorf("%w. %s", report(), howToRepeat(amendment))
+	return fmt.Errorf("%w. %s", report(), howToRepeat(meant.Amendment))
 }
 
 func howToRepeat(amendment *epoch.Amendment) string {
@@ -96,7 +158,9 @@ func howToRepeat(amendment *epoch.Amendment) string {
 type errand struct {
 	// path is the file of its last try, and request says what the command was asked for.
 	path, request string
-	make          func() (*epoch.Amendment, instruction.Signer, error)
+	// member is whose key the command was given, if any.
+	member instruction.Signer
+	make   func() (*epoch.Amendment, instruction.Signer, error)
 }
 
 // A lastTry is what an errand's file holds.
@@ -147,11 +211,21 @@ func (d *delivery) begin(ctx context.Context, command *cobra.Command, c *client.
 // resume sends an earlier run's last try again. It returns that run's amendment, or nil if none is under way or in force.
 func (d *delivery) resume(ctx context.Context, command *cobra.Command, c *client.Client, e errand) (*epoch.Amendment, error) {
 	in, amendment, err := e.readLastTry()
-	if in == nil {
-		return nil, err
+	if err != nil { // A leaked key can't wait for that to be mended.
+		command.PrintErrf("warning: an earlier run will not be finished: %v\n", err)
 	}
-	r, failure := c.Instruct(ctx, in)
-	if failure != nil && !errors.As(failure, new(*client.RejectedError)) && !errors.Is(failure, client.ErrTooOld) && !errors.Is(failure, client.ErrPruned) {
+	if in == nil {
+		return nil, nil
+	}
+	// A member takes over when a thief floods the name in which the try was sent, so that may never get an answer.
+	trying, takesOver := ctx, e.member.Secret != nil && e.member.Member != in.Sender()
+	if takesOver {
+		var cancel context.CancelFunc
+		trying, cancel = d.briefly(ctx)
+		defer cancel()
+	}
+	r, failure := c.Instruct(trying, in)
+	if failure != nil && !takesOver && !errors.As(failure, new(*client.RejectedError)) && !errors.Is(failure, client.ErrTooOld) && !errors.Is(failure, client.ErrPruned) {
 		return nil, failure
 	}
 	now, err := governance.ReadPresent(ctx, c)

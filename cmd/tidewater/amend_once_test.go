@@ -1,15 +1,25 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
+	"github.com/tidewater-clearing/tidewater/internal/governance"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
 )
 
@@ -94,7 +104,7 @@ func TestAmendmentsThatAreInForceGetTheirFirstReceipts(t *testing.T) {
 		succeed(fmt.Sprint(line, key, " --receipt first", i))
 	}
 	succeed("governance --wait")
-	succeed("upgrade --parameter max_block_batches=2048" + key)
+	succeed("upgrade --parameter uplinks=2" + key)
 	succeed("governance --wait")
 	succeed(lines[0] + key + " --receipt again0")
 	clitest.Self.Fail(t, dir, lines[1]+key+" --receipt again1", "that is the amendment's first receipt")
@@ -131,7 +141,7 @@ func TestAnOperatorThatReplacesItsKeyTwiceCanStillReplaceItInTheTable(t *testing
 	succeed("keygen member --member 1 --version 2 --out 2.key")
 	succeed("replace-key --key members/1.key --new-key 1.key --ref K1 --draft K1.draft")
 	succeed("cosign K1.draft --submit")
-	clitest.Self.Fail(t, dir, "replace-key --key 1.key --new-key 2.key --ref K2", "the table has another key")
+	clitest.Self.Fail(t, dir, "replace-key --key 1.key --new-key 2.key --ref K2", fmt.Sprintf("the table has another key for operator 1, %x", must.Get(readSigner(dir+"/members/1.key")).Secret.Public()))
 	for range 2 {
 		succeed("replace-key --key members/1.key --new-key 2.key --ref K2 --operator-only")
 	}
@@ -147,4 +157,121 @@ func TestAMemberIsNotTakenForNoOperatorOnTheWordOfANodeThatIsBehind(t *testing.T
 	chain.Nodes[3].Fail(apitest.CutOff)
 	expect(replace+ownNode(chain, 0), "outcome settled", "")
 	expect(replace+" --operator-only --timeout 1s"+ownNode(chain, 3), "", "keep the old key")
+}
+
+// Of four equal validators the desk reaches one. It has the address of another, which is silent.
+func TestAnAmendmentGetsItsReceiptWithoutCredibleNodes(t *testing.T) {
+	chain := apitest.Start(t, 4)
+	expect := openDeskOn(t, chain)
+	chain.Nodes[1].Fail(apitest.Paused)
+	expect("set-stake 1=90 --key 0.key --key 1.key --timeout 9s --node "+chain.Nodes[0].Address+" --node "+chain.Nodes[1].Address, "outcome settled", "")
+}
+
+func TestAMachineThatHasSeenAnAmendmentUnderWayDoesNotMakeItAnewOnceItIsRetracted(t *testing.T) {
+	_, expect := openDesk(t)
+	const both, raise = " --key 0.key --key 1.key", "set-stake 1=400 --key 0.key --key 1.key"
+	first, elsewhere := serialIn(expect(raise, "outcome settled", "")), raise+newBook(t)
+	expect(elsewhere, "", "under way already")
+	expect("retract --ref R --serial "+first+both, "outcome settled", "")
+	expect(elsewhere, "serial "+first, "--again "+first)
+}
+
+// Neither machine could see the other's amendment, since both had yet to reach a block.
+func TestAnAmendmentThatTwoMachinesHaveMadeAtOnceIsShownUnderBothSerials(t *testing.T) {
+	chain, expect := openDesk(t)
+	const raise = "set-stake 1=400 --key 0.key --key 1.key"
+	elsewhere := raise + newBook(t)
+	first := serialIn(expect(raise+" --draft first", "", ""))
+	time.Sleep(time.Millisecond) // A serial is a time.
+	second := serialIn(expect(elsewhere+" --draft second", "", ""))
+	expect("cosign first --submit", "outcome settled", "")
+	latest := must.Get((&desk{genesis: "genesis.json"}).loadHistory()).Latest()
+	chain.Offer(must.Get(drafts.ParseDraft(must.Get(os.ReadFile("second")), latest)).Encode())
+	untilDone(t, func() string { return "status " + refIn(t, "second") + " --key 1.key --wait" })
+	expect(elsewhere, "serial "+second, "under way twice, also with the serial "+first)
+}
+
+func refIn(t *testing.T, draft string) string {
+	t.Helper()
+	return regexp.MustCompile(`"ref": *"(\w+)"`).FindStringSubmatch(string(must.Get(os.ReadFile(draft))))[1]
+}
+
+func TestAnAmendmentInForceIsJudgedByTheEpochThatItAmended(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	succeed := func(line string) string { return clitest.Self.Succeed(t, dir, line) }
+	appoint := "set-operators --key members/1.key --threshold 2"
+	for member := 2; member <= 3; member++ {
+		appoint += fmt.Sprintf(" %d=%x", member, must.Get(readSigner(fmt.Sprintf("%s/members/%d.key", dir, member))).Secret.Public())
+	}
+	succeed(appoint + " --draft list")
+	succeed(appoint)
+	succeed("governance --wait")
+	succeed(appoint)
+	succeed("cosign list --submit")
+}
+
+func TestAnUpgradeStandsUntilALaterOneChangesWhatItAskedFor(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	succeed := func(line string) string { return clitest.Self.Succeed(t, dir, line) }
+	const upgrade = "upgrade --key members/1.key --parameter "
+	for _, setting := range []string{"uplinks=3", "max_block_batches=2048"} {
+		succeed(upgrade + setting)
+		succeed("governance --wait")
+	}
+	if said := succeed(upgrade + "uplinks=3"); !strings.Contains(said, "change uplinks from 4 to 3") || strings.Contains(said, "change max_block_batches") {
+		t.Error(said)
+	}
+	succeed(upgrade + "uplinks=2")
+	clitest.Self.Fail(t, dir, upgrade+"uplinks=3", "a later one has set other values")
+}
+
+func TestAnUpgradeThatIsMadeJustAsTheLastStartsIsAccepted(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 1s")
+	p, command := proposal{keys: []string{dir + "/members/1.key"}}, new(cobra.Command)
+	p.genesis, p.timeout = dir+"/genesis.json", time.Minute
+	command.SetContext(t.Context())
+	command.SetOut(io.Discard)
+	clitest.Self.Succeed(t, dir, "upgrade --key members/1.key --parameter uplinks=3")
+	must.Succeed(t, p.run(command, func(ctx context.Context, c *client.Client) error {
+		for now := new(governance.State); !now.Started && (now.Epoch == nil || now.Epoch.Number == 0); time.Sleep(10 * time.Millisecond) {
+			now = must.Get(governance.Read(ctx, c))
+		}
+		return p.propose(command, must.Get(upgrade{settings: []string{"max_block_batches=2048"}}.request(ctx, c)))
+	}))
+}
+
+// convict stands for rotate-keys too. It has begun anew once it looks for evidence.
+func TestAnErrandIsNotHeldUpByALastTryThatIsOfNoUse(t *testing.T) {
+	for name, c := range map[string]struct {
+		life    time.Duration
+		fault   apitest.Fault
+		flags   string
+		damaged bool
+	}{
+		"in a name that is flooded": {life: time.Hour, fault: apitest.Overloaded, flags: " --key 0.key"},
+		"that has expired":          {life: -time.Hour, fault: apitest.None},
+		"whose file is damaged":     {life: time.Hour, fault: apitest.None, damaged: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			chain, expect := openDesk(t)
+			chainID, sender := must.Get((&desk{genesis: "genesis.json"}).loadHistory()).Latest().Chain, governance.Anyone()
+			try := governance.Carry(governance.New(&epoch.RotateKeys{}), sender, time.Now().Add(c.life))
+			try.Stamp = try.Expiry - time.Hour.Milliseconds()
+			try.Sign(chainID, sender)
+			must.Succeed(t, saveJSON("conviction-1.json", lastTry{genesis.Hash(chainID).String(), try.Encode()}))
+			if c.damaged {
+				must.Succeed(t, os.Truncate("conviction-1.json", 20))
+			}
+			for _, node := range chain.Nodes {
+				node.Fail(c.fault)
+			}
+			expect("convict --validator 1 --timeout 9s"+c.flags, "", "hold no evidence")
+		})
+	}
 }

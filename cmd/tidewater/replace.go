@@ -93,7 +93,7 @@ func replaceInTable(ctx context.Context, command *cobra.Command, c *client.Clien
 	case err != nil || operator == nil || operator.Key == publicKeyOf(next):
 		return err
 	case operator.Key != publicKeyOf(old):
-		return fmt.Errorf("the table has another key for operator %d, %v: give that one's file as --key", old.Member, operator.Key)
+		return fmt.Errorf("the table has another key for operator %d, %x: give that one's file as --key", old.Member, operator.Key[:])
 	}
 	amendment := governance.New(&epoch.ReplaceOperatorKey{Member: old.Member, Key: publicKeyOf(next)})
 	amendment.Serial = max(amendment.Serial, operator.Serial+1) // The last may be ahead of this clock.

@@ -50,7 +50,7 @@ sends so much in its name that this is refused, have an operator send it with --
 			}
 			d.findFrom(command, dir, home)
 			return d.run(command, func(ctx context.Context, c *client.Client) error {
-				e := errand{filepath.Join(dir, "rotation.json"), fmt.Sprintf("%t %q", keepKeys, addresses), func() (*epoch.Amendment, instruction.Signer, error) {
+				e := errand{filepath.Join(dir, "rotation.json"), fmt.Sprintf("%t %q", keepKeys, addresses), operator, func() (*epoch.Amendment, instruction.Signer, error) {
 					return rotate(ctx, command, c, home.Paths.Key, operator, !keepKeys, addresses)
 				}}
 				return d.amendAndForget(ctx, command, c, e)
@@ -116,7 +116,7 @@ without one share a few places in each block, so a member does better to give it
 			}
 			return d.run(command, func(ctx context.Context, c *client.Client) error {
 				path := filepath.Join(filepath.Dir(d.handoversPath()), fmt.Sprintf("conviction-%d.json", validator))
-				return d.amendAndWait(ctx, command, c, errand{path, c.ChainID().String(), func() (*epoch.Amendment, instruction.Signer, error) {
+				return d.amendAndWait(ctx, command, c, errand{path, c.ChainID().String(), sender, func() (*epoch.Amendment, instruction.Signer, error) {
 					amendment, err := governance.Accuse(ctx, c, validator, votes)
 					if err != nil {
 						err = fmt.Errorf("validator %d: %w", validator, err)

@@ -227,6 +227,13 @@ func TestARefThatWasSignedBeforeIsNotPostdatedUnawares(t *testing.T) {
 	expect("transfer --ref A --draft second --postdate"+flags, "yet_to_sign nobody", "")
 }
 
+func TestANewRefWhoseGiveUpHasPassedIsNotSaidToHaveBeenSignedBefore(t *testing.T) {
+	_, expect := openDesk(t)
+	past := time.Now().Add(-time.Minute).UTC().Format(time.RFC3339)
+	expect("transfer --ref A --draft late --postdate --give-up "+past+" "+fiveOfTheBond, "yet_to_sign nobody", "")
+	expect("cosign late --submit", "", "it has expired")
+}
+
 func TestTheSendersWordForOnePostdatedDraftDoesNotCoverTheNext(t *testing.T) {
 	chain := apitest.StartWithArchives(t, 2, 2, forgetful)
 	expect, archive := openDeskOn(t, chain), ownNode(chain, 0)

@@ -30,6 +30,8 @@ type delivery struct {
 	// signing is nil if the instruction has its signing time and signatures already. cosigners are then the keys at hand.
 	signing   *signing
 	cosigners []instruction.Signer
+	// reached is whether credible nodes have answered while an amendment is sent.
+	reached bool
 }
 
 func (d *delivery) addFlags(command *cobra.Command) {
@@ -84,7 +86,7 @@ func (d *delivery) conclude(command *cobra.Command, c *client.Client, r *receipt
 	if d.json {
 		unprinted = cli.PrintJSON(command.OutOrStdout(), r)
 	} else {
-		unprinted = printFields(command.OutOrStdout(), inPlainWords(r.Fields(), &r.Instruction, c.Verifier().History().Latest()))
+		unprinted = printFields(command.OutOrStdout(), inPlainWords(r.Fields(), &r.Instruction, baseOf(c.Verifier().History(), &r.Instruction)))
 	}
 	if err := errors.Join(unprinted, saveJSON(d.receipt, r)); err != nil || !r.Outcome.Refused() {
 		return err
@@ -195,12 +197,13 @@ func (s *submission) stampUnsent(command *cobra.Command, in *instruction.Instruc
 	now := time.Now().UnixMilli()
 	offline := now
 	use := func(ctx context.Context, stamper stamps.Stamper) error { return stamper.Stamp(ctx, in) }
-	if s.postdate {
+	postdates := s.postdate && in.Expiry > now // Its give-up time may have passed.
+	if postdates {
 		offline = latestStamp(in.Expiry)
 		use = func(ctx context.Context, stamper stamps.Stamper) error { return stamper.Postdate(ctx, in, offline) }
 	}
 	err := s.consult(command, s.signing.stamper, in, "add --stamp "+time.UnixMilli(offline).UTC().Format(time.RFC3339)+", which needs no network", use)
-	if keptOld := s.stamp.IsZero() && !s.renew && in.Stamp <= now; err == nil && s.postdate && keptOld {
+	if keptOld := s.stamp.IsZero() && !s.renew && in.Stamp <= now; err == nil && postdates && keptOld {
 		return fmt.Errorf("--postdate: this ref was signed before, with the stamp %s, and both could settle. If you are sure that no copy with that stamp can still get in, add --renew", formatTime(in.Stamp))
 	}
 	return err

@@ -170,11 +170,10 @@ type upgrade struct {
 // request fills in from the network what the flags leave out. The serial is the time of a block that is no later than
 // the state that was read. The ledger refuses the upgrade if another has started since that time, and so could be undone.
 func (u upgrade) request(ctx context.Context, c *client.Client) (request, error) {
-	block, err := c.Final(ctx)
-	if err != nil {
-		return request{}, err
+	block, now, err := governance.ReadSince(ctx, c, 0)
+	for err == nil && now.Upgrading() { // It may have started in that very block, whose time would not do.
+		block, now, err = governance.ReadSince(ctx, c, block.Time+1)
 	}
-	now, err := governance.Read(ctx, c)
 	if err != nil {
 		return request{}, err
 	}
@@ -191,7 +190,13 @@ func (u upgrade) request(ctx context.Context, c *client.Client) (request, error)
 			}
 		}
 		return fresh, nil
-	}}, err
+	}, u.keptBy}, err
+}
+
+// keptBy reports whether an upgrade has the values that the flags ask for.
+func (u upgrade) keptBy(other *epoch.Upgrade) bool {
+	same, _ := u.onTopOf(other.Version, other.Parameters)
+	return same.Version == other.Version && same.Parameters == other.Parameters
 }
 
 func (u upgrade) onTopOf(version uint32, parameters genesis.Parameters) (*epoch.Upgrade, error) {

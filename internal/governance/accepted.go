@@ -9,22 +9,30 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // ReadPresent is Read once the client has seen a final block that is dated now or later. That state, and any that the
 // client reads after it, has all that has happened so far, however far behind its own node was.
 func ReadPresent(ctx context.Context, c *client.Client) (*State, error) {
+	_, s, err := ReadSince(ctx, c, uint64(time.Now().UnixMilli()))
+	return s, err
+}
+
+// ReadSince waits for a final block that is dated at a time or later, and returns it with a state that is no older.
+func ReadSince(ctx context.Context, c *client.Client, since uint64) (*receipt.Block, *State, error) {
 	const askAgain = 100 * time.Millisecond
-	for now := time.Now().UnixMilli(); ; {
+	for {
 		newest, err := c.Final(ctx)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		if int64(newest.Time) >= now {
-			return Read(ctx, c)
+		if newest.Time >= since {
+			s, err := Read(ctx, c)
+			return newest, s, err
 		}
 		if err := pause(ctx, askAgain); err != nil {
-			return nil, fmt.Errorf("the nodes are behind, or the chain has stalled, or this machine's clock is fast: %w", err)
+			return nil, nil, fmt.Errorf("the nodes are behind, or the chain has stalled, or this machine's clock is fast: %w", err)
 		}
 	}
 }

@@ -123,6 +123,14 @@ func (s *State) Rekeying(member uint64) bool {
 	})
 }
 
+// Upgrading reports whether an upgrade has started, and is not yet in force.
+func (s *State) Upgrading() bool {
+	return s.Started && slices.ContainsFunc(s.Change.Amendments, func(amendment *epoch.Amendment) bool {
+		_, upgrades := amendment.Terms.(*epoch.Upgrade)
+		return upgrades
+	})
+}
+
 // Contains reports whether an amendment is among some. It may have gained or lost approvals there.
 func Contains(amendments []*epoch.Amendment, wanted *epoch.Amendment) bool {
 	return slices.ContainsFunc(amendments, wanted.SameAs)

@@ -94,10 +94,20 @@ func (b Book) Keep(names []Name, stamps []int64) error {
 // else fresh, which it notes. If the one that it had is spent, fresh takes its place. So a deliberate repeat names the
 // serial that it follows, and can itself be run again.
 func (b Book) Serial(request string, fresh, spent uint64) (uint64, error) {
-	name := Name{Ref: fmt.Sprintf("amendment %x", sha256.Sum256([]byte(request)))} // That is too long to be a ref.
-	entries := []entry{{Name: name, stamp: int64(fresh), renews: &entry{stamp: int64(spent)}}}
+	entries := []entry{{Name: nameOf(request), stamp: int64(fresh), renews: &entry{stamp: int64(spent)}}}
 	err := b.assign(entries)
 	return uint64(entries[0].stamp), err
+}
+
+// HasSerial reports whether Serial would return one that the book has already.
+func (b Book) HasSerial(request string, spent uint64) (bool, error) {
+	name := nameOf(request)
+	noted, err := b.lookUp([]entry{{Name: name}})
+	return noted[name] != nil && noted[name].stamp != int64(spent), err
+}
+
+func nameOf(request string) Name {
+	return Name{Ref: fmt.Sprintf("amendment %x", sha256.Sum256([]byte(request)))} // That is too long to be a ref.
 }
 
 func (e *entry) overrules(noted *entry) bool {
