@@ -16,6 +16,7 @@ import (
 const (
 	bundleHeights = 256
 	indexSuffix   = ".index"
+	spareSuffix   = ".spare"
 	sectorSize    = 4096
 )
 
@@ -25,9 +26,12 @@ const (
 // A bundle is two files, which are only appended to. One has the blocks, and is named after the first height. The other is
 // an index of their places, and gets an entry once the block is synced. So each can make up for damage to the other: the
 // index leads past a torn or damaged block, and a damaged index is made again from the blocks.
+//
+// If both have faults and one of those is a read error, which may pass, a new index could lack places that only the old one
+// has. So the old one is kept, and new places go into a spare index until the two can be merged.
 type bundle struct {
-	store       *Store
-	path, index string
+	store              *Store
+	path, index, spare string
 }
 
 // A place is where in a bundle a copy of a height's block begins.
@@ -40,9 +44,11 @@ func (p place) appendTo(out []byte) []byte {
 	return record.Append(out, kindPlace, binary.AppendUvarint(binary.AppendUvarint(nil, p.height), uint64(p.offset)))
 }
 
+func readPlace(_ int64, r *wire.Reader) place { return place{r.Uvarint(), int64(r.Uvarint())} }
+
 func (s *Store) bundleOf(height uint64) bundle {
 	path := s.path(repairedFolder, height-(height-1)%bundleHeights)
-	return bundle{s, path, path + indexSuffix}
+	return bundle{s, path, path + indexSuffix, path + spareSuffix}
 }
 
 // add durably appends a block.
@@ -51,13 +57,13 @@ func (b bundle) add(height uint64, contents []byte) error {
 	s.repairing.Lock()
 	defer s.repairing.Unlock()
 	// This mends the index, since nothing could be read after a torn entry.
-	places, err := b.places()
+	places, sound, err := b.mend()
 	if err != nil || s.Err() != nil {
 		return cmp.Or(err, s.Err())
 	}
 	offset, err := b.appendSynced(b.path, record.Append(nil, kindRepaired, contents))
 	if err == nil {
-		err = b.list(places, place{height, offset})
+		err = b.list(places, sound, place{height, offset})
 	}
 	if err == nil {
 		err = s.fs.SyncDirectory(s.folderPath(repairedFolder))
@@ -67,20 +73,23 @@ func (b bundle) add(height uint64, contents []byte) error {
 
 // list adds a place to the index. It writes the index afresh if that has nothing sound, or has places that were cut off
 // and that now lie within the new block.
-func (b bundle) list(listed []place, added place) error {
-	if len(listed) > 0 && listed[len(listed)-1].offset < added.offset {
+func (b bundle) list(listed []place, sound bool, added place) error {
+	path := b.index
+	if !sound {
+		path = b.spare
+	} else if len(listed) > 0 && listed[len(listed)-1].offset < added.offset {
 		_, err := b.appendSynced(b.index, added.appendTo(nil))
 		return err
 	}
-	return b.writeIndex(append(slices.DeleteFunc(listed, func(at place) bool { return at.offset >= added.offset }), added))
+	return b.writePlaces(path, append(slices.DeleteFunc(listed, func(at place) bool { return at.offset >= added.offset }), added))
 }
 
-func (b bundle) writeIndex(places []place) error {
+func (b bundle) writePlaces(path string, places []place) error {
 	var contents []byte
 	for _, at := range places {
 		contents = at.appendTo(contents)
 	}
-	return disk.WriteFile(b.store.fs, b.index, contents)
+	return disk.WriteFile(b.store.fs, path, contents)
 }
 
 func (b bundle) appendSynced(path string, data []byte) (offset int64, err error) {
@@ -106,17 +115,28 @@ func (b bundle) appendSynced(path string, data []byte) (offset int64, err error)
 }
 
 // read returns the newest sound copy of a block. If there never was a copy, the error is ErrMissing.
+//
+// An older copy may lack only signatures, or may be a false block that the newest replaced. So it counts only if its child
+// names it.
 func (b bundle) read(height uint64) (block storedBlock, batches [][]byte, err error) {
 	b.store.repairing.Lock()
 	places, err := b.places()
 	b.store.repairing.Unlock()
-	err = cmp.Or(err, ErrMissing)
-	for _, at := range slices.Backward(places) {
-		if at.height == height && IsGap(err) {
-			block, batches, err = b.readAt(at)
+	places = slices.DeleteFunc(places, func(at place) bool { return at.height != height })
+	if err != nil || len(places) == 0 {
+		return block, nil, cmp.Or(err, ErrMissing)
+	}
+	newest := len(places) - 1
+	if block, batches, err = b.readAt(places[newest]); !IsGap(err) || newest == 0 {
+		return block, batches, err
+	}
+	child, found, childErr := b.store.neighbour(height + 1)
+	for _, at := range slices.Backward(places[:newest]) {
+		if block, batches, err := b.readAt(at); err == nil && found && IsParent(block.FinalBlock, child.FinalBlock) || err != nil && !IsGap(err) {
+			return block, batches, err
 		}
 	}
-	return block, batches, err
+	return storedBlock{}, nil, cmp.Or(childErr, err)
 }
 
 func (b bundle) readAt(at place) (block storedBlock, batches [][]byte, err error) {
@@ -135,50 +155,75 @@ func (b bundle) readAt(at place) (block storedBlock, batches [][]byte, err error
 
 // places returns the index, oldest first, after mending it if need be. The caller holds the lock repairing.
 func (b bundle) places() ([]place, error) {
-	listed, whole, err := b.scan(b.index, func(_ int64, r *wire.Reader) place { return place{r.Uvarint(), int64(r.Uvarint())} })
-	if whole || err != nil {
-		return listed, err
-	}
-	found, _, err := b.scan(b.path, func(offset int64, r *wire.Reader) place { return place{chain.ReadFinalBlock(r).Height, offset} })
-	if err != nil {
-		return nil, err
-	}
-	places := append(listed, found...)
-	slices.SortStableFunc(places, func(x, y place) int { return cmp.Compare(x.offset, y.offset) })
-	places = slices.Compact(places)
-	if len(places) == 0 || b.store.Err() != nil {
-		return places, nil
-	}
-	// The blocks that were found may be a killed process's, and not synced.
-	if len(found) > 0 {
-		err = b.store.syncFile(b.path)
-	}
-	return places, b.store.fail(errors.Join(err, b.writeIndex(places)))
+	places, _, err := b.mend()
+	return places, err
 }
 
-// scan reads a place from each sound record of one of the bundle's files, and reports whether the file is there and whole.
-func (b bundle) scan(path string, read func(offset int64, r *wire.Reader) place) (places []place, whole bool, err error) {
+// mend is like places, but also reports whether the index is now sound. It is left as it is while a read error may hide places.
+func (b bundle) mend() (places []place, sound bool, err error) {
+	index, indexErr := b.scan(b.index, readPlace)
+	spare, spareErr := b.scan(b.spare, readPlace)
+	if err := errors.Join(indexErr, spareErr); err != nil || index.whole && !spare.exists {
+		return index.places, err == nil, err
+	}
+	blocks, err := b.scan(b.path, func(offset int64, r *wire.Reader) place { return place{chain.ReadFinalBlock(r).Height, offset} })
+	if err != nil {
+		return nil, false, err
+	}
+	places = slices.Concat(index.places, spare.places, blocks.places)
+	slices.SortStableFunc(places, func(x, y place) int { return cmp.Compare(x.offset, y.offset) })
+	places = slices.Compact(places)
+	sound = blocks.whole || !index.unreadable && !spare.unreadable && (index.whole || !blocks.unreadable)
+	if !sound || len(places) == 0 && !spare.exists || b.store.Err() != nil {
+		return places, sound, nil
+	}
+	// The blocks that were found may be a killed process's, and not synced.
+	if len(blocks.places) > 0 {
+		err = b.store.syncFile(b.path)
+	}
+	if err = errors.Join(err, b.writePlaces(b.index, places)); err == nil {
+		err = b.removeFile(b.spare)
+	}
+	return places, true, b.store.fail(err)
+}
+
+// scanned is what could be read of one of a bundle's files.
+type scanned struct {
+	places                    []place
+	exists, whole, unreadable bool
+}
+
+// scan reads a place from each sound record of one of the bundle's files.
+func (b bundle) scan(path string, read func(offset int64, r *wire.Reader) place) (scanned, error) {
 	file, err := b.store.fs.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, false, nil
+		return scanned{}, nil
 	} else if err != nil {
-		return nil, false, err
+		return scanned{}, err
 	}
 	defer file.Close()
 	if path == b.path { // The index lists only blocks that were synced, but here may be one whose sync failed.
 		disk.DropCache(file)
 	}
-	whole = file.Size() > 0
-	err = record.Salvage(file, func(offset int64, _ byte, payload []byte) error {
-		places = append(places, read(offset, wire.NewReader(payload)))
+	found, source := scanned{exists: true, whole: file.Size() > 0}, &record.Watched{Source: file}
+	err = record.Salvage(source, func(offset int64, _ byte, payload []byte) error {
+		found.places = append(found.places, read(offset, wire.NewReader(payload)))
 		return nil
-	}, func(int64) { whole = false })
-	return places, whole, err
+	}, func(int64) { found.whole = false })
+	found.unreadable = source.Failed
+	return found, err
 }
 
 func (b bundle) remove() error {
-	if err := b.store.fs.Remove(b.index); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := errors.Join(b.removeFile(b.spare), b.removeFile(b.index)); err != nil {
 		return err
 	}
 	return b.store.fs.Remove(b.path)
+}
+
+func (b bundle) removeFile(path string) error {
+	if err := b.store.fs.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }

@@ -444,3 +444,84 @@ func TestARepairedChildIsCertainOnlyOnceNoGapIsLeftAboveIt(t *testing.T) {
 		t.Errorf("the true block is still in doubt: %v", err)
 	}
 }
+
+// The sync began a segment far above the one before it. The start that can't read that segment goes on from the older one.
+func TestALastSegmentThatWasUnreadableForAWhileStopsNoLaterStart(t *testing.T) {
+	files := &patchyDisk{Memory: disk.NewMemory()}
+	s := open(t, files, archive)
+	must.Succeed(t, errors.Join(grow(s, 60), s.SkipTo(200), grow(s, 202), s.Close()))
+	last := s.path(segmentFolder, s.tail.segment)
+	contents := must.Get(disk.ReadFile(files, last))
+	files.failing = last
+	s = open(t, files, archive)
+	must.Succeed(t, errors.Join(grow(s, 210), s.Close()))
+	files.failing = ""
+	checkAll(t, open(t, files, archive))
+	if !files.AnyDurable(func(_ string, data []byte) bool { return bytes.Equal(data, contents) }) {
+		t.Error("the segment has not been kept")
+	}
+}
+
+// A patchyDisk fails the reads of one file from an offset on.
+type patchyDisk struct {
+	*disk.Memory
+	failing string
+	from    int64
+}
+
+type patchyFile struct {
+	disk.File
+	from int64
+}
+
+func (f patchyFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset >= f.from {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
+func (d *patchyDisk) Open(path string) (disk.File, error) {
+	file, err := d.Memory.Open(path)
+	if err == nil && path == d.failing {
+		file = patchyFile{file, d.from}
+	}
+	return file, err
+}
+
+// A torn block hides the later ones from anything but the index.
+func TestReadErrorsThatPassCostABundlesIndexNoEntry(t *testing.T) {
+	const path = "data/repaired/0000000000000001"
+	files := &patchyDisk{Memory: disk.NewMemory()}
+	s := open(t, files, archive)
+	must.Succeed(t, errors.Join(s.LeaveGapTo(40), s.Repair(sample(2))))
+	must.Get(must.Get(files.Open(path)).Write([]byte("torn")))
+	for height := uint64(3); height <= 40; height++ {
+		must.Succeed(t, s.Repair(sample(height)))
+	}
+	files.failing, files.from = path+indexSuffix, 200
+	must.Succeed(t, errors.Join(check(s, 2), s.Repair(sample(1))))
+	if err := check(s, 1); err != nil {
+		t.Errorf("if the errors lasted, no block could be added: %v", err)
+	}
+	files.failing = ""
+	expectGaps(t, scrub(s))
+	checkAll(t, restart(t, files.Memory))
+}
+
+func TestAnOlderCopyOfADamagedBlockIsReadOnlyIfItsChildNamesIt(t *testing.T) {
+	for _, forged := range []bool{false, true} {
+		files := disk.NewMemory()
+		s := open(t, files, archive)
+		older, batches, outcomes := sample(1)
+		if forged {
+			older.Parent, older.Finality.Headers[0].Parent = chain.Hash{1}, chain.Hash{1}
+		}
+		must.Succeed(t, errors.Join(s.LeaveGapTo(1), grow(s, 2), s.Repair(older, batches, outcomes), s.Repair(sample(1))))
+		path := s.bundleOf(1).path
+		files.Damage(path, must.Get(files.Open(path)).Size()-1)
+		if err := check(s, 1); forged && !IsGap(err) || !forged && err != nil {
+			t.Errorf("the older copy is forged: %t, and reading gave %v", forged, err)
+		}
+	}
+}

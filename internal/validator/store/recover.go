@@ -17,6 +17,9 @@ import (
 // an old record that the disk has damaged, with confirmed blocks after it. The two look alike, so both are handled
 // alike: we take what is sound, leave the file as it is, and write on in a new segment.
 
+// asideSuffix ends the name of a segment that is no longer part of the log.
+const asideSuffix = ".aside"
+
 // segmentsCheckedAtStart is how many of the newest segments every start checks for their order.
 const segmentsCheckedAtStart = 256
 
@@ -82,7 +85,7 @@ func (s *Store) firstHeightOf(segment uint64) (uint64, error) {
 // segment.
 func (s *Store) recoverTail(segments []uint64) error {
 	last := segments[len(segments)-1]
-	for _, segment := range slices.Backward(segments) {
+	for i, segment := range slices.Backward(segments) {
 		t, err := s.scanSegment(segment)
 		switch {
 		case err != nil:
@@ -90,6 +93,9 @@ func (s *Store) recoverTail(segments []uint64) error {
 		case segment == last && t.whole && len(t.damaged) == 0:
 			return s.resume(t)
 		case t.first != 0:
+			if err := s.setAside(segments[i+1:]); err != nil {
+				return err
+			}
 			return s.continueAfterDamage(t, last)
 		case segment != last && t.unreadable:
 			// This is more likely a volume that is away than a bad sector. Going on from an older segment would put the
@@ -97,7 +103,32 @@ func (s *Store) recoverTail(segments []uint64) error {
 			return fmt.Errorf("%s has been left as it is: %w. If that lasts, move it and the later files aside", s.path(segmentFolder, segment), ErrUnreadable)
 		}
 	}
+	if err := s.setAside(segments); err != nil {
+		return err
+	}
 	return s.beginSegment(last+1, segmentHeader{first: 1, start: 1}, nil, nil)
+}
+
+// setAside renames segments of which nothing could be read, and leaves empty files in their place. The log is about to go on
+// from a height that may be below theirs, so they would be out of order if they could be read again.
+func (s *Store) setAside(segments []uint64) error {
+	for _, segment := range segments {
+		path := s.path(segmentFolder, segment)
+		file, err := s.fs.Open(path)
+		if err != nil {
+			return err
+		}
+		empty := file.Size() == 0
+		if err = file.Close(); err == nil && !empty {
+			if err = s.fs.Rename(path, path+asideSuffix); err == nil {
+				err = disk.WriteFile(s.fs, path, nil)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // continueAfterDamage begins a new segment after the last file. The new segment carries on from the sound records of a

@@ -45,6 +45,19 @@ type Source interface {
 	Size() int64
 }
 
+// Watched is a Source that notes whether the disk has refused a read, which Scan and Salvage don't tell from other damage.
+type Watched struct {
+	Source
+	Failed bool
+}
+
+// ReadAt implements io.ReaderAt.
+func (w *Watched) ReadAt(buffer []byte, offset int64) (int, error) {
+	read, err := w.Source.ReadAt(buffer, offset)
+	w.Failed = w.Failed || err != nil && !errors.Is(err, io.EOF)
+	return read, err
+}
+
 // Read returns the record at an offset, in buffer if that is large enough.
 // A record that is cut short or damaged is ErrCorrupt.
 func Read(source Source, offset int64, buffer []byte) (kind byte, payload []byte, err error) {
