@@ -252,8 +252,8 @@ func (f *fetcher) startCheck(r *request, from *source, body []byte) {
 		return nil
 	}, Done: func(now time.Time) {
 		r.checking--
-		// The answer may be true. Consensus is still fetching the handovers that would show it.
-		if errors.Is(lie, chain.ErrUnknownElectorate) {
+		// The answer may be true. Consensus is still fetching the handovers that would show it, or our own block is false.
+		if errors.Is(lie, chain.ErrUnknownElectorate) || errors.Is(lie, errEitherFalse) {
 			from.refused(now, unavailableRest)
 		} else if lie != nil {
 			f.Peers.Ban(from.peer, "catch-up: "+lie.Error())

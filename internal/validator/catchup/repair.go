@@ -31,7 +31,11 @@ const (
 	maxRepairSlowdown = 16
 )
 
-var errOtherChain = errors.New("the block is not of this node's chain")
+var (
+	errOtherChain = errors.New("the block is not of this node's chain")
+	// errEitherFalse is for an answer that doesn't match a block which may itself be false. It shows no lie.
+	errEitherFalse = errors.New("the answer is not of a block that is itself in doubt")
+)
 
 // repairs fill in what the history lacks. They run only while the relay is caught up, since nothing waits for them.
 // They fetch the blocks that were damaged or skipped by a snapshot sync and, for an archive, desks' signatures.
@@ -72,6 +76,8 @@ type repair struct {
 	signed bool
 	// replaces is set if the store has a block that its child disowns.
 	replaces bool
+	// inDoubt is set if the block, whether it is the store's or a peer's, may yet prove to be another chain's.
+	inDoubt bool
 	// fits reports whether a block is of this node's chain, as far as the store can tell yet.
 	fits func(chain.FinalBlock) bool
 
@@ -205,6 +211,7 @@ func (r *repairs) beginNext(s *stretch) {
 // inspect reports whether a height still needs repair. If the block lacks only signatures, inspect copies its header
 // and outcomes from the store, so that only the batches are fetched.
 func (r *repairs) inspect(each *repair) (needed bool) {
+	each.inDoubt = r.Store.MayReplace(each.height) // Asked first, since a false block may be replaced just after it is read.
 	if err := r.Store.Check(each.height); err != nil || !each.signed {
 		each.replaces = errors.Is(err, store.ErrDisowned)
 		return store.IsGap(err) && r.pin(each)
@@ -213,12 +220,22 @@ func (r *repairs) inspect(each *repair) (needed bool) {
 		r.Store.MarkSigned(each.span())
 		return false
 	}
+	if each.inDoubt && r.isBelowDisowned(each.height) {
+		return false // It is probably false too, and replacing it must not wait for signatures that no peer has.
+	}
 	final, blockErr := r.Store.Block(each.height)
 	outcomes, outcomesErr := r.Store.Outcomes(each.height)
 	if blockErr == nil && outcomesErr == nil {
 		each.final, each.outcomes.Record, each.onlySignatures = final, outcomes, true
 	}
 	return r.pin(each)
+}
+
+// isBelowDisowned reports whether the first gap above a height begins with a block that its child disowns.
+func (r *repairs) isBelowDisowned(height uint64) bool {
+	gaps := r.Store.Gaps()
+	above := slices.IndexFunc(gaps, func(gap store.Gap) bool { return gap.First > height })
+	return above >= 0 && errors.Is(r.Store.Check(gaps[above].First), store.ErrDisowned)
 }
 
 // pin works out which block a repair may take. It returns false if the repair must wait: a block is replaced only on the word
@@ -229,7 +246,7 @@ func (r *repairs) pin(each *repair) bool {
 			return final.Header == own.Header && final.Finality.Results() == own.Finality.Results()
 		}
 	} else if child, certain := r.Store.CertainChild(each.height); certain {
-		each.fits = func(final chain.FinalBlock) bool { return store.IsParent(final, child) }
+		each.fits, each.inDoubt = func(final chain.FinalBlock) bool { return store.IsParent(final, child) }, false
 	} else if !each.replaces {
 		each.fits = func(chain.FinalBlock) bool { return true }
 	}
@@ -311,6 +328,9 @@ func (r *repairs) ask(now time.Time, each *repair, query message, check func(bod
 		query: query, rank: math.MaxUint64, servedBy: holdsBlock(each.height), cost: proofCost,
 		check: func(body []byte) (func(time.Time), error) {
 			accept, err := check(body)
+			if err != nil && each.inDoubt && query.kind != askBlocks {
+				err = errEitherFalse
+			}
 			return func(now time.Time) {
 				accept()
 				r.proceed(now, each)

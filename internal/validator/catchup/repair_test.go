@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
@@ -606,5 +607,77 @@ func TestABackupOfAnotherChainLeavesNoBlockInAnArchive(t *testing.T) {
 		returning.Backup = forked.Store
 		must.Succeed(t, c.catchUp(returning))
 		returning.awaitSignatures()
+	}
+}
+
+// The archive has taken another chain's blocks without their signatures, and the honest peer's batches don't match them.
+func TestAnArchiveBansNoPeerOverABlockThatMayYetBeReplaced(t *testing.T) {
+	for name, lacking := range map[string]uint64{"the gap above can be filled": 0, "it can't be yet": 40} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 4, archive)
+			keeper, forked, returning := c.nodes[0], c.nodes[1], c.nodes[3]
+			forked.forkWithBatches(3, 20)
+			forked.disconnect()
+			c.nodes[2].stop() // A crowd would not fetch a checkpoint.
+			c.follow(70, keeper)
+			refuse(unavailable, func(request message) bool { return request.patient && request.kind != askHoldings }, keeper)
+			returning.Backup = forked.Store
+			must.Succeed(t, c.catchUp(returning))
+			c.run(time.Minute)
+			returning.Backup = nil
+			if lacking > 0 {
+				refuse(unavailable, func(request message) bool { return request.patient && request.height == lacking }, keeper)
+				c.run(2 * time.Minute)
+			}
+			asked := 0
+			keeper.conduct = func(request, reply message) *message {
+				if request.kind == askSignedBatches && request.height == 4 {
+					asked++
+				}
+				return &reply
+			}
+			if returning.awaitSignatures(); returning.banned.Has(keeper.index) {
+				t.Error("it has banned the honest peer")
+			}
+			if lacking == 0 && asked > 1 {
+				t.Errorf("it asked %d times for a block's signatures, and so put off replacing it", asked)
+			}
+		})
+	}
+}
+
+// forkWithBatches is like forkAfter, but each block has a batch, which lacks its signatures.
+func (n *node) forkWithBatches(height, count int) {
+	c := n.cluster
+	c.follow(height, n)
+	batch := func(i int) []byte { return mempool.Unsigned(mempool.Encode(0, uint64(i), transfers(2))) }
+	digest := func(i int) chain.Hash { return must.Get(mempool.Decode(batch(i))).Digest }
+	block := c.network.Child(n.Replica.Final().Block, n.Replica.Results(), digest(0))
+	for i := range count {
+		child := c.network.Child(block, n.execute(block, [][]byte{batch(i)}), digest(i+1))
+		n.finalize(c.network.Finalize(block, child))
+		block = child
+	}
+}
+
+// The forger gives headers, and leaves the rest to the honest peer.
+func TestAForgedHeaderGetsNoHonestPeerBanned(t *testing.T) {
+	c := newCluster(t, 5, archive)
+	keeper, returning, forger := c.nodes[0], c.nodes[3], c.nodes[4]
+	c.nodes[1].stop() // A crowd would not fetch a checkpoint.
+	c.nodes[2].stop()
+	forger.forkWithBatches(3, 20)
+	forger.stop()
+	c.follow(70, keeper)
+	refuse(unavailable, func(request message) bool { return request.patient && request.kind == askBlocks }, keeper)
+	must.Succeed(t, c.catchUp(returning))
+	c.network.RetireKeys(1000)
+	forger.restart()
+	refuse(unavailable, func(request message) bool { return request.kind != askHoldings && request.kind != askBlocks }, forger)
+	c.run(2 * time.Minute)
+	keeper.conduct = nil
+	forger.stop()
+	if returning.awaitSignatures(); returning.banned.Has(keeper.index) {
+		t.Error("it has banned the honest peer")
 	}
 }
