@@ -11,10 +11,14 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -157,4 +161,63 @@ func TestAValidatorIsNotHealthyUntilItsArchiveIsWhole(t *testing.T) {
 	n.check(os.Rename(backup, filepath.Join(v.home.Ledger.Data, "backup")))
 	v.start()
 	v.await("healthy at its own port", func(*v1.GetNetworkResponse) bool { return health(v.home.Listen.Admin) == http.StatusOK })
+}
+
+// awaitHealth waits until a validator's own port gives one of some conditions, and returns which.
+func (v *validator) awaitHealth(conditions ...string) (found string) {
+	v.Helper()
+	pattern := regexp.MustCompile(`"condition":"(` + strings.Join(conditions, "|") + `)"`)
+	for began := time.Now(); time.Since(began) < patience; time.Sleep(10 * time.Millisecond) {
+		if health(v.home.Listen.Admin) != 0 {
+			if match := pattern.FindSubmatch(v.fetch(v.home.Listen.Admin, "/health")); match != nil {
+				return string(match[1])
+			}
+		}
+	}
+	v.Fatalf("validator %d is none of %v", v.number, conditions)
+	return ""
+}
+
+// It has been restored from a backup without its ledger, and can't know which of the blocks that it had are now missing.
+func TestAnArchiveThatHasBecomeALeafIsNeverHealthy(t *testing.T) {
+	n := startNetwork(t, 9) // Eight are relays.
+	v, stakes := n.validators[0], []epoch.Stake{{Validator: 0, Amount: 1}}
+	if got := n.validators[8].awaitHealth("healthy", "repairing"); got != "healthy" {
+		t.Errorf("a leaf that has never been a relay is %s", got)
+	}
+	for _, other := range n.validators[1:] {
+		stakes = append(stakes, epoch.Stake{Validator: stake.Index(other.number), Amount: 100})
+	}
+	n.amend(&epoch.SetStakes{Stakes: stakes})
+	v.awaitEpoch(1)
+	v.awaitVoting(n.transfer("after the change").Height + 2)
+	for _, step := range []struct {
+		archive bool
+		want    string
+	}{{true, "repairing"}, {false, "healthy"}} {
+		v.stop()
+		n.check(os.RemoveAll(v.home.Ledger.Data))
+		v.home.History.Archive, v.home.History.KeepBlocks = step.archive, config.MinKeepBlocks
+		v.start()
+		if got := v.awaitHealth("healthy", "repairing"); got != step.want {
+			t.Errorf("with archive = %t it is %s", step.archive, got)
+		}
+	}
+}
+
+// Only the ledger node's own configuration says that it is an archive.
+func TestAValidatorIsNotHealthyWithoutALedgerNodeOnAnotherMachine(t *testing.T) {
+	n := startNetwork(t, 4)
+	v := n.validators[0]
+	v.stop()
+	machine := v.moveLedgerNode()
+	v.home.History.Archive, v.home.History.KeepBlocks = false, config.MinKeepBlocks
+	v.start()
+	v.awaitHealth("healthy")
+	v.stop()
+	machine.stop()
+	v.start()
+	if got := v.awaitHealth("healthy", "repairing"); got != "repairing" {
+		t.Errorf("while its archive is down it is %s", got)
+	}
 }

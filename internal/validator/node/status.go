@@ -3,11 +3,13 @@ package node
 import (
 	"context"
 	"errors"
+	"math"
 	"strings"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api"
 	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
 	"github.com/tidewater-clearing/tidewater/internal/validator/console"
@@ -31,13 +33,40 @@ func (v *validator) describe() api.Status {
 		Unsure:  status.Unsure, Halted: status.Stopped != nil, Stopped: status.Stopped != nil && !errors.Is(status.Stopped, engine.ErrAlarm), Final: status.Newest, Fork: status.Fork,
 		Electorate: status.Electorate, Proposal: v.describeProposal(status.Roster.Proposed, status.Final, status.ReadyStake), Versions: v.versions,
 	})
-	// Only the ledger node can tell that an archive is whole, and an operator may delete other copies on that word.
-	inDoubt := status.Repairing || status.Relay && !status.Followed && v.Home.History.Archive
-	if inDoubt && (described.Condition == api.Healthy || described.Condition == api.Emergency) {
-		described.Condition = api.Repairing
-		described.Reason = strings.TrimSuffix("its archive may lack blocks or signatures: its ledger node's status says which; "+described.Reason, "; ")
+	if doubt := v.doubtArchive(status); doubt != "" && (described.Condition == api.Healthy || described.Condition == api.Emergency) {
+		described.Condition, described.Reason = api.Repairing, strings.TrimSuffix(doubt+"; "+described.Reason, "; ")
 	}
 	return described
+}
+
+// doubtArchive says why the validator may have an archive that is not whole, or is empty. An operator may delete other copies
+// of the history once there is no doubt, and only a ledger node that follows the chain can remove it.
+func (v *validator) doubtArchive(status engine.Status) string {
+	archive := v.Home.History.Archive
+	switch {
+	case status.Repairing || status.Relay && !status.Followed && archive:
+		return "its archive may lack blocks or signatures: its ledger node's status says which"
+	case status.Relay && !status.Followed && v.Home.Ledger.IsRemote():
+		return "its ledger node, which may be an archive, has yet to say that it lacks nothing"
+	case !status.Relay && archive && v.hasBeenRelay(status.Self):
+		return "its archive may lack blocks, and gets none while it is no relay: keep every copy of its ledger/ until some relay is a healthy archive, and then set archive = false"
+	}
+	return ""
+}
+
+// hasBeenRelay reports whether the validator has been a relay in any epoch. It asks the chain, since the disk may be a backup's.
+func (v *validator) hasBeenRelay(self stake.Index) bool {
+	if v.history.First().IsRelay(self) {
+		return true
+	}
+	for _, handover := range v.history.Handovers(v.leafThrough.Load(), math.MaxInt) {
+		number := handover.Change.Number
+		if network, err := v.history.Network(chain.Alone(number)); err != nil || network.IsRelay(self) {
+			return true
+		}
+		v.leafThrough.Store(number)
+	}
+	return false
 }
 
 // describe is the ledger node's status in the API's terms. What it says of voting is its validator's word.

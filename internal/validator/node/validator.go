@@ -35,6 +35,8 @@ type validator struct {
 	steps [engine.Steps]prometheus.Histogram
 	// slewed is how many nanoseconds the machine's clock has been slewed by since the start.
 	slewed atomic.Int64
+	// leafThrough is an epoch up to which the validator is known never to have been a relay.
+	leafThrough atomic.Uint32
 }
 
 func runValidator(ctx context.Context, options Options, self stake.Index) error {
