@@ -738,7 +738,7 @@ var mutants = []mutant{
 	{"postponed trades wait for each other", ledger + "/backlog.go",
 		`x.register.roundsLeft > lesserRounds`, `true`, []string{ledger}},
 	{"a few new trades keep a backlog going", ledger + "/backlog.go",
-		`repeats[member] <= 0 && `, ``, []string{ledger}},
+		`repeats[member] <= 0`, `repeats[member] <= 1<<30`, []string{ledger}},
 	{"a postponed trade settles after its give-up time", ledger + "/steps.go",
 		` || t.isPostponedDue()`, ``, []string{ledger}},
 	{"a trade that is postponed for retries loses its reserve", ledger + "/reserve.go",
