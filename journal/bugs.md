@@ -183,7 +183,7 @@ What tests and reviews have found, and the test that keeps each one away.
 - **A retired table could sign a statement of any later date, or put its own key in a founder's authorisation.** Only a block's header was held to the table's term, and not the height and time in the statement's leaf. And a key receipt was believed even for a key in the genesis file, or from after the instruction. `TestSharedChanges`, which the TypeScript verifier runs too.
 - **A genesis file, a file of handovers or a draft could show a person one value and the program another,** through a name that was repeated, in capitals or unknown. The TypeScript verifier also took amendments that were cut short or had bytes left over. `TestSharedEdits`, `TestSharedChanges`, `TestADraftThatSaysTwoThingsIsRefused`.
 - **A stall backdated settlement, and paid a coupon to the wrong holder.** The first blocks after it kept the time from before it, and a faulty proposer could do the same at will. See [backdating](backdating.md). `TestAStallDoesNotBackdateWhatIsSentDuringIt`, `TestNoValidatorRatifiesANewBlockOfADayThatHasEnded`.
-- **A hold that was answered "send it again" was then refused as a repeat, and the trade settled.** Its id was noted when it was taken, and never taken back. `TestAHoldThatWasLateCanBeSentAgain`.
+- **A hold that was answered "send it again" was then refused as a repeat, and the trade settled.** Its id was noted when it was taken, and never taken back. `TestAHoldThatWasRejectedCanBeSentAgain`.
 - **A partly settled trade could end as rejected,** because the status went by the outcome alone, and a suspension both keeps a trade out and ends an open one. `TestATradeThatWasOpenEndsAsCancelledAndKeepsItsTxId`.
 - **A rejection by the ledger used up its `TxId`,** though the documents said that it stays free. The corrected message now gets a ref of the gateway's own. `TestATxIdThatTheLedgerRejectedIsFreeForTheCorrectedMessage`.
 - **Trades for different clients matched each other.** The common reference and the clients were only information. They are now optional matching terms. `TestAnOptionalTermKeepsTwoSidesApartOnlyIfBothGiveIt`, `TestACorrectedTradeSettlesUnderItsTxIdAndOnlyForItsOwnClient`.

@@ -23,7 +23,7 @@ func (o *office) sendAndSettle(name string, message []byte) {
 	o.settle()
 }
 
-func TestAHoldThatWasLateCanBeSentAgain(t *testing.T) {
+func TestAHoldThatWasRejectedCanBeSentAgain(t *testing.T) {
 	o := inMemory(t)
 	request := o.request(hold, "S", withID("H")...)
 	o.sendAndSettle("a", o.sale("S"))

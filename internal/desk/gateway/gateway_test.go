@@ -108,16 +108,16 @@ func TestAHoldIsNotOvertakenByTheInstructionOfItsTradesOtherSide(t *testing.T) {
 }
 
 func TestAHoldIsNotOvertakenByTheReleaseOfItsTradesOtherSide(t *testing.T) {
-	for _, older := range []string{"", "D", "R", "DR", "DR, and only one is listed"} {
-		t.Run("sides from before the first start: "+older, func(t *testing.T) {
+	for _, c := range []struct{ older, unlisted string }{
+		{"", ""}, {"D", ""}, {"R", ""}, {"DR", ""}, {"D", "D"}, {"R", "R"}, {"DR", "D"}, {"DR", "R"}, {"DR", "DR"},
+	} {
+		t.Run(fmt.Sprintf("sides from before the first start: %s, unlisted: %s", c.older, c.unlisted), func(t *testing.T) {
 			o := inMemory(t)
-			if strings.HasSuffix(older, "listed") {
-				o.unlisted = []string{"R"}
-			}
+			o.unlisted = strings.Split(c.unlisted, "")
 			deliver, receive := o.ownTrade("true")
 			instruct := func(beforeStart bool) {
 				for id, side := range map[string][]byte{"D": deliver, "R": receive} {
-					if strings.Contains(older, id) == beforeStart {
+					if strings.Contains(c.older, id) == beforeStart {
 						o.send(id, side)
 					}
 				}
@@ -158,12 +158,15 @@ func TestAReleaseThatGrewTooOldIsLateAndMayBeSentAgain(t *testing.T) {
 	o.turnAway = client.ErrTooOld
 	o.sendAndSettle("late", release)
 	o.turnAway = nil
+	o.restart()
 	o.sendAndSettle("again", release)
+	o.sendAndSettle("repeat", release)
 	o.expect(`
 		sese.024.a CMIS PREA
 		sese.031.late LATE
 		sese.024.a CMIS
-		sese.031.again Cmpltd`)
+		sese.031.again Cmpltd
+		sese.031.repeat REFE`)
 }
 
 // R matches the older delivery, which is on hold. If that were cancelled first, R would match the other, and settle.
