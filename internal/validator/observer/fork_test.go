@@ -93,15 +93,14 @@ func (w *world) outlast(a *archive, electorate chain.Electorate) {
 	a.headers, a.seal, a.handovers = append(a.headers, header), w.Certify(header.Statement(chain.Seal)), nil
 }
 
-// A longLived archive notes whether it has been asked for all its handovers, which after some years takes too long.
-type longLived struct {
-	archive
-	askedForAll *atomic.Bool
-}
+// A longLived archive never finishes listing all its handovers, as after some years. It is no fault to ask: the client
+// that forwards an observer's instructions does so when it finds no relay.
+type longLived struct{ archive }
 
 func (l longLived) ListHandovers(ctx context.Context, request *v1.ListHandoversRequest) (*v1.ListHandoversResponse, error) {
 	if request.AfterEpoch == 0 {
-		l.askedForAll.Store(true)
+		<-ctx.Done()
+		return nil, ctx.Err()
 	}
 	return l.archive.ListHandovers(ctx, request)
 }
@@ -109,14 +108,14 @@ func (l longLived) ListHandovers(ctx context.Context, request *v1.ListHandoversR
 // The chains share ten handovers. Then the other makes one more, and the observer's makes three.
 func TestAnObserverFindsARivalHandoverWithoutListingAllThatCameBefore(t *testing.T) {
 	w := newWorld(t, 2)
-	other := longLived{w.archiveOf(w.makeChain(forgery{}), "unused-", 1), new(atomic.Bool)}
+	other := longLived{w.archiveOf(w.makeChain(forgery{}), "unused-", 1)}
 	for i := range uint64(13) {
 		if i == 10 {
 			other.handovers = append(w.History.Handovers(0, 10), w.Handover(w.Propose(w.Rotate(0, "rival")), 100))
 		}
 		w.Change(20+2*i, w.Rotate(0, fmt.Sprint("successor-", i)))
 	}
-	if status := w.await(w.start(other, other), hasHalted); status.Fork == nil || other.askedForAll.Load() {
-		t.Errorf("it has asked for all handovers: %t; %s", other.askedForAll.Load(), status.Reason())
+	if status := w.await(w.start(other, other), hasHalted); status.Fork == nil {
+		t.Errorf("it has no proof to pass on: %s", status.Reason())
 	}
 }
