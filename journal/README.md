@@ -302,6 +302,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [195](bug-195-the-last-try-blocked-new-keys.md) | the last try of `rotate-keys` could block the remedy for a stolen key | mended |
 | [196](bug-196-an-upgrade-was-refused-as-the-last-started.md) | an upgrade was refused if it was made just as the last one started | mended |
 | [197](bug-197-a-new-ref-was-said-to-be-signed.md) | `--postdate` said of a new ref that it was signed before | mended |
+| [198](bug-198-all-tickets-at-once.md) | when the crowded wait ended, every winner of a ticket proposed at once | mended |
 | [199](bug-199-a-healthy-archive-that-is-a-leaf.md) | an archive that had become a leaf said that it was healthy after a restore | mended |
 | [200](bug-200-a-ban-over-a-block-in-doubt.md) | an archive banned an honest peer over a block that was itself false | mended |
 | [201](bug-201-a-healthy-validator-without-its-remote-archive.md) | a validator was healthy while its archive on another machine was down | mended |

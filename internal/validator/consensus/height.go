@@ -32,6 +32,8 @@ type height struct {
 	ratifying turns
 	// firstBackedAt is when a candidate was first backed, or zero.
 	firstBackedAt time.Time
+	// pause is the last time for which a crowded machine held the winners of tickets back.
+	pause pause
 	// vouched are the Check and Execute statements that were signed at this height for blocks without a proposer. The
 	// closing height starts a new list. So an Execute vote that was sent and lost long before its block's parent won
 	// is signed again.

@@ -26,8 +26,8 @@ type offer struct {
 	// chosen is set once it is the block's turn to be voted on: see turns.go. asked is set once the ledger node has
 	// been told so.
 	chosen, asked bool
-	// votedAt is when this validator voted to validate it, or to ratify it.
-	votedAt time.Time
+	// backedAt is when a candidate was chosen. votedAt is when this validator voted to validate it, or to ratify it.
+	backedAt, votedAt time.Time
 
 	// These fields are only for a candidate. proposal is its proposer's signature. fit is set once the ledger node
 	// has accepted it, refused once this validator or its ledger node has rejected it, and checked once Check has

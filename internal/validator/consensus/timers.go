@@ -62,8 +62,14 @@ func (t *timers) lowestTicketWait() time.Duration { return t.timeout / 6 }
 
 // favouriteTime is how long, from the opening of emergency mode, only the lowest candidate is backed. If it counted
 // from that candidate's arrival, a faulty candidate that came just before an honest one would cost a whole timeout
-// more.
-func (t *timers) favouriteTime() time.Duration { return t.timeout * 4 / 3 }
+// more. It is a third of a timeout longer than the candidate's proposer had to wait, which is one timeout unless the
+// machine is crowded.
+func (t *timers) favouriteTime(timeoutsBehind int) time.Duration {
+	if timeoutsBehind == 0 {
+		return 0
+	}
+	return time.Duration(timeoutsBehind)*t.timeout + t.timeout/3
+}
 
 // canvassTime is how long a proposer needs to ask every relay what it lacks, and to fetch that: three round trips and some slack.
 func (t *timers) canvassTime() time.Duration { return t.timeout * 5 / 6 }
@@ -141,6 +147,9 @@ func (t *timers) crowdedWait() time.Duration {
 	const roomySlowdown, mostTimeouts = 6, 4
 	return time.Duration(float64(t.least()) * min(max(t.slowdown-roomySlowdown, 0)/2, mostTimeouts))
 }
+
+// isCrowded reports whether the crowded wait outlasts the usual ones.
+func (t *timers) isCrowded() bool { return t.crowdedWait() > t.least() }
 
 // CollectorWait is the part of a timeout that a round's collectors have, before its votes go to the anchors too.
 func CollectorWait(timeout time.Duration) time.Duration { return timeout * 2 / 3 }

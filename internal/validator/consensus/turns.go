@@ -31,7 +31,7 @@ func (t *turns) take(iteration uint32, now time.Time) {
 
 // chooseCandidates backs the candidates whose turn it is. To back a candidate is to show it to its committee and vote
 // on it. One candidate of each sequential iteration is backed. In emergency mode the lowest is backed, once any lower
-// candidate would have arrived, and after favouriteTime so are all the others.
+// candidate would have arrived, and after favouriteTime so are all the others: on a crowded machine, a few at a time.
 func (c *Core) chooseCandidates() {
 	h := c.height
 	for _, candidate := range h.candidates {
@@ -46,7 +46,9 @@ func (c *Core) chooseCandidates() {
 		if !c.hints.Preselected() && !c.mayBack(candidate) {
 			return
 		}
-		candidate.chosen, h.firstBackedAt = true, timer.FirstDeadline(h.firstBackedAt, c.clock.Now)
+		candidate.chosen, candidate.backedAt = true, c.clock.Now
+		h.firstBackedAt = timer.FirstDeadline(h.firstBackedAt, c.clock.Now)
+		c.notePause()
 		c.effects.Backed = append(c.effects.Backed, candidate.candidate())
 	}
 }
@@ -61,7 +63,8 @@ func (c *Core) mayBack(candidate *offer) bool {
 	case candidate.Iteration >= h.pacemaker.open || c.isRatifying():
 		return false
 	case c.hasFavouriteTicket(): // A sequential candidate that arrives this late waits too.
-		return c.clock.Due(h.pacemaker.openedAt.Add(c.timers.favouriteTime())) && !c.awaitsCheck()
+		behind := c.timeoutsBehind(func(o *offer) bool { return o.Ticket != nil && o.Iteration < candidate.Iteration && !o.refused })
+		return c.clock.Due(h.ticketsBeginAt().Add(c.timers.favouriteTime(behind))) && !c.awaitsCheck()
 	case candidate.Ticket == nil:
 		return true
 	}
@@ -81,13 +84,6 @@ func (c *Core) hasFavouriteTicket() bool {
 
 func (c *Core) isBacked(o *offer) bool {
 	return o.chosen && !o.refused && o.Parent == c.forest.TipHash()
-}
-
-// awaitsCheck reports whether the machine is crowded, and the height's first candidate was backed only lately. That is
-// probably just waiting for ledger nodes, which would get even less of the cores if a dozen rivals were voted on.
-func (c *Core) awaitsCheck() bool {
-	h := c.height
-	return slices.ContainsFunc(h.candidates, c.isBacked) && !c.clock.Due(h.firstBackedAt.Add(c.timers.crowdedWait()))
 }
 
 // isRatifying reports whether a validated block was chosen less than a timeout ago. That block will probably win.
