@@ -20,6 +20,7 @@ That alone was tried first, and gave 11.1 s with the cuts, since all the others 
 In the first and the last of these, which were logged, no height after the first had over four candidates. One whose first candidate could not be checked was closed after 2.9 to 3.6 s, even if its lowest ticket failed too, which took 5.4 to 5.7 s with the first try.
 
 The host was much busier than when the bug was found, and took up to half of the cores' time. With the cores full throughout, the cuts gave 17.5, 23.9 and 24.2 s with this fix, 19.1 s without it, and 8.1 and 24.2 s before the crowded wait. So those runs decide nothing, and the cuts have yet to be played on a quiet host.
+We then played builds with and without this fix side by side. On three cores each, about 93% busy, the cuts gave 9.9 s and no late row with it, and 12.7 s and 108 late rows without. On two full cores each, seed 4 gave 8.9 s with it and 8.3 s without.
 
 | Bug 77's cases in the simulator, one seed each | Before | After |
 |---|---|---|
@@ -27,6 +28,7 @@ The host was much busier than when the bug was found, and took up to half of the
 | At 1.05 | 14.1 s, and 5,761 late | 16.8 s, and 6,609 late |
 | At 1.1 | 16.1 s, and 10,150 late | 18.8 s, and 10,186 late |
 | A short `tail-stampede` on 86 validators, at 0.85 | 4.8 s | 4.8 s |
+| At 0.9 | 7.5 s | 6.2 s |
 | At 0.94 | 8,512 unanswered | 8,383 unanswered |
 | At 1.0 | 5,514 unanswered | 3,054 unanswered |
 
