@@ -36,6 +36,33 @@ func TestAStepIsNeverGivenAsAnOutcomeAndEndsNoWait(t *testing.T) {
 	}
 }
 
+// The call can't return before the older trade has ended, and the newer one has ended by then.
+func TestACallThatWaitsForOneTradeGivesTheNewestStatusOfAnother(t *testing.T) {
+	d := newDesk(t)
+	d.Run(10 * time.Millisecond)
+	var heights []uint64
+	for _, ref := range []string{"older", "newer"} {
+		held := d.Transfer(ref, 1)
+		held.Schedule.Hold = true
+		held.Sign(d.ID, ledgertest.Signer(1, 0))
+		request := &v1.SubmitRequest{Instructions: [][]byte{held.Encode()}, WaitMs: 60_000, StepsAfterHeight: new(uint64(0))}
+		heights = append(heights, must.Get(d.Submit(d.ctx, request)).Statuses[0].Height)
+	}
+	answer := make(chan *v1.GetStatusResponse)
+	go func() {
+		answer <- must.Get(d.GetStatus(d.as(1), &v1.GetStatusRequest{Refs: []string{"older", "newer"}, WaitMs: 60_000, StepsAfterHeight: &heights[0]}))
+	}()
+	time.Sleep(200 * time.Millisecond) // for the call's first look
+	for _, ref := range []string{"newer", "older"} {
+		release := &instruction.Instruction{Kind: instruction.Release, Ref: "release-" + ref, By: 1, Target: ref, Expiry: 1 << 50}
+		release.Sign(d.ID, ledgertest.Signer(1, 0))
+		d.submit(60_000, release)
+	}
+	if newer := (<-answer).Statuses[1]; newer.Outcome != "settled" {
+		t.Errorf("the newer trade is %v", newer.Stage)
+	}
+}
+
 func TestAPayoutsStreamGetsNoHoldersLeaf(t *testing.T) {
 	d := newDesk(t)
 	d.Run(10 * time.Millisecond)

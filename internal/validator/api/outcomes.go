@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -132,7 +131,7 @@ func (s *Server) await(ctx context.Context, waitMs uint32, stepsAfter *uint64, c
 		}
 	}
 	for {
-		advanced := s.backend.Ledger.Advanced()
+		advanced, waiting := s.backend.Ledger.Advanced(), false
 		for i := range statuses {
 			if last[i] {
 				continue
@@ -143,10 +142,12 @@ func (s *Server) await(ctx context.Context, waitMs uint32, stepsAfter *uint64, c
 				return nil, err
 			}
 			stage := statuses[i].Stage
-			last[i] = stage == v1.Stage_STAGE_FINAL || stage == v1.Stage_STAGE_REJECTED || stage == v1.Stage_STAGE_TOO_OLD ||
-				stage == v1.Stage_STAGE_OPEN && stepsAfter != nil && statuses[i].Height > *stepsAfter
+			last[i] = stage == v1.Stage_STAGE_FINAL || stage == v1.Stage_STAGE_REJECTED || stage == v1.Stage_STAGE_TOO_OLD
+			// One that has had its step is still looked at, since it may end while the call waits for the others.
+			stepped := stage == v1.Stage_STAGE_OPEN && stepsAfter != nil && statuses[i].Height > *stepsAfter
+			waiting = waiting || !last[i] && !stepped
 		}
-		if !slices.Contains(last, false) || !time.Now().Before(deadline) {
+		if !waiting || !time.Now().Before(deadline) {
 			return statuses, s.checkServing()
 		}
 		select {
