@@ -311,6 +311,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [204](bug-204-a-replaced-block-came-back.md) | a false block came back when the true copy was damaged | mended |
 | [205](bug-205-a-few-trades-keep-a-backlog-going.md) | a few new trades keep a backlog going | mended |
 | [207](bug-207-a-shared-call-gave-old-news.md) | one older open trade made the TypeScript client hear other trades' endings a call late | mended |
+| [212](bug-212-junk-raises-every-relays-odds.md) | junk raises every relay's odds, and one round of submissions then overruns the window | **open** |
 
 | What no design can mend | |
 |---|---|

@@ -1,9 +1,12 @@
 package mempool
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 )
 
 // Each relay must reckon that all 24 are being offered as much, and so at first takes few submissions of that size.
@@ -33,6 +36,28 @@ func TestALargeSubmissionIsSoonLetInWhileTheWindowStaysEmpty(t *testing.T) {
 	w.run(second)
 	if first, later := willing(second), willing(8*second); first > 0.3 || later < 0.5 {
 		t.Errorf("%.2f of the offers would have been taken at first, and %.2f later", first, later)
+	}
+}
+
+func TestAStrangersJunkRaisesNoRelaysOdds(t *testing.T) {
+	if openbug.Fails(t, 212, "doubled its odds") {
+		return
+	}
+	w := newStalledWorld(t, 24)
+	for _, n := range w.relays {
+		n.pool.limits.maxWindow = 0
+		w.submit(n)
+	}
+	junk, n := [][]byte{bytes.Repeat([]byte{0xff}, 1<<20)}, w.relays[0]
+	for range 16 {
+		w.run(500 * ms)
+		n.do(func() {
+			n.pool.Tick(w.now)
+			n.pool.Flooding(junk)
+		})
+	}
+	if doublings := n.pool.submissions.lottery.doublings; doublings > 0 {
+		t.Errorf("it has doubled its odds %d times", doublings)
 	}
 }
 
