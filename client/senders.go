@@ -6,12 +6,12 @@ package client
 //
 // So while any member is busy, the quiet members' instructions go in express submissions, which get the relays' room first.
 // A backlog that all members share has no busy member, and goes out oldest first. Splitting it would only slow it down,
-// since a relay checks a group's signatures again for each part of the group.
+// since a relay checks a group's signatures again for each part of the group, and new instructions would overtake old ones.
 const (
 	// A member is quiet while it has fewer than quietLimit instructions outstanding.
 	quietLimit = maxSubmissionItems
 	// It is busy if it has busyLimit, and those are at least one in busyShare of all.
-	busyLimit, busyShare = 4 * quietLimit, 16
+	busyLimit, busyShare = 4 * quietLimit, 2
 )
 
 // senders counts each member's outstanding instructions.

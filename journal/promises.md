@@ -3,6 +3,25 @@
 [The promises](../docs/promises.md) are checked by the audit and by a second checker, on records of what clients sent and got back while validators failed.
 This page keeps the results, newest first, with every run that missed.
 
+## After the fixes for backlogs, archives and amendments
+
+An independent check judged 38 runs of real processes at `b068ed09`, before those fixes, with seeds 530340 and 530341. Most had two or three cores. It found no loss or wrong answer that was not known. These broke a promise:
+
+| Case | What happened | Why |
+|---|---|---|
+| The cases of the five limits below, played again | As below. 786 of 3,763 receipts lost their block when the ledgers were lost | Limits |
+| Trades with priority, and single tries, in backlogs | The wrong trade settled, or one was refused or delayed | Bugs 115, 145 and 149 to 151, [since mended](bug-151-refused-for-want-of-a-backlog.md) |
+| On 80 validators with 30% away, ledger nodes keep crashing | A wait of 57.6 s | [105](bug-105-crashed-ledger-nodes-in-an-outage.md) |
+| `siege` on 18 validators and six cores | Waits of 11 to 13 s | Not traced |
+| Members flood, and one sends bursts through the same client, on three cores | Waits of 36 s | [184](bug-184-quiet-members-behind-a-file.md) and 77 |
+| Four cases on full cores | Waits of up to 56 s with every height in emergency mode, slow returns, and one statement that came too late | Probably [77](bug-77-collapse-on-crowded-machines.md); no control was played |
+
+Five runs were spoilt by jumps of the machine's clock, and were clean with the second seed. Two alarms were the checker's.
+New cases kept their promises: 92 attested blocks were replaced, always by a lower iteration. A censor that aimed at one member delayed it by 5.2 s on six cores, though by 33 s on three. A stall's memory and a pruning relay's disk stayed flat.
+36.7% of stake could not forge, and at 55% every honest relay halted. With forged results an observer stalled without an alarm.
+
+At the same commit `tidelab sim` passed 8,800 new seeds, 8,800 with `--changes` and 8,700 with `--rivals --forgetful`.
+
 ## After the fixes for floods, clocks and forks
 
 An independent check played 45 runs of real processes on one machine at `2993f4b5`, with seed 972700, and most cases once. Its judge noticed all 28 records that were falsified to test it. These broke a promise:
