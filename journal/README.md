@@ -311,6 +311,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [204](bug-204-a-replaced-block-came-back.md) | a false block came back when the true copy was damaged | mended |
 | [205](bug-205-a-few-trades-keep-a-backlog-going.md) | a few new trades keep a backlog going | mended |
 | [207](bug-207-a-shared-call-gave-old-news.md) | one older open trade made the TypeScript client hear other trades' endings a call late | mended |
+| [208](bug-208-spent-serial-noted.md) | a node that was behind made `--again` unsafe to run again | mended |
+| [209](bug-209-skipped-epoch-number.md) | bug 192 came back whenever an epoch number was skipped | mended |
+| [210](bug-210-new-operator-repeats.md) | a new operator who repeated an old amendment was told that it was no operator | mended |
+| [211](bug-211-draft-of-a-twin.md) | a second machine's draft brings back a retracted amendment | **open** |
 | [212](bug-212-junk-raises-every-relays-odds.md) | junk raises every relay's odds, and one round of submissions then overruns the window | **open** |
 
 | What no design can mend | |

@@ -133,7 +133,7 @@ func (p *proposal) sign(asked request, serial uint64, signers []instruction.Sign
 	case draft.Amendment() == nil:
 		_, err = epoch.DecodeAmendment([]byte(draft.Instruction.Amendment))
 	case p.draft == "" && draft.Lacks() != "":
-		err = fmt.Errorf("%s must sign too: write a --draft for them to cosign, or give another --key", draft.Lacks())
+		err = p.explainSigners(draft, fmt.Errorf("%s must sign too: write a --draft for them to cosign, or give another --key", draft.Lacks()))
 	}
 	return draft, err
 }
@@ -155,18 +155,34 @@ func (d *desk) loadHistory() (*epoch.History, error) {
 // baseOf returns the epoch by which to judge and describe an instruction. That is the latest, unless it carries an
 // amendment that is in force, which may itself have changed who must sign. Then it is the epoch that was amended.
 func baseOf(history *epoch.History, in *instruction.Instruction) *epoch.Epoch {
-	latest := history.Latest()
+	return cmp.Or(amendedBy(history, in), history.Latest())
+}
+
+// amendedBy returns the epoch that an instruction has amended, or nil if it carries no amendment that is in a handover.
+func amendedBy(history *epoch.History, in *instruction.Instruction) *epoch.Epoch {
 	amendment, err := epoch.DecodeAmendment([]byte(in.Amendment))
 	if err != nil {
-		return latest
+		return nil
 	}
-	for _, handover := range history.Handovers(0, int(latest.Number)) {
+	var previous uint32 // A change that is withdrawn uses up a number.
+	for _, handover := range history.Handovers(0, int(history.Latest().Number)) {
 		if governance.Contains(handover.Change.Amendments, amendment) {
-			amended, _ := history.Epoch(handover.Change.Number - 1)
-			return cmp.Or(amended, latest)
+			amended, _ := history.Epoch(previous)
+			return amended
 		}
+		previous = handover.Change.Number
 	}
-	return latest
+	return nil
+}
+
+// explainSigners returns a fault in who has signed a draft, unless its amendment is in a handover. That one is judged
+// by the operators of its day, so the fault would mislead those of the present.
+func (d *desk) explainSigners(draft *drafts.Draft, fault error) error {
+	history, err := d.loadHistory()
+	if err != nil || draft.Amendment() == nil || amendedBy(history, &draft.Instruction) == nil {
+		return fault
+	}
+	return fmt.Errorf("nothing was sent: the amendment has been made already, and only the keys that made it get its receipt. %s", howToRepeat(draft.Amendment()))
 }
 
 func (d *desk) signDraft(in instruction.Instruction, signers []instruction.Signer) (*drafts.Draft, error) {
@@ -177,7 +193,7 @@ func (d *desk) signDraft(in instruction.Instruction, signers []instruction.Signe
 	draft := &drafts.Draft{Instruction: in, Epoch: baseOf(history, &in)}
 	for _, signer := range signers {
 		if err := draft.Sign(signer); err != nil {
-			return nil, fmt.Errorf("--key: %w", err)
+			return nil, d.explainSigners(draft, fmt.Errorf("--key: %w", err))
 		}
 	}
 	return draft, draft.ValidateUnsigned()

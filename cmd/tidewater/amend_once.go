@@ -90,10 +90,8 @@ func (d *delivery) sendAmendment(command *cobra.Command, in *instruction.Instruc
 		if err := c.Ready(ctx); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
-		if now, err := d.readIfInReach(ctx, c); err == nil && !governance.Contains(now.Accepted(), meant.Amendment) {
-			if twin := meant.twinUnderWay(now); twin != nil { // Another machine has made it.
-				return underWayError{twin.Serial}
-			}
+		if err := d.checkNoTwin(ctx, c, meant); err != nil {
+			return err
 		}
 		r, err := c.Instruct(ctx, in)
 		switch {
@@ -109,6 +107,23 @@ func (d *delivery) sendAmendment(command *cobra.Command, in *instruction.Instruc
 		}
 		return d.checkStanding(ctx, command, c, meant)
 	})
+}
+
+// checkNoTwin fails if another machine has made the amendment, and that one is under way. Its serial then goes into the
+// book, so it must be seen in the present: a node that is behind may show one that was retracted long ago.
+func (d *delivery) checkNoTwin(ctx context.Context, c *client.Client, meant intent) error {
+	forestalled := func(now *governance.State) bool {
+		return !governance.Contains(now.Accepted(), meant.Amendment) && meant.twinUnderWay(now) != nil
+	}
+	if seen, err := d.readIfInReach(ctx, c); err == nil && forestalled(seen) {
+		switch present, err := d.readPresent(ctx, c); {
+		case err != nil:
+			return fmt.Errorf("nothing was sent: it is not known whether the same amendment is still under way with the serial %d: %w", meant.twinUnderWay(seen).Serial, err)
+		case forestalled(present):
+			return underWayError{meant.twinUnderWay(present).Serial}
+		}
+	}
+	return nil
 }
 
 // checkStanding fails if a receipt is of an amendment that no longer counts. Whoever means to make it a second time must

@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
 	"github.com/tidewater-clearing/tidewater/internal/governance"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
 )
@@ -176,6 +177,42 @@ func TestAMachineThatHasSeenAnAmendmentUnderWayDoesNotMakeItAnewOnceItIsRetracte
 	expect(elsewhere, "serial "+first, "--again "+first)
 }
 
+func TestADraftThatWasSeenUnderWayIsNotMadeAnewOnceItIsRetracted(t *testing.T) {
+	clitest.KeepTesting(t)
+	if openbug.Fails(t, 211, "it has survived its retraction") {
+		return
+	}
+	_, expect := openDesk(t)
+	const both, submit = " --key 0.key --key 1.key", "cosign second --key 1.key --submit"
+	first, draft := serialIn(expect("set-stake 1=400"+both, "outcome settled", "")), "set-stake 1=400 --key 0.key --draft second"+newBook(t)
+	expect(draft, "", "")
+	expect(submit, "", "under way already")
+	expect("retract --ref R --serial "+first+both, "outcome settled", "")
+	expect(draft, "", "")
+	expect(submit, "", "--again "+first)
+	if waiting := expect("governance", "", ""); strings.Contains(waiting, "to 400") {
+		t.Errorf("it has survived its retraction:\n%s", waiting)
+	}
+}
+
+func TestANodeThatIsBehindDoesNotBringASpentSerialBackIntoTheBook(t *testing.T) {
+	chain := apitest.Start(t, 4)
+	expect, current, behind := openDeskOn(t, chain), ownNode(chain, 0), ownNode(chain, 3)
+	const both, raise = " --key 0.key --key 1.key", "set-stake 1=400 --key 0.key --key 1.key"
+	first := serialIn(expect(raise+behind, "outcome settled", ""))
+	chain.Nodes[3].Fail(apitest.CutOff)
+	expect("retract --ref R1 --serial "+first+both+current, "outcome settled", "")
+	again := raise + " --again " + first
+	second := serialIn(expect(again+current, "outcome settled", ""))
+	expect("retract --ref R2 --serial "+second+both+current, "outcome settled", "")
+	for _, line := range []string{again, raise} {
+		if _, err := runLine(t.Context(), line+" --timeout 2s"+behind); err == nil || strings.Contains(err.Error(), "under way already") {
+			t.Errorf("%s: got %v", line, err)
+		}
+		expect(again+current, "serial "+second, "--again "+second)
+	}
+}
+
 // Neither machine could see the other's amendment, since both had yet to reach a block.
 func TestAnAmendmentThatTwoMachinesHaveMadeAtOnceIsShownUnderBothSerials(t *testing.T) {
 	chain, expect := openDesk(t)
@@ -210,6 +247,39 @@ func TestAnAmendmentInForceIsJudgedByTheEpochThatItAmended(t *testing.T) {
 	succeed("governance --wait")
 	succeed(appoint)
 	succeed("cosign list --submit")
+}
+
+// The upgrade is proposed and withdrawn, so the list of operators doesn't make epoch 1.
+func TestTheEpochThatWasAmendedIsFoundThoughANumberWasSkipped(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	succeed := func(line string) string { return clitest.Self.Succeed(t, dir, line) }
+	const key = " --key members/1.key"
+	succeed("retract --ref R --serial " + serialIn(succeed("upgrade --version 2 --height 1000000"+key)) + key)
+	appoint := "set-operators --threshold 2" + key + operatorIn(dir, 2) + operatorIn(dir, 3)
+	succeed(appoint)
+	succeed("governance --wait")
+	succeed(appoint)
+}
+
+func operatorIn(dir string, member int) string {
+	return fmt.Sprintf(" %d=%x", member, must.Get(readSigner(fmt.Sprintf("%s/members/%d.key", dir, member))).Secret.Public())
+}
+
+func TestANewOperatorIsToldHowToRepeatWhatTheOldOnesMade(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	succeed := func(line string) string { return clitest.Self.Succeed(t, dir, line) }
+	const raise = "set-stake 0=101 --stamps ."
+	succeed(raise + " --key members/1.key --draft raise")
+	again := "--again " + serialIn(succeed(raise+" --key members/1.key"))
+	succeed("set-operators --key members/1.key --threshold 1" + operatorIn(dir, 2))
+	succeed("governance --wait")
+	clitest.Self.Fail(t, dir, raise+" --key members/2.key", again)
+	clitest.Self.Fail(t, dir, "cosign raise --key members/2.key --submit", again)
+	succeed(raise + " --key members/2.key " + again)
 }
 
 func TestAnUpgradeStandsUntilALaterOneChangesWhatItAskedFor(t *testing.T) {
