@@ -3,10 +3,12 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 )
 
@@ -154,5 +156,57 @@ func TestAFewNewTradesBehindPostponedOnesKeepNoBacklogGoing(t *testing.T) {
 				t.Errorf("of %d payments, with a new trade every %d ms, none has settled", funded, gap)
 			}
 		}
+	}
+}
+
+// besideFedRetries returns the outcomes of member 0's trades in so many cycles. It has 100 bonds, an urgent delivery of
+// 150, and a funded one. Member 3 has a delivery in parts that would bring the other 50, but never gets its turn.
+// Ahead of that are DVPs that never have both legs, which two transfers in each block have tried again.
+func besideFedRetries(t *testing.T, cycles int, allowed int64) (got []string) {
+	own := func(id string) instruction.Account { return instruction.Account{Member: 3, ID: id} }
+	seller, buyer, parts, home := own("a"), own("b"), own("parts"), accountOf(3)
+	between := func(from, to instruction.Account, in instruction.Instruction) instruction.Instruction {
+		in.From, in.To = from, to
+		return in
+	}
+	d := foundDepository(t, []Holding{{buyer, "EUR", 1}}, []Account{{seller, true}, {buyer, true}, {parts, true}}, func(*genesis.File) {})
+	trades := []instruction.Instruction{between(parts, accountOf(0), sale(instruction.FOP, "source", 3, 0, 100, 0, instruction.Schedule{Wait: true, Partial: true}))}
+	for i := range 100 {
+		trades = append(trades, between(seller, buyer, sale(instruction.DVP, fmt.Sprint("flip ", i), 3, 3, 1, 1, waits)))
+	}
+	d.block(trades...)
+	d.Limits.Work = 8
+	once := instruction.Schedule{Due: d.now + 2000, GiveUp: d.now + 2000 + allowed}
+	entering := []instruction.Instruction{between(home, parts, gift("bonds", 3, 3, 50)), sale(instruction.FOP, "funded", 0, 2, 10, 0, once),
+		sale(instruction.FOP, "urgent", 0, 2, 150, 0, instruction.Schedule{Due: once.Due, Priority: instruction.High})}
+	for i := range cycles {
+		bond, cent := gift(fmt.Sprint("bond ", i), 3, 3, 1), payment(fmt.Sprint("cent ", i), 3, 3, 1, instruction.Schedule{})
+		if i%2 == 0 {
+			entering = append(entering, between(home, seller, bond), between(buyer, home, cent))
+		} else {
+			entering = append(entering, between(seller, home, bond), between(home, buyer, cent))
+		}
+		got, entering = slices.Concat(got, d.block(entering...), d.block()), nil
+	}
+	return slices.DeleteFunc(got, func(leaf string) bool {
+		return !strings.HasPrefix(leaf, "urgent") && !strings.HasPrefix(leaf, "funded") && !strings.HasPrefix(leaf, "source")
+	})
+}
+
+func TestRetriesThatNeverEndHoldUpAStrangerOnlyForSoLong(t *testing.T) {
+	if openbug.Fails(t, 213, "still held up") {
+		return
+	}
+	if got := besideFedRetries(t, 70, 600_000); !hasLeaf(got, "urgent short") || !hasLeaf(got, "funded settled") {
+		t.Errorf("still held up: %q", got)
+	}
+}
+
+func TestRetriesThatNeverEndLetNoFundedTradeOfAStrangersLapse(t *testing.T) {
+	if openbug.Fails(t, 213, "funded lapsed") {
+		return
+	}
+	if got := besideFedRetries(t, 70, 20_000); !hasLeaf(got, "funded settled") {
+		t.Errorf("%q", got)
 	}
 }
