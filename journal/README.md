@@ -310,6 +310,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [203](bug-203-a-start-refused-after-a-read-error.md) | a last segment that was unreadable for a while stopped every later start | mended |
 | [204](bug-204-a-replaced-block-came-back.md) | a false block came back when the true copy was damaged | mended |
 | [205](bug-205-a-few-trades-keep-a-backlog-going.md) | a few new trades keep a backlog going | mended |
+| [206](bug-206-a-connection-neither-read-nor-closed.md) | a node stopped reading a connection, and never closed it | mended |
 | [207](bug-207-a-shared-call-gave-old-news.md) | one older open trade made the TypeScript client hear other trades' endings a call late | mended |
 | [208](bug-208-spent-serial-noted.md) | a node that was behind made `--again` unsafe to run again | mended |
 | [209](bug-209-skipped-epoch-number.md) | bug 192 came back whenever an epoch number was skipped | mended |

@@ -8,9 +8,11 @@
 And a call that found no place cost its caller 4 ms, so the slower the node, the more each connection owed.
 
 **Fix.** A request is timed from when the node takes it up, and not while its connection is overdrawn. The 10 s are counted in 20 steps, after each of which the count itself queues for a core.
-A connection is no longer closed because its requests have yet to be let in. A call that finds no place costs only what any request does.
+A connection was no longer closed because its requests had yet to be let in, which went too far and caused [bug 206](bug-206-a-connection-neither-read-nor-closed.md). Now that wait is counted in the same way. A call that finds no place costs only what any request does.
 
-**Cost.** A caller that keeps itself in debt can take longer over a request, though the request stays counted, and can be evicted. A connection with nothing but malformed requests is closed as idle, after minutes and not 10 s.
+**Cost.** A caller that keeps itself in debt can take longer over a request, though the request stays counted, and can be evicted.
+A stranger who holds every place for calls gets 900 to 1,250 refusals a second, up from about 120, and takes 0.33 to 0.44 of a core, up from 0.26 (two runs of each).
+A request that net/http refuses by itself, such as one of HTTP/1.1 with an unknown `Expect` and half a body, can last two minutes and not 10 s, as an idle connection can.
 A caller of HTTP/2 that leaves the last 4 KiB of an answer unread loses its connection, and not only that stream. A handshake, a request's head and a page still go by the wall clock, and so does the last resort for a whole call, 80 s.
 
 **Test.** `TestTheWaitForItsTurnToPayIsNotHeldAgainstACaller`, `TestNobodyIsHungUpOnForAnHonestBurstOfCalls` on half a core, `TestAConnectionThatIsLeftWithOnlyMalformedRequestsIsClosed`, `TestACallerThatLeavesTheEndOfAnAnswerUnreadIsHungUpOn`

@@ -45,8 +45,11 @@ type backlog struct {
 
 	// The rest is for HTTP/2.
 	incoming, outgoing frameScanner
-	// requests counts those that no limiter does. One that reaches no handler, since it is malformed, counts for good.
+	// requests counts those that no limiter does. One that reaches no handler counts for good: it is malformed, or was
+	// cancelled while net/http had no handler to spare. See awaitReadable.
 	requests int
+	// handled counts those of requests that have reached a handler.
+	handled int
 	// unread is the bytes of requests' bodies that the node has not given the caller credit for again. The first
 	// credit only widens the window, and widened says that it has been given.
 	unread  int

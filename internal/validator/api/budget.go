@@ -12,7 +12,7 @@ import (
 // The limiters bound what is in progress, but most work is over at once, and the caller can ask for more. So all that a
 // connection makes the node do has a price, from its handshake to each frame and refusal: see limits.go. A price is
 // about four times the processor time, and all connections together can pay one second in each second. So however many
-// call, they get about a quarter of a core.
+// call, they get about a quarter of a core, or up to 0.44 with calls that find no place.
 //
 // A connection that owes more than its overdraft is not read. It pays in instalments, for which addresses, parties and
 // connections take turns. With 900 connections of a stranger waiting, a desk at another address, or one that has

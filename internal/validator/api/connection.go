@@ -138,11 +138,11 @@ func (c *connection) Read(into []byte) (int, error) {
 }
 
 // awaitReadable waits until the connection owes little, and its backlog has room. It returns how much may be read.
-// It has no deadline, since the node may be what is slow. An answer that is not read has its own, and a connection
-// that is left with nothing but malformed requests is idle.
+// Room may never come, since a request that reaches no handler counts for good, and meanwhile the node can't even see
+// the caller hang up. So the connection is closed after slowCaller, besides the time in which the node is making room.
 func (c *connection) awaitReadable(wanted int) (int, error) {
 	c.account.await(overdraft, c.closed)
-	for {
+	for timed := false; ; timed = true {
 		select {
 		case <-c.closed: // TLS may still hold a thousand requests.
 			return 0, net.ErrClosed
@@ -151,11 +151,22 @@ func (c *connection) awaitReadable(wanted int) (int, error) {
 		if size := c.backlog.readable(wanted); size > 0 || wanted == 0 {
 			return size, nil
 		}
+		if !timed {
+			defer ifSlow(func() { c.hangUp() }, c.isMakingRoom)()
+		}
 		select {
 		case <-c.backlog.changed:
 		case <-c.closed:
 		}
 	}
+}
+
+// isMakingRoom reports whether a handler has a request that is sure to leave the backlog: it waits to pay or to be let in,
+// or its refusal is being timed. The one that has the connection's own place may be a stream, and stay for ever.
+func (c *connection) isMakingRoom() bool {
+	c.backlog.mutex.Lock()
+	defer c.backlog.mutex.Unlock()
+	return c.backlog.handled > 1 || c.backlog.handled == 1 && !c.reserveTaken.Load()
 }
 
 func (c *connection) Write(data []byte) (int, error) {

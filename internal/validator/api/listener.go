@@ -67,7 +67,8 @@ func countRequests(next http.Handler) http.Handler {
 		if r.ProtoMajor == 2 {
 			//lint:ignore SA1019 The request's context, which replaces this, ends with the handler and not with the stream.
 			closed := w.(http.CloseNotifier).CloseNotify()
-			counted.leave = func() { backlog.change(func() { backlog.requests-- }) }
+			backlog.change(func() { backlog.handled++ })
+			counted.leave = func() { backlog.change(func() { backlog.requests--; backlog.handled-- }) }
 			defer func() {
 				stop := ifSlow(func() { from.hangUp() }, nil)
 				go func() { <-closed; stop(); counted.leave() }()

@@ -242,3 +242,40 @@ func TestACallerThatLeavesTheEndOfAnAnswerUnreadIsHungUpOn(t *testing.T) {
 		}
 	})
 }
+
+// The streams stay open, so the connection is never idle. Each case leaves two requests that reach no handler: net/http
+// runs 250 handlers for a connection, and drops a request that is cancelled while it waits for one of them to return.
+func TestAConnectionThatCanNoLongerBeReadIsClosed(t *testing.T) {
+	request := func(stream uint32) string { return frameOf(headersFrame, 5, stream, "\x82\x87\x84") }
+	cancel := func(stream uint32) string { return frameOf(resetFrame, 0, stream, "\x00\x00\x00\x08") }
+	for name, sent := range map[string]string{
+		"malformed heads":              request(1) + frameOf(headersFrame, 5, 3, "\x82") + frameOf(headersFrame, 5, 5, "\x82"),
+		"calls cancelled at the limit": onEveryStream(headersFrame, 5, "\x82\x87\x84") + cancel(1) + request(501) + cancel(501) + request(503) + cancel(503),
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				streams, connections := newLimiter(maxStreams), newLimiter(1)
+				server, listener := newHTTPServer(t.Context(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					http.NewResponseController(w).SetWriteDeadline(time.Time{})
+					requestOf(r.Context()).letIn(streams)
+					<-r.Context().Done()
+					time.Sleep(time.Second)
+				})), make(pipeListener)
+				go server.Serve(limit(listener, connections, nil))
+				defer time.Sleep(2 * time.Second)
+				defer server.Close()
+				caller, socket := net.Pipe()
+				listener <- socket
+				go caller.Write([]byte(http2Preface + emptySettings + sent + request(505)))
+				caller.SetReadDeadline(time.Now().Add(slowCaller + time.Second))
+				if _, err := io.Copy(io.Discard, caller); err != nil {
+					t.Error(err)
+				}
+				time.Sleep(time.Second)
+				if !connections.claim(&connection{address: gate.AddressOf(socket)}).grow(1) {
+					t.Error("the connection keeps its place")
+				}
+			})
+		})
+	}
+}
