@@ -8,6 +8,6 @@
 
 **Fix.** A trade that has been postponed is overdue after its time to lapse, like any other.
 
-**Cost.** Such a trade ends as `lapsed` with no try, even one that was covered and only held back, or whose first turn came after that time.
+**Cost.** Such a trade ends as `lapsed` with no try, even one that was covered and only held back, or whose first turn came after that time. That can be many: of 30,000 trades that fell due at once on four validators, each with 10 s to give up, a quarter to a third lapsed, against under 1% before the fixes for bugs 185 to 189.
 
 **Test.** `TestAPostponedTradeDoesNotSettleAfterItsGiveUpTime`

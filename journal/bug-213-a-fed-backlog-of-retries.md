@@ -1,6 +1,6 @@
 # Bug 213: a member that keeps feeding retries holds up a stranger's funded trades
 
-**Known issue.** A member can cheaply keep a backlog of retries going. A stranger's dated trade that doesn't wait, and that one of this member's waiting trades could cover, is then not refused for up to 2,048 cycles. If it has priority, the lesser trades from its positions wait with it, and lapse if their give-up time comes first, though they are funded. Hold the uncovered trade to end the delay.
+**Known issue.** A member can cheaply keep a backlog of retries going. A stranger's dated trade that doesn't wait, and that one of this member's waiting trades could cover, is then not refused for up to 64 cycles, which took 131 s on four validators. If it has priority, the lesser trades from its positions wait with it, and lapse if their give-up time comes first, though they are funded. Hold the uncovered trade to end the delay.
 
 **Found by.** A review of the fixes for bugs [186](bug-186-held-back-for-each-other.md), 188 and 189.
 
@@ -8,8 +8,9 @@
 
 **Cause.** Every block that has no time for some retries renews the rules for a backlog, for everyone. The uncovered trade then waits for its source, and keeps its reserve meanwhile.
 
-**Fix.** None yet.
+**Fix.** In part. While no due trades are left over, a postponement of a due trade counts 32 times towards its limit of 2,048. So retries hold it up for at most 64 cycles, whatever is fed. The delay up to then remains, and so does the lapse: in the case above, the refusal and one payment now come after 131 s, and the other payment still lapses.
+We weighed three other changes, and made none. A limit of 4, 8 or 12 cycles would undo bug 189's fix, whose trade rightly waits longer. A last try for a held back trade would let it take what is reserved for a higher one. Counting only the retries that an empty block leaves would just make the attack need about four times as many trades.
 
-**Cost.** None.
+**Cost.** If a true backlog of retries lasts for over 64 cycles, a due trade is decided without it. It may be refused though its source was yet to come, or take what a higher trade would have had. That takes over 200,000 retries at once. All nodes must have the same rule. The snapshot's layout is the same.
 
-**Test.** `TestRetriesThatNeverEndHoldUpAStrangerOnlyForSoLong` and `TestRetriesThatNeverEndLetNoFundedTradeOfAStrangersLapse`, which are expected to fail.
+**Test.** `TestRetriesThatNeverEndLetNoFundedTradeOfAStrangersLapse`, which is expected to fail. `TestRetriesThatNeverEndHoldUpAStrangerOnlyForSoLong` shows the bound.

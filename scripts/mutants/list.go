@@ -753,6 +753,8 @@ var mutants = []mutant{
 		`legs.Securities.Quantity > 0 && !t.isShort()`, `false`, []string{ledger}},
 	{"a backlog that never ends holds up others for good", ledger + "/backlog.go",
 		` && t.postponed.times < mostPostponements`, ``, []string{ledger}},
+	{"retries that never end hold up a stranger as long as due trades can", ledger + "/backlog.go",
+		`return retryWeight`, `return 1`, []string{ledger}},
 	{"a retry takes the other leg of a covered trade with priority", ledger + "/retries.go",
 		`case x.isHeldBack(t):`, `case false:`, []string{ledger}},
 	{"netting takes what is reserved for the backlog", ledger + "/net.go",

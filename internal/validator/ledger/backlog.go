@@ -21,7 +21,7 @@ import (
 // Postponed trades are a part of the backlog themselves, so they could keep each other waiting. But only work for which
 // a block had no time keeps the two rules in force. After that they run out, whatever the answers are: see mayWait.
 
-// A postponement is how many blocks have postponed a trade, and the time of the last.
+// A postponement is how many blocks have postponed a trade, some of which count for more, and the time of the last.
 type postponement struct {
 	times uint64
 	last  int64
@@ -30,6 +30,11 @@ type postponement struct {
 // mostPostponements keeps a member that never lets its backlog end from holding up another's trade for good. If 180
 // members each have 131,072 trades due, their turns take 957 cycles, and a short trade can count two blocks for each.
 const mostPostponements = 2048
+
+// retryWeight is how many postponements it counts as when a due trade is postponed while no due trades are left over.
+// Retries are far cheaper to feed than due trades, so they can hold up a due trade for only 64 cycles. That is about twice
+// what it takes to try all of one member's trades.
+const retryWeight = 32
 
 // A round is as many cycles as it takes to give each postponed due trade a turn, which is mostly one. Once the blocks have
 // caught up, a trade of top priority may wait for roundsEach more rounds, a high one for twice that, and a normal one for
@@ -154,7 +159,14 @@ func (t *trade) isPostponedDue() bool {
 func (x *execution) mayWait(t *trade) bool {
 	lesserRounds := roundsEach * uint64(t.priority)
 	return x.isBehind() && t.postponed.times < mostPostponements &&
-		(x.register.roundsLeft > lesserRounds || x.backlog.cutShort && t.postponed.times < graceRounds-lesserRounds)
+		(x.register.roundsLeft > lesserRounds || x.backlog.cutShort && t.postponed.times < (graceRounds-lesserRounds)*x.postponementWeight(t))
+}
+
+func (x *execution) postponementWeight(t *trade) uint64 {
+	if t.isShort() || x.register.hasDueBacklog() {
+		return 1
+	}
+	return retryWeight
 }
 
 // postpone leaves a trade for a later block. It gets no outcome for that.
@@ -162,7 +174,7 @@ func (x *execution) postpone(old *trade) {
 	x.backlog.retries = x.backlog.retries || old.isShort()
 	if old.postponed.last != x.block.Time {
 		t := new(*old)
-		t.postponed = postponement{old.postponed.times + 1, x.block.Time}
+		t.postponed = postponement{old.postponed.times + x.postponementWeight(old), x.block.Time}
 		x.replace(old, t)
 	}
 }

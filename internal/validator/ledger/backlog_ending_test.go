@@ -194,9 +194,6 @@ func besideFedRetries(t *testing.T, cycles int, allowed int64) (got []string) {
 }
 
 func TestRetriesThatNeverEndHoldUpAStrangerOnlyForSoLong(t *testing.T) {
-	if openbug.Fails(t, 213, "still held up") {
-		return
-	}
 	if got := besideFedRetries(t, 70, 600_000); !hasLeaf(got, "urgent short") || !hasLeaf(got, "funded settled") {
 		t.Errorf("still held up: %q", got)
 	}
