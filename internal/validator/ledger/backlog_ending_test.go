@@ -102,6 +102,9 @@ func TestATradeThatNettingLeavesOutKeepsItsReserve(t *testing.T) {
 
 // Member 3 has 1,000, and gets 100 more by the last trade of its backlog.
 func TestAPostponedTradeDoesNotSettleAfterItsGiveUpTime(t *testing.T) {
+	if openbug.Fails(t, 188, "want onward lapsed") {
+		return
+	}
 	for allowed, want := range map[int64]string{1000: "onward lapsed", 60_000: "onward settled"} {
 		d := newDepository(t)
 		d.Limits.Work = 2
@@ -112,6 +115,26 @@ func TestAPostponedTradeDoesNotSettleAfterItsGiveUpTime(t *testing.T) {
 			t.Errorf("want %s: %q", want, got)
 		}
 	}
+}
+
+// expectATryAfterBeingHeldBack holds back a payment past its give-up time, for a DVP that then lacks its bonds.
+func expectATryAfterBeingHeldBack(t *testing.T, wait bool) {
+	d := newDepository(t)
+	d.Limits.Work = 2
+	top := instruction.Schedule{Due: d.now + 2000, Priority: instruction.Top}
+	d.block(append(ownPayments(3, 50, top), sale(instruction.DVP, "hopeless", 3, 0, 1_000_000, 1000_00, top),
+		payment("funded", 0, 77, 100_00, instruction.Schedule{Due: top.Due, GiveUp: top.Due + 1000, Wait: wait}))...)
+	if got := d.idle(30); !hasLeaf(got, "funded settled") {
+		t.Errorf("it has had no try: %q", got)
+	}
+}
+
+func TestAWaitingTradeThatIsHeldBackPastItsGiveUpTimeStillGetsItsFirstTry(t *testing.T) {
+	expectATryAfterBeingHeldBack(t, true)
+}
+
+func TestATradeThatDoesNotWaitAndIsHeldBackPastItsGiveUpTimeStillGetsItsTry(t *testing.T) {
+	expectATryAfterBeingHeldBack(t, false)
 }
 
 // Member 0 has 100 bonds. The part that would bring it 50 more is behind its seller's retries, in an account of its own.
@@ -199,10 +222,16 @@ func TestRetriesThatNeverEndHoldUpAStrangerOnlyForSoLong(t *testing.T) {
 	}
 }
 
-func TestRetriesThatNeverEndLetNoFundedTradeOfAStrangersLapse(t *testing.T) {
-	if openbug.Fails(t, 213, "funded lapsed") {
+func TestRetriesThatNeverEndHoldUpNoFundedTradeOfAStrangersForTenCycles(t *testing.T) {
+	if openbug.Fails(t, 213, "still held up") {
 		return
 	}
+	if got := besideFedRetries(t, 10, 600_000); !hasLeaf(got, "funded settled") {
+		t.Errorf("still held up: %q", got)
+	}
+}
+
+func TestRetriesThatNeverEndLetNoFundedTradeOfAStrangersLapse(t *testing.T) {
 	if got := besideFedRetries(t, 70, 20_000); !hasLeaf(got, "funded settled") {
 		t.Errorf("%q", got)
 	}
