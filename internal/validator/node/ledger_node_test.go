@@ -76,10 +76,11 @@ func TestALedgerNodeThatLacksAFinalBlockGivesNoPositions(t *testing.T) {
 }
 
 // moveLedgerNode gives a stopped validator's ledger node a home of its own, without the validator's key.
+// It borrows an observer's addresses, but not its port for peers: that is the default, which all tests would share.
 func (v *validator) moveLedgerNode() *validator {
 	spare, err := config.Load(v.cluster.ObserverHome(0))
 	v.check(err)
-	v.home.Ledger.Link, v.home.Ledger.LinkKey = spare.Listen.Peer, filepath.Join(v.TempDir(), "link.key")
+	v.home.Ledger.Link, v.home.Ledger.LinkKey = spare.Listen.Admin, filepath.Join(v.TempDir(), "link.key")
 	v.check(config.LinkKey{Network: config.NewSeed()}.Write(v.home.Ledger.LinkKey))
 	machine := &validator{network: v.network, number: v.number, home: v.home, api: v.api}
 	machine.home.Paths.Key, machine.home.Paths.Data, v.home.Listen.API = "", "", spare.Listen.API
