@@ -1,6 +1,6 @@
 # A bad upgrade: ledger nodes that compute wrong results
 
-The brief names a bad upgrade as one way in which stake drops out. We had rehearsed only a build that crashes, which is the kind one.
+A bad upgrade is one way in which stake drops out. We had rehearsed only a build that crashes, which is the kind one.
 A build that runs and computes wrong results is worse, because every node that has it is wrong in the same way, and they vouch for each other.
 
 So the bench and the simulator now have one: `miscompute` in [faults.json](../docs/bench.md). It refuses every transfer that would open a position, so its receipts and its positions are really wrong.

@@ -1,7 +1,6 @@
 # Bug 105: in an outage, a few ledger nodes that are down stop transfers
 
-**Known issue.** A ledger node that is down counts like stake that is offline, although its validator votes. With relays of 30% of stake away, and no reserve of relays, ledger nodes of another 3.3% that keep crashing stop all transfers until some are back. Nothing is lost.
-By default only networks of a few dozen validators have a reserve. Others can have one by raising `relay_stake_percent` and `preferred_relays`. Treat a ledger node that is down as urgently as a validator.
+**Known issue.** A ledger node that is down counts like stake that is offline, although its validator votes. With relays of 30% of stake away, ledger nodes of another 3.3% that keep crashing stop all transfers until some are back. Nothing is lost. Treat a ledger node that is down as urgently as a validator. A reserve of relays gives more slack, but by default only networks of a few dozen validators have one. Others can raise `relay_stake_percent` and `preferred_relays`.
 
 **Found by.** A review of the fix for bug 1, on real processes.
 

@@ -1,6 +1,6 @@
 # Bug 110: a relay that poses as a forwarder is read far beyond its lane
 
-**Known issue.** A faulty relay can still make each other relay read about 4.5 MB in vain before it is left unread, and as much again once three minutes have forgiven that. On machines with little to spare, relays with 29% of stake that do so together can make transfers late. No answer is wrong. The operators' remedy is to take those relays' stake away. Where cores are full and the attackers share them, plain floods of replays have still made transfers wait 13 s in the simulator, and 14 to 22 s on real processes.
+**Known issue.** Faulty relays can make transfers late on machines with little to spare. Each can have every other relay read about 4.5 MB in vain, and as much again after 90 s. With 29% of stake doing so, or just flooding with replays, on full cores that the attackers shared, transfers waited up to 19 s in the simulator and 22 s on real processes. No answer is wrong. The operators can take those relays' stake away.
 
 **Found by.** A developer, during the work on bug 74.
 

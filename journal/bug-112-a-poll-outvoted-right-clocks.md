@@ -1,7 +1,6 @@
 # Bug 112: a poll outvoted right clocks, and a day that had ended stayed open
 
-**Known issue.** If over two-thirds of stake has equally wrong clocks at once, as when all machines were paused together, a poll makes the first clocks that are put right go by the wrong ones. They count again once they hear that over a third of stake is right.
-That takes until a relay with a right clock has its turn to poll, usually a block or two, or for a leaf that fast clocks outvoted up to some minutes. It lasts while the rest of that third is cut off. Until then, what is sent can count as before a day's end that has passed, and such a relay doesn't hold back what has expired (the clients still do), or, if the wrong clocks are fast, blocks can be dated further ahead. So after such a pause, set all clocks right before desks send again, and restart a validator that says that it goes by a poll though its clock is right.
+**Known issue.** If over two-thirds of stake has equally wrong clocks, as when all machines were paused together, the first clocks that are put right are outvoted by a poll. What is sent can then count as before a day's end that has passed, and such a relay doesn't hold back what has expired (the clients still do). If the wrong clocks are fast, blocks can be dated further ahead. That lasts until those validators hear that over a third of stake is right: usually a block or two, some minutes for a leaf that fast clocks outvoted, and for as long as the rest of that third is cut off. So after such a pause, set all clocks right before desks send again. Restart a validator that says that it goes by a poll though its clock is right.
 
 **Found by.** A review of the fix for bug 73.
 

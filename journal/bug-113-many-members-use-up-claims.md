@@ -1,6 +1,6 @@
 # Bug 113: a censor with several members' keys can use up a batcher's claims
 
-**Known issue.** An attacker who proposes about eight blocks of transfers in a row, and has the keys of several members, can leave other members' transfers out until an honest validator proposes. No answer is wrong, and the first honest block takes them. Those blocks are full of the plotting members' transfers, so the operators can see whom to suspend.
+**Known issue.** An attacker who has several members' keys, and proposes about eight blocks of transfers in a row, can leave other members' transfers out until an honest validator proposes. No answer is wrong. The operators can suspend the members whose transfers fill those blocks.
 
 **Found by.** A review of the fix for bug 76.
 

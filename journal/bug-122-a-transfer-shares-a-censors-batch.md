@@ -1,6 +1,6 @@
 # Bug 122: a transfer that shares a batch with a censor's own is owed nothing
 
-**Known issue.** A faulty proposer with a member's key can leave out of one more block the transfers that a quiet relay has batched with that member's. With two members' keys, faulty proposers in a row can go on doing so. No answer is wrong, and the first honest block takes them. Those blocks are full of the plotting members' transfers, so the operators can see whom to suspend.
+**Known issue.** A faulty proposer with a member's key can leave out of one more block the transfers that a quiet relay has batched with that member's. With two members' keys, faulty proposers in a row can go on doing so. No answer is wrong, and the first honest block takes them. The operators can suspend the members whose transfers fill those blocks.
 
 **Found by.** A review of the fix for bug 75.
 

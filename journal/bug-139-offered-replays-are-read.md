@@ -1,6 +1,6 @@
 # Bug 139: a proposer reads and checks the replays that it is offered
 
-**Known issue.** A faulty relay can answer each proposer's canvass with 32 batches of replays that it has claimed, or 4 MB, and with old batches that others once claimed. The proposer fetches and checks those whatever the lanes and tabs say. On machines with little to spare, that can make transfers late. No answer is wrong. The operators' remedy is to take those relays' stake away.
+**Known issue.** A faulty relay can make each proposer fetch and check 4 MB of replays, and old batches besides, whatever the limits on replays say. On machines with little to spare, that can make transfers late. No answer is wrong. The operators can take that relay's stake away.
 
 **Found by.** A developer, during the work on [bug 110](bug-110-false-bundles-are-read.md).
 

@@ -2,7 +2,7 @@
 
 **The problem.** A receipt needs a later block, because that block's header carries the outcomes and its seal makes them final. At `c1b0bfa` the later
 block was simply the next one, 2 s away. So the slowest 1% waited 4.8 s, of which 2 s was spent doing nothing ([wait](wait.md)). Blocks of 1 s would
-have hidden that, but the brief says 2 s.
+have hidden that, but the requirements say 2 s.
 
 **What we chose.** Every block of transfers is followed at once by a *closing block*. It is empty, has no proposer and no committee, and is fully determined by its parent.
 [protocol.md](../docs/protocol.md#1-validators-ledger-nodes-and-heights) describes it.
@@ -14,9 +14,9 @@ have hidden that, but the brief says 2 s.
 | Commit | `0e4a0d5` | `7026e30`, and main |
 | After the transfers' block is ratified | a proposal, Validate, Ratify, Seal | Ratify, Seal. Relays vouch for the results while the first block is being ratified |
 | What can go wrong there | an absent or faulty proposer, a committee without a quorum, emergency mode | nothing but a lack of quorum |
-| Against the brief | every height has iterations | even heights have none |
+| Against the requirements | every height has iterations | even heights have none |
 
-We preferred (a) for staying wholly within the brief's design, unless (b) was clearly better through an outage. It was.
+We preferred (a) for staying wholly within the required design, unless (b) was clearly better through an outage. It was.
 
 | Simulator, 400 validators | (a) p99, worst | (b) p99, worst |
 |---|---|---|

@@ -84,7 +84,7 @@ The wait runs from the proposal, and no longer from the first quorum, so that a 
 That costs an iteration or two at each height. Half of emergency mode's candidates leave the start out, so it never costs the transfers. We first had them all leave it out, and a network with no sequential iterations never changed again.
 
 **No design closes the rest.** Take a validator that lacks the new build, or a key that it asked for. Only a person can mend that, so no wait is long enough. If such stake holds over 3.3%, a change that starts needs some votes that may be lies.
-And if it doesn't start, faulty stake of that size can play the same part, and block every change for good. So we count such a validator as offline, as the brief counts a bad upgrade. For upgrades the choice is one number: at 97% for 90%, none could
+And if it doesn't start, faulty stake of that size can play the same part, and block every change for good. So we count such a validator as offline, as the promises count a bad upgrade. For upgrades the choice is one number: at 97% for 90%, none could
 ever stall the chain, and 3.3% of stake could hold each one up until it was retired.
 
 ## What remains

@@ -31,7 +31,7 @@ Most of what the sum leaves out comes from one fact. With 30% of stake, an attac
 
 | Option | Gains, by arithmetic | Why not |
 |---|---|---|
-| Relays never wait for a validated block to win | `T` or more in a height | A slow height would have up to 15 rounds of Ratify. That is the brief's vote flood |
+| Relays never wait for a validated block to win | `T` or more in a height | A slow height would have up to 15 rounds of Ratify. That is the vote flood that we must avoid |
 | Anchors pass a validated block on to everyone at once | about 0.5 s in a height | One more rule, and the sum with a rival would still be near 11 s |
 | Votes go straight to the anchors in emergency mode | 0.2 s in each slow round | The anchors would receive [nearly five times](anchors.md#on-real-machines) their usual traffic |
 | A default `emergency_wait_ms` of 2,100, in place of the later request | the same as that | It would do nothing for a genesis that exists, or that sets less than `T` |

@@ -187,7 +187,7 @@ After it, another person played `boomerang` and `sleepers` on 100 validators at 
 
 ## With changes of the table and waiting trades
 
-The promises were listed afresh from the brief and the documents, and three new schedules were written: `sleepers`, `blackouts` and `churn-N`. They ran with `--lifecycle 0.3`.
+The promises were listed afresh from the requirements and the documents, and three new schedules were written: `sleepers`, `blackouts` and `churn-N`. They ran with `--lifecycle 0.3`.
 **No run gave a wrong answer, and no node's final height fell. On 2,000 validators both `sleepers` and `blackouts` broke the 10 s promise, by far more than they do now.**
 
 ### On 2,000 validators
