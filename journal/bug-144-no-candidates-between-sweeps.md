@@ -6,7 +6,7 @@
 
 **Cause.** After netting all short trades, the ledger paused for a millisecond for every five of them. Meanwhile it only searched from each due trade by itself, which misses a trade that two deliveries cover together.
 
-**Fix.** The pause no longer applies while the due and the short trades fit into one cycle. All are candidates whenever a trade is due or anything has changed. Beyond that limit, [bug 150](bug-150-no-candidate-loses-its-other-leg.md) remains.
+**Fix.** The pause no longer applies while the due and the short trades fit into one cycle. All are candidates whenever a trade is due or anything has changed. What happened beyond that limit was [bug 150](bug-150-no-candidate-loses-its-other-leg.md).
 
 **Cost.** On a busy ledger with between 5,000 and 32,768 short trades, every cycle nets them all, where only one in up to seven did.
 

@@ -1,6 +1,6 @@
 # Bug 77: mass returns on crowded machines, and too little bandwidth
 
-**Known issue.** When hundreds of validators return to machines that only just carry all their ledger nodes, transfers can still wait over 10 s. With 500 on one machine it is 16 to 21 s. On machines with no idle core, a proposer that is faulty or cut off can also cost a few seconds more than it did, which has [made rows wait over 10 s](bug-198-all-tickets-at-once.md). Small networks have more ledger nodes than they had at `cf174e89`, and tip over on fewer cores. On a machine with no idle core, a small relay may also answer no desk for 30 s or more after its return. Leave relays [spare cores](../docs/operating.md#hardware), and bring validators back in groups.
+**Known issue.** On machines that only just carry their ledger nodes, transfers can wait over 10 s when hundreds of validators return, or after a power cut. With 500 on one machine it is 16 to 21 s. With no idle core, a proposer that is faulty or cut off can also [make transfers wait over 10 s](bug-198-all-tickets-at-once.md), a large submission can lose to small ones for a minute, and a small relay may answer no desk for 30 s or more after its return. Small networks have more ledger nodes than at `cf174e89`, and so need more cores. Leave relays [spare cores](../docs/operating.md#hardware), and bring validators back in groups.
 
 **Found by.** The review of the limits that our documents admitted.
 
