@@ -1,6 +1,6 @@
 # Bug 77: mass returns on crowded machines, and too little bandwidth
 
-**Known issue.** On machines that only just carry their ledger nodes, transfers can wait over 10 s when hundreds of validators return, or after a power cut. With 500 on one machine it is 16 to 21 s. With no idle core, a proposer that is faulty or cut off can also [make transfers wait over 10 s](bug-198-all-tickets-at-once.md), a large submission can lose to small ones for a minute, and a small relay may answer no desk for 30 s or more after its return. Small networks have more ledger nodes than at `cf174e89`, and so need more cores. Leave relays [spare cores](../docs/operating.md#hardware), and bring validators back in groups.
+**Known issue.** On machines that only just carry their ledger nodes, transfers can wait over 10 s when hundreds of validators return, or after a power cut. With 500 on one machine it is 16 to 21 s. With no idle core, a proposer that is faulty or cut off can also make transfers wait over 10 s, a large submission can lose to small ones for a minute, and a small relay may answer no desk for 30 s or more after its return. Small networks have more ledger nodes than at `cf174e89`, and so need more cores. Leave relays [spare cores](../docs/operating.md#hardware), and bring validators back in groups.
 
 **Found by.** The review of the limits that our documents admitted.
 
@@ -83,7 +83,7 @@ With 140, the votes' traffic after the return fell to a third. On an idle host, 
 Opening no iteration during the crowded wait did as well as the rule above, but let a proposer waste it by showing its candidate to a few. Raising the odds until the window is full gained nothing.
 Earlier, executing no candidate that has a rival gained nothing. Nor did having winners of tickets wait for lower ones, while the repeats went on.
 
-**What is left.** A return still adds work that a full machine has no room for, and the last ledger nodes take 30 s. Where the window is smaller than a few submissions and stays half full, large ones still lose to small ones: in the outside check on three cores, which were full before any return, one waited 61 s with a first form of these fixes, and 55 s without.
+**What is left.** On full cores, a proposer that is faulty or cut off has [still made rows wait over 10 s](bug-198-all-tickets-at-once.md). A return still adds work that a full machine has no room for, and the last ledger nodes take 30 s. Where the window is smaller than a few submissions and stays half full, large ones still lose to small ones: in the outside check on three cores, which were full before any return, one waited 61 s with a first form of these fixes, and 55 s without.
 We have not tested the slower repairs or the founders' rule apart from the rest.
 
 ## Bandwidth
