@@ -292,7 +292,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [185](bug-185-a-large-day-jams.md) | a large day with many priorities jams | mended |
 | [186](bug-186-held-back-for-each-other.md) | held back trades keep each other held back | mended |
 | [187](bug-187-a-due-part-has-no-claim.md) | netting gives a lesser trade what a due trade in parts would have had | mended |
-| [188](bug-188-settled-after-its-give-up.md) | a postponed trade settles after its give-up time | **open** |
+| [188](bug-188-settled-after-its-give-up.md) | a postponed trade settles after its give-up time | mended |
 | [189](bug-189-no-reserve-behind-retries.md) | a trade that is postponed for a backlog of retries loses its bonds to a lesser one | mended |
 | [190](bug-190-typescript-asks-about-every-open-trade.md) | the TypeScript client is late if it follows many thousands of open trades | **open** |
 | [191](bug-191-no-amendment-without-credible-nodes.md) | no amendment was sent unless a third of stake could be reached | mended |

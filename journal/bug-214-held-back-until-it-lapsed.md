@@ -8,6 +8,6 @@
 
 **Fix.** That fix is undone. We first kept it for trades that don't wait, since only those are postponed for being short, but 8,400 still lapsed.
 
-**Cost.** Bug 188 is open again. And in a rerun of that day 5,300 waiting trades still lapsed after their one try, so 23,800 settled, against 28,100 before the rules for a backlog. Those rules take about a dozen cycles where it took three. With no give-up times 29,200 settle.
+**Cost.** Bug 188 was open again, until a narrower fix. And in a rerun of that day 5,300 waiting trades still lapsed after their one try, so 23,800 settled, against 28,100 before the rules for a backlog. Those rules take about a dozen cycles where it took three. With no give-up times 29,200 settle.
 
 **Test.** `TestAWaitingTradeThatIsHeldBackPastItsGiveUpTimeStillGetsItsFirstTry`, `TestATradeThatDoesNotWaitAndIsHeldBackPastItsGiveUpTimeStillGetsItsTry`

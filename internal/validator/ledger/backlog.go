@@ -25,7 +25,19 @@ import (
 type postponement struct {
 	times uint64
 	last  int64
+	found finding
 }
+
+// A finding is the best that a due trade's turns have found, if they have all left it due. It decides whether the trade
+// outlives its time to lapse. One that was covered would have settled but for the ledger's own delay, and keeps its first
+// try. One that was always short could settle only on what came too late.
+type finding uint8
+
+const (
+	noTurnYet finding = iota
+	foundShort
+	foundCovered
+)
 
 // mostPostponements keeps a member that never lets its backlog end from holding up another's trade for good. If 180
 // members each have 131,072 trades due, their turns take 957 cycles, and a short trade can count two blocks for each.
@@ -174,9 +186,23 @@ func (x *execution) postpone(old *trade) {
 	x.backlog.retries = x.backlog.retries || old.isShort()
 	if old.postponed.last != x.block.Time {
 		t := new(*old)
-		t.postponed = postponement{old.postponed.times + x.postponementWeight(old), x.block.Time}
+		t.postponed = postponement{old.postponed.times + x.postponementWeight(old), x.block.Time, x.findingFor(old)}
 		x.replace(old, t)
 	}
+}
+
+// leaveDue leaves a trade that netting has put off for the next cycle, in its place.
+func (x *execution) leaveDue(old *trade) {
+	t := new(*old)
+	t.postponed.found = x.findingFor(old)
+	x.replace(old, t)
+}
+
+func (x *execution) findingFor(t *trade) finding {
+	if t.postponed.found == foundCovered || x.isCovered(t) {
+		return foundCovered
+	}
+	return foundShort
 }
 
 // countUnnetted counts a postponement for each short candidate that was held back from netting. The count starts again

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 )
@@ -102,9 +103,6 @@ func TestATradeThatNettingLeavesOutKeepsItsReserve(t *testing.T) {
 
 // Member 3 has 1,000, and gets 100 more by the last trade of its backlog.
 func TestAPostponedTradeDoesNotSettleAfterItsGiveUpTime(t *testing.T) {
-	if openbug.Fails(t, 188, "want onward lapsed") {
-		return
-	}
 	for allowed, want := range map[int64]string{1000: "onward lapsed", 60_000: "onward settled"} {
 		d := newDepository(t)
 		d.Limits.Work = 2
@@ -135,6 +133,36 @@ func TestAWaitingTradeThatIsHeldBackPastItsGiveUpTimeStillGetsItsFirstTry(t *tes
 
 func TestATradeThatDoesNotWaitAndIsHeldBackPastItsGiveUpTimeStillGetsItsTry(t *testing.T) {
 	expectATryAfterBeingHeldBack(t, false)
+}
+
+// Member 0's payment is held back while it has its 1,000. At its second turn it is short, and waits for a source.
+func TestATradeThatWasCoveredWhenItWasPostponedKeepsItsFirstTry(t *testing.T) {
+	d := newDepository(t)
+	d.Limits.Work = 2
+	top := instruction.Schedule{Due: d.now + 2000, Priority: instruction.Top}
+	d.block(append(ownPayments(3, 80, top), sale(instruction.DVP, "hopeless", 3, 0, 1_000_000, 1000_00, top), payment("held back", 3, 0, 1000_00, instruction.Schedule{Due: top.Due}),
+		payment("funded", 0, 77, 100_00, instruction.Schedule{Due: top.Due, GiveUp: top.Due + 2000}))...)
+	d.block()
+	d.expect("spend settled", payment("spend", 0, 2, 1000_00, instruction.Schedule{}))
+	d.block()
+	d.expect("refund settled", payment("refund", 2, 0, 1000_00, instruction.Schedule{}))
+	if got := d.idle(30); !hasLeaf(got, "funded settled") {
+		t.Errorf("it has had no try: %q", got)
+	}
+}
+
+func TestACheckpointRemembersThatAPostponedTradeWasShort(t *testing.T) {
+	d := newDepository(t)
+	d.Limits.Work = 2
+	once := instruction.Schedule{Due: d.now + 2000}
+	d.block(append(ownPayments(3, 50, once), sale(instruction.DVP, "cash", 3, 0, 1, 100_00, once),
+		payment("onward", 3, 77, 1100_00, instruction.Schedule{Due: once.Due, GiveUp: once.Due, Priority: instruction.Top}))...)
+	d.block()
+	d.Ledger = must.Get(restore(d.file, 2, encode(d.Snapshot())))
+	d.expect("too late settled", payment("too late", 2, 3, 100_00, instruction.Schedule{}))
+	if got := d.idle(16); !hasLeaf(got, "onward lapsed") {
+		t.Errorf("%q", got)
+	}
 }
 
 // Member 0 has 100 bonds. The part that would bring it 50 more is behind its seller's retries, in an account of its own.

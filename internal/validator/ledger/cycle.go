@@ -107,6 +107,8 @@ func (x *execution) cycle() {
 			x.tryDue(t)
 		case x.mayWait(t):
 			x.postpone(t)
+		default:
+			x.leaveDue(t)
 		}
 	}
 	r.examined = r.numbered

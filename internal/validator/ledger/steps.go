@@ -152,10 +152,10 @@ func (x *execution) emitFor(open *openInstruction, outcome instruction.Outcome, 
 func (x *execution) isLive(t *trade) bool { return !x.isOverdue(t) && x.revokedSides(t) == 0 }
 
 // isOverdue reports whether a trade is past the last time at which it may be open. A trade that still awaits its date
-// is not overdue, so every trade gets its first try, however late the block in which it falls due, and however long it
-// is postponed.
+// is not overdue, so every trade gets its first try, however late the block in which it falls due. But one that has
+// had turns, and was short at each, has had that chance.
 func (x *execution) isOverdue(t *trade) bool {
-	return x.block.Time > t.lapse && t.step != instruction.AwaitingDate
+	return x.block.Time > t.lapse && (t.step != instruction.AwaitingDate || t.postponed.found == foundShort)
 }
 
 // applyDeferred lapses a trade that is overdue, or cancels or holds one whose member has revoked its

@@ -41,6 +41,8 @@ type trade struct {
 	day      instruction.Date
 	need     uint64
 	revoked  instruction.Sides
+	// wasPutOff and wasCovered say whether a cycle has left it due, and whether it could have settled alone at any such time.
+	wasPutOff, wasCovered bool
 }
 
 func newLifecycle(file *genesis.File, accounts []instruction.Account) lifecycle {
@@ -140,7 +142,7 @@ func (n *Ledger) lapse(t *trade) int64 {
 }
 
 func (n *Ledger) overdue(t *trade) bool {
-	return n.now > n.lapse(t) && t.step != instruction.AwaitingDate
+	return n.now > n.lapse(t) && (t.step != instruction.AwaitingDate || t.wasPutOff && !t.wasCovered)
 }
 
 func (n *Ledger) enter(in instruction.Instruction) instruction.Outcome {

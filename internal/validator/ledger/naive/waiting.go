@@ -147,8 +147,13 @@ func (n *Ledger) cycle() {
 		n.net(taken)
 	}
 	for _, t := range due {
-		if slices.Contains(n.trades, t) && (t.waits() || !slices.Contains(putOff, t) || n.now > n.lapse(t)) {
+		switch legs := t.legs(); {
+		case !slices.Contains(n.trades, t):
+		case t.waits() || !slices.Contains(putOff, t) || n.now > n.lapse(t):
 			n.tryDue(t)
+		default:
+			t.wasPutOff = true
+			t.wasCovered = t.wasCovered || legs[0].quantity <= n.positions[legs[0].from] && legs[1].quantity <= n.positions[legs[1].from]
 		}
 	}
 }
