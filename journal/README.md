@@ -315,7 +315,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [208](bug-208-spent-serial-noted.md) | a node that was behind made `--again` unsafe to run again | mended |
 | [209](bug-209-skipped-epoch-number.md) | bug 192 came back whenever an epoch number was skipped | mended |
 | [210](bug-210-new-operator-repeats.md) | a new operator who repeated an old amendment was told that it was no operator | mended |
-| [211](bug-211-draft-of-a-twin.md) | a second machine's draft brings back a retracted amendment | **open** |
+| [211](bug-211-draft-of-a-twin.md) | a second machine's draft brings back a retracted amendment | mended |
 | [212](bug-212-junk-raises-every-relays-odds.md) | junk raises every relay's odds, and one round of submissions then overruns the window | **open** |
 | [213](bug-213-a-fed-backlog-of-retries.md) | a member that keeps feeding retries holds up a stranger's funded trades | **open** |
 | [214](bug-214-held-back-until-it-lapsed.md) | in a backlog, covered trades were held back until they lapsed, with no try | mended |

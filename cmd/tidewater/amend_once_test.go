@@ -19,7 +19,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
 	"github.com/tidewater-clearing/tidewater/internal/governance"
 	"github.com/tidewater-clearing/tidewater/internal/must"
-	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
 )
@@ -178,21 +177,19 @@ func TestAMachineThatHasSeenAnAmendmentUnderWayDoesNotMakeItAnewOnceItIsRetracte
 }
 
 func TestADraftThatWasSeenUnderWayIsNotMadeAnewOnceItIsRetracted(t *testing.T) {
-	clitest.KeepTesting(t)
-	if openbug.Fails(t, 211, "it has survived its retraction") {
-		return
-	}
 	_, expect := openDesk(t)
 	const both, submit = " --key 0.key --key 1.key", "cosign second --key 1.key --submit"
 	first, draft := serialIn(expect("set-stake 1=400"+both, "outcome settled", "")), "set-stake 1=400 --key 0.key --draft second"+newBook(t)
 	expect(draft, "", "")
 	expect(submit, "", "under way already")
 	expect("retract --ref R --serial "+first+both, "outcome settled", "")
-	expect(draft, "", "")
-	expect(submit, "", "--again "+first)
+	again := " --again " + serialIn(expect(draft, "", ""))
+	expect(submit, "", again)
 	if waiting := expect("governance", "", ""); strings.Contains(waiting, "to 400") {
 		t.Errorf("it has survived its retraction:\n%s", waiting)
 	}
+	expect(draft+again, "", "")
+	expect(submit, "outcome settled", "")
 }
 
 func TestANodeThatIsBehindDoesNotBringASpentSerialBackIntoTheBook(t *testing.T) {

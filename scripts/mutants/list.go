@@ -57,6 +57,8 @@ var mutants = []mutant{
 		`return used || place`, `return used && place == len(accepted)-1 || place`, []string{ledger}},
 	{"a retracted amendment can be brought back", ledger + "/amend.go",
 		`c.amendment.Serial <= last`, `c.amendment.Serial < last`, []string{ledger}},
+	{"a second draft brings back what was retracted", ledger + "/amend.go",
+		`case c.amendments.isRetractedSince(c.amendment):`, `case false:`, []string{ledger}},
 	{"an operator's replaced key still approves amendments", ledger + "/amend.go",
 		`!c.members.isPresentKey(operator.Member, operator.Key) ||`, `c.members.find(operator.Member) == nil ||`, []string{ledger}},
 	{"anyone can petition as a validator", ledger + "/amend.go",

@@ -254,6 +254,8 @@ func (c *amendmentCheck) screenOperators() error {
 	case c.original != nil:
 	case c.amendment.Serial <= last:
 		return fmt.Errorf("%w: its serial is %d, and must be above %d", epoch.ErrReplay, c.amendment.Serial, last)
+	case c.amendments.isRetractedSince(c.amendment):
+		return fmt.Errorf("%w: its serial is %d, and the same terms were retracted after that time", epoch.ErrReplay, c.amendment.Serial)
 	case newcomersIn(c.amendment) > maxNewcomers:
 		return fmt.Errorf("one amendment can add %d validators at most", maxNewcomers)
 	case len(earlier) >= perChange[track] || newcomersIn(earlier...)+newcomersIn(c.amendment) > maxNewcomers:

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -121,6 +123,9 @@ type pendingAmendments struct {
 	keysLapse map[uint64][]int64
 	// answerable has, for each recent epoch, the time until which the keys that it replaced can still convict their validators.
 	answerable map[uint64]int64
+	// retracted has, for the digest of some terms that were retracted, the time at which all that was made before then
+	// is too old to send: see isRetractedSince.
+	retracted map[uint64]int64
 }
 
 // ownPendingAmendments returns this block's own copy of the pending amendments, to be changed.
@@ -129,7 +134,7 @@ func (x *execution) ownPendingAmendments() *pendingAmendments {
 		own := *x.amendments
 		own.waiting, own.answerable = slices.Clone(own.waiting), stillToCome(own.answerable, x.block.Time)
 		own.spent, own.rotated = stillToCome(own.spent, x.block.Time), stillToCome(own.rotated, x.block.Time)
-		own.keysLapse = allStillToCome(own.keysLapse, x.block.Time)
+		own.keysLapse, own.retracted = allStillToCome(own.keysLapse, x.block.Time), stillToCome(own.retracted, x.block.Time)
 		x.amendments = &own
 	}
 	return x.amendments
@@ -205,9 +210,27 @@ func (x *execution) withdraw(named func(*epoch.Amendment) bool) bool {
 		return false
 	}
 	own := x.ownPendingAmendments()
+	for _, amendment := range own.waiting {
+		if trackOf(amendment) != ownTrack && named(amendment) {
+			own.retracted[digestOf(amendment.Terms)] = lapseOf(uint64(x.block.Time))
+		}
+	}
 	own.discard(named)
 	own.dropProposalWith(named)
 	return true
+}
+
+// isRetractedSince reports whether the operators' amendment has terms that were retracted after it was made. Two of them
+// may each draft the same terms, and so give them two serials. A retraction names only the one that was accepted, but
+// takes back both. Drafts of other terms stay good, as does one of the same terms that is made afterwards.
+func (a *pendingAmendments) isRetractedSince(amendment *epoch.Amendment) bool {
+	return lapseOf(amendment.Serial) < a.retracted[digestOf(amendment.Terms)]
+}
+
+// digestOf can be short: only the operators could make two collide, and that would only cost them a new draft.
+func digestOf(terms epoch.Terms) uint64 {
+	digest := sha256.Sum256((&epoch.Amendment{Terms: terms}).Append(nil))
+	return binary.BigEndian.Uint64(digest[:])
 }
 
 // dropProposalWith drops the proposed change, if it contains any of the named amendments and has not started.

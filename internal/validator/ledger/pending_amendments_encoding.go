@@ -27,6 +27,7 @@ func (e encoder) pendingAmendments(a *pendingAmendments) {
 	e.times(a.rotated)
 	e.listsOfTimes(a.keysLapse)
 	e.times(a.answerable)
+	e.times(a.retracted)
 	switch {
 	case a.Change == nil:
 		e.number(noChange)
@@ -76,7 +77,7 @@ func (d *decoder) pendingAmendments() *pendingAmendments {
 	for i := range a.serials {
 		a.serials[i] = d.number()
 	}
-	a.spent, a.rotated, a.keysLapse, a.answerable = d.times(), d.times(), d.listsOfTimes(), d.times()
+	a.spent, a.rotated, a.keysLapse, a.answerable, a.retracted = d.times(), d.times(), d.listsOfTimes(), d.times(), d.times()
 	switch d.number() {
 	case noChange:
 		return a

@@ -281,6 +281,48 @@ func TestAChangeCanBeRetractedUntilItStartsAndNeverComesBack(t *testing.T) {
 	}
 }
 
+func TestARetractionTakesBackEveryEarlierDraftOfTheSameTermsAndNoOther(t *testing.T) {
+	const start, retractedAt = 1000, 61_000
+	for _, kind := range []struct{ same, other epoch.Terms }{
+		{&epoch.SetStakes{Stakes: []epoch.Stake{{Amount: 99}}}, &epoch.SetStakes{Stakes: []epoch.Stake{{Amount: 98}}}},
+		{&epoch.Upgrade{Version: 2, Parameters: genesis.DefaultParameters()}, &epoch.Upgrade{Version: 3, Parameters: genesis.DefaultParameters()}},
+	} {
+		for _, draft := range []struct {
+			terms  epoch.Terms
+			serial uint64
+			want   instruction.Outcome
+		}{
+			{kind.same, retractedAt - 1, instruction.AmendmentRefused},
+			{kind.same, retractedAt, instruction.Settled}, // An upgrade's serial is the time of the newest block.
+			{kind.other, retractedAt - 1, instruction.Settled},
+		} {
+			c := newCouncil(t, 4)
+			madeAt := func(serial uint64, terms epoch.Terms) instruction.Instruction {
+				c.serial = serial - 1
+				return c.approved(terms, 0, 1)
+			}
+			c.expect(instruction.Settled, madeAt(start, kind.same))
+			c.now = retractedAt
+			c.expect(instruction.Settled, retraction(start))
+			c.now = lapseOf(retractedAt-1) - 1
+			c.serial = uint64(c.now)
+			c.expect(instruction.Settled, c.rotate(1)) // That clears out what has lapsed.
+			c.expect(draft.want, madeAt(draft.serial, draft.terms))
+		}
+	}
+}
+
+func TestAListThatASuspensionRetractedDoesNotComeBackByAnotherDraft(t *testing.T) {
+	c := newCouncil(t, 4)
+	list := &epoch.SetOperators{Operators: []epoch.Operator{{Member: 2, Key: genesis.Key(ledgertest.Key(2, 0))}}, Threshold: 1}
+	first, twin := c.approved(list, 0, 1), c.approved(list, 0, 1)
+	c.expect(instruction.Settled, first)
+	c.expect(instruction.Settled, instruction.Instruction{Kind: instruction.Suspend, Subject: 2})
+	c.expect(instruction.Settled, instruction.Instruction{Kind: instruction.Reinstate, Subject: 2})
+	c.expect(instruction.AmendmentRefused, twin)
+	c.expect(instruction.Settled, c.approved(list, 0, 1))
+}
+
 func TestAChangeThatIsNotReadyHoldsUpNoOther(t *testing.T) {
 	c := newCouncil(t, 4)
 	c.expect(instruction.Settled, c.upgrade())

@@ -30,6 +30,9 @@ type PendingAmendments struct {
 	serials [3][]uint64
 	// upgradedAt is when the last upgrade started.
 	upgradedAt uint64
+	// retracted has the terms of all that was retracted, each with the time of that for a serial. now is the block's time.
+	retracted []*epoch.Amendment
+	now       int64
 	// everAccepted has all of validators' new keys, retracted or not.
 	everAccepted []*epoch.Amendment
 	// proposedAt is when the last change was proposed, and age is the number of blocks since.
@@ -99,6 +102,7 @@ func (n *Ledger) Before(starts uint32, retires bool) *Ledger {
 func (n *Ledger) followHeader(now int64) {
 	a := &n.Amendments
 	a.fullAt, a.keysFullAt, a.replacedAt, a.checks = maps.Clone(a.fullAt), maps.Clone(a.keysFullAt), maps.Clone(a.replacedAt), map[bool]int{}
+	a.now = now
 	if a.retires && a.started {
 		a.replacedAt[uint64(a.Next.Number)] = now
 		a.Epoch, a.Next, a.change, a.started = a.Next, nil, nil, false
@@ -232,7 +236,7 @@ func (n *Ledger) screen(sender uint64, amendment *epoch.Amendment) instruction.O
 		if track(amendment) == upgrade {
 			last = max(last, n.Amendments.upgradedAt)
 		}
-		refused = instruction.IsPetitioner(sender) || isNew && amendment.Serial <= last || newcomers(amendment) > 32
+		refused = instruction.IsPetitioner(sender) || isNew && (amendment.Serial <= last || n.Amendments.wasRetractedAfter(amendment)) || newcomers(amendment) > 32
 		noRoom = isNew && (len(n.Amendments.inTrack(track(amendment))) == map[int]int{table: 16, upgrade: 1}[track(amendment)] ||
 			track(amendment) == table && newcomers(n.Amendments.Waiting...)+newcomers(amendment) > 32)
 		keyTaken = !n.inGoodStanding(amendment)
@@ -287,8 +291,21 @@ func (a *PendingAmendments) retract(serial uint64) instruction.Outcome {
 	if len(named) == 0 {
 		return instruction.NothingToRetract
 	}
-	a.withdraw(named)
+	a.takeBack(named...)
 	return instruction.Settled
+}
+
+func (a *PendingAmendments) takeBack(named ...*epoch.Amendment) {
+	for _, amendment := range named {
+		a.retracted = append(slices.Clip(a.retracted), &epoch.Amendment{Terms: amendment.Terms, Serial: uint64(a.now)})
+	}
+	a.withdraw(named)
+}
+
+func (a *PendingAmendments) wasRetractedAfter(amendment *epoch.Amendment) bool {
+	return slices.ContainsFunc(a.retracted, func(old *epoch.Amendment) bool {
+		return old.Serial > amendment.Serial && old.SameAs(&epoch.Amendment{Terms: amendment.Terms, Serial: old.Serial})
+	})
 }
 
 func (a *PendingAmendments) withdraw(named []*epoch.Amendment) {

@@ -91,7 +91,7 @@ func (n *Ledger) retractReplacedKeys() {
 		if list, is := amendment.Terms.(*epoch.SetOperators); is {
 			for _, named := range list.Operators {
 				if sitting, _ := a.base().Operator(named.Member); named.Key != sitting.Key && instruction.Key(named.Key) != n.Members[named.Member].Key {
-					a.withdraw([]*epoch.Amendment{amendment})
+					a.takeBack(amendment)
 				}
 			}
 		}
@@ -111,9 +111,9 @@ func (n *Ledger) suspend(id uint64) instruction.Outcome {
 	member := n.Members[id]
 	member.Suspended = true
 	n.Members[id] = member
-	a.withdraw(only(a.Waiting, func(amendment *epoch.Amendment) bool {
+	a.takeBack(only(a.Waiting, func(amendment *epoch.Amendment) bool {
 		terms, is := amendment.Terms.(*epoch.SetOperators)
 		return is && slices.ContainsFunc(terms.Operators, func(operator epoch.Operator) bool { return operator.Member == id })
-	}))
+	})...)
 	return instruction.Settled
 }
