@@ -13,7 +13,8 @@ import (
 // OpenTrades lists the trades that a final block left open. It has no proof, but credible nodes agree on it.
 type OpenTrades struct {
 	Height uint64
-	// Trades are oldest first.
+	// Trades are oldest first. If the member has instructed both sides of a matched trade, they follow each other, the
+	// deliverer's first.
 	Trades []OpenTrade
 }
 

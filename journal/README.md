@@ -260,7 +260,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [153](bug-153-twin-behind-a-replaced-key.md) | a draft was called rejected or expired, though its twin had settled | mended |
 | [154](bug-154-twin-behind-a-reused-ref.md) | a twin that had settled was called another instruction, once its ref had been used again | mended |
 | [155](bug-155-backup-amid-a-gap.md) | an archive passed over a backup's blocks if they lay in the middle of its gap | mended |
-| [156](bug-156-a-hold-waited-for-other-trades.md) | a hold waited for every request before it about other trades, and its trade settled meanwhile | **open** |
+| [156](bug-156-a-hold-waited-for-other-trades.md) | a hold waited for every request before it about other trades, and its trade settled meanwhile | mended |
 | [157](bug-157-a-running-client-believed-a-namesake.md) | a client that learned of a shared name while it ran still believed a validator of that name as its own | mended |
 | [158](bug-158-an-uncovered-trade-stayed-due.md) | a trade that nothing could cover stayed due, and a payment between others failed | mended |
 | [159](bug-159-a-parts-claim-keeps-all-the-cash.md) | a part worth 10 kept a buyer's million from its payments | mended |

@@ -217,6 +217,7 @@ func (g *Gateway) turn(ctx context.Context) (trouble, err error) {
 	if err != nil {
 		return trouble, err
 	}
+	g.lookUpTrades(ctx)
 	g.send(ctx)
 	g.askForStatement(ctx)
 	return trouble, g.folders.claim(g.Progress.Read)

@@ -19,7 +19,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022/messagetest"
 	"github.com/tidewater-clearing/tidewater/internal/must"
-	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -255,16 +254,63 @@ func TestReleasingAndThenHoldingManyEqualDeliveriesBetweenOwnAccountsTakesFewRou
 	o.expectFewRoundsToReleaseAndHold(trades)
 }
 
-// Each release waits for the hold before it, which may be of its other side for all that the gateway knows.
 func TestReleasingAndThenHoldingBothSidesOfManyEqualTradesTakesFewRounds(t *testing.T) {
-	if openbug.Fails(t, 156, "rounds for 8 trades") {
-		return
-	}
 	o := inMemory(t)
 	deliver, receive := o.ownTrade("true")
 	trades := strings.Split("STUVWXYZ", "")
 	o.instructOwnSides(trades, deliver, receive)
 	o.expectFewRoundsToReleaseAndHold(trades)
+}
+
+// The trades are free, and lack only bonds. Those come after the few blocks that one trade's requests need.
+func TestNoTradeSettlesWhileItsHoldWaitsForRequestsAboutEqualTrades(t *testing.T) {
+	for _, age := range []string{"older than the gateway", "open", "in the same burst"} {
+		t.Run(age, func(t *testing.T) {
+			o := inMemory(t)
+			deliver, receive := o.ownTrade("false")
+			trades := strings.Split("KLMNOPQRSTUVWXYZ", "")
+			for i, id := range trades {
+				o.send("0"+id, messagetest.Change(t, [][]byte{deliver, receive}[i%2], "<TxId>.<", "<TxId>"+id+"<", "500.00", "5000"))
+			}
+			if age != "in the same burst" {
+				o.settle()
+			}
+			if age == "older than the gateway" {
+				o.root, o.received = "afresh", nil
+				o.restart()
+				o.settle()
+			}
+			for _, id := range trades {
+				o.send(id+"1", o.request(hold, id, "true<", "false<"))
+				o.send(id+"2", o.request(hold, id))
+			}
+			for range 6 {
+				o.turn()
+				o.turn()
+				o.step()
+			}
+			o.offer(o.gift("G", 1000))
+			o.settle()
+			if got := o.summary(); strings.Contains(got, "sese.025.0") || strings.Count(got, "sese.025") > 1 || o.listings > 2 {
+				t.Errorf("after %d listings it has replied\n%s", o.listings, got)
+			}
+		})
+	}
+}
+
+// The deliveries come first, so W matches Y and X matches Z.
+func TestAReleaseWaitsForTheHoldOfItsOwnOtherSideAmongEqualOnes(t *testing.T) {
+	for held, released := range map[string]string{"W": "Y", "Y": "W", "X": "Z", "Z": "X"} {
+		o := inMemory(t)
+		deliver, receive := o.ownTrade("true")
+		for i, id := range strings.Split("WXYZ", "") {
+			o.instructOwnSides([]string{id}, [][]byte{deliver, receive}[i/2])
+		}
+		o.send("a", o.request(hold, held, "true<", "false<"))
+		o.send("b", o.request(hold, held))
+		o.send("c", o.request(hold, released, "true<", "false<"))
+		o.expectHeldUntil(held)
+	}
 }
 
 func TestBothSidesOfATradeBetweenOwnAccountsAreSentAtOnce(t *testing.T) {

@@ -41,8 +41,9 @@ type network struct {
 	oldestStamp int64
 	// horizon is how far back the nodes in reach remember refs.
 	horizon time.Time
-	// unlisted are left out of the open trades, as one side of a matched trade between a member's own accounts is.
+	// unlisted are left out of the open trades, so that their terms stay unknown. listings counts the calls for those.
 	unlisted []string
+	listings int
 }
 
 type block struct {
@@ -166,12 +167,11 @@ func (n *network) Uses(_ context.Context, signer instruction.Signer, refs []stri
 	return uses, nil
 }
 
-// OpenTrades lists only what a gateway has sent.
 func (n *network) OpenTrades(_ context.Context, signer instruction.Signer, _ *uint64) (open client.OpenTrades, _ error) {
-	for ref := range n.terms {
-		r := n.newest(func(in *instruction.Instruction) bool { return in.Sender() == signer.Member && in.Ref == ref })
-		if r != nil && !r.Outcome.Ended() && !slices.Contains(n.unlisted, ref) {
-			open.Trades = append(open.Trades, client.OpenTrade{Instruction: r.Instruction, Step: r.Outcome})
+	n.listings++
+	for _, trade := range n.ledger.OpenTrades(signer.Member) {
+		if in := must.Get(instruction.DecodeBody(trade.Body)); !slices.Contains(n.unlisted, in.Ref) {
+			open.Trades = append(open.Trades, client.OpenTrade{Instruction: in, Step: trade.Step})
 		}
 	}
 	return open, nil

@@ -58,29 +58,31 @@ func (g *Gateway) withoutReceipt() (count int) {
 // way at once may reach the ledger in either order. So an instruction waits for the receipt of any earlier instruction
 // about the same trade: see precedence.
 func (g *Gateway) send(ctx context.Context) {
-	ahead, lookUp := newPrecedence(), false
 	var due []*entry
 	var signed []*instruction.Instruction
-	for _, e := range g.unanswered {
-		about := g.subjectOf(e)
-		if e.sending == nil && !ahead.holdsUp(about) {
+	for e, ahead := range g.unsent {
+		if !ahead.holdsUp(g.subjectOf(e)) {
 			in := *e.instruction()
 			in.Signatures = nil // It is signed afresh, since the member may have replaced its key. The terms stay the same.
 			due, signed = append(due, e), append(signed, &in)
-		}
-		if e.sending == nil && ahead.otherSideHoldsUp(about) {
-			lookUp = true
-		}
-		if !e.sending.hasReceipt() {
-			ahead.add(about)
 		}
 	}
 	instruction.SignTogether(g.chainID, g.Signer, signed...)
 	for i, e := range due {
 		e.sending = g.submit(ctx, signed[i])
 	}
-	if lookUp {
-		g.lookUpOldTrades(ctx)
+}
+
+// unsent yields each entry that the client has not been given, with those before it that have no receipt yet.
+func (g *Gateway) unsent(yield func(*entry, *precedence) bool) {
+	ahead := newPrecedence()
+	for _, e := range g.unanswered {
+		if e.sending == nil && !yield(e, ahead) {
+			return
+		}
+		if !e.sending.hasReceipt() {
+			ahead.add(g.subjectOf(e))
+		}
 	}
 }
 

@@ -84,9 +84,8 @@ type entry struct {
 	// Neither is saved.
 	decoded *instruction.Instruction
 	sending *sending
-	// listed is a request's trade as nodes have listed it, or the zero Instruction if they have not. It is nil until they
-	// have been asked, and is not saved either.
-	listed atomic.Pointer[instruction.Instruction]
+	// listed is a request's trade as nodes have listed it. It is nil until they have been asked, and is not saved either.
+	listed atomic.Pointer[listedSide]
 }
 
 func (e *entry) answered() bool { return e.Outcome != 0 || e.Rejected }
