@@ -28,9 +28,6 @@ func Main(m *testing.M, main func()) {
 	os.Exit(m.Run())
 }
 
-// KeepTesting makes the test binary run tests again, and not the program, whenever this test starts it.
-func KeepTesting(t *testing.T) { t.Setenv(asProgram, "") }
-
 // A Program is the path of an executable.
 type Program string
 

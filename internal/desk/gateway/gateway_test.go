@@ -262,7 +262,8 @@ func TestReleasingAndThenHoldingBothSidesOfManyEqualTradesTakesFewRounds(t *test
 	o.expectFewRoundsToReleaseAndHold(trades)
 }
 
-// The trades are free, and lack only bonds. Those come after the few blocks that one trade's requests need.
+// The trades are free, and lack only bonds. Those come, as the only confirmation, after the few blocks that one
+// trade's requests need.
 func TestNoTradeSettlesWhileItsHoldWaitsForRequestsAboutEqualTrades(t *testing.T) {
 	for _, age := range []string{"older than the gateway", "open", "in the same burst"} {
 		t.Run(age, func(t *testing.T) {
@@ -270,7 +271,7 @@ func TestNoTradeSettlesWhileItsHoldWaitsForRequestsAboutEqualTrades(t *testing.T
 			deliver, receive := o.ownTrade("false")
 			trades := strings.Split("KLMNOPQRSTUVWXYZ", "")
 			for i, id := range trades {
-				o.send("0"+id, messagetest.Change(t, [][]byte{deliver, receive}[i%2], "<TxId>.<", "<TxId>"+id+"<", "500.00", "5000"))
+				o.send("0"+id, messagetest.Change(t, [][]byte{deliver, receive}[i%2], "<TxId>.<", "<TxId>"+id+"<", "500.00", "1100"))
 			}
 			if age != "in the same burst" {
 				o.settle()
@@ -289,9 +290,9 @@ func TestNoTradeSettlesWhileItsHoldWaitsForRequestsAboutEqualTrades(t *testing.T
 				o.turn()
 				o.step()
 			}
-			o.offer(o.gift("G", 1000))
+			o.offer(o.gift("G", 100))
 			o.settle()
-			if got := o.summary(); strings.Contains(got, "sese.025.0") || strings.Count(got, "sese.025") > 1 || o.listings > 2 {
+			if got := o.summary(); strings.Count(got, "sese.025") != 1 || o.listings > 2 {
 				t.Errorf("after %d listings it has replied\n%s", o.listings, got)
 			}
 		})
