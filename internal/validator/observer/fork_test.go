@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -93,12 +95,19 @@ func (w *world) outlast(a *archive, electorate chain.Electorate) {
 	a.headers, a.seal, a.handovers = append(a.headers, header), w.Certify(header.Statement(chain.Seal)), nil
 }
 
-// A longLived archive never finishes listing all its handovers, as after some years. It is no fault to ask: the client
-// that forwards an observer's instructions does so when it finds no relay.
-type longLived struct{ archive }
+// A longLived archive never finishes listing all its handovers, as after some years. It notes whether the observer itself
+// has asked for them, which it does on a connection for one call. The client that forwards the observer's instructions
+// keeps its connections, and may ask when it finds no relay.
+type longLived struct {
+	archive
+	askedForAll *atomic.Bool
+}
 
 func (l longLived) ListHandovers(ctx context.Context, request *v1.ListHandoversRequest) (*v1.ListHandoversResponse, error) {
 	if request.AfterEpoch == 0 {
+		if call, _ := connect.CallInfoForHandlerContext(ctx); call.RequestHeader().Get("Connection") == "close" {
+			l.askedForAll.Store(true)
+		}
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
@@ -108,14 +117,14 @@ func (l longLived) ListHandovers(ctx context.Context, request *v1.ListHandoversR
 // The chains share ten handovers. Then the other makes one more, and the observer's makes three.
 func TestAnObserverFindsARivalHandoverWithoutListingAllThatCameBefore(t *testing.T) {
 	w := newWorld(t, 2)
-	other := longLived{w.archiveOf(w.makeChain(forgery{}), "unused-", 1)}
+	other := longLived{w.archiveOf(w.makeChain(forgery{}), "unused-", 1), new(atomic.Bool)}
 	for i := range uint64(13) {
 		if i == 10 {
 			other.handovers = append(w.History.Handovers(0, 10), w.Handover(w.Propose(w.Rotate(0, "rival")), 100))
 		}
 		w.Change(20+2*i, w.Rotate(0, fmt.Sprint("successor-", i)))
 	}
-	if status := w.await(w.start(other, other), hasHalted); status.Fork == nil {
-		t.Errorf("it has no proof to pass on: %s", status.Reason())
+	if status := w.await(w.start(other, other), hasHalted); status.Fork == nil || other.askedForAll.Load() {
+		t.Errorf("it has asked for all handovers: %t; %s", other.askedForAll.Load(), status.Reason())
 	}
 }
