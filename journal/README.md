@@ -319,6 +319,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [212](bug-212-junk-raises-every-relays-odds.md) | junk raises every relay's odds, and one round of submissions then overruns the window | **open** |
 | [213](bug-213-a-fed-backlog-of-retries.md) | a member that keeps feeding retries holds up a stranger's funded trades | **open** |
 | [214](bug-214-held-back-until-it-lapsed.md) | in a backlog, covered trades were held back until they lapsed, with no try | mended |
+| [215](bug-215-a-sound-sector-cut-off.md) | a read error that passed cut sound blocks off a bundle | mended |
+| [216](bug-216-the-spare-index-lost-places.md) | a bundle's spare index lost places | mended |
 
 | What no design can mend | |
 |---|---|

@@ -8,6 +8,6 @@
 
 **Fix.** A start renames them to end in `.aside`, and leaves empty files in their place. Their blocks are fetched again, as before.
 
-**Cost.** Nothing removes those files.
+**Cost.** Nothing reads or removes those files, since they may have the only copies. [The operator can](../docs/storage.md) put one back, or remove it.
 
-**Test.** `TestALastSegmentThatWasUnreadableForAWhileStopsNoLaterStart`
+**Test.** `TestALastSegmentThatWasUnreadableForAWhileStopsNoLaterStart`, `TestASegmentThatWasSetAsideCanBePutBack`

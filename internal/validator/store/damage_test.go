@@ -525,3 +525,106 @@ func TestAnOlderCopyOfADamagedBlockIsReadOnlyIfItsChildNamesIt(t *testing.T) {
 		}
 	}
 }
+
+// A flakyDisk fails some reads of the bundles' files, and as Linux does, a write to the end of a file that it can't read.
+type flakyDisk struct {
+	*disk.Memory
+	fails func(path string, atEnd bool) bool
+}
+
+type flakyFile struct {
+	disk.File
+	fails func(atEnd bool) bool
+}
+
+func (d *flakyDisk) Open(path string) (disk.File, error) {
+	file, err := d.Memory.Open(path)
+	if err == nil && d.fails != nil && strings.HasPrefix(path, "data/repaired/") {
+		file = flakyFile{file, func(atEnd bool) bool { return d.fails(path, atEnd) }}
+	}
+	return file, err
+}
+
+func (f flakyFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if f.fails(offset == f.Size()-1) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
+func (f flakyFile) Write(data []byte) (int, error) {
+	if f.Size()%4096 != 0 && f.fails(false) {
+		return 0, syscall.EIO
+	}
+	return f.File.Write(data)
+}
+
+// Each repair meets other errors. The torn block hides the later ones from anything but an index.
+func TestNoRepairAmidReadErrorsThatPassCostsABlock(t *testing.T) {
+	const path = "data/repaired/0000000000000001"
+	type errorsAt = func(name string, atEnd bool) bool
+	blocks := func(name string, _ bool) bool { return name == path }
+	index := func(name string, _ bool) bool { return name == path+indexSuffix }
+	for name, repairs := range map[string][]errorsAt{
+		"the blocks":               {blocks, blocks, nil},
+		"the index's last byte":    {func(name string, atEnd bool) bool { return name == path+indexSuffix && atEnd }},
+		"the index, and then more": {index, index, func(name string, _ bool) bool { return name != path }, nil},
+		"everything":               slices.Repeat([]errorsAt{func(string, bool) bool { return true }}, 3),
+	} {
+		t.Run(name, func(t *testing.T) {
+			files := &flakyDisk{Memory: disk.NewMemory()}
+			s := open(t, files, archive)
+			must.Succeed(t, errors.Join(s.LeaveGapTo(20+uint64(len(repairs))), s.Repair(sample(1))))
+			must.Get(must.Get(files.Open(path)).Write([]byte("torn")))
+			for i, fails := range append(make([]errorsAt, 19), repairs...) {
+				files.fails = fails
+				must.Succeed(t, s.Repair(sample(2+uint64(i))))
+			}
+			files.fails = nil
+			expectGaps(t, scrub(s))
+			checkAll(t, restart(t, files.Memory))
+		})
+	}
+}
+
+func TestABundlesSequelsHaveTheNewestCopiesAndArePrunedWithIt(t *testing.T) {
+	files, options := &flakyDisk{Memory: disk.NewMemory()}, Options{KeepHeights: 20, SegmentSize: 8 << 10}
+	s := open(t, files, options)
+	forged, batches, outcomes := sample(1)
+	forged.Parent, forged.Finality.Headers[0].Parent = chain.Hash{1}, chain.Hash{1}
+	must.Succeed(t, errors.Join(s.LeaveGapTo(1), s.Repair(forged, batches, outcomes)))
+	files.fails = func(string, bool) bool { return true }
+	must.Succeed(t, s.Repair(forged, batches, outcomes))
+	files.fails = nil
+	must.Succeed(t, errors.Join(s.Repair(sample(1)), check(s, 1)))
+	must.Succeed(t, errors.Join(grow(s, 400), checkpoint(s, 380, nil), checkpoint(s, 390, nil), s.Close()))
+	open(t, files, options)
+	if left := must.Get(files.List("data/repaired")); len(left) > 0 {
+		t.Errorf("%v are left", left)
+	}
+}
+
+// docs/storage.md tells operators to do this if no other node has those blocks.
+func TestASegmentThatWasSetAsideCanBePutBack(t *testing.T) {
+	files := &patchyDisk{Memory: disk.NewMemory()}
+	s := open(t, files, archive)
+	must.Succeed(t, errors.Join(grow(s, 200), checkpoint(s, 200, nil), s.Close()))
+	files.failing = s.path(segmentFolder, s.tail.segment)
+	last := files.failing
+	if s = open(t, files, archive); s.Height() == 200 {
+		t.Fatal("the last segment has no block")
+	}
+	must.Succeed(t, errors.Join(s.LeaveGapTo(200), s.Close())) // as its checkpoint has it do
+	files.failing = ""
+	for _, path := range files.Paths() {
+		if strings.HasPrefix(path, "data/chain/") && path > last+asideSuffix {
+			must.Succeed(t, files.Remove(path))
+		}
+	}
+	must.Succeed(t, files.Rename(last+asideSuffix, last))
+	if s = open(t, files, archive); s.Height() != 200 {
+		t.Errorf("height %d", s.Height())
+	}
+	expectGaps(t, scrub(s))
+	checkAll(t, s)
+}
