@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
@@ -164,6 +165,35 @@ func TestAHeightThatATableMadeUpJustAsItRetiredIsNotTaken(t *testing.T) {
 	c.mutex.Unlock()
 	if c.noteProof(&forged); c.floorNow() >= forged.Height {
 		t.Errorf("it now believes no answer from below height %d", c.floorNow())
+	}
+}
+
+// The client hears first from a table that is about to retire, and then the chain stands still at the handover.
+func TestABlockThatARetiredTableMadeUpIsForgottenWithItsHeight(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, 1)
+	stop := network.Run(testInterval)
+	c := warmClient(t, network, nodesOf(network))
+	forged := *must.Get(c.Final(testContext(t)))
+	forged.Height, forged.Time = 1<<40, 1<<50
+	stop()
+	c.mutex.Lock()
+	c.advance(&forged, c.now())
+	c.mutex.Unlock()
+	network.StartChange(network.Ordered(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 0, Amount: 2}}}))
+	for network.History.Latest().Number == 0 {
+		network.Step()
+	}
+	network.Step() // The handover's block becomes final.
+	eventually(t, "it drops the height", func() bool { return c.floorNow() < forged.Height && len(c.workingRelays()) > 0 })
+	c.mutex.Lock()
+	if later := c.now().Add(time.Hour); !c.isOverdue(later.UnixMilli()-1, later) {
+		t.Error("it would send what has expired, going by the forged block's time")
+	}
+	c.mutex.Unlock()
+	defer network.Run(100 * time.Millisecond)()
+	if newest := must.Get(c.Final(testContext(t))); newest.Height == forged.Height {
+		t.Error("it gives the forged block")
 	}
 }
 

@@ -129,12 +129,19 @@ func (c *Client) Final(ctx context.Context) (*receipt.Block, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := c.awaitFinal(ctx, max(known, 1)); err != nil {
-		return nil, err
+	for height := max(known, 1); ; {
+		if _, err := c.awaitFinal(ctx, height); err != nil {
+			return nil, err
+		}
+		c.mutex.Lock()
+		c.followTable(c.now())
+		newest := c.newest
+		height = c.final + 1 // If a handover has disowned the newest block, it takes another.
+		c.mutex.Unlock()
+		if newest != nil {
+			return newest, nil
+		}
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.newest, nil
 }
 
 // knownFinal returns the height of the newest block that the client has seen final. A proof doesn't show that there is

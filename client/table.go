@@ -148,7 +148,7 @@ func (c *Client) followTable(now time.Time) {
 	}
 	c.table = latestTable(c.receipts)
 	if c.finalEpoch < c.table.Number && c.final > c.table.since {
-		c.final = c.table.since // Only a retired table has signed for the height that we believed, so it may be forged.
+		c.final, c.newest = c.table.since, nil // Only a retired table has signed the block that we believed, so it may be forged.
 		c.leapedTo = min(c.leapedTo, c.final)
 	}
 	if c.shownEpoch < c.table.Number {

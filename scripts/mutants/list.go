@@ -225,6 +225,8 @@ var mutants = []mutant{
 		` || last.endsUnreadable()`, ``, []string{store}},
 	{"an index that a read error has cut short is written afresh", store + "/bundle.go",
 		`if !sound || last.`, `if !sound && false || last.`, []string{store}},
+	{"the client keeps a block that a retired table made up", "client/table.go",
+		`c.final, c.newest = c.table.since, nil`, `c.final = c.table.since`, []string{client}},
 	{"a bundle's index is made again from what could be read", store + "/bundle.go",
 		`found.unreadable = source.Failed`, ``, []string{store}},
 	{"an archive indexes blocks that may be false", replica + "/archived_refs.go",
