@@ -322,6 +322,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [215](bug-215-a-sound-sector-cut-off.md) | a read error that passed cut sound blocks off a bundle | mended |
 | [216](bug-216-the-spare-index-lost-places.md) | a bundle's spare index lost places | mended |
 | [217](bug-217-a-forged-block-outlived-its-height.md) | the Go client kept a block that a retired table had made up | mended |
+| [218](bug-218-a-fork-missed-on-slow-calls.md) | an observer took a fork for a lie if calls were slow | mended |
 
 | What no design can mend | |
 |---|---|

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -69,25 +70,54 @@ func (o *Observer) latestHandover() chain.Lineage {
 // findRival returns the fork that the first rival handover at an address shows if its seal is true, or nil.
 //
 // Years of handovers would take too long to list. So it starts with the latest, and goes twice as far back each time, until
-// it comes to one that the two chains share.
-func (o *Observer) findRival(ctx context.Context, address string) (fork *chain.Fork) {
-	ctx, cancel := context.WithTimeout(ctx, handoverTime)
-	defer cancel()
-	history, shared := o.history.Fork(), false
-	for after, back := history.Latest().Number, uint32(1); after > 0 && !shared && fork == nil; back *= 2 {
+// it comes to one that the two chains share. That may take a dozen calls, so it doesn't wait for one that is slow.
+func (o *Observer) findRival(ctx context.Context, address string) *chain.Fork {
+	ctx, end := context.WithTimeout(ctx, handoverTime)
+	defer end()
+	var calls sync.WaitGroup
+	var rival atomic.Pointer[chain.Fork]
+	history, goBack := o.history.Fork(), true
+	for after, back := history.Latest().Number, uint32(1); after > 0 && goBack && ctx.Err() == nil; back *= 2 {
 		after -= min(after, back)
-		err := listHandovers(ctx, address, after, func(handover *epoch.Handover) error {
-			err := history.Extend(handover)
-			if shared = shared || err == nil; errors.Is(err, epoch.ErrConflict) {
-				fork = history.ForkWith(handover)
+		tooRecent := make(chan bool, 1)
+		calls.Go(func() {
+			fork, err := rivalAfter(ctx, history, address, after)
+			if err == nil {
+				rival.CompareAndSwap(nil, fork)
+				end()
 			}
-			return err
+			tooRecent <- errors.Is(err, epoch.ErrOtherBase)
 		})
-		if err != nil && !errors.Is(err, epoch.ErrOtherBase) {
-			break
+		select {
+		case goBack = <-tooRecent:
+		case <-time.After(rivalStagger):
 		}
 	}
-	return fork
+	calls.Wait()
+	return rival.Load()
+}
+
+// rivalAfter returns the fork that the first rival among an address's handovers after an epoch shows, or nil if it has
+// none. The error is ErrOtherBase if the chains may have parted earlier. It checks no signature, and adds nothing to the history.
+func rivalAfter(ctx context.Context, history *epoch.History, address string, after uint32) (fork *chain.Fork, _ error) {
+	shared, errEnough := false, errors.New("no later handover matters")
+	err := listHandovers(ctx, address, after, func(handover *epoch.Handover) error {
+		if handover.Change.Base == history.Latest().ID {
+			return errEnough
+		}
+		err := history.Extend(handover)
+		if shared = shared || err == nil; errors.Is(err, epoch.ErrConflict) {
+			fork, err = history.ForkWith(handover), errEnough
+		}
+		return err
+	})
+	switch {
+	case errors.Is(err, errEnough):
+		return fork, nil
+	case err == nil && !shared:
+		return nil, epoch.ErrOtherBase
+	}
+	return nil, err
 }
 
 // haltFor is raiseAlarm for a proof that has been verified.

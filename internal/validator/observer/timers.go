@@ -9,6 +9,8 @@ const (
 	// handoverTime is how long a validator has to send the handovers that are lacking. What has come by then is kept.
 	// A survey ends once it has had no news for that long.
 	handoverTime = 5 * time.Second
+	// rivalStagger is how long the search for a rival handover waits for one call, before it makes the next as well.
+	rivalStagger = 200 * time.Millisecond
 	// ancestryTime is how long one relay may keep the others waiting while it sends old headers. Whole pages are kept.
 	ancestryTime = 5 * time.Second
 	// showTime is how long relays have to take the proof of a fork.
