@@ -41,7 +41,8 @@ func (v *validator) watchClock(ctx context.Context) error {
 // withClock adds what is wrong with the node's clock to its status. A node that is catching up, or sees a stall, has no
 // new block to compare its clock with.
 func (f *front) withClock(status api.Status) api.Status {
-	if gap := f.clock.Gap(); gap != "" && (status.Condition == api.Healthy || status.Condition == api.Emergency) {
+	following := status.Condition == api.Healthy || status.Condition == api.Emergency || status.Condition == api.Repairing
+	if gap := f.clock.Gap(); gap != "" && following {
 		status.Condition, status.Reason = api.WrongClock, gap+"; "+status.Reason
 	}
 	status.Reason = strings.Trim(strings.Trim(status.Reason, "; ")+"; "+f.clock.Jump(), "; ")

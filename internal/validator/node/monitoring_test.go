@@ -205,6 +205,24 @@ func TestAnArchiveThatHasBecomeALeafIsNeverHealthy(t *testing.T) {
 	}
 }
 
+// The guide has both machines say that it is an archive.
+func TestALeafWhoseArchiveIsOnAnotherMachineIsNeverHealthy(t *testing.T) {
+	n := startNetwork(t, 9)
+	v, stakes := n.validators[0], []epoch.Stake{{Validator: 0, Amount: 1}}
+	for _, other := range n.validators[1:] {
+		stakes = append(stakes, epoch.Stake{Validator: stake.Index(other.number), Amount: 100})
+	}
+	n.amend(&epoch.SetStakes{Stakes: stakes})
+	v.awaitEpoch(1)
+	v.awaitVoting(n.transfer("after the change").Height + 2)
+	v.stop()
+	v.moveLedgerNode()
+	v.start()
+	if got := v.awaitHealth("healthy", "repairing"); got != "repairing" {
+		t.Errorf("it is %s", got)
+	}
+}
+
 // Only the ledger node's own configuration says that it is an archive.
 func TestAValidatorIsNotHealthyWithoutALedgerNodeOnAnotherMachine(t *testing.T) {
 	n := startNetwork(t, 4)
