@@ -321,7 +321,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [214](bug-214-held-back-until-it-lapsed.md) | in a backlog, covered trades were held back until they lapsed, with no try | mended |
 | [215](bug-215-a-sound-sector-cut-off.md) | a read error that passed cut sound blocks off a bundle | mended |
 | [216](bug-216-the-spare-index-lost-places.md) | a bundle's spare index lost places | mended |
-| [217](bug-217-a-forged-block-outlived-its-height.md) | the Go client kept a block that a retired table had made up | mended |
+| [217](bug-217-a-forged-block-outlived-its-height.md) | the clients kept a block that a retired table had made up | mended |
 | [218](bug-218-a-fork-missed-on-slow-calls.md) | an observer took a fork for a lie if calls were slow | mended |
 | [219](bug-219-a-repair-hid-a-wrong-clock.md) | an archive that was repairing did not report its wrong clock | mended |
 

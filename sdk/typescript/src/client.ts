@@ -151,8 +151,8 @@ export class Client {
   private readonly addresses?: string;
   private linedUpFor = -1;
   private searchedAt = -Infinity;
-  /** The latest time that awaitTime has proved, how often it has asked, and when it last did. */
-  private chainTimeMs = 0n;
+  /** The latest time that awaitTime has proved, with the last epoch that was known then, how often it has asked, and when it last did. */
+  private provenTime = { timeMs: 0n, epoch: 0 };
   private timeAsks = 0;
   private askedTimeAt = -Infinity;
   private readonly post: Post;
@@ -242,13 +242,20 @@ export class Client {
     return new Search(this.line, this.trust, this.patienceMs, ask, signal, onStep).run();
   }
 
+  /** The chain's time, as far as it is proven. A handover voids that, since the table that it retires may have forged it. */
+  private get chainTimeMs(): bigint {
+    return this.provenTime.epoch === this.verifier.history.latest.epoch ? this.provenTime.timeMs : 0n;
+  }
+
   /** awaitTime returns once a final block is proven to be dated after a time. It asks one node after another, without waiting for a silent one. */
   private async awaitTime(timeMs: bigint, signal: AbortSignal): Promise<void> {
     const ask = async (node: string) => {
       const abort = AbortSignal.timeout(waitMs);
       const { blocks: [{ finality }] } = JSON.parse(await this.post(`${node}/tidewater.v1.DeskService/ListBlocks`, JSON.stringify({ mayBeBehind: true }), abort));
-      const block = await this.proven(node, abort, () => this.verifier.verifyBlock(fromBase64(finality)));
-      if (block.timeMs > this.chainTimeMs) this.chainTimeMs = block.timeMs;
+      await this.proven(node, abort, () => {
+        const block = this.verifier.verifyBlock(fromBase64(finality));
+        if (block.timeMs > this.chainTimeMs) this.provenTime = { timeMs: block.timeMs, epoch: this.verifier.history.latest.epoch };
+      });
     };
     while (this.chainTimeMs <= timeMs) {
       if (signal.aborted) throw new Undecided("it has expired by this clock, and was not sent, since no final block is dated that late yet");

@@ -91,6 +91,27 @@ test("a client asks the node whose receipt names a later table", async () => {
   assert.equal((await new Client({ genesis, nodes: ["https://node"], post }).submit({ ...instruction, signatures })).block.height, 99n);
 });
 
+test("a client forgets the time that a table has shown it, once that table has retired", async (t) => {
+  const { compact } = steps.find((step) => step.name === "a block of the table in force")!;
+  const [aware, unaware] = [new Verifier(genesis), new Verifier(genesis)];
+  aware.history.read(savedByGo);
+  const { instruction, block } = aware.verify(Buffer.from(compact!, "base64"));
+  const forging = t.mock.method(unaware, "verifyBlock", () => ({ ...block, timeMs: 1n << 50n }));
+  t.mock.method(Date, "now", () => Number(instruction.expiry) + 1);
+  const sent = new AbortController();
+  const post = async (url: string) => {
+    if (url.endsWith("/Submit")) sent.abort();
+    return JSON.stringify({ blocks: [{ finality: "" }] });
+  };
+  const client = new Client({ verifier: unaware, nodes: ["https://node"], post });
+  const expired = { ...instruction, signatures: instruction.signatures.map((signer) => ({ ...signer, signature: new Uint8Array(64) })) };
+  await assert.rejects(client.submit(expired, sent.signal));
+
+  forging.mock.restore();
+  unaware.history.read(savedByGo);
+  await assert.rejects(client.submit(expired, AbortSignal.abort()), /was not sent, since no final block is dated that late/);
+});
+
 /** A rotation gives validator 0 the keys that it has. */
 function rotation(): Uint8Array {
   const { voteKey, proofOfPossession, networkKey } = genesis.validators[0];
