@@ -93,7 +93,7 @@ func (c *claim) verify(block *receipt.Block) (err error) {
 // instruction becomes suspect, and a relay that held the only good copy has shown that it gets instructions into
 // blocks.
 func (c *Client) accept(answers []answer, claim claim, now time.Time) []answer {
-	if claim.receipt == nil {
+	if claim.receipt == nil || claim.item.answered.Load() {
 		return answers
 	}
 	c.lastInLedger = claim.item.encoded

@@ -42,3 +42,24 @@ func (s *senders) review() {
 func (s *senders) goesExpress(member uint64) bool {
 	return s.anyBusy && s.outstanding[member] < quietLimit
 }
+
+// partQuietMembers moves the quiet members' instructions to express submissions, out of others that no relay has. A file's
+// first submissions are formed before its member is known to be busy, and so are shared with whoever sent just then.
+func (c *Client) partQuietMembers() {
+	if !c.senders.anyBusy {
+		return
+	}
+	for _, s := range c.queue {
+		if s.route.express || s.parted || len(s.copies) > 0 || s.isReplicated || s.disputed {
+			continue
+		}
+		s.parted = !s.forming
+		for _, it := range s.items {
+			if !it.answered.Load() && !it.awaitingSettlement && c.senders.goesExpress(it.sender) {
+				it.answered.Store(true) // It stays as a placeholder, so that the others keep their indexes.
+				c.leaveQueue(s, it)
+				c.add(it.successor(), s.route)
+			}
+		}
+	}
+}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
-	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -323,17 +322,54 @@ func TestMembersShareSubmissionsUnlessOneHasMuchOfABacklog(t *testing.T) {
 }
 
 func TestAQuietMemberIsPartedFromAFileThatBeginsInItsSubmission(t *testing.T) {
-	if openbug.Fails(t, 184, "it shares a submission") {
-		return
-	}
 	c := offlineClient()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.addFor(t, 2, 1)
 	c.addFor(t, 1, 20_000)
+	var sizes []int
 	for _, s := range c.queue {
-		if len(s.items) > 1 && slices.ContainsFunc(s.items, func(it *item) bool { return it.sender == 2 }) {
-			t.Error("it shares a submission with the file, and is refused with it")
+		if sent := s.request().Instructions; slices.ContainsFunc(sent, func(one []byte) bool { return instruction.SenderOf(one) == 2 }) {
+			sizes = append(sizes, len(sent))
 		}
+	}
+	if !slices.Equal(sizes, []int{1}) {
+		t.Errorf("it is sent in submissions of %v instructions", sizes)
+	}
+}
+
+func TestAQuietMemberLeavesASharedSubmissionOnceThatIsRefusedAndIsAnsweredOnce(t *testing.T) {
+	c, answered := offlineClient(), 0
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	shared := c.addFor(t, 2, 1)
+	shared.items[0].done = func(*receipt.Ending, error) { answered++ }
+	c.addFor(t, 1, 10)
+	c.links[0].unreplicated = 0
+	c.sendCopy(shared, c.now())
+	if c.addFor(t, 1, 20_000); shared.outstanding != 11 {
+		t.Fatal("it has left a submission that a relay may be taking")
+	}
+	must.Get(c.acknowledge(c.links[0], &v1.Acknowledgement{Retry: &v1.RetryLater{}}, c.now()))
+	own := c.addFor(t, 1, 0)
+	if !own.route.express || own.outstanding != 1 || shared.outstanding != 10 || c.senders.outstanding[2] != 1 {
+		t.Fatalf("%d instructions have left, and %d are still shared", own.outstanding, shared.outstanding)
+	}
+	if late := c.accept(nil, claim{submission: shared, item: shared.items[0], receipt: &receipt.Receipt{Outcome: instruction.AwaitingCash}}, c.now()); len(late) > 0 {
+		t.Error("a step was passed on from the place that it has left")
+	}
+	freed := 0
+	for _, s := range c.queue {
+		for _, a := range c.abandon(nil, s, func(*item) error { return ErrClosed }) {
+			if a.done != nil {
+				a.done(nil, a.err)
+			}
+			if a.freesSlot {
+				freed++
+			}
+		}
+	}
+	if answered != 1 || freed != 20_011 || len(c.submissions)+len(c.senders.outstanding) > 0 {
+		t.Errorf("it was answered %d times, %d slots were freed, and %d submissions are left", answered, freed, len(c.submissions))
 	}
 }
