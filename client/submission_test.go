@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -371,5 +372,20 @@ func TestAQuietMemberLeavesASharedSubmissionOnceThatIsRefusedAndIsAnsweredOnce(t
 	}
 	if answered != 1 || freed != 20_011 || len(c.submissions)+len(c.senders.outstanding) > 0 {
 		t.Errorf("it was answered %d times, %d slots were freed, and %d submissions are left", answered, freed, len(c.submissions))
+	}
+}
+
+func TestAQuietMemberDoesNotWaitBehindThreeMembersFiles(t *testing.T) {
+	if openbug.Fails(t, 184, "it waits behind") {
+		return
+	}
+	c := offlineClient()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for member := range uint64(3) {
+		c.addFor(t, 10+member, 20_000)
+	}
+	if !c.addFor(t, 2, 1).route.express {
+		t.Error("it waits behind 60,000 instructions")
 	}
 }

@@ -1,6 +1,6 @@
 # Bug 184: quiet members waited behind another member's file in the Go client
 
-**Known issue.** If several members use one Go client, those that send just as another begins a large file can share its first submissions, and are refused with them while that member is over its share. On flooded machines that were short of cores, they waited 23 s. No answer is wrong. Quiet members also wait behind the files of three or more members at once. Give a member that sends large files a client of its own.
+**Known issue.** If several members use one Go client, quiet ones still wait behind large files while no member has half of that client's backlog, as when three send files at once. No answer is wrong. Give a member that sends large files a client of its own.
 
 **Found by.** A tester of the core, on real processes, and then a review of that lead with controls.
 
@@ -18,6 +18,18 @@ A member with over 1,024 outstanding still takes its turn behind a larger file. 
 
 The tester's case had ten members that flood and one that sends bursts, and waits of 36 s on 3 cores. On 6 cores its worst wait was 5.6 s before this fix. On 3, the cores were full and blocks were seconds late, so members with another client waited 21 s too. That is [bug 77](bug-77-collapse-on-crowded-machines.md)'s ground.
 
-**What is left.** Run again on 3 cores, 769 rows of quiet members were late, where 10,722 had been, and the worst waited 22.8 s. It was sent 0.3 s before a burst. A submission that was formed before its member became busy is never split.
+**A second fix.** Run again on 3 cores, 769 rows of quiet members were late, where 10,722 had been, and the worst waited 22.8 s. It was sent 0.3 s before a burst, and so shared a submission that was formed before its member became busy.
+Now, while a member is busy, the quiet members' instructions leave any submission that no relay has, whether it was refused or never sent. They go in submissions of their own, and their old places stay empty. A relay may then check a group's signature once more.
 
-**Test.** `TestAQuietMemberDoesNotWaitBehindAnothersFile`, `TestAQuietMembersGroupLeavesOnTimeBesideAnothersFile`, `TestMembersShareSubmissionsUnlessOneHasMuchOfABacklog`. `TestAQuietMemberIsPartedFromAFileThatBeginsInItsSubmission` is expected to fail.
+| The tester's case, on busy cores | Quiet members' late rows, of 45,493 | Their worst wait | The busy member's worst wait |
+|---|---|---|---|
+| 2 cores, before | 531 and 4,359 | 26.4 and 37.7 s | 27.1 and 38.1 s |
+| 2 cores, after | 0 and 282 | 8.4 and 10.3 s | 22.3 and 40.1 s |
+| 4 cores, before | 0 | 5.8 s | 6.3 s |
+| 4 cores, after | 0 | 5.5 s | 4.5 s |
+
+The row that waited 10.3 s was sent half way between two bursts. We did not trace it.
+
+**What is left.** Nobody is kept apart unless one member has half of the backlog. The two tries above show what a lower bar costs.
+
+**Test.** `TestAQuietMemberDoesNotWaitBehindAnothersFile`, `TestAQuietMembersGroupLeavesOnTimeBesideAnothersFile`, `TestMembersShareSubmissionsUnlessOneHasMuchOfABacklog`, `TestAQuietMemberIsPartedFromAFileThatBeginsInItsSubmission`, `TestAQuietMemberLeavesASharedSubmissionOnceThatIsRefusedAndIsAnsweredOnce`. `TestAQuietMemberDoesNotWaitBehindThreeMembersFiles` is expected to fail.

@@ -8,6 +8,16 @@
 
 **Cause.** The client asks several relays about every open trade every few seconds, and each answer tells of all its trades, whether or not they have news.
 
-**Fix.** None yet, beyond bug 179's. It takes a call that gives only what is new, as the Go client's stream does.
+**Fix.** None, beyond bug 179's. We profiled the 10,000 again. While nothing happened to them, the client used 94% of a core, with no one cause: collecting garbage was the largest, at about a third.
+Once they were due, it spent 3.3 s verifying their endings, and as long collecting garbage.
+
+We then had a shared call ask again by itself, up to five times, about the trades that had no news. That spares each trade its timers, signals and weighing of relays. But such calls never merge, and each has a handshake, so it was no better, and we dropped it.
+
+| One run each, with the profiler, on busy cores | Calls | Processor time | Worst first receipt | Last ending |
+|---|---|---|---|---|
+| As it is | 4,602 | 147 s | 12.2 s | 10.6 s |
+| Asking again | 8,438 | 143 s | 5.9 s | 12.7 s |
+
+It takes a call that gives only what is new, as the Go client's stream does. Even then one thread verifies only about 3,000 receipts a second.
 
 **Test.** sdk/typescript/test/following.test.ts has one that is expected to fail.
