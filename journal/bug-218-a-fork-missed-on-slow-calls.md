@@ -6,8 +6,8 @@
 
 **Cause.** The search that [bug 162](bug-162-a-fork-hidden-behind-a-handover.md) brought makes up to a dozen calls, one after another and each on a new connection, and has 5 s for all.
 
-**Fix.** If a call has taken 200 ms, the next is made as well. Giving each call 5 s would have let a liar hold one of the observer's three streams for a minute. The search checks no handover's signatures any more, so the further calls cost no pairings. The fork that it finds is verified as before.
+**Fix.** If a call has taken 200 ms, the next is made as well, unless that would ask for all handovers. Giving each call 5 s would have let a liar hold one of the observer's three streams for a minute. The search checks no handover's signatures any more, so the further calls cost no pairings. The fork that it finds is verified as before.
 
-**Cost.** A slow relay has several calls at once. A relay that can't answer one call in 3 to 5 s still shows no rival, as it gives no handover.
+**Cost.** A slow relay has several calls at once. A relay that can't answer one call in 3 to 5 s still shows no rival, as it gives no handover. If the chains parted in the older half of their epochs, it may have to answer two calls in that time.
 
 **Test.** `TestAnObserverFindsARivalHandoverThoughEachCallIsSlow`

@@ -70,7 +70,8 @@ func (o *Observer) latestHandover() chain.Lineage {
 // findRival returns the fork that the first rival handover at an address shows if its seal is true, or nil.
 //
 // Years of handovers would take too long to list. So it starts with the latest, and goes twice as far back each time, until
-// it comes to one that the two chains share. That may take a dozen calls, so it doesn't wait for one that is slow.
+// it comes to one that the two chains share. That may take a dozen calls, so it doesn't wait for one that is slow,
+// except before it asks for all handovers.
 func (o *Observer) findRival(ctx context.Context, address string) *chain.Fork {
 	ctx, end := context.WithTimeout(ctx, handoverTime)
 	defer end()
@@ -78,7 +79,9 @@ func (o *Observer) findRival(ctx context.Context, address string) *chain.Fork {
 	var rival atomic.Pointer[chain.Fork]
 	history, goBack := o.history.Fork(), true
 	for after, back := history.Latest().Number, uint32(1); after > 0 && goBack && ctx.Err() == nil; back *= 2 {
-		after -= min(after, back)
+		if after -= min(after, back); after == 0 {
+			calls.Wait() // If one of them has ended the search, this call is never sent.
+		}
 		tooRecent := make(chan bool, 1)
 		calls.Go(func() {
 			fork, err := rivalAfter(ctx, history, address, after)

@@ -131,27 +131,27 @@ func TestAnObserverFindsARivalHandoverWithoutListingAllThatCameBefore(t *testing
 }
 
 // A distant archive takes 2 s over each list of handovers.
-type distant struct{ archive }
+type distant struct{ longLived }
 
 func (d distant) ListHandovers(ctx context.Context, request *v1.ListHandoversRequest) (*v1.ListHandoversResponse, error) {
 	select {
 	case <-time.After(2 * time.Second):
 	case <-ctx.Done():
 	}
-	return d.archive.ListHandovers(ctx, request)
+	return d.longLived.ListHandovers(ctx, request)
 }
 
-// The chains share two handovers. Then the other makes one more, and the observer's makes five, so the search takes three calls.
+// The chains share nine handovers. Then the other makes one more, and the observer's makes five, so the search takes three calls.
 func TestAnObserverFindsARivalHandoverThoughEachCallIsSlow(t *testing.T) {
 	w := newWorld(t, 2)
-	other := distant{w.archiveOf(w.makeChain(forgery{}), "unused-", 1)}
-	for i := range uint64(7) {
-		if i == 2 {
-			other.handovers = append(w.History.Handovers(0, 2), w.Handover(w.Propose(w.Rotate(0, "rival")), 100))
+	other := distant{longLived{w.archiveOf(w.makeChain(forgery{}), "unused-", 1), new(atomic.Bool)}}
+	for i := range uint64(14) {
+		if i == 9 {
+			other.handovers = append(w.History.Handovers(0, 9), w.Handover(w.Propose(w.Rotate(0, "rival")), 100))
 		}
 		w.Change(20+2*i, w.Rotate(0, fmt.Sprint("successor-", i)))
 	}
-	if status := w.await(w.start(other, other), hasHalted); status.Fork == nil {
-		t.Errorf("it has no proof to pass on: %s", status.Reason())
+	if status := w.await(w.start(other, other), hasHalted); status.Fork == nil || other.askedForAll.Load() {
+		t.Errorf("it has asked for all handovers: %t; %s", other.askedForAll.Load(), status.Reason())
 	}
 }
