@@ -48,6 +48,22 @@ func TestFaultyCollectorsDoNotStretchTheTimeout(t *testing.T) {
 	}
 }
 
+// There the collectors have 1.6 s, so the bound on a round is 1.84 s. The longer timeout earns them no longer wait.
+func TestOnACrowdedMachineFaultyCollectorsStretchTheTimeoutOnlySoFarAndUntilAQuickRound(t *testing.T) {
+	timers := newTimers(genesis.DefaultParameters())
+	usual := timers.timeout
+	timers.slowdown = 20
+	for round := 1; round <= 20; round++ {
+		timers.observeRound(CollectorWait(timers.crowdedWait()) + 240*time.Millisecond)
+		if timers.timeout > 2900*time.Millisecond || round < len(timers.rounds) && timers.timeout != usual {
+			t.Fatalf("after %d rounds the timeout is %v", round, timers.timeout)
+		}
+	}
+	if timers.observeRound(200 * time.Millisecond); timers.timeout != usual {
+		t.Errorf("after a quick round the timeout is still %v", timers.timeout)
+	}
+}
+
 func TestTheTimeoutsGrowWithTheRelaysOnlyWhenThereAreMany(t *testing.T) {
 	timers := newTimers(genesis.DefaultParameters())
 	usual := timers.timeout
