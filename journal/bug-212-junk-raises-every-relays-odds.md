@@ -21,6 +21,8 @@ These are the pools of 64 relays, with the smallest window. Each is offered a la
 
 With 24 relays, a cap of 2 let 13 take one, and cost half a second at worst. In the simulator, the backlog of a stall of 48 validators left 1,552 rows late with 10 doublings or 2, 2,030 with 1, and 7,176 with none. So a cap is cheap on a small network, but the odds that an honest desk needs grow with the relays, and so does the overrun that they allow.
 
+In the case that showed the bug, on 4 cores, 27 and 23 of the 33 relays took the submission, and the quiet member waited 13.4 and 12.4 s. With a cap of 2, 19 and 12 did, and it waited 8.8 and 6.7 s. That gain needs an attacker, and its price would be paid without one.
+
 We did not build these:
 
 - Counting only the refusals of proved members, or keeping odds for each member. The attack needs members anyway, and they can sign what the ledger will reject.
