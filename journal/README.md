@@ -324,6 +324,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [217](bug-217-a-forged-block-outlived-its-height.md) | the clients kept a block that a retired table had made up | mended |
 | [218](bug-218-a-fork-missed-on-slow-calls.md) | an observer took a fork for a lie if calls were slow | mended |
 | [219](bug-219-a-repair-hid-a-wrong-clock.md) | an archive that was repairing did not report its wrong clock | mended |
+| [220](bug-220-refused-after-a-search-was-cut-short.md) | a trade is refused because the search for its sources was cut short | mended |
+| [221](bug-221-a-held-back-source-among-too-many.md) | a trade with very many sources is refused while one of them is still held back | **open** |
 
 | What no design can mend | |
 |---|---|

@@ -32,7 +32,7 @@ At full size, 98,304 payments among 180 members fell due at once, with just the 
 | 24,576 | 30%, 76%, 30% | 5,304 | 7 | 0 | 0.35 s | 1.1 to 2.1 s |
 | 180 | 30%, 76%, 30% | 4,310 | 2,756 | 5,250 | 0.38 s | 0.7 to 1.4 s |
 
-We have not traced the seven. In the last row, netting itself misses the set among the hopeless payments.
+The seven were [bug 220](bug-220-refused-after-a-search-was-cut-short.md). In the last row, netting itself misses the set among the hopeless payments.
 
 Random gridlocks with tiny limits then showed postponed trades that waited for each other, or for room that no cycle had: 8 of 1,500 had not cleared after 600 blocks. A stricter rule on whom a trade waits for left 14 of 4,000.
 So a trade also stops waiting for its sources after 64 turns, once the due backlog has been over for 128 s. All of 2,500 now clear within 246 blocks. The price is that a source which waits longer than that for a retry, and finds no room in netting, comes too late.

@@ -1,6 +1,6 @@
 # Bug 169: a backlog can delay a stranger that very many trades would pay
 
-**Known issue.** While more trades are due than the cycles have been through, a short trade with over 256 sources counts as one that the backlog could cover, even if the backlog has none of them. The same holds with over 8, once its member has used up a block's allowance for such searches. If it doesn't wait, its refusal comes late. If it has priority, the lesser trades from its positions wait until the backlog is over, or for 2,048 blocks at most. Any member can add sources, by payments that it can't cover. Hold the short trade to end the delay.
+**Known issue.** While more trades are due than the cycles have been through, a short trade with over 256 sources counts as one that the backlog could cover, even if the backlog has none of them. The same holds with over 8, once its member has used up a block's allowance for such searches. If it doesn't wait, its refusal comes late. If it has priority, the lesser trades from its positions wait until the backlog is over, or for 2,048 blocks at most. A backlog of retries does the same to one that doesn't wait, for up to 64 cycles. Any member can add sources, by payments that it can't cover. Hold the short trade to end the delay.
 
 **Found by.** The design of the fix for [bug 151](bug-151-refused-for-want-of-a-backlog.md), which caused it. That fix is kept, since a late trade is better than a wrong outcome.
 

@@ -763,6 +763,8 @@ var mutants = []mutant{
 		`t.postponed.found == foundCovered || `, ``, []string{ledger}},
 	{"a trade that netting puts off settles after its give-up time", ledger + "/cycle.go",
 		`x.leaveDue(t)`, ``, []string{ledger}},
+	{"a trade with too many sources doesn't wait for retries", ledger + "/sources.go",
+		`x.register.hasFreshBacklog()`, `x.register.hasDueBacklog()`, []string{ledger}},
 	{"a trade that is postponed for retries loses its reserve", ledger + "/reserve.go",
 		` || x.mayAwaitSources(t)`, ``, []string{ledger}},
 	{"a trade that netting leaves out loses its reserve", ledger + "/backlog.go",

@@ -16,7 +16,7 @@ import (
 //     B's payment to C waits for it. See sources.go.
 //
 // Such a trade is postponed. Both questions are asked of one position at a time, so other trades go on as ever. While
-// due trades are left over, a question that would take too long to answer postpones the trade too.
+// work is left over, a question that would take too long to answer postpones the trade too.
 //
 // Postponed trades are a part of the backlog themselves, so they could keep each other waiting. But only work for which
 // a block had no time keeps the two rules in force. After that they run out, whatever the answers are: see mayWait.
@@ -135,6 +135,9 @@ func (x *execution) isBehind() bool {
 
 // hasDueBacklog reports whether more trades have fallen due than the cycles have yet been through.
 func (r *register) hasDueBacklog() bool { return r.roundsLeft > graceRounds }
+
+// hasFreshBacklog reports whether blocks have had no time for some work, of either kind, in this round or the last.
+func (r *register) hasFreshBacklog() bool { return r.roundsLeft >= graceRounds-1 }
 
 // noteDueBacklog looks at what a cycle has left in the timetable, given where each member's turns have stopped, and how
 // many more of them went to postponed trades than to others. A member's new trades that only wait behind its postponed

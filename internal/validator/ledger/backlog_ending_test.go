@@ -23,16 +23,15 @@ func ownPayments(member uint64, count int, schedule instruction.Schedule) (trade
 
 // Member 1 buys from very many accounts: with priority a bond that never comes, and without one that comes during a
 // stranger's backlog. Each of those that is held back leaves a position credited, so there are too many to look at.
-func TestHeldBackTradesDoNotKeepEachOtherHeldBack(t *testing.T) {
+func holdEachOtherBack(t *testing.T) (d *depository, accounts []Account, trades []instruction.Instruction) {
 	const sellers, work = mostLooks + 10, 128
-	var accounts []Account
 	for i := range sellers {
 		accounts = append(accounts, Account{instruction.Account{Member: 0, ID: fmt.Sprint(i)}, true})
 	}
-	d := foundDepository(t, []Holding{{accountOf(2), ledgertest.Bonds[1], sellers}}, accounts, func(*genesis.File) {})
+	d = foundDepository(t, []Holding{{accountOf(2), ledgertest.Bonds[1], sellers}}, accounts, func(*genesis.File) {})
 	d.Limits.Work = work
 	dated := instruction.Schedule{Due: d.now + 2000}
-	trades := ownPayments(3, timetableWork*work, dated)
+	trades = ownPayments(3, timetableWork*work, dated)
 	for i, seller := range accounts {
 		never, cheap := sale(instruction.DVP, fmt.Sprint("never ", i), 0, 1, 1, 100_00, urgently), sale(instruction.DVP, fmt.Sprint("cheap ", i), 0, 1, 1, 1, waits)
 		bonds := sale(instruction.FOP, fmt.Sprint("bonds ", i), 2, 0, 1, 0, dated)
@@ -40,6 +39,11 @@ func TestHeldBackTradesDoNotKeepEachOtherHeldBack(t *testing.T) {
 		cheap.ISIN, bonds.ISIN = ledgertest.Bonds[1], ledgertest.Bonds[1]
 		trades = append(trades, never, cheap, bonds)
 	}
+	return d, accounts, trades
+}
+
+func TestHeldBackTradesDoNotKeepEachOtherHeldBack(t *testing.T) {
+	d, accounts, trades := holdEachOtherBack(t)
 	d.block(trades...)
 	got := d.idle(2)
 	// The seller's one other retry in each block of instructions is no backlog either.
@@ -48,11 +52,37 @@ func TestHeldBackTradesDoNotKeepEachOtherHeldBack(t *testing.T) {
 		out.From, in.To = accounts[0].Account, accounts[0].Account
 		got = slices.Concat(got, d.block(out, in), d.block())
 	}
-	for i := range sellers {
+	for i := range accounts {
 		if !hasLeaf(got, fmt.Sprint("cheap ", i, " settled")) {
 			t.Fatalf("trade %d is still held back", i)
 		}
 	}
+}
+
+// expectCashFromAHeldBackSale has one of those sellers pay on its cent. Some hopeless payments to it come before the sale.
+func expectCashFromAHeldBackSale(t *testing.T, hopeless int) {
+	d, accounts, trades := holdEachOtherBack(t)
+	onward, stuck := payment("onward", 0, 77, 1, instruction.Schedule{Due: d.now + 2000}), payment("", 77, 0, 99_999_00, waits)
+	onward.From, stuck.To = accounts[0].Account, accounts[0].Account
+	for i := range hopeless {
+		stuck.Ref = fmt.Sprint("stuck ", i)
+		trades = slices.Insert(trades, 0, stuck)
+	}
+	d.block(append(trades, onward)...)
+	if !hasLeaf(d.idle(20), "onward settled") {
+		t.Error("the payment has not settled")
+	}
+}
+
+func TestATradeWaitsForASourceThatIsHeldBackAfterABacklog(t *testing.T) {
+	expectCashFromAHeldBackSale(t, 0)
+}
+
+func TestATradeWithTooManySourcesToSearchWaitsForOneThatIsHeldBack(t *testing.T) {
+	if openbug.Fails(t, 221, "the payment has not settled") {
+		return
+	}
+	expectCashFromAHeldBackSale(t, mostLooks)
 }
 
 // The seller has 50 bonds. "onward" makes a candidate for netting of the trade in parts, while that is in the backlog.
@@ -166,12 +196,17 @@ func TestACheckpointRemembersThatAPostponedTradeWasShort(t *testing.T) {
 }
 
 // Member 0 has 100 bonds. The part that would bring it 50 more is behind its seller's retries, in an account of its own.
-func TestATradeThatIsPostponedForRetriesKeepsItsReserve(t *testing.T) {
+// Before that part come some hopeless deliveries to member 0.
+func expectBondsFromBehindRetries(t *testing.T, hopeless int) {
 	parts := instruction.Account{Member: 3, ID: "parts"}
 	d := foundDepository(t, nil, []Account{{parts, true}}, func(*genesis.File) {})
 	source, bonds := sale(instruction.FOP, "source", 3, 0, 100, 0, instruction.Schedule{Wait: true, Partial: true}), gift("bonds", 2, 3, 50)
 	source.From, bonds.To = parts, parts
-	trades := []instruction.Instruction{payment("all", 3, 2, 1000_00, instruction.Schedule{}), source}
+	var trades []instruction.Instruction
+	for i := range hopeless {
+		trades = append(trades, sale(instruction.FOP, fmt.Sprint("stuck ", i), 77, 0, 9999, 0, waits))
+	}
+	trades = append(trades, payment("all", 3, 2, 1000_00, instruction.Schedule{}), source)
 	for i := range 400 {
 		trades = append(trades, payment(fmt.Sprint("ahead ", i), 3, 77, 1, waits))
 	}
@@ -183,6 +218,14 @@ func TestATradeThatIsPostponedForRetriesKeepsItsReserve(t *testing.T) {
 	if got := d.idle(80); !hasLeaf(got, "urgent settled") {
 		t.Errorf("%q", slices.DeleteFunc(got, func(leaf string) bool { return hasLeaf([]string{leaf}, "ahead") }))
 	}
+}
+
+func TestATradeThatIsPostponedForRetriesKeepsItsReserve(t *testing.T) {
+	expectBondsFromBehindRetries(t, 0)
+}
+
+func TestATradeWithTooManySourcesToSearchWaitsForRetries(t *testing.T) {
+	expectBondsFromBehindRetries(t, mostLooks)
 }
 
 // Member 0's funded payments are held back while due trades are left over, and about fill a cycle. It adds a trade now and then.

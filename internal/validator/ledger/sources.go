@@ -23,7 +23,7 @@ func (x *execution) mayAwaitSources(t *trade) bool {
 // backlogCouldCover reports whether a trade has a source in the backlog, or may have one.
 func (x *execution) backlogCouldCover(t *trade, q *question) bool {
 	sources, complete := x.sourcesOf(t, q)
-	return !complete && x.register.hasDueBacklog() || slices.ContainsFunc(sources, func(source *trade) bool { return x.isInBacklog(source, t.priority) })
+	return !complete && x.register.hasFreshBacklog() || slices.ContainsFunc(sources, func(source *trade) bool { return x.isInBacklog(source, t.priority) })
 }
 
 // isInBacklog reports whether a source has yet to have its turn, as a trade of some priority sees it. Once a backlog of
