@@ -104,3 +104,19 @@ func TestTheLargestFoundersAreArchivesUnlessTheySayOtherwise(t *testing.T) {
 		}
 	}
 }
+
+func TestNoValidatorIsSetUpBeforeTheTimeOfTheGenesis(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	clitest.WriteText(t, dir, "validators.csv", "name,stake,public_key\none,1,"+clitest.Self.Succeed(t, dir, "keygen validator --out one.key")+"\n")
+	clitest.WriteText(t, dir, "addresses.csv", "validator,peer,api\n0,one:7400,\n")
+	clitest.WriteText(t, dir, "members.csv", "member,name,public_key,roles\n7,Alice,"+clitest.Self.Succeed(t, dir, "keygen member --member 7 --out desk.key")+",operator\n")
+	const found = "genesis --name test --validators validators.csv --members members.csv "
+	const initialize = "init --home home --key one.key --addresses addresses.csv "
+
+	clitest.Self.Succeed(t, dir, found+"--out future --start 2200-01-01T00:00:00Z")
+	clitest.Self.Fail(t, dir, initialize+"--genesis future/genesis.json --opening future/opening.state", "starts at 2200-01-01T00:00:00Z")
+
+	clitest.Self.Succeed(t, dir, found+"--out past --start 2020-01-01T00:00:00Z")
+	clitest.Self.Succeed(t, dir, initialize+"--genesis past/genesis.json --opening past/opening.state")
+}

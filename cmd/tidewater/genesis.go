@@ -66,7 +66,7 @@ func addCharterFlags(flags *pflag.FlagSet, charter *founding.Charter) {
 	flags.StringVar(&charter.Accounts, "accounts", "", "CSV file of further accounts to open (default: none)")
 	flags.Uint32Var(&charter.OperatorThreshold, "operator-threshold", 0, "how many operators must sign together (default: a majority)")
 	flags.DurationVar(&charter.RecoveryDelay, "key-recovery-delay", 0, "how long a member has to object before the operators can give it a new key (default: 168h)")
-	flags.TimeVar(&charter.Start, "start", time.Time{}, []string{time.RFC3339}, "when the chain starts, in RFC 3339 (default: now)")
+	flags.TimeVar(&charter.Start, "start", time.Time{}, []string{time.RFC3339}, "when the chain starts, in RFC 3339; no validator can be set up before then (default: now)")
 }
 
 func found(output io.Writer, charter founding.Charter, directory string, asJSON bool) error {

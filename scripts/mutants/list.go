@@ -129,6 +129,8 @@ var mutants = []mutant{
 		`case options.InOrder:`, `case false:`, []string{"cmd/tidewater"}},
 	{"a statement lists as failed a copy that has lost to its twin", "internal/desk/statement/statement.go",
 		`case fate == gotIn && keptOut:`, `case false:`, []string{"internal/desk/statement"}},
+	{"validators run before the time of the genesis", "internal/validator/founding/home.go",
+		`time.Now().Before(start)`, `time.Now().Before(start) && mayJoin`, []string{"cmd/tidewater"}},
 	{"an amendment that is run again is made twice", "cmd/tidewater/amend.go",
 		`draft, err := p.sign(asked, serial, signers)`, `draft, err := p.sign(asked, asked.serial, signers)`, []string{"cmd/tidewater"}},
 	{"an amendment that is cosigned again gets no first receipt", "internal/desk/drafts/amendment.go",

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
@@ -106,13 +107,17 @@ func readNetwork(paths config.Paths) (*genesis.File, error) {
 }
 
 // identify finds the validator in the genesis file whose key is at paths.Key. If there is none and mayJoin is set, it
-// returns a nameless entry. It also checks the genesis file's proofs of possession, which take too long to check at
-// every start.
+// returns a nameless entry. It also checks that the chain's start has come, and the genesis file's proofs of
+// possession, which take too long to check at every start.
 func identify(paths config.Paths, mayJoin bool) (none genesis.Validator, err error) {
 	key, keyErr := config.ReadValidatorKey(paths.Key)
 	file, networkErr := readNetwork(paths)
 	if err := errors.Join(keyErr, networkErr); err != nil {
 		return none, err
+	}
+	// No block is dated before the genesis, so validators that ran sooner would put the chain's time ahead.
+	if start := time.UnixMilli(int64(file.Time)); time.Now().Before(start) {
+		return none, fmt.Errorf("%s: the chain starts at %s, which by this machine's clock has not come; run this again then", paths.Genesis, start.UTC().Format(time.RFC3339))
 	}
 	own := Validator("", 0, key)
 	index := slices.IndexFunc(file.Validators, func(listed genesis.Validator) bool { return PublicKey(listed) == PublicKey(own) })
