@@ -327,6 +327,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [220](bug-220-refused-after-a-search-was-cut-short.md) | a trade is refused because the search for its sources was cut short | mended |
 | [221](bug-221-a-held-back-source-among-too-many.md) | a trade with very many sources is refused while one of them is still held back | **open** |
 | [222](bug-222-a-genesis-in-the-future.md) | a genesis that was dated in the future put the chain's time ahead | mended |
+| [224](bug-224-a-receipt-replaced-the-log.md) | a receipt for `/dev/stdout` replaced the file that the output went to | mended |
 
 | What no design can mend | |
 |---|---|

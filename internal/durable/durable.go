@@ -22,13 +22,18 @@ var flush = (*os.File).Sync
 func WriteFile(path string, data []byte) error { return Replace(path, writing(data)) }
 
 // Replace writes a file, or replaces one with another of the same owner, group and mode. It follows a symbolic link.
-// What is no file, such as a pipe or /dev/stdout, is only written to.
+// What is no file, such as a pipe, is only written to, and so is the file that the program's own output goes to.
 func Replace(path string, write func(io.Writer) error) error {
 	old, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return place(path, 0o644, buffered(write), os.Rename)
 	} else if err != nil {
 		return err
+	}
+	for _, output := range []*os.File{os.Stdout, os.Stderr} {
+		if target, err := output.Stat(); err == nil && os.SameFile(old, target) {
+			return writeThrough(output, old, write)
+		}
 	}
 	if !old.Mode().IsRegular() {
 		device, err := os.OpenFile(path, os.O_WRONLY, 0)
@@ -46,6 +51,14 @@ func Replace(path string, write func(io.Writer) error) error {
 		_, _, _ = draft.Chown(-1, group), giveToOwnerOf(old, draft), draft.Chmod(old.Mode().Perm())
 		return buffered(write)(draft)
 	}, os.Rename)
+}
+
+// writeThrough writes to an open output, and flushes that if it is a file.
+func writeThrough(output *os.File, kind fs.FileInfo, write func(io.Writer) error) error {
+	if err := write(output); err != nil || !kind.Mode().IsRegular() {
+		return err
+	}
+	return flush(output)
 }
 
 // CreateSecret writes a file that only its owner may read. It never replaces one. The owner is that of the file like,

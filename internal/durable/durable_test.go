@@ -3,6 +3,7 @@ package durable
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -93,5 +94,17 @@ func TestAFileOfTheCallersOwnKeepsItsGroup(t *testing.T) {
 	must.Succeed(t, errors.Join(WriteFile(path, nil), os.Chown(path, -1, group), WriteFile(path, []byte("new"))))
 	if got := must.Get(os.Stat(path)).Sys().(*syscall.Stat_t).Gid; int(got) != group {
 		t.Errorf("its group is %d, and was %d", got, group)
+	}
+}
+
+func TestTheFileThatOutputGoesToIsAddedToAndNotReplaced(t *testing.T) {
+	log := must.Get(os.Create(filepath.Join(t.TempDir(), "job.log")))
+	defer func(usual *os.File) { os.Stdout = usual; log.Close() }(os.Stdout)
+	os.Stdout = log
+	must.Get(log.WriteString("before, "))
+	err := WriteFile(fmt.Sprintf("/dev/fd/%d", log.Fd()), []byte("a receipt, "))
+	must.Get(log.WriteString("after"))
+	if held := must.Get(os.ReadFile(log.Name())); err != nil || string(held) != "before, a receipt, after" {
+		t.Errorf("it holds %q: %v", held, err)
 	}
 }

@@ -131,6 +131,8 @@ var mutants = []mutant{
 		`case fate == gotIn && keptOut:`, `case false:`, []string{"internal/desk/statement"}},
 	{"validators run before the time of the genesis", "internal/validator/founding/home.go",
 		`time.Now().Before(start)`, `time.Now().Before(start) && mayJoin`, []string{"cmd/tidewater"}},
+	{"a receipt replaces the log that output goes to", "internal/durable/durable.go",
+		`err == nil && os.SameFile(old, target)`, `err != nil && os.SameFile(old, target)`, []string{"internal/durable"}},
 	{"an amendment that is run again is made twice", "cmd/tidewater/amend.go",
 		`draft, err := p.sign(asked, serial, signers)`, `draft, err := p.sign(asked, asked.serial, signers)`, []string{"cmd/tidewater"}},
 	{"an amendment that is cosigned again gets no first receipt", "internal/desk/drafts/amendment.go",
