@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/lab/next"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
@@ -102,6 +104,40 @@ func TestANewcomerTakesOverTheWholeChain(t *testing.T) {
 	founder.awaitEpoch(2)
 	newcomer.stop()
 	n.transfer("with the founder back")
+}
+
+// loseNewcomersDisk has a newcomer join by the first of four founders. That one then stops, and the newcomer loses its disk.
+func (n *network) loseNewcomersDisk() *validator {
+	newcomer, row := n.join()
+	n.amend(&epoch.SetStakes{Newcomers: []epoch.Newcomer{row}})
+	newcomer.awaitEpoch(1)
+	newcomer.stop()
+	n.validators[0].stop()
+	n.check(errors.Join(os.RemoveAll(newcomer.home.Paths.Data), os.RemoveAll(newcomer.home.Ledger.Data)))
+	return newcomer
+}
+
+func TestANewcomerThatLosesItsDiskSaysThatNobodyAnswersAndComesBackByAnyAddressInItsList(t *testing.T) {
+	n := startNetworkOf(t, []uint64{10, 10, 10, 10}, func(*genesis.Parameters) {})
+	newcomer := n.loseNewcomersDisk()
+	newcomer.start()
+	newcomer.awaitReason("no validator in peers.join has answered")
+	newcomer.stop()
+	newcomer.home.Peers.Join = append(newcomer.home.Peers.Join, n.validators[1].home.Listen.Peer)
+	newcomer.start()
+	newcomer.awaitVoting(1)
+}
+
+func TestANewcomerThatLosesItsDiskComesBackThoughTheValidatorThatItJoinedByHasGone(t *testing.T) {
+	t.Parallel()
+	if openbug.MayFail(t, 228, "is never voting") {
+		return
+	}
+	t.Run("a network", func(t *testing.T) { // Starting one makes a test parallel, and this one is already.
+		newcomer := startNetworkOf(t, []uint64{10, 10, 10, 10}, func(*genesis.Parameters) {}).loseNewcomersDisk()
+		newcomer.start()
+		newcomer.awaitVoting(1)
+	})
 }
 
 func TestAnObserverFollowsChangesAndChecksThemAgainFromAnEmptyDisk(t *testing.T) {
