@@ -8,7 +8,7 @@
 
 **Cause.** Every block that has no time for some retries renews the rules for a backlog, for everyone. The uncovered trade then waits for its source, and keeps its reserve meanwhile.
 
-**Fix.** In part. While no due trades are left over, a postponement of a due trade counts 32 times towards its limit of 2,048. So retries hold it up for at most 64 cycles, whatever is fed. The delay up to then remains: in the case above, the refusal and one payment came after 131 s. The other's lapse has since gone with [bug 214](bug-214-held-back-until-it-lapsed.md).
+**Fix.** In part. While no due trades are left over, a postponement of a due trade counts 32 times towards its limit of 2,048. So the rules for a backlog apply to it for at most 64 cycles of retries. It can still wait longer, by giving way to a trade that is held back: see [bug 232](bug-232-giving-way-to-a-held-back-trade.md). The delay up to then remains: in the case above, the refusal and one payment came after 131 s. The other's lapse has since gone with [bug 214](bug-214-held-back-until-it-lapsed.md).
 We weighed two other changes, and made none. A limit of 4, 8 or 12 cycles would undo bug 189's fix, whose trade rightly waits longer. Counting only the retries that an empty block leaves would just make the attack need about four times as many trades.
 
 **Cost.** If a true backlog of retries lasts for over 64 cycles, a due trade is decided without it. It may be refused though its source was yet to come, or take what a higher trade would have had. That takes over 200,000 retries at once. All nodes must have the same rule. The snapshot's layout is the same.

@@ -307,3 +307,59 @@ func TestRetriesThatNeverEndLetNoFundedTradeOfAStrangersLapse(t *testing.T) {
 		t.Errorf("%q", got)
 	}
 }
+
+// behindAHeldBackSale returns the outcomes in 70 cycles of fed retries. Member 0 has sold member 1 a bond, with priority.
+// It then gets 1,000, and has a dated delivery of 5. But the sale is held back, for member 1 buys from too many accounts
+// to look at, as in holdEachOtherBack. Member 3 feeds the retries, as in besideFedRetries.
+func behindAHeldBackSale(t *testing.T, others ...instruction.Instruction) (got []string) {
+	const sellers = mostLooks + 10
+	seller, buyer, home := instruction.Account{Member: 3, ID: "a"}, instruction.Account{Member: 3, ID: "b"}, accountOf(3)
+	between := func(from, to instruction.Account, in instruction.Instruction) instruction.Instruction {
+		in.From, in.To = from, to
+		return in
+	}
+	accounts := []Account{{seller, true}, {buyer, true}}
+	trades := append(others, inSecondBond(sale(instruction.DVP, "sale", 0, 1, 1, 1, instruction.Schedule{Wait: true, Priority: instruction.High})))
+	var entering []instruction.Instruction
+	for i := range sellers {
+		account := instruction.Account{Member: 2, ID: fmt.Sprint(i)}
+		accounts = append(accounts, Account{account, true})
+		trades = append(trades, between(seller, buyer, sale(instruction.DVP, fmt.Sprint("flip ", i), 3, 3, 1, 1, waits)),
+			between(account, accountOf(1), sale(instruction.DVP, fmt.Sprint("never ", i), 2, 1, 1, 100_00, instruction.Schedule{Wait: true, Priority: instruction.Top})),
+			between(account, accountOf(1), inSecondBond(sale(instruction.DVP, fmt.Sprint("cheap ", i), 2, 1, 1, 1, waits))))
+		entering = append(entering, between(accountOf(2), account, inSecondBond(gift(fmt.Sprint("bonds ", i), 2, 2, 1))))
+	}
+	d := foundDepository(t, []Holding{{buyer, "EUR", 1}, {accountOf(2), ledgertest.Bonds[1], sellers + 1000}}, accounts, func(*genesis.File) {})
+	d.block(trades...)
+	d.Limits.Work = 8
+	for i := range 70 {
+		bond, cent := gift(fmt.Sprint("bond ", i), 3, 3, 1), payment(fmt.Sprint("cent ", i), 3, 3, 1, instruction.Schedule{})
+		if i%2 == 0 {
+			entering = append(entering, between(home, seller, bond), between(buyer, home, cent))
+		} else {
+			entering = append(entering, between(seller, home, bond), between(home, buyer, cent))
+		}
+		if i == 1 {
+			entering = append(entering, inSecondBond(gift("plenty", 2, 0, 1000)), inSecondBond(sale(instruction.FOP, "funded", 0, 77, 5, 0, instruction.Schedule{Due: d.now + 2000})))
+		}
+		got, entering = slices.Concat(got, d.block(entering...), d.block()), nil
+	}
+	if !hasLeaf(got, "plenty settled") || hasLeaf(got, "sale settled") {
+		t.Fatal("the sale was not held back")
+	}
+	return got
+}
+
+func inSecondBond(in instruction.Instruction) instruction.Instruction {
+	in.ISIN = ledgertest.Bonds[1]
+	return in
+}
+
+func TestRetriesThatNeverEndHoldUpATradeBehindAHeldBackOneOnlyForSoLong(t *testing.T) {
+	if openbug.Fails(t, 232, "still held up") {
+		return
+	}
+	if !hasLeaf(behindAHeldBackSale(t), "funded settled") {
+		t.Error("still held up")
+	}
+}
