@@ -145,3 +145,15 @@ func TestRevokingAKeyWithdrawsItsRequestToCancel(t *testing.T) {
 		c.expectLeaves(Block{}, only(cancel), want.agreeing...)
 	}
 }
+
+func TestALostKeyIsRestoredOnlyAfterTheLastMillisecondOfItsNotice(t *testing.T) {
+	for late, want := range []string{"restore the notice has not run out", "restore settled"} {
+		d := newDepository(t)
+		in := instruction.Instruction{Kind: instruction.AnnounceKey, Ref: "notice", Subject: 2, Key: ledgertest.Key(2, 1), Governance: instruction.Governance{Version: 1}}
+		d.expect("notice settled", in)
+		// The next block comes a second after d.now.
+		d.now += d.file.Roles.KeyRecoveryDelay().Milliseconds() + int64(late) - 1000
+		in.Kind, in.Ref = instruction.RestoreKey, "restore"
+		d.expect(want, in)
+	}
+}
