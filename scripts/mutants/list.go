@@ -133,6 +133,8 @@ var mutants = []mutant{
 		`time.Now().Before(start)`, `time.Now().Before(start) && mayJoin`, []string{"cmd/tidewater"}},
 	{"a receipt replaces the log that output goes to", "internal/durable/durable.go",
 		`err == nil && os.SameFile(old, target)`, `err != nil && os.SameFile(old, target)`, []string{"internal/durable"}},
+	{"unmatched sides that are listed together count as a pair", gateway + "/listing.go",
+		` || trade.Step == instruction.Unmatched`, ` || trade.Step == instruction.Unmatched && i < 0`, []string{gateway}},
 	{"an amendment that is run again is made twice", "cmd/tidewater/amend.go",
 		`draft, err := p.sign(asked, serial, signers)`, `draft, err := p.sign(asked, asked.serial, signers)`, []string{"cmd/tidewater"}},
 	{"an amendment that is cosigned again gets no first receipt", "internal/desk/drafts/amendment.go",
