@@ -176,6 +176,9 @@ type errand struct {
 	// member is whose key the command was given, if any.
 	member instruction.Signer
 	make   func() (*epoch.Amendment, instruction.Signer, error)
+	// unfinished, if set, reports whether anything is left to do about an earlier run's amendment. amended is the epoch
+	// that this has amended, or nil if it is still under way.
+	unfinished func(amendment *epoch.Amendment, amended *epoch.Epoch) (bool, error)
 }
 
 // A lastTry is what an errand's file holds.
@@ -223,7 +226,7 @@ func (d *delivery) begin(ctx context.Context, command *cobra.Command, c *client.
 	return amendment, d.conclude(command, c, r.Receipt)
 }
 
-// resume sends an earlier run's last try again. It returns that run's amendment, or nil if none is under way or in force.
+// resume sends an earlier run's last try again. It returns that run's amendment, or nil if none is left to finish.
 func (d *delivery) resume(ctx context.Context, command *cobra.Command, c *client.Client, e errand) (*epoch.Amendment, error) {
 	in, amendment, err := e.readLastTry()
 	if err != nil { // A leaked key can't wait for that to be mended.
@@ -246,6 +249,11 @@ func (d *delivery) resume(ctx context.Context, command *cobra.Command, c *client
 	now, err := governance.ReadPresent(ctx, c)
 	if err != nil || !governance.Contains(now.Accepted(), amendment) {
 		return nil, err
+	}
+	if e.unfinished != nil {
+		if unfinished, err := e.unfinished(amendment, amendedBy(c.Verifier().History(), in)); !unfinished {
+			return nil, err
+		}
 	}
 	command.PrintErrf("This makes nothing new, but finishes the run of %s.\n", formatTime(in.Stamp))
 	if failure != nil || r.Outcome.Refused() {

@@ -129,6 +129,21 @@ func TestAmendmentsThatAreInForceGetTheirFirstReceipts(t *testing.T) {
 	}
 }
 
+func TestARotationIsOverOnceItsOldKeysHaveBeenDestroyed(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	// The receipt can't be saved, so the command ends before it says that the new keys are in force.
+	const rotate, interrupted = "rotate-keys --home validators/2", " --receipt absent/receipt"
+	clitest.Self.Fail(t, dir, rotate+interrupted, "absent")
+	clitest.Self.Succeed(t, dir, "governance --wait")
+	clitest.Self.Fail(t, dir, rotate+interrupted, "validator.key.2: it has the keys")
+	must.Succeed(t, os.Remove(dir+"/validators/2/validator.key"))
+	if said := clitest.Self.Succeed(t, dir, rotate); !strings.Contains(said, "validator.key.3") {
+		t.Error(said)
+	}
+}
+
 func heightIn(receipt string) string { return regexp.MustCompile(`"height": .*`).FindString(receipt) }
 
 // The first new key never reaches the table, since its instruction is sent as a draft.

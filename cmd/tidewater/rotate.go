@@ -52,7 +52,7 @@ sends so much in its name that this is refused, have an operator send it with --
 			return d.run(command, func(ctx context.Context, c *client.Client) error {
 				e := errand{filepath.Join(dir, "rotation.json"), fmt.Sprintf("%t %q", keepKeys, addresses), operator, func() (*epoch.Amendment, instruction.Signer, error) {
 					return rotate(ctx, command, c, home.Paths.Key, operator, !keepKeys, addresses)
-				}}
+				}, unfinishedRotation(command, home.Paths.Key)}
 				return d.amendAndForget(ctx, command, c, e)
 			})
 		},
@@ -95,6 +95,23 @@ func rotate(ctx context.Context, command *cobra.Command, c *client.Client, keyri
 	return rotation.Amendment, rotation.Sender, nil
 }
 
+// unfinishedRotation returns the test of whether an earlier run's rotation has yet to be finished. Destroying the old
+// keys is its last step, so once they are gone the command is meant to make new ones. To finish that rotation again
+// would have the operator destroy the only keys that are left.
+func unfinishedRotation(command *cobra.Command, keyring string) func(*epoch.Amendment, *epoch.Epoch) (bool, error) {
+	return func(amendment *epoch.Amendment, amended *epoch.Epoch) (bool, error) {
+		keys, rotates := amendment.Terms.(*epoch.RotateKeys)
+		files, err := config.KeyFiles(keyring)
+		if err != nil || !rotates || amended != nil && files[amended.Validators[keys.Validator].VoteKey] == "" {
+			return false, err
+		}
+		if file, found := files[keys.VoteKey]; found {
+			command.PrintErrf("Keep %s: it has the keys that an earlier run put forward.\n", file)
+		}
+		return true, nil
+	}
+}
+
 func newConvictCommand() *cobra.Command {
 	var d delivery
 	var validator uint32
@@ -122,7 +139,7 @@ without one share a few places in each block, so a member does better to give it
 						err = fmt.Errorf("validator %d: %w", validator, err)
 					}
 					return amendment, sender, err
-				}})
+				}, nil})
 			})
 		},
 	}

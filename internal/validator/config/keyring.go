@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
@@ -33,6 +34,20 @@ func ReadKeyring(path string) ([]ValidatorKey, error) {
 		}
 	}
 	return keys, nil
+}
+
+// KeyFiles returns the files of a keyring by their public vote keys.
+func KeyFiles(path string) (map[bls.PublicKey]string, error) {
+	numbers, err := keyNumbers(path)
+	files := map[bls.PublicKey]string{}
+	for _, number := range numbers {
+		key, err := ReadValidatorKey(keyPath(path, number))
+		if err != nil {
+			return nil, err
+		}
+		files[bls.NewSecretKey(key.Vote).Public()] = keyPath(path, number)
+	}
+	return files, err
 }
 
 // AddValidatorKey draws a new key for a validator, and returns once it is safely in the keyring. It belongs to the owner of the
