@@ -329,6 +329,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [222](bug-222-a-genesis-in-the-future.md) | a genesis that was dated in the future put the chain's time ahead | mended |
 | [224](bug-224-a-receipt-replaced-the-log.md) | a receipt for `/dev/stdout` replaced the file that the output went to | mended |
 | [225](bug-225-an-old-rotation-finished-again.md) | an interrupted rotation turned the next one into none | mended |
+| [226](bug-226-a-repeat-judged-by-later-operators.md) | a command that was run again was judged by later operators | mended |
 | [228](bug-228-the-only-address-had-gone.md) | after a lost disk, a validator knew only the address of one that had gone | **open** |
 | [232](bug-232-giving-way-to-a-held-back-trade.md) | fed retries hold up a funded dated trade for far more than 64 cycles | **open** |
 

@@ -88,7 +88,7 @@ func (p *proposal) propose(command *cobra.Command, asked request) error {
 		return err
 	}
 	if serial != asked.serial {
-		command.PrintErrf("This is the amendment that was made at %s, and no new one.\n", formatTime(int64(serial)))
+		command.PrintErrf("This repeats the command of %s. It makes the amendment only if that one has not.\n", formatTime(int64(serial)))
 	}
 	draft, err := p.sign(asked, serial, signers)
 	switch {
@@ -126,7 +126,11 @@ func (p *proposal) sign(asked request, serial uint64, signers []instruction.Sign
 		return nil, err
 	}
 	amendment := &epoch.Amendment{Terms: terms, Serial: serial}
-	draft, err := p.signDraft(governance.Carry(amendment, signers[0], time.UnixMilli(int64(serial)).Add(waitsForOthers)), signers)
+	in, signed := governance.Carry(amendment, signers[0], time.UnixMilli(int64(serial)).Add(waitsForOthers)), int64(serial)
+	if p.draft != "" {
+		signed = notSignedBefore
+	}
+	draft, err := p.signDraft(in, signed, signers)
 	switch {
 	case err != nil:
 		return nil, err
@@ -185,12 +189,13 @@ func (d *desk) explainSigners(draft *drafts.Draft, fault error) error {
 	return fmt.Errorf("nothing was sent: the amendment has been made already, and only the keys that made it get its receipt. %s", howToRepeat(draft.Amendment()))
 }
 
-func (d *desk) signDraft(in instruction.Instruction, signers []instruction.Signer) (*drafts.Draft, error) {
+// signDraft signs an instruction. signed is as for judgeSince.
+func (d *desk) signDraft(in instruction.Instruction, signed int64, signers []instruction.Signer) (*drafts.Draft, error) {
 	history, err := d.loadHistory()
 	if err != nil {
 		return nil, err
 	}
-	draft := &drafts.Draft{Instruction: in, Epoch: baseOf(history, &in)}
+	draft := &drafts.Draft{Instruction: in, Epoch: judgeSince(history, signed, in, signers...)}
 	for _, signer := range signers {
 		if err := draft.Sign(signer); err != nil {
 			return nil, d.explainSigners(draft, fmt.Errorf("--key: %w", err))

@@ -76,7 +76,7 @@ func (r *replacement) replace(command *cobra.Command) error {
 	}
 	return r.desk.run(command, func(ctx context.Context, c *client.Client) error {
 		if err := replaceInTable(ctx, command, c, old, next); err != nil {
-			return fmt.Errorf("keep the old key, and run this again with --operator-only: %w", err)
+			return fmt.Errorf("unless the member is sure that it is no operator and is not being made one, keep the old key, and run this again with --operator-only: %w", err)
 		}
 		return nil
 	})

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -221,5 +222,26 @@ func (s *submission) sign(in instruction.Instruction, signers []instruction.Sign
 	if in.Kind.HasBy() {
 		in.By = signers[0].Member
 	}
-	return s.signDraft(in, signers)
+	signed, err := s.signedBefore(&in)
+	if err != nil {
+		return nil, err
+	}
+	return s.signDraft(in, signed, signers)
+}
+
+// signedBefore returns the signing time that --stamp or the book has for an instruction which is to be sent, and may
+// need operators. For any other it returns notSignedBefore.
+func (s *submission) signedBefore(in *instruction.Instruction) (int64, error) {
+	switch {
+	case s.draft != "" || !in.Kind.ByOperators() && in.Kind != instruction.Repay:
+		return notSignedBefore, nil
+	case in.Stamp != 0:
+		return in.Stamp, nil
+	}
+	history, err := s.loadHistory()
+	if err != nil {
+		return 0, err
+	}
+	noted, err := bookOf(s.stampsDirectory, s.keys[0], history.Latest().Chain).Stamp(stamps.Name{Sender: in.Sender(), Ref: in.Ref})
+	return cmp.Or(noted, notSignedBefore), err
 }

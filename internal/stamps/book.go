@@ -90,6 +90,15 @@ func (b Book) Keep(names []Name, stamps []int64) error {
 	return err
 }
 
+// Stamp returns the signing time that the book has for a ref, or 0.
+func (b Book) Stamp(name Name) (int64, error) {
+	noted, err := b.lookUp([]entry{{Name: name}})
+	if noted[name] == nil {
+		return 0, err
+	}
+	return noted[name].stamp, err
+}
+
 // Serial returns the serial under which the operators' request for an amendment is made: the one that it had before, or
 // else fresh, which it notes. If the one that it had is spent, fresh takes its place. So a deliberate repeat names the
 // serial that it follows, and can itself be run again.

@@ -181,6 +181,8 @@ var mutants = []mutant{
 		`history.Epoch(previous)`, `history.Epoch(max(previous, handover.Change.Number-1))`, []string{"cmd/tidewater"}},
 	{"a rotation whose old keys are gone is finished again", "cmd/tidewater/rotate.go",
 		`.VoteKey] == "" {`, `.VoteKey] == "-" {`, []string{"cmd/tidewater"}},
+	{"a command that is run again is judged by later operators", "cmd/tidewater/signers.go",
+		`return retired`, `return base`, []string{"cmd/tidewater"}},
 	{"an upgrade is called undone by one that sets something else", "cmd/tidewater/amend.go",
 		`intent{draft.Amendment(), asked.keptBy}`, `intent{draft.Amendment(), nil}`, []string{"cmd/tidewater"}},
 	{"a hold waits for requests about other trades", gateway + "/precedence.go",

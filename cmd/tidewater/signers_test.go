@@ -1,0 +1,41 @@
+package main
+
+import (
+	"os"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/must"
+)
+
+func TestACommandGetsItsFirstReceiptThoughTheOperatorsHaveChanged(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	succeed := func(line string) string { return clitest.Self.Succeed(t, dir, line) }
+	const key = " --key members/1.key"
+	const upgrade = "upgrade --version 2 --height 1000000" + key
+	retract := "retract --ref R --serial " + serialIn(succeed(upgrade)) + key
+	succeed("suspend --ref S --member 4 --draft S.draft" + key)
+	first := map[string]string{}
+	heightOf := func(line string) string {
+		succeed(line + " --receipt receipt")
+		return heightIn(string(must.Get(os.ReadFile(dir + "/receipt"))))
+	}
+	for _, line := range []string{retract, "cosign S.draft --submit", "cosign S.draft --submit" + key} {
+		first[line] = heightOf(line)
+	}
+	succeed("set-operators --threshold 2" + key + operatorIn(dir, 2) + operatorIn(dir, 3))
+	succeed("governance --wait")
+
+	for line, height := range first {
+		if heightOf(line) != height {
+			t.Errorf("%s has got another receipt", line)
+		}
+	}
+	clitest.Self.Fail(t, dir, upgrade, "that is the amendment's first receipt")
+	for _, fresh := range []string{"suspend --ref T --member 5", "set-stake 0=101"} {
+		clitest.Self.Fail(t, dir, fresh+key, "member 1 is not an operator")
+		clitest.Self.Fail(t, dir, fresh+" --key members/2.key", "1 more of the operators must sign too")
+	}
+}
