@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"log/slog"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -15,6 +17,9 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/governance"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
+	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 func newRotateKeysCommand() *cobra.Command {
@@ -70,10 +75,30 @@ sends so much in its name that this is refused, have an operator send it with --
 func (d *desk) findFrom(command *cobra.Command, dir string, home config.Home) {
 	if !command.Flags().Changed("genesis") {
 		d.genesis, d.handovers = home.Paths.Genesis, cmp.Or(d.handovers, filepath.Join(dir, "handovers.json"))
+		if err := d.copyHandovers(home.Paths.Data); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			command.PrintErrf("warning: the validator's own handovers are not used: %v\n", err)
+		}
 	}
 	if len(d.nodes) == 0 && d.addresses == "" {
 		d.addresses = home.Paths.Addresses
 	}
+}
+
+// copyHandovers adds a node's handovers to the desk's file. They say where the relays are now, when none may be left at
+// the founders' addresses.
+func (d *desk) copyHandovers(data string) error {
+	file, err := d.loadGenesis()
+	if err != nil {
+		return err
+	}
+	verifier, err := receipt.NewVerifier(file)
+	if err != nil {
+		return err
+	}
+	if _, err := roster.ReadHandovers(disk.OS{}, data, verifier.History(), slog.New(slog.DiscardHandler)); err != nil {
+		return err
+	}
+	return verifier.SaveHandovers(d.handoversPath())
 }
 
 // rotate returns a validator's amendment, and who sends it.

@@ -33,10 +33,20 @@ type Handovers struct {
 
 // OpenHandovers extends a history with the handovers that are on disk.
 func OpenHandovers(files disk.FS, data string, history *epoch.History, log *slog.Logger) (*Handovers, error) {
-	h := &Handovers{files: files, directory: filepath.Join(data, HandoverDirectory), history: history}
-	if err := files.MakeDirectory(h.directory); err != nil {
+	if err := files.MakeDirectory(filepath.Join(data, HandoverDirectory)); err != nil {
 		return nil, err
 	}
+	h, err := ReadHandovers(files, data, history, log)
+	if err != nil {
+		return nil, err
+	}
+	// A killed process may have left a rename unsynced, and we are about to rely on it.
+	return h, files.SyncDirectory(h.directory)
+}
+
+// ReadHandovers is OpenHandovers without any write, so another process may call it while the node runs.
+func ReadHandovers(files disk.FS, data string, history *epoch.History, log *slog.Logger) (*Handovers, error) {
+	h := &Handovers{files: files, directory: filepath.Join(data, HandoverDirectory), history: history}
 	names, err := files.List(h.directory)
 	if err != nil {
 		return nil, err
@@ -56,8 +66,7 @@ func OpenHandovers(files disk.FS, data string, history *epoch.History, log *slog
 		return nil, err
 	}
 	h.saved = history.Latest().Number
-	// A killed process may have left a rename unsynced, and we are about to rely on it.
-	return h, files.SyncDirectory(h.directory)
+	return h, nil
 }
 
 func readHandover(files disk.FS, path string) (*epoch.Handover, error) {
