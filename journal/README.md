@@ -331,6 +331,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [225](bug-225-an-old-rotation-finished-again.md) | an interrupted rotation turned the next one into none | mended |
 | [226](bug-226-a-repeat-judged-by-later-operators.md) | a command that was run again was judged by later operators | mended |
 | [228](bug-228-the-only-address-had-gone.md) | after a lost disk, a validator knew only the address of one that had gone | **open** |
+| [229](bug-229-rotate-keys-without-the-founders.md) | `rotate-keys` found no node once the founders had gone | mended |
+| [230](bug-230-amending-behind-a-waiting-list.md) | the commands can't amend the table behind a waiting list of other operators | **open** |
 | [232](bug-232-giving-way-to-a-held-back-trade.md) | fed retries hold up a funded dated trade for far more than 64 cycles | **open** |
 
 | What no design can mend | |

@@ -1,12 +1,19 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"math"
 	"slices"
+	"time"
 
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/stamps"
 )
 
 // The commands check who has signed before they send anything, to give good advice early. That must not keep a command
@@ -50,4 +57,29 @@ func firstSigned(in *instruction.Instruction) int64 {
 		return 0
 	}
 	return in.Stamp
+}
+
+// signedBefore returns the time to give judgeSince for a command's instruction. That is the signing time which --stamp
+// or the book has for it. But a standby machine has neither. So if only earlier operators would take these signers,
+// the nodes are asked, and unless they show that the ref is new, any epoch will do.
+func (s *submission) signedBefore(command *cobra.Command, in instruction.Instruction, signers []instruction.Signer) (int64, error) {
+	history, err := s.loadHistory()
+	if err != nil || s.draft != "" || areEnough(history.Latest(), in, signers) || judgeSince(history, 0, in, signers...) == history.Latest() {
+		return notSignedBefore, err
+	}
+	noted, err := bookOf(s.stampsDirectory, s.keys[0], history.Latest().Chain).Stamp(stamps.Name{Sender: in.Sender(), Ref: in.Ref})
+	signed := cmp.Or(in.Stamp, noted, notSignedBefore)
+	if err != nil || judgeSince(history, signed, in, signers...) != history.Latest() {
+		return signed, err
+	}
+	err = s.desk.run(command, func(ctx context.Context, c *client.Client) error {
+		ctx, cancel := s.briefly(ctx)
+		defer cancel()
+		began := time.Now()
+		if uses, _ := c.Uses(ctx, signers[0], []string{in.Ref}, s.newSince); uses[in.Ref].NewUntil.Before(began) {
+			signed = 0
+		}
+		return nil
+	})
+	return signed, err
 }

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 )
 
 func TestACommandGetsItsFirstReceiptThoughTheOperatorsHaveChanged(t *testing.T) {
@@ -38,4 +40,26 @@ func TestACommandGetsItsFirstReceiptThoughTheOperatorsHaveChanged(t *testing.T) 
 		clitest.Self.Fail(t, dir, fresh+key, "member 1 is not an operator")
 		clitest.Self.Fail(t, dir, fresh+" --key members/2.key", "1 more of the operators must sign too")
 	}
+}
+
+func TestAMachineWithoutTheBookGetsTheFirstReceiptThoughTheOperatorsHaveChanged(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	succeed := func(line string) { clitest.Self.Succeed(t, dir, line) }
+	const suspend = "suspend --ref S --member 4 --key members/1.key"
+	succeed(suspend)
+	succeed("set-operators --threshold 1 --key members/1.key" + operatorIn(dir, 2))
+	succeed("governance --wait")
+	succeed(suspend + " --stamps .")
+}
+
+// This chain has no consensus, so the list waits.
+func TestTheOperatorsOfAWaitingListCanAmendTheTable(t *testing.T) {
+	if openbug.Fails(t, 230, "member 2 is not an operator") {
+		return
+	}
+	_, expect := openDesk(t)
+	expect(fmt.Sprintf("set-operators --key 0.key --key 1.key --threshold 1 2=%x", must.Get(readSigner("2.key")).Secret.Public()), "outcome settled", "")
+	expect("set-stake 1=400 --key 2.key", "outcome settled", "")
 }

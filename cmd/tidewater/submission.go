@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -162,7 +161,7 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 	if err != nil {
 		return err
 	}
-	draft, err := s.sign(in, signers)
+	draft, err := s.sign(command, in, signers)
 	if err != nil {
 		return err
 	}
@@ -210,7 +209,7 @@ func (s *submission) stampUnsent(command *cobra.Command, in *instruction.Instruc
 	return err
 }
 
-func (s *submission) sign(in instruction.Instruction, signers []instruction.Signer) (_ *drafts.Draft, err error) {
+func (s *submission) sign(command *cobra.Command, in instruction.Instruction, signers []instruction.Signer) (_ *drafts.Draft, err error) {
 	in.Ref, in.Expiry = s.ref, time.Now().Add(s.life).UnixMilli()
 	if !s.stamp.IsZero() {
 		in.Stamp = s.stamp.UnixMilli()
@@ -222,26 +221,9 @@ func (s *submission) sign(in instruction.Instruction, signers []instruction.Sign
 	if in.Kind.HasBy() {
 		in.By = signers[0].Member
 	}
-	signed, err := s.signedBefore(&in)
+	signed, err := s.signedBefore(command, in, signers)
 	if err != nil {
 		return nil, err
 	}
 	return s.signDraft(in, signed, signers)
-}
-
-// signedBefore returns the signing time that --stamp or the book has for an instruction which is to be sent, and may
-// need operators. For any other it returns notSignedBefore.
-func (s *submission) signedBefore(in *instruction.Instruction) (int64, error) {
-	switch {
-	case s.draft != "" || !in.Kind.ByOperators() && in.Kind != instruction.Repay:
-		return notSignedBefore, nil
-	case in.Stamp != 0:
-		return in.Stamp, nil
-	}
-	history, err := s.loadHistory()
-	if err != nil {
-		return 0, err
-	}
-	noted, err := bookOf(s.stampsDirectory, s.keys[0], history.Latest().Chain).Stamp(stamps.Name{Sender: in.Sender(), Ref: in.Ref})
-	return cmp.Or(noted, notSignedBefore), err
 }

@@ -18,7 +18,8 @@ const asProgram = "TIDEWATER_TEST_AS_PROGRAM"
 
 // Main is the TestMain of a program with this main function.
 func Main(m *testing.M, main func()) {
-	if os.Getenv(asProgram) != "" {
+	// A test of an open bug runs itself in a second process, which inherits the variable.
+	if runsTests := len(os.Args) > 1 && strings.HasPrefix(os.Args[1], "-test."); os.Getenv(asProgram) != "" && !runsTests {
 		main()
 		return
 	}
