@@ -327,12 +327,14 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [220](bug-220-refused-after-a-search-was-cut-short.md) | a trade is refused because the search for its sources was cut short | mended |
 | [221](bug-221-a-held-back-source-among-too-many.md) | a trade with very many sources is refused while one of them is still held back | **open** |
 | [222](bug-222-a-genesis-in-the-future.md) | a genesis that was dated in the future put the chain's time ahead | mended |
+| [223](bug-223-typescript-among-silent-relays.md) | with open trades, the TypeScript client was late when many relays were silent | mended |
 | [224](bug-224-a-receipt-replaced-the-log.md) | a receipt for `/dev/stdout` replaced the file that the output went to | mended |
 | [225](bug-225-an-old-rotation-finished-again.md) | an interrupted rotation turned the next one into none | mended |
 | [226](bug-226-a-repeat-judged-by-later-operators.md) | a command that was run again was judged by later operators | mended |
 | [228](bug-228-the-only-address-had-gone.md) | after a lost disk, a validator knew only the address of one that had gone | **open** |
 | [229](bug-229-rotate-keys-without-the-founders.md) | `rotate-keys` found no node once the founders had gone | mended |
 | [230](bug-230-amending-behind-a-waiting-list.md) | the commands can't amend the table behind a waiting list of other operators | **open** |
+| [231](bug-231-typescript-shared-call-in-an-outage.md) | in an outage, the TypeScript client's shared calls can make an ending late | **open** |
 | [232](bug-232-giving-way-to-a-held-back-trade.md) | fed retries hold up a funded dated trade for far more than 64 cycles | **open** |
 
 | What no design can mend | |

@@ -2,6 +2,7 @@
 
 import { listedNodes, nodeOf, relayNodes } from "./addresses.js";
 import { type Authorisation, verifyAuthorisation } from "./authorisation.js";
+import { Followers, putLast } from "./followers.js";
 import type { Genesis } from "./genesis.js";
 import { MissingHandover } from "./history.js";
 import { type Instruction, type Signer, encodeInstruction, sameTerms, sender, validate } from "./instruction.js";
@@ -88,8 +89,6 @@ const copiesPerWait = 4;
 /** A relay that is cut off looks like one that waits for a block. So the copies go out meanwhile, one by one, but no closer than this. */
 const minCopyGapMs = 640;
 const maxCopies = 16;
-/** An open trade is followed at nodes of which one must be honest, or else at this many. */
-const maxFollowers = 6;
 /** Beyond a block interval, for an instruction to reach the proposer and its block to be decided. */
 const decisionMs = 1_200;
 const waitMs = 10_000;
@@ -145,8 +144,9 @@ const fetchPost: Post = async (url, body, signal, headers) => {
 /** Client believes proofs. Where there can be none, it believes the desk's own nodes, or nodes with a third of stake. */
 export class Client {
   readonly verifier: Verifier;
-  /** The nodes, in the order to try them. */
+  /** The nodes, in the order to try them with a new instruction. */
   private readonly line: string[] = [];
+  private readonly followers = new Followers();
   /** The text of addresses.csv, if the line follows the table, and the epoch that it was made for. */
   private readonly addresses?: string;
   private linedUpFor = -1;
@@ -166,6 +166,7 @@ export class Client {
     this.verifier = "verifier" in options ? options.verifier : new Verifier(options.genesis);
     if (Array.isArray(nodes)) this.line.push(...new Set(nodes));
     else this.addresses = nodes.addresses;
+    this.followers.lineUp(this.line);
     this.followTable();
     check(this.line.length > 0, "a client needs at least one node");
     for (const node of this.line) check(URL.canParse(node), `${node} is not a URL`);
@@ -180,8 +181,10 @@ export class Client {
     const table = this.verifier.history.latest;
     if (this.addresses === undefined || table.epoch === this.linedUpFor) return;
     const relays = relayNodes(table, this.addresses);
-    if (relays.length > 0) this.line.splice(0, Infinity, ...new Set([...this.line.filter((node) => relays.includes(node)), ...relays]));
     this.linedUpFor = table.epoch;
+    if (relays.length === 0) return;
+    this.line.splice(0, Infinity, ...new Set([...this.line.filter((node) => relays.includes(node)), ...relays]));
+    this.followers.lineUp(relays);
   }
 
   /** fetchHandovers takes in all that a node has. The client does so by itself whenever it needs one. */
@@ -239,7 +242,7 @@ export class Client {
       if (!(error instanceof Rejected) && abort.reason !== answered) this.search();
       throw error;
     });
-    return new Search(this.line, this.trust, this.patienceMs, ask, signal, onStep).run();
+    return new Search(this.line, this.followers, this.trust, this.patienceMs, ask, signal, onStep).run();
   }
 
   /** The chain's time, as far as it is proven. A handover voids that, since the table that it retires may have forged it. */
@@ -425,6 +428,7 @@ class Search {
 
   constructor(
     private readonly line: string[],
+    private readonly followers: Followers,
     private readonly trust: Trust,
     private readonly patienceMs: number,
     private readonly ask: (speaker: Speaker, steppedAt: () => bigint, signal: AbortSignal) => Promise<Receipt | undefined>,
@@ -473,29 +477,28 @@ class Search {
    */
   private losePatience(): void {
     this.waits++;
-    for (const node of this.calls.keys()) this.putLast(node);
+    for (const node of this.calls.keys()) putLast(this.line, node);
   }
 
-  /** follow adds nodes, while all that are to send the ending may be withholding it. */
+  /** follow adds the steady nodes and then one other, while all that are to send the ending may be withholding it. */
   private follow(): void {
     const credible = () => this.trust.credible([...this.calls.values()].map(({ speaker }) => speaker));
-    for (const node of this.freeNodes()) {
-      if (this.calls.size >= maxFollowers || (this.calls.size >= firstCopies && credible())) return;
+    const { steady, inTurn } = this.followers;
+    const hasOther = [...this.calls.keys()].some((node) => !steady.includes(node));
+    const other = hasOther ? [] : this.free(inTurn).filter((node) => !steady.includes(node)).slice(0, 1);
+    for (const node of [...this.free(steady), ...other]) {
+      if (this.calls.size >= firstCopies && credible()) return;
       void this.call(node);
     }
   }
 
-  private putLast(node: string): void {
-    if (this.line.includes(node)) this.line.push(...this.line.splice(this.line.indexOf(node), 1));
-  }
-
-  private freeNodes(): string[] {
+  private free(nodes: string[]): string[] {
     const now = performance.now();
-    return this.line.filter((node) => !this.calls.has(node) && (this.restingUntil.get(node) ?? 0) <= now);
+    return nodes.filter((node) => !this.calls.has(node) && (this.restingUntil.get(node) ?? 0) <= now);
   }
 
   private widen(copies: number): void {
-    for (const node of this.freeNodes().slice(0, Math.max(0, copies - this.calls.size))) void this.call(node);
+    for (const node of this.free(this.line).slice(0, Math.max(0, copies - this.calls.size))) void this.call(node);
   }
 
   private async call(node: string): Promise<void> {
@@ -510,12 +513,13 @@ class Search {
       if (receipt) this.takeStep(receipt);
       this.holding.add(node);
       this.rejecting.delete(node);
-      this.setAside(node, this.step ?? "it is not final");
-      if (this.steppedAt > 0n) this.restingUntil.set(node, askedAt + restMs); // One that has waited needs no rest as well.
+      if (this.step) this.keep(node, this.step, askedAt);
+      else this.setAside(node, "it is not final");
     } catch (error) {
       if (this.ended) return;
       this.holding.delete(node);
       if (error instanceof Rejected || error instanceof TooOld) this.rejecting.set(node, { speaker, answer: error });
+      if (this.step) this.followers.failed(node);
       this.setAside(node, String(error));
     } finally {
       clearTimeout(deadline);
@@ -532,11 +536,22 @@ class Search {
     this.onStep?.(step);
   }
 
+  /** keep leaves a node that has answered about an open trade where it is in the line. Otherwise the silent ones would collect at the front. */
+  private keep(node: string, step: StepName, askedAt: number): void {
+    this.noteTrouble(node, step);
+    this.restingUntil.set(node, askedAt + restMs); // One that has waited needs no rest as well.
+    this.followers.answered(node);
+  }
+
   private setAside(node: string, trouble: string): void {
+    this.noteTrouble(node, trouble);
+    this.restingUntil.set(node, performance.now() + restMs);
+    putLast(this.line, node);
+  }
+
+  private noteTrouble(node: string, trouble: string): void {
     // A rejection says more than a node that is down.
     if (this.rejecting.size === 0 || this.rejecting.has(node)) this.trouble = `${node}: ${trouble}`;
-    this.restingUntil.set(node, performance.now() + restMs);
-    this.putLast(node);
   }
 
   /**

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { type TestContext, test } from "node:test";
 import { Client, Verifier, decodeInstruction } from "../src/index.js";
 import { Trust } from "../src/trust.js";
@@ -23,14 +24,19 @@ class Desk {
   carried = 0;
   /** The relays that answer from an old copy of the ledger. */
   readonly liars = new Map<string, Map<string, Standing>>();
-  private readonly client = new Client({ genesis, nodes: keys.map((key) => `https://${key}`), post: (url, body, _signal, _headers, identified) => {
-    identified?.(new URL(url).host);
-    return this.answer(new URL(url).host, body);
-  } });
+  /** The relays that take a call and say nothing. */
+  readonly silent = new Set<string>();
+  private readonly client: Client;
   private readonly sleepers: (() => void)[] = [];
   private now = 0;
 
-  constructor(private readonly t: TestContext) {
+  constructor(private readonly t: TestContext, relays = keys) {
+    this.client = new Client({ genesis, nodes: relays.map((key) => `https://${key}`), post: (url, body, signal, _headers, identified) => {
+      const key = new URL(url).host;
+      if (this.silent.has(key)) return once(signal, "abort").then(() => Promise.reject(signal.reason));
+      identified?.(key);
+      return this.answer(key, body);
+    } });
     t.mock.method(Date, "now", () => 0);
     t.mock.timers.enable({ apis: ["setInterval", "setTimeout"] });
     // These two are not mocks, which would keep a record of every call.
@@ -116,6 +122,62 @@ test("open trades that share calls each get their next step and their ending, th
   }
 });
 
+/** As a draw by stake has them: those with most of the stake come early, though they are few. No six are credible. */
+const manyRelays = Array.from({ length: 40 }, (_, i) => `relay-${i}`);
+
+/** deskInAnOutage follows trades while 28 of its 40 relays are silent. */
+async function deskInAnOutage(t: TestContext, open: number): Promise<Desk> {
+  const desk = new Desk(t, manyRelays);
+  for (let height = 1; height <= open; height++) {
+    desk.open(`T-${height}`, height);
+    await desk.pass(700);
+  }
+  for (const relay of [...manyRelays.slice(1, 4), ...manyRelays.slice(15)]) desk.silent.add(relay);
+  return desk;
+}
+
+test("open trades get their endings in time, though most relays are silent", async (t) => {
+  const open = 20;
+  const desk = await deskInAnOutage(t, open);
+  for (let i = 1; i <= open; i++) {
+    desk.ledger.set(`T-${i}`, { ref: `T-${i}`, height: open + i, ended: true });
+    await desk.pass(6_000);
+    assert.deepEqual(desk.heard, desk.ledger);
+  }
+});
+
+test("following open trades doesn't make new instructions start at silent relays", async (t) => {
+  const open = 5;
+  const desk = await deskInAnOutage(t, open);
+  for (let i = 1; i <= 20; i++) {
+    await desk.pass(3_000);
+    desk.open(`N-${i}`, open + i);
+    await desk.pass(500);
+    assert.deepEqual(desk.heard, desk.ledger);
+  }
+});
+
+test("an open trade gets its ending though the first six relays all withhold it", async (t) => {
+  const desk = new Desk(t, manyRelays);
+  desk.open("T", 1);
+  for (const relay of manyRelays.slice(0, 6)) desk.liars.set(relay, new Map(desk.ledger));
+  await desk.pass(1_000);
+  desk.ledger.set("T", { ref: "T", height: 2, ended: true });
+  await desk.pass(10_000);
+  assert.deepEqual(desk.heard, desk.ledger);
+});
+
+test("open trades leave the relays that fall silent", async (t) => {
+  const desk = new Desk(t, manyRelays);
+  desk.open("T", 1);
+  await desk.pass(1_000);
+  for (const relay of manyRelays.slice(0, 10)) desk.silent.add(relay);
+  await desk.pass(30_000);
+  desk.ledger.set("T", { ref: "T", height: 2, ended: true });
+  await desk.pass(1_000);
+  assert.deepEqual(desk.heard, desk.ledger);
+});
+
 // Once the bug is mended this test fails, and its check is to be turned round.
 test("open trades are not asked about again and again while nothing happens to them (expected to fail: bug 190)", async (t) => {
   const desk = await busyDesk(t);
@@ -123,4 +185,19 @@ test("open trades are not asked about again and again while nothing happens to t
   desk.carried = 0;
   await desk.pass(12_000);
   assert.throws(() => assert.ok(desk.carried <= trades, `${desk.carried} instructions were sent again`), /were sent again/);
+});
+
+// In an outage a block can come 6 s after a trade is due, which leaves 4 s. Once the bug is mended this test fails, and its check is to be turned round.
+test("an ending is not held up for 4 s by the trades that share its calls (expected to fail: bug 231)", async (t) => {
+  const [desk, open, gapMs] = [new Desk(t), 100, 200];
+  for (let i = 1; i <= open; i++) desk.open(`T-${i}`, 1);
+  await desk.pass(1_000);
+  const late: string[] = [];
+  for (let i = 1; i <= open; i++) {
+    desk.ledger.set(`T-${i}`, { ref: `T-${i}`, height: 2, ended: true });
+    const overdue = desk.heard.get(`T-${i - 4_000 / gapMs}`);
+    if (overdue && !overdue.ended) late.push(overdue.ref);
+    await desk.pass(gapMs);
+  }
+  assert.throws(() => assert.ok(late.length === 0, `${late} were held up`), /were held up/);
 });
