@@ -19,8 +19,9 @@ That alone was tried first, and gave 11.1 s with the cuts, since all the others 
 
 In the first and the last of these, which were logged, no height after the first had over four candidates. One whose first candidate could not be checked was closed after 2.9 to 3.6 s, even if its lowest ticket failed too, which took 5.4 to 5.7 s with the first try.
 
-The host was much busier than when the bug was found, and took up to half of the cores' time. With the cores full throughout, the cuts gave 17.5, 23.9 and 24.2 s with this fix, 19.1 s without it, and 8.1 and 24.2 s before the crowded wait. So those runs decide nothing, and the cuts have yet to be played on a quiet host.
+The host was much busier than when the bug was found, and took up to half of the cores' time. With the cores full throughout, the cuts gave 17.5, 23.9 and 24.2 s with this fix, 19.1 s without it, and 8.1 and 24.2 s before the crowded wait. So those runs decide nothing.
 We then played builds with and without this fix side by side. On three cores each, about 93% busy, the cuts gave 9.9 s and no late row with it, and 12.7 s and 108 late rows without. On two full cores each, seed 4 gave 8.9 s with it and 8.3 s without.
+On a quieter host, with the two cores 62 to 68% busy, a tester's four runs of the cuts gave 8.1, 7.3, 4.4 and 7.0 s, and `equivocate` gave 6.7 s.
 
 | Bug 77's cases in the simulator, one seed each | Before | After |
 |---|---|---|
