@@ -62,7 +62,7 @@ var mutants = []mutant{
 	{"an operator's replaced key still approves amendments", ledger + "/amend.go",
 		`!c.members.isPresentKey(operator.Member, operator.Key) ||`, `c.members.find(operator.Member) == nil ||`, []string{ledger}},
 	{"anyone can petition as a validator", ledger + "/amend.go",
-		`table[validator].NetworkKey == genesis.Key(petition.Key)`, `genesis.Key(petition.Key) != genesis.Key{}`, []string{ledger}},
+		`table[validator].NetworkKey == genesis.Key(petition.Key)`, `genesis.Key(petition.Key) != (genesis.Key{})`, []string{ledger}},
 	{"a lost key is restored before the notice has run out", ledger + "/recovery.go",
 		`x.block.Time <= notice.Until`, `x.block.Time < notice.Until`, []string{ledger}},
 	{"the audit weighs stake by the old table alone", audit + "/tables.go",
