@@ -45,7 +45,7 @@ const mostPostponements = 2048
 
 // retryWeight is how many postponements it counts as when a due trade is postponed while no due trades are left over.
 // Retries are far cheaper to feed than due trades, so they keep the two rules in force for it for only 64 cycles. That is
-// about twice what it takes to try all of one member's trades. It may still have to give way to one that is held back.
+// about twice what it takes to try all of one member's trades. For giving way beyond that, see mayGoAhead.
 const retryWeight = 32
 
 // A round is as many cycles as it takes to give each postponed due trade a turn, which is mostly one. Once the blocks have

@@ -356,10 +356,26 @@ func inSecondBond(in instruction.Instruction) instruction.Instruction {
 }
 
 func TestRetriesThatNeverEndHoldUpATradeBehindAHeldBackOneOnlyForSoLong(t *testing.T) {
+	if !hasLeaf(behindAHeldBackSale(t), "funded settled") {
+		t.Error("still held up")
+	}
+}
+
+func TestATradeWhosePostponementsHaveRunOutTakesNothingThatHeldBackOnesNeed(t *testing.T) {
+	for quantity, enough := range map[uint64]bool{994: true, 995: false} {
+		second := sale(instruction.DVP, "second", 0, 1, quantity, 1, instruction.Schedule{Wait: true, Priority: instruction.High})
+		if settled := hasLeaf(behindAHeldBackSale(t, inSecondBond(second)), "funded settled"); settled != enough {
+			t.Errorf("beside a second sale of %d, settled is %t", quantity, settled)
+		}
+	}
+}
+
+func TestTomorrowsTradeDoesNotKeepATradeBehindAHeldBackOne(t *testing.T) {
 	if openbug.Fails(t, 232, "still held up") {
 		return
 	}
-	if !hasLeaf(behindAHeldBackSale(t), "funded settled") {
+	tomorrow := sale(instruction.FOP, "tomorrow", 0, 2, 1000, 0, instruction.Schedule{Due: newDepository(t).now + 24*3600_000, Priority: instruction.High})
+	if !hasLeaf(behindAHeldBackSale(t, inSecondBond(tomorrow)), "funded settled") {
 		t.Error("still held up")
 	}
 }

@@ -97,10 +97,11 @@ func (x *execution) cycle() {
 	putOff := x.net(gathered.trades)
 	x.backlog.gathered = gathered.has
 	for _, t := range rest {
-		// A trade that doesn't wait has only one try. So if netting has put it off, it stays due until its time is up.
+		// A trade that doesn't wait has only one try. So if netting has put it off, it stays due until its time is up,
+		// or until it may go ahead.
 		switch t = r.trade(t.number); {
 		case t == nil:
-		case t.wait || !putOff[t.number] || x.block.Time > t.lapse:
+		case t.wait || !putOff[t.number] || x.block.Time > t.lapse || x.mayGoAhead(t):
 			x.tryDue(t)
 		case t.priority > instruction.Normal && x.isCovered(t):
 			// Netting may have put off others for its sake, and no retry would find it.
