@@ -145,3 +145,11 @@ func TestTheGuideMakesEachHomeWhereTheUnitLooks(t *testing.T) {
 		t.Errorf("the guide makes %d homes, and not a validator's and an observer's", len(inits))
 	}
 }
+
+// Without the file, it would trust each address of --join for a list that has no proof.
+func TestTheGuideGivesANewcomerTheFoundersAddressesAndOneValidatorToJoinBy(t *testing.T) {
+	joining := regexp.MustCompile(`(?m)^tidewater init .*--join .*$`).FindString(readAll(t, ".md")["docs/operating.md"])
+	if !strings.Contains(joining, `--addresses addresses.csv --join "$(grep '^0,' `) {
+		t.Errorf("it says %q", joining)
+	}
+}

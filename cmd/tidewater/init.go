@@ -68,7 +68,7 @@ func addHomeFlags(flags *pflag.FlagSet, home *config.Home) {
 	flags.StringVar(&home.Paths.Genesis, "genesis", "", "the network's genesis.json")
 	flags.StringVar(&home.Paths.Opening, "opening", "", "the network's opening.state")
 	flags.StringVar(&home.Paths.Addresses, "addresses", "", "CSV file with the columns validator,peer,api[,region[,ledger]], in the order of genesis")
-	flags.StringSliceVar(&home.Peers.Join, "join", nil, "for a newcomer: the peer addresses of some validators, in place of --opening and --addresses")
+	flags.StringSliceVar(&home.Peers.Join, "join", nil, "for a newcomer: the peer address of a running validator; --opening is then optional, and so is --addresses, if you trust that validator for them")
 	flags.StringVar(&home.Listen.Peer, "listen-peer", home.Listen.Peer, "where other validators connect")
 	flags.StringVar(&home.Listen.API, "listen-api", home.Listen.API, "where desks connect")
 	flags.StringVar(&home.Listen.Admin, "listen-admin", home.Listen.Admin, "loopback address for metrics and profiling")

@@ -183,12 +183,9 @@ func (e *Engine) whyIdle() string {
 	if e.self != roster.Nobody && int(e.self) >= len(e.roster.Latest.Validators) {
 		return "a change has named this validator, and it is asking its peers about that"
 	}
-	if e.self == roster.Nobody && e.config.Founders == nil {
-		// Validators give no introduction to a key that they don't know, so the two cases look the same.
-		return "no validator in peers.join has answered: either the operators have yet to add this one, or none is running at those addresses"
-	}
 	if e.self == roster.Nobody {
-		return "this validator is not in the table, as far as it knows; it is waiting for the operators to add it"
+		// Validators give no introduction to a key that they don't know, so the two cases look the same.
+		return "this validator is not in the table, as far as it knows: the operators have yet to add it, or it has yet to reach a validator at the addresses that it was given"
 	}
 	if e.roster.Latest.Validators[e.self].Convicted {
 		return "this validator has lost its stake for breaking a signing rule, and does not vote"

@@ -117,13 +117,13 @@ func (n *network) loseNewcomersDisk() *validator {
 	return newcomer
 }
 
-func TestANewcomerThatLosesItsDiskSaysThatNobodyAnswersAndComesBackByAnyAddressInItsList(t *testing.T) {
+func TestANewcomerThatLosesItsDiskSaysThatItReachesNobodyAndComesBackByTheFoundersAddresses(t *testing.T) {
 	n := startNetworkOf(t, []uint64{10, 10, 10, 10}, func(*genesis.Parameters) {})
 	newcomer := n.loseNewcomersDisk()
 	newcomer.start()
-	newcomer.awaitReason("no validator in peers.join has answered")
+	newcomer.awaitReason("yet to reach a validator")
 	newcomer.stop()
-	newcomer.home.Peers.Join = append(newcomer.home.Peers.Join, n.validators[1].home.Listen.Peer)
+	newcomer.home.Paths.Addresses = n.cluster.AddressesPath()
 	newcomer.start()
 	newcomer.awaitVoting(1)
 }
