@@ -871,6 +871,8 @@ var mutants = []mutant{
 		`r.store.TellUnsignedWith(isUnsigned)`, ``, []string{catchup}},
 	{"an archive that lacks signatures is healthy", ledgerNode + "/status.go",
 		`unsigned = n.store.FirstUnsigned(n.final.Height)`, ``, []string{ledgerNode}},
+	{"a copy of an archive is trusted before it has been read", store + "/copies.go",
+		`err == nil && held.Matches(actual), err`, `err == nil || held.Matches(actual), err`, []string{store}},
 	{"a former archive trusts its old list of unsigned heights", store + "/gaps.go",
 		`return s.removeList(&s.unsigned)`, `return nil`, []string{catchup}},
 	{"a list of operators outlives a newcomer's key", ledger + "/govern.go",

@@ -256,7 +256,8 @@ func (s *syncSession) end(now time.Time) {
 	s.server.behind.Store(false)
 	s.Logger.Info("caught up", "from", s.from, "to", s.height(), "took", now.Sub(s.began))
 	s.Jobs.Start(job.Job{Lane: job.Ledger, Work: func() error {
-		s.Store.MarkSigned(store.Gap{First: s.height() + 1, Last: store.EndOfTime})
+		// The store may be ahead of the ledger, with blocks that were in doubt before this session.
+		s.Store.MarkSigned(store.Gap{First: s.Store.Height() + 1, Last: store.EndOfTime})
 		return s.Store.DiscardPieces(nil)
 	}})
 }

@@ -478,6 +478,55 @@ func TestARelayThatBecomesAnArchiveKnowsAtOnceThatItMayLackSignatures(t *testing
 	relay.awaitSignatures()
 }
 
+// The bit flips after the scrub has passed, and no peer has the block at first.
+func TestARestoredArchiveIsNeverWholeWhileABlockOfItsBackupIsDamaged(t *testing.T) {
+	const path = "data/chain/0000000000000001"
+	c := newCluster(t, 4, store.Options{Archive: true, SegmentSize: 8 << 10})
+	c.extend(transfers(50))
+	c.follow(22, c.nodes...)
+	c.run(time.Minute)
+	restored, away := c.nodes[3], true
+	refuse(unavailable, func(request message) bool { return away && request.kind != askHoldings }, c.nodes[:3]...)
+	must.Succeed(t, restored.files.Remove("data/identity")) // A Memory can't tell a copy by itself.
+	restored.memory().Damage(path, int64(bytes.Index(must.Get(disk.ReadFile(restored.files, path)), []byte("bulk-30"))))
+	isWhole := func() bool { return len(restored.Store.Gaps())+len(restored.Store.Unsigned()) == 0 }
+	for _, restart := range []func(){restored.restart, restored.losePower} {
+		if restart(); isWhole() || c.runUntil(time.Minute, isWhole) {
+			t.Fatal("it takes itself to be whole")
+		}
+	}
+	if left := restored.Store.Unsigned(); !slices.Equal(left, []store.Gap{{First: 1, Last: 1}}) {
+		t.Errorf("it still doubts %v", left)
+	}
+	away = false
+	if restored.awaitSignatures(); !isWhole() {
+		t.Error("it is not whole with every block")
+	}
+}
+
+// Its checkpoints are damaged, so its ledger starts far below its blocks.
+func TestCatchingUpLeavesTheStoredBlocksAboveItsGoalInDoubt(t *testing.T) {
+	c := newCluster(t, 4, archive)
+	restored := c.nodes[3]
+	for _, other := range c.nodes[:3] {
+		other.stop()
+	}
+	for len(c.finals) < 200 {
+		c.extend(nil)
+	}
+	c.follow(200, restored)
+	for _, height := range restored.Store.Checkpoints() {
+		restored.memory().Damage(fmt.Sprintf("data/checkpoints/%016d", height), 0)
+	}
+	must.Succeed(t, restored.files.Remove("data/identity"))
+	restored.restart()
+	restored.Reach(c.now, 1)
+	c.run(repairRest / 2) // before any height is checked
+	if doubted := restored.Store.Unsigned(); restored.Active() || !slices.Equal(doubted, []store.Gap{{First: 1, Last: 200}}) {
+		t.Errorf("at height %d it doubts %v", restored.height(), doubted)
+	}
+}
+
 // The only archive has lost its disk, and no peer has the old blocks.
 func TestAnArchiveFillsItsGapFromABackupButBelievesNothingFalseInIt(t *testing.T) {
 	const forged = 9

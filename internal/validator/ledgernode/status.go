@@ -164,7 +164,7 @@ func (s Status) repairs() string {
 	if s.gap != (store.Gap{}) {
 		return fmt.Sprintf("blocks %d to %d of the archive are damaged or missing, and it is asking its peers for them", s.gap.First, s.gap.Last)
 	}
-	return fmt.Sprintf("blocks %d to %d of the archive may lack desks' signatures, and it is asking its peers for those", s.unsigned.First, s.unsigned.Last)
+	return fmt.Sprintf("blocks %d to %d of the archive may lack desks' signatures, or be an unchecked copy: it is reading them, and asking its peers for what they lack", s.unsigned.First, s.unsigned.Last)
 }
 
 // Reason says in words why all is not well, or is empty.

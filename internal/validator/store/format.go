@@ -34,6 +34,8 @@ const (
 	kindVouched
 	// kindPlace is an entry of a bundle's index.
 	kindPlace
+	// kindIdentity is the only record of the file by which an archive tells that it is a copy: see copies.go.
+	kindIdentity
 )
 
 // A location is where a record begins.

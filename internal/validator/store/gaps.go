@@ -134,13 +134,16 @@ func (s *Store) saveList(list *gapList) error {
 // loadGaps reads the list of gaps and the list of unsigned heights, and gets by if either file is corrupt or missing. If
 // the gaps are lost, Scrub starts from the oldest height and finds them again. If the unsigned heights are lost, every
 // height is taken to lack its signatures. So is every height of a store that has just become an archive, since only an
-// archive keeps that list.
+// archive keeps that list, and every height of a copy.
 func (s *Store) loadGaps() error {
 	if err := s.loadList(&s.gaps); err != nil && !isLost(err) {
 		return err
 	}
 	if !s.options.Archive {
 		return s.removeList(&s.unsigned)
+	}
+	if err := s.doubtIfCopied(); err != nil {
+		return err
 	}
 	if err := s.loadList(&s.unsigned); !isLost(err) {
 		return err

@@ -78,7 +78,7 @@ type Store struct {
 	refs         *refindex.Index
 	archivedRefs *refindex.Index // nil unless this is an archive
 	gaps         gapList
-	// unsigned are the heights that an archive may have stored without desks' signatures.
+	// unsigned are the heights that an archive may have stored without desks' signatures, or has not read since it was copied.
 	unsigned gapList
 	random   *rand.Rand // guarded by mutex
 	// checkOutcomes tests each block that is read: see CheckOutcomesWith.
