@@ -273,7 +273,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [166](bug-166-amendment-run-again.md) | an amendment that was run again was called rejected, or was made twice | mended |
 | [167](bug-167-one-line-hides-the-others.md) | one line made `submit` call others unknown, and `--in-order` went on past it | mended |
 | [168](bug-168-twin-listed-as-failed.md) | a statement listed as failed what had settled as a twin | mended |
-| [169](bug-169-too-many-sources-to-search.md) | a backlog can delay a stranger that very many trades would pay | **open** |
+| [169](bug-169-too-many-sources-to-search.md) | a backlog can delay a stranger that very many trades would pay, and make its other trades lapse | **open** |
 | [170](bug-170-settled-after-its-give-up.md) | a trade that was first sent days after its give-up time settled | mended |
 | [171](bug-171-the-quicker-observer-was-believed.md) | of a desk's two observers, the one that was cut off gave its old positions | mended |
 | [172](bug-172-a-backup-without-signatures-crawled.md) | an archive took a backup's blocks at a crawl if they lacked desks' signatures | mended |
@@ -324,7 +324,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [217](bug-217-a-forged-block-outlived-its-height.md) | the clients kept a block that a retired table had made up | mended |
 | [218](bug-218-a-fork-missed-on-slow-calls.md) | an observer took a fork for a lie if calls were slow | mended |
 | [219](bug-219-a-repair-hid-a-wrong-clock.md) | an archive that was repairing did not report its wrong clock | mended |
-| [220](bug-220-refused-after-a-search-was-cut-short.md) | a trade is refused because the search for its sources was cut short | mended |
+| [220](bug-220-refused-after-a-search-was-cut-short.md) | a trade is refused because the search for its sources was cut short | **open** |
 | [221](bug-221-a-held-back-source-among-too-many.md) | a trade with very many sources is refused while one of them is still held back | **open** |
 | [222](bug-222-a-genesis-in-the-future.md) | a genesis that was dated in the future put the chain's time ahead | mended |
 | [223](bug-223-typescript-among-silent-relays.md) | with open trades, the TypeScript client was late when many relays were silent | mended |
@@ -337,6 +337,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [230](bug-230-amending-behind-a-waiting-list.md) | the commands can't amend the table behind a waiting list of other operators | **open** |
 | [231](bug-231-typescript-shared-call-in-an-outage.md) | in an outage, the TypeScript client's shared calls can make an ending late | **open** |
 | [232](bug-232-giving-way-to-a-held-back-trade.md) | fed retries hold up a funded dated trade for far more than 64 cycles | **open** |
+| [233](bug-233-held-back-to-a-wrong-ending.md) | a trade that is held back for a hopeless one lapses, or has another refused | **open** |
 | [234](bug-234-joining-by-every-founder.md) | a newcomer that joined by every founder trusted them all, and asked them slowly | mended |
 
 | What no design can mend | |

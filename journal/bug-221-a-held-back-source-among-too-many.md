@@ -6,7 +6,7 @@
 
 **How it showed.** In a test, a payment needed the price of a sale that was held back after a stranger's backlog. It settled. With 256 hopeless payments to the same account, it was refused.
 
-**Cause.** A search for sources that is cut short keeps its trade waiting only while the backlog is fresh. Trades can be held back for ten more rounds.
+**Cause.** A search for sources that is cut short keeps its trade waiting only while the backlog is fresh, and one with priority only while due trades are left over. Trades can be held back for ten more rounds.
 
 **Fix.** None. We tried letting such a search keep its trade waiting for as long as the rules are in force, which mends the test. But in a dense day nearly every search is cut short, so nearly every short trade then waits to the end, and holds back the lesser ones.
 Two days of 100,000 trades took 53 and 43 blocks in place of 31 and 30, which breaks the bound of [bug 185](bug-185-a-large-day-jams.md)'s test at that size. Of 30 small days whose trades gave up after 5 s, 16,443 trades settled in place of 17,168, which is the harm of [bug 214](bug-214-held-back-until-it-lapsed.md).

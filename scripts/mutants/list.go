@@ -779,6 +779,8 @@ var mutants = []mutant{
 		`x.leaveDue(t)`, ``, []string{ledger}},
 	{"a trade with too many sources doesn't wait for retries", ledger + "/sources.go",
 		`x.register.hasFreshBacklog()`, `x.register.hasDueBacklog()`, []string{ledger}},
+	{"retries let a hopeless trade with too many sources hold back others", ledger + "/sources.go",
+		`t.priority == instruction.Normal && `, ``, []string{ledger}},
 	{"a trade that is postponed for retries loses its reserve", ledger + "/reserve.go",
 		` || x.mayAwaitSources(t)`, ``, []string{ledger}},
 	{"a trade that netting leaves out loses its reserve", ledger + "/backlog.go",

@@ -197,7 +197,7 @@ func TestACheckpointRemembersThatAPostponedTradeWasShort(t *testing.T) {
 
 // Member 0 has 100 bonds. The part that would bring it 50 more is behind its seller's retries, in an account of its own.
 // Before that part come some hopeless deliveries to member 0.
-func expectBondsFromBehindRetries(t *testing.T, hopeless int) {
+func expectBondsFromBehindRetries(t *testing.T, hopeless int, priority instruction.Priority) {
 	parts := instruction.Account{Member: 3, ID: "parts"}
 	d := foundDepository(t, nil, []Account{{parts, true}}, func(*genesis.File) {})
 	source, bonds := sale(instruction.FOP, "source", 3, 0, 100, 0, instruction.Schedule{Wait: true, Partial: true}), gift("bonds", 2, 3, 50)
@@ -213,19 +213,29 @@ func expectBondsFromBehindRetries(t *testing.T, hopeless int) {
 	d.block(trades...)
 	d.Limits.Work = 8
 	once := instruction.Schedule{Due: d.now + 2000}
-	d.block(payment("cash", 2, 3, 400, instruction.Schedule{}), bonds, sale(instruction.FOP, "ordinary", 0, 2, 10, 0, once),
-		sale(instruction.FOP, "urgent", 0, 2, 150, 0, instruction.Schedule{Due: once.Due, Priority: instruction.Top}))
+	entering := []instruction.Instruction{payment("cash", 2, 3, 400, instruction.Schedule{}), bonds}
+	if priority > instruction.Normal {
+		entering = append(entering, sale(instruction.FOP, "ordinary", 0, 2, 10, 0, once))
+	}
+	d.block(append(entering, sale(instruction.FOP, "urgent", 0, 2, 150, 0, instruction.Schedule{Due: once.Due, Priority: priority}))...)
 	if got := d.idle(80); !hasLeaf(got, "urgent settled") {
 		t.Errorf("%q", slices.DeleteFunc(got, func(leaf string) bool { return hasLeaf([]string{leaf}, "ahead") }))
 	}
 }
 
 func TestATradeThatIsPostponedForRetriesKeepsItsReserve(t *testing.T) {
-	expectBondsFromBehindRetries(t, 0)
+	expectBondsFromBehindRetries(t, 0, instruction.Top)
 }
 
 func TestATradeWithTooManySourcesToSearchWaitsForRetries(t *testing.T) {
-	expectBondsFromBehindRetries(t, mostLooks)
+	expectBondsFromBehindRetries(t, mostLooks, instruction.Normal)
+}
+
+func TestATradeWithPriorityAndTooManySourcesToSearchWaitsForRetries(t *testing.T) {
+	if openbug.Fails(t, 220, "urgent short of securities") {
+		return
+	}
+	expectBondsFromBehindRetries(t, mostLooks, instruction.Top)
 }
 
 // Member 0's funded payments are held back while due trades are left over, and about fill a cycle. It adds a trade now and then.

@@ -23,7 +23,13 @@ func (x *execution) mayAwaitSources(t *trade) bool {
 // backlogCouldCover reports whether a trade has a source in the backlog, or may have one.
 func (x *execution) backlogCouldCover(t *trade, q *question) bool {
 	sources, complete := x.sourcesOf(t, q)
-	return !complete && x.register.hasFreshBacklog() || slices.ContainsFunc(sources, func(source *trade) bool { return x.isInBacklog(source, t.priority) })
+	return !complete && x.awaitsUnseenSources(t) || slices.ContainsFunc(sources, func(source *trade) bool { return x.isInBacklog(source, t.priority) })
+}
+
+// awaitsUnseenSources reports whether a trade with too many sources to search is taken to have one in the backlog. A trade
+// with priority holds back others while it waits, so retries, which are cheap to feed, are not reason enough for it.
+func (x *execution) awaitsUnseenSources(t *trade) bool {
+	return x.register.hasDueBacklog() || t.priority == instruction.Normal && x.register.hasFreshBacklog()
 }
 
 // isInBacklog reports whether a source has yet to have its turn, as a trade of some priority sees it. Once a backlog of
