@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/internal/validator/founding"
 )
 
 func TestMain(m *testing.M) { clitest.Main(m, main) }
@@ -116,6 +117,11 @@ func TestNoValidatorIsSetUpBeforeTheTimeOfTheGenesis(t *testing.T) {
 
 	clitest.Self.Succeed(t, dir, found+"--out future --start 2200-01-01T00:00:00Z")
 	clitest.Self.Fail(t, dir, initialize+"--genesis future/genesis.json --opening future/opening.state", "starts at 2200-01-01T00:00:00Z")
+	// The start could come between this decision and the check, so the decision must not depend on it.
+	early := config.Home{Paths: config.Paths{Key: filepath.Join(dir, "one.key"), Genesis: filepath.Join(dir, "future/genesis.json")}}
+	if !founding.ShouldArchive(early) {
+		t.Error("before the start, the largest founder is not to be an archive")
+	}
 
 	clitest.Self.Succeed(t, dir, found+"--out past --start 2020-01-01T00:00:00Z")
 	clitest.Self.Succeed(t, dir, initialize+"--genesis past/genesis.json --opening past/opening.state")

@@ -130,7 +130,7 @@ var mutants = []mutant{
 	{"a statement lists as failed a copy that has lost to its twin", "internal/desk/statement/statement.go",
 		`case fate == gotIn && keptOut:`, `case false:`, []string{"internal/desk/statement"}},
 	{"validators run before the time of the genesis", "internal/validator/founding/home.go",
-		`time.Now().Before(start)`, `time.Now().Before(start) && mayJoin`, []string{"cmd/tidewater"}},
+		`time.Now().Before(start)`, `time.Now().Before(start) && genesisPath == ""`, []string{"cmd/tidewater"}},
 	{"a receipt replaces the log that output goes to", "internal/durable/durable.go",
 		`err == nil && os.SameFile(old, target)`, `err != nil && os.SameFile(old, target)`, []string{"internal/durable"}},
 	{"unmatched sides that are listed together count as a pair", gateway + "/listing.go",

@@ -28,6 +28,9 @@ func Init(dir string, home config.Home) (validator genesis.Validator, err error)
 	if validator, err = identify(home.Paths, len(home.Peers.Join) > 0); err != nil {
 		return validator, err
 	}
+	if err := checkStarted(home.Paths.Genesis); err != nil {
+		return validator, err
+	}
 	if err := home.Write(dir); err != nil {
 		return validator, err
 	}
@@ -39,6 +42,19 @@ func Init(dir string, home config.Home) (validator genesis.Validator, err error)
 		return validator, errors.Join(err, os.Remove(filepath.Join(dir, config.FileName)))
 	}
 	return validator, nil
+}
+
+// checkStarted fails before the time of the genesis. No block is dated before that, so validators that ran sooner would
+// put the chain's time ahead.
+func checkStarted(genesisPath string) error {
+	file, err := genesis.Load(genesisPath)
+	if err != nil {
+		return err
+	}
+	if start := time.UnixMilli(int64(file.Time)); time.Now().Before(start) {
+		return fmt.Errorf("%s: the chain starts at %s, which by this machine's clock has not come; run this again then", genesisPath, start.UTC().Format(time.RFC3339))
+	}
+	return nil
 }
 
 // defaultArchives is how many of the largest founders keep the whole history, unless their operators say otherwise.
@@ -107,17 +123,13 @@ func readNetwork(paths config.Paths) (*genesis.File, error) {
 }
 
 // identify finds the validator in the genesis file whose key is at paths.Key. If there is none and mayJoin is set, it
-// returns a nameless entry. It also checks that the chain's start has come, and the genesis file's proofs of
-// possession, which take too long to check at every start.
+// returns a nameless entry. It also checks the genesis file's proofs of possession, which take too long to check at
+// every start.
 func identify(paths config.Paths, mayJoin bool) (none genesis.Validator, err error) {
 	key, keyErr := config.ReadValidatorKey(paths.Key)
 	file, networkErr := readNetwork(paths)
 	if err := errors.Join(keyErr, networkErr); err != nil {
 		return none, err
-	}
-	// No block is dated before the genesis, so validators that ran sooner would put the chain's time ahead.
-	if start := time.UnixMilli(int64(file.Time)); time.Now().Before(start) {
-		return none, fmt.Errorf("%s: the chain starts at %s, which by this machine's clock has not come; run this again then", paths.Genesis, start.UTC().Format(time.RFC3339))
 	}
 	own := Validator("", 0, key)
 	index := slices.IndexFunc(file.Validators, func(listed genesis.Validator) bool { return PublicKey(listed) == PublicKey(own) })
