@@ -22,7 +22,7 @@ var flush = (*os.File).Sync
 func WriteFile(path string, data []byte) error { return Replace(path, writing(data)) }
 
 // Replace writes a file, or replaces one with another of the same owner, group and mode. It follows a symbolic link.
-// What is no file, such as a pipe, is only written to, and so is the file that the program's own output goes to.
+// What is no file, such as a pipe, is only written to, and so is a file that the program was given open.
 func Replace(path string, write func(io.Writer) error) error {
 	old, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -35,12 +35,12 @@ func Replace(path string, write func(io.Writer) error) error {
 			return writeThrough(output, old, write)
 		}
 	}
-	if !old.Mode().IsRegular() {
-		device, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if !old.Mode().IsRegular() || namesDescriptor(path) {
+		output, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 		if err != nil {
 			return err
 		}
-		return errors.Join(write(device), device.Close())
+		return errors.Join(writeThrough(output, old, write), output.Close())
 	}
 	if path, err = filepath.EvalSymlinks(path); err != nil {
 		return err
@@ -51,6 +51,12 @@ func Replace(path string, write func(io.Writer) error) error {
 		_, _, _ = draft.Chown(-1, group), giveToOwnerOf(old, draft), draft.Chmod(old.Mode().Perm())
 		return buffered(write)(draft)
 	}, os.Rename)
+}
+
+// namesDescriptor reports whether a path is like /dev/fd/3.
+func namesDescriptor(path string) bool {
+	directory := filepath.Dir(path)
+	return directory == "/dev/fd" || directory == "/proc/self/fd"
 }
 
 // writeThrough writes to an open output, and flushes that if it is a file.

@@ -108,3 +108,13 @@ func TestTheFileThatOutputGoesToIsAddedToAndNotReplaced(t *testing.T) {
 		t.Errorf("it holds %q: %v", held, err)
 	}
 }
+
+func TestAFileThatIsNamedByAnyOpenDescriptorIsAddedTo(t *testing.T) {
+	log := must.Get(os.Create(filepath.Join(t.TempDir(), "receipts.log")))
+	defer log.Close()
+	path := fmt.Sprintf("/dev/fd/%d", log.Fd())
+	err := errors.Join(WriteFile(path, []byte("one, ")), WriteFile(path, []byte("two")))
+	if held := must.Get(os.ReadFile(log.Name())); err != nil || string(held) != "one, two" {
+		t.Errorf("it holds %q: %v", held, err)
+	}
+}
