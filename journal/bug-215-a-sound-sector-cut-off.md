@@ -8,6 +8,8 @@
 
 **Fix.** Nothing is cut. If a bundle's end can't be read, new blocks go into a *sequel*: another bundle for the same heights, whose name ends in a number. A read takes the newest copy in any of them.
 
-**Cost.** `repaired/` may have two more files after each repair that meets a read error. They are pruned with their bundle. A bad sector stays in its file.
+**Cost.** `repaired/` may have two more files for each block that is repaired amid read errors, and a read opens them all. They are pruned with their bundle. A bad sector stays in its file.
+
+**Rerun.** On real processes, about 55 rounds of read errors, torn appends and kills in a repair lost no block. Before the fix, 5 rounds of 17 did.
 
 **Test.** `TestNoRepairAmidReadErrorsThatPassCostsABlock`, `TestABundlesSequelsHaveTheNewestCopiesAndArePrunedWithIt`

@@ -141,17 +141,22 @@ func (d distant) ListHandovers(ctx context.Context, request *v1.ListHandoversReq
 	return d.longLived.ListHandovers(ctx, request)
 }
 
-// The chains share nine handovers. Then the other makes one more, and the observer's makes five, so the search takes three calls.
+// The chains share some handovers. Then the other makes one more, and the observer's makes five, so the search takes three
+// calls. If they share only two, the last of those is for all handovers.
 func TestAnObserverFindsARivalHandoverThoughEachCallIsSlow(t *testing.T) {
-	w := newWorld(t, 2)
-	other := distant{longLived{w.archiveOf(w.makeChain(forgery{}), "unused-", 1), new(atomic.Bool)}}
-	for i := range uint64(14) {
-		if i == 9 {
-			other.handovers = append(w.History.Handovers(0, 9), w.Handover(w.Propose(w.Rotate(0, "rival")), 100))
-		}
-		w.Change(20+2*i, w.Rotate(0, fmt.Sprint("successor-", i)))
-	}
-	if status := w.await(w.start(other, other), hasHalted); status.Fork == nil || other.askedForAll.Load() {
-		t.Errorf("it has asked for all handovers: %t; %s", other.askedForAll.Load(), status.Reason())
+	for shared, mayAskForAll := range map[uint32]bool{2: true, 9: false} {
+		t.Run(fmt.Sprint(shared, " shared"), func(t *testing.T) {
+			w := newWorld(t, 2)
+			other := distant{longLived{w.archiveOf(w.makeChain(forgery{}), "unused-", 1), new(atomic.Bool)}}
+			for i := range shared + 5 {
+				if i == shared {
+					other.handovers = append(w.History.Handovers(0, int(shared)), w.Handover(w.Propose(w.Rotate(0, "rival")), 100))
+				}
+				w.Change(20+2*uint64(i), w.Rotate(0, fmt.Sprint("successor-", i)))
+			}
+			if status := w.await(w.start(other, other), hasHalted); status.Fork == nil || other.askedForAll.Load() && !mayAskForAll {
+				t.Errorf("it has asked for all handovers: %t; %s", other.askedForAll.Load(), status.Reason())
+			}
+		})
 	}
 }
