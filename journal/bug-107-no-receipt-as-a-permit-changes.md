@@ -11,4 +11,6 @@ Breaking the stream at that moment gives the same symptom every time. We infer t
 
 **Cost.** For about three minutes, a key that has been replaced can still read those of the last 180 blocks that came before its end. A stream that was open could already be read for as long.
 
+**The test's own race.** It failed once more, on busy cores. It had sent the replacement to the relay as well, and we can make it fail so by delaying the desk for 5 s: the permit has then ended, and the observer rightly answers no desk. We infer that this happened. Now only the observer passes the replacement on.
+
 **Test.** `TestAnObserverWithNoStreamOpenStillGivesTheReceiptThatEndsItsPermit`, `TestAPermitThatHasEndedGetsOnlyTheNewestBlocksUpToItsEnd`, `TestAnObserverIsAdmittedOnlyByItsMembersCurrentKey`

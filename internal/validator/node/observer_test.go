@@ -254,9 +254,15 @@ func TestAnObserverWithNoStreamOpenStillGivesTheReceiptThatEndsItsPermit(t *test
 	next := config.ObserverKey{Network: config.NewSeed()}
 	replacement := &instruction.Instruction{Kind: instruction.ReplaceKey, By: 1, Ref: "replace", Expiry: time.Now().Add(time.Hour).UnixMilli(), Key: instruction.Key(next.Public())}
 	replacement.Sign(desk.ChainID(), n.member)
+	// Only the observer passes the replacement on, so its desk is waiting before the permit ends. A later one is refused.
 	go func() {
 		defer cut.Store(false)
-		n.client.Transfer(t.Context(), replacement)
+		successor := instruction.Signer{Member: 1, KeyVersion: n.member.KeyVersion + 1, Secret: next.Network.Ed25519()}
+		for ; t.Context().Err() == nil; time.Sleep(50 * time.Millisecond) {
+			if _, err := n.client.Positions(t.Context(), successor); err == nil {
+				return
+			}
+		}
 	}()
 	n.settleAt(desk, replacement)
 }
