@@ -102,7 +102,7 @@ func (r *result) findStragglers(observations []record.Observation, excused []int
 }
 
 var (
-	banLine   = regexp.MustCompile(`msg="peer banned" peer=(\d+)`)
+	banLine   = regexp.MustCompile(`msg="peer banned"(?: process=ledger)? peer=(\d+)`)
 	trickLine = regexp.MustCompile(`msg=misbehaved trick="?([a-z ]+?)"? times=`)
 )
 

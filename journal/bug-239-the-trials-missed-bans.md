@@ -1,0 +1,13 @@
+# Bug 239: the fault trials didn't see the bans that ledger nodes made
+
+**Found by.** A developer, in a run of `make faults`.
+
+**How it showed.** `forge` failed with "no liar was banned", though ledger nodes had banned the forgers 42 times. For the same reason no trial would have noticed a ledger node that banned an honest peer.
+
+**Cause.** A ledger node's lines have `process=ledger` after the message, and the pattern didn't allow for that.
+
+**Fix.** The pattern takes both forms. The logs of that run's 41 trials, read again, show no ledger node that banned an honest peer.
+
+**Cost.** None.
+
+**Test.** `TestTheBansOfLedgerNodesCountAsTheirValidatorsDo`
