@@ -9,6 +9,7 @@
 **Cause.** The DVP is held back by the reserve of the buyer's cash, which has too many contenders to look at. It is short, so each postponement counts once and not 32 times. A due trade that must give way to it was postponed, whatever its own count and however much the position held. Netting put it off too, since the DVP's claim grows to all that the position holds.
 
 **Fix.** In part. Once its own count has run out, a due trade goes ahead if each position that it debits holds enough for it and for all the trades of higher priority. On four validators with 1 s blocks, the delivery settled after 65 cycles, while the feed went on. It had taken 133, until the feed stopped.
+A tester of this fix then switched it off with 1,100 decoys, which used up each cycle's allowance for giving way. So a trade now goes ahead in that case too.
 The documents gave 64 cycles as a bound on any delay by retries, and no longer do.
 
 We first let such a trade go ahead at once. That changes ordinary days, some for the worse, so we dropped it. If it only ceases to give way, netting still puts it off, and the test fails.
@@ -26,4 +27,4 @@ We did not try going ahead whatever the position holds. That would give a lesser
 
 **Cost.** Such a trade settles before a higher one that is held back, so [the first promise of priority](../docs/lifecycle.md#what-priority-promises) has an exception. It leaves enough for the higher one. All nodes must have the same rule. The snapshot's layout is the same.
 
-**Test.** `TestRetriesThatNeverEndHoldUpATradeBehindAHeldBackOneOnlyForSoLong` and `TestATradeWhosePostponementsHaveRunOutTakesNothingThatHeldBackOnesNeed`. `TestTomorrowsTradeDoesNotKeepATradeBehindAHeldBackOne` is expected to fail.
+**Test.** `TestRetriesThatNeverEndHoldUpATradeBehindAHeldBackOneOnlyForSoLong`, `TestTradesThatKeepGivingWayKeepNoOtherFromGoingAhead` and `TestATradeWhosePostponementsHaveRunOutTakesNothingThatHeldBackOnesNeed`. `TestTomorrowsTradeDoesNotKeepATradeBehindAHeldBackOne` is expected to fail.

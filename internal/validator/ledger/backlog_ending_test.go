@@ -380,6 +380,18 @@ func TestATradeWhosePostponementsHaveRunOutTakesNothingThatHeldBackOnesNeed(t *t
 	}
 }
 
+// Each decoy needs all the bonds, so it can never go ahead. Together they use up every cycle's allowance for giving way.
+func TestTradesThatKeepGivingWayKeepNoOtherFromGoingAhead(t *testing.T) {
+	var decoys []instruction.Instruction
+	for i := range 4 {
+		due := instruction.Schedule{Due: newDepository(t).now + 10_000, Wait: true}
+		decoys = append(decoys, inSecondBond(sale(instruction.FOP, fmt.Sprint("decoy ", i), 0, 77, 1000, 0, due)))
+	}
+	if !hasLeaf(behindAHeldBackSale(t, decoys...), "funded settled") {
+		t.Error("still held up")
+	}
+}
+
 func TestTomorrowsTradeDoesNotKeepATradeBehindAHeldBackOne(t *testing.T) {
 	if openbug.Fails(t, 232, "still held up") {
 		return
