@@ -340,6 +340,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [233](bug-233-held-back-to-a-wrong-ending.md) | a trade that is held back for a hopeless one lapses, or has another refused | **open** |
 | [234](bug-234-joining-by-every-founder.md) | a newcomer that joined by every founder trusted them all, and asked them slowly | mended |
 | [235](bug-235-no-archive-at-the-start.md) | a founder that was set up just at the chain's start was no archive | mended |
+| [236](bug-236-a-rotation-sent-without-its-keys.md) | a rotation was sent again though its new keys were gone | mended |
+| [237](bug-237-told-to-keep-a-retired-key.md) | a home from a backup had `rotate-keys` name a retired key as the one to keep | mended |
+| [238](bug-238-more-repeats-judged-by-later-operators.md) | some repeats are still judged by later operators | **open** |
 | [239](bug-239-the-trials-missed-bans.md) | the fault trials didn't see the bans that ledger nodes made | mended |
 
 | What no design can mend | |

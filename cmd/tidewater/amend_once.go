@@ -178,7 +178,9 @@ type errand struct {
 	make   func() (*epoch.Amendment, instruction.Signer, error)
 	// unfinished, if set, reports whether anything is left to do about an earlier run's amendment. amended is the epoch
 	// that this has amended, or nil if it is still under way.
-	unfinished func(amendment *epoch.Amendment, amended *epoch.Epoch) (bool, error)
+	unfinished func(now *governance.State, amendment *epoch.Amendment, amended *epoch.Epoch) (bool, error)
+	// abandoned, if set, reports whether an earlier run's amendment must not be sent again.
+	abandoned func(*epoch.Amendment) bool
 }
 
 // A lastTry is what an errand's file holds.
@@ -235,6 +237,10 @@ func (d *delivery) resume(ctx context.Context, command *cobra.Command, c *client
 	if in == nil {
 		return nil, nil
 	}
+	if e.abandoned != nil && e.abandoned(amendment) {
+		_, err := e.isLeftToFinish(ctx, c, in, amendment)
+		return nil, err
+	}
 	// A member takes over when a thief floods the name in which the try was sent, so that may never get an answer.
 	trying, takesOver := ctx, e.member.Secret != nil && e.member.Member != in.Sender()
 	if takesOver {
@@ -246,14 +252,8 @@ func (d *delivery) resume(ctx context.Context, command *cobra.Command, c *client
 	if failure != nil && !takesOver && !errors.As(failure, new(*client.RejectedError)) && !errors.Is(failure, client.ErrTooOld) && !errors.Is(failure, client.ErrPruned) {
 		return nil, failure
 	}
-	now, err := governance.ReadPresent(ctx, c)
-	if err != nil || !governance.Contains(now.Accepted(), amendment) {
+	if left, err := e.isLeftToFinish(ctx, c, in, amendment); !left {
 		return nil, err
-	}
-	if e.unfinished != nil {
-		if unfinished, err := e.unfinished(amendment, amendedBy(c.Verifier().History(), in)); !unfinished {
-			return nil, err
-		}
 	}
 	command.PrintErrf("This makes nothing new, but finishes the run of %s.\n", formatTime(in.Stamp))
 	if failure != nil || r.Outcome.Refused() {
@@ -261,6 +261,18 @@ func (d *delivery) resume(ctx context.Context, command *cobra.Command, c *client
 		return amendment, nil
 	}
 	return amendment, d.conclude(command, c, r)
+}
+
+// isLeftToFinish reports whether an earlier run's amendment has been accepted, and is unfinished.
+func (e errand) isLeftToFinish(ctx context.Context, c *client.Client, in *instruction.Instruction, amendment *epoch.Amendment) (bool, error) {
+	now, err := governance.ReadPresent(ctx, c)
+	if err != nil || !governance.Contains(now.Accepted(), amendment) {
+		return false, err
+	}
+	if e.unfinished == nil {
+		return true, nil
+	}
+	return e.unfinished(now, amendment, amendedBy(c.Verifier().History(), in))
 }
 
 // readLastTry returns nil if there has been none for this request.

@@ -15,12 +15,14 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
 	"github.com/tidewater-clearing/tidewater/internal/governance"
 	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 )
 
 func serialIn(printed string) string {
@@ -140,6 +142,58 @@ func TestARotationIsOverOnceItsOldKeysHaveBeenDestroyed(t *testing.T) {
 	clitest.Self.Fail(t, dir, rotate+interrupted, "validator.key.2: it has the keys")
 	must.Succeed(t, os.Remove(dir+"/validators/2/validator.key"))
 	if said := clitest.Self.Succeed(t, dir, rotate); !strings.Contains(said, "validator.key.3") {
+		t.Error(said)
+	}
+}
+
+func TestARotationWhoseNewKeysAreGoneIsNeitherSentNorFinished(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	const again = "rotate-keys --home validators/2"
+	home := dir + "/validators/2"
+	noteUnsentRotation(t, home)
+	must.Succeed(t, os.Remove(home+"/validator.key.2"))
+	clitest.Self.Fail(t, dir, again+" --receipt absent/receipt", "The new keys of validator 2")
+
+	clitest.Self.Succeed(t, dir, "governance --wait")
+	must.Succeed(t, os.Remove(home+"/validator.key.2"))
+	clitest.Self.Fail(t, dir, again, "its keys are missing")
+}
+
+// noteUnsentRotation leaves a home as rotate-keys does if it ends just before it sends.
+func noteUnsentRotation(t *testing.T, dir string) {
+	var d delivery
+	command, home := &cobra.Command{}, must.Get(config.Load(dir))
+	command.SetContext(t.Context())
+	command.SetErr(io.Discard)
+	d.addFlags(command)
+	d.findFrom(command, dir, home)
+	must.Succeed(t, d.run(command, func(ctx context.Context, c *client.Client) error {
+		rotation := must.Get(governance.Rotate(must.Get(governance.Read(ctx, c)), home.Paths.Key, true, epoch.Addresses{}))
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		_, _ = governance.SubmitNoting(ctx, c, rotation.Amendment, rotation.Sender, func(try *instruction.Instruction) {
+			cancel()
+			must.Succeed(t, saveJSON(dir+"/rotation.json", lastTry{fmt.Sprintf("%t %q", false, epoch.Addresses{}), try.Encode()}))
+		})
+		_, err := os.Stat(dir + "/rotation.json")
+		return err
+	}))
+}
+
+func TestARotationIsOverOnceALaterOneHasReplacedItsKeys(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	const rotate = "rotate-keys --home validators/2"
+	kept, backup := dir+"/validators/2/rotation.json", dir+"/backup"
+	clitest.Self.Fail(t, dir, rotate+" --receipt absent/receipt", "absent")
+	clitest.Self.Succeed(t, dir, "governance --wait")
+	must.Succeed(t, os.Rename(kept, backup))
+	clitest.Self.Succeed(t, dir, rotate)
+	must.Succeed(t, os.Rename(backup, kept))
+	if said := clitest.Self.Succeed(t, dir, rotate); !strings.Contains(said, "validator.key.4") {
 		t.Error(said)
 	}
 }

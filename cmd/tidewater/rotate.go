@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -57,7 +58,7 @@ sends so much in its name that this is refused, have an operator send it with --
 			return d.run(command, func(ctx context.Context, c *client.Client) error {
 				e := errand{filepath.Join(dir, "rotation.json"), fmt.Sprintf("%t %q", keepKeys, addresses), operator, func() (*epoch.Amendment, instruction.Signer, error) {
 					return rotate(ctx, command, c, home.Paths.Key, operator, !keepKeys, addresses)
-				}, unfinishedRotation(command, home.Paths.Key)}
+				}, unfinishedRotation(command, home.Paths.Key), abandonedRotation(home.Paths.Key)}
 				return d.amendAndForget(ctx, command, c, e)
 			})
 		},
@@ -122,18 +123,44 @@ func rotate(ctx context.Context, command *cobra.Command, c *client.Client, keyri
 
 // unfinishedRotation returns the test of whether an earlier run's rotation has yet to be finished. Destroying the old
 // keys is its last step, so once they are gone the command is meant to make new ones. To finish that rotation again
-// would have the operator destroy the only keys that are left.
-func unfinishedRotation(command *cobra.Command, keyring string) func(*epoch.Amendment, *epoch.Epoch) (bool, error) {
-	return func(amendment *epoch.Amendment, amended *epoch.Epoch) (bool, error) {
+// would have the operator destroy the only keys that are left. So it would after a later rotation, if the home has come
+// from a backup.
+func unfinishedRotation(command *cobra.Command, keyring string) func(*governance.State, *epoch.Amendment, *epoch.Epoch) (bool, error) {
+	return func(now *governance.State, amendment *epoch.Amendment, amended *epoch.Epoch) (bool, error) {
 		keys, rotates := amendment.Terms.(*epoch.RotateKeys)
 		files, err := config.KeyFiles(keyring)
-		if err != nil || !rotates || amended != nil && files[amended.Validators[keys.Validator].VoteKey] == "" {
+		if err != nil || !rotates || areReplaced(keys, now) {
 			return false, err
 		}
-		if file, found := files[keys.VoteKey]; found {
-			command.PrintErrf("Keep %s: it has the keys that an earlier run put forward.\n", file)
+		file, found := files[keys.VoteKey]
+		if !found {
+			return false, fmt.Errorf("an earlier run's rotation has been accepted, but its keys are missing from %s and the files beside it. Restore them from a backup, and until then don't stop the node: it may have the only copy", keyring)
 		}
+		if amended != nil && files[amended.Validators[keys.Validator].VoteKey] == "" {
+			return false, nil
+		}
+		command.PrintErrf("Keep %s: it has the keys that an earlier run put forward.\n", file)
 		return true, nil
+	}
+}
+
+// areReplaced reports whether the validator's last accepted rotation is to other keys than these.
+func areReplaced(keys *epoch.RotateKeys, now *governance.State) bool {
+	for _, amendment := range slices.Backward(now.Accepted()) {
+		if last, rotates := amendment.Terms.(*epoch.RotateKeys); rotates && last.Validator == keys.Validator {
+			return last.VoteKey != keys.VoteKey
+		}
+	}
+	return false
+}
+
+// abandonedRotation returns the test of whether the new keys of an earlier run's rotation have left the keyring. To send
+// it then would cost the validator its seat.
+func abandonedRotation(keyring string) func(*epoch.Amendment) bool {
+	return func(amendment *epoch.Amendment) bool {
+		keys, rotates := amendment.Terms.(*epoch.RotateKeys)
+		files, err := config.KeyFiles(keyring)
+		return err != nil || rotates && files[keys.VoteKey] == ""
 	}
 }
 
@@ -164,7 +191,7 @@ without one share a few places in each block, so a member does better to give it
 						err = fmt.Errorf("validator %d: %w", validator, err)
 					}
 					return amendment, sender, err
-				}, nil})
+				}, nil, nil})
 			})
 		},
 	}

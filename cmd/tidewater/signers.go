@@ -53,7 +53,7 @@ func firstSigned(in *instruction.Instruction) int64 {
 	if amendment, err := epoch.DecodeAmendment([]byte(in.Amendment)); err == nil {
 		return int64(amendment.Serial)
 	}
-	if in.Stamp == in.Expiry { // It is postdated, so its signing time tells nothing.
+	if in.Stamp == in.Expiry || in.Stamp > time.Now().UnixMilli() { // It is postdated, so its signing time tells nothing.
 		return 0
 	}
 	return in.Stamp
@@ -72,11 +72,12 @@ func (s *submission) signedBefore(command *cobra.Command, in instruction.Instruc
 	if err != nil || judgeSince(history, signed, in, signers...) != history.Latest() {
 		return signed, err
 	}
+	sender := max(0, slices.IndexFunc(signers, func(signer instruction.Signer) bool { return signer.Member == in.Sender() }))
 	err = s.desk.run(command, func(ctx context.Context, c *client.Client) error {
 		ctx, cancel := s.briefly(ctx)
 		defer cancel()
 		began := time.Now()
-		if uses, _ := c.Uses(ctx, signers[0], []string{in.Ref}, s.newSince); uses[in.Ref].NewUntil.Before(began) {
+		if uses, _ := c.Uses(ctx, signers[sender], []string{in.Ref}, s.newSince); uses[in.Ref].NewUntil.Before(began) {
 			signed = 0
 		}
 		return nil

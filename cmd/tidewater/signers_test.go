@@ -54,6 +54,51 @@ func TestAMachineWithoutTheBookGetsTheFirstReceiptThoughTheOperatorsHaveChanged(
 	succeed(suspend + " --stamps .")
 }
 
+func TestARepaymentGetsItsFirstReceiptWhicheverKeyComesFirst(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	succeed := func(line string) { clitest.Self.Succeed(t, dir, line) }
+	const issuer, operator = " --key members/1.key", " --key members/2.key"
+	const repay = "repay --ref M --from 1/1 --isin GB0002634946 --currency USD --amount 1.00 --per 1 --operator 2" + operator + issuer
+	succeed("issue --ref I --to 4/1 --isin GB0002634946 --quantity 100" + issuer)
+	succeed("set-operators --threshold 1" + issuer + operatorIn(dir, 2))
+	succeed("governance --wait")
+	succeed(repay)
+	succeed("set-operators --threshold 1" + operator + operatorIn(dir, 3))
+	succeed("governance --wait")
+	succeed(repay + " --stamps .")
+}
+
+func TestADraftThatIsPostdatedToBeforeItsExpiryGetsItsFirstReceipt(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	succeed := func(line string) { clitest.Self.Succeed(t, dir, line) }
+	succeed("suspend --ref S --member 4 --key members/1.key --draft S.draft --postdate --expires-in 960h")
+	succeed("cosign S.draft --submit")
+	succeed("set-operators --threshold 1 --key members/1.key" + operatorIn(dir, 2))
+	succeed("governance --wait")
+	succeed("cosign S.draft --submit --key members/1.key")
+}
+
+func TestAFreshCopyOfADraftGetsItsFirstReceiptThoughTheOperatorsHaveChanged(t *testing.T) {
+	if openbug.Fails(t, 238, "member 2 is not an operator") {
+		return
+	}
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	succeed := func(line string) { clitest.Self.Succeed(t, dir, line) }
+	succeed("set-operators --threshold 1 --key members/1.key" + operatorIn(dir, 1) + operatorIn(dir, 2))
+	succeed("governance --wait")
+	succeed("suspend --ref S --member 4 --key members/1.key --draft S.draft")
+	must.Succeed(t, os.WriteFile(dir+"/copy.draft", must.Get(os.ReadFile(dir+"/S.draft")), 0o600))
+	succeed("cosign S.draft --submit --key members/2.key")
+	succeed("set-operators --threshold 1 --key members/1.key" + operatorIn(dir, 1))
+	succeed("governance --wait")
+	succeed("cosign copy.draft --submit --key members/2.key")
+}
+
 // This chain has no consensus, so the list waits.
 func TestTheOperatorsOfAWaitingListCanAmendTheTable(t *testing.T) {
 	if openbug.Fails(t, 230, "member 2 is not an operator") {
