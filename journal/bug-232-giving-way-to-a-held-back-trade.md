@@ -27,4 +27,4 @@ We did not try going ahead whatever the position holds. That would give a lesser
 
 **Cost.** Such a trade settles before a higher one that is held back, so [the first promise of priority](../docs/lifecycle.md#what-priority-promises) has an exception. It leaves enough for the higher one. All nodes must have the same rule. The snapshot's layout is the same.
 
-**Test.** `TestRetriesThatNeverEndHoldUpATradeBehindAHeldBackOneOnlyForSoLong`, `TestTradesThatKeepGivingWayKeepNoOtherFromGoingAhead` and `TestATradeWhosePostponementsHaveRunOutTakesNothingThatHeldBackOnesNeed`. `TestTomorrowsTradeDoesNotKeepATradeBehindAHeldBackOne` is expected to fail.
+**Test.** `TestRetriesThatNeverEndHoldUpATradeBehindAHeldBackOneOnlyForSoLong`, `TestATradeGoesAheadOnlyOnceItsPostponementsHaveRunOut`, `TestTradesThatKeepGivingWayKeepNoOtherFromGoingAhead` and `TestATradeWhosePostponementsHaveRunOutTakesNothingThatHeldBackOnesNeed`. `TestTomorrowsTradeDoesNotKeepATradeBehindAHeldBackOne` is expected to fail.

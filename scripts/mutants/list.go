@@ -765,6 +765,8 @@ var mutants = []mutant{
 		`addCapped(x.queues.wantedAbove(leg.from, t.priority), leg.quantity)`, `leg.quantity`, []string{ledger}},
 	{"a due trade gives way to a held-back one for as long as that is held back", ledger + "/priority.go",
 		"&x.givingWay)) {\n\t\t\treturn x.mayGoAhead(t)", "&x.givingWay)) {\n\t\t\treturn false", []string{ledger}},
+	{"a due trade goes ahead at once", ledger + "/priority.go",
+		`if t.postponed.times < mostPostponements {`, `if false {`, []string{ledger}},
 	{"a due trade fails because the one that pays it is in a backlog", ledger + "/priority.go",
 		` || x.awaitsBacklog(t)`, ``, []string{ledger}},
 	{"a due trade that nothing covers stays due", ledger + "/sources.go",

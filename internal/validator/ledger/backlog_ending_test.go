@@ -371,6 +371,14 @@ func TestRetriesThatNeverEndHoldUpATradeBehindAHeldBackOneOnlyForSoLong(t *testi
 	}
 }
 
+func TestATradeGoesAheadOnlyOnceItsPostponementsHaveRunOut(t *testing.T) {
+	got := behindAHeldBackSale(t)
+	sixtiethCycle := slices.IndexFunc(got, func(leaf string) bool { return hasLeaf([]string{leaf}, "bond 60 settled") })
+	if hasLeaf(got[:sixtiethCycle], "funded settled") {
+		t.Error("it went ahead within 60 cycles")
+	}
+}
+
 func TestATradeWhosePostponementsHaveRunOutTakesNothingThatHeldBackOnesNeed(t *testing.T) {
 	for quantity, enough := range map[uint64]bool{994: true, 995: false} {
 		second := sale(instruction.DVP, "second", 0, 1, quantity, 1, instruction.Schedule{Wait: true, Priority: instruction.High})
