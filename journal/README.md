@@ -344,6 +344,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [237](bug-237-told-to-keep-a-retired-key.md) | a home from a backup had `rotate-keys` name a retired key as the one to keep | mended |
 | [238](bug-238-more-repeats-judged-by-later-operators.md) | some repeats are still judged by later operators | **open** |
 | [239](bug-239-the-trials-missed-bans.md) | the fault trials didn't see the bans that ledger nodes made | mended |
+| [240](bug-240-typescript-stays-with-small-relays.md) | after large relays restarted, the TypeScript client stayed with the small ones | mended |
 
 | What no design can mend | |
 |---|---|

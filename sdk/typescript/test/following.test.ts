@@ -178,6 +178,25 @@ test("open trades leave the relays that fall silent", async (t) => {
   assert.deepEqual(desk.heard, desk.ledger);
 });
 
+for (const fault of ["fall silent", "withhold the ending"]) {
+  test(`an open trade goes back to the first relays after their outage, before the others ${fault}`, async (t) => {
+    const desk = new Desk(t, manyRelays);
+    desk.open("T", 1);
+    await desk.pass(1_000);
+    for (const relay of manyRelays.slice(0, 8)) desk.silent.add(relay);
+    await desk.pass(40_000);
+    desk.silent.clear();
+    await desk.pass(15_000);
+    for (const relay of manyRelays.slice(8)) {
+      if (fault === "fall silent") desk.silent.add(relay);
+      desk.liars.set(relay, new Map(desk.ledger));
+    }
+    desk.ledger.set("T", { ref: "T", height: 2, ended: true });
+    await desk.pass(1_000);
+    assert.deepEqual(desk.heard, desk.ledger);
+  });
+}
+
 // Once the bug is mended this test fails, and its check is to be turned round.
 test("open trades are not asked about again and again while nothing happens to them (expected to fail: bug 190)", async (t) => {
   const desk = await busyDesk(t);
