@@ -6,10 +6,10 @@
 
 **Cause.** `/dev/stdout` was then a link to an ordinary file, so a new file was renamed over that.
 
-**Fix.** If the path names the file that the program's output or errors go to, the receipt is written through that output. A tester then showed the same with `/dev/fd/3`, so a file that is named by any descriptor is now added to.
+**Fix.** If the path names the file that the program's output or errors go to, the receipt is written through that output. A tester then showed the same with `/dev/fd/3`, so such a descriptor is written through too. The first fix for that was [bug 241](bug-241-a-draft-was-added-to.md). A file that is reached by another way, such as a link to `/dev/fd/3`, is still replaced.
 
 **Cost.** A crash can leave such a receipt half written. Running the command again gives it anew.
 
 **Rerun.** The log keeps what it held, and both commands exit with 0.
 
-**Test.** `TestTheFileThatOutputGoesToIsAddedToAndNotReplaced`, `TestAFileThatIsNamedByAnyOpenDescriptorIsAddedTo`
+**Test.** `TestTheFileThatOutputGoesToIsAddedToAndNotReplaced`, `TestADescriptorThatIsOpenForOutputIsWrittenThrough`

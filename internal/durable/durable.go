@@ -12,7 +12,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // flush waits until a file or a directory is on the disk. Tests replace it.
@@ -22,7 +25,7 @@ var flush = (*os.File).Sync
 func WriteFile(path string, data []byte) error { return Replace(path, writing(data)) }
 
 // Replace writes a file, or replaces one with another of the same owner, group and mode. It follows a symbolic link.
-// What is no file, such as a pipe, is only written to, and so is a file that the program was given open.
+// What is no file, such as a pipe, is only written to, and so is a file that the program was given open for output.
 func Replace(path string, write func(io.Writer) error) error {
 	old, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -30,17 +33,15 @@ func Replace(path string, write func(io.Writer) error) error {
 	} else if err != nil {
 		return err
 	}
-	for _, output := range []*os.File{os.Stdout, os.Stderr} {
-		if target, err := output.Stat(); err == nil && os.SameFile(old, target) {
-			return writeThrough(output, old, write)
-		}
+	if descriptor, found := outputAt(path, old); found {
+		return writeThrough(descriptor, old, write)
 	}
-	if !old.Mode().IsRegular() || namesDescriptor(path) {
-		output, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	if !old.Mode().IsRegular() {
+		device, err := os.OpenFile(path, os.O_WRONLY, 0)
 		if err != nil {
 			return err
 		}
-		return errors.Join(writeThrough(output, old, write), output.Close())
+		return errors.Join(write(device), device.Close())
 	}
 	if path, err = filepath.EvalSymlinks(path); err != nil {
 		return err
@@ -53,14 +54,30 @@ func Replace(path string, write func(io.Writer) error) error {
 	}, os.Rename)
 }
 
-// namesDescriptor reports whether a path is like /dev/fd/3.
-func namesDescriptor(path string) bool {
-	directory := filepath.Dir(path)
-	return directory == "/dev/fd" || directory == "/proc/self/fd"
+// outputAt returns the descriptor of the program's own output or errors, if that is the file at path. It also takes a
+// path like /dev/fd/3, if that is open only for writing.
+func outputAt(path string, file fs.FileInfo) (descriptor int, found bool) {
+	for _, output := range []*os.File{os.Stdout, os.Stderr} {
+		if target, err := output.Stat(); err == nil && os.SameFile(file, target) {
+			return int(output.Fd()), true
+		}
+	}
+	descriptor, err := strconv.Atoi(filepath.Base(path))
+	if directory := filepath.Dir(path); err != nil || directory != "/dev/fd" && directory != "/proc/self/fd" {
+		return 0, false
+	}
+	flags, err := unix.FcntlInt(uintptr(descriptor), unix.F_GETFL, 0)
+	return descriptor, err == nil && flags&unix.O_ACCMODE == unix.O_WRONLY
 }
 
-// writeThrough writes to an open output, and flushes that if it is a file.
-func writeThrough(output *os.File, kind fs.FileInfo, write func(io.Writer) error) error {
+// writeThrough writes to an open descriptor, and flushes that if it is a file's.
+func writeThrough(descriptor int, kind fs.FileInfo, write func(io.Writer) error) error {
+	borrowed, err := unix.Dup(descriptor)
+	if err != nil {
+		return err
+	}
+	output := os.NewFile(uintptr(borrowed), kind.Name())
+	defer output.Close()
 	if err := write(output); err != nil || !kind.Mode().IsRegular() {
 		return err
 	}

@@ -132,7 +132,7 @@ var mutants = []mutant{
 	{"validators run before the time of the genesis", "internal/validator/founding/home.go",
 		`time.Now().Before(start)`, `time.Now().Before(start) && genesisPath == ""`, []string{"cmd/tidewater"}},
 	{"a receipt replaces the log that output goes to", "internal/durable/durable.go",
-		`err == nil && os.SameFile(old, target)`, `err != nil && os.SameFile(old, target)`, []string{"internal/durable"}},
+		`err == nil && os.SameFile(file, target)`, `err != nil && os.SameFile(file, target)`, []string{"internal/durable"}},
 	{"unmatched sides that are listed together count as a pair", gateway + "/listing.go",
 		` || trade.Step == instruction.Unmatched`, ` || trade.Step == instruction.Unmatched && i < 0`, []string{gateway}},
 	{"an amendment that is run again is made twice", "cmd/tidewater/amend.go",
