@@ -198,6 +198,22 @@ func TestARotationIsOverOnceALaterOneHasReplacedItsKeys(t *testing.T) {
 	}
 }
 
+func TestAMoveIsOverOnceALaterOneHasReplacedItsAddresses(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	const move = "rotate-keys --home validators/2 --keep-keys --region "
+	kept, backup := dir+"/validators/2/rotation.json", dir+"/backup"
+	clitest.Self.Fail(t, dir, move+"north --receipt absent/receipt", "absent")
+	clitest.Self.Succeed(t, dir, "governance --wait")
+	must.Succeed(t, os.Rename(kept, backup))
+	clitest.Self.Succeed(t, dir, move+"south")
+	must.Succeed(t, os.Rename(backup, kept))
+	if said := clitest.Self.Succeed(t, dir, move+"north"); !strings.Contains(said, "as epoch 3") {
+		t.Error(said)
+	}
+}
+
 func heightIn(receipt string) string { return regexp.MustCompile(`"height": .*`).FindString(receipt) }
 
 // The first new key never reaches the table, since its instruction is sent as a draft.

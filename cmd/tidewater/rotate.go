@@ -144,11 +144,11 @@ func unfinishedRotation(command *cobra.Command, keyring string) func(*governance
 	}
 }
 
-// areReplaced reports whether the validator's last accepted rotation is to other keys than these.
+// areReplaced reports whether the validator's last accepted rotation is to other keys or addresses than these.
 func areReplaced(keys *epoch.RotateKeys, now *governance.State) bool {
 	for _, amendment := range slices.Backward(now.Accepted()) {
 		if last, rotates := amendment.Terms.(*epoch.RotateKeys); rotates && last.Validator == keys.Validator {
-			return last.VoteKey != keys.VoteKey
+			return last.VoteKey != keys.VoteKey || last.Addresses != keys.Addresses
 		}
 	}
 	return false
