@@ -345,6 +345,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [238](bug-238-more-repeats-judged-by-later-operators.md) | some repeats are still judged by later operators | **open** |
 | [239](bug-239-the-trials-missed-bans.md) | the fault trials didn't see the bans that ledger nodes made | mended |
 | [240](bug-240-typescript-stays-with-small-relays.md) | after large relays restarted, the TypeScript client stayed with the small ones | mended |
+| [241](bug-241-a-draft-was-added-to.md) | a draft that was given as `/dev/fd/3` was added to, and so spoilt | mended |
+| [242](bug-242-an-old-move-finished-again.md) | a home from a backup had `rotate-keys` say that a replaced address was in force | mended |
+| [243](bug-243-typescript-stays-with-an-old-third.md) | the TypeScript client stayed with relays that had had a third of stake | mended |
 
 | What no design can mend | |
 |---|---|

@@ -9,7 +9,7 @@ With 28 of 40 paused, a client that followed as few as five trades waited up to 
 So the line was no longer a draw by stake, and the silent relays collected at its front. A trade then gave them all its six places, and a new instruction had to get past them one by one.
 
 **Fix.** An answer about an open trade doesn't move a relay in that line. Open trades have a draw by stake of their own, and stay with its first five relays, with stand-ins for those whose last call failed (which are [still asked](bug-240-typescript-stays-with-small-relays.md)).
-The sixth place goes to each of the others in turn, lest those five all [withhold an ending](bug-80-ending-withheld.md). As before, fewer do if they have a third of stake.
+The sixth place goes to each of the others in turn, lest those five all [withhold an ending](bug-80-ending-withheld.md). Fewer than five do if they have a third of stake.
 
 **Rerun.** In two rounds with the 16 paused and one with them killed, none of 1,170 endings was late, and the worst took 6.1 s. In two rounds with the 28 paused, the worst of 73 plain payments took 2.4 s.
 [Bug 190](bug-190-typescript-asks-about-every-open-trade.md) is as it was. With 5,000 trades on 24 validators, in one run each, the client used 77 s of processor time before the fix and 78 s after it, and the last ending took 8.3 and 8.2 s.

@@ -480,16 +480,20 @@ class Search {
     for (const node of this.calls.keys()) putLast(this.line, node);
   }
 
-  /** follow adds the steady nodes and then one other, while all that are to send the ending may be withholding it. */
+  /**
+   * follow adds steady nodes while all that are to send the ending may be withholding it. It adds one other in any case,
+   * since the table may have changed, and only a node that sends a newer receipt would show that.
+   */
   private follow(): void {
     const credible = () => this.trust.credible([...this.calls.values()].map(({ speaker }) => speaker));
     const { steady, inTurn } = this.followers;
     const hasOther = [...this.calls.keys()].some((node) => !steady.includes(node));
-    const other = hasOther ? [] : this.free(inTurn).filter((node) => !steady.includes(node)).slice(0, 1);
-    for (const node of [...this.free(steady), ...other]) {
-      if (this.calls.size >= firstCopies && credible()) return;
+    for (const node of this.free(steady)) {
+      if (this.calls.size >= firstCopies && credible()) break;
       void this.call(node);
     }
+    const other = hasOther ? undefined : this.free(inTurn).find((node) => !steady.includes(node));
+    if (other) void this.call(other);
   }
 
   private free(nodes: string[]): string[] {

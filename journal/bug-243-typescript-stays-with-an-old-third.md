@@ -1,0 +1,13 @@
+# Bug 243: the TypeScript client stayed with relays that had had a third of stake
+
+**Found by.** A tester of the fix for [bug 223](bug-223-typescript-among-silent-relays.md), which caused it, on real processes.
+
+**How it showed.** The operators cut eight relays from 72% of stake to 22%, and those then withheld endings. In each of two runs, one client of ten had no ending 45 s after its trade was due.
+
+**Cause.** A client asked no other relay while its steady ones had a third of stake, by the table that it knew. No call failed and no receipt came, so it never learnt of the handover.
+
+**Fix.** It always asks one other relay, each in turn.
+
+**Cost.** One more call, where the steady relays have a third of stake. If the others withhold too, each takes its turn of up to 10 s.
+
+**Test.** sdk/typescript/test/following.test.ts
