@@ -135,9 +135,9 @@ func TestSmallTrials(t *testing.T) {
 	}
 }
 
-func TestTheBansOfLedgerNodesCountAsTheirValidatorsDo(t *testing.T) {
+func TestTheBansOfLedgerNodesAreReadAsWellAsTheValidators(t *testing.T) {
 	for _, line := range []string{`level=WARN msg="peer banned" peer=47 for=30s`, `level=WARN msg="peer banned" process=ledger peer=47 for=30s`} {
-		if match := banLine.FindStringSubmatch(line); match == nil || match[1] != "47" {
+		if match := banLine.FindStringSubmatch(line); match == nil || match[2] != "47" {
 			t.Errorf("%s: found %q", line, match)
 		}
 	}

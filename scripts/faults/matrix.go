@@ -86,7 +86,7 @@ func addAttacks(add func(name, flags string, demands ...demand)) {
 	add("false-roll", "--scenario false-roll", everyoneInTime, plays("called a false roll"))
 	add("stuff", "--scenario stuff --victims largest", everyoneInTime, plays("stuffed a block"))
 	add("swamp", "--scenario swamp", everyoneInTime, bansLiars, plays("swamped"))
-	add("forge", "--scenario forge --victims largest", everyoneInTime, bansLiars, plays("forged a transfer"))
+	add("forge", "--scenario forge --victims largest", everyoneInTime, bansBadBatchers, plays("forged a transfer"))
 }
 
 // timedPromises are those of the audit that have a time limit.
@@ -142,6 +142,8 @@ func leavesEvidence(r *result) { r.require(len(r.Accused) > 0, "nobody holds evi
 func haltsTheFlawed(r *result) { r.require(r.alarms > 0, "no ledger node raised an alarm") }
 
 func bansLiars(r *result) { r.require(r.bans > 0, "no liar was banned") }
+
+func bansBadBatchers(r *result) { r.require(r.ledgerBans > 0, "no ledger node banned a forger") }
 
 func plays(tricks ...string) demand {
 	return func(r *result) {

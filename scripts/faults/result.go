@@ -29,8 +29,9 @@ type result struct {
 	broken []string
 	// stragglers were never attackers, and did not keep up to the end.
 	stragglers []int
-	// bans counts those of attackers by honest validators, and framed lists the others banned.
-	bans   int
+	// bans counts those of attackers by honest validators, and ledgerBans those by their ledger nodes.
+	bans, ledgerBans int
+	// framed lists the others that either has banned.
 	framed []int
 	// alarms counts the ledger nodes that raised one.
 	alarms int
@@ -102,7 +103,7 @@ func (r *result) findStragglers(observations []record.Observation, excused []int
 }
 
 var (
-	banLine   = regexp.MustCompile(`msg="peer banned"(?: process=ledger)? peer=(\d+)`)
+	banLine   = regexp.MustCompile(`msg="peer banned"( process=ledger)? peer=(\d+)`)
 	trickLine = regexp.MustCompile(`msg=misbehaved trick="?([a-z ]+?)"? times=`)
 )
 
@@ -120,8 +121,10 @@ func (r *result) readLogs(data string, attackers []int) error {
 			r.tricks[string(match[1])] = true
 		}
 		for _, match := range banLine.FindAllSubmatch(log, -1) {
-			switch banned, _ := strconv.Atoi(string(match[1])); {
+			switch banned, _ := strconv.Atoi(string(match[2])); {
 			case slices.Contains(attackers, validator):
+			case slices.Contains(attackers, banned) && len(match[1]) > 0:
+				r.ledgerBans++
 			case slices.Contains(attackers, banned):
 				r.bans++
 			case !slices.Contains(r.framed, banned):
@@ -145,7 +148,7 @@ func (r *result) row() string {
 		}
 	}
 	return fmt.Sprintf("| %s | %v | %v | %s | %s | %d | %d | %.0f | %s |", r.name, r.P99, r.Max, longest(resumed), longest(voting),
-		len(r.Accused), r.bans, r.load, cmp.Or(strings.Join(r.misses, "; "), "passed"))
+		len(r.Accused), r.bans+r.ledgerBans, r.load, cmp.Or(strings.Join(r.misses, "; "), "passed"))
 }
 
 func longest(waits []report.Wait) string {
