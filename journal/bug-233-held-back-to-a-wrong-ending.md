@@ -18,7 +18,7 @@ A stranger's backlog of due trades caused the two lapses too. So does a backlog 
 2. Only a due trade outlives its time to lapse for having been covered. A short one doesn't.
 3. A due trade that is held back from netting counts as short.
 
-**Fix.** In part. Bug 220's fix is undone for trades with priority, since only those have a reserve. So too many sources and a backlog of retries no longer cause any of this, on four validators either.
+**Fix.** In part. Bug 220's fix is undone for trades with priority, since only those have a reserve. The tester's cases with too many sources and a backlog of retries now settle, on four validators too. But if a normal dated source of the uncovered trade has too many sources itself, that costs one cycle, and a pair that gives up within it still lapses.
 We tried to change each of the three rules, and kept none of the changes. These figures are from the ledger alone, with all of bug 220's fix in place except in the second row:
 
 | Change | Mends its case | What got worse |
