@@ -6,9 +6,9 @@
 
 **Cause.** Any file that a descriptor named was opened anew, and added to.
 
-**Fix.** Only a descriptor that is open for writing alone counts as output, and it is written through itself. Any other file is replaced.
+**Fix.** A descriptor counts as output only if it is open for writing alone, or would add to the file's end, and it is written through itself. Any other file is replaced. We first left out those that are open for reading too, and a tester showed bug 224 again with them.
 
-**Cost.** None.
+**Cost.** A draft that is opened for reading and appending is still added to.
 
 **Rerun.** The draft settled, and the handovers could be read.
 

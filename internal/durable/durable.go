@@ -55,7 +55,7 @@ func Replace(path string, write func(io.Writer) error) error {
 }
 
 // outputAt returns the descriptor of the program's own output or errors, if that is the file at path. It also takes a
-// path like /dev/fd/3, if that is open only for writing.
+// path like /dev/fd/3, if that is open only for writing, or would add to the file's end.
 func outputAt(path string, file fs.FileInfo) (descriptor int, found bool) {
 	for _, output := range []*os.File{os.Stdout, os.Stderr} {
 		if target, err := output.Stat(); err == nil && os.SameFile(file, target) {
@@ -67,7 +67,11 @@ func outputAt(path string, file fs.FileInfo) (descriptor int, found bool) {
 		return 0, false
 	}
 	flags, err := unix.FcntlInt(uintptr(descriptor), unix.F_GETFL, 0)
-	return descriptor, err == nil && flags&unix.O_ACCMODE == unix.O_WRONLY
+	if err != nil || flags&unix.O_ACCMODE == unix.O_RDONLY {
+		return 0, false
+	}
+	offset, _ := unix.Seek(descriptor, 0, io.SeekCurrent)
+	return descriptor, flags&unix.O_ACCMODE == unix.O_WRONLY || flags&unix.O_APPEND != 0 || offset == file.Size()
 }
 
 // writeThrough writes to an open descriptor, and flushes that if it is a file's.

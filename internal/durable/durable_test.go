@@ -110,23 +110,27 @@ func TestTheFileThatOutputGoesToIsAddedToAndNotReplaced(t *testing.T) {
 }
 
 func TestADescriptorThatIsOpenForOutputIsWrittenThrough(t *testing.T) {
-	log := must.Get(os.OpenFile(filepath.Join(t.TempDir(), "receipts.log"), os.O_WRONLY|os.O_CREATE, 0o644))
-	defer log.Close()
-	path := fmt.Sprintf("/dev/fd/%d", log.Fd())
-	err := errors.Join(WriteFile(path, []byte("one, ")), WriteFile(path, []byte("two, ")))
-	must.Get(log.WriteString("done"))
-	if held := must.Get(os.ReadFile(log.Name())); err != nil || string(held) != "one, two, done" {
-		t.Errorf("it holds %q: %v", held, err)
+	for _, flags := range []int{os.O_WRONLY, os.O_RDWR, os.O_RDWR | os.O_APPEND} {
+		log := must.Get(os.OpenFile(filepath.Join(t.TempDir(), "receipts.log"), flags|os.O_CREATE, 0o644))
+		defer log.Close()
+		path := fmt.Sprintf("/dev/fd/%d", log.Fd())
+		err := errors.Join(WriteFile(path, []byte("one, ")), WriteFile(path, []byte("two, ")))
+		must.Get(log.WriteString("done"))
+		if held := must.Get(os.ReadFile(log.Name())); err != nil || string(held) != "one, two, done" {
+			t.Errorf("with the flags %#x it holds %q: %v", flags, held, err)
+		}
 	}
 }
 
 func TestAFileThatWasGivenOpenForReadingIsReplaced(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "draft")
-	must.Succeed(t, WriteFile(path, []byte("old")))
-	draft := must.Get(os.Open(path))
-	defer draft.Close()
-	err := WriteFile(fmt.Sprintf("/dev/fd/%d", draft.Fd()), []byte("new"))
-	if held := must.Get(os.ReadFile(path)); err != nil || string(held) != "new" {
-		t.Errorf("it holds %q: %v", held, err)
+	for _, flags := range []int{os.O_RDONLY, os.O_RDWR} {
+		path := filepath.Join(t.TempDir(), "draft")
+		must.Succeed(t, WriteFile(path, []byte("older")))
+		draft := must.Get(os.OpenFile(path, flags, 0))
+		defer draft.Close()
+		err := WriteFile(fmt.Sprintf("/dev/fd/%d", draft.Fd()), []byte("new"))
+		if held := must.Get(os.ReadFile(path)); err != nil || string(held) != "new" {
+			t.Errorf("with the flags %#x it holds %q: %v", flags, held, err)
+		}
 	}
 }
