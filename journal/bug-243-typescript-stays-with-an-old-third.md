@@ -6,7 +6,7 @@
 
 **Cause.** A client asked no other relay while its steady ones had a third of stake, by the table that it knew. No call failed and no receipt came, so it never learnt of the handover.
 
-**Fix.** It always asks one other relay, each in turn.
+**Fix.** It always asks one other relay, each in turn. Our first fix took that only from beyond the five steady ones, so a tester showed the bug again on networks of four and five relays.
 
 **Cost.** One more call, where the steady relays have a third of stake. If the others withhold too, each takes its turn of up to 10 s.
 

@@ -424,6 +424,8 @@ class Search {
   /** The newest step and its height. Once there is one, the wait is no node's fault. */
   private step?: StepName;
   private steppedAt = 0n;
+  /** The node that was last asked about the open trade out of its turn. It is a steady one if there is no other. */
+  private other = "";
   private ended = false;
 
   constructor(
@@ -487,13 +489,14 @@ class Search {
   private follow(): void {
     const credible = () => this.trust.credible([...this.calls.values()].map(({ speaker }) => speaker));
     const { steady, inTurn } = this.followers;
-    const hasOther = [...this.calls.keys()].some((node) => !steady.includes(node));
     for (const node of this.free(steady)) {
       if (this.calls.size >= firstCopies && credible()) break;
       void this.call(node);
     }
-    const other = hasOther ? undefined : this.free(inTurn).find((node) => !steady.includes(node));
-    if (other) void this.call(other);
+    if ([...this.calls.keys()].some((node) => node === this.other || !steady.includes(node))) return;
+    const spare = this.free(inTurn);
+    this.other = spare.find((node) => !steady.includes(node)) ?? spare[0] ?? "";
+    if (this.other) void this.call(this.other);
   }
 
   private free(nodes: string[]): string[] {

@@ -167,16 +167,18 @@ test("an open trade gets its ending though the first six relays all withhold it"
   assert.deepEqual(desk.heard, desk.ledger);
 });
 
-test("an open trade gets its ending though relays withhold it that had a third of stake in an old table", async (t) => {
-  const desk = new Desk(t, manyRelays);
-  Trust.prototype.credible = (speakers) => speakers.length >= 3;
-  desk.open("T", 1);
-  for (const relay of manyRelays.slice(0, 5)) desk.liars.set(relay, new Map(desk.ledger));
-  await desk.pass(1_000);
-  desk.ledger.set("T", { ref: "T", height: 2, ended: true });
-  await desk.pass(10_000);
-  assert.deepEqual(desk.heard, desk.ledger);
-});
+for (const [relays, liars] of [[40, 5], [4, 2]]) {
+  test(`an open trade gets its ending though ${liars} relays of ${relays} withhold it, which had a third of stake in an old table`, async (t) => {
+    const desk = new Desk(t, manyRelays.slice(0, relays));
+    Trust.prototype.credible = (speakers) => speakers.length >= 2;
+    desk.open("T", 1);
+    for (const relay of manyRelays.slice(0, liars)) desk.liars.set(relay, new Map(desk.ledger));
+    await desk.pass(30_000);
+    desk.ledger.set("T", { ref: "T", height: 2, ended: true });
+    await desk.pass(10_000);
+    assert.deepEqual(desk.heard, desk.ledger);
+  });
+}
 
 test("open trades leave the relays that fall silent", async (t) => {
   const desk = new Desk(t, manyRelays);
