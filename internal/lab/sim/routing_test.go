@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
+	"github.com/tidewater-clearing/tidewater/internal/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
@@ -112,5 +114,27 @@ func TestANewUplinkShowsAMemberItsCandidate(t *testing.T) {
 	w.run(20 * time.Millisecond)
 	if !shown {
 		t.Fatal("it sent no candidate")
+	}
+}
+
+// The attackers have 30% of stake, and are all the uplinks of two leaves, so the other honest validators are one short
+// of a quorum. The attackers complete every certificate but the seals, and so no height is overdue for long.
+func TestLeavesWhoseUplinksKeepBackOnlyTheSealsFindOtherUplinks(t *testing.T) {
+	if openbug.Fails(t, 245, "not within 10s: a transfer is confirmed") {
+		return
+	}
+	w := unstarted(t, genesis.DefaultParameters(), slices.Repeat([]uint64{1000}, 40)...)
+	watch := w.spy()
+	w.expectLiars()
+	w.warmUp()
+	shadow := strategies[slices.Index(Strategies(), "shadow-chain")]
+	shadow.recruits = func(w *world, amount uint64) stake.Set {
+		return w.choose(slices.Concat(watch.kept[38], watch.kept[39], adversary.AllCollectors(w.network, w.judge.nextHeight()), largest(w)), amount)
+	}
+	w.launch(shadow, 12*1000)
+	w.run(w.network.Parameters.BlockInterval.Duration())
+	expectTransfer(t, w, promisedWait)
+	if w.liars.tricks["went on in the shadow"] == 0 {
+		t.Error("the attackers completed no certificate")
 	}
 }
