@@ -6,8 +6,10 @@
 
 **Cause.** A client asked no other relay while its steady ones had a third of stake, by the table that it knew. No call failed and no receipt came, so it never learnt of the handover.
 
-**Fix.** It always asks one other relay, each in turn. Our first fix took that only from beyond the five steady ones, so a tester showed the bug again on networks of four and five relays.
+**Fix.** It always asks one other relay, each in turn. Our first fix took that only from beyond the five steady ones, so a tester showed the bug again on networks of four and five relays. Our second let a steady relay keep that place, which left 2 clients of 20 without an ending.
 
 **Cost.** One more call, where the steady relays have a third of stake. If the others withhold too, each takes its turn of up to 10 s.
+
+**Rerun.** On four relays and on five, none of 20 clients was late, where 6 to 10 had had no ending.
 
 **Test.** sdk/typescript/test/following.test.ts

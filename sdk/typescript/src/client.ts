@@ -424,7 +424,7 @@ class Search {
   /** The newest step and its height. Once there is one, the wait is no node's fault. */
   private step?: StepName;
   private steppedAt = 0n;
-  /** The node that was last asked about the open trade out of its turn. It is a steady one if there is no other. */
+  /** The node that has the extra call about the open trade. It is a steady one if all are. */
   private other = "";
   private ended = false;
 
@@ -531,6 +531,7 @@ class Search {
     } finally {
       clearTimeout(deadline);
       this.calls.delete(node);
+      if (node === this.other) this.other = "";
       this.decide();
       if (this.steppedAt > 0n && !this.ended) this.tick();
     }

@@ -180,6 +180,21 @@ for (const [relays, liars] of [[40, 5], [4, 2]]) {
   });
 }
 
+test("a relay that was asked out of turn, and is steady again, doesn't keep the extra call", async (t) => {
+  const desk = new Desk(t, manyRelays.slice(0, 4));
+  Trust.prototype.credible = (speakers) => speakers.length >= 2;
+  desk.open("T", 1);
+  await desk.pass(1_000);
+  desk.silent.add(manyRelays[0]);
+  await desk.pass(30_000);
+  desk.silent.clear();
+  for (const relay of manyRelays.slice(0, 2)) desk.liars.set(relay, new Map(desk.ledger));
+  await desk.pass(60_000);
+  desk.ledger.set("T", { ref: "T", height: 2, ended: true });
+  await desk.pass(10_000);
+  assert.deepEqual(desk.heard, desk.ledger);
+});
+
 test("open trades leave the relays that fall silent", async (t) => {
   const desk = new Desk(t, manyRelays);
   desk.open("T", 1);
