@@ -145,6 +145,29 @@ func TestAPostponedTradeDoesNotSettleAfterItsGiveUpTime(t *testing.T) {
 	}
 }
 
+// As above, but other cash comes between two cycles, just in time.
+func TestAPostponedTradeWhoseCashComesInTimeDoesNotLapse(t *testing.T) {
+	if openbug.Fails(t, 246, "onward lapsed") {
+		return
+	}
+	d := newDepository(t)
+	d.Limits.Work = 2
+	once := instruction.Schedule{Due: d.now + 2000}
+	giveUp := once.Due + 3000
+	got := d.block(append(ownPayments(3, 50, once), sale(instruction.DVP, "cash", 3, 0, 1, 100_00, once),
+		payment("onward", 3, 77, 1100_00, instruction.Schedule{Due: once.Due, GiveUp: giveUp, Priority: instruction.Top}))...)
+	for d.now+1000 < giveUp {
+		got = append(got, d.block()...)
+	}
+	got = slices.Concat(got, d.block(payment("in time", 1, 3, 100_00, instruction.Schedule{})), d.idle(16))
+	if !hasLeaf(got, "in time settled") {
+		t.Fatal("no cash came")
+	}
+	if !hasLeaf(got, "onward settled") {
+		t.Errorf("%q", got)
+	}
+}
+
 // expectATryAfterBeingHeldBack holds back a payment past its give-up time, for a DVP that then lacks its bonds.
 func expectATryAfterBeingHeldBack(t *testing.T, wait bool) {
 	d := newDepository(t)
