@@ -348,6 +348,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [241](bug-241-a-draft-was-added-to.md) | a draft that was given as `/dev/fd/3` was added to, and so spoilt | mended |
 | [242](bug-242-an-old-move-finished-again.md) | a home from a backup had `rotate-keys` say that a replaced address was in force | mended |
 | [243](bug-243-typescript-stays-with-an-old-third.md) | the TypeScript client stayed with relays that had had a third of stake | mended |
+| [244](bug-244-slow-anchors-at-full-size.md) | on 2,000 simulated validators, the chain collapsed when the largest 100 were lost | **open** |
 | [245](bug-245-seals-kept-from-captured-leaves.md) | nothing becomes final while attackers carry some leaves' votes, and keep back the seals | **open** |
 | [246](bug-246-lapsed-between-two-turns.md) | a postponed trade lapses though its cash came in time | **open** |
 

@@ -3,6 +3,32 @@
 [The promises](../docs/promises.md) are checked by the audit and by a second checker, on records of what clients sent and got back while validators failed.
 This page keeps the results, newest first, with every run that missed.
 
+## The last check
+
+An independent check played 75 runs of real processes at `06c18299`, with seed 938665, side by side on 28 cores of one machine. Simulations shared those cores. Its judge noticed all 28 records that were falsified to test it.
+Of its 47 promises, 27 were kept in every run, 19 were broken, and the one about 2,000 validators was not exercised. 59 runs broke nothing. Later commits changed only the TypeScript client, `rotate-keys`, and how a receipt is written to a descriptor.
+
+| Case | What happened | Why |
+|---|---|---|
+| 36% of stake is rolled back to true snapshots | Two final chains. Every node halted when they met | [A limit](limit-snapshots-of-a-machine.md) |
+| Most ledgers are lost while the rest are cut off | 771 receipts lost their block | [A limit](limit-copies-of-a-block.md) |
+| 71% starts with fast clocks | 6,988 rows expired a day early | [A limit](limit-a-quorums-clocks.md) |
+| 30,000 trades fall due together, with near give-up times | 78 lapsed with no try, and thousands had their first try after that time | [246](bug-246-lapsed-between-two-turns.md), and [the rule](../docs/lifecycle.md#rules) |
+| 36% returns on empty or copied disks | It stalls | [A limit](limit-lost-records.md) |
+| In an outage, a needed validator gets a wrong date, or starts slow over a day's end | Waits of 46.0 and 19.9 s | [A limit](limit-started-with-a-wrong-date.md) |
+| On 80 validators with 30% away, ledger nodes are very slow | A wait of 32.5 s | [83](bug-83-slow-ledger-nodes.md) |
+| A member feeds retries | A stranger's funded payment waited 66 cycles | [213](bug-213-a-fed-backlog-of-retries.md) |
+| `siege` at 3,000 a second | **A wait of 119 s,** while its nodes got 5.5 of their 12 cores. Played again with cores to itself and a higher priority, 11.0 s, and 457 rows late | Probably [110](bug-110-false-bundles-are-read.md) and [77](bug-77-collapse-on-crowded-machines.md); not traced |
+| `siege`, a flood, and a backlog with 256 batches to a block | Waits of 14.9, 19.2 and 15.2 s on full cores. Played again in that way, 7.5, 8.5 and 3.2 s | The same |
+| Strangers attack every port | A wait of 52 s. The attackers also overloaded the process that ran the desks, and the checker's own transfers took 6.4 s. The control ran out of open files | Undecided |
+
+One more alarm was the checker's. Most open bugs have no case in it, and it doesn't use the TypeScript client.
+
+Before that, at `f1d337f8` and with seed 641803, we replayed 12 cases beside two runs of the test suite. Eight kept every promise, one had late dated trades and a late statement, and three collapsed on full cores, with waits of 54 and 97 s or no answer. On a quieter machine those three took 4.2, 5.9 and 8.1 s for an ordinary row, though a validator or a dated trade was still late in each.
+
+[The five workloads](../docs/performance.md#after-the-numbered-bugs) and [the fault trials](../docs/performance/faults.md) were played at `97663f6a`. So were all 54 fuzz targets, for 30 s each, which found nothing.
+Of over 460 mutants we had time for 115. One survived and one didn't compile, and both are killed now. At `4eeefb1a`, `tidelab sim` passed 2,300 new seeds, 2,200 with `--changes` and 2,100 with `--rivals --forgetful`.
+
 ## After the fixes for backlogs, archives and amendments
 
 An independent check judged 38 runs of real processes at `b068ed09`, before those fixes, with seeds 530340 and 530341. Most had two or three cores. It found no loss or wrong answer that was not known. These broke a promise:
