@@ -66,3 +66,23 @@ func (a *Attack) followers(from uint64) (followers stake.Set) {
 	}
 	return followers
 }
+
+// SealFor shows each seal to some leaves alone, which then see nothing amiss.
+func SealFor(leaves ...stake.Index) Tactic {
+	return func(a *Attack) {
+		a.mute("kept a seal back", func(_ *Agent, to stake.Index, message overlay.Message) bool {
+			shown, is := message.(*overlay.Certified)
+			return is && shown.Certificate.Kind == chain.Seal && !slices.Contains(leaves, to)
+		})
+		a.onVotes(func(_ *Agent, _ stake.Index, statement chain.Statement, ballots []overlay.Ballot) {
+			if statement.Kind != chain.Seal {
+				return
+			}
+			if seal := a.collect(statement, ballots); seal != nil {
+				for _, uplink := range a.relays { // A leaf would replace one that stayed silent.
+					uplink.tell(seal, leaves...)
+				}
+			}
+		})
+	}
+}

@@ -117,19 +117,30 @@ func TestANewUplinkShowsAMemberItsCandidate(t *testing.T) {
 	}
 }
 
-// The attackers have 30% of stake, and are all the uplinks of two leaves, so the other honest validators are one short
-// of a quorum. The attackers complete every certificate but the seals, and so no height is overdue for long.
 func TestLeavesWhoseUplinksKeepBackOnlyTheSealsFindOtherUplinks(t *testing.T) {
+	expectTransferInTheShadow(t, 38, 39)
+}
+
+// These two leaves are the last whose turn comes to give up their oldest uplinks.
+func TestLeavesThatAloneAreShownTheSealsHoldUpNoTransfer(t *testing.T) {
 	if openbug.Fails(t, 245, "not within 10s: a transfer is confirmed") {
 		return
 	}
+	expectTransferInTheShadow(t, 32, 33, adversary.SealFor(32, 33))
+}
+
+// expectTransferInTheShadow has attackers with 30% of stake be all the uplinks of two leaves, so that the
+// other honest validators are one short of a quorum. The attackers publish every certificate but the seals, and so no
+// height is overdue for long.
+func expectTransferInTheShadow(t *testing.T, one, other stake.Index, also ...adversary.Tactic) {
 	w := unstarted(t, genesis.DefaultParameters(), slices.Repeat([]uint64{1000}, 40)...)
 	watch := w.spy()
 	w.expectLiars()
 	w.warmUp()
 	shadow := strategies[slices.Index(Strategies(), "shadow-chain")]
+	shadow.tactics = slices.Concat(shadow.tactics, also)
 	shadow.recruits = func(w *world, amount uint64) stake.Set {
-		return w.choose(slices.Concat(watch.kept[38], watch.kept[39], adversary.AllCollectors(w.network, w.judge.nextHeight()), largest(w)), amount)
+		return w.choose(slices.Concat(watch.kept[one], watch.kept[other], adversary.AllCollectors(w.network, w.judge.nextHeight()), largest(w)), amount)
 	}
 	w.launch(shadow, 12*1000)
 	w.run(w.network.Parameters.BlockInterval.Duration())
