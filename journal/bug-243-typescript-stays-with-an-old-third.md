@@ -10,6 +10,6 @@
 
 **Cost.** One more call, where the steady relays have a third of stake. If the others withhold too, each takes its turn of up to 10 s.
 
-**Rerun.** On four relays and on five, none of 20 clients was late, where 6 to 10 had had no ending.
+**Rerun.** On four relays and on five, none of 20 clients was late, where 6 to 10 had had no ending. In the first case, with the first fix, all ten clients got theirs, but two only after 11.4 and 20.8 s, as the cost above says.
 
 **Test.** sdk/typescript/test/following.test.ts

@@ -6,7 +6,7 @@ This page keeps the results, newest first, with every run that missed.
 ## The last check
 
 An independent check played 75 runs of real processes at `06c18299`, with seed 938665, side by side on 28 cores of one machine. Simulations shared those cores. Its judge noticed all 28 records that were falsified to test it.
-Of its 47 promises, 27 were kept in every run, 19 were broken, and the one about 2,000 validators was not exercised. 59 runs broke nothing. Later commits changed only the TypeScript client, `rotate-keys`, and how a receipt is written to a descriptor.
+Of its 47 promises, 27 were kept in every run, 19 were broken, and the one about 2,000 validators was not exercised. 59 runs broke nothing. Later commits changed the TypeScript client, `rotate-keys`, how a receipt is written to a descriptor, and [when a leaf takes a spare uplink](bug-245-seals-kept-from-captured-leaves.md).
 
 | Case | What happened | Why |
 |---|---|---|
