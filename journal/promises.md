@@ -28,6 +28,7 @@ Before that, at `f1d337f8` and with seed 641803, we replayed 12 cases beside two
 
 [The five workloads](../docs/performance.md#after-the-numbered-bugs) and [the fault trials](../docs/performance/faults.md) were played at `97663f6a`. So were all 54 fuzz targets, for 30 s each, which found nothing.
 Of over 460 mutants we had time for 115. One survived and one didn't compile, and both are killed now. At `4eeefb1a`, `tidelab sim` passed 2,300 new seeds, 2,200 with `--changes` and 2,100 with `--rivals --forgetful`.
+Of 681 simulated attacks on 40 equal stakes at `97663f6a`, which is nine seeds of each, one had a wait of 10 s: [bug 245](bug-245-seals-kept-from-captured-leaves.md).
 
 ## After the fixes for backlogs, archives and amendments
 
