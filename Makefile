@@ -12,14 +12,14 @@ demo:
 # The race detector would find nothing in these, and make them up to ten times slower. The trials
 # only start other processes, and go first since they mostly wait. The rest keep to one goroutine a test.
 WITHOUT_RACE = ./scripts/faults ./scripts/mutants ./internal/lab/sim/... ./internal/lab/audit ./internal/lab/scenario ./internal/desk/iso20022 ./internal/desk/gateway \
-	$(addprefix ./internal/validator/,catchup ledger mempool overlay)
+	./internal/ledgernode/catchup ./internal/ledger ./internal/ledgernode/mempool ./internal/validator/overlay
 WITH_RACE = $(filter-out $(shell go list $(WITHOUT_RACE)),$(shell go list ./...))
 # Other tests of the replica need the detector, but not this one, which is its longest.
 LONG_AND_SERIAL = TestEveryHarmToEveryKindOfFileIsRepaired
 
 # lint has vetted everything already. On two cores the simulator comes close to the usual timeout of ten minutes.
 test: lint model test-typescript test-promises
-	go test -vet=off -timeout 30m $(WITHOUT_RACE) ./internal/validator/replica
+	go test -vet=off -timeout 30m $(WITHOUT_RACE) ./internal/ledgernode/replica
 	@echo go test -race, for the other packages
 	@go test -vet=off -timeout 30m -race -skip $(LONG_AND_SERIAL) $(WITH_RACE)
 
@@ -74,4 +74,4 @@ generate:
 # Not part of test: it pulls in all of CometBFT, and runs only on Linux.
 # -mod=mod lets its go.mod follow the main module's.
 cometbft:
-	cd peers/cometbft && go test -mod=mod . && go build -o ../../bin/cometbench .
+	cd benchmarks/cometbft && go test -mod=mod . && go build -o ../../bin/cometbench .

@@ -27,26 +27,26 @@ var layers = [][]string{
 	{"internal/cli"},
 	{"internal/desk"},
 	{"internal/lab/bench", "internal/lab/adversary/live"},
-	{"internal/devnet", "internal/governance"},
+	{"internal/devnet", "internal/desk/governance"},
 	{"internal/lab/sim"},
 	{"internal/lab/audit"},
 	{"internal/lab/bench/record"},
 	{"internal/lab/adversary", "internal/lab/next"},
-	{"internal/validator/node", "internal/validator/config", "internal/validator/founding"},
-	{"internal/validator/observer"},
-	{"internal/validator/engine", "internal/validator/ledgernode"},
-	{"internal/validator/api", "internal/validator/console"},
-	{"internal/validator/catchup", "internal/validator/replica", "internal/validator/roster", "internal/validator/genesiscache"},
-	{"internal/validator/mempool"},
-	{"internal/validator/peer", "internal/validator/store"},
+	{"internal/node", "internal/node/config", "internal/node/founding"},
+	{"internal/ledgernode/observer"},
+	{"internal/validator/engine", "internal/ledgernode"},
+	{"internal/ledgernode/api", "internal/node/console"},
+	{"internal/ledgernode/catchup", "internal/ledgernode/replica", "internal/p2p/roster", "internal/node/genesiscache"},
+	{"internal/ledgernode/mempool"},
+	{"internal/p2p/peer", "internal/ledgernode/store"},
 	{"internal/validator/overlay"},
 	{"internal/validator/consensus"},
-	{"internal/validator/forest", "internal/validator/link"},
-	{"internal/validator/condition", "internal/validator/gate", "internal/validator/job", "internal/validator/pressure", "internal/validator/steady", "internal/validator/timer", "internal/validator/watchdog"},
-	{"internal/validator/ledger", "internal/validator/overlay/health", "internal/validator/overlay/votes", "internal/validator/overlay/entitlement", "internal/validator/overlay/quota"},
+	{"internal/link/forest", "internal/link"},
+	{"internal/link/condition", "internal/p2p/gate", "internal/machine/job", "internal/node/pressure", "internal/node/steady", "internal/machine/timer", "internal/node/watchdog"},
+	{"internal/ledger", "internal/p2p/health", "internal/validator/overlay/votes", "internal/validator/overlay/entitlement", "internal/validator/overlay/quota"},
 	{"internal/lab/scenario"},
-	{"internal/workload", "internal/csvfile", "internal/stamps"},
-	{"internal/protocol", "internal/durable", "internal/must", "internal/openbug", "internal/release"},
+	{"internal/devnet/workload", "internal/csvfile", "internal/desk/stamps"},
+	{"internal/protocol", "internal/storage/durable", "internal/testkit/must", "internal/testkit/openbug", "internal/release"},
 }
 
 // imports maps each package to what it imports under any build tag, tests aside.
@@ -75,7 +75,7 @@ func walk(t *testing.T, visit func(name string)) {
 		if err != nil {
 			return err
 		}
-		if slices.Contains([]string{".git", "peers", "sdk", "testdata"}, entry.Name()) && entry.IsDir() {
+		if slices.Contains([]string{".git", "cometbft", "sdk", "testdata"}, entry.Name()) && entry.IsDir() {
 			return fs.SkipDir
 		}
 		visit(name)
@@ -124,16 +124,16 @@ func TestImportsPointDown(t *testing.T) {
 }
 
 // formats are what anyone needs to check a receipt. They hold no part of a node.
-var formats = []string{"internal/durable", "internal/protocol/bls", "internal/protocol/chain", "internal/protocol/epoch", "internal/protocol/merkle", "internal/protocol/portfolio", "internal/protocol/stake", "internal/protocol/strictjson", "internal/protocol/wire"}
+var formats = []string{"internal/storage/durable", "internal/protocol/bls", "internal/protocol/chain", "internal/protocol/epoch", "internal/protocol/merkle", "internal/protocol/portfolio", "internal/protocol/stake", "internal/protocol/strictjson", "internal/protocol/wire"}
 
 func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 	graph := readImports(t)
 	for name, allowed := range map[string][]string{
 		"receipt":                      formats,
 		"client":                       append([]string{"internal/protocol/access", "internal/protocol/frugal"}, formats...),
-		"internal/lab/audit":           append([]string{"internal/lab/bench/record", "internal/csvfile", "internal/workload"}, formats...),
-		"internal/validator/consensus": append([]string{"internal/validator/timer", "internal/validator/forest", "internal/validator/link"}, formats...),
-		"internal/validator/ledger":    append([]string{"internal/validator/ledger/netting"}, formats...),
+		"internal/lab/audit":           append([]string{"internal/lab/bench/record", "internal/csvfile", "internal/devnet/workload"}, formats...),
+		"internal/validator/consensus": append([]string{"internal/machine/timer", "internal/link/forest", "internal/link"}, formats...),
+		"internal/ledger":              append([]string{"internal/ledger/netting"}, formats...),
 	} {
 		for _, reached := range graph.reach(t, name) {
 			if strings.HasPrefix(reached, "internal/") && !slices.Contains(allowed, reached) {
@@ -150,7 +150,7 @@ func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 
 func TestThePureCoresImportNoInputOrRandomness(t *testing.T) {
 	graph, impure := readImports(t), regexp.MustCompile(`^(os|net|syscall|context|log|math/rand|crypto/rand)(/|$)`)
-	for _, name := range []string{"internal/validator/consensus", "internal/validator/ledger"} {
+	for _, name := range []string{"internal/validator/consensus", "internal/ledger"} {
 		for _, imported := range graph[name] {
 			if impure.MatchString(imported) {
 				t.Errorf("%s imports %s", name, imported)
@@ -160,7 +160,10 @@ func TestThePureCoresImportNoInputOrRandomness(t *testing.T) {
 }
 
 // stateMachines must do the same thing twice from one seed, or the simulator could not replay a failure.
-var stateMachines = []string{"engine", "overlay", "overlay/health", "overlay/votes", "overlay/entitlement", "overlay/quota", "consensus", "mempool", "catchup", "replica", "ledger", "timer", "job"}
+var stateMachines = []string{
+	"validator/engine", "validator/overlay", "validator/overlay/votes", "validator/overlay/entitlement", "validator/overlay/quota", "validator/consensus",
+	"ledgernode/mempool", "ledgernode/catchup", "ledgernode/replica", "ledger", "p2p/health", "machine/timer", "machine/job",
+}
 
 var (
 	// A state machine may be given a logger, a file system and a seed. It may not import the real things.
@@ -175,7 +178,7 @@ func TestTheStateMachinesHaveNoClockGoroutinesOrRandomnessOfTheirOwn(t *testing.
 	for _, machine := range stateMachines {
 		checked := 0
 		for name, source := range sources {
-			if path.Dir(name) != "internal/validator/"+machine || strings.HasSuffix(name, "_test.go") {
+			if path.Dir(name) != "internal/"+machine || strings.HasSuffix(name, "_test.go") {
 				continue
 			}
 			file, err := parser.ParseFile(files, name, source, 0)
@@ -218,7 +221,7 @@ func TestTheOperatorsProgramLinksNothingOfTheLabOrOfTests(t *testing.T) {
 }
 
 // A file that is written in place, or not synced, can be lost in a power cut. These keep only what can be made again.
-var mayLoseFiles = []string{"internal/csvfile", "internal/workload", "internal/devnet"}
+var mayLoseFiles = []string{"internal/csvfile", "internal/devnet/workload", "internal/devnet"}
 
 func TestTheOperatorsProgramWritesWholeFilesOnlyDurably(t *testing.T) {
 	linked := append(readImports(t).reach(t, "cmd/tidewater"), "cmd/tidewater")

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 )
 
 func TestAnAdmissionProvesWhoseABICIs(t *testing.T) {

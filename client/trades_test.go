@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
-	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 )
 
 // desks submits for any member, and expects a receipt that survives its file.

@@ -105,252 +105,252 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 | Bug | | |
 |---|---|---|
-| [1](bug-1-receipts-for-lost-blocks.md) | desks held receipts for blocks that were on no disk | mended |
-| [2](bug-2-closing-block-never-attested.md) | the chain stopped for good on a closing block that could not be attested | mended |
-| [3](bug-3-new-tls-keys.md) | one leaf stopped the chain, by asking for new TLS keys and reading nothing | mended |
-| [4](bug-4-calls-of-a-banned-peer.md) | a banned leaf filled any validator's memory, by calling again | mended |
-| [5](bug-5-wrong-key-in-a-checkpoint.md) | a sound checkpoint was restored with a wrong key | mended |
-| [6](bug-6-vouched-batches.md) | a batch that was vouched for was gone after a restart | mended |
-| [7](bug-7-two-builds-and-a-cut.md) | two builds and a cut of 3 s stopped the chain for good | mended |
-| [8](bug-8-old-disks-forked-the-chain.md) | old disks forked the chain, with no alarm | mended |
-| [9](bug-9-clocks-that-jump.md) | six seconds of fast clocks made every transfer expire for two days | mended |
-| [10](bug-10-archive-loses-blocks.md) | an archive lost blocks that its peers had | mended |
-| [11](bug-11-guide-deletes-archives.md) | the guide to a bad upgrade deleted the archives | mended |
-| [12](bug-12-submit-overwrote-receipts.md) | `submit --receipts` overwrote and truncated receipts | mended |
-| [13](bug-13-lost-journal.md) | a gateway that had lost its journal overwrote unread confirmations | mended |
-| [14](bug-14-files-not-synced.md) | proofs, receipts, drafts and keys were not synced, and `devnet --data` overwrote keys | mended |
-| [15](bug-15-unreadable-sectors.md) | a sector that could not be read was never repaired, or stopped every start | mended |
-| [16](bug-16-failed-sync.md) | after one failed sync, later syncs were worth nothing | mended |
-| [17](bug-17-lost-signatures.md) | damaged signatures in `repaired/` were never noticed | mended |
-| [18](bug-18-ref-log-deleted.md) | a ref log that could not be recomputed was deleted | mended |
-| [19](bug-19-no-archive.md) | no node was an archive by default, and nothing warned of a network that had none | mended |
-| [20](bug-20-suspension-locks-governance.md) | a suspension during a change of operators locked governance for ever | mended |
-| [21](bug-21-report-awaits-a-retired-validator.md) | the bench's report waited for a retired validator | mended |
-| [22](bug-22-returning-nodes-starved.md) | returning nodes lowered their priority, and other work starved them | mended |
-| [23](bug-23-archive-behind.md) | a payment settled twice when the desk's own archive was behind | mended |
-| [24](bug-24-once-drafted.md) | a payment settled twice if its ref was once drafted on that machine | mended |
-| [25](bug-25-true-new-since.md) | a payment settled twice under a true `--new-since` | mended |
-| [26](bug-26-gateway-start.md) | a new gateway started where one relay told it | mended |
-| [27](bug-27-numbers-read-as-octal.md) | `--quantity 0500` settled 320 | mended |
-| [28](bug-28-release-lifts-another-hold.md) | releasing one instruction lifted the hold of another | mended |
-| [29](bug-29-rejected-after-a-step.md) | a trade that had settled was called rejected | mended |
-| [30](bug-30-old-disk-rejects.md) | a node on an old disk rejected a settled payment | mended |
-| [31](bug-31-unknown-of-what-was-verified.md) | the client said `unknown` and `no such member` of things that it had verified | mended |
-| [32](bug-32-ledger-node-knows-it-is-behind.md) | a ledger node that knew it was behind went on answering | mended |
-| [33](bug-33-late-but-settled.md) | the gateway rejected as LATE what had settled | mended |
-| [34](bug-34-repayment-below-the-threshold.md) | an issuer and one operator could take every holder's bonds for nothing | mended |
-| [35](bug-35-priority-loses-its-cash.md) | a trade of top priority lost its cash to a normal one | mended |
-| [36](bug-36-settled-after-its-give-up.md) | a trade settled 32 hours after its give-up time | mended |
-| [37](bug-37-settled-after-its-expiry.md) | an instruction that was first sent after its expiry settled | mended |
-| [38](bug-38-lapsed-instructions-hide-a-match.md) | two sides with the same terms stayed unmatched | mended |
-| [39](bug-39-long-csv-lines-cut-short.md) | a holding of `25,000,000` was read as 25 | mended |
-| [40](bug-40-cosigner-not-shown-an-upgrade.md) | a cosigner was not shown all that an upgrade changes | mended |
-| [41](bug-41-own-client.md) | a gateway took its own member for a client | mended |
-| [42](bug-42-healthy-while-nothing-settles.md) | `/health` said 200 while nothing settled, and the documented container lacked a port | mended |
-| [43](bug-43-typescript-authorisation-and-coupon.md) | TypeScript accepted an authorisation with no signer, and wrote a coupon's receipt that Go refused | mended |
-| [44](bug-44-verify-accepted-unproven-text.md) | `verify` accepted text that was not the proven text, values of the wrong type, and progress on kinds that have none | mended |
-| [45](bug-45-member-0-owns-opening-assets.md) | member 0 could issue any opening bond that had no issuer | mended |
-| [46](bug-46-empty-submissions.md) | a stranger's empty submissions held up all receipts | mended |
-| [47](bug-47-large-certificates.md) | a stranger's handshakes took 10 GB on the ports for peers | mended |
-| [48](bug-48-unread-answers.md) | a stranger's unread HTTP/2 requests took 9 GB | mended |
-| [49](bug-49-memory-before-a-request.md) | a stranger took 1 GB at the API before any request began | mended |
-| [50](bug-50-a-connection-that-cannot-be-closed.md) | one idle connection kept a node from stopping, coming back or becoming a relay | mended |
-| [51](bug-51-copies-fill-the-watches.md) | copies of an instruction that gets no outcome shut desks out of every relay | mended |
-| [52](bug-52-idle-calls-take-every-place.md) | one member's idle calls stopped every TypeScript desk, and `Await` | mended |
-| [53](bug-53-repeated-candidate.md) | small relays stalled the chain by repeating one candidate | mended |
-| [54](bug-54-made-up-votes.md) | small relays filled the voting loop with made-up votes | mended |
-| [55](bug-55-old-replays-used-a-members-share.md) | one relay shut a member out by replaying its old instructions | mended |
-| [56](bug-56-unknown-keys-starved-checks.md) | batches with an unknown key starved all honest checks | mended |
-| [57](bug-57-restart-loaded-junk.md) | a restart loaded gigabytes of junk, and charged it to honest relays | mended |
-| [58](bug-58-typescript-token-to-any-leaf.md) | the TypeScript client gave a member's token and instructions to any leaf | mended |
-| [59](bug-59-a-bad-address.md) | any validator's bad address kept every observer from starting | mended |
-| [60](bug-60-stopped-gateway.md) | any member could stop another's gateway | mended |
-| [61](bug-61-answer-of-empty-elements.md) | one relay's answer took a desk or an observer to gigabytes | mended |
-| [62](bug-62-observer-grows-in-a-stall.md) | in a stall, one relay grew an observer's memory without end | mended |
-| [63](bug-63-padded-proofs.md) | one relay padded the proofs that others store and serve | mended |
-| [64](bug-64-a-leaked-network-key.md) | a leaked network key took its validator offline after it had been replaced | mended |
-| [65](bug-65-operator-undoes-its-removal.md) | one operator could undo its own removal | mended |
-| [66](bug-66-others-use-up-a-quota.md) | others could use up a member's quota of positions | mended |
-| [67](bug-67-decoy-evidence.md) | a decoy hid the evidence against a validator that signed twice | mended |
-| [68](bug-68-honest-relay-banned.md) | an honest relay was banned for a false transition, or for keys that cancel | mended |
-| [69](bug-69-silent-callers-at-the-link.md) | silent callers at the link's port made a ledger node exit | mended |
-| [70](bug-70-a-relay-fills-the-log.md) | one relay wrote 15 GB a day to every log | mended |
-| [71](bug-71-what-a-revoked-key-could-still-do.md) | a revoked key still read later blocks, and a thief's serial blocked an operator's new key | mended |
-| [72](bug-72-denial-of-service.md) | nine ways to deny service | mended |
-| [73](bug-73-wrong-clocks.md) | with 30% away, wrong clocks on 6% stopped all transfers | mended |
-| [74](bug-74-replays-collapse-the-chain.md) | replays from 29% of stake leave most rows unanswered | mended |
-| [75](bug-75-a-censor-holds-a-member-back.md) | a censor held a member to three transfers a block | mended |
-| [76](bug-76-outlast-canvass.md) | `outlast-canvass` takes over 10 s | mended |
-| [77](bug-77-collapse-on-crowded-machines.md) | mass returns on crowded machines, and too little bandwidth | **open** |
-| [78](bug-78-full-relays.md) | small relays that dropped votes took 12.7 s when the large ones were full | mended |
-| [79](bug-79-rejection-held-back.md) | two liars held back a rejection for ever, and an instruction that grew too old waited 16 s | mended |
-| [80](bug-80-ending-withheld.md) | two liars withheld a trade's ending, and TypeScript drew relays by number | mended |
-| [81](bug-81-history-stops.md) | a history stopped for good where a quiet time turned busy | mended |
-| [82](bug-82-typescript-statement.md) | TypeScript's `statement` never waited, or outlived its signal | mended |
-| [83](bug-83-slow-ledger-nodes.md) | a ledger node that is very slow, or in an endless loop, stops transfers | **open** |
-| [84](bug-84-a-sound-ledger-node-taken-for-hung.md) | a sound ledger node was taken for hung | mended |
-| [85](bug-85-replay-at-start.md) | one power cut or flipped bit made an archive replay the whole chain before it started | mended |
-| [86](bug-86-file-for-each-block.md) | a new archive kept a file for every block | mended |
-| [87](bug-87-record-without-votes.md) | the signing record of a validator that didn't vote grew without end | mended |
-| [88](bug-88-turns-too-short.md) | full blocks, or a change that was never ready, kept other changes from starting | mended |
-| [89](bug-89-after-a-parameter-changes.md) | after a parameter changed, a relay asked for no checkpoint, or an observer could not repair a block | mended |
-| [90](bug-90-new-key-belonged-to-root.md) | `rotate-keys` as root took the validator offline | mended |
-| [91](bug-91-tricks-past-the-sum.md) | a forged ticket on a closing block, and other tricks that take the sum past 10 s | **open** |
-| [92](bug-92-too-few-batches-in-a-block.md) | the genesis allowed a `max_block_batches` that breaks the 10 s | mended |
-| [93](bug-93-no-resuming-by-itself.md) | the chain didn't always resume by itself, or within 5 s | mended |
-| [94](bug-94-false-ready-and-flat-tables.md) | a false Ready stalls the chain, and a flat table is slow to start or can be held up | **open** |
-| [95](bug-95-small-commands.md) | an amendment could not be cosigned offline, mistyped subcommands succeeded, and the guide's observer had the wrong home | mended |
-| [96](bug-96-planned-stops.md) | planned stops were reported as crashes | mended |
-| [97](bug-97-receipts-page-incomplete.md) | the page on receipts was not enough to write a verifier that refuses what ours does | mended |
-| [98](bug-98-no-desk-was-answered.md) | on one run the chain went on, and no desk was answered | **open** |
-| [99](bug-99-retired-relay-left-unread.md) | a relay that had just retired was left unread | mended |
-| [100](bug-100-a-lone-validators-nonce.md) | a validator with a quorum of its own reported no final block for up to a minute | mended |
-| [101](bug-101-stale-verdicts-on-replays.md) | relays that disagree about a replay refuse an honest block | mended |
-| [102](bug-102-every-copy-of-an-answer-verified.md) | a returning ledger node verified every copy of an answer | mended |
-| [103](bug-103-receipts-on-a-replaceable-child.md) | a receipt could rest on a block that was then replaced | mended |
-| [104](bug-104-two-tests-shared-a-port.md) | two tests shared a fixed port, so `make test` failed now and then | mended |
-| [105](bug-105-crashed-ledger-nodes-in-an-outage.md) | in an outage, a few ledger nodes that are down stop transfers | **open** |
-| [106](bug-106-hopeless-payment-hides-a-circle.md) | a payment that can't be covered hid a circle of payments | mended |
-| [107](bug-107-no-receipt-as-a-permit-changes.md) | a desk got no receipt through an observer whose permit was changing | mended |
-| [108](bug-108-old-blocks-withheld-in-a-stall.md) | in a stall for a lost block, no node gave the blocks and receipts that it had | mended |
-| [109](bug-109-typescript-bursts.md) | a burst of 900 submissions by the TypeScript client waited over 10 s | mended |
-| [110](bug-110-false-bundles-are-read.md) | a relay that poses as a forwarder is read far beyond its lane | **open** |
-| [111](bug-111-newcomers-at-a-strangers-address.md) | a stranger keeps out new connections from its own address | **open** |
-| [112](bug-112-a-poll-outvoted-right-clocks.md) | a poll outvoted right clocks, and a day that had ended stayed open | **open** |
-| [113](bug-113-many-members-use-up-claims.md) | a censor with several members' keys can use up a batcher's claims | **open** |
-| [114](bug-114-busy-member-refused.md) | a busy member's trades were refused on a nearly empty ledger | mended |
-| [115](bug-115-priority-with-both-legs.md) | a trade of top priority that had lacked both legs lost its cash | mended |
-| [116](bug-116-a-part-that-became-cheaper.md) | a part that the buyer could pay for never settled | mended |
-| [117](bug-117-priority-in-a-backlog.md) | priority was ignored when more trades fell due than a cycle takes | mended |
-| [118](bug-118-two-revocations.md) | an agreed trade was cancelled when both sides revoked their keys at once | mended |
-| [119](bug-119-a-circle-after-a-suspension.md) | a circle was not netted once its suspended member was back | mended |
-| [120](bug-120-a-days-last-movements.md) | a statement of a day that had just ended lacked its last movements | mended |
-| [121](bug-121-a-healthy-archive-with-a-gap.md) | an archive said that it was healthy while it lacked its history | mended |
-| [122](bug-122-a-transfer-shares-a-censors-batch.md) | a transfer that shares a batch with a censor's own is owed nothing | **open** |
-| [123](bug-123-settled-but-called-refused.md) | a payment that had settled was answered `ref already used` | mended |
-| [124](bug-124-a-repeated-release.md) | a repeated release undid a later hold, on a trade that was older than the gateway | mended |
-| [125](bug-125-a-partial-release.md) | a release of part of a trade released all of it | mended |
-| [126](bug-126-an-own-hold.md) | a member's own hold was reported as the other side's | mended |
-| [127](bug-127-typescript-believed-one-relay.md) | the TypeScript client believed one relay's word, or nobody's | mended |
-| [128](bug-128-messages-out-of-order.md) | a cancellation overtook its instruction in the gateway's inbox | mended |
-| [129](bug-129-too-old-but-settled.md) | a command that was run again after the window said `never was` of a payment that had settled | mended |
-| [130](bug-130-far-apart-clocks-after-a-partition.md) | after a partition, a bare quorum whose clocks are far apart takes up to 8 s to resume | **open** |
-| [131](bug-131-an-old-key-and-a-reused-ref.md) | archives rejected a settled payment, once a new key had used its ref again | mended |
-| [132](bug-132-a-healthy-archive-without-signatures.md) | an archive said that it was healthy while it lacked desks' signatures | mended |
-| [133](bug-133-a-list-of-operators-with-a-dead-key.md) | a waiting list of operators brought in a replaced key, and locked governance | mended |
-| [134](bug-134-a-backup-that-hid-blocks.md) | copying files from a backup restored nothing, and hid the blocks that an archive still had | mended |
-| [135](bug-135-own-node-by-a-name-used-twice.md) | a validator that was added again under its name could not be a desk's own node | mended |
-| [136](bug-136-a-ledger-node-ignored-the-poll.md) | a ledger node went by a clock that a poll had shown to be wrong | mended |
-| [137](bug-137-a-hold-overtaken-by-the-other-side.md) | a hold was overtaken by a later message about the other side of the same trade | mended |
-| [138](bug-138-in-order-went-on.md) | `submit --in-order` went on after a line whose fate was unknown | mended |
-| [139](bug-139-offered-replays-are-read.md) | a proposer reads and checks the replays that it is offered | **open** |
-| [140](bug-140-honest-relay-held-to-its-lane.md) | an honest relay stays held to its lane after a short partition | mended |
-| [141](bug-141-a-survey-that-did-not-wait.md) | an observer's survey took a failed call for an answer | mended |
-| [142](bug-142-a-fork-taken-for-a-lie.md) | an observer whose chain had handed over took a fork for a lie | mended |
-| [143](bug-143-refused-for-a-held-back-trade.md) | one seller's backlog made a payment between two other members fail | mended |
-| [144](bug-144-no-candidates-between-sweeps.md) | between sweeps, short trades that fitted into a cycle were not all candidates | mended |
-| [145](bug-145-netting-spends-a-parts-other-leg.md) | netting brought a part of top priority one leg, and spent the other | mended |
-| [146](bug-146-a-stale-price-hides-a-part.md) | a part of top priority waited at a stale price, and lost to a normal trade | mended |
-| [147](bug-147-expired-then-rejected.md) | an instruction that had expired was rejected, once its key had been replaced | mended |
-| [148](bug-148-objections-left-no-poll-for-a-jump.md) | after a stall over a day's end, objections left no poll to bear out a jump | mended |
-| [149](bug-149-a-sellers-backlog-delays-others.md) | a seller's backlog delays its buyer's trades with others | mended |
-| [150](bug-150-no-candidate-loses-its-other-leg.md) | among more short trades than a cycle takes, a DVP with priority can lose its other leg | mended |
-| [151](bug-151-refused-for-want-of-a-backlog.md) | a due trade is refused for want of one that is left in another member's backlog | mended |
-| [152](bug-152-an-ambush-gave-itself-away.md) | the lab's equivocators gave their own fork away | mended |
-| [153](bug-153-twin-behind-a-replaced-key.md) | a draft was called rejected or expired, though its twin had settled | mended |
-| [154](bug-154-twin-behind-a-reused-ref.md) | a twin that had settled was called another instruction, once its ref had been used again | mended |
-| [155](bug-155-backup-amid-a-gap.md) | an archive passed over a backup's blocks if they lay in the middle of its gap | mended |
-| [156](bug-156-a-hold-waited-for-other-trades.md) | a hold waited for every request before it about other trades, and its trade settled meanwhile | mended |
-| [157](bug-157-a-running-client-believed-a-namesake.md) | a client that learned of a shared name while it ran still believed a validator of that name as its own | mended |
-| [158](bug-158-an-uncovered-trade-stayed-due.md) | a trade that nothing could cover stayed due, and a payment between others failed | mended |
-| [159](bug-159-a-parts-claim-keeps-all-the-cash.md) | a part worth 10 kept a buyer's million from its payments | mended |
-| [160](bug-160-a-validator-healthy-without-its-archive.md) | a validator said that it was healthy while its archive lacked blocks | mended |
-| [161](bug-161-another-chains-blocks-in-a-gap.md) | an archive filled its gap with another chain's blocks | mended |
-| [162](bug-162-a-fork-hidden-behind-a-handover.md) | an observer that was behind a handover took a fork for a lie | mended |
-| [163](bug-163-a-late-hold-was-dropped.md) | after an outage the gateway dropped a hold, and sent the release that had waited for it | mended |
-| [164](bug-164-an-early-cancellation-freed-a-trade.md) | a cancellation overtook the other side's instruction, which then matched another trade | mended |
-| [165](bug-165-twin-denied-after-reuse.md) | a twin that had settled was still denied, once its ref had been used again | mended |
-| [166](bug-166-amendment-run-again.md) | an amendment that was run again was called rejected, or was made twice | mended |
-| [167](bug-167-one-line-hides-the-others.md) | one line made `submit` call others unknown, and `--in-order` went on past it | mended |
-| [168](bug-168-twin-listed-as-failed.md) | a statement listed as failed what had settled as a twin | mended |
-| [169](bug-169-too-many-sources-to-search.md) | a backlog can delay a stranger that very many trades would pay, and make its other trades lapse | **open** |
-| [170](bug-170-settled-after-its-give-up.md) | a trade that was first sent days after its give-up time settled | mended |
-| [171](bug-171-the-quicker-observer-was-believed.md) | of a desk's two observers, the one that was cut off gave its old positions | mended |
-| [172](bug-172-a-backup-without-signatures-crawled.md) | an archive took a backup's blocks at a crawl if they lacked desks' signatures | mended |
-| [173](bug-173-upgrade-undoes-another.md) | an upgrade could silently undo one that started after it was drafted | mended |
-| [174](bug-174-dead-key-in-the-table.md) | `replace-key` could leave an operator with a dead key in the table | mended |
-| [175](bug-175-hung-up-on-for-the-nodes-slowness.md) | a node hung up on honest callers for its own slowness | mended |
-| [176](bug-176-lanes-ignore-a-relays-speed.md) | replays within their lanes can take all of a slow relay's time | mended |
-| [177](bug-177-a-proposer-passes-on-what-all-have.md) | a proposer that is behind with its checks sends everyone what they have | mended |
-| [178](bug-178-a-restore-put-back-old-settings.md) | the guide's restore put back old settings, and an archive's history was thrown away | mended |
-| [179](bug-179-typescript-open-trades.md) | following open trades took all of the TypeScript client's thread | mended |
-| [180](bug-180-claimed-replays-in-a-stall.md) | claimed replays piled up without limit in a stall | mended |
-| [181](bug-181-a-forged-height-outlived-its-table.md) | a height that a retired table had made up could stay with the Go client | mended |
-| [182](bug-182-an-upgrade-run-again-was-stale.md) | an upgrade that was run again through a node that was behind could undo another | mended |
-| [183](bug-183-an-undone-amendment-was-called-done.md) | a repeated amendment did nothing and succeeded, though a later one had undone it | mended |
-| [184](bug-184-quiet-members-behind-a-file.md) | quiet members waited behind another member's file in the Go client | **open** |
-| [185](bug-185-a-large-day-jams.md) | a large day with many priorities jams | mended |
-| [186](bug-186-held-back-for-each-other.md) | held back trades keep each other held back | mended |
-| [187](bug-187-a-due-part-has-no-claim.md) | netting gives a lesser trade what a due trade in parts would have had | mended |
-| [188](bug-188-settled-after-its-give-up.md) | a postponed trade settles after its give-up time | mended |
-| [189](bug-189-no-reserve-behind-retries.md) | a trade that is postponed for a backlog of retries loses its bonds to a lesser one | mended |
-| [190](bug-190-typescript-asks-about-every-open-trade.md) | the TypeScript client is late if it follows many thousands of open trades | **open** |
-| [191](bug-191-no-amendment-without-credible-nodes.md) | no amendment was sent unless a third of stake could be reached | mended |
-| [192](bug-192-judged-by-the-epoch-that-it-made.md) | an amendment in force was said to lack signatures | mended |
-| [193](bug-193-retracted-and-made-anew.md) | a second machine made a retracted amendment anew, and called it no new one | mended |
-| [194](bug-194-an-upgrade-that-stood-was-called-undone.md) | an upgrade that stood was called undone | mended |
-| [195](bug-195-the-last-try-blocked-new-keys.md) | the last try of `rotate-keys` could block the remedy for a stolen key | mended |
-| [196](bug-196-an-upgrade-was-refused-as-the-last-started.md) | an upgrade was refused if it was made just as the last one started | mended |
-| [197](bug-197-a-new-ref-was-said-to-be-signed.md) | `--postdate` said of a new ref that it was signed before | mended |
-| [198](bug-198-all-tickets-at-once.md) | when the crowded wait ended, every winner of a ticket proposed at once | mended |
-| [199](bug-199-a-healthy-archive-that-is-a-leaf.md) | an archive that had become a leaf said that it was healthy after a restore | mended |
-| [200](bug-200-a-ban-over-a-block-in-doubt.md) | an archive banned an honest peer over a block that was itself false | mended |
-| [201](bug-201-a-healthy-validator-without-its-remote-archive.md) | a validator was healthy while its archive on another machine was down | mended |
-| [202](bug-202-a-bundles-index-rewritten-short.md) | a read error that passed left a bundle's index short for good | mended |
-| [203](bug-203-a-start-refused-after-a-read-error.md) | a last segment that was unreadable for a while stopped every later start | mended |
-| [204](bug-204-a-replaced-block-came-back.md) | a false block came back when the true copy was damaged | mended |
-| [205](bug-205-a-few-trades-keep-a-backlog-going.md) | a few new trades keep a backlog going | mended |
-| [206](bug-206-a-connection-neither-read-nor-closed.md) | a node stopped reading a connection, and never closed it | mended |
-| [207](bug-207-a-shared-call-gave-old-news.md) | one older open trade made the TypeScript client hear other trades' endings a call late | mended |
-| [208](bug-208-spent-serial-noted.md) | a node that was behind made `--again` unsafe to run again | mended |
-| [209](bug-209-skipped-epoch-number.md) | bug 192 came back whenever an epoch number was skipped | mended |
-| [210](bug-210-new-operator-repeats.md) | a new operator who repeated an old amendment was told that it was no operator | mended |
-| [211](bug-211-draft-of-a-twin.md) | a second machine's draft brings back a retracted amendment | mended |
-| [212](bug-212-junk-raises-every-relays-odds.md) | junk raises every relay's odds, and one round of submissions then overruns the window | **open** |
-| [213](bug-213-a-fed-backlog-of-retries.md) | a member that keeps feeding retries holds up a stranger's funded trades | **open** |
-| [214](bug-214-held-back-until-it-lapsed.md) | in a backlog, covered trades were held back until they lapsed, with no try | mended |
-| [215](bug-215-a-sound-sector-cut-off.md) | a read error that passed cut sound blocks off a bundle | mended |
-| [216](bug-216-the-spare-index-lost-places.md) | a bundle's spare index lost places | mended |
-| [217](bug-217-a-forged-block-outlived-its-height.md) | the clients kept a block that a retired table had made up | mended |
-| [218](bug-218-a-fork-missed-on-slow-calls.md) | an observer took a fork for a lie if calls were slow | mended |
-| [219](bug-219-a-repair-hid-a-wrong-clock.md) | an archive that was repairing did not report its wrong clock | mended |
-| [220](bug-220-refused-after-a-search-was-cut-short.md) | a trade is refused because the search for its sources was cut short | **open** |
-| [221](bug-221-a-held-back-source-among-too-many.md) | a trade with very many sources is refused while one of them is still held back | **open** |
-| [222](bug-222-a-genesis-in-the-future.md) | a genesis that was dated in the future put the chain's time ahead | mended |
-| [223](bug-223-typescript-among-silent-relays.md) | with open trades, the TypeScript client was late when many relays were silent | mended |
-| [224](bug-224-a-receipt-replaced-the-log.md) | a receipt for `/dev/stdout` replaced the file that the output went to | mended |
-| [225](bug-225-an-old-rotation-finished-again.md) | an interrupted rotation turned the next one into none | mended |
-| [226](bug-226-a-repeat-judged-by-later-operators.md) | a command that was run again was judged by later operators | mended |
-| [227](bug-227-a-healthy-archive-with-an-unread-backup.md) | a restored archive said that it was healthy before it had read its backup | mended |
-| [228](bug-228-the-only-address-had-gone.md) | after a lost disk, a validator knew only the address of one that had gone | **open** |
-| [229](bug-229-rotate-keys-without-the-founders.md) | `rotate-keys` found no node once the founders had gone | mended |
-| [230](bug-230-amending-behind-a-waiting-list.md) | the commands can't amend the table behind a waiting list of other operators | **open** |
-| [231](bug-231-typescript-shared-call-in-an-outage.md) | in an outage, the TypeScript client's shared calls can make an ending late | **open** |
-| [232](bug-232-giving-way-to-a-held-back-trade.md) | fed retries hold up a funded dated trade for far more than 64 cycles | **open** |
-| [233](bug-233-held-back-to-a-wrong-ending.md) | a trade that is held back for a hopeless one lapses, or has another refused | **open** |
-| [234](bug-234-joining-by-every-founder.md) | a newcomer that joined by every founder trusted them all, and asked them slowly | mended |
-| [235](bug-235-no-archive-at-the-start.md) | a founder that was set up just at the chain's start was no archive | mended |
-| [236](bug-236-a-rotation-sent-without-its-keys.md) | a rotation was sent again though its new keys were gone | mended |
-| [237](bug-237-told-to-keep-a-retired-key.md) | a home from a backup had `rotate-keys` name a retired key as the one to keep | mended |
-| [238](bug-238-more-repeats-judged-by-later-operators.md) | some repeats are still judged by later operators | **open** |
-| [239](bug-239-the-trials-missed-bans.md) | the fault trials didn't see the bans that ledger nodes made | mended |
-| [240](bug-240-typescript-stays-with-small-relays.md) | after large relays restarted, the TypeScript client stayed with the small ones | mended |
-| [241](bug-241-a-draft-was-added-to.md) | a draft that was given as `/dev/fd/3` was added to, and so spoilt | mended |
-| [242](bug-242-an-old-move-finished-again.md) | a home from a backup had `rotate-keys` say that a replaced address was in force | mended |
-| [243](bug-243-typescript-stays-with-an-old-third.md) | the TypeScript client stayed with relays that had had a third of stake | mended |
-| [244](bug-244-slow-anchors-at-full-size.md) | on 2,000 simulated validators, the chain collapsed when the largest 100 were lost | **open** |
-| [245](bug-245-seals-kept-from-captured-leaves.md) | nothing becomes final while attackers carry some leaves' votes, and keep back the seals | **open** |
-| [246](bug-246-lapsed-between-two-turns.md) | a postponed trade lapses though its cash came in time | **open** |
+| [1](bugs/bug-1-receipts-for-lost-blocks.md) | desks held receipts for blocks that were on no disk | mended |
+| [2](bugs/bug-2-closing-block-never-attested.md) | the chain stopped for good on a closing block that could not be attested | mended |
+| [3](bugs/bug-3-new-tls-keys.md) | one leaf stopped the chain, by asking for new TLS keys and reading nothing | mended |
+| [4](bugs/bug-4-calls-of-a-banned-peer.md) | a banned leaf filled any validator's memory, by calling again | mended |
+| [5](bugs/bug-5-wrong-key-in-a-checkpoint.md) | a sound checkpoint was restored with a wrong key | mended |
+| [6](bugs/bug-6-vouched-batches.md) | a batch that was vouched for was gone after a restart | mended |
+| [7](bugs/bug-7-two-builds-and-a-cut.md) | two builds and a cut of 3 s stopped the chain for good | mended |
+| [8](bugs/bug-8-old-disks-forked-the-chain.md) | old disks forked the chain, with no alarm | mended |
+| [9](bugs/bug-9-clocks-that-jump.md) | six seconds of fast clocks made every transfer expire for two days | mended |
+| [10](bugs/bug-10-archive-loses-blocks.md) | an archive lost blocks that its peers had | mended |
+| [11](bugs/bug-11-guide-deletes-archives.md) | the guide to a bad upgrade deleted the archives | mended |
+| [12](bugs/bug-12-submit-overwrote-receipts.md) | `submit --receipts` overwrote and truncated receipts | mended |
+| [13](bugs/bug-13-lost-journal.md) | a gateway that had lost its journal overwrote unread confirmations | mended |
+| [14](bugs/bug-14-files-not-synced.md) | proofs, receipts, drafts and keys were not synced, and `devnet --data` overwrote keys | mended |
+| [15](bugs/bug-15-unreadable-sectors.md) | a sector that could not be read was never repaired, or stopped every start | mended |
+| [16](bugs/bug-16-failed-sync.md) | after one failed sync, later syncs were worth nothing | mended |
+| [17](bugs/bug-17-lost-signatures.md) | damaged signatures in `repaired/` were never noticed | mended |
+| [18](bugs/bug-18-ref-log-deleted.md) | a ref log that could not be recomputed was deleted | mended |
+| [19](bugs/bug-19-no-archive.md) | no node was an archive by default, and nothing warned of a network that had none | mended |
+| [20](bugs/bug-20-suspension-locks-governance.md) | a suspension during a change of operators locked governance for ever | mended |
+| [21](bugs/bug-21-report-awaits-a-retired-validator.md) | the bench's report waited for a retired validator | mended |
+| [22](bugs/bug-22-returning-nodes-starved.md) | returning nodes lowered their priority, and other work starved them | mended |
+| [23](bugs/bug-23-archive-behind.md) | a payment settled twice when the desk's own archive was behind | mended |
+| [24](bugs/bug-24-once-drafted.md) | a payment settled twice if its ref was once drafted on that machine | mended |
+| [25](bugs/bug-25-true-new-since.md) | a payment settled twice under a true `--new-since` | mended |
+| [26](bugs/bug-26-gateway-start.md) | a new gateway started where one relay told it | mended |
+| [27](bugs/bug-27-numbers-read-as-octal.md) | `--quantity 0500` settled 320 | mended |
+| [28](bugs/bug-28-release-lifts-another-hold.md) | releasing one instruction lifted the hold of another | mended |
+| [29](bugs/bug-29-rejected-after-a-step.md) | a trade that had settled was called rejected | mended |
+| [30](bugs/bug-30-old-disk-rejects.md) | a node on an old disk rejected a settled payment | mended |
+| [31](bugs/bug-31-unknown-of-what-was-verified.md) | the client said `unknown` and `no such member` of things that it had verified | mended |
+| [32](bugs/bug-32-ledger-node-knows-it-is-behind.md) | a ledger node that knew it was behind went on answering | mended |
+| [33](bugs/bug-33-late-but-settled.md) | the gateway rejected as LATE what had settled | mended |
+| [34](bugs/bug-34-repayment-below-the-threshold.md) | an issuer and one operator could take every holder's bonds for nothing | mended |
+| [35](bugs/bug-35-priority-loses-its-cash.md) | a trade of top priority lost its cash to a normal one | mended |
+| [36](bugs/bug-36-settled-after-its-give-up.md) | a trade settled 32 hours after its give-up time | mended |
+| [37](bugs/bug-37-settled-after-its-expiry.md) | an instruction that was first sent after its expiry settled | mended |
+| [38](bugs/bug-38-lapsed-instructions-hide-a-match.md) | two sides with the same terms stayed unmatched | mended |
+| [39](bugs/bug-39-long-csv-lines-cut-short.md) | a holding of `25,000,000` was read as 25 | mended |
+| [40](bugs/bug-40-cosigner-not-shown-an-upgrade.md) | a cosigner was not shown all that an upgrade changes | mended |
+| [41](bugs/bug-41-own-client.md) | a gateway took its own member for a client | mended |
+| [42](bugs/bug-42-healthy-while-nothing-settles.md) | `/health` said 200 while nothing settled, and the documented container lacked a port | mended |
+| [43](bugs/bug-43-typescript-authorisation-and-coupon.md) | TypeScript accepted an authorisation with no signer, and wrote a coupon's receipt that Go refused | mended |
+| [44](bugs/bug-44-verify-accepted-unproven-text.md) | `verify` accepted text that was not the proven text, values of the wrong type, and progress on kinds that have none | mended |
+| [45](bugs/bug-45-member-0-owns-opening-assets.md) | member 0 could issue any opening bond that had no issuer | mended |
+| [46](bugs/bug-46-empty-submissions.md) | a stranger's empty submissions held up all receipts | mended |
+| [47](bugs/bug-47-large-certificates.md) | a stranger's handshakes took 10 GB on the ports for peers | mended |
+| [48](bugs/bug-48-unread-answers.md) | a stranger's unread HTTP/2 requests took 9 GB | mended |
+| [49](bugs/bug-49-memory-before-a-request.md) | a stranger took 1 GB at the API before any request began | mended |
+| [50](bugs/bug-50-a-connection-that-cannot-be-closed.md) | one idle connection kept a node from stopping, coming back or becoming a relay | mended |
+| [51](bugs/bug-51-copies-fill-the-watches.md) | copies of an instruction that gets no outcome shut desks out of every relay | mended |
+| [52](bugs/bug-52-idle-calls-take-every-place.md) | one member's idle calls stopped every TypeScript desk, and `Await` | mended |
+| [53](bugs/bug-53-repeated-candidate.md) | small relays stalled the chain by repeating one candidate | mended |
+| [54](bugs/bug-54-made-up-votes.md) | small relays filled the voting loop with made-up votes | mended |
+| [55](bugs/bug-55-old-replays-used-a-members-share.md) | one relay shut a member out by replaying its old instructions | mended |
+| [56](bugs/bug-56-unknown-keys-starved-checks.md) | batches with an unknown key starved all honest checks | mended |
+| [57](bugs/bug-57-restart-loaded-junk.md) | a restart loaded gigabytes of junk, and charged it to honest relays | mended |
+| [58](bugs/bug-58-typescript-token-to-any-leaf.md) | the TypeScript client gave a member's token and instructions to any leaf | mended |
+| [59](bugs/bug-59-a-bad-address.md) | any validator's bad address kept every observer from starting | mended |
+| [60](bugs/bug-60-stopped-gateway.md) | any member could stop another's gateway | mended |
+| [61](bugs/bug-61-answer-of-empty-elements.md) | one relay's answer took a desk or an observer to gigabytes | mended |
+| [62](bugs/bug-62-observer-grows-in-a-stall.md) | in a stall, one relay grew an observer's memory without end | mended |
+| [63](bugs/bug-63-padded-proofs.md) | one relay padded the proofs that others store and serve | mended |
+| [64](bugs/bug-64-a-leaked-network-key.md) | a leaked network key took its validator offline after it had been replaced | mended |
+| [65](bugs/bug-65-operator-undoes-its-removal.md) | one operator could undo its own removal | mended |
+| [66](bugs/bug-66-others-use-up-a-quota.md) | others could use up a member's quota of positions | mended |
+| [67](bugs/bug-67-decoy-evidence.md) | a decoy hid the evidence against a validator that signed twice | mended |
+| [68](bugs/bug-68-honest-relay-banned.md) | an honest relay was banned for a false transition, or for keys that cancel | mended |
+| [69](bugs/bug-69-silent-callers-at-the-link.md) | silent callers at the link's port made a ledger node exit | mended |
+| [70](bugs/bug-70-a-relay-fills-the-log.md) | one relay wrote 15 GB a day to every log | mended |
+| [71](bugs/bug-71-what-a-revoked-key-could-still-do.md) | a revoked key still read later blocks, and a thief's serial blocked an operator's new key | mended |
+| [72](bugs/bug-72-denial-of-service.md) | nine ways to deny service | mended |
+| [73](bugs/bug-73-wrong-clocks.md) | with 30% away, wrong clocks on 6% stopped all transfers | mended |
+| [74](bugs/bug-74-replays-collapse-the-chain.md) | replays from 29% of stake leave most rows unanswered | mended |
+| [75](bugs/bug-75-a-censor-holds-a-member-back.md) | a censor held a member to three transfers a block | mended |
+| [76](bugs/bug-76-outlast-canvass.md) | `outlast-canvass` takes over 10 s | mended |
+| [77](bugs/bug-77-collapse-on-crowded-machines.md) | mass returns on crowded machines, and too little bandwidth | **open** |
+| [78](bugs/bug-78-full-relays.md) | small relays that dropped votes took 12.7 s when the large ones were full | mended |
+| [79](bugs/bug-79-rejection-held-back.md) | two liars held back a rejection for ever, and an instruction that grew too old waited 16 s | mended |
+| [80](bugs/bug-80-ending-withheld.md) | two liars withheld a trade's ending, and TypeScript drew relays by number | mended |
+| [81](bugs/bug-81-history-stops.md) | a history stopped for good where a quiet time turned busy | mended |
+| [82](bugs/bug-82-typescript-statement.md) | TypeScript's `statement` never waited, or outlived its signal | mended |
+| [83](bugs/bug-83-slow-ledger-nodes.md) | a ledger node that is very slow, or in an endless loop, stops transfers | **open** |
+| [84](bugs/bug-84-a-sound-ledger-node-taken-for-hung.md) | a sound ledger node was taken for hung | mended |
+| [85](bugs/bug-85-replay-at-start.md) | one power cut or flipped bit made an archive replay the whole chain before it started | mended |
+| [86](bugs/bug-86-file-for-each-block.md) | a new archive kept a file for every block | mended |
+| [87](bugs/bug-87-record-without-votes.md) | the signing record of a validator that didn't vote grew without end | mended |
+| [88](bugs/bug-88-turns-too-short.md) | full blocks, or a change that was never ready, kept other changes from starting | mended |
+| [89](bugs/bug-89-after-a-parameter-changes.md) | after a parameter changed, a relay asked for no checkpoint, or an observer could not repair a block | mended |
+| [90](bugs/bug-90-new-key-belonged-to-root.md) | `rotate-keys` as root took the validator offline | mended |
+| [91](bugs/bug-91-tricks-past-the-sum.md) | a forged ticket on a closing block, and other tricks that take the sum past 10 s | **open** |
+| [92](bugs/bug-92-too-few-batches-in-a-block.md) | the genesis allowed a `max_block_batches` that breaks the 10 s | mended |
+| [93](bugs/bug-93-no-resuming-by-itself.md) | the chain didn't always resume by itself, or within 5 s | mended |
+| [94](bugs/bug-94-false-ready-and-flat-tables.md) | a false Ready stalls the chain, and a flat table is slow to start or can be held up | **open** |
+| [95](bugs/bug-95-small-commands.md) | an amendment could not be cosigned offline, mistyped subcommands succeeded, and the guide's observer had the wrong home | mended |
+| [96](bugs/bug-96-planned-stops.md) | planned stops were reported as crashes | mended |
+| [97](bugs/bug-97-receipts-page-incomplete.md) | the page on receipts was not enough to write a verifier that refuses what ours does | mended |
+| [98](bugs/bug-98-no-desk-was-answered.md) | on one run the chain went on, and no desk was answered | **open** |
+| [99](bugs/bug-99-retired-relay-left-unread.md) | a relay that had just retired was left unread | mended |
+| [100](bugs/bug-100-a-lone-validators-nonce.md) | a validator with a quorum of its own reported no final block for up to a minute | mended |
+| [101](bugs/bug-101-stale-verdicts-on-replays.md) | relays that disagree about a replay refuse an honest block | mended |
+| [102](bugs/bug-102-every-copy-of-an-answer-verified.md) | a returning ledger node verified every copy of an answer | mended |
+| [103](bugs/bug-103-receipts-on-a-replaceable-child.md) | a receipt could rest on a block that was then replaced | mended |
+| [104](bugs/bug-104-two-tests-shared-a-port.md) | two tests shared a fixed port, so `make test` failed now and then | mended |
+| [105](bugs/bug-105-crashed-ledger-nodes-in-an-outage.md) | in an outage, a few ledger nodes that are down stop transfers | **open** |
+| [106](bugs/bug-106-hopeless-payment-hides-a-circle.md) | a payment that can't be covered hid a circle of payments | mended |
+| [107](bugs/bug-107-no-receipt-as-a-permit-changes.md) | a desk got no receipt through an observer whose permit was changing | mended |
+| [108](bugs/bug-108-old-blocks-withheld-in-a-stall.md) | in a stall for a lost block, no node gave the blocks and receipts that it had | mended |
+| [109](bugs/bug-109-typescript-bursts.md) | a burst of 900 submissions by the TypeScript client waited over 10 s | mended |
+| [110](bugs/bug-110-false-bundles-are-read.md) | a relay that poses as a forwarder is read far beyond its lane | **open** |
+| [111](bugs/bug-111-newcomers-at-a-strangers-address.md) | a stranger keeps out new connections from its own address | **open** |
+| [112](bugs/bug-112-a-poll-outvoted-right-clocks.md) | a poll outvoted right clocks, and a day that had ended stayed open | **open** |
+| [113](bugs/bug-113-many-members-use-up-claims.md) | a censor with several members' keys can use up a batcher's claims | **open** |
+| [114](bugs/bug-114-busy-member-refused.md) | a busy member's trades were refused on a nearly empty ledger | mended |
+| [115](bugs/bug-115-priority-with-both-legs.md) | a trade of top priority that had lacked both legs lost its cash | mended |
+| [116](bugs/bug-116-a-part-that-became-cheaper.md) | a part that the buyer could pay for never settled | mended |
+| [117](bugs/bug-117-priority-in-a-backlog.md) | priority was ignored when more trades fell due than a cycle takes | mended |
+| [118](bugs/bug-118-two-revocations.md) | an agreed trade was cancelled when both sides revoked their keys at once | mended |
+| [119](bugs/bug-119-a-circle-after-a-suspension.md) | a circle was not netted once its suspended member was back | mended |
+| [120](bugs/bug-120-a-days-last-movements.md) | a statement of a day that had just ended lacked its last movements | mended |
+| [121](bugs/bug-121-a-healthy-archive-with-a-gap.md) | an archive said that it was healthy while it lacked its history | mended |
+| [122](bugs/bug-122-a-transfer-shares-a-censors-batch.md) | a transfer that shares a batch with a censor's own is owed nothing | **open** |
+| [123](bugs/bug-123-settled-but-called-refused.md) | a payment that had settled was answered `ref already used` | mended |
+| [124](bugs/bug-124-a-repeated-release.md) | a repeated release undid a later hold, on a trade that was older than the gateway | mended |
+| [125](bugs/bug-125-a-partial-release.md) | a release of part of a trade released all of it | mended |
+| [126](bugs/bug-126-an-own-hold.md) | a member's own hold was reported as the other side's | mended |
+| [127](bugs/bug-127-typescript-believed-one-relay.md) | the TypeScript client believed one relay's word, or nobody's | mended |
+| [128](bugs/bug-128-messages-out-of-order.md) | a cancellation overtook its instruction in the gateway's inbox | mended |
+| [129](bugs/bug-129-too-old-but-settled.md) | a command that was run again after the window said `never was` of a payment that had settled | mended |
+| [130](bugs/bug-130-far-apart-clocks-after-a-partition.md) | after a partition, a bare quorum whose clocks are far apart takes up to 8 s to resume | **open** |
+| [131](bugs/bug-131-an-old-key-and-a-reused-ref.md) | archives rejected a settled payment, once a new key had used its ref again | mended |
+| [132](bugs/bug-132-a-healthy-archive-without-signatures.md) | an archive said that it was healthy while it lacked desks' signatures | mended |
+| [133](bugs/bug-133-a-list-of-operators-with-a-dead-key.md) | a waiting list of operators brought in a replaced key, and locked governance | mended |
+| [134](bugs/bug-134-a-backup-that-hid-blocks.md) | copying files from a backup restored nothing, and hid the blocks that an archive still had | mended |
+| [135](bugs/bug-135-own-node-by-a-name-used-twice.md) | a validator that was added again under its name could not be a desk's own node | mended |
+| [136](bugs/bug-136-a-ledger-node-ignored-the-poll.md) | a ledger node went by a clock that a poll had shown to be wrong | mended |
+| [137](bugs/bug-137-a-hold-overtaken-by-the-other-side.md) | a hold was overtaken by a later message about the other side of the same trade | mended |
+| [138](bugs/bug-138-in-order-went-on.md) | `submit --in-order` went on after a line whose fate was unknown | mended |
+| [139](bugs/bug-139-offered-replays-are-read.md) | a proposer reads and checks the replays that it is offered | **open** |
+| [140](bugs/bug-140-honest-relay-held-to-its-lane.md) | an honest relay stays held to its lane after a short partition | mended |
+| [141](bugs/bug-141-a-survey-that-did-not-wait.md) | an observer's survey took a failed call for an answer | mended |
+| [142](bugs/bug-142-a-fork-taken-for-a-lie.md) | an observer whose chain had handed over took a fork for a lie | mended |
+| [143](bugs/bug-143-refused-for-a-held-back-trade.md) | one seller's backlog made a payment between two other members fail | mended |
+| [144](bugs/bug-144-no-candidates-between-sweeps.md) | between sweeps, short trades that fitted into a cycle were not all candidates | mended |
+| [145](bugs/bug-145-netting-spends-a-parts-other-leg.md) | netting brought a part of top priority one leg, and spent the other | mended |
+| [146](bugs/bug-146-a-stale-price-hides-a-part.md) | a part of top priority waited at a stale price, and lost to a normal trade | mended |
+| [147](bugs/bug-147-expired-then-rejected.md) | an instruction that had expired was rejected, once its key had been replaced | mended |
+| [148](bugs/bug-148-objections-left-no-poll-for-a-jump.md) | after a stall over a day's end, objections left no poll to bear out a jump | mended |
+| [149](bugs/bug-149-a-sellers-backlog-delays-others.md) | a seller's backlog delays its buyer's trades with others | mended |
+| [150](bugs/bug-150-no-candidate-loses-its-other-leg.md) | among more short trades than a cycle takes, a DVP with priority can lose its other leg | mended |
+| [151](bugs/bug-151-refused-for-want-of-a-backlog.md) | a due trade is refused for want of one that is left in another member's backlog | mended |
+| [152](bugs/bug-152-an-ambush-gave-itself-away.md) | the lab's equivocators gave their own fork away | mended |
+| [153](bugs/bug-153-twin-behind-a-replaced-key.md) | a draft was called rejected or expired, though its twin had settled | mended |
+| [154](bugs/bug-154-twin-behind-a-reused-ref.md) | a twin that had settled was called another instruction, once its ref had been used again | mended |
+| [155](bugs/bug-155-backup-amid-a-gap.md) | an archive passed over a backup's blocks if they lay in the middle of its gap | mended |
+| [156](bugs/bug-156-a-hold-waited-for-other-trades.md) | a hold waited for every request before it about other trades, and its trade settled meanwhile | mended |
+| [157](bugs/bug-157-a-running-client-believed-a-namesake.md) | a client that learned of a shared name while it ran still believed a validator of that name as its own | mended |
+| [158](bugs/bug-158-an-uncovered-trade-stayed-due.md) | a trade that nothing could cover stayed due, and a payment between others failed | mended |
+| [159](bugs/bug-159-a-parts-claim-keeps-all-the-cash.md) | a part worth 10 kept a buyer's million from its payments | mended |
+| [160](bugs/bug-160-a-validator-healthy-without-its-archive.md) | a validator said that it was healthy while its archive lacked blocks | mended |
+| [161](bugs/bug-161-another-chains-blocks-in-a-gap.md) | an archive filled its gap with another chain's blocks | mended |
+| [162](bugs/bug-162-a-fork-hidden-behind-a-handover.md) | an observer that was behind a handover took a fork for a lie | mended |
+| [163](bugs/bug-163-a-late-hold-was-dropped.md) | after an outage the gateway dropped a hold, and sent the release that had waited for it | mended |
+| [164](bugs/bug-164-an-early-cancellation-freed-a-trade.md) | a cancellation overtook the other side's instruction, which then matched another trade | mended |
+| [165](bugs/bug-165-twin-denied-after-reuse.md) | a twin that had settled was still denied, once its ref had been used again | mended |
+| [166](bugs/bug-166-amendment-run-again.md) | an amendment that was run again was called rejected, or was made twice | mended |
+| [167](bugs/bug-167-one-line-hides-the-others.md) | one line made `submit` call others unknown, and `--in-order` went on past it | mended |
+| [168](bugs/bug-168-twin-listed-as-failed.md) | a statement listed as failed what had settled as a twin | mended |
+| [169](bugs/bug-169-too-many-sources-to-search.md) | a backlog can delay a stranger that very many trades would pay, and make its other trades lapse | **open** |
+| [170](bugs/bug-170-settled-after-its-give-up.md) | a trade that was first sent days after its give-up time settled | mended |
+| [171](bugs/bug-171-the-quicker-observer-was-believed.md) | of a desk's two observers, the one that was cut off gave its old positions | mended |
+| [172](bugs/bug-172-a-backup-without-signatures-crawled.md) | an archive took a backup's blocks at a crawl if they lacked desks' signatures | mended |
+| [173](bugs/bug-173-upgrade-undoes-another.md) | an upgrade could silently undo one that started after it was drafted | mended |
+| [174](bugs/bug-174-dead-key-in-the-table.md) | `replace-key` could leave an operator with a dead key in the table | mended |
+| [175](bugs/bug-175-hung-up-on-for-the-nodes-slowness.md) | a node hung up on honest callers for its own slowness | mended |
+| [176](bugs/bug-176-lanes-ignore-a-relays-speed.md) | replays within their lanes can take all of a slow relay's time | mended |
+| [177](bugs/bug-177-a-proposer-passes-on-what-all-have.md) | a proposer that is behind with its checks sends everyone what they have | mended |
+| [178](bugs/bug-178-a-restore-put-back-old-settings.md) | the guide's restore put back old settings, and an archive's history was thrown away | mended |
+| [179](bugs/bug-179-typescript-open-trades.md) | following open trades took all of the TypeScript client's thread | mended |
+| [180](bugs/bug-180-claimed-replays-in-a-stall.md) | claimed replays piled up without limit in a stall | mended |
+| [181](bugs/bug-181-a-forged-height-outlived-its-table.md) | a height that a retired table had made up could stay with the Go client | mended |
+| [182](bugs/bug-182-an-upgrade-run-again-was-stale.md) | an upgrade that was run again through a node that was behind could undo another | mended |
+| [183](bugs/bug-183-an-undone-amendment-was-called-done.md) | a repeated amendment did nothing and succeeded, though a later one had undone it | mended |
+| [184](bugs/bug-184-quiet-members-behind-a-file.md) | quiet members waited behind another member's file in the Go client | **open** |
+| [185](bugs/bug-185-a-large-day-jams.md) | a large day with many priorities jams | mended |
+| [186](bugs/bug-186-held-back-for-each-other.md) | held back trades keep each other held back | mended |
+| [187](bugs/bug-187-a-due-part-has-no-claim.md) | netting gives a lesser trade what a due trade in parts would have had | mended |
+| [188](bugs/bug-188-settled-after-its-give-up.md) | a postponed trade settles after its give-up time | mended |
+| [189](bugs/bug-189-no-reserve-behind-retries.md) | a trade that is postponed for a backlog of retries loses its bonds to a lesser one | mended |
+| [190](bugs/bug-190-typescript-asks-about-every-open-trade.md) | the TypeScript client is late if it follows many thousands of open trades | **open** |
+| [191](bugs/bug-191-no-amendment-without-credible-nodes.md) | no amendment was sent unless a third of stake could be reached | mended |
+| [192](bugs/bug-192-judged-by-the-epoch-that-it-made.md) | an amendment in force was said to lack signatures | mended |
+| [193](bugs/bug-193-retracted-and-made-anew.md) | a second machine made a retracted amendment anew, and called it no new one | mended |
+| [194](bugs/bug-194-an-upgrade-that-stood-was-called-undone.md) | an upgrade that stood was called undone | mended |
+| [195](bugs/bug-195-the-last-try-blocked-new-keys.md) | the last try of `rotate-keys` could block the remedy for a stolen key | mended |
+| [196](bugs/bug-196-an-upgrade-was-refused-as-the-last-started.md) | an upgrade was refused if it was made just as the last one started | mended |
+| [197](bugs/bug-197-a-new-ref-was-said-to-be-signed.md) | `--postdate` said of a new ref that it was signed before | mended |
+| [198](bugs/bug-198-all-tickets-at-once.md) | when the crowded wait ended, every winner of a ticket proposed at once | mended |
+| [199](bugs/bug-199-a-healthy-archive-that-is-a-leaf.md) | an archive that had become a leaf said that it was healthy after a restore | mended |
+| [200](bugs/bug-200-a-ban-over-a-block-in-doubt.md) | an archive banned an honest peer over a block that was itself false | mended |
+| [201](bugs/bug-201-a-healthy-validator-without-its-remote-archive.md) | a validator was healthy while its archive on another machine was down | mended |
+| [202](bugs/bug-202-a-bundles-index-rewritten-short.md) | a read error that passed left a bundle's index short for good | mended |
+| [203](bugs/bug-203-a-start-refused-after-a-read-error.md) | a last segment that was unreadable for a while stopped every later start | mended |
+| [204](bugs/bug-204-a-replaced-block-came-back.md) | a false block came back when the true copy was damaged | mended |
+| [205](bugs/bug-205-a-few-trades-keep-a-backlog-going.md) | a few new trades keep a backlog going | mended |
+| [206](bugs/bug-206-a-connection-neither-read-nor-closed.md) | a node stopped reading a connection, and never closed it | mended |
+| [207](bugs/bug-207-a-shared-call-gave-old-news.md) | one older open trade made the TypeScript client hear other trades' endings a call late | mended |
+| [208](bugs/bug-208-spent-serial-noted.md) | a node that was behind made `--again` unsafe to run again | mended |
+| [209](bugs/bug-209-skipped-epoch-number.md) | bug 192 came back whenever an epoch number was skipped | mended |
+| [210](bugs/bug-210-new-operator-repeats.md) | a new operator who repeated an old amendment was told that it was no operator | mended |
+| [211](bugs/bug-211-draft-of-a-twin.md) | a second machine's draft brings back a retracted amendment | mended |
+| [212](bugs/bug-212-junk-raises-every-relays-odds.md) | junk raises every relay's odds, and one round of submissions then overruns the window | **open** |
+| [213](bugs/bug-213-a-fed-backlog-of-retries.md) | a member that keeps feeding retries holds up a stranger's funded trades | **open** |
+| [214](bugs/bug-214-held-back-until-it-lapsed.md) | in a backlog, covered trades were held back until they lapsed, with no try | mended |
+| [215](bugs/bug-215-a-sound-sector-cut-off.md) | a read error that passed cut sound blocks off a bundle | mended |
+| [216](bugs/bug-216-the-spare-index-lost-places.md) | a bundle's spare index lost places | mended |
+| [217](bugs/bug-217-a-forged-block-outlived-its-height.md) | the clients kept a block that a retired table had made up | mended |
+| [218](bugs/bug-218-a-fork-missed-on-slow-calls.md) | an observer took a fork for a lie if calls were slow | mended |
+| [219](bugs/bug-219-a-repair-hid-a-wrong-clock.md) | an archive that was repairing did not report its wrong clock | mended |
+| [220](bugs/bug-220-refused-after-a-search-was-cut-short.md) | a trade is refused because the search for its sources was cut short | **open** |
+| [221](bugs/bug-221-a-held-back-source-among-too-many.md) | a trade with very many sources is refused while one of them is still held back | **open** |
+| [222](bugs/bug-222-a-genesis-in-the-future.md) | a genesis that was dated in the future put the chain's time ahead | mended |
+| [223](bugs/bug-223-typescript-among-silent-relays.md) | with open trades, the TypeScript client was late when many relays were silent | mended |
+| [224](bugs/bug-224-a-receipt-replaced-the-log.md) | a receipt for `/dev/stdout` replaced the file that the output went to | mended |
+| [225](bugs/bug-225-an-old-rotation-finished-again.md) | an interrupted rotation turned the next one into none | mended |
+| [226](bugs/bug-226-a-repeat-judged-by-later-operators.md) | a command that was run again was judged by later operators | mended |
+| [227](bugs/bug-227-a-healthy-archive-with-an-unread-backup.md) | a restored archive said that it was healthy before it had read its backup | mended |
+| [228](bugs/bug-228-the-only-address-had-gone.md) | after a lost disk, a validator knew only the address of one that had gone | **open** |
+| [229](bugs/bug-229-rotate-keys-without-the-founders.md) | `rotate-keys` found no node once the founders had gone | mended |
+| [230](bugs/bug-230-amending-behind-a-waiting-list.md) | the commands can't amend the table behind a waiting list of other operators | **open** |
+| [231](bugs/bug-231-typescript-shared-call-in-an-outage.md) | in an outage, the TypeScript client's shared calls can make an ending late | **open** |
+| [232](bugs/bug-232-giving-way-to-a-held-back-trade.md) | fed retries hold up a funded dated trade for far more than 64 cycles | **open** |
+| [233](bugs/bug-233-held-back-to-a-wrong-ending.md) | a trade that is held back for a hopeless one lapses, or has another refused | **open** |
+| [234](bugs/bug-234-joining-by-every-founder.md) | a newcomer that joined by every founder trusted them all, and asked them slowly | mended |
+| [235](bugs/bug-235-no-archive-at-the-start.md) | a founder that was set up just at the chain's start was no archive | mended |
+| [236](bugs/bug-236-a-rotation-sent-without-its-keys.md) | a rotation was sent again though its new keys were gone | mended |
+| [237](bugs/bug-237-told-to-keep-a-retired-key.md) | a home from a backup had `rotate-keys` name a retired key as the one to keep | mended |
+| [238](bugs/bug-238-more-repeats-judged-by-later-operators.md) | some repeats are still judged by later operators | **open** |
+| [239](bugs/bug-239-the-trials-missed-bans.md) | the fault trials didn't see the bans that ledger nodes made | mended |
+| [240](bugs/bug-240-typescript-stays-with-small-relays.md) | after large relays restarted, the TypeScript client stayed with the small ones | mended |
+| [241](bugs/bug-241-a-draft-was-added-to.md) | a draft that was given as `/dev/fd/3` was added to, and so spoilt | mended |
+| [242](bugs/bug-242-an-old-move-finished-again.md) | a home from a backup had `rotate-keys` say that a replaced address was in force | mended |
+| [243](bugs/bug-243-typescript-stays-with-an-old-third.md) | the TypeScript client stayed with relays that had had a third of stake | mended |
+| [244](bugs/bug-244-slow-anchors-at-full-size.md) | on 2,000 simulated validators, the chain collapsed when the largest 100 were lost | **open** |
+| [245](bugs/bug-245-seals-kept-from-captured-leaves.md) | nothing becomes final while attackers carry some leaves' votes, and keep back the seals | **open** |
+| [246](bugs/bug-246-lapsed-between-two-turns.md) | a postponed trade lapses though its cash came in time | **open** |
 
 | What no design can mend | |
 |---|---|

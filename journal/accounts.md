@@ -16,7 +16,7 @@ Positions are most of a relay's memory, at about ten bytes each, and an identifi
 
 Accounts are never closed, so the directory only grows, and undoing a block only shortens it. The quota bounds it. The lookup is three dependent cache misses, which join the prefetching of a stride.
 
-`GOGC=25 go test ./internal/validator/replica -bench Blocks/two -cpu 1 -benchtime 64x`, with a million accounts and three million positions. Three runs each, side by side on a busy machine:
+`GOGC=25 go test ./internal/ledgernode/replica -bench Blocks/two -cpu 1 -benchtime 64x`, with a million accounts and three million positions. Three runs each, side by side on a busy machine:
 
 | | Execute, µs a transfer | Checkpoints, µs a transfer | Opening a ledger, CPU ms | The opening state of 2.5 million positions, MB |
 |---|---|---|---|---|

@@ -175,7 +175,7 @@ The simulator sends a machine's packets strictly in order, where a real kernel s
 | A relay that is short of room drops no honest leaf's vote | A faulty uplink can show the leaf a block first | `crowd-tallies`: 4.6 s on 600, against 4.0 without the crowding |
 
 **An honest relay could be banned.** A block's hash covers neither its ticket nor its transition, and a relay didn't check those on a block that was ratified already. It then passed on a false copy
-(`TestAWrongTicketOnARatifiedBlockDoesNotFrameARelay`). A relay that doesn't know a change [keeps the block that starts it without its transition](bug-68-honest-relay-banned.md).
+(`TestAWrongTicketOnARatifiedBlockDoesNotFrameARelay`). A relay that doesn't know a change [keeps the block that starts it without its transition](bugs/bug-68-honest-relay-banned.md).
 
 **What didn't bite.**
 

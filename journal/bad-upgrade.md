@@ -23,7 +23,7 @@ We had expected the last case to halt, and it doesn't. Nothing inside the networ
 
 ## Half and half stopped the chain for good
 
-*The rule that this section chose was not enough, and is gone. [Bug 7](bug-7-two-builds-and-a-cut.md) has what replaced it. A certificate now needs about 42% of stake, where this page says 37%.*
+*The rule that this section chose was not enough, and is gone. [Bug 7](bugs/bug-7-two-builds-and-a-cut.md) has what replaced it. A certificate now needs about 42% of stake, where this page says 37%.*
 
 A certificate needs 37% of all stake, and ledger nodes have 75% or more. So in the middle of a rolling upgrade both builds can have enough. That window is narrow at 75%, and runs from 37% to 63% where every validator is a relay.
 

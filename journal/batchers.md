@@ -17,7 +17,7 @@ The worst waits of an outage fell on transfers whose batcher had just gone. And 
 What made the last possible is that desks no longer send two copies at once: the second follows when the first has spread, and costs nothing. And a transfer's wait depends only on which block
 it makes, so one cut in an interval would do. The others keep the last batches small, and tell a desk soon that its relay works.
 
-**At full size, simulated.** `go test -run '^$' -bench TwoHundred -benchtime 1x ./internal/validator/mempool` runs 200 real pools in three regions under a stand-in for consensus. Each checks an
+**At full size, simulated.** `go test -run '^$' -bench TwoHundred -benchtime 1x ./internal/ledgernode/mempool` runs 200 real pools in three regions under a stand-in for consensus. Each checks an
 instruction in 22 µs and can send 125 MB/s. Its instructions have one signature, so real bytes are half as many again. The wait is until a quorum holds the block, which is at least 80 ms after its proposal.
 
 | Transfers a second | Relays with desks | p99 / worst, ms | Batches in a block | Messages a second, each relay | Busiest sender, MB/s |

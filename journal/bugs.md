@@ -58,7 +58,7 @@ What tests and reviews have found, and the test that keeps each one away.
 - **With a 64-bit hash of the terms, a sender could grind two instructions that counted as one.** The second got the receipt of the first, so an honest cosigner's client would ban every node that it asked. A collision took 15 core-minutes. The hash has 128 bits again. `TestTermsWhoseHashesBeginAlikeAreNotTakenForARetry`.
 - **One member could make the others wait 42 s** by flooding ([floods](floods.md)), or have a node refuse everyone by sending copies of one instruction. `TestTenMembersThatFloodDelayOnlyThemselves`, `TestOneMemberCannotTakeEveryWatch`.
 - **With two proposers a wave, a bare quorum and slow clocks, only empty blocks were made for five minutes** (seed 325715). The lower proposer's time was always refused, and the higher one's iteration kept lacking a proposer or a committee. After two emergency blocks in a row, no proposer's time jumps. `TestASlowClockCostsNoIterationAfterAnEmergencyBlock`.
-- **A batcher could pad a batch's signatures with any bytes**, which counted towards a block's size. When signatures moved to the end, the fuzz target stopped checking their spelling. `FuzzDecode` of `internal/validator/mempool`.
+- **A batcher could pad a batch's signatures with any bytes**, which counted towards a block's size. When signatures moved to the end, the fuzz target stopped checking their spelling. `FuzzDecode` of `internal/ledgernode/mempool`.
 - **With blocks shorter than the iteration timeout there was never a roll call**, and a healthy network showed no stake present. `TestBlocksShorterThanTheTimeoutStillHaveARollCall`.
 - **A height that needed some returning validators kept them from catching up**: everyone was voting, so nobody served the last few blocks for 4 s at a time, and transfers waited 11.8 s. Serving no longer depends on what consensus is doing. `TestFollowsAChainThatMovesMeanwhile`.
 - **The bench gave up on 11 of 122 machines, and so killed another 11% of stake,** when the one validator that it asked for the height was catching up. Asking the others too still failed on one machine, so now it guesses if none can answer.

@@ -28,7 +28,7 @@ first would have tripled the bytes before its first vote, and kept it from votin
 
 ## How it grows
 
-`go test ./internal/validator/catchup -run - -bench 'Return|Absence' -benchtime 1x -cpu 1` does the real work on real files, and charges its processor
+`go test ./internal/ledgernode/catchup -run - -bench 'Return|Absence' -benchtime 1x -cpu 1` does the real work on real files, and charges its processor
 time to one simulated core for each relay, 80 to 160 ms apart. The chain is seven minutes old and waits for them. Four relays have stayed, and sixteen
 return in the crowd: eight with their disks, four with old ones and four with none. The figures are seconds from opening the data to being level, for the
 slowest of each kind, in one run. They leave out starting the process and the last steps to a vote, and certificates have 20 signers instead of 2,000.

@@ -1,6 +1,6 @@
 # Making CometBFT a fair rival
 
-A comparison is worth nothing if the rival is left on its defaults, so `peers/cometbft` was tuned first.
+A comparison is worth nothing if the rival is left on its defaults, so `benchmarks/cometbft` was tuned first.
 These are single short runs while building it: 16 validators, 3,000 transfers/s, 2 s blocks, on a 32-core
 machine that was busy with other work. "Killed" is 29.9% of stake, gone for 30 s of a 60 s run.
 Waits run to the proof of the outcome.
@@ -26,7 +26,7 @@ Waits run to the proof of the outcome.
 These runs are from when leaves kept ledgers, and a receipt waited for the next block of transfers.
 
 3,000 transfers/s, 100,000 accounts and 5,000 bonds, at `50cec4c`. The largest validators, with 30% of stake, are killed
-for good 10 s into a 45 s load. [How CometBFT was set up](../peers/cometbft/README.md).
+for good 10 s into a 45 s load. [How CometBFT was set up](../benchmarks/cometbft/README.md).
 
     make build cometbft
     bin/tidelab workload --out load --validators 64 --duration 45s --fault-at 10s --scenario absence   # or healthy

@@ -7,7 +7,7 @@ is 0.02 core and 150 MB at 3,000 transfers a second: under 7 µs a transfer, net
 
 ## How it was measured
 
-`GOGC=25 go test ./internal/validator/replica -run - -bench Blocks -cpu 1 -benchtime 128x`: a million accounts with three positions each,
+`GOGC=25 go test ./internal/ledgernode/replica -run - -bench Blocks -cpu 1 -benchtime 128x`: a million accounts with three positions each,
 50,000 bonds, 180 members, 6,000 transfers a block, half of them DvP. Members and bonds are skewed; half the traders are drawn evenly
 and half from a busy few. 512 MB is swept before each step, since a real validator's caches are cold after two seconds. It counts
 the process's CPU time, on a real disk, without signatures. The machine was a shared 32-core Xeon. Each figure is the range of three
@@ -94,7 +94,7 @@ Their profiles were mostly cache misses: hashing took a tenth of execution there
 **How it was measured.** We recorded 150 s of that traffic on four relays: `tidelab workload --accounts 1000000 --bonds 50000 --lifecycle 0.3`, with the bursts of the schedule `sleepers`, 733,000 rows in all.
 `BenchmarkRecorded` executes the chain in a bench's `--data` directory again, with the caches swept before each block, and fails if any result differs. So every change below leaves results and checkpoints the same bytes.
 
-    GOGC=50 go test ./internal/validator/replica -run - -bench Recorded -cpu 1 -benchtime 1x -recorded DIRECTORY
+    GOGC=50 go test ./internal/ledgernode/replica -run - -bench Recorded -cpu 1 -benchtime 1x -recorded DIRECTORY
 
 | For each row; three runs, side by side on a busy machine | `c729de6` | After |
 |---|---|---|

@@ -140,7 +140,7 @@ is about its pool, a few blocks reach a sound relay. We made both changes at onc
 **What is left.** A mute relay still costs the rows that it holds one block, where a killed one costs none, because only a block can expose it. Four copies can all fall on faulty relays that
 have not been tried yet. In a backlog a relay is found out only when its lag is twice the others'. And a desk whose clock is far ahead of the chain's finds out one block later.
 
-**The TypeScript client** sees no blocks, so it goes by time. It used to add one node every 5 s, and to favour whichever was first with a receipt, which a mute relay can be. It now [adds one every 0.64 s](bug-91-tricks-past-the-sum.md), and after
+**The TypeScript client** sees no blocks, so it goes by time. It used to add one node every 5 s, and to favour whichever was first with a receipt, which a mute relay can be. It now [adds one every 0.64 s](bugs/bug-91-tricks-past-the-sum.md), and after
 a block interval and 1.2 s it sends the nodes that kept it waiting to the back of its line.
 
 ## A pool of survivors

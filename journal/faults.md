@@ -79,7 +79,7 @@ An earlier try at seeds 1 to 7 missed them all. For want of cores, seeds 19 to 3
 
 **Disks**, by hand on 4 processes at 3,000 a second, worst wait 4.10 s: a second process and `override-record` were refused a
 directory in use; a validator whose disk filled up exited with the reason, refused to start while it was full, and voted 3 s after
-starting with room; one with garbage in every file but its signing record voted after 3 s. `internal/validator/node` has these as tests,
+starting with room; one with garbage in every file but its signing record voted after 3 s. `internal/node` has these as tests,
 with a failed fsync, a corrupt signing record and the override.
 
 ## What it found

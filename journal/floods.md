@@ -52,7 +52,7 @@ So everything but a plain transfer now counts for 300 bytes more than its size, 
 This is the processor time to execute one full block of short instructions, beside one to two million open trades. Each is the median of five, on a busy machine; another run's figures differed by up to 40%.
 It leaves out the signatures, of which a surcharged block has under a third as many.
 
-    go test ./internal/validator/ledger -run xx -bench FullBlock -benchtime 5x -cpu 1
+    go test ./internal/ledger -run xx -bench FullBlock -benchtime 5x -cpu 1
 
 | A block of | By size alone | | With surcharges | |
 |---|---|---|---|---|

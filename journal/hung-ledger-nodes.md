@@ -45,7 +45,7 @@ The simulator runs the same watchdog, and has a new fault that deadlocks one lan
 - **A disk that never answers.** We had meant to replace that one too, but nobody can. On a file system frozen with `fsfreeze`, a process that we sent SIGKILL stayed until the thaw. It would keep the directory's lock meanwhile,
   and its successor would need the same disk. Nor can a sync that is stuck be told from one that is slow.
 - **A deadlock in one lane, while blocks and desks alone keep the process busy** for four-fifths of the time. It is found when the load eases.
-- **An endless loop** looks like work, so it is found [only after 20 s](bug-83-slow-ledger-nodes.md).
+- **An endless loop** looks like work, so it is found [only after 20 s](bugs/bug-83-slow-ledger-nodes.md).
 - **A ledger node on another machine,** whose threads the validator can't see and which it can't kill. The alert `NoLedgerNode` doesn't fire either, since the link stays up.
 - **Any system but Linux.**
 

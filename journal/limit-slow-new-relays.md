@@ -10,6 +10,6 @@ Two things are promised: transfers confirm with any 70% of stake honest and conn
 Nobody but `e` can tell the two apart before `t`, so the change starts in both. In the second, the 30% then falls silent. A block needs [as many copies as an outage leaves](limit-copies-of-a-block.md), and that counted on `e`.
 So whatever `t` is, one of the two promises fails for a ledger that takes longer to fetch, unless a block may have fewer copies. We chose 26 s for `t`. No answer is wrong, and the chain goes on by itself once `e` has the ledger.
 
-A new version has the same choice, but there the stall would last until people had installed a build. So a new version [waits for ever](bug-94-false-ready-and-flat-tables.md), and the operators must retire those who hold it up.
+A new version has the same choice, but there the stall would last until people had installed a build. So a new version [waits for ever](bugs/bug-94-false-ready-and-flat-tables.md), and the operators must retire those who hold it up.
 
 `TestAfterAFalseReadyTheChainWaitsOnlyUntilANewRelayHasTheLedger` shows the stall and its end.

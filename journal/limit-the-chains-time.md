@@ -11,7 +11,7 @@ Each of them sees the same in the first world, and so it settles there too, a mi
 
 It is the same when faulty proposers have caused the lag. A validator whose clock says 12:02 sees blocks of noon that a quorum has ratified, just as it would in the third world. A poll could tell the two apart, but only if its messages are on time.
 
-Only the desk knows which world it is in, since the expiry is by its own clock. So [the clients keep back](bug-37-settled-after-its-expiry.md) what is too late by that, and so does a relay by its own.
+Only the desk knows which world it is in, since the expiry is by its own clock. So [the clients keep back](bugs/bug-37-settled-after-its-expiry.md) what is too late by that, and so does a relay by its own.
 
 We weighed having such relays refuse any block that holds it, which gives up the 10 s in the third world. It would stop nothing that 37% of stake, slow or faulty, chose to check. And a block takes a batch whole,
 so whenever the chain's time lagged, one instruction that expired on its way would hold up all the others in its batch.

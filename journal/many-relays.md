@@ -68,7 +68,7 @@ In the second after the return the largest relay spent 0.73 core on handshakes, 
 
 ### Votes queued behind ledgers for the cores
 
-Votes wait for no ledger in the protocol, but they did in the kernel: a large relay's validator had the same priority as its own ledger node and its neighbours'. There were then four priorities, of which [two are left](bug-22-returning-nodes-starved.md).
+Votes wait for no ledger in the protocol, but they did in the kernel: a large relay's validator had the same priority as its own ledger node and its neighbours'. There were then four priorities, of which [two are left](bugs/bug-22-returning-nodes-starved.md).
 After a power cut of 900 validators, a backlog was down to 25,000 rows in 9 s with ledger nodes below validators, and in 12 s with them level.
 
 **The price is paid by ledger nodes on the busiest machines,** which fall several heights behind in a backlog, and are slow to return. Check has slack for a few of those.

@@ -9,7 +9,7 @@ input that members choose. That rules out a solver: its time has no bound, and i
 
 ## The days
 
-`go run ./scripts/netting` draws 20,000 trades among 180 members and 400 bonds, in chains and circles of two to six. A tenth of the chains'
+`go run ./benchmarks/netting` draws 20,000 trades among 180 members and 400 bonds, in chains and circles of two to six. A tenth of the chains'
 first sellers lack the securities. It compares each method with the linear relaxation, solved by `cbc`, which no method can beat.
 There are five shapes of day, so that no method is fitted to one:
 
@@ -49,7 +49,7 @@ those that it allows, even if something else then has to go. The usual day takes
 
 ## What it doesn't do
 
-It maximises cash value, with all currencies' minor units counted alike. In that search, priority only decides between equals: [another](bug-35-priority-loses-its-cash.md) then sees to it. A free delivery is worth the least, unless a paid one needs it.
+It maximises cash value, with all currencies' minor units counted alike. In that search, priority only decides between equals: [another](bugs/bug-35-priority-loses-its-cash.md) then sees to it. A free delivery is worth the least, unless a paid one needs it.
 
 ## On a running network
 
@@ -62,5 +62,5 @@ The usual day's five seeds, played by `tidelab bench` on 16 validators on one ei
 
 The target was 95% within 20 s. The audit found no position negative.
 
-    tidelab workload --out W --validators 16 && go run ./scripts/netting -seed 1 -workload W
-    tidelab bench --workload W --out R && go run ./scripts/netting -seed 1 -results R
+    tidelab workload --out W --validators 16 && go run ./benchmarks/netting -seed 1 -workload W
+    tidelab bench --workload W --out R && go run ./benchmarks/netting -seed 1 -results R

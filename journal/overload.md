@@ -147,7 +147,7 @@ Neither collapsed, and every row was answered. Once the dialling was over, the w
 
 ## What is left: too little bandwidth
 
-*Since [mended](bug-77-collapse-on-crowded-machines.md#bandwidth).*
+*Since [mended](bugs/bug-77-collapse-on-crowded-machines.md#bandwidth).*
 
 The window measures processors, and not the network. We put all traffic between 12 ledger nodes through one link of 25 Mbit/s, which could carry about 2,200 transfers a second, and offered 3,000.
 They settled about 700 a second. Batches went stale in the queues, and up to half of those that arrived were second copies. Once the limit was lifted, the backlog drained at over 5,000 a second.

@@ -55,7 +55,7 @@ We thought of other ways to keep the rule for everyone, and built none:
 
 ## What is left
 
-*This [has been mended](bug-75-a-censor-holds-a-member-back.md). With [claims](rationing.md#what-a-block-owes), tickets may no longer pad either.*
+*This [has been mended](bugs/bug-75-a-censor-holds-a-member-back.md). With [claims](rationing.md#what-a-block-owes), tickets may no longer pad either.*
 
 A member can still be held to 3 transfers a block, which breaks the promise of 10 s if it lasts for four heights. No attack in the simulator plays either of these ways yet.
 

@@ -30,7 +30,7 @@ A saved quantity now goes as soon as its position holds that much again, and a s
 A holder's quota and suspension are simply ignored. Overflow was harder, since a holder could park 2^63 − 1 in the account. Skipping that holder breaks "all or none", and checking first needs
 the counting pass. Instead `FUND` keeps a currency's whole supply within one position's range, so the case can't arise.
 
-A repayment without the holders' signatures lets an issuer take the bonds at any price. We added an operator's signature, since in a depository it is the operator who checks a corporate action against the bond's terms. One was [not enough](bug-34-repayment-below-the-threshold.md).
+A repayment without the holders' signatures lets an issuer take the bonds at any price. We added an operator's signature, since in a depository it is the operator who checks a corporate action against the bond's terms. One was [not enough](bugs/bug-34-repayment-below-the-threshold.md).
 
 ## When the authority ends
 
@@ -62,7 +62,7 @@ This was reasoned, not measured. Only the attack was run.
 
 ## Figures
 
-`go test ./internal/validator/ledger -bench Coupon`: 100,000 holders among three million positions are paid in 7 blocks, of which the longest takes 19 ms. They are closing blocks, which no transfer's receipt waits for.
+`go test ./internal/ledger -bench Coupon`: 100,000 holders among three million positions are paid in 7 blocks, of which the longest takes 19 ms. They are closing blocks, which no transfer's receipt waits for.
 
 `scripts/coupon.sh DIR 7` runs seven real validators with a million other accounts and 3,000 transfers a second, while the issuer sends one coupon after another. The machine was shared and overloaded.
 

@@ -6,19 +6,19 @@ This page keeps the results, newest first, with every run that missed.
 ## The last check
 
 An independent check played 75 runs of real processes at `06c18299`, with seed 938665, side by side on 28 cores of one machine. Simulations shared those cores. Its judge noticed all 28 records that were falsified to test it.
-Of its 47 promises, 27 were kept in every run, 19 were broken, and the one about 2,000 validators was not exercised. 59 runs broke nothing. Later commits changed the TypeScript client, `rotate-keys`, how a receipt is written to a descriptor, and [when a leaf takes a spare uplink](bug-245-seals-kept-from-captured-leaves.md).
+Of its 47 promises, 27 were kept in every run, 19 were broken, and the one about 2,000 validators was not exercised. 59 runs broke nothing. Later commits changed the TypeScript client, `rotate-keys`, how a receipt is written to a descriptor, and [when a leaf takes a spare uplink](bugs/bug-245-seals-kept-from-captured-leaves.md).
 
 | Case | What happened | Why |
 |---|---|---|
 | 36% of stake is rolled back to true snapshots | Two final chains. Every node halted when they met | [A limit](limit-snapshots-of-a-machine.md) |
 | Most ledgers are lost while the rest are cut off | 771 receipts lost their block | [A limit](limit-copies-of-a-block.md) |
 | 71% starts with fast clocks | 6,988 rows expired a day early | [A limit](limit-a-quorums-clocks.md) |
-| 30,000 trades fall due together, with near give-up times | 78 lapsed with no try, and thousands had their first try after that time | [246](bug-246-lapsed-between-two-turns.md), and [the rule](../docs/lifecycle.md#rules) |
+| 30,000 trades fall due together, with near give-up times | 78 lapsed with no try, and thousands had their first try after that time | [246](bugs/bug-246-lapsed-between-two-turns.md), and [the rule](../docs/lifecycle.md#rules) |
 | 36% returns on empty or copied disks | It stalls | [A limit](limit-lost-records.md) |
 | In an outage, a needed validator gets a wrong date, or starts slow over a day's end | Waits of 46.0 and 19.9 s | [A limit](limit-started-with-a-wrong-date.md) |
-| On 80 validators with 30% away, ledger nodes are very slow | A wait of 32.5 s | [83](bug-83-slow-ledger-nodes.md) |
-| A member feeds retries | A stranger's funded payment waited 66 cycles | [213](bug-213-a-fed-backlog-of-retries.md) |
-| `siege` at 3,000 a second | **A wait of 119 s,** while its nodes got 5.5 of their 12 cores. Played again with cores to itself and a higher priority, 11.0 s, and 457 rows late | Probably [110](bug-110-false-bundles-are-read.md) and [77](bug-77-collapse-on-crowded-machines.md); not traced |
+| On 80 validators with 30% away, ledger nodes are very slow | A wait of 32.5 s | [83](bugs/bug-83-slow-ledger-nodes.md) |
+| A member feeds retries | A stranger's funded payment waited 66 cycles | [213](bugs/bug-213-a-fed-backlog-of-retries.md) |
+| `siege` at 3,000 a second | **A wait of 119 s,** while its nodes got 5.5 of their 12 cores. Played again with cores to itself and a higher priority, 11.0 s, and 457 rows late | Probably [110](bugs/bug-110-false-bundles-are-read.md) and [77](bugs/bug-77-collapse-on-crowded-machines.md); not traced |
 | `siege`, a flood, and a backlog with 256 batches to a block | Waits of 14.9, 19.2 and 15.2 s on full cores. Played again in that way, 7.5, 8.5 and 3.2 s | The same |
 | Strangers attack every port | A wait of 52 s. The attackers also overloaded the process that ran the desks, and the checker's own transfers took 6.4 s. The control ran out of open files | Undecided |
 
@@ -28,7 +28,7 @@ Before that, at `f1d337f8` and with seed 641803, we replayed 12 cases beside two
 
 [The five workloads](../docs/performance.md#after-the-numbered-bugs) and [the fault trials](../docs/performance/faults.md) were played at `97663f6a`. So were all 54 fuzz targets, for 30 s each, which found nothing.
 Of over 460 mutants we had time for 115. One survived and one didn't compile, and both are killed now. At `4eeefb1a`, `tidelab sim` passed 2,300 new seeds, 2,200 with `--changes` and 2,100 with `--rivals --forgetful`.
-Of 681 simulated attacks on 40 equal stakes at `97663f6a`, which is nine seeds of each, one had a wait of 10 s: [bug 245](bug-245-seals-kept-from-captured-leaves.md).
+Of 681 simulated attacks on 40 equal stakes at `97663f6a`, which is nine seeds of each, one had a wait of 10 s: [bug 245](bugs/bug-245-seals-kept-from-captured-leaves.md).
 
 ## After the fixes for backlogs, archives and amendments
 
@@ -37,11 +37,11 @@ An independent check judged 38 runs of real processes at `b068ed09`, before thos
 | Case | What happened | Why |
 |---|---|---|
 | The cases of the five limits below, played again | As below. 786 of 3,763 receipts lost their block when the ledgers were lost | Limits |
-| Trades with priority, and single tries, in backlogs | The wrong trade settled, or one was refused or delayed | Bugs 115, 145 and 149 to 151, [since mended](bug-151-refused-for-want-of-a-backlog.md) |
-| On 80 validators with 30% away, ledger nodes keep crashing | A wait of 57.6 s | [105](bug-105-crashed-ledger-nodes-in-an-outage.md) |
+| Trades with priority, and single tries, in backlogs | The wrong trade settled, or one was refused or delayed | Bugs 115, 145 and 149 to 151, [since mended](bugs/bug-151-refused-for-want-of-a-backlog.md) |
+| On 80 validators with 30% away, ledger nodes keep crashing | A wait of 57.6 s | [105](bugs/bug-105-crashed-ledger-nodes-in-an-outage.md) |
 | `siege` on 18 validators and six cores | Waits of 11 to 13 s | Not traced |
-| Members flood, and one sends bursts through the same client, on three cores | Waits of 36 s | [184](bug-184-quiet-members-behind-a-file.md) and 77 |
-| Four cases on full cores | Waits of up to 56 s with every height in emergency mode, slow returns, and one statement that came too late | Probably [77](bug-77-collapse-on-crowded-machines.md); no control was played |
+| Members flood, and one sends bursts through the same client, on three cores | Waits of 36 s | [184](bugs/bug-184-quiet-members-behind-a-file.md) and 77 |
+| Four cases on full cores | Waits of up to 56 s with every height in emergency mode, slow returns, and one statement that came too late | Probably [77](bugs/bug-77-collapse-on-crowded-machines.md); no control was played |
 
 Five runs were spoilt by jumps of the machine's clock, and were clean with the second seed. Two alarms were the checker's.
 New cases kept their promises: 92 attested blocks were replaced, always by a lower iteration. A censor that aimed at one member delayed it by 5.2 s on six cores, though by 33 s on three. A stall's memory and a pruning relay's disk stayed flat.
@@ -60,12 +60,12 @@ An independent check played 45 runs of real processes on one machine at `2993f4b
 | 36% returns on empty or copied disks | It stalls | [A limit](limit-lost-records.md) |
 | 71% starts with clocks two days fast | 7,297 rows expired a day early | [A limit](limit-a-quorums-clocks.md) |
 | With 30% away, another 4% gets a wrong date, or starts 30 s slow over a day's end | Waits of 47.9 and 22.0 s | [A limit](limit-started-with-a-wrong-date.md) |
-| On 80 validators with 30% away, ledger nodes of 6% keep crashing, or are very slow | Waits of 46.7 and 38.5 s | [105](bug-105-crashed-ledger-nodes-in-an-outage.md), [83](bug-83-slow-ledger-nodes.md) |
-| On four cores, 30% returns on empty and old disks in a burst, or equivocates in one | Waits of 37.7 and 24.0 s. On eight cores none was late. **At `cf174e89` four were enough** | [77](bug-77-collapse-on-crowded-machines.md) |
-| Three more cases of outages on four cores | Validators were back after 11.4 to 19.9 s, and dated trades waited 11.7 s | [77](bug-77-collapse-on-crowded-machines.md) |
-| `siege` on 12 cores, and the same at 3,000 a second | Waits of 15.3 s. At 3,000, 41 dated rows were just late, and no ordinary one | Probably [110](bug-110-false-bundles-are-read.md) and 77; not traced |
+| On 80 validators with 30% away, ledger nodes of 6% keep crashing, or are very slow | Waits of 46.7 and 38.5 s | [105](bugs/bug-105-crashed-ledger-nodes-in-an-outage.md), [83](bugs/bug-83-slow-ledger-nodes.md) |
+| On four cores, 30% returns on empty and old disks in a burst, or equivocates in one | Waits of 37.7 and 24.0 s. On eight cores none was late. **At `cf174e89` four were enough** | [77](bugs/bug-77-collapse-on-crowded-machines.md) |
+| Three more cases of outages on four cores | Validators were back after 11.4 to 19.9 s, and dated trades waited 11.7 s | [77](bugs/bug-77-collapse-on-crowded-machines.md) |
+| `siege` on 12 cores, and the same at 3,000 a second | Waits of 15.3 s. At 3,000, 41 dated rows were just late, and no ordinary one | Probably [110](bugs/bug-110-false-bundles-are-read.md) and 77; not traced |
 
-In each siege one trade stayed unmatched, since its flooding buyer was at [its own quota](bug-114-busy-member-refused.md). Four new cases were played again after errors in the cases themselves, and two false alarms about the gateway were the checker's.
+In each siege one trade stayed unmatched, since its flooding buyer was at [its own quota](bugs/bug-114-busy-member-refused.md). Four new cases were played again after errors in the cases themselves, and two false alarms about the gateway were the checker's.
 The cases with clocks that jump or are wrong before an outage, with one slow ledger node on 30 validators, and `logjam` now keep every promise. So do revoked keys, dismissals, convictions and a new version. Nothing ran on 2,000 validators.
 
 Eighteen cases were played again at `102ddb3b`, with seed 431177, once each and with the same checker. None gave a wrong answer, and sixteen kept every promise. The cases of the limits, of bugs 83 and 105, and of empty and old disks in a burst were not among them.
@@ -77,13 +77,13 @@ An independent check played 57 runs of real processes on one machine, with 18 to
 
 | Case | What happened | Why |
 |---|---|---|
-| 36% of stake is rolled back with its files' identities, and reaches only those who were cut off | Two final chains. Only 3 nodes of 30 raised the alarm, 32 s after the cut healed | [8](bug-8-old-disks-forked-the-chain.md) |
+| 36% of stake is rolled back with its files' identities, and reaches only those who were cut off | Two final chains. Only 3 nodes of 30 raised the alarm, 32 s after the cut healed | [8](bugs/bug-8-old-disks-forked-the-chain.md) |
 | Relays with 49.6% lose their ledgers while the others are cut off | 460 receipts lost their block, and the chain stopped. With 39% nothing broke | [A limit](limit-copies-of-a-block.md) |
 | 36% returns on empty or copied disks | It stalls, and no longer forks | [A limit](limit-lost-records.md) |
-| 70% starts with fast clocks | Instructions expire early | [9](bug-9-clocks-that-jump.md) |
-| 70% of clocks jump for 6 s | A wait of 10.2 s | [9](bug-9-clocks-that-jump.md) |
-| A needed validator's clock shows another date | Waits of 32 to 48 s | [73](bug-73-wrong-clocks.md) |
-| Ledger nodes are very slow, or one keeps crashing, in an outage | Waits of 38 and 35 s | [83](bug-83-slow-ledger-nodes.md), [105](bug-105-crashed-ledger-nodes-in-an-outage.md) |
+| 70% starts with fast clocks | Instructions expire early | [9](bugs/bug-9-clocks-that-jump.md) |
+| 70% of clocks jump for 6 s | A wait of 10.2 s | [9](bugs/bug-9-clocks-that-jump.md) |
+| A needed validator's clock shows another date | Waits of 32 to 48 s | [73](bugs/bug-73-wrong-clocks.md) |
+| Ledger nodes are very slow, or one keeps crashing, in an outage | Waits of 38 and 35 s | [83](bugs/bug-83-slow-ledger-nodes.md), [105](bugs/bug-105-crashed-ledger-nodes-in-an-outage.md) |
 
 The other cases kept every promise, among them `siege` at 3,000 transfers a second (6.6 s at worst), `logjam`, `skewed` and `sleepers`. Nothing ran on 2,000 validators.
 

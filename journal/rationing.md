@@ -1,6 +1,6 @@
 # Rationing by the relay that sent a batch
 
-*How bugs [74](bug-74-replays-collapse-the-chain.md), [75](bug-75-a-censor-holds-a-member-back.md) and [76](bug-76-outlast-canvass.md) were dealt with, and notes on [77](bug-77-collapse-on-crowded-machines.md). [network.md](../docs/network.md#censorship) has the rules.*
+*How bugs [74](bugs/bug-74-replays-collapse-the-chain.md), [75](bugs/bug-75-a-censor-holds-a-member-back.md) and [76](bugs/bug-76-outlast-canvass.md) were dealt with, and notes on [77](bugs/bug-77-collapse-on-crowded-machines.md). [network.md](../docs/network.md#censorship) has the rules.*
 
 **The problem.** A batch cost its sender nothing, and all that followed was rationed by what the batch claimed to hold. Only honest batchers obeyed the window. A receiver had a fixed room of twelve blocks, and decoded even what it then dropped.
 Honest proposers filled blocks with the junk, which freed the room, and a full block is followed at once. And a block didn't prove who made each batch, so there was no bound on what it could owe.
@@ -52,7 +52,7 @@ We first had a relay work that out from which of its batches were skipped. That 
 Our first build collapsed just as the old code did. Waste is found by the checks, and once those fell behind, the attackers' debts drained and they were let in again. So what is dropped now counts as waste too.
 
 The prototype's case now has no late row, with 5.4 s at worst, and the median computer is 48% busy. With all 24 as relays, on the same cores, three seeds took 8.0, 6.4 and 5.5 s.
-That harder case at first collapsed again. Each relay had let in other replays of what was waiting, and offered them all to each proposer, which passed them on. So a batch without a claim is now offered only if it is mostly not copies. It stayed marginal until relays could be [told to stop](bug-74-replays-collapse-the-chain.md).
+That harder case at first collapsed again. Each relay had let in other replays of what was waiting, and offered them all to each proposer, which passed them on. So a batch without a claim is now offered only if it is mostly not copies. It stayed marginal until relays could be [told to stop](bugs/bug-74-replays-collapse-the-chain.md).
 
 In the simulator, with 30 validators on 12 cores, `logjam` has no late row, and nor has `siege` at 3,000 a second without its members' floods, which the simulator can't play.
 
@@ -61,8 +61,8 @@ Honest load is untouched. On 200 equal stakes, with 150 relays, a burst of 12,00
 What lanes don't bound:
 
 - **Fresh instructions.** Faulty relays with a member's key can keep blocks full, as before. The window doesn't bind them, and the room of twelve blocks does.
-- **What an honest relay may send in vain,** such as others' bundles. A liar could send four blocks of that in each interval, which was [bug 110](bug-110-false-bundles-are-read.md). Each link now has a tab for it.
-- **What a proposer is offered with a true claim.** That is [bug 139](bug-139-offered-replays-are-read.md).
+- **What an honest relay may send in vain,** such as others' bundles. A liar could send four blocks of that in each interval, which was [bug 110](bugs/bug-110-false-bundles-are-read.md). Each link now has a tab for it.
+- **What a proposer is offered with a true claim.** That is [bug 139](bugs/bug-139-offered-replays-are-read.md).
 
 ## What a block owes
 
@@ -88,7 +88,7 @@ These are argued, and not played.
 
 ## Slow heights
 
-*These are the first attempts. [The bug's own page](bug-77-collapse-on-crowded-machines.md) has the later ones.*
+*These are the first attempts. [The bug's own page](bugs/bug-77-collapse-on-crowded-machines.md) has the later ones.*
 
 Bug 77 has no attacker, but the same shape: what is slow makes more work.
 
@@ -102,7 +102,7 @@ Bug 77 has no attacker, but the same shape: what is slow makes more work.
 | 4 cores | 0 | 4.7 s | are back within 15 s |
 | 3 cores, and no fault | 195 | 10.1 s | |
 | 3 cores | 35,523 | 12,608 unanswered | never catch up |
-| The same, at `cf174e89`, where returning nodes [had a lower priority](bug-22-returning-nodes-starved.md) | 0 | 4.5 s | never catch up |
+| The same, at `cf174e89`, where returning nodes [had a lower priority](bugs/bug-22-returning-nodes-starved.md) | 0 | 4.5 s | never catch up |
 | The same, at the commit that took that priority away | 42,177 | 19,972 unanswered | never catch up |
 
 Three cores barely carry this network, so it is a harder case than the real ones. But it shows where the time goes, and that is not to batches: **votes' signatures rise from 17% of the work to 41%.**
@@ -138,5 +138,5 @@ Flight ends the standstill, but the link still carried 64 MB for about 12 MB of 
 2. **Not needed:** spreading a client's load by stake, since lanes don't bind honest relays.
 3. **Done:** [lanes](#lanes), and skipping.
 4. **Done, in another way:** [claims](#what-a-block-owes).
-5. **Done:** a batcher cuts no more than [congested links carry](bug-77-collapse-on-crowded-machines.md#bandwidth).
-6. **In part, in another way:** on real processes the time went to returning ledger nodes, and not to votes, so [those take turns](bug-77-collapse-on-crowded-machines.md#returns).
+5. **Done:** a batcher cuts no more than [congested links carry](bugs/bug-77-collapse-on-crowded-machines.md#bandwidth).
+6. **In part, in another way:** on real processes the time went to returning ledger nodes, and not to votes, so [those take turns](bugs/bug-77-collapse-on-crowded-machines.md#returns).

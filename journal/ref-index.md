@@ -44,7 +44,7 @@ The figures above are from before that change.
 ## Again, for archives only
 
 Only an archive now keeps every ref. It appends in the background and seldom looks one up, so lookups no longer count against Pebble as they did above. We measured that work alone: 20 million refs in steps of 8,000, then 20,000 lookups, half of them of refs that are there.
-Pebble v2.1.7 was tuned as before. It is in commit `7544907`, removed in `8ac9f7d`. There, run `go test ./internal/validator/store/refindex -run - -bench Archive/NAME -benchtime 1x -cpu 2`. The machine was busy, and the last two rows ran in turn.
+Pebble v2.1.7 was tuned as before. It is in commit `7544907`, removed in `8ac9f7d`. There, run `go test ./internal/storage/refindex -run - -bench Archive/NAME -benchtime 1x -cpu 2`. The machine was busy, and the last two rows ran in turn.
 
 | `NAME` | CPU for a ref, µs | For a lookup, µs | Peak RSS, MiB | Bytes on disk for a ref |
 |---|---|---|---|---|

@@ -19,7 +19,7 @@ Only the last was built; the others were set aside on these arguments.
 expires. And a member alone in a block knows all of its signatures. Chaining the seeds means that one unknown signature, at any time since genesis,
 keeps every later seed secret. It also hides `state`, with no further work.
 
-**What it costs.** CPU for a transfer in `go test ./internal/validator/replica -run - -bench Blocks/two -benchtime 40x -cpu 1`, three runs of each side by side
+**What it costs.** CPU for a transfer in `go test ./internal/ledgernode/replica -run - -bench Blocks/two -benchtime 40x -cpu 1`, three runs of each side by side
 on a shared machine: 2.35 to 2.54 µs before, and 2.64 to 2.75 µs after. At 3,000 transfers a second that is under 0.001 core. Instructions, batches and signing are unchanged.
 
 **What is left.**

@@ -38,7 +38,7 @@ We kept 5, because a relay must also be back within 10 s. **On a machine that is
 It does nothing between processes in different control groups, such as separate containers, whose shares the kernel sets first.
 
 That lowered only the thread that starts. [Later](many-relays.md) the whole process came to stand back until it is of use, and the two added up: a validator started at 10, and a ledger node opened at 17.
-Nobody had chosen those figures, so we removed the first mechanism, and they started at 5 and 12, [then at 10 and 15](many-relays.md#votes-queued-behind-ledgers-for-the-cores), and [now at 0 and 5](bug-22-returning-nodes-starved.md). A process that may not raise its priority again now starts as in the row "With the cache". We have not measured small machines since.
+Nobody had chosen those figures, so we removed the first mechanism, and they started at 5 and 12, [then at 10 and 15](many-relays.md#votes-queued-behind-ledgers-for-the-cores), and [now at 0 and 5](bugs/bug-22-returning-nodes-starved.md). A process that may not raise its priority again now starts as in the row "With the cache". We have not measured small machines since.
 
 Checkpoints, repairs and serving still run at the usual priority. In a Go process that is voting, a thread that the kernel holds back also holds up every garbage
 collection and every lock that it has taken, and votes wait for both. That is only argued: we did not try it.

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 // Each edit replaces the first match of a pattern in the genesis file or the handovers. sdk/typescript runs the same file.

@@ -12,9 +12,9 @@ import (
 	"path/filepath"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/internal/durable"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/strictjson"
+	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 )
 
 const handoversFormat = "tidewater handovers 1"

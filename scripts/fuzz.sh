@@ -11,7 +11,7 @@ only_ran_out_of_time() {
 
 if [ "$1" = --one ]; then
 	time=$2 directory=$3 target=$4
-	# -mod=mod lets peers/cometbft, a module of its own, follow the main go.mod.
+	# -mod=mod lets benchmarks/cometbft, a module of its own, follow the main go.mod.
 	# Left alone, shrinking each new input would take most of the time.
 	if output=$(cd "$directory" && go test -mod=mod -run '^$' -fuzz "^$target\$" -fuzztime "$time" -fuzzminimizetime 50x -parallel 1 . 2>&1) ||
 		only_ran_out_of_time "$output"; then

@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/audit"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 func newAuditCommand() *cobra.Command {

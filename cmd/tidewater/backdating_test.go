@@ -10,7 +10,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
-	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 // startDevnet returns what gives the network a command, such as "kill 2 3", and waits until that is done.

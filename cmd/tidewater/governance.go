@@ -11,7 +11,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
-	"github.com/tidewater-clearing/tidewater/internal/governance"
+	"github.com/tidewater-clearing/tidewater/internal/desk/governance"
 )
 
 func newGovernanceCommand() *cobra.Command {

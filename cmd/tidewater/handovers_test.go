@@ -4,9 +4,9 @@ import (
 	"os"
 	"testing"
 
-	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
-	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 func TestReceiptsStayVerifiableAcrossChangesOfTheTable(t *testing.T) {

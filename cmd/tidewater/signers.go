@@ -12,8 +12,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
+	"github.com/tidewater-clearing/tidewater/internal/desk/stamps"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
-	"github.com/tidewater-clearing/tidewater/internal/stamps"
 )
 
 // The commands check who has signed before they send anything, to give good advice early. That must not keep a command

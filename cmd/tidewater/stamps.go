@@ -15,7 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
-	"github.com/tidewater-clearing/tidewater/internal/stamps"
+	"github.com/tidewater-clearing/tidewater/internal/desk/stamps"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/internal/must"
-	"github.com/tidewater-clearing/tidewater/internal/validator/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 const fiveOfTheBond = "--key 1.key --from 1/0 --to 2/7 --quantity 5 --isin " + apitest.Bond

@@ -12,7 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
-	"github.com/tidewater-clearing/tidewater/internal/stamps"
+	"github.com/tidewater-clearing/tidewater/internal/desk/stamps"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/release"
-	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
 
 func newVersionCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // CommandHelp describes what Obey understands.

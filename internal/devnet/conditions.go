@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
+	"github.com/tidewater-clearing/tidewater/internal/node/steady/steadytest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/steady/steadytest"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // conditions is the world as a devnet makes it seem to one validator. The

@@ -13,8 +13,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/tidewater-clearing/tidewater/internal/validator/config"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
+	"github.com/tidewater-clearing/tidewater/internal/node/config"
 )
 
 // A validator's files only grow, so a snapshot of its disk needs only each file held open, and its length at that

@@ -10,8 +10,8 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
-	"github.com/tidewater-clearing/tidewater/internal/validator/config"
 )
 
 // observerThreads is what a member's small server would have.

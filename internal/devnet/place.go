@@ -8,8 +8,8 @@ import (
 	"strconv"
 
 	"github.com/tidewater-clearing/tidewater/internal/csvfile"
-	"github.com/tidewater-clearing/tidewater/internal/validator/config"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
+	"github.com/tidewater-clearing/tidewater/internal/node/config"
 )
 
 // Host is one machine of a network that spans many.

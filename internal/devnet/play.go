@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/validator/config"
-	"github.com/tidewater-clearing/tidewater/internal/validator/store"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/node/config"
 )
 
 // Player plays faults on a cluster. Each validator takes its faults in order,

@@ -18,9 +18,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/validator/config"
-	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
+	"github.com/tidewater-clearing/tidewater/internal/node/config"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 )
 
 // Files that a devnet adds to a validator's home.

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 )
 
 const attackPackage = "github.com/tidewater-clearing/tidewater/internal/lab/adversary"

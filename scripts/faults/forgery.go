@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 const forgeryObservers = 3

@@ -12,9 +12,9 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/report"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // maxTrail is how far a validator may be behind when a run is cut off.

@@ -3,38 +3,38 @@ package main
 // Packages.
 const (
 	access     = "internal/protocol/access"
-	api        = "internal/validator/api"
+	api        = "internal/ledgernode/api"
 	audit      = "internal/lab/audit"
 	bls        = "internal/protocol/bls"
-	catchup    = "internal/validator/catchup"
+	catchup    = "internal/ledgernode/catchup"
 	chain      = "internal/protocol/chain"
 	client     = "client"
 	consensus  = "internal/validator/consensus"
-	disk       = "internal/validator/store/disk"
+	disk       = "internal/storage/disk"
 	engine     = "internal/validator/engine"
-	ledgerNode = "internal/validator/ledgernode"
+	ledgerNode = "internal/ledgernode"
 	epoch      = "internal/protocol/epoch"
 
-	forest      = "internal/validator/forest"
+	forest      = "internal/link/forest"
 	gateway     = "internal/desk/gateway"
 	instruction = "instruction"
 	iso20022    = "internal/desk/iso20022"
-	ledger      = "internal/validator/ledger"
-	mempool     = "internal/validator/mempool"
-	node        = "internal/validator/node"
-	observer    = "internal/validator/observer"
+	ledger      = "internal/ledger"
+	mempool     = "internal/ledgernode/mempool"
+	node        = "internal/node"
+	observer    = "internal/ledgernode/observer"
 	overlay     = "internal/validator/overlay"
-	peer        = "internal/validator/peer"
+	peer        = "internal/p2p/peer"
 	receipt     = "receipt"
-	replica     = "internal/validator/replica"
-	roster      = "internal/validator/roster"
-	stamps      = "internal/stamps"
-	signing     = "internal/validator/store/signing"
+	replica     = "internal/ledgernode/replica"
+	roster      = "internal/p2p/roster"
+	stamps      = "internal/desk/stamps"
+	signing     = "internal/validator/signing"
 	sim         = "internal/lab/sim"
-	socket      = "internal/validator/link/socket"
+	socket      = "internal/link/socket"
 	stake       = "internal/protocol/stake"
-	steady      = "internal/validator/steady"
-	store       = "internal/validator/store"
+	steady      = "internal/node/steady"
+	store       = "internal/ledgernode/store"
 )
 
 // mutants each break something that the documents promise. If a change to the code leaves one of them
@@ -123,25 +123,25 @@ var mutants = []mutant{
 		` || says("signatures", "has been replaced")`, ``, []string{"cmd/tidewater"}},
 	{"an expired copy hides a twin that has settled", stamps + "/twins.go",
 		` || r.Outcome == instruction.Expired`, ``, []string{"cmd/tidewater"}},
-	{"a ref's later use hides a twin that has settled", "internal/validator/replica/refs.go",
+	{"a ref's later use hides a twin that has settled", "internal/ledgernode/replica/refs.go",
 		`return a.Terms == b.Terms })`, `return true })`, []string{"cmd/tidewater"}},
 	{"a file that is sent in order goes on past a line whose twin is unknown", "internal/desk/bulk/send.go",
 		`case options.InOrder:`, `case false:`, []string{"cmd/tidewater"}},
 	{"a statement lists as failed a copy that has lost to its twin", "internal/desk/statement/statement.go",
 		`case fate == gotIn && keptOut:`, `case false:`, []string{"internal/desk/statement"}},
-	{"validators run before the time of the genesis", "internal/validator/founding/home.go",
+	{"validators run before the time of the genesis", "internal/node/founding/home.go",
 		`time.Now().Before(start)`, `time.Now().Before(start) && genesisPath == ""`, []string{"cmd/tidewater"}},
-	{"a receipt replaces the log that output goes to", "internal/durable/durable.go",
-		`err == nil && os.SameFile(file, target)`, `err != nil && os.SameFile(file, target)`, []string{"internal/durable"}},
+	{"a receipt replaces the log that output goes to", "internal/storage/durable/durable.go",
+		`err == nil && os.SameFile(file, target)`, `err != nil && os.SameFile(file, target)`, []string{"internal/storage/durable"}},
 	{"unmatched sides that are listed together count as a pair", gateway + "/listing.go",
 		` || trade.Step == instruction.Unmatched`, ` || trade.Step == instruction.Unmatched && i < 0`, []string{gateway}},
 	{"an amendment that is run again is made twice", "cmd/tidewater/amend.go",
 		`draft, err := p.sign(asked, serial, signers)`, `draft, err := p.sign(asked, asked.serial, signers)`, []string{"cmd/tidewater"}},
 	{"an amendment that is cosigned again gets no first receipt", "internal/desk/drafts/amendment.go",
 		`hex.EncodeToString(hash[:16])`, `d.Ref+hex.EncodeToString(hash[:1])`, []string{"cmd/tidewater"}},
-	{"an upgrade undoes one that started after it was made", "internal/validator/ledger/pending_amendments.go",
-		`if own.track == upgradeTrack {`, `if false {`, []string{"internal/validator/ledger"}},
-	{"a member is taken for no operator on the word of a node that is behind", "internal/governance/accepted.go",
+	{"an upgrade undoes one that started after it was made", "internal/ledger/pending_amendments.go",
+		`if own.track == upgradeTrack {`, `if false {`, []string{"internal/ledger"}},
+	{"a member is taken for no operator on the word of a node that is behind", "internal/desk/governance/accepted.go",
 		`newest.Time >= since {`, `newest.Time >= since || true {`, []string{"cmd/tidewater"}},
 	{"a draft is called refused though its twin has settled", "cmd/tidewater/stamps.go",
 		`return found.Twin, nil`, `return r, refusal`, []string{"cmd/tidewater"}},
@@ -871,7 +871,7 @@ var mutants = []mutant{
 		`!batch.isOwed(height) && `, ``, []string{store}},
 	{"a damaged or unsigned copy is vouched for", store + "/batches.go",
 		` || batch.location != copies[digest]`, ` || batch.since > EndOfTime`, []string{store}},
-	{"an unreadable sector is not taken for damage", store + "/record/record.go",
+	{"an unreadable sector is not taken for damage", "internal/storage/record/record.go",
 		`errors.Is(err, syscall.EIO) || `, ``, []string{catchup}},
 	{"what a failed sync left in the cache is taken for synced", store + "/recover.go",
 		`disk.DropCache(file)`, `_ = disk.DropCache`, []string{store}},
@@ -893,7 +893,7 @@ var mutants = []mutant{
 		`case first < reached:`, `case false:`, []string{store}},
 	{"a backup's blocks need no proof", catchup + "/backup.go",
 		`final.Verify(network), `, ``, []string{catchup}},
-	{"a ref log is deleted before it has been recomputed", store + "/refindex/log.go",
+	{"a ref log is deleted before it has been recomputed", "internal/storage/refindex/log.go",
 		`discard = l.moveAllAside`, ``, []string{replica}},
 	{"relays prune what an archive is fetching", catchup + "/archives.go",
 		`a.Store.Spare(lowest)`, ``, []string{catchup}},

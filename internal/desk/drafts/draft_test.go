@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
-	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
 )
 
 var network = &epoch.Epoch{Chain: epoch.Hash{1}}

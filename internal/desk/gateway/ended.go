@@ -12,8 +12,8 @@ import (
 	"sort"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
-	"github.com/tidewater-clearing/tidewater/internal/validator/store/refindex"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/storage/refindex"
 )
 
 // endedTrades remembers on disk how each of the member's trades ended, so that a message which repeats the trade's TxId

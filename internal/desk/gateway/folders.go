@@ -15,7 +15,7 @@ import (
 	"syscall"
 
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
-	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 )
 
 // A message in the inbox is claimed by renaming it with claimedPrefix and a number. Once it has been acted on, it moves

@@ -9,7 +9,7 @@ import (
 	"io/fs"
 	"slices"
 
-	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 )
 
 // The journal has one line for each commit: a checksum, and what changed as JSON. Once a line is synced, a seal of

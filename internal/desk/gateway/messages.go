@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
-	"github.com/tidewater-clearing/tidewater/internal/stamps"
+	"github.com/tidewater-clearing/tidewater/internal/desk/stamps"
 )
 
 // An arrival is a message from the inbox.

@@ -1,6 +1,6 @@
 package adversary
 
-import "github.com/tidewater-clearing/tidewater/internal/workload"
+import "github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 
 // Behaviours are the tactics of each behaviour that a workload's faults can name. They need no shared keys.
 var Behaviours = map[workload.Behaviour][]Tactic{

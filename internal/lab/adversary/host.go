@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
-	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
 
 // hostLies are an attack's false answers to what a validator asks its ledger node about blocks' contents. Any may be nil.

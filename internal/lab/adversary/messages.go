@@ -7,14 +7,14 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/link/forest"
+	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
-	"github.com/tidewater-clearing/tidewater/internal/validator/forest"
-	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
-	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
 // This file builds and takes apart what goes over the wire.

@@ -1,6 +1,6 @@
 package adversary
 
-import "github.com/tidewater-clearing/tidewater/internal/validator/api"
+import "github.com/tidewater-clearing/tidewater/internal/ledgernode/api"
 
 // WrapPool comes between a relay's API and its mempool.
 func (a *Agent) WrapPool(honest api.Pool) api.Pool { return censoringPool{honest, a} }

@@ -11,8 +11,8 @@ package audit
 import (
 	"fmt"
 
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // maxCounterexamples is how many failed cases a verdict describes. Further failures are only counted.

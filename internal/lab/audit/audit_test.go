@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 func TestASoundRunExercisesAndKeepsEveryPromise(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"math"
 	"math/big"
 
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // maxPosition is the most that an account may hold of an asset.

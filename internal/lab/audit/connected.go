@@ -3,7 +3,7 @@ package audit
 import (
 	"slices"
 
-	"github.com/tidewater-clearing/tidewater/internal/workload"
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 )
 
 // This file says who is connected, as docs/bench.md defines it. It goes by the times in the schedule, so neither a

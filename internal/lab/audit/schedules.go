@@ -3,8 +3,8 @@ package audit
 import (
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // retryHeights is how long a waiting trade may stay covered without settling: ten seconds of a healthy chain.

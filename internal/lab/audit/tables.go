@@ -4,8 +4,8 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // A share is a fraction of all stake in the table in force. During a change, it is the smaller of the fractions in the

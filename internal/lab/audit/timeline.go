@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // patience is how long after the last row the bench still listens.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/report"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // step is a fault, or the saving of the disks that a later fault goes back to.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/stamps"
-	"github.com/tidewater-clearing/tidewater/internal/validator/config"
+	"github.com/tidewater-clearing/tidewater/internal/desk/stamps"
+	"github.com/tidewater-clearing/tidewater/internal/node/config"
 )
 
 // validity keeps any instruction from expiring, even by a clock that is wrong.

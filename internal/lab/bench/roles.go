@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 

@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/validator/ledger"
-	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // Flawed returns the mistakes of a bad build, in those blocks with instructions that its current flaw affects.

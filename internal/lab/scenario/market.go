@@ -6,7 +6,7 @@ import (
 	"strconv"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 )
 
 // The fraction of rows of each unusual sort. The rest are plain trades.

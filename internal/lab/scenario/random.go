@@ -3,7 +3,7 @@ package scenario
 import (
 	"slices"
 
-	"github.com/tidewater-clearing/tidewater/internal/workload"
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 )
 
 // randomFaults strings episodes together, with a short quiet after each. Every

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/workload"
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 )
 
 // The scenarios in this file fix the times of their faults, and ignore FaultAt and FaultFor, so that their results can

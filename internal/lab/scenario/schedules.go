@@ -3,7 +3,7 @@ package scenario
 import (
 	"strconv"
 
-	"github.com/tidewater-clearing/tidewater/internal/workload"
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 )
 
 // Of the rows in a recipe's Lifecycle share, these fractions are payments, matched, dated and waiting. A row may be

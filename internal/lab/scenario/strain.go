@@ -5,9 +5,9 @@ import (
 	"strconv"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // The scenarios in this file make more work for the validators that remain, or leave them less to do it with.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/workload"
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 )
 
 // rollingUpgrade first has 30% of stake install a build that crashes, and roll it back. Then everyone installs a good

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tidewater-clearing/tidewater/internal/workload"
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 )
 
 // VictimOrders lists the ways of choosing whom a fault hits.

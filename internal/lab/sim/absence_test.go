@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
-	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 // promisedReturn is how soon a restarted validator votes.

@@ -6,13 +6,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/link/condition"
+	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
-	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
-	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
 )
 
 // sleepTime is how long sleep keeps a validator down. It is enough for four or five changes of the table.

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
 // confineContents begins a world, and for a while lets only the holders' ledger nodes reach each other. All validators

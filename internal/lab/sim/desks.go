@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/naive"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/link/condition"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
-	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
-	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
-	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/naive"
-	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
 )
 
 // The timers.

@@ -11,9 +11,9 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/pooled"
-	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
-	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/mempool"
-	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
 // No relay is an archive, so none can tell whether these instructions have settled. There are two windows' worth.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/cores"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
-	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 )
 
 // slownessCheck is how much of a job is done before the machine's slowness is looked at again.

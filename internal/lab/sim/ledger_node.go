@@ -4,16 +4,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/next"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/cores"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	messages "github.com/tidewater-clearing/tidewater/internal/link"
+	"github.com/tidewater-clearing/tidewater/internal/node/watchdog"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
-	"github.com/tidewater-clearing/tidewater/internal/validator/ledgernode"
-	messages "github.com/tidewater-clearing/tidewater/internal/validator/link"
-	"github.com/tidewater-clearing/tidewater/internal/validator/store"
-	"github.com/tidewater-clearing/tidewater/internal/validator/watchdog"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // A validator's process supervises a ledger node as package node does. The two are processes

@@ -10,8 +10,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/cores"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
-	"github.com/tidewater-clearing/tidewater/internal/validator/api"
-	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api"
+	"github.com/tidewater-clearing/tidewater/internal/link/condition"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 

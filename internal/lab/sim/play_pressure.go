@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/node/pressure"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
-	"github.com/tidewater-clearing/tidewater/internal/validator/pressure"
 )
 
 // shortages counts how often ledger nodes have read their gauges while rows were being sent, and how often they or their validators were short of cores.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 )
 
@@ -59,7 +59,7 @@ type Options struct {
 	Forgetful bool
 	// Rivals adds the loss of a validator's directory alone, and ends with delays that get rival blocks ratified.
 	// Without bug 2's fix, 4 of its first 30 seeds stop for good. It is off by default, as Changes is. Turn it on after
-	// work on the waits of consensus. See journal/bug-2-closing-block-never-attested.md.
+	// work on the waits of consensus. See journal/bugs/bug-2-closing-block-never-attested.md.
 	Rivals bool
 	// Trace, if not nil, is told what happens, and with Messages every message.
 	Trace    io.Writer

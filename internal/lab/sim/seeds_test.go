@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/link/condition"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
-	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 func TestManySeedsOfWholeValidatorsBreakNoPromise(t *testing.T) {

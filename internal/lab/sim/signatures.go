@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/validator/ledger/ledgertest"
-	"github.com/tidewater-clearing/tidewater/internal/validator/replica"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 )
 
 // founderSecrets are the founders' first keys. Every other member's first key is spareSecret.

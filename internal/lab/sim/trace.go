@@ -6,9 +6,9 @@ import (
 	"hash/crc32"
 	"log/slog"
 
+	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
-	"github.com/tidewater-clearing/tidewater/internal/validator/peer"
 )
 
 func (w *world) note(format string, arguments ...any) {

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"slices"
 
+	messages "github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
-	messages "github.com/tidewater-clearing/tidewater/internal/validator/link"
 )
 
 // markSize is the length of a mark: the first bytes of a signature, which are enough to tell it from all others.

@@ -9,10 +9,10 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/internal/must"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 func fourValidators(t testing.TB) *chaintest.Network { return chaintest.New(t, []uint64{1, 1, 1, 1}) }

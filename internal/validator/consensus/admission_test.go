@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/link"
+	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/validator/link"
-	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
 // A ledger node can take longer to open than its validator waits before it takes the chain for stalled.

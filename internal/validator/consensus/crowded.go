@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
+	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 )
 
 // A machine that is short of cores takes seconds to vote on a dozen candidates, and a fraction of one to vote on two.

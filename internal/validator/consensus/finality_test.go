@@ -3,9 +3,9 @@ package consensus
 import (
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/link"
 )
 
 func finalAt(height uint64) chain.FinalBlock {

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/link/forest"
+	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/validator/forest"
-	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
 // height is the attempt to ratify a block on the tip. A closing height has no proposers to wait for, so its pacemaker stands still.

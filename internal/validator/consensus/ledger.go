@@ -3,10 +3,10 @@ package consensus
 import (
 	"maps"
 
+	"github.com/tidewater-clearing/tidewater/internal/link"
+	"github.com/tidewater-clearing/tidewater/internal/link/forest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
-	"github.com/tidewater-clearing/tidewater/internal/validator/forest"
-	"github.com/tidewater-clearing/tidewater/internal/validator/link"
 )
 
 // ledgerNode is what a validator has heard from its own ledger node. It stays empty if there is none.

@@ -3,10 +3,10 @@ package consensus
 import (
 	"encoding/binary"
 
+	"github.com/tidewater-clearing/tidewater/internal/link/forest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
-	"github.com/tidewater-clearing/tidewater/internal/validator/forest"
 )
 
 // A Record is something that the core needs back after a restart. Exactly one

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
 // A validator refuses blocks by its own clock. So one with a wrong clock would stop every transfer as soon as an outage

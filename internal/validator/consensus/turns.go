@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
 // The signing rules would let a validator vote on every block of a height. But each block costs the whole network a

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
 // A peer's going is logged at once absenceBurst times, and after that once in absenceGap.

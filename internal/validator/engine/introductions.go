@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/machine/job"
+	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/job"
-	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
 )
 
 // Consensus learns of changes from its peers. But a newcomer has no peers yet, and the peers of a validator that was

@@ -3,11 +3,11 @@ package engine
 import (
 	"testing"
 
-	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/machine/job"
+	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
-	"github.com/tidewater-clearing/tidewater/internal/validator/job"
-	"github.com/tidewater-clearing/tidewater/internal/validator/roster"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 // heldJobs is a job.Runner that runs nothing.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/link"
+	"github.com/tidewater-clearing/tidewater/internal/link/condition"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/condition"
-	"github.com/tidewater-clearing/tidewater/internal/validator/link"
 )
 
 // A relay has a ledger node, which is another process. Whoever runs the engine starts a ledger node while Status.Relay

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
-	"github.com/tidewater-clearing/tidewater/internal/validator/store"
-	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
-	"github.com/tidewater-clearing/tidewater/internal/validator/store/signing"
+	"github.com/tidewater-clearing/tidewater/internal/validator/signing"
 )
 
 // SigningDirectory holds the signing record, inside the data directory. A backup must leave it out, since an old copy

@@ -4,10 +4,10 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
-	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
 // A validator starts in a twentieth of a second, but its ledger node takes two or three seconds of a core to open its

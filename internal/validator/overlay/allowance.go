@@ -3,8 +3,8 @@ package overlay
 import (
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/timer"
 )
 
 const (

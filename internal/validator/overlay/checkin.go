@@ -1,9 +1,9 @@
 package overlay
 
 import (
+	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 )
 
 // Waiting out a timeout for an absent proposer would delay two heights in five during an outage. So a sequential

@@ -3,8 +3,8 @@ package overlay
 import (
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/health"
 )
 
 // Leaves draw their uplinks by stake, since an attacker could own all the small relays. So when stakes are very

@@ -3,10 +3,10 @@ package overlay
 import (
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/internal/link"
+	"github.com/tidewater-clearing/tidewater/internal/link/forest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/validator/forest"
-	"github.com/tidewater-clearing/tidewater/internal/validator/link"
 )
 
 // farBehind is how many heights a ledger node makes up block by block, before it catches up in bulk.

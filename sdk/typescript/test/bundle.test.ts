@@ -7,6 +7,6 @@ import { inRepository } from "./files.js";
 // The bundle is committed so that building a node needs no Node.js.
 test("the console's verifier is built from this source", () => {
   const fresh = execFileSync("npm", ["run", "--silent", "print-bundle"], { cwd: inRepository("sdk/typescript") });
-  const committed = readFileSync(inRepository("internal/validator/console/page/verifier.js"));
+  const committed = readFileSync(inRepository("internal/node/console/page/verifier.js"));
   assert.ok(fresh.equals(committed), "it is out of date: run `npm run bundle` in sdk/typescript");
 });

@@ -10,7 +10,7 @@ import (
 	"encoding/json"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 )
 
 // Folder is the part of an output directory that holds the records.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"strings"
 
-	"github.com/tidewater-clearing/tidewater/internal/workload"
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 )
 
 // The plotting area of every chart, in SVG units. They share one time axis.

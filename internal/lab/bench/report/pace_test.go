@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // queued offers 10 rows a second for 120 s, but 40 from 10 s to 40 s. Each second a block settles the oldest that it has room for.

@@ -6,9 +6,9 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/audit"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // Grace is how long a run goes on after its last row, or after the last time until which a row is told to wait. Later

@@ -3,8 +3,8 @@ package report
 import (
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // A term is the time in which one table votes, or two jointly.

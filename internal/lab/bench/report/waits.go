@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
-	"github.com/tidewater-clearing/tidewater/internal/workload"
 )
 
 // Wait is a time in milliseconds, or Forever.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 func TestAGroupsSignatureIsChargedOnceForEachVerifier(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/validator/job"
+	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 )
 
 // A Table has the processor time of each thing, on a core whose slowness is 1.

@@ -10,7 +10,7 @@ import (
 	"io"
 	"slices"
 
-	"github.com/tidewater-clearing/tidewater/internal/validator/store/disk"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 )
 
 // numberSize is the bytes that a write's number takes in a file. The number is written twice over, so that damage

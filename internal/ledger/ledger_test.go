@@ -1,0 +1,523 @@
+package ledger
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/naive"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+func restore(file *genesis.File, height uint64, snapshot []byte) (*Ledger, error) {
+	restored, _, err := Restore(file, height, bytes.NewReader(snapshot), int64(len(snapshot)))
+	return restored, err
+}
+
+type mapHistory map[RefKey]Ref
+
+func (h mapHistory) LookupAll(keys []RefKey, found func(int, Ref)) error {
+	for i, key := range keys {
+		if ref, known := h[key]; known {
+			found(i, ref)
+		}
+	}
+	return nil
+}
+
+func world() (file *genesis.File, holdings []Holding, opening []byte) {
+	ledgertest.Holdings(func(account instruction.Account, asset string, quantity uint64) {
+		holdings = append(holdings, Holding{account, asset, quantity})
+	})
+	var buffer bytes.Buffer
+	file = &genesis.File{Opening: must.Get(WriteOpening(&buffer, holdings, accepting(holdings)...))}
+	ledgertest.Found(file)
+	file.Settlement = ledgertest.Settlement
+	seatValidators(file)
+	return file, holdings, buffer.Bytes()
+}
+
+func accepting(holdings []Holding) (accounts []Account) {
+	for _, holding := range holdings {
+		accounts = append(accounts, Account{holding.Account, true})
+	}
+	return accounts
+}
+
+func opened() *Ledger { return openedWith(genesis.DefaultParameters()) }
+
+func openedWith(parameters genesis.Parameters) *Ledger {
+	file, _, opening := world()
+	file.Parameters = parameters
+	return must.Get(Open(file, bytes.NewReader(opening), int64(len(opening))))
+}
+
+func encode(snapshot *Snapshot) []byte {
+	defer snapshot.Release()
+	var buffer bytes.Buffer
+	if err := snapshot.Write(&buffer); err != nil {
+		panic(err)
+	}
+	return buffer.Bytes()
+}
+
+// trial runs the ledger and the naive one side by side.
+type trial struct {
+	*testing.T
+	source  *ledgertest.Source
+	ledger  *Ledger
+	history mapHistory
+	// steps[0] is the last committed block.
+	steps []step
+	seen  map[instruction.Outcome]int
+}
+
+type step struct {
+	height uint64
+	naive  *naive.Ledger
+	refs   []Ref
+	// forgotten is how many entries of the log no longer count.
+	forgotten uint64
+	// early was encoded at once. The late one must match it, whatever came between.
+	early []byte
+	late  *Snapshot
+}
+
+// These count the netted leaves, and the holders' proceeds, among the outcomes that a trial has seen.
+const netted, proceeds instruction.Outcome = 0, 2
+
+func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
+	seen := runTrials(t, standardLimits)
+	for _, outcome := range append(instruction.Outcomes(), netted, proceeds) {
+		if expected := outcome <= instruction.BeingRepaid || !outcome.Ended(); expected && seen[outcome] == 0 && outcome != instruction.TooManyOpen && outcome != instruction.LimitReached {
+			t.Errorf("the trials never produced %q", outcome)
+		}
+	}
+}
+
+// Every founder starts with 15 positions, and there is room for one more member and one more asset.
+var tightLimits = Limits{Members: ledgertest.Founders + 1, Assets: 4, AssetsMade: 1, Accounts: 6, Positions: 16, Unsolicited: 15, KeyVersions: 3, Open: 2, Unagreed: 2, Payouts: 3, Work: standardLimits.Work}
+
+func TestEveryStateAtTheLimitsSurvivesACheckpoint(t *testing.T) {
+	if seen := runTrials(t, tightLimits); seen[instruction.LimitReached] == 0 || seen[instruction.TooManyOpen] == 0 {
+		t.Errorf("the trials never reached the limits: %v", seen)
+	}
+}
+
+// There is room for both of the assets that the opening lacks, but not for one member to make them both.
+func TestAgreesWithNaiveLedgerOnWhoMayMakeAssets(t *testing.T) {
+	limits := standardLimits
+	limits.AssetsMade, limits.SpareAssets = 1, 0
+	if seen := runTrials(t, limits); seen[instruction.LimitReached] == 0 {
+		t.Errorf("the trials never reached the limit: %v", seen)
+	}
+}
+
+// Only the first of the assets that the opening lacks can be made, as a spare one.
+func TestAgreesWithNaiveLedgerOnWhatMembersLeaveOthers(t *testing.T) {
+	limits := standardLimits
+	limits.Unagreed, limits.AssetsMade, limits.SpareAssets = 2, 0, tightLimits.Assets
+	if seen := runTrials(t, limits); seen[instruction.TooManyOpen] == 0 || seen[instruction.LimitReached] == 0 {
+		t.Errorf("the trials never reached the limits: %v", seen)
+	}
+}
+
+func TestAgreesWithNaiveLedgerOnSpareRoomForOpenTrades(t *testing.T) {
+	limits := standardLimits
+	limits.Open, limits.SpareOpen = 1, 8
+	if seen := runTrials(t, limits); seen[instruction.TooManyOpen] == 0 {
+		t.Errorf("the trials never reached the limit: %v", seen)
+	}
+}
+
+func TestAgreesWithNaiveLedgerWhenTradesCompete(t *testing.T) {
+	limits := standardLimits
+	limits.Positions, limits.Unsolicited = 18, 16
+	if seen := runTrials(t, limits, func(s *ledgertest.Source) { s.Crowded = true }); seen[netted] == 0 || seen[instruction.LimitReached] == 0 {
+		t.Errorf("the trials never netted, or never reached a quota: %v", seen)
+	}
+}
+
+// runTrials returns how often each outcome came up.
+func runTrials(t *testing.T, limits Limits, adjustments ...func(*ledgertest.Source)) map[instruction.Outcome]int {
+	return runTrialsWith(t, limits, genesis.DefaultParameters(), adjustments...)
+}
+
+func runTrialsWith(t *testing.T, limits Limits, parameters genesis.Parameters, adjustments ...func(*ledgertest.Source)) map[instruction.Outcome]int {
+	seen := map[instruction.Outcome]int{}
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			file, holdings, _ := world()
+			r := &trial{T: t, source: ledgertest.NewSource(seed), ledger: openedWith(parameters), history: mapHistory{}, seen: seen}
+			r.ledger.Limits, file.Parameters = limits, parameters
+			r.source.Schedules, r.source.Payouts = true, seed%2 == 0
+			if parameters != genesis.DefaultParameters() {
+				r.source.StampSpread = 2 * int64(parameters.RefWindow)
+			}
+			for _, adjust := range adjustments {
+				adjust(r.source)
+			}
+			r.steps = []step{r.step(0, naive.New(file, asNaive(holdings), naive.Limits(limits)), nil)}
+			for range 100 {
+				r.advance()
+				r.compareFinalState()
+			}
+		})
+	}
+	return seen
+}
+
+func asNaive(holdings []Holding) (converted []naive.Holding) {
+	for _, holding := range holdings {
+		converted = append(converted, naive.Holding(holding))
+	}
+	return converted
+}
+
+// restore returns the ledger that a step's snapshot holds.
+func (r *trial) restore(s step) *Ledger {
+	restored, err := restore(founding(), s.height, s.early)
+	if err != nil || !bytes.Equal(encode(restored.Snapshot()), s.early) {
+		r.Fatalf("the state at height %d does not survive a checkpoint: %v", s.height, err)
+	}
+	restored.Limits = r.ledger.Limits
+	return restored
+}
+
+func (r *trial) step(height uint64, state *naive.Ledger, refs []Ref) step {
+	s := step{height, state, refs, r.ledger.tip().memory.Forgotten.Refs, encode(r.ledger.Snapshot()), r.ledger.Snapshot()}
+	r.restore(s)
+	return s
+}
+
+func (r *trial) finish(s step) {
+	if !bytes.Equal(encode(s.late), s.early) {
+		r.Fatalf("the snapshot of height %d was changed by later blocks", s.height)
+	}
+}
+
+func (r *trial) advance() {
+	switch choice := r.source.IntN(20); {
+	case choice == 0:
+		r.restart()
+	case choice < 10 || len(r.steps) == 1:
+		r.apply()
+	case choice < 13:
+		r.finish(r.steps[len(r.steps)-1])
+		r.steps = r.steps[:len(r.steps)-1]
+		r.ledger.Undo()
+	default:
+		for _, ref := range r.steps[1].refs {
+			if earlier, repeated := r.history[ref.Key]; repeated && earlier.Terms != ref.Terms && earlier.Number >= r.steps[1].forgotten {
+				r.Fatalf("two instructions share a key")
+			}
+			r.history[ref.Key] = ref
+		}
+		r.ledger.Commit()
+		r.finish(r.steps[0])
+		r.steps = r.steps[1:]
+	}
+}
+
+func (r *trial) restart() {
+	final := r.steps[0]
+	r.ledger = r.restore(final)
+	r.steps = []step{r.step(final.height, final.naive, nil)}
+}
+
+func (r *trial) apply() {
+	parent := r.steps[len(r.steps)-1]
+	versions := map[uint64]uint64{}
+	for id, member := range parent.naive.Members {
+		versions[id] = member.KeyVersion
+	}
+	block := Block{Time: 1_000_000 + 2000*int64(parent.height)}
+	block.Bodies = r.source.Block([]int{10, 40, 40, stride + 50}[r.source.IntN(4)], block.Time, versions)
+	want, effects := parent.naive.After(block.Time, block.Bodies), must.Get(r.ledger.Apply(block, r.history))
+	var got []naive.Leaf
+	for i, leaf := range effects.Leaves {
+		got = append(got, naive.Leaf{Body: string(leaf.Body), Outcome: leaf.Outcome, Progress: leaf.Said()})
+		r.seen[leaf.Outcome]++
+		if leaf.Said().Netted {
+			r.seen[netted]++
+		}
+		in := must.Get(instruction.DecodeBody(leaf.Body))
+		if in.Kind.IsProceeds() {
+			r.seen[proceeds]++
+		}
+		logs := func(ref Ref) bool {
+			return ref == Ref{KeyOf(&in, Terms(&in), leaf.Outcome), Terms(&in), parent.height + 1, uint32(i), ref.Number}
+		}
+		if leaf.IsLogged() && !slices.ContainsFunc(effects.Refs, logs) {
+			r.Fatalf("leaf %d is not in the log", i)
+		}
+	}
+	if !slices.Equal(got, want.Leaves) {
+		r.Fatalf("outcomes differ at height %d:\n got %v\nwant %v", parent.height+1, got, want.Leaves)
+	}
+	r.steps = append(r.steps, r.step(parent.height+1, want, slices.Clone(effects.Refs)))
+}
+
+func (r *trial) compareFinalState() {
+	final := r.steps[0]
+	for _, id := range ledgertest.Members {
+		if height, got := r.ledger.Positions(id); height != final.height || !slices.Equal(asNaive(got), final.naive.Holdings(id)) {
+			r.Fatalf("positions of %d at %d:\n got %v\nwant %v", id, height, got, final.naive.Holdings(id))
+		}
+		same := func(a OpenTrade, b naive.OpenTrade) bool { return reflect.DeepEqual(naive.OpenTrade(a), b) }
+		if _, got := r.ledger.OpenTrades(id); !slices.EqualFunc(got, final.naive.OpenTrades(id), same) {
+			r.Fatalf("the open trades of %d differ", id)
+		}
+		if got, _ := r.ledger.Membership().Member(id); naive.Member(got) != final.naive.Members[id] {
+			r.Fatalf("got %+v, want %+v", got, final.naive.Members[id])
+		}
+	}
+}
+
+func delivery(member uint64, ref int) instruction.Instruction {
+	return instruction.Instruction{Kind: instruction.Deliver, Ref: fmt.Sprint(ref), Expiry: 10, From: instruction.Account{Member: member, ID: "0"},
+		To: instruction.Account{Member: 77, ID: "0"}, ISIN: ledgertest.Bonds[0], Quantity: 1, Currency: "USD", Amount: 1}
+}
+
+func tally(l *Ledger, block Block) map[instruction.Outcome]int {
+	counts := map[instruction.Outcome]int{}
+	for _, leaf := range must.Get(l.Apply(block, mapHistory{})).Leaves {
+		counts[leaf.Outcome]++
+	}
+	return counts
+}
+
+// Both credits of a DvP within one member open a position, and there is room for only one.
+func TestATradeWithinOneMemberRespectsItsLimit(t *testing.T) {
+	l := opened()
+	l.Limits.Positions = 17
+	issue := instruction.Instruction{Kind: instruction.Issue, Ref: "issue", Expiry: 10, By: 1,
+		To: instruction.Account{Member: 1, ID: "new"}, ISIN: ledgertest.Bonds[2], Quantity: 2}
+	trade := instruction.Instruction{Kind: instruction.DVP, Ref: "trade", Expiry: 10,
+		From: issue.To, To: instruction.Account{Member: 1, ID: "0"}, ISIN: issue.ISIN, Quantity: 1, Currency: "USD", Amount: 1}
+	open := instruction.Instruction{Kind: instruction.Open, Ref: "open", Expiry: 10, To: issue.To}
+	got := tally(l, Block{Bodies: [][]byte{ledgertest.Body(open, nil), ledgertest.Body(issue, nil), ledgertest.Body(trade, nil)}})
+	if got[instruction.Settled] != 2 || got[instruction.LimitReached] != 1 || l.books[1].size != 16 {
+		t.Errorf("outcomes %v, and %d positions", got, l.books[1].size)
+	}
+}
+
+func TestAStateBeyondTheLimitsIsStillRestored(t *testing.T) {
+	l := opened()
+	l.Limits.KeyVersions *= 2
+	var block Block
+	for version := range uint64(standardLimits.KeyVersions) {
+		in := instruction.Instruction{Kind: instruction.ReplaceKey, Ref: fmt.Sprint(version), Expiry: 10, Key: ledgertest.Key(0, version+1)}
+		block.Bodies = append(block.Bodies, ledgertest.Body(in, map[uint64]uint64{0: version}))
+	}
+	must.Get(l.Apply(block, mapHistory{}))
+	snapshot := encode(l.Snapshot())
+	restored, err := restore(founding(), 1, snapshot)
+	must.Succeed(t, err)
+	if member, _ := restored.Membership().Member(0); member.KeyVersion != uint64(standardLimits.KeyVersions) {
+		t.Errorf("key version %d", member.KeyVersion)
+	}
+}
+
+// Two of the operators 0, 1 and 3 must sign.
+func TestOperatorsCannotSuspendThemselvesBelowTheirThreshold(t *testing.T) {
+	l := opened()
+	for i, test := range []struct {
+		kind             instruction.Kind
+		subject, by, and uint64
+		settles          int
+	}{
+		{instruction.Suspend, 1, 0, 1, 0}, // 3 may have lost its key
+		{instruction.Suspend, 3, 0, 1, 1},
+		{instruction.Suspend, 1, 0, 1, 0},
+		{instruction.Suspend, 0, 0, 1, 0},
+		{instruction.Reinstate, 3, 0, 1, 1},
+	} {
+		in := instruction.Instruction{Kind: test.kind, Ref: fmt.Sprint(i), Expiry: 10, By: test.by, Subject: test.subject}
+		if got := tally(l, Block{Bodies: [][]byte{ledgertest.Body(in, nil, test.and)}}); got[instruction.Settled] != test.settles {
+			t.Errorf("step %d: %v", i, got)
+		}
+	}
+}
+
+type failingHistory struct{ calls int }
+
+func (h *failingHistory) LookupAll([]RefKey, func(int, Ref)) error {
+	h.calls++
+	if h.calls > 1 {
+		return errors.New("the disk has failed")
+	}
+	return nil
+}
+
+func TestFailedBlockChangesNothing(t *testing.T) {
+	l := opened()
+	before := encode(l.Snapshot())
+	block := Block{Time: 5}
+	for ref := range 2 * stride {
+		in := delivery(0, ref)
+		in.Kind += instruction.Kind(ref%2) * (instruction.Receive - instruction.Deliver)
+		block.Bodies = append(block.Bodies, ledgertest.Body(in, nil))
+	}
+	if _, err := l.Apply(block, new(failingHistory)); err == nil {
+		t.Fatal("the history's error was lost")
+	}
+	if !bytes.Equal(encode(l.Snapshot()), before) || len(l.pending.refs) > l.pending.first {
+		t.Error("the failed block left something behind")
+	}
+}
+
+func TestOpening(t *testing.T) {
+	file, holdings, opening := world()
+	slices.Reverse(holdings)
+	if must.Get(WriteOpening(new(bytes.Buffer), holdings, accepting(holdings)...)) != file.Opening {
+		t.Error("the order of the holdings changes the opening")
+	}
+	for name, extra := range map[string]Holding{
+		"a bad asset": {Account: holdings[0].Account, Asset: "US0378331006", Quantity: 1},
+		"an overflow": {Account: holdings[0].Account, Asset: "USD", Quantity: MaxPosition},
+	} {
+		if _, err := WriteOpening(new(bytes.Buffer), append(holdings, extra)); err == nil {
+			t.Errorf("%s was accepted", name)
+		}
+	}
+	for i := range opening {
+		changed := bytes.Clone(opening)
+		changed[i] ^= 1
+		if _, err := Open(file, bytes.NewReader(changed), int64(len(changed))); err == nil {
+			t.Fatalf("an opening with byte %d changed was accepted", i)
+		}
+	}
+}
+
+func TestLargeOpeningSurvivesItsEncoding(t *testing.T) {
+	file, _, _ := world()
+	var holdings []Holding
+	for number := range uint64(40_000) {
+		holdings = append(holdings, Holding{instruction.Account{Member: 1, ID: fmt.Sprint(number * number * number)}, "USD", number + 1})
+	}
+	var opening bytes.Buffer
+	file.Opening = must.Get(WriteOpening(&opening, holdings))
+	if _, got := must.Get(Open(file, &opening, int64(opening.Len()))).Positions(1); !slices.Equal(got, holdings) {
+		t.Error("the positions differ from the holdings")
+	}
+}
+
+func FuzzRestore(f *testing.F) {
+	l := opened()
+	source := ledgertest.NewSource(1)
+	source.Schedules, source.Payouts = true, true
+	block := Block{Time: 1_000_000, Bodies: source.Block(200, 1_000_000, nil)}
+	must.Get(l.Apply(block, mapHistory{}))
+	f.Add(encode(l.Snapshot()))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if restored, err := restore(founding(), 1, data); err == nil {
+			must.Get(restored.Apply(block, mapHistory{}))
+			restored.Positions(0)
+			encode(restored.Snapshot())
+		}
+	})
+}
+
+var founding = sync.OnceValue(func() *genesis.File {
+	file, _, _ := world()
+	return file
+})
+
+// A relay needs 2 GB with a million trades waiting.
+func TestTheDefaultQuotasLeaveRoomForEveryMember(t *testing.T) {
+	const members = 180
+	limits := limitsOf(&genesis.File{Members: make([]genesis.Member, members)})
+	if members*limits.AssetsMade+limits.SpareAssets > limits.Assets {
+		t.Errorf("%d issuers can use up all assets", (limits.Assets-limits.SpareAssets)/limits.AssetsMade+1)
+	}
+	if !limits.mayMakeAsset(32_767, 100_000) || limits.mayMakeAsset(32_768, 100_000) || limits.mayMakeAsset(limits.AssetsMade, limits.SpareAssets) {
+		t.Error("an issuer can't have 32,768 of the spare assets, or can have more")
+	}
+	if open := members*int64(limits.Open) + int64(limits.SpareOpen); open > 1<<22 {
+		t.Errorf("the members can keep %d trades in every relay's memory", open)
+	}
+	const tradeSize, accountSize, positionSize = 2000, 45, 16
+	if each := limits.Open*tradeSize + limits.Accounts*accountSize + limits.Positions*positionSize; each > 60<<20 {
+		t.Errorf("one member's share takes %d bytes of every relay's memory", each)
+	}
+	if most := genesis.DefaultMaxOpen*tradeSize + limits.Accounts*accountSize + limits.Positions*positionSize; most > 295e6 {
+		t.Errorf("with the spare room, one member can take %d bytes of every relay's memory", most)
+	}
+}
+
+// Accounts hold from none to four assets, so marks fall within accounts, between them, and anywhere in a group.
+func TestThePagesOfALongStatementAddUpWhereverTheyStart(t *testing.T) {
+	file, holdings, _ := world()
+	member, random := holdings[0].Account.Member, rand.New(rand.NewPCG(1, 1))
+	var accounts []Account
+	for number := range 2 * markEvery {
+		account := instruction.Account{Member: member, ID: fmt.Sprint("client ", number*number)}
+		accounts = append(accounts, Account{Account: account})
+		for _, asset := range []string{"CHF", "EUR", "GBP", "USD"}[:random.IntN(5)] {
+			holdings = append(holdings, Holding{account, asset, 1 + random.Uint64N(1<<random.IntN(30))})
+		}
+	}
+	var opening bytes.Buffer
+	file.Opening = must.Get(WriteOpening(&opening, holdings, accounts...))
+	encoded := encode(must.Get(Open(file, &opening, int64(opening.Len()))).Snapshot())
+	stored := must.Get(OpenSnapshot(io.NewSectionReader(bytes.NewReader(encoded), 0, int64(len(encoded)))))
+	for _, book := range stored.Books {
+		for _, size := range []int{5000, markEvery, markEvery + 1, 5 * markEvery} {
+			sum := sha256.New()
+			for skip, more := 0, true; more; skip += size {
+				list, goesOn, err := stored.List(book, skip, size)
+				must.Do(err)
+				sum.Write(list)
+				more = goesOn
+			}
+			if [32]byte(sum.Sum(nil)) != book.List {
+				t.Errorf("member %d's pages of %d are not its list", book.Member, size)
+			}
+		}
+	}
+}
+
+type countingReader struct {
+	io.ReaderAt
+	count int
+}
+
+func (r *countingReader) ReadAt(into []byte, offset int64) (int, error) {
+	read, err := r.ReaderAt.ReadAt(into, offset)
+	r.count += read
+	return read, err
+}
+
+// Otherwise a statement's time grows with the square of its length, and millions of positions outlast a client's 30 s.
+func TestAPageOfAStatementIsMadeWithoutReadingTheWholeBook(t *testing.T) {
+	file, holdings, _ := world()
+	const positions = 200_000
+	member := holdings[0].Account.Member
+	for number := range positions {
+		holdings = append(holdings, Holding{instruction.Account{Member: member, ID: fmt.Sprint("client ", number)}, holdings[0].Asset, 1})
+	}
+	var opening bytes.Buffer
+	file.Opening = must.Get(WriteOpening(&opening, holdings))
+	encoded := encode(must.Get(Open(file, bytes.NewReader(opening.Bytes()), int64(opening.Len()))).Snapshot())
+	disk := &countingReader{ReaderAt: bytes.NewReader(encoded)}
+	stored := must.Get(OpenSnapshot(io.NewSectionReader(disk, 0, int64(len(encoded)))))
+	book := stored.Books[slices.IndexFunc(stored.Books, func(book BookSummary) bool { return book.Member == member })]
+	disk.count = 0
+	if _, _, err := stored.List(book, positions, 1); err != nil {
+		t.Fatal(err)
+	}
+	if disk.count > len(encoded)/2 {
+		t.Errorf("%d bytes of %d were read for one position", disk.count, len(encoded))
+	}
+}

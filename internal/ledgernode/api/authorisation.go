@@ -1,0 +1,79 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// errNotShown is the answer both when a ref is unused and when the caller is no party to the instruction that used it.
+// So a caller can't find out which refs other members have used.
+var errNotShown = errors.New("ref: this node holds no final instruction under it that you are a party to; if it is old, ask one that keeps the archive")
+
+// GetAuthorisation implements the schema.
+func (s *Server) GetAuthorisation(ctx context.Context, request *v1.GetAuthorisationRequest) (*v1.GetAuthorisationResponse, error) {
+	token, err := s.caller(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// This call reads a whole block, so it waits in the same queue as the listings.
+	release, err := s.listing.take(ctx, token.Member)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	proof, err := s.authorisationFor(token.Member, name{request.Sender, request.Ref})
+	if err != nil {
+		err = connect.NewError(connect.CodeNotFound, err)
+	}
+	if err := cmp.Or(s.authorise(token), err, hold(ctx, len(proof))); err != nil { // The key may have been replaced during the wait.
+		return nil, err
+	}
+	return &v1.GetAuthorisationResponse{Authorisation: proof}, nil
+}
+
+func (s *Server) authorisationFor(caller uint64, of name) ([]byte, error) {
+	ledger := s.backend.Ledger
+	place, found, err := ledger.FindEver(of.member, of.ref)
+	if err != nil || !found {
+		return nil, errNotShown
+	}
+	latest, in, err := s.receiptAt(place)
+	if err != nil || !in.Concerns(caller) {
+		return nil, errNotShown
+	}
+	signatures, err := ledger.Signatures(&in)
+	if err != nil {
+		return nil, errors.New("this node doesn't have the instruction's signatures; ask one that keeps the archive")
+	}
+	keyReceipts := make([][]byte, len(in.Signatures))
+	for i, signer := range in.Signatures {
+		place, brought, err := ledger.FindKey(signer.Member, signer.KeyVersion)
+		if brought {
+			keyReceipts[i], _, err = s.receiptAt(place)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("this node no longer has the block that brought in member %d's key; ask one that keeps the archive", signer.Member)
+		}
+	}
+	return receipt.JoinAuthorisation(latest, signatures, keyReceipts), nil
+}
+
+// receiptAt returns a leaf's receipt, and its instruction.
+func (s *Server) receiptAt(place replica.Place) ([]byte, instruction.Instruction, error) {
+	outcomes, err := s.backend.Ledger.Excerpt(place.Height, place.Index)
+	if err != nil {
+		return nil, instruction.Instruction{}, err
+	}
+	body, _ := outcomes.Leaf(place.Index)
+	in, err := instruction.DecodeBody(body)
+	return receipt.Join(outcomes.Final.Finality.Append(nil), inclusion(outcomes, place.Index)), in, err
+}

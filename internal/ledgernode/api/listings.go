@@ -1,0 +1,79 @@
+package api
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+// listFor makes a page for the calling member. It identifies the caller before it
+// waits its turn, so that a stranger can't hold up members.
+func listFor[Page proto.Message](ctx context.Context, s *Server, list func(member uint64) (Page, error)) (page Page, err error) {
+	token, err := s.caller(ctx)
+	if err != nil {
+		return page, err
+	}
+	release, err := s.listing.take(ctx, token.Member)
+	if err != nil {
+		return page, err
+	}
+	defer release()
+	page, err = list(token.Member)
+	switch {
+	case errors.Is(err, ledger.ErrListingExpired):
+		return page, connect.NewError(connect.CodeAborted, err)
+	case err != nil:
+		return page, invalid("page_token", "%v", err)
+	}
+	if err := s.authorise(token); err != nil { // The key may have been replaced during the wait.
+		return page, err
+	}
+	return page, hold(ctx, proto.Size(page))
+}
+
+// ListPositions implements the schema.
+func (s *Server) ListPositions(ctx context.Context, request *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {
+	return listFor(ctx, s, func(member uint64) (*v1.ListPositionsResponse, error) {
+		page, err := s.backend.Ledger.ListPositions(ledger.Listing{Member: member, Account: request.Account, Token: request.PageToken, Limit: positionsPerPage})
+		response := &v1.ListPositionsResponse{Stage: v1.Stage_STAGE_FINAL, Height: page.Height, NextPageToken: page.Next}
+		for _, holding := range page.Items {
+			response.Positions = append(response.Positions, &v1.Position{Account: holding.Account.ID, Asset: holding.Asset, Quantity: holding.Quantity})
+		}
+		return response, err
+	})
+}
+
+// ListOpenTrades implements the schema.
+func (s *Server) ListOpenTrades(ctx context.Context, request *v1.ListOpenTradesRequest) (*v1.ListOpenTradesResponse, error) {
+	return listFor(ctx, s, func(member uint64) (*v1.ListOpenTradesResponse, error) {
+		page, err := s.backend.Ledger.ListOpenTrades(ledger.Listing{Member: member, Only: request.Counterparty, Token: request.PageToken, Limit: tradesPerPage})
+		response := &v1.ListOpenTradesResponse{Stage: v1.Stage_STAGE_FINAL, Height: page.Height, NextPageToken: page.Next}
+		for _, open := range page.Items {
+			response.Trades = append(response.Trades, &v1.OpenTrade{
+				Body: open.Body, Step: open.Step.String(), SettledQuantity: open.Progress.Total.Quantity, SettledAmount: open.Progress.Total.Amount,
+				HeldBy: v1.Sides(open.Progress.Held), CancellationRequestedBy: v1.Sides(open.Progress.Cancelling), LapseMs: open.Lapse,
+			})
+		}
+		return response, err
+	})
+}
+
+// ListEvidence implements the schema.
+func (s *Server) ListEvidence(ctx context.Context, request *v1.ListEvidenceRequest) (*v1.ListEvidenceResponse, error) {
+	all := s.backend.Evidence()
+	rest := all[min(uint64(request.Skip), uint64(len(all))):]
+	response := &v1.ListEvidenceResponse{More: len(rest) > evidencePerPage}
+	for _, evidence := range rest[:min(len(rest), evidencePerPage)] {
+		rule, _ := chain.Breach(evidence.First.Statement, evidence.Second.Statement)
+		response.Evidence = append(response.Evidence, &v1.Evidence{
+			Validator: uint32(evidence.First.Signer), Rule: string(rule), Height: evidence.First.Height, Votes: evidence.Append(nil),
+		})
+	}
+	return response, hold(ctx, proto.Size(response))
+}

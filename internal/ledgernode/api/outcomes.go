@@ -1,0 +1,225 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// GetStatus implements the schema.
+func (s *Server) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
+	token, err := s.caller(ctx)
+	if err := cmp.Or(err, checkCount("refs", len(request.Refs))); err != nil {
+		return nil, err
+	}
+	if err := reserve(ctx, request.WaitMs, len(request.Refs)); err != nil {
+		return nil, err
+	}
+	response := &v1.GetStatusResponse{FinalHeight: s.backend.Ledger.Final().Height}
+	response.Statuses, err = s.await(ctx, request.WaitMs, request.StepsAfterHeight, len(request.Refs), func(i int, last *v1.InstructionStatus) (*v1.InstructionStatus, error) {
+		return s.lookUp(name{token.Member, request.Refs[i]}, request.NthUse, last)
+	})
+	if err := cmp.Or(err, s.authorise(token)); err != nil { // The key may have been replaced during the wait.
+		return nil, err
+	}
+	return response, nil
+}
+
+// lookUp returns the status of a ref. It asks about the stages in the order that instructions pass through them, so
+// that an instruction that moves on meanwhile is still found. If nth is not 0, it is about that use of the ref.
+func (s *Server) lookUp(of name, nth uint32, last *v1.InstructionStatus) (*v1.InstructionStatus, error) {
+	status := &v1.InstructionStatus{Ref: of.ref, Stage: v1.Stage_STAGE_UNKNOWN}
+	if s.waiting.has(of) {
+		status.Stage = v1.Stage_STAGE_PENDING
+	}
+	if header, executed := s.backend.Ledger.Executed(of.member, of.ref); executed {
+		status.Stage = v1.Stage_STAGE_PENDING
+		if s.reports.attests(header) {
+			status.Stage, status.Height = v1.Stage_STAGE_ATTESTED, header.Height
+		}
+	}
+	place, final, searched, err := s.search(of, nth, status.Stage)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInternal, err)
+	}
+	if !final {
+		status.Unused = &v1.Span{SinceMs: searched.Since, UntilMs: searched.Until}
+		return status, nil
+	}
+	return s.finalStatus(of, place, last), nil
+}
+
+func (s *Server) search(of name, nth uint32, soFar v1.Stage) (replica.Place, bool, replica.Span, error) {
+	if nth > 0 {
+		return s.backend.Ledger.SearchNth(of.member, of.ref, nth)
+	}
+	// Only a ref that is unknown so far is searched for among forgotten ones. A pending instruction may be a new use of
+	// a forgotten ref, and then the caller is not asking about the old use.
+	return s.backend.Ledger.Search(of.member, of.ref, soFar == v1.Stage_STAGE_UNKNOWN)
+}
+
+// finalStatus returns the status, with its receipt, of a leaf in a final block. last is the status from the previous
+// look, if any. If that shows the same step, it is returned, which saves reading the block again.
+func (s *Server) finalStatus(of name, place replica.Place, last *v1.InstructionStatus) *v1.InstructionStatus {
+	status := &v1.InstructionStatus{Ref: of.ref, Stage: stageAt(place), Height: place.Height}
+	if place.Open && last.GetStage() == status.Stage && last.Height == status.Height {
+		return last
+	}
+	outcomes, err := s.backend.Ledger.ExcerptFor(of.member, place.Height, place.Index)
+	if err != nil {
+		return status
+	}
+	_, outcome := outcomes.Leaf(place.Index)
+	proof := receipt.Join(outcomes.Final.Finality.Append(nil), inclusion(outcomes, place.Index))
+	if place.Open {
+		status.Step, status.StepReceipt = outcome.String(), proof
+	} else {
+		status.Outcome, status.Receipt = outcome.String(), proof
+	}
+	return status
+}
+
+func stageAt(place replica.Place) v1.Stage {
+	if place.Open {
+		return v1.Stage_STAGE_OPEN
+	}
+	return v1.Stage_STAGE_FINAL
+}
+
+func receiptSize(status *v1.InstructionStatus) int {
+	return len(status.GetReceipt()) + len(status.GetStepReceipt())
+}
+
+func inclusion(outcomes *replica.Excerpt, index int) []byte {
+	var buffer [320]byte
+	var siblings [20]chain.Hash
+	leaf, path := outcomes.AppendLeaf(buffer[:0], index), outcomes.AppendPath(siblings[:0], index)
+	out := make([]byte, 0, 16+len(leaf)+len(path)*len(chain.Hash{}))
+	return receipt.AppendInclusion(out, leaf, index, outcomes.Len(), path)
+}
+
+// reserve checks a call's wait, and claims memory for a call about count instructions.
+func reserve(ctx context.Context, waitMs uint32, count int) error {
+	if int64(waitMs) > maxWait.Milliseconds() {
+		return invalid("wait_ms", "must be at most %d", maxWait.Milliseconds())
+	}
+	return hold(ctx, itemBytes*count)
+}
+
+// await looks each of count instructions up, now and after each final block, until all are done or the wait is over. An
+// instruction is done once it has ended, been rejected or been found too old. If stepsAfter is not nil, a step above
+// that height will do too. If there is no room for another call to wait, it looks only once.
+func (s *Server) await(ctx context.Context, waitMs uint32, stepsAfter *uint64, count int,
+	look func(i int, last *v1.InstructionStatus) (*v1.InstructionStatus, error)) (_ []*v1.InstructionStatus, err error) {
+	statuses, last := make([]*v1.InstructionStatus, count), make([]bool, count)
+	deadline := time.Now()
+	if waitMs > 0 {
+		if leave := s.awaited.enter(connectionOf(ctx).address, count); leave != nil {
+			defer leave()
+			deadline = deadline.Add(time.Duration(waitMs) * time.Millisecond)
+		}
+	}
+	for {
+		advanced, waiting := s.backend.Ledger.Advanced(), false
+		for i := range statuses {
+			if last[i] {
+				continue
+			}
+			held := receiptSize(statuses[i])
+			statuses[i], err = look(i, statuses[i])
+			if err := cmp.Or(err, ctx.Err(), hold(ctx, receiptSize(statuses[i])-held)); err != nil {
+				return nil, err
+			}
+			stage := statuses[i].Stage
+			last[i] = stage == v1.Stage_STAGE_FINAL || stage == v1.Stage_STAGE_REJECTED || stage == v1.Stage_STAGE_TOO_OLD
+			// One that has had its step is still looked at, since it may end while the call waits for the others.
+			stepped := stage == v1.Stage_STAGE_OPEN && stepsAfter != nil && statuses[i].Height > *stepsAfter
+			waiting = waiting || !last[i] && !stepped
+		}
+		if !waiting || !time.Now().Before(deadline) {
+			return statuses, s.checkServing()
+		}
+		select {
+		case <-advanced:
+		case <-time.After(time.Until(deadline)):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// WatchOutcomes implements the schema.
+func (s *Server) WatchOutcomes(ctx context.Context, request *v1.WatchOutcomesRequest, stream *connect.ServerStream[v1.WatchOutcomesResponse]) error {
+	token, err := s.caller(ctx)
+	if err != nil {
+		return err
+	}
+	height, skip := cmp.Or(request.FromHeight, s.backend.Ledger.Final().Height+1), request.Skip
+	for {
+		if err := cmp.Or(s.awaitHeight(ctx, height), s.authorise(token)); err != nil {
+			return err
+		}
+		page, err := s.outcomesPage(token.Member, height, int(skip), request.OnlySent)
+		if err != nil {
+			return err
+		}
+		if err := holdAndSend(ctx, stream.Send, page); err != nil {
+			return err
+		}
+		height, skip = page.NextHeight, page.NextSkip
+	}
+}
+
+func (s *Server) awaitHeight(ctx context.Context, height uint64) error {
+	for ctx.Err() == nil {
+		advanced := s.backend.Ledger.Advanced()
+		if s.backend.Ledger.Final().Height >= height {
+			return nil
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// outcomesPage returns a page of a member's outcomes in one block. It asks for the block afresh at each
+// page, so that a caller who is slow to read keeps only that page in memory, and not the whole block.
+func (s *Server) outcomesPage(member, height uint64, skip int, onlySent bool) (*v1.WatchOutcomesResponse, error) {
+	outcomes, err := s.backend.Ledger.OutcomesFor(member, height)
+	if err != nil {
+		return nil, storeError(height, err)
+	}
+	leaves, final := outcomes.Concerning(member), outcomes.Final
+	page := &v1.WatchOutcomesResponse{Block: describe(v1.Stage_STAGE_FINAL, &final.Header), Finality: final.Finality.Append(nil), NextHeight: height + 1}
+	for ; skip < len(leaves) && len(page.Inclusions) < receiptsPerMessage; skip++ {
+		body, outcome := outcomes.Leaf(leaves[skip])
+		if sender, _ := instruction.NameOf(body); sender == member && outcome.Ended() || !onlySent {
+			page.Inclusions = append(page.Inclusions, inclusion(&outcomes.Excerpt, leaves[skip]))
+		}
+	}
+	if skip < len(leaves) {
+		page.NextHeight, page.NextSkip = height, uint32(skip)
+	}
+	return page, nil
+}
+
+func storeError(height uint64, err error) error {
+	if errors.Is(err, store.ErrPruned) {
+		return connect.NewError(connect.CodeNotFound, fmt.Errorf("from_height: this node no longer has block %d; ask one that keeps the archive", height))
+	} else if store.IsGap(err) {
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("%w; ask another node meanwhile", err))
+	}
+	return connect.NewError(connect.CodeInternal, err)
+}

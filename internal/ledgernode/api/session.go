@@ -1,0 +1,268 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+// A notice is news for a session: a final block, or else that the submission with a number is replicated, or must be sent again.
+type notice struct {
+	outcomes   *replica.Outcomes
+	matches    []match
+	submission uint64
+	askAgain   bool
+}
+
+// A session is one Settle stream. Its handler reads and acknowledges submissions;
+// a second goroutine sends the notices.
+type session struct {
+	ctx context.Context
+	end context.CancelCauseFunc
+	// wake tells the sender that there are notices. It must not block.
+	wake func()
+
+	mutex   sync.Mutex
+	notices []notice
+	// unsentBlocks counts the notices of blocks that have yet to be sent, including those that the writer has taken
+	// from notices.
+	unsentBlocks atomic.Int32
+
+	sending  sync.Mutex
+	transmit func(*v1.SettleResponse) error
+}
+
+// Settle implements the schema.
+func (s *Server) Settle(ctx context.Context, stream *connect.BidiStream[v1.SettleRequest, v1.SettleResponse]) error {
+	if err := s.checkSettling(); err != nil {
+		return err
+	}
+	woken := make(chan struct{}, 1)
+	wake := func() {
+		select {
+		case woken <- struct{}{}:
+		default:
+		}
+	}
+	desk := s.join(ctx, wake, func(response *v1.SettleResponse) error { return holdAndSend(ctx, stream.Send, response) })
+	defer s.waiting.leave(desk)
+
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		desk.end(desk.write(s.backend.Ledger.Final(), woken))
+		callOf(ctx).SetReadDeadline(time.Now()) // This makes the reader's Receive return.
+	})
+	desk.end(s.read(desk, stream))
+	writer.Wait()
+	desk.takeNotices() // The session's watches outlive it and point to it, so it must keep no block in memory.
+	if err := context.Cause(desk.ctx); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
+func (s *Server) join(ctx context.Context, wake func(), transmit func(*v1.SettleResponse) error) *session {
+	desk := &session{wake: wake, transmit: transmit}
+	desk.ctx, desk.end = context.WithCancelCause(ctx)
+	s.waiting.join(desk)
+	return desk
+}
+
+func (s *Server) read(desk *session, stream *connect.BidiStream[v1.SettleRequest, v1.SettleResponse]) error {
+	call, account := callOf(desk.ctx), &connectionOf(desk.ctx).account
+	for desk.ctx.Err() == nil {
+		call.held.release()
+		account.await(overdraft, desk.ctx.Done()) // net/http may have read 20,000 requests already.
+		request, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		call.endRequest()
+		account.charge(messagePrice)
+		if err := cmp.Or(s.checkSettling(), hold(desk.ctx, itemBytes*len(request.Instructions))); err != nil {
+			return err
+		}
+		if err := s.answer(desk, request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// answer acknowledges a request, after taking in whatever it submits.
+func (s *Server) answer(desk *session, request *v1.SettleRequest) error {
+	acknowledgement := &v1.Acknowledgement{Submission: request.Submission}
+	current := s.checkCurrent() == nil
+	if current {
+		acknowledgement.FinalHeight = s.backend.Ledger.Final().Height
+	}
+	if len(request.Instructions) > 0 {
+		if err := s.receive(desk, request, acknowledgement, current); err != nil {
+			return err
+		}
+	}
+	return desk.send(&v1.SettleResponse{Event: &v1.SettleResponse_Acknowledgement{Acknowledgement: acknowledgement}})
+}
+
+// receive takes a submission in, sends the receipts of any retries in it, and
+// fills in its acknowledgement. Unless the node is current, it turns nothing away.
+func (s *Server) receive(desk *session, request *v1.SettleRequest, acknowledgement *v1.Acknowledgement, current bool) error {
+	if err := checkCount("instructions", len(request.Instructions)); err != nil {
+		return err
+	}
+	catchingUp := s.checkServing()
+	arrivals, err := s.admit(desk.ctx, submission{encoded: request.Instructions, session: desk, number: request.Submission})
+	if err != nil {
+		acknowledgement.Retry = retryLater(err.Error(), overloadPause)
+		return nil
+	}
+	if catchingUp != nil && slices.ContainsFunc(arrivals, func(a *arrival) bool { return a.rejection != nil }) {
+		return catchingUp
+	}
+	retries := map[uint64][]match{}
+	acknowledgement.Rejections = map[uint32]*v1.FieldError{}
+	for i := range arrivals {
+		switch a, index := arrivals[i], uint32(i); {
+		case a.isTurnedAway() && !current: // A block that this node lacks may hold the signer's key, and the outcome.
+			acknowledgement.AskAgain = append(acknowledgement.AskAgain, index)
+		case a.rejection != nil:
+			acknowledgement.Rejections[index] = a.rejection
+		case a.tooOld:
+			acknowledgement.TooOld = append(acknowledgement.TooOld, index)
+		case a.pruned:
+			notePruned(acknowledgement, index, a.place)
+		case a.final:
+			retries[a.place.Height] = append(retries[a.place.Height], match{slot{request.Submission, index}, a.place.Index})
+		}
+		if arrivals[i].unwatched {
+			acknowledgement.AskAgain = append(acknowledgement.AskAgain, uint32(i))
+		}
+	}
+	return s.answerRetries(desk, arrivals, retries, acknowledgement)
+}
+
+// answerRetries sends the receipts of the retries, which are grouped by height, or notes that they have been pruned.
+func (s *Server) answerRetries(desk *session, arrivals []*arrival, retries map[uint64][]match, acknowledgement *v1.Acknowledgement) error {
+	for _, height := range slices.Sorted(maps.Keys(retries)) {
+		var leaves []int
+		for _, retry := range retries[height] {
+			leaves = append(leaves, retry.leaf)
+		}
+		sender := arrivals[retries[height][0].index].instruction.Sender()
+		outcomes, err := s.backend.Ledger.ExcerptFor(sender, height, leaves...)
+		if err != nil {
+			for _, retry := range retries[height] {
+				notePruned(acknowledgement, retry.index, arrivals[retry.index].place)
+			}
+		} else if err := desk.sendReceipts(outcomes, retries[height], false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func notePruned(acknowledgement *v1.Acknowledgement, index uint32, place replica.Place) {
+	acknowledgement.Pruned = append(acknowledgement.Pruned, index)
+	if place.Open {
+		acknowledgement.Open = append(acknowledgement.Open, index)
+	}
+}
+
+// notify queues news for the session. It never blocks: a desk that falls too far behind loses its session.
+func (d *session) notify(news notice) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if len(d.notices) >= maxNotices || news.outcomes != nil && d.unsentBlocks.Add(1) > maxUnsentBlocks {
+		d.end(overloaded("the caller is not reading"))
+	}
+	if d.ctx.Err() != nil {
+		return
+	}
+	d.notices = append(d.notices, news)
+	d.wake()
+}
+
+func (d *session) takeNotices() (notices []notice) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	notices, d.notices = d.notices, nil
+	return notices
+}
+
+func (d *session) write(newest chain.FinalBlock, woken <-chan struct{}) error {
+	err := d.greet(newest)
+	for err == nil {
+		select {
+		case <-woken:
+			err = d.sendNotices()
+		case <-d.ctx.Done():
+			return nil
+		}
+	}
+	return err
+}
+
+// greet sends the newest final block, by which a desk can tell at once whether this node keeps up with the others.
+func (d *session) greet(newest chain.FinalBlock) error {
+	if newest.Finality == nil {
+		return nil
+	}
+	return d.sendFinal(&v1.FinalReceipts{Finality: newest.Finality.Append(nil), Complete: true})
+}
+
+func (d *session) sendNotices() (err error) {
+	notices := d.takeNotices()
+	for i := 0; i < len(notices) && err == nil; i++ {
+		err = cmp.Or(d.ctx.Err(), d.sendNotice(notices[i]))
+		notices[i] = notice{} // so that its block can be freed
+	}
+	return err
+}
+
+func (d *session) sendNotice(news notice) error {
+	if news.askAgain {
+		return d.send(&v1.SettleResponse{Event: &v1.SettleResponse_AskAgain{AskAgain: news.submission}})
+	}
+	if news.outcomes == nil {
+		return d.send(&v1.SettleResponse{Event: &v1.SettleResponse_Replicated{Replicated: news.submission}})
+	}
+	defer d.unsentBlocks.Add(-1)
+	return d.sendReceipts(&news.outcomes.Excerpt, news.matches, true)
+}
+
+func (d *session) sendReceipts(outcomes *replica.Excerpt, matches []match, complete bool) error {
+	finality := outcomes.Final.Finality.Append(nil)
+	for {
+		some := matches[:min(len(matches), receiptsPerMessage)]
+		matches = matches[len(some):]
+		message := &v1.FinalReceipts{Finality: finality, Complete: complete && len(matches) == 0}
+		for _, m := range some {
+			message.Receipts = append(message.Receipts, &v1.SubmissionReceipt{Submission: m.submission, Index: m.index, Inclusion: inclusion(outcomes, m.leaf)})
+		}
+		if err := d.sendFinal(message); err != nil || len(matches) == 0 {
+			return err
+		}
+	}
+}
+
+func (d *session) sendFinal(final *v1.FinalReceipts) error {
+	return d.send(&v1.SettleResponse{Event: &v1.SettleResponse_Final{Final: final}})
+}
+
+func (d *session) send(response *v1.SettleResponse) error {
+	d.sending.Lock()
+	defer d.sending.Unlock()
+	return d.transmit(response)
+}

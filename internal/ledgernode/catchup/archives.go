@@ -1,0 +1,95 @@
+package catchup
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// archives is what a relay knows of the archives among its peers. A block that every relay has pruned before an archive has
+// fetched it is gone for good. So an archive makes itself known whenever it asks a peer what it holds, and asks them all
+// now and then. A relay puts off pruning what an archive still needs, and complains if it hears of no archive at all.
+//
+// A peer's word is all that there is to go by. Store.Spare bounds what a liar can make us keep.
+type archives struct {
+	*Service
+	claims map[stake.Index]claim
+	// reviewAt and announceAt are when those are next due. heardAt is when an archive was last known of, or else when this
+	// node started.
+	reviewAt, announceAt, heardAt time.Time
+	absent                        bool
+}
+
+// A claim is an archive's word that it needs our blocks from a height on.
+type claim struct {
+	from uint64
+	at   time.Time
+}
+
+// LacksArchive reports whether this node prunes, and has long heard of no relay that doesn't.
+func (s *Service) LacksArchive() bool { return s.archives.absent }
+
+// inquiry makes the message that asks a peer what it holds.
+func (s *Service) inquiry(theirs holdings) message {
+	query := message{kind: askHoldings, patient: s.Archive}
+	if !s.Archive {
+		return query
+	}
+	needed := s.repairs.lacking
+	if s.session != nil {
+		needed = append(slices.Clip(needed), store.Gap{First: s.session.from + 1, Last: store.EndOfTime})
+	}
+	for _, gap := range needed {
+		if from := max(gap.First, theirs.oldest); from <= gap.Last {
+			query.height = min(cmp.Or(query.height, from), from)
+		}
+	}
+	return query
+}
+
+func (a *archives) hear(now time.Time, from stake.Index, request message) {
+	if request.kind != askHoldings || !request.patient || !a.MayRead(from) {
+		return
+	}
+	a.heardAt = now
+	if request.height > 0 {
+		a.claims[from] = claim{request.height, now}
+		a.spare(now)
+	}
+}
+
+func (a *archives) spare(now time.Time) {
+	maps.DeleteFunc(a.claims, func(_ stake.Index, c claim) bool { return now.Sub(c.at) > claimLifetime })
+	var lowest uint64
+	for _, c := range a.claims {
+		lowest = min(cmp.Or(lowest, c.from), c.from)
+	}
+	a.Store.Spare(lowest)
+}
+
+// advance needs no deadline of its own, since repairs have Tick called every second.
+func (a *archives) advance(now time.Time) {
+	if now.Before(a.reviewAt) {
+		return
+	}
+	a.reviewAt = now.Add(scrubInterval)
+	a.spare(now)
+	if a.Archive && !now.Before(a.announceAt) {
+		a.announceAt = now.Add(announceInterval)
+		for _, each := range a.fetcher.all {
+			a.fetcher.inquire(each)
+		}
+	}
+	if a.Archive || a.heardAt.IsZero() || !a.MayRead(a.Self) { // An observer has no peers to hear from.
+		a.heardAt = now
+	}
+	absent := now.Sub(a.heardAt) > archivePatience
+	if absent && !a.absent {
+		a.Logger.Warn("no relay in reach is an archive, so the blocks that this one prunes may be gone for good")
+	}
+	a.absent = absent
+}

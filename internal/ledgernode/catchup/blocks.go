@@ -1,0 +1,280 @@
+package catchup
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+// Blocks pass through a pipeline of three stages, which all run at once. First they are listed: their headers and
+// proofs are fetched, sixteen to a request. Then each block's batches are fetched, from any peer that has them. Then
+// the blocks that have all their batches are replayed in order, with one sync of the disk for several blocks.
+const (
+	// maxHeightsAhead bounds how far listing runs ahead of the replay. It is two minutes of the chain.
+	maxHeightsAhead = 8 * maxBlocksPerAnswer
+	// maxBytesAhead bounds the bytes of batches that wait in memory or have been asked for. The next block to be
+	// replayed is fetched whatever its size.
+	maxBytesAhead = 48 << 20
+	// A replay takes up to maxReplayBytes, about 0.2 s of work, or one block that is larger.
+	maxReplayBytes, maxReplayBlocks = 4 << 20, 32
+)
+
+// What the work costs, for the simulator and for weighing a snapshot sync against replaying.
+const (
+	proofCost       = 4 * time.Millisecond
+	instructionCost = 6 * time.Microsecond
+	// answerCost is the cost of reading or hashing a full answer.
+	answerCost = 2 * time.Millisecond
+)
+
+// blocks are the heights that are on their way.
+type blocks struct {
+	first uint64 // the height of the first slot
+	slots []slot
+}
+
+// A slot is one height. Its block has nil in place of each batch that is missing.
+type slot struct {
+	block *replica.PastBlock // nil until it is listed
+	bytes int
+	// request is the request for this height's listing, which may cover other heights too, or else for its batches.
+	request *request
+}
+
+func newBlocks(first uint64) blocks { return blocks{first, make([]slot, maxHeightsAhead)} }
+
+// at returns nil for a height that is no longer wanted.
+func (b *blocks) at(height uint64) *slot {
+	if height < b.first || height-b.first >= uint64(len(b.slots)) {
+		return nil
+	}
+	return &b.slots[height-b.first]
+}
+
+func (s *slot) isAsked() bool { return s.request != nil && !s.request.ended }
+func (s *slot) isWhole() bool { return s.block != nil && !slices.Contains(s.block.Contents, nil) }
+
+// skipTo forgets the blocks below a height.
+func (s *syncSession) skipTo(now time.Time, height uint64) {
+	b := &s.blocks
+	if height <= b.first {
+		return
+	}
+	passed := int(min(height-b.first, maxHeightsAhead))
+	for _, old := range b.slots[:passed] {
+		s.fetcher.withdraw(old.request)
+	}
+	b.first, b.slots = height, slices.Delete(b.slots, 0, passed)[:maxHeightsAhead]
+	s.progressAt = now
+}
+
+func (s *syncSession) dropBlocks() {
+	for _, each := range s.blocks.slots {
+		s.fetcher.withdraw(each.request)
+	}
+	s.blocks = newBlocks(s.height() + 1)
+}
+
+func (s *syncSession) requestBlocks() {
+	bytes := 0
+	for i := range s.blocks.slots {
+		each, height := &s.blocks.slots[i], s.blocks.first+uint64(i)
+		switch {
+		case each.isAsked() || each.isWhole():
+		case each.block == nil && height <= s.goal && i+maxBlocksPerAnswer <= maxHeightsAhead:
+			s.requestListing(height, s.blocks.slots[i:i+maxBlocksPerAnswer])
+		case each.block != nil && bytes < maxBytesAhead:
+			s.requestContents(each)
+		}
+		bytes += each.bytes
+		if each.block != nil && each.isAsked() {
+			bytes += fullAnswer
+		}
+	}
+}
+
+// requestListing asks for the headers and proofs of the next few heights, even beyond the goal. The
+// peer may have got further, and that saves a round trip.
+func (s *syncSession) requestListing(first uint64, slots []slot) {
+	if taken := slices.IndexFunc(slots, func(each slot) bool { return each.block != nil || each.isAsked() }); taken >= 0 {
+		slots = slots[:taken]
+	}
+	count, network := len(slots), s.Network.Remembering() // A request's answers are checked one at a time.
+	listing := s.fetcher.add(&request{
+		query: message{kind: askBlocks, height: first, count: uint32(count)}, servedBy: holdsBlock(first), cost: time.Duration(count) * proofCost,
+		check: func(body []byte) (func(time.Time), error) {
+			listed, err := checkBlocks(network, body, first, count)
+			if err != nil {
+				return nil, err
+			}
+			for i := range listed {
+				listed[i].Contents = s.heldBatches(listed[i].Final.Batches)
+			}
+			return func(time.Time) { s.acceptListing(listed) }, nil
+		},
+	})
+	for i := range slots {
+		slots[i].request = listing
+	}
+}
+
+// checkBlocks decodes a listing, and verifies every block's own proof. The last block's proof would be enough for
+// safety, but each proof is stored, and later shown in receipts.
+func checkBlocks(network *chain.Network, body []byte, first uint64, count int) ([]replica.PastBlock, error) {
+	listed, err := decodeBlocks(body)
+	if err != nil {
+		return nil, err
+	}
+	listed = withoutPadding(listed)
+	for i, block := range listed {
+		if block.Final.Height != first+uint64(i) || i >= count {
+			return nil, errors.New("it sent blocks that were not asked for")
+		}
+		if !block.Summary.Describes(block.Final) {
+			return nil, errors.New("it sent a summary that is not the block's")
+		}
+		if err := block.Final.Verify(network); err != nil {
+			return nil, err
+		}
+	}
+	return listed, nil
+}
+
+// heldBatches returns those of a block's batches that the mempool has stored. Batches that have arrived since catching
+// up began are only in the mempool's memory, and acceptListing adds them.
+func (s *Service) heldBatches(digests []chain.Hash) []*mempool.Batch {
+	held := make([]*mempool.Batch, len(digests))
+	for i, digest := range digests {
+		if data, err := s.Store.Batch(digest); err == nil {
+			held[i], _ = mempool.Decode(data) // A batch that fails to decode stays nil, and so is fetched.
+		}
+	}
+	return held
+}
+
+func (s *syncSession) acceptListing(listed []replica.PastBlock) {
+	for _, block := range listed {
+		s.goal = max(s.goal, block.Final.Height)
+		if each := s.blocks.at(block.Final.Height); each != nil {
+			for i, digest := range block.Final.Batches {
+				block.Contents[i] = cmp.Or(block.Contents[i], s.Arrived(digest))
+			}
+			*each = slot{block: &block, bytes: sizeOf(block.Contents)}
+		}
+	}
+}
+
+func (s *syncSession) requestContents(each *slot) {
+	block := each.block
+	query := message{kind: askBatches, height: block.Final.Height, count: uint32(len(block.Contents))}
+	var places []int
+	var digests []chain.Hash
+	for i, digest := range block.Final.Batches {
+		if block.Contents[i] != nil {
+			query.held = query.held.with(i)
+		} else {
+			places, digests = append(places, i), append(digests, digest)
+		}
+	}
+	each.request = s.fetcher.add(&request{
+		query: query, rank: query.height, servedBy: holdsBlock(query.height), cost: answerCost,
+		check: func(body []byte) (func(time.Time), error) {
+			_, batches, err := checkBatches(body, digests)
+			return func(now time.Time) {
+				for i, batch := range batches {
+					block.Contents[places[i]] = batch
+				}
+				s.blocks.at(query.height).bytes = sizeOf(block.Contents)
+				if query.height == s.blocks.first {
+					s.progressAt = now
+				}
+			}, err
+		},
+	})
+}
+
+// checkBatches checks that an answer has the batches with these digests, in order, or as many of the first ones as fill
+// it. It returns them both as they came and decoded.
+func checkBatches(body []byte, digests []chain.Hash) (encoded [][]byte, batches []*mempool.Batch, err error) {
+	if encoded, err = decodeBatches(body); err != nil {
+		return nil, nil, err
+	}
+	for i, data := range encoded {
+		batch, err := mempool.Decode(data)
+		if err != nil || i >= len(digests) || batch.Digest != digests[i] {
+			return nil, nil, errors.New("it sent a batch that is not the block's")
+		}
+		batches = append(batches, batch)
+	}
+	// An answer must have every batch that was asked for, or be full. Otherwise a peer could spin a block out over a
+	// thousand slow answers.
+	if len(batches) < len(digests) && len(body) < fullAnswer {
+		return nil, nil, errors.New("it held back batches that had room")
+	}
+	return encoded, batches, nil
+}
+
+func sizeOf(batches []*mempool.Batch) (bytes int) {
+	for _, batch := range batches {
+		if batch != nil {
+			bytes += len(batch.Data)
+		}
+	}
+	return bytes
+}
+
+func (s *syncSession) replayWhatIsWhole() {
+	if s.working || s.Replica.IsBlank() || s.blocks.first != s.height()+1 {
+		return
+	}
+	var whole []replica.PastBlock
+	var bytes, instructions int
+	for _, each := range s.blocks.slots[:maxReplayBlocks] {
+		if !each.isWhole() || bytes >= maxReplayBytes {
+			break
+		}
+		whole, bytes = append(whole, *each.block), bytes+each.bytes
+		for _, batch := range each.block.Contents {
+			instructions += len(batch.Bodies)
+		}
+	}
+	if len(whole) > 0 {
+		s.change(time.Duration(instructions)*instructionCost, func() ([]chain.FinalBlock, error) { return s.replay(whole) }, func() {})
+	}
+}
+
+// replay executes and finalizes blocks. It returns those of them that consensus had not made final meanwhile.
+func (s *Service) replay(blocks []replica.PastBlock) (finals []chain.FinalBlock, err error) {
+	for _, block := range blocks {
+		if block.Final.Height > s.height() {
+			finals = append(finals, block.Final)
+		}
+	}
+	return finals, s.Replica.Replay(blocks...)
+}
+
+// hasNextStored reports whether the next block should come from this node's own store. It may be the only one that has it.
+func (s *syncSession) hasNextStored() bool {
+	next := s.height() + 1
+	return next <= s.stored && next != s.unstored && next == s.blocks.first && !s.Replica.IsBlank()
+}
+
+func (s *syncSession) replayStored() {
+	if s.working {
+		return
+	}
+	var unstored uint64
+	s.change(answerCost, func() (finals []chain.FinalBlock, err error) {
+		final, replayed, err := s.Replica.ReplayStored()
+		if !replayed {
+			unstored = s.height() + 1
+			return nil, err
+		}
+		return []chain.FinalBlock{final}, err
+	}, func() { s.unstored = unstored })
+}

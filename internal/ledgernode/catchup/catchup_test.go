@@ -1,0 +1,532 @@
+package catchup
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+var (
+	keeping = store.Options{}
+	pruning = store.Options{KeepHeights: 1, SegmentSize: 8 << 10}
+	archive = store.Options{Archive: true, SegmentSize: 8 << 10}
+)
+
+// never is a checkpoint interval that leaves no checkpoint to fetch.
+const never = 1 << 20
+
+func heights(first, last uint64) (all []uint64) {
+	for height := first; height <= last; height++ {
+		all = append(all, height)
+	}
+	return all
+}
+
+// refuse has nodes give an excuse, or none if it is 0, for the requests that fit.
+func refuse(excuse kind, fits func(request message) bool, nodes ...*node) {
+	for _, n := range nodes {
+		n.conduct = func(request, reply message) *message {
+			switch {
+			case !fits(request):
+				return &reply
+			case excuse == 0:
+				return nil
+			}
+			return &message{kind: excuse, id: request.id}
+		}
+	}
+}
+
+func TestFetchesBlocksOfAnySizeInOrder(t *testing.T) {
+	c := newCluster(t, 4, keeping)
+	returning := c.nodes[3]
+	c.follow(2, c.nodes...)
+	c.extend(nil)
+	c.extend(transfers(60_000))
+	c.follow(7, c.nodes[:3]...)
+	must.Succeed(t, c.catchUp(returning))
+	if !slices.Equal(returning.applied, heights(3, 7)) {
+		t.Fatalf("applied %v", returning.applied)
+	}
+	fetched, err := returning.Store.Batches(4)
+	if size := len(slices.Concat(fetched...)); err != nil || size <= fullAnswer || size > len(slices.Concat(c.batches[3]...))/2 {
+		t.Fatalf("the large block came as %d bytes, which is too few to need two answers, or has the signatures: %v", size, err)
+	}
+}
+
+func TestFetchesNoBatchThatHasArrivedAnyway(t *testing.T) {
+	c := newCluster(t, 4, keeping)
+	returning := c.nodes[3]
+	c.follow(7, c.nodes[:3]...)
+	returning.arrived = map[chain.Hash]*mempool.Batch{}
+	for _, data := range slices.Concat(c.batches...) {
+		batch := must.Get(mempool.Decode(data))
+		returning.arrived[batch.Digest] = batch
+	}
+	must.Succeed(t, c.catchUp(returning))
+	if requests := asked(askBatches, c.nodes); requests > 0 || len(returning.arrived) == 0 {
+		t.Fatalf("it made %d requests for %d batches", requests, len(returning.arrived))
+	}
+}
+
+// Every answer is late, through no fault of its sender's. Asking others as well would only make them later.
+func TestARelayWithASlowLinkFetchesLittleTwice(t *testing.T) {
+	const blocks = 24
+	c := foundCluster(t, 12, keeping, never)
+	for range blocks {
+		c.extend(transfers(2000))
+	}
+	c.follow(blocks, c.nodes[:11]...)
+	returning := c.nodes[11]
+	returning.receiveTime = 3 * time.Microsecond
+	must.Succeed(t, c.catchUp(returning))
+	if requests := asked(askBatches, c.nodes); requests > blocks*5/4 {
+		t.Errorf("it made %d requests for %d blocks", requests, blocks)
+	}
+}
+
+func TestFetchesOnlyTheBatchesThatItLacks(t *testing.T) {
+	c := newCluster(t, 4, keeping)
+	c.extend(transfers(60_000))
+	c.follow(1, c.nodes[:3]...)
+	returning, lacking := c.nodes[3], 0
+	returning.arrived = map[chain.Hash]*mempool.Batch{}
+	for i, data := range c.batches[0] {
+		if i%9 == 0 {
+			lacking += len(mempool.Unsigned(data))
+		} else {
+			returning.arrived[c.finals[0].Batches[i]] = must.Get(mempool.Decode(data))
+		}
+	}
+	must.Succeed(t, c.catchUp(returning))
+	if returning.received > lacking*11/10 {
+		t.Errorf("it lacked %d bytes, and got %d", lacking, returning.received)
+	}
+}
+
+func TestPeersThatAreBehindAreAskedOnlyIfNoOtherWillDo(t *testing.T) {
+	c := foundCluster(t, 12, keeping, never)
+	caughtUp, behind, returning := c.nodes[:4], c.nodes[4:11], c.nodes[11]
+	c.follow(12, c.nodes[:11]...)
+	for _, n := range behind {
+		n.Reach(c.now, 100)
+	}
+	c.run(time.Second)
+	must.Succeed(t, c.catchUp(returning))
+	if requests := asked(askBlocks, behind) + asked(askBatches, behind); requests > 0 {
+		t.Errorf("those that are behind got %d requests", requests)
+	}
+	for _, n := range caughtUp {
+		n.stop()
+	}
+	returning.files = disk.NewMemory()
+	returning.restart()
+	must.Succeed(t, c.catchUp(returning))
+}
+
+func TestFollowsAChainThatMovesMeanwhile(t *testing.T) {
+	c := foundCluster(t, 4, keeping, never)
+	returning := c.nodes[3]
+	c.follow(2*maxHeightsAhead, c.nodes[:3]...)
+	for c.reach(returning); returning.height() < uint64(len(c.finals)); c.run(time.Second) {
+		c.follow(len(c.finals)+1, c.nodes[:3]...)
+		c.reach(returning)
+		if len(c.finals) > 2*maxHeightsAhead+8 {
+			t.Fatalf("still at height %d", returning.height())
+		}
+	}
+	if returning.Active() || !slices.Equal(returning.applied, heights(1, uint64(len(c.finals)))) {
+		t.Fatalf("applied %v", returning.applied)
+	}
+}
+
+// After a power cut, a seal can be known of a block that nobody has made final yet.
+func TestEndsWhenConsensusGetsThereFirst(t *testing.T) {
+	c := newCluster(t, 4, keeping)
+	c.follow(30)
+	c.reach(c.nodes...)
+	c.run(3 * stuckAfter)
+	c.follow(30, c.nodes[0])
+	c.run(inquiryInterval)
+	if c.nodes[0].Active() || len(c.nodes[0].applied) > 0 || len(c.nodes[0].fetcher.requests) > 0 {
+		t.Fatal("it is still catching up")
+	}
+	must.Succeed(t, c.catchUp(c.nodes...))
+}
+
+func TestUsesSnapshotSyncWhenTheBlocksAreGone(t *testing.T) {
+	c := newCluster(t, 4, pruning)
+	empty, old := c.nodes[2], c.nodes[3]
+	c.follow(10, old)
+	c.follow(70, c.nodes[:2]...)
+	if oldest := c.nodes[0].Store.Oldest(); oldest <= 11 {
+		t.Fatalf("heights from %d are kept", oldest)
+	}
+	must.Succeed(t, c.catchUp(empty, old))
+	c.run(time.Second)
+	for _, n := range []*node{empty, old} {
+		if staged, _ := n.files.List("data/pieces"); !slices.Equal(n.applied, heights(64, 70)) || len(staged) > 0 {
+			t.Fatalf("applied %v, and left %v", n.applied, staged)
+		}
+	}
+	c.follow(80, c.nodes...)
+}
+
+func TestWithoutTheOpeningPositionsItWaitsForACheckpoint(t *testing.T) {
+	c := newCluster(t, 4, keeping)
+	newcomer := c.nodes[3]
+	newcomer.forgetOpening()
+	c.follow(7, c.nodes[:3]...)
+	c.reach(newcomer)
+	c.run(2 * stuckAfter)
+	c.follow(14, c.nodes[:3]...)
+	must.Succeed(t, c.catchUp(newcomer))
+	if !slices.Equal(newcomer.applied, heights(8, 14)) {
+		t.Fatalf("applied %v", newcomer.applied)
+	}
+}
+
+func TestSnapshotSyncFetchesALongRefLog(t *testing.T) {
+	c := foundCluster(t, 4, pruning, 4)
+	c.follow(4*70+2, c.nodes[0])
+	must.Succeed(t, c.catchUp(c.nodes[3]))
+	if asked(askRefs, c.nodes) < 70 {
+		t.Fatalf("it took only %d pieces", asked(askRefs, c.nodes))
+	}
+}
+
+func TestUsesSnapshotSyncOnlyWhenThatIsQuicker(t *testing.T) {
+	c := newCluster(t, 4, keeping)
+	far, near := c.nodes[2], c.nodes[3]
+	c.follow(60, near)
+	c.follow(76, c.nodes[:2]...)
+	must.Succeed(t, c.catchUp(far, near))
+	if !slices.Equal(far.applied, heights(72, 76)) || !slices.Equal(near.applied, heights(61, 76)) {
+		t.Fatalf("applied %v and %v", far.applied, near.applied)
+	}
+}
+
+func TestACrowdWithFewToServeItPrefersBlocks(t *testing.T) {
+	c := newCluster(t, 12, keeping)
+	c.follow(1, c.nodes...)
+	c.follow(76, c.nodes[0])
+	must.Succeed(t, c.catchUp(c.nodes[1:]...))
+	if pieces := asked(askState, c.nodes); pieces > len(c.nodes)/3 {
+		t.Fatalf("%d of them fetched a checkpoint", pieces)
+	}
+}
+
+func TestFetchesNoBlockThatSnapshotSyncSkips(t *testing.T) {
+	c := newCluster(t, 4, keeping)
+	c.follow(76, c.nodes[:3]...)
+	refuse(busy, func(request message) bool {
+		if (request.kind == askBlocks || request.kind == askBatches) && request.height <= 72 {
+			t.Errorf("it asked for height %d", request.height)
+		}
+		return false
+	}, c.nodes[:3]...)
+	must.Succeed(t, c.catchUp(c.nodes[3]))
+}
+
+func TestASlowSnapshotSyncIsFinishedAndNotRepeated(t *testing.T) {
+	c := newCluster(t, 4, store.Options{KeepHeights: 1, KeepCheckpoints: 8, SegmentSize: 8 << 10})
+	returning := c.nodes[3]
+	c.nodes[1].stop() // A crowd would not fetch another checkpoint in any case.
+	c.nodes[2].stop()
+	c.follow(70, c.nodes[0])
+	refuse(busy, func(request message) bool { return request.kind == askState }, c.nodes[0])
+	c.reach(returning)
+	c.run(stuckAfter / 2)
+	c.follow(126, c.nodes[0])
+	c.nodes[0].conduct = nil
+	must.Succeed(t, c.catchUp(returning))
+	if !slices.Equal(returning.applied, heights(64, 126)) {
+		t.Fatalf("applied %v", returning.applied)
+	}
+}
+
+func TestUsesSnapshotSyncWhenBlocksAreClaimedButNeverSent(t *testing.T) {
+	c := newCluster(t, 4, pruning)
+	c.follow(62, c.nodes[3])
+	c.follow(70, c.nodes[:2]...)
+	// With so small a gap, blocks look quicker than the checkpoint.
+	refuse(unavailable, func(request message) bool { return request.kind == askBlocks && request.height <= 64 }, c.nodes[:2]...)
+	must.Succeed(t, c.catchUp(c.nodes[3]))
+}
+
+func TestTurnsToANewerCheckpointWhenItsOwnIsPruned(t *testing.T) {
+	c := newCluster(t, 4, pruning)
+	returning := c.nodes[3]
+	c.follow(70, c.nodes[0])
+	refuse(busy, func(request message) bool { return request.kind == askState && request.height == 64 }, c.nodes[0])
+	c.reach(returning)
+	c.run(2 * time.Second)
+	c.follow(100, c.nodes[0])
+	must.Succeed(t, c.catchUp(returning))
+}
+
+func TestFindsTheOnlyLivingPeer(t *testing.T) {
+	c := newCluster(t, 60, keeping)
+	c.follow(6, c.nodes[41])
+	for _, n := range c.nodes[:59] {
+		switch {
+		case n.index == 41:
+		case n.index%2 == 0:
+			n.stop()
+		default:
+			refuse(0, func(message) bool { return true }, n)
+		}
+	}
+	must.Succeed(t, c.catchUp(c.nodes[59]))
+}
+
+func flipABit(_ *cluster, body []byte) []byte {
+	body[len(body)/2] ^= 1
+	return body
+}
+
+var lies = map[string]struct {
+	about kind
+	tell  func(c *cluster, body []byte) []byte
+}{
+	"proof short of a quorum": {askBlocks, func(c *cluster, body []byte) []byte {
+		block := must.Get(decodeBlocks(body))[0]
+		block.Final.Finality.Seal = c.network.Certify(block.Final.Finality.Seal.Statement, 0, 1)
+		return block.Summary.Append(block.Final.Append(nil))
+	}},
+	"altered summary": {askBlocks, func(_ *cluster, body []byte) []byte {
+		body[len(body)-1] ^= 1
+		return body
+	}},
+	"other height": {askBlocks, func(c *cluster, _ []byte) []byte {
+		return must.Get(c.author.Replica.Listing(70)).Summary.Append(c.finals[69].Append(nil))
+	}},
+	"altered block":    {askBlocks, flipABit},
+	"no blocks":        {askBlocks, func(*cluster, []byte) []byte { return nil }},
+	"altered batch":    {askBatches, flipABit},
+	"extra batches":    {askBatches, func(_ *cluster, body []byte) []byte { return slices.Repeat(body, 2) }},
+	"altered manifest": {askManifest, flipABit},
+	"altered state":    {askState, flipABit},
+	"altered refs":     {askRefs, flipABit},
+}
+
+// Each lie is told while the honest peer claims to be busy, so that it is sure to be heard.
+func TestLiarsAreBannedAndChangeNothing(t *testing.T) {
+	for name, lie := range lies {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 4, keeping)
+			honest, liar, returning := c.nodes[0], c.nodes[1], c.nodes[3]
+			c.follow(70, honest, liar)
+			liar.conduct = func(request, reply message) *message {
+				if request.kind == lie.about {
+					reply.body = lie.tell(c, reply.body)
+				}
+				return &reply
+			}
+			refuse(busy, func(request message) bool { return request.kind == lie.about && !returning.banned.Has(1) }, honest)
+			must.Succeed(t, c.catchUp(returning))
+			if !returning.banned.Has(1) || returning.banned.Len() != 1 {
+				t.Fatalf("banned: %v", returning.banned)
+			}
+		})
+	}
+}
+
+func TestPeersThatPromiseButDontDeliverCostLittle(t *testing.T) {
+	for _, excuse := range []kind{0, busy, unavailable} {
+		c := foundCluster(t, 12, keeping, never)
+		c.follow(60, c.nodes[:11]...)
+		refuse(excuse, func(request message) bool { return request.kind != askHoldings }, c.nodes[3:11]...)
+		began := c.now
+		must.Succeed(t, c.catchUp(c.nodes[11]))
+		if took := c.now.Sub(began); took > 10*time.Second || excuse == 0 && asked(askBatches, c.nodes[3:11]) > 8*maxPerSource {
+			t.Errorf("excuse %d: it took %v, and they were asked %d times", excuse, took, asked(askBatches, c.nodes[3:11]))
+		}
+	}
+}
+
+// Under a third of the stake can be most of the relays.
+func TestAMajorityOfSilentRelaysDelaysAReturnOnlyBriefly(t *testing.T) {
+	c := foundCluster(t, 100, keeping, never)
+	honest, silent, returning := c.nodes[:10], c.nodes[10:99], c.nodes[99]
+	c.follow(120, c.nodes[0])
+	for _, n := range slices.Concat(honest[1:], silent) {
+		n.serve(c.nodes[0].Store, c.nodes[0].Replica)
+	}
+	refuse(0, func(request message) bool { return request.kind != askHoldings }, silent...)
+	for range 4 {
+		returning.files = disk.NewMemory()
+		returning.restart()
+		c.run(time.Second)
+		began := c.now
+		must.Succeed(t, c.catchUp(returning))
+		if took := c.now.Sub(began); took > 10*time.Second {
+			t.Errorf("it took %v", took)
+		}
+	}
+}
+
+func TestResumesWhereverTheDiskFails(t *testing.T) {
+	c := newCluster(t, 4, keeping)
+	c.follow(70, c.nodes[:3]...)
+	returning := c.nodes[3]
+	crashes := 0
+	for steps := 0; returning.height() < 70; steps += 3 {
+		returning.memory().FailAfter(steps, syscall.ENOSPC)
+		if err := c.catchUp(returning); err != nil {
+			crashes++
+			if !errors.Is(err, syscall.ENOSPC) {
+				t.Fatal(err)
+			}
+		}
+		before := returning.height()
+		returning.losePower()
+		if returning.height() < before {
+			t.Fatalf("height %d after the crash, %d before", returning.height(), before)
+		}
+	}
+	must.Succeed(t, c.catchUp(returning))
+	if crashes < 5 {
+		t.Fatalf("only %d crashes", crashes)
+	}
+}
+
+func TestPiecesAlreadyHeldAreNotFetchedAgain(t *testing.T) {
+	c := newCluster(t, 4, pruning)
+	server, returning := c.nodes[0], c.nodes[3]
+	c.follow(17, returning)
+	c.follow(70, server)
+	var given []uint32
+	// A process numbers its requests from a random start. One of the first's may still be on its way when it has ended.
+	firstID := returning.fetcher.nextID
+	refuse(busy, func(request message) bool {
+		if request.kind != askRefs {
+			return false
+		}
+		piece := uint32(must.Get(server.Store.Refs().Read(request.height, 1))[0].Height-1) / 8
+		withheld := piece == 7 && request.id-firstID < 1<<20
+		if !withheld {
+			given = append(given, piece)
+		}
+		return withheld
+	}, server)
+	c.reach(returning)
+	c.run(3 * stuckAfter)
+	returning.restart()
+	must.Succeed(t, c.catchUp(returning))
+	// Pieces 0 and 1 are the refs up to heights 8 and 16.
+	slices.Sort(given)
+	if !slices.Equal(given, []uint32{2, 3, 4, 5, 6, 7}) || server.asked[askState] != 1 {
+		t.Fatalf("pieces %v of the refs were sent, and the state %d times", given, server.asked[askState])
+	}
+}
+
+// The only relay that stayed sends the first to return every piece but one, and the second no refs at all.
+func TestRelaysInSnapshotSyncPassPiecesOn(t *testing.T) {
+	c := newCluster(t, 4, pruning)
+	server, first, second := c.nodes[0], c.nodes[2], c.nodes[3]
+	c.follow(70, server)
+	isOldest := func(request message) bool { return request.kind == askRefs && request.height == 0 }
+	refuse(busy, isOldest, server)
+	c.reach(first)
+	c.run(stuckAfter / 2)
+	refuse(busy, func(request message) bool { return request.kind == askRefs }, server)
+	c.reach(second)
+	c.run(stuckAfter / 3)
+	if staged := must.Get(second.files.List("data/pieces")); len(staged) != 8 || first.height() > 0 {
+		t.Fatalf("it has %d of the 9 pieces, with the first at height %d", len(staged), first.height())
+	}
+	refuse(busy, func(message) bool { return false }, server)
+	must.Succeed(t, c.catchUp(first, second))
+}
+
+func TestAStagedPieceThatIsDamagedIsFetchedAgain(t *testing.T) {
+	c := newCluster(t, 4, pruning)
+	returning := c.nodes[3]
+	c.follow(70, c.nodes[0])
+	c.reach(returning)
+	var staged []string
+	c.runUntil(time.Minute, func() bool {
+		staged = must.Get(returning.files.List("data/pieces"))
+		return len(staged) > 0
+	})
+	returning.memory().Damage("data/pieces/"+staged[0], 20)
+	must.Succeed(t, c.catchUp(returning))
+}
+
+func TestThoseWhoHaveCaughtUpServeTheRest(t *testing.T) {
+	c := newCluster(t, 20, pruning)
+	stayed, first, rest := c.nodes[:2], c.nodes[2:10], c.nodes[10:]
+	c.follow(58, first[4:]...)
+	c.follow(58, rest[4:]...)
+	c.follow(70, stayed...)
+	must.Succeed(t, c.catchUp(first...))
+	for _, n := range stayed {
+		n.stop()
+	}
+	must.Succeed(t, c.catchUp(rest...))
+}
+
+func TestTheSameSeedsGiveTheSameRun(t *testing.T) {
+	play := func() (trace string) {
+		c := newCluster(t, 12, archive)
+		c.follow(58, c.nodes[6:]...)
+		c.follow(70, c.nodes[:2]...)
+		must.Succeed(t, c.catchUp(c.nodes...))
+		c.run(5 * time.Second)
+		for _, n := range c.nodes {
+			trace += fmt.Sprintln(c.now, n.asked, n.sent, n.received, n.busy)
+		}
+		return trace
+	}
+	if first, second := play(), play(); first != second {
+		t.Fatalf("%s\n%s", first, second)
+	}
+}
+
+func TestBatchesThatAreHereAlreadyAreNotFetched(t *testing.T) {
+	c := newCluster(t, 4, keeping)
+	lagging := c.nodes[3]
+	c.extend(transfers(10))
+	c.follow(3, c.nodes[:3]...)
+	for at, final := range c.finals {
+		for i, digest := range final.Batches {
+			must.Succeed(t, lagging.Store.PutBatch(digest, c.batches[at][i]))
+		}
+	}
+	must.Succeed(t, c.catchUp(lagging))
+	if count := asked(askBatches, c.nodes); count > 0 {
+		t.Errorf("%d requests for batches", count)
+	}
+}
+
+func FuzzMessages(f *testing.F) {
+	certificate := &chain.Certificate{Statement: chain.Statement{Kind: chain.Seal}}
+	proof := &chain.Finality{Headers: make([]chain.Header, 2), Validation: certificate, Seal: certificate}
+	f.Add(message{kind: askState, id: 1, height: 8, index: 2}.encode())
+	f.Add(message{kind: answered, holdings: holdings{oldest: 1, newest: 300}, body: []byte("\x03one\x03two")}.encode())
+	f.Add(replica.Summary{}.Append(chain.FinalBlock{Block: &chain.Block{}, Finality: proof}.Append(nil)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if m, err := decodeMessage(data); err == nil && !bytes.Equal(m.encode(), data) {
+			t.Error("a message has two encodings")
+		}
+		if blocks, err := decodeBlocks(data); err == nil && !bytes.HasPrefix(data, blocks[0].Final.Append(nil)) {
+			t.Error("a block has two encodings")
+		}
+		if _, _, err := checkBatches(data, make([]chain.Hash, 2)); err == nil {
+			t.Error("batches that match no digest were taken")
+		}
+	})
+}

@@ -1,0 +1,154 @@
+package catchup
+
+import (
+	"encoding/binary"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+type kind byte
+
+// Each request gets one reply, with its id.
+const (
+	// askHoldings asks what the peer can serve. Its answer has only the holdings, which every other answer carries too.
+	// An archive marks it as patient, and gives the lowest height that it needs of that peer, if any: see archives.
+	askHoldings kind = iota + 1
+	// askBlocks is answered with up to count final blocks and their summaries, from height on.
+	askBlocks
+	// askBatches is answered with up to count of height's batches, unsigned, from index on. It leaves out those that
+	// the request marks as held.
+	askBatches
+	// askSignedBatches is askBatches with desks' signatures.
+	askSignedBatches
+	// askOutcomes is answered with part index of height's outcomes, as they are stored.
+	askOutcomes
+	// askManifest is answered with the manifest of a checkpoint at height or above.
+	askManifest
+	// askState is answered with piece index of the state in the checkpoint of height.
+	askState
+	// askRefs is answered with count entries of the ref log, from the one whose number is in height.
+	askRefs
+
+	answered
+	busy
+	unavailable
+)
+
+func (k kind) isRequest() bool { return k < answered }
+
+// isLarge reports whether the answer to this kind of request may be as large as fullAnswer.
+func (k kind) isLarge() bool { return k == askBatches || k == askSignedBatches || k.wantsPiece() }
+
+func (k kind) wantsPiece() bool { return k == askState || k == askRefs }
+
+const (
+	// maxBlocksPerAnswer bounds a listing of blocks. So many take about 50 ms to verify.
+	maxBlocksPerAnswer = 16
+	// fullAnswer is the size at which nothing more is added to an answer.
+	fullAnswer = 1 << 20
+)
+
+type message struct {
+	kind kind
+	id   uint64
+
+	// These fields are for requests. A patient request is for a repair, and is served after all others.
+	height       uint64
+	index, count uint32
+	patient      bool
+	// piece is the hash of the piece that askState or askRefs wants. A peer that is still fetching the same checkpoint
+	// finds the piece by that hash, among those that it has staged.
+	piece chain.Hash
+	// held has a bit for each of the block's batches that the sender of askBatches doesn't need.
+	held bitmap
+
+	// These fields are for answers.
+	holdings holdings
+	body     []byte
+}
+
+// holdings are what a peer says that it can serve. They are unproven, and only decide whom to ask.
+type holdings struct {
+	oldest, newest uint64    // the range of its final blocks
+	gap            store.Gap // the largest gap in that range, or zero
+	checkpoint     uint64    // the height of the checkpoint that it offers, or 0
+	staged         staging
+	// behind says that the peer is catching up itself, and so has no time to spare.
+	behind bool
+}
+
+type bitmap []byte
+
+func (b bitmap) has(index int) bool { return index/8 < len(b) && b[index/8]>>(index%8)&1 == 1 }
+
+func (b bitmap) with(index int) bitmap {
+	b = append(b, make(bitmap, max(0, index/8+1-len(b)))...)
+	b[index/8] |= 1 << (index % 8)
+	return b
+}
+
+func (m message) encode() []byte {
+	out := binary.BigEndian.AppendUint64(append(make([]byte, 0, 48+len(m.body)), byte(m.kind)), m.id)
+	switch {
+	case m.kind.isRequest():
+		out = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(out, m.height), m.index)
+		out = wire.AppendBool(binary.BigEndian.AppendUint32(out, m.count), m.patient)
+		if m.kind.wantsPiece() {
+			out = append(out, m.piece[:]...)
+		} else if m.kind == askBatches {
+			out = wire.AppendBytes(out, []byte(m.held))
+		}
+	case m.kind == answered:
+		for _, height := range []uint64{m.holdings.oldest, m.holdings.newest, m.holdings.gap.First, m.holdings.gap.Last, m.holdings.checkpoint} {
+			out = binary.AppendUvarint(out, height)
+		}
+		out = append(wire.AppendBool(m.holdings.staged.append(out), m.holdings.behind), m.body...)
+	}
+	return out
+}
+
+func decodeMessage(data []byte) (message, error) {
+	r := wire.NewReader(data)
+	m := message{kind: kind(r.Byte()), id: r.Uint64()}
+	switch {
+	case m.kind < askHoldings || m.kind > unavailable:
+		r.Fail("unknown kind of message")
+	case m.kind.isRequest():
+		m.height, m.index, m.count, m.patient = r.Uint64(), r.Uint32(), r.Uint32(), r.Bool()
+		if m.kind.wantsPiece() {
+			m.piece = chain.ReadHash(r)
+		} else if m.kind == askBatches {
+			m.held = r.Bytes(genesis.MaxBlockBatchesLimit / 8)
+		}
+	case m.kind == answered:
+		m.holdings = holdings{r.Uvarint(), r.Uvarint(), store.Gap{First: r.Uvarint(), Last: r.Uvarint()}, r.Uvarint(), readStaging(r), r.Bool()}
+		m.body = r.Take(r.Remaining())
+	}
+	return m, r.Finish()
+}
+
+// decodeBlocks returns blocks that have no contents yet.
+func decodeBlocks(data []byte) ([]replica.PastBlock, error) {
+	return decodeList(data, maxBlocksPerAnswer, func(r *wire.Reader) replica.PastBlock {
+		return replica.PastBlock{Final: chain.ReadFinalBlock(r), Summary: replica.ReadSummary(r)}
+	})
+}
+
+func decodeBatches(data []byte) ([][]byte, error) {
+	return decodeList(data, genesis.MaxBlockBatchesLimit, func(r *wire.Reader) []byte { return r.Bytes(mempool.MaxSize) })
+}
+
+// decodeList reads at least one element, up to the end of the data.
+func decodeList[Element any](data []byte, limit int, read func(*wire.Reader) Element) ([]Element, error) {
+	r := wire.NewReader(data)
+	list := []Element{read(r)}
+	for r.Remaining() > 0 && len(list) < limit {
+		list = append(list, read(r))
+	}
+	return list, r.Finish()
+}

@@ -1,0 +1,370 @@
+package catchup
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/machine/job"
+	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+// maxRepairs is how many heights are repaired at once. It is small because each repair ends in a sync of the disk, and
+// votes must not queue behind many of those.
+const maxRepairs = 4
+
+// Dozens of relays may have a history to repair just when the chain has no time to spare, and no vote waits for a
+// repair. So repairs fetch batches no faster than these rates, in bytes a second. The chain grows by half a megabyte a
+// second at 3,000 transfers.
+const (
+	// gapRate is for blocks that are missing, whose receipts desks must meanwhile get from other relays.
+	gapRate = 2 << 20
+	// signatureRate is for blocks that lack only desks' signatures.
+	signatureRate = 1 << 20
+	// On a crowded machine the rates are divided by its slowdown, up to this. Fetching, storing and indexing at the
+	// full rate is about half as much work as following the chain, and every relay that has returned does it.
+	maxRepairSlowdown = 16
+)
+
+var (
+	errOtherChain = errors.New("the block is not of this node's chain")
+	// errEitherFalse is for an answer that doesn't match a block which may itself be false. It shows no lie.
+	errEitherFalse = errors.New("the answer is not of a block that is itself in doubt")
+)
+
+// repairs fill in what the history lacks. They run only while the relay is caught up, since nothing waits for them.
+// They fetch the blocks that were damaged or skipped by a snapshot sync and, for an archive, desks' signatures.
+type repairs struct {
+	*Service
+	wakeAt time.Time
+	// passAt is the earliest time for the next pass over what is missing. scrubAt is the earliest time to start reading
+	// the whole history for damage again.
+	passAt, scrubAt time.Time
+	looking         bool
+	// failed is set if this pass has given up on a height.
+	failed bool
+	// paidAt is when everything that was fetched so far will have been paid for, at gapRate or signatureRate.
+	paidAt time.Time
+	// slowdown is what those rates are divided by.
+	slowdown float64
+
+	// lacking are the heights that the last look found to need a block or its signatures.
+	lacking []store.Gap
+	// stretches are what is left of this pass, in the order in which they are worked on.
+	stretches []*stretch
+	underWay  []*repair
+}
+
+// A repair is of one height.
+type repair struct {
+	height  uint64
+	stretch *stretch
+	// passed are the heights that were passed over to get to this one.
+	passed *stretch
+	// request is the repair's request that is under way, if any, and askedAt is when it was made.
+	request *request
+	askedAt time.Time
+
+	// onlySignatures is set if the store has the block, and lacks only desks' signatures.
+	onlySignatures bool
+	// signed says that the batches have desks' signatures, or must have.
+	signed bool
+	// replaces is set if the store has a block that its child disowns.
+	replaces bool
+	// inDoubt is set if the block, whether it is the store's or a peer's, may yet prove to be another chain's.
+	inDoubt bool
+	// fits reports whether a block is of this node's chain, as far as the store can tell yet.
+	fits func(chain.FinalBlock) bool
+
+	final    chain.FinalBlock
+	batches  [][]byte
+	outcomes replica.Assembly
+}
+
+func (r *repair) span() store.Gap { return store.Gap{First: r.height, Last: r.height} }
+
+func (r *repairs) advance(now time.Time) {
+	for _, each := range slices.Clone(r.underWay) {
+		if each.request != nil && now.Sub(each.askedAt) >= stuckAfter {
+			r.giveUp(now, each)
+		}
+	}
+	for r.session == nil && len(r.underWay) < maxRepairs && len(r.stretches) > 0 && r.paidAt.Before(now.Add(scrubInterval)) {
+		if s := r.stretches[0]; !s.isEmpty() {
+			r.beginNext(s)
+		} else if len(r.underWay) == 0 {
+			r.stretches = r.stretches[1:]
+		} else {
+			break
+		}
+	}
+	if now.Before(r.wakeAt) {
+		return
+	}
+	r.wakeAt = now.Add(scrubInterval)
+	if r.session == nil && !r.looking {
+		r.look(now)
+	}
+}
+
+// look reads a little more of the history for damage, and begins a pass of repairs if one is due.
+func (r *repairs) look(now time.Time) {
+	if r.passAt.IsZero() { // The first pass waits for peers to say what they hold.
+		r.passAt = now.Add(repairRest)
+	}
+	scrub, idle := !now.Before(r.scrubAt), len(r.stretches)+len(r.underWay) == 0
+	var scrubbed bool
+	var gaps, unsigned, backedUp []store.Gap
+	r.looking = true
+	r.start(job.Repair, 0, func() (err error) {
+		if scrub {
+			scrubbed, err = r.Store.Scrub()
+		}
+		if err != nil {
+			r.Logger.Error("can't read the history", "error", err)
+		}
+		gaps, unsigned, backedUp = r.Store.Gaps(), r.Store.Unsigned(), heldBy(r.Backup)
+		return r.Store.SaveGaps()
+	}, func(now time.Time) {
+		r.looking, r.lacking = false, slices.Concat(gaps, unsigned)
+		if scrubbed {
+			r.scrubAt = now.Add(scrubRest)
+		}
+		if idle && !now.Before(r.passAt) {
+			r.plan(gaps, unsigned, backedUp)
+			r.widenSearch(r.failed && len(r.stretches) > 0)
+			r.failed = false
+		}
+	})
+}
+
+// plan lists the stretches of a pass. What relays have goes first, since they may prune it. What the backup has comes
+// next, in stretches of its own, since the search of the rest passes over most heights. Its blocks are taken as they
+// are, since each that lacked signatures would otherwise wait for peers that have not even claimed it.
+func (r *repairs) plan(gaps, unsigned, backedUp []store.Gap) {
+	claimedGaps, otherGaps := r.fetcher.divide(gaps)
+	claimedUnsigned, otherUnsigned := r.fetcher.divide(unsigned)
+	r.addStretches(claimedGaps, claimedUnsigned)
+	for _, part := range overlap(gaps, backedUp) {
+		r.stretches = append(r.stretches, &stretch{Gap: part})
+	}
+	r.addStretches(nil, overlap(unsigned, backedUp))
+	r.addStretches(otherGaps, otherUnsigned)
+}
+
+// addStretches puts missing blocks before missing signatures. An archive takes a block without its signatures only after
+// it has failed to get the block with them.
+func (r *repairs) addStretches(gaps, unsigned []store.Gap) {
+	for _, part := range gaps {
+		if r.Archive {
+			r.stretches = append(r.stretches, &stretch{Gap: part, signed: true})
+		}
+		r.stretches = append(r.stretches, &stretch{Gap: part})
+	}
+	for _, part := range unsigned {
+		r.stretches = append(r.stretches, &stretch{Gap: part, signed: true})
+	}
+}
+
+// hurry has an archive fetch the signatures of the blocks that it has just replayed. The pass that is under way may last
+// longer than relays keep them.
+func (r *repairs) hurry(replayed store.Gap) {
+	if r.Archive && len(r.stretches) > 0 {
+		r.stretches = slices.Insert(r.stretches, 0, &stretch{Gap: replayed, signed: true})
+	}
+}
+
+func (r *repairs) widenSearch(lacking bool) {
+	if r.Lacking != nil {
+		r.fetcher.invite(r.Lacking(lacking))
+	}
+}
+
+func (r *repairs) beginNext(s *stretch) {
+	next := &repair{stretch: s, signed: s.signed}
+	next.height, next.passed = s.take()
+	r.underWay = append(r.underWay, next)
+	var needed bool
+	network := r.Network
+	r.start(job.Repair, answerCost, func() error {
+		if needed = r.inspect(next); needed && r.Backup != nil {
+			if err := next.takeFrom(r.Backup, network); err != nil {
+				r.Logger.Debug("the backup can't give a block", "height", next.height, "error", err)
+			}
+		}
+		return r.Store.Err()
+	}, func(now time.Time) {
+		if needed {
+			r.proceed(now, next)
+		} else {
+			r.goBack(next)
+			r.finish(next)
+		}
+	})
+}
+
+// inspect reports whether a height still needs repair. If the block lacks only signatures, inspect copies its header
+// and outcomes from the store, so that only the batches are fetched.
+func (r *repairs) inspect(each *repair) (needed bool) {
+	each.inDoubt = r.Store.MayReplace(each.height) // Asked first, since a false block may be replaced just after it is read.
+	if err := r.Store.Check(each.height); err != nil || !each.signed {
+		each.replaces = errors.Is(err, store.ErrDisowned)
+		return store.IsGap(err) && r.pin(each)
+	}
+	if _, err := r.Replica.SignedBatches(each.height); !errors.Is(err, replica.ErrUnsigned) {
+		r.Store.MarkSigned(each.span())
+		return false
+	}
+	if each.inDoubt && r.isBelowDisowned(each.height) {
+		return false // It is probably false too, and replacing it must not wait for signatures that no peer has.
+	}
+	final, blockErr := r.Store.Block(each.height)
+	outcomes, outcomesErr := r.Store.Outcomes(each.height)
+	if blockErr == nil && outcomesErr == nil {
+		each.final, each.outcomes.Record, each.onlySignatures = final, outcomes, true
+	}
+	return r.pin(each)
+}
+
+// isBelowDisowned reports whether the first gap above a height begins with a block that its child disowns.
+func (r *repairs) isBelowDisowned(height uint64) bool {
+	gaps := r.Store.Gaps()
+	above := slices.IndexFunc(gaps, func(gap store.Gap) bool { return gap.First > height })
+	return above >= 0 && errors.Is(r.Store.Check(gaps[above].First), store.ErrDisowned)
+}
+
+// pin works out which block a repair may take. It returns false if the repair must wait: a block is replaced only on the word
+// of a child that is certain, or else one forged block could undo all the repairs below it.
+func (r *repairs) pin(each *repair) bool {
+	if own, err := r.Store.Block(each.height); err == nil && !each.replaces {
+		each.fits = func(final chain.FinalBlock) bool {
+			return final.Header == own.Header && final.Finality.Results() == own.Finality.Results()
+		}
+	} else if child, certain := r.Store.CertainChild(each.height); certain {
+		each.fits, each.inDoubt = func(final chain.FinalBlock) bool { return store.IsParent(final, child) }, false
+	} else if !each.replaces {
+		each.fits = func(chain.FinalBlock) bool { return true }
+	}
+	return each.fits != nil
+}
+
+// proceed asks for the next part that a repair lacks: the header, the batches or the outcomes. If it lacks nothing,
+// proceed stores the block.
+func (r *repairs) proceed(now time.Time, each *repair) {
+	switch {
+	case each.final.Block == nil:
+		r.ask(now, each, message{kind: askBlocks, count: 1}, func(body []byte) (func(), error) {
+			listed, err := checkBlocks(r.Network, body, each.height, 1)
+			if err == nil && !each.fits(listed[0].Final) {
+				err = errOtherChain
+			}
+			return func() { each.final = listed[0].Final }, err
+		})
+	case len(each.batches) < len(each.final.Batches):
+		r.askForBatches(now, each)
+	case each.outcomes.Record == nil:
+		final, held := each.final, each.outcomes
+		r.ask(now, each, message{kind: askOutcomes, index: uint32(held.Next())}, func(body []byte) (func(), error) {
+			more, err := held.With(final, body)
+			return func() { each.outcomes = more }, err
+		})
+	default:
+		each.request = nil
+		r.goBack(each)
+		r.charge(now, each)
+		r.start(job.Repair, answerCost, func() error { return r.keep(each) }, func(time.Time) {
+			if below := each.height - 1; each.replaces && below > 0 { // Its parent is probably false too.
+				r.stretches = slices.Insert(r.stretches, 0, &stretch{Gap: store.Gap{First: below, Last: below}, signed: each.stretch.signed})
+			}
+			r.finish(each)
+		})
+	}
+}
+
+// goBack is called for a height that could be had. Its neighbours probably can too, so it stops the skipping, and turns to
+// the heights that were passed over.
+func (r *repairs) goBack(each *repair) {
+	each.stretch.skip = 0
+	if !each.passed.isEmpty() {
+		r.stretches = slices.Insert(r.stretches, 0, each.passed)
+	}
+}
+
+func (r *repairs) charge(now time.Time, each *repair) {
+	rate := float64(gapRate)
+	if each.onlySignatures {
+		rate = signatureRate
+	}
+	r.paidAt = timer.Later(r.paidAt, now)
+	for _, batch := range append([][]byte{each.final.Append(nil)}, each.batches...) {
+		r.paidAt = r.paidAt.Add(time.Duration(float64(len(batch)) * r.slowdown * float64(time.Second) / rate))
+	}
+}
+
+func (r *repairs) askForBatches(now time.Time, each *repair) {
+	digests, signed := each.final.Batches[len(each.batches):], each.signed
+	query := message{kind: askBatches, index: uint32(len(each.batches)), count: uint32(len(digests))}
+	if signed {
+		query.kind = askSignedBatches
+	}
+	r.ask(now, each, query, func(body []byte) (func(), error) {
+		// A batch's digest covers the hash of its signatures, and decoding checks them against that.
+		encoded, batches, err := checkBatches(body, digests)
+		if signed && slices.ContainsFunc(batches, func(batch *mempool.Batch) bool { return batch.Signed() == nil }) {
+			err = errors.New("it left out the signatures")
+		}
+		return func() { each.batches = append(each.batches, encoded...) }, err
+	})
+}
+
+func (r *repairs) ask(now time.Time, each *repair, query message, check func(body []byte) (accept func(), err error)) {
+	query.height, query.patient = each.height, true
+	each.askedAt, each.request = now, r.fetcher.add(&request{
+		query: query, rank: math.MaxUint64, servedBy: holdsBlock(each.height), cost: proofCost,
+		check: func(body []byte) (func(time.Time), error) {
+			accept, err := check(body)
+			if err != nil && each.inDoubt && query.kind != askBlocks {
+				err = errEitherFalse
+			}
+			return func(now time.Time) {
+				accept()
+				r.proceed(now, each)
+			}, err
+		},
+	})
+}
+
+func (r *repairs) keep(each *repair) error {
+	if r.Archive && !each.signed {
+		if err := r.Store.MarkUnsigned(each.span()); err != nil {
+			return err
+		}
+	}
+	if err := r.Store.Repair(each.final, each.batches, each.outcomes.Record); err != nil {
+		return err
+	}
+	if each.signed {
+		r.Store.MarkSigned(each.span())
+	}
+	r.Logger.Debug("repaired a block", "height", each.height, "signed", each.signed)
+	return nil
+}
+
+func (r *repairs) giveUp(now time.Time, each *repair) {
+	if each.stretch.skip == 0 {
+		r.Logger.Warn("no peer delivers a block that the history lacks", "height", each.height, "with_signatures", each.signed)
+		r.widenSearch(true)
+	}
+	r.fetcher.withdraw(each.request)
+	each.stretch.skip, r.passAt, r.failed = min(2*each.stretch.skip+1, store.EndOfTime), now.Add(repairRest), true
+	r.finish(each)
+}
+
+func (r *repairs) finish(each *repair) {
+	r.underWay = slices.DeleteFunc(r.underWay, func(other *repair) bool { return other == each })
+}

@@ -1,0 +1,230 @@
+package ledgernode
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/link"
+	"github.com/tidewater-clearing/tidewater/internal/machine/job"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+)
+
+// What the ledger's work takes of a processor, for the simulator.
+const (
+	blockCost       = 500 * time.Microsecond
+	instructionCost = 3 * time.Microsecond
+)
+
+// The executor moves the ledger along behind consensus. It executes each block of the branch as soon as it has the
+// contents, since the next height can't be voted on until enough ledger nodes have the results. It finalizes blocks as
+// they are proven final. It has one job at a time.
+type executor struct {
+	// branch is the chain of blocks from just above a final block up to the tip. It may end with one more block that is
+	// not ratified yet: see follower.favourite.
+	branch []hashedBlock
+	// ratified counts the branch's blocks that are ratified, and checked those of them that checkBranch
+	// has seen.
+	ratified, checked int
+	// executions has the newest final block, and those above it that were executed on any fork.
+	executions map[chain.Hash]*execution
+	// finals are the blocks that are proven final, and wait for a job to write them to disk.
+	finals []finalization
+	busy   bool
+	// starved is set while the next block's contents are missing.
+	starved bool
+	// heldUntil is when to execute a closing block that is being held back, or zero if none is.
+	heldUntil time.Time
+	// executed is the height of the highest block that has been executed.
+	executed uint64
+}
+
+// A hashedBlock is a block of the branch, with its hash worked out once.
+type hashedBlock struct {
+	*chain.Block
+	hash chain.Hash
+}
+
+type execution struct {
+	block   *chain.Block
+	batches []*mempool.Batch
+	results chain.Results
+	// longCycleNext says that executing this block's closing block may take a while. If so, holdsBack sets holdEnds,
+	// and the closing block waits until then at most.
+	longCycleNext bool
+	holdEnds      time.Time
+	// change is the change of epoch whose hash is in the results, if any.
+	change *epoch.Change
+}
+
+type finalization struct {
+	Final
+	batches []*mempool.Batch
+	// proven is the block as TakeProven got it, on an observer. It is nil on any other node.
+	proven *Proven
+}
+
+// takeBranch replaces the branch with the given ratified blocks, followed by the favourite if that is a child of the
+// tip.
+func (n *Node) takeBranch(now time.Time, ratified []*chain.Block, favourite *chain.Block) {
+	n.branch, n.ratified, n.checked, n.starved = n.branch[:0], len(ratified), 0, false
+	for _, block := range ratified {
+		n.branch = append(n.branch, hashedBlock{block, block.Hash()})
+	}
+	if favourite != nil && favourite.Parent == n.forest.TipHash() {
+		n.branch = append(n.branch, hashedBlock{favourite, favourite.Hash()})
+	}
+	n.pool.Ratified(now, ratified)
+}
+
+// startNextJob starts the executor's next job, unless one is running. Finalizing goes before executing, because desks
+// are waiting for their receipts.
+func (n *Node) startNextJob(now time.Time) {
+	n.heldUntil = time.Time{}
+	switch {
+	case n.busy:
+	case len(n.finals) > 0:
+		n.startFinalizing()
+	case !n.starved:
+		if next := slices.IndexFunc(n.branch, n.isExecutable); next >= 0 && !n.holdsBack(now, n.branch[next]) {
+			n.startExecuting(now, n.branch[next])
+		}
+	}
+}
+
+// holdsBack reports whether to put off executing a closing block, so that a long cycle of open trades in it doesn't
+// delay receipts.
+//
+// The closing block's seal makes its parent final, and that needs none of the closing block's own results. But the
+// executor does one job at a time, so if it began the cycle, finalizing the parent would wait behind it. So the closing
+// block waits until its parent is final. It waits for at most an iteration's timeout: if no seal has come by then, the
+// next height will soon need its results.
+func (n *Node) holdsBack(now time.Time, block hashedBlock) bool {
+	parent := n.executions[block.Parent]
+	if !parent.longCycleNext || !chain.IsClosing(block.Height) || parent.block.Height <= n.final.Height {
+		return false
+	}
+	if parent.holdEnds.IsZero() {
+		parent.holdEnds = now.Add(n.electorate().Parameters.IterationTimeout.Duration())
+	}
+	if now.Before(parent.holdEnds) {
+		n.heldUntil = parent.holdEnds
+	}
+	return !n.heldUntil.IsZero()
+}
+
+func (n *Node) isExecutable(block hashedBlock) bool {
+	return n.executions[block.hash] == nil && n.executions[block.Parent] != nil
+}
+
+func (n *Node) startExecuting(since time.Time, block hashedBlock) {
+	n.starved = n.pool.Holds(block.Block) != chain.Held
+	if n.starved {
+		return
+	}
+	done, cost := &execution{block: block.Block}, blockCost
+	for _, digest := range block.Batches {
+		batch := n.pool.Get(digest)
+		done.batches = append(done.batches, batch)
+		cost += instructionCost * time.Duration(len(batch.Bodies))
+	}
+	var err error
+	n.startJob(cost, func() error {
+		done.results, err = n.replica.Execute(done.block, done.batches)
+		if errors.Is(err, replica.ErrUnknownParent) {
+			return nil
+		}
+		done.change, done.longCycleNext = n.replica.ChangeAfter(block.hash), n.replica.IsLongCycleDue()
+		return err
+	}, func(now time.Time) {
+		if err != nil {
+			delete(n.executions, block.Parent) // Catching up has left that fork behind.
+			return
+		}
+		n.executions[block.hash], n.executed, n.movedAt = done, max(n.executed, block.Height), now
+		n.reportExecuted(block.hash)
+		n.config.Listener.Executed(now.Sub(since))
+		n.pool.Executed(done.batches, now.Sub(since))
+	})
+}
+
+func (n *Node) startFinalizing() {
+	finals := n.finals
+	n.finals = nil
+	n.startJob(blockCost*time.Duration(len(finals)), func() (err error) {
+		finals, err = finalize(n.replica, finals)
+		return err
+	}, func(now time.Time) {
+		for _, final := range finals {
+			if final.proven != nil {
+				n.appliedProven(now, final)
+				continue
+			}
+			final.LongestWait, final.MeanWait = n.pool.Ages(now, final.Batches)
+			n.applied(now, final.Final)
+		}
+	})
+}
+
+// finalize makes blocks final in the replica, and runs off the loop. It skips any that catching up has made final
+// already, and returns the others.
+func finalize(ledger *replica.Replica, finals []finalization) ([]finalization, error) {
+	height := ledger.Final().Height
+	finals = slices.DeleteFunc(finals, func(final finalization) bool { return final.Height <= height })
+	var blocks []chain.FinalBlock
+	for _, final := range finals {
+		// Usually the block has been executed, and this does nothing. But an observer executes each block only here,
+		// and on a relay a snapshot sync may have undone the execution.
+		if _, err := ledger.Execute(final.Block, final.batches); err != nil {
+			return nil, err
+		}
+		blocks = append(blocks, final.FinalBlock)
+	}
+	if err := ledger.Finalize(blocks...); err != nil {
+		return nil, err
+	}
+	for index, final := range finals {
+		// An error can be ignored, since only the console and the metrics show the tally.
+		if outcomes, err := ledger.Outcomes(final.Height); err == nil {
+			finals[index].Outcomes = outcomes.Tally()
+		}
+	}
+	return finals, nil
+}
+
+func (n *Node) startJob(cost time.Duration, work func() error, done func(now time.Time)) {
+	n.busy = true
+	jobs{n}.Start(job.Job{Lane: job.Ledger, Cost: cost, Work: work, Done: func(now time.Time) {
+		n.busy = false
+		done(now)
+		n.replica.StartUpkeep(jobs{n})
+	}})
+}
+
+// applied takes a block that is final on disk, whether consensus or catching up brought it.
+func (n *Node) applied(now time.Time, final Final) {
+	if final.Height > n.final.Height+1 {
+		clear(n.executions) // The replica has started afresh from a checkpoint.
+	}
+	maps.DeleteFunc(n.executions, func(_ chain.Hash, old *execution) bool { return old.block.Height <= final.Height })
+	n.movedAt, n.starved = now, false
+	n.setFinal(final.FinalBlock, final.Finality.Results())
+	n.pool.Final(now, final.Block)
+	n.report(link.Progress{Final: final.FinalBlock, Isolated: n.isIsolated(), Repairing: n.mayLackHistory()})
+	n.reportExecuted(final.Hash())
+	n.publish()
+	final.Present = n.rollCall.Present
+	n.config.Listener.Finalized(final)
+}
+
+func (n *Node) setFinal(final chain.FinalBlock, results chain.Results) {
+	done := &execution{block: final.Block, results: results}
+	if succession := n.replica.Succession(); succession.Change != nil && succession.ChangeHash() == results.Change {
+		done.change = succession.Change
+	}
+	n.final, n.executions[final.Hash()], n.executed = final, done, max(n.executed, final.Height)
+}

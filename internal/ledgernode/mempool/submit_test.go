@@ -1,0 +1,89 @@
+package mempool
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+// makeUpWith makes an instruction, and lets a test change it.
+func (w *world) makeUpWith(change func(*instruction.Instruction)) *transfer {
+	made := w.makeUp(1, sound)
+	in := must.Get(instruction.Decode(made.encoded))
+	change(&in)
+	made.encoded = in.Encode()
+	return made
+}
+
+func TestWhatIsTooLateByTheClockIsBatchedOnlyOnceTheChainAgrees(t *testing.T) {
+	deadline, tomorrow := epoch.Add(5*second).UnixMilli(), epoch.Add(24*time.Hour).UnixMilli()
+	for name, change := range map[string]func(*instruction.Instruction){
+		"an expiry": func(in *instruction.Instruction) { in.Expiry = deadline },
+		"a give up": func(in *instruction.Instruction) {
+			in.Expiry, in.Schedule = tomorrow, instruction.Schedule{Wait: true, GiveUp: deadline}
+		},
+	} {
+		w := newStalledWorld(t, 3)
+		n := w.relays[0]
+		w.run(10 * second)
+		late, timely := w.makeUpWith(change), w.makeUpWith(func(in *instruction.Instruction) { in.Expiry = tomorrow })
+		n.submit(late)
+		n.submit(timely)
+		for height, dated := range []int64{deadline - 1, deadline, deadline + 1} {
+			block := w.blockOf(uint64(height + 1))
+			block.Time = uint64(dated)
+			n.do(func() { n.finalize(block) })
+			if w.run(second); w.relays[1].holds(late) != (dated > deadline) || !w.relays[1].holds(timely) {
+				t.Errorf("with the chain %d ms past %s, it is batched: %t", dated-deadline, name, w.relays[1].holds(late))
+			}
+		}
+	}
+}
+
+// The first relay's clock may be fast.
+func TestWhatOneRelayHoldsBackIsReplicatedOnceAnotherBatchesIt(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	w.run(10 * second)
+	late := w.makeUpWith(func(in *instruction.Instruction) { in.Expiry = epoch.Add(5 * second).UnixMilli() })
+	w.relays[0].submit(late)
+	if w.run(second); !late.replicated.IsZero() {
+		t.Fatal("the desk is told that other relays have it, and so won't turn to one")
+	}
+	payload, _ := w.batchOf(w.relays[1], late)
+	w.relays[1].sendTo(payload, w.relays...)
+	w.until(second, "the desk is told", func() bool { return !late.replicated.IsZero() })
+}
+
+func TestARelayJudgesADeadlineByItsCorrectedClock(t *testing.T) {
+	for _, slowBy := range []time.Duration{-time.Minute, time.Minute} {
+		w := newStalledWorld(t, 3)
+		w.run(2 * time.Minute)
+		w.everywhere(func(n *node) {
+			block := w.blockOf(1)
+			block.Time = uint64(epoch.UnixMilli())
+			n.finalize(block)
+		})
+		w.relays[0].slowBy = slowBy
+		sent := w.makeUpWith(func(in *instruction.Instruction) { in.Expiry = w.now.Add(slowBy / 2).UnixMilli() })
+		w.relays[0].submit(sent)
+		if w.run(second); w.relays[1].holds(sent) != (slowBy < 0) {
+			t.Errorf("with a clock that is slow by %v, it is batched: %t", slowBy, w.relays[1].holds(sent))
+		}
+	}
+}
+
+func TestASlowClockThatIsCorrectedBlamesNoBlockForLeavingOutANewBatch(t *testing.T) {
+	w := newStalledWorld(t, 3)
+	n, block := w.relays[0], w.blockOf(1)
+	n.slowBy, block.Time = time.Hour, uint64(w.now.Add(time.Hour).UnixMilli())
+	payload, digest := w.batchOf(w.relays[1], w.makeUp(1, sound))
+	w.relays[1].sendTo(payload, n)
+	w.run(second)
+	n.do(func() { n.pool.Ratified(w.now, []*chain.Block{block}) })
+	if passes := n.pool.held.byDigest[digest].passes; passes != 0 {
+		t.Errorf("a block from before the batch came counts as %d passes", passes)
+	}
+}

@@ -1,0 +1,270 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+)
+
+// maxOpeningIntervals is how many checkpoint intervals a node may be behind its own store in the usual course of things.
+const maxOpeningIntervals = maxUnsavedIntervals + 2
+
+// base is a final state that a replica can go on from.
+type base struct {
+	final      chain.FinalBlock
+	results    chain.Results
+	ledger     *ledger.Ledger
+	commitment commitment
+	// imported is set for a checkpoint that was fetched from other validators.
+	imported bool
+}
+
+// Config is what a replica is made from.
+type Config struct {
+	Store   *store.Store
+	Network *chain.Network
+	// Opening is the opening positions. Only Open reads it. If it is nil, the replica has no ledger to start from until
+	// it has imported a checkpoint: see IsBlank.
+	Opening *io.SectionReader
+	Seed    [32]byte
+	// Versions are the protocol versions that the replica supports. Nil means those of Released.
+	Versions Versions
+	// Limits, if not zero, replace the ledger's standard limits, which are too large for any test to reach.
+	Limits ledger.Limits
+	// Mistakes are nil in a sound build.
+	Mistakes Mistakes
+	// ReplayAll makes Open replay every stored block, however many. It is for a node that can't skip to a checkpoint.
+	ReplayAll bool
+	// NewVerifier, if not nil, stands in for instruction.NewVerifier.
+	NewVerifier func(instruction.KeySource) Verifier
+}
+
+// A Verifier checks desks' signatures. *instruction.Verifier is the real one, and explains the methods.
+type Verifier interface {
+	VerifyPacked(all ...*instruction.Packed) error
+	VerifyEach(encoded [][]byte) []error
+}
+
+// Open starts from the newest sound checkpoint, or else from the opening
+// positions, and replays the final blocks after it as far as they can be read.
+// So after damage it may come up lower than it stopped, and the node must catch
+// up before it answers. It leaves a long replay to catching up too, which can skip to
+// a peer's checkpoint: the node answers nothing until Open has returned. If sound data can't be used, Open fails and deletes nothing.
+func Open(config Config) (*Replica, error) {
+	r := &Replica{store: config.Store, network: config.Network, limits: config.Limits, mistakes: config.Mistakes, withoutOpening: config.Opening == nil}
+	r.saveTurn, r.versions = rand.New(rand.NewChaCha8(config.Seed)).Float64(), config.Versions
+	if r.versions == nil {
+		r.versions = Released()
+	}
+	r.store.CheckOutcomesWith(CheckOutcomes)
+	r.store.TellUnsignedWith(isUnsigned)
+	r.preview.Store(&Preview{Replaced: make(chan struct{})})
+	r.offers.byHeight = map[uint64]*offer{}
+	r.verifier = instruction.NewVerifier(r.network.ID, r.Key)
+	if config.NewVerifier != nil {
+		r.verifier = config.NewVerifier(r.Key)
+	}
+	if err := r.open(config.Opening, config.ReplayAll); err != nil {
+		return nil, fmt.Errorf("opening the ledger: %w", err)
+	}
+	return r, nil
+}
+
+func (r *Replica) open(opening *io.SectionReader, replayAll bool) error {
+	checkpoints := r.store.Checkpoints()
+	start, err := r.newestBase(opening)
+	if err != nil {
+		return err
+	}
+	r.store.Refs().Seek(start.commitment.refs.end())
+	if err := errors.Join(r.adopt(start), r.resumeArchiving()); err != nil {
+		return err
+	}
+	if !replayAll && r.store.Height() > start.replayLimit(checkpoints) {
+		return nil
+	}
+	for more := true; more && err == nil; {
+		_, more, err = r.ReplayStored()
+	}
+	return err
+}
+
+// replayLimit returns the highest height that Open replays up to, given the checkpoints that were on disk. If none of them
+// had to be passed over the disk may be sound, and the node must come up where it stopped. That can be much further on,
+// if the machine was too busy to save checkpoints, or a long run of unsealed blocks became final at once.
+func (b *base) replayLimit(checkpoints []uint64) uint64 {
+	limit := b.final.Height + maxOpeningIntervals*uint64(b.ledger.Membership().Succession().Epoch.Parameters.CheckpointInterval)
+	if len(checkpoints) == 0 || slices.Max(checkpoints) == b.final.Height {
+		limit += maxSpeculativeBlocks
+	}
+	return limit
+}
+
+// ReplayStored replays the next final block from the store, and returns it. It reports false if the store can't give that.
+func (r *Replica) ReplayStored() (final chain.FinalBlock, replayed bool, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	height := r.Final().Height + 1
+	if r.IsBlank() || height > r.store.Height() {
+		return final, false, nil
+	}
+	block, err := r.readPastBlock(height)
+	if store.IsGap(err) || errors.Is(err, store.ErrPruned) {
+		return final, false, nil
+	} else if err != nil {
+		return final, false, err
+	}
+	return block.Final, true, r.replay([]PastBlock{block}, stored)
+}
+
+func (r *Replica) readPastBlock(height uint64) (PastBlock, error) {
+	listing, encoded, err := r.readBlock(height)
+	if err != nil {
+		return PastBlock{}, err
+	}
+	block := pastBlockOf(listing)
+	block.Contents, err = decodeBatches(encoded)
+	return block, err
+}
+
+func (r *Replica) readBlock(height uint64) (store.Listing, [][]byte, error) {
+	listing, err := r.store.Listing(height)
+	if err != nil {
+		return listing, nil, err
+	}
+	batches, err := listing.Batches(0, len(listing.Final.Batches))
+	return listing, batches, err
+}
+
+func (r *Replica) newestBase(opening *io.SectionReader) (*base, error) {
+	for _, height := range slices.Backward(r.store.Checkpoints()) {
+		start, err := r.loadCheckpoint(height)
+		switch {
+		case errors.Is(err, store.ErrCorrupt):
+			if err := r.discardIfCorrupt(height, err); err != nil {
+				return nil, err
+			}
+		case err != nil:
+			return nil, fmt.Errorf("checkpoint %d can't be loaded, and has been left as it is: %w", height, err)
+		default:
+			if usable, err := r.hasRefsOf(start); usable || err != nil {
+				return start, err
+			}
+		}
+		// This checkpoint needs entries of the ref log that are lost. Its file is kept, since the log may be rebuilt.
+	}
+	return r.loadOpening(opening)
+}
+
+// IsBlank reports whether the replica has had no state to start from. It can't execute any block.
+func (r *Replica) IsBlank() bool { return r.withoutOpening && r.Final().Height == 0 }
+
+// hasRefsOf reports whether the ref index holds all the entries that a checkpoint needs. If a crash cut the
+// checkpoint's import short and the fetched pieces are still on disk, it first finishes importing the entries.
+func (r *Replica) hasRefsOf(start *base) (bool, error) {
+	log, index := &start.commitment.refs, r.store.Refs()
+	if start.imported && !index.Holds(log.first, log.end()) && log.checkPieces(0, r.store.StagedPiece) == nil {
+		if err := r.importRefs(log, log.first, r.store.StagedPiece); err != nil {
+			return false, err
+		}
+	}
+	return index.Holds(log.first, log.end()), nil
+}
+
+func (r *Replica) loadOpening(opening *io.SectionReader) (*base, error) {
+	file := *r.network.Genesis
+	if opening == nil {
+		var nothing bytes.Buffer
+		file.Opening, _ = ledger.WriteOpening(&nothing, nil) // A buffer takes everything.
+		opening = io.NewSectionReader(bytes.NewReader(nothing.Bytes()), 0, int64(nothing.Len()))
+	}
+	opened, err := ledger.Open(&file, io.NewSectionReader(opening, 0, opening.Size()), opening.Size())
+	if err != nil {
+		return nil, err
+	}
+	hash := r.network.Genesis.Opening
+	return &base{r.network.Origin, chain.Results{State: hash}, opened, commitment{Summary: Summary{running: hash}}, false}, nil
+}
+
+func (r *Replica) loadCheckpoint(height uint64) (*base, error) {
+	file, err := openCheckpoint(r.store, height)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	// The file's checksums don't show whether it is from another chain's data directory, so we verify its block. That
+	// can't be done if handovers have been lost, and then we rely on the chain id in the checkpoint's state.
+	if err := file.final.Verify(r.network); err != nil && !errors.Is(err, chain.ErrUnknownElectorate) {
+		return nil, fmt.Errorf("checkpoint %d is not of this chain: %w", height, err)
+	}
+	start, err := r.readState(file.final, file.state, file.state.Size())
+	if err != nil {
+		return nil, err
+	}
+	within := start.ledger.Membership().Succession().Epoch
+	if within.Chain != r.network.ID {
+		return nil, fmt.Errorf("checkpoint %d is not of this chain", height)
+	}
+	start.imported = file.imported
+	return start, r.versions.Check(within.Version)
+}
+
+// readState reads a checkpoint's state, of at most size bytes.
+func (r *Replica) readState(final chain.FinalBlock, state io.Reader, size int64) (*base, error) {
+	hasher := newPieceHasher()
+	state = io.TeeReader(state, hasher)
+	c, err := readSection(state, size, readCommitment)
+	if err != nil {
+		return nil, err
+	}
+	if c.state() != final.Finality.Results().State {
+		return nil, fmt.Errorf("checkpoint %d is not of its block", final.Height)
+	}
+	restored, contents, err := ledger.Restore(r.network.Genesis, final.Height, state, size)
+	if err != nil {
+		return nil, err
+	}
+	c.next = &checkpoint{height: final.Height, name: new(c.nameOf(&final.Header, hasher.pieces(), contents))}
+	return &base{final, final.Finality.Results(), restored, c, false}, nil
+}
+
+// levelStore raises the store's height to that of a checkpoint, if the checkpoint is ahead. An imported checkpoint is
+// meant to skip the blocks before it, so the store skips them, even if a crash came between the import and now. A
+// checkpoint that we made ourselves shows that we once had those blocks, so the store marks them as a gap to be
+// repaired.
+func (r *Replica) levelStore(start *base) error {
+	switch height := start.final.Height; {
+	case r.store.Height() >= height:
+		return nil
+	case start.imported:
+		return r.store.SkipTo(height)
+	default:
+		return r.store.LeaveGapTo(height)
+	}
+}
+
+// adopt makes start the final state.
+func (r *Replica) adopt(start *base) error {
+	if err := r.levelStore(start); err != nil {
+		return err
+	}
+	r.limits, r.scheduled = cmp.Or(r.limits, start.ledger.Limits), start.final.Height
+	start.ledger.Limits = r.limits
+	if history := epoch.HistoryOf(r.network); history != nil {
+		start.ledger.Scheme = history.Scheme()
+	}
+	e := &execution{block: start.final.Block, hash: start.final.Hash(), results: start.results, commitment: start.commitment}
+	r.ledger, r.applied, r.executed = start.ledger, []*execution{e}, map[chain.Hash]*execution{e.hash: e}
+	r.publish(start.final, e)
+	return nil
+}

@@ -1,0 +1,262 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
+)
+
+// archivedBlocks is how many older blocks' outcomes are kept once read.
+const archivedBlocks = 4
+
+// groupSize is a power of two, so that each group of leaves is a subtree.
+const groupSize = 64
+
+// Excerpt is some leaves of one final block, with all that their receipts need.
+// It is shared, and must not be changed.
+type Excerpt struct {
+	Final  chain.FinalBlock
+	count  int
+	seed   saltSeed
+	groups []group      // empty where no leaf was asked for
+	crown  *merkle.Tree // over the groups' roots
+}
+
+type group struct {
+	leaves []ledger.Leaf
+	tree   *merkle.Tree
+}
+
+// Outcomes is an Excerpt that has every leaf of its block.
+type Outcomes struct {
+	Excerpt
+
+	indexing sync.Once
+	byMember map[uint64][]int
+}
+
+func newOutcomes(leaves []ledger.Leaf, seed saltSeed) *Outcomes {
+	o := &Outcomes{Excerpt: Excerpt{count: len(leaves), seed: seed}}
+	var roots []merkle.Hash
+	for some := range slices.Chunk(leaves, groupSize) {
+		g := o.newGroup(len(o.groups), some)
+		o.groups, roots = append(o.groups, g), append(roots, g.tree.Root())
+	}
+	o.crown = merkle.NewTree(roots)
+	return o
+}
+
+func (e *Excerpt) newGroup(at int, leaves []ledger.Leaf) group {
+	hashes := make([]merkle.Hash, len(leaves))
+	contents := make([]byte, 0, 256)
+	for i, leaf := range leaves {
+		contents = appendLeaf(contents[:0], &leaf, e.seed.salt(at*groupSize+i))
+		hashes[i] = merkle.Leaf(contents)
+	}
+	return group{leaves, merkle.NewTree(hashes)}
+}
+
+// Len returns the number of leaves in the whole block.
+func (e *Excerpt) Len() int { return e.count }
+
+// Leaf returns an instruction's body and its outcome.
+func (e *Excerpt) Leaf(index int) ([]byte, instruction.Outcome) {
+	leaf := e.leaf(index)
+	return leaf.Body, leaf.Outcome
+}
+
+func (e *Excerpt) leaf(index int) *ledger.Leaf {
+	return &e.groups[index/groupSize].leaves[index%groupSize]
+}
+
+// AppendLeaf appends a leaf as it was hashed. Only its parties may be shown it.
+func (e *Excerpt) AppendLeaf(out []byte, index int) []byte {
+	return appendLeaf(out, &e.groups[index/groupSize].leaves[index%groupSize], e.seed.salt(index))
+}
+
+func appendLeaf(out []byte, leaf *ledger.Leaf, salt instruction.Salt) []byte {
+	out = instruction.AppendLeaf(out, leaf.Body, leaf.Outcome, salt)
+	if leaf.Progress != nil {
+		out = leaf.Progress.Append(out)
+	}
+	return out
+}
+
+// Progress returns what a leaf says of its trade beyond the outcome.
+func (e *Excerpt) Progress(index int) instruction.Progress {
+	return e.groups[index/groupSize].leaves[index%groupSize].Said()
+}
+
+// Path returns a leaf's Merkle path.
+func (e *Excerpt) Path(index int) []merkle.Hash {
+	return e.AppendPath(nil, index)
+}
+
+// AppendPath appends a leaf's Merkle path to path, which saves the allocation that Path makes.
+func (e *Excerpt) AppendPath(path []merkle.Hash, index int) []merkle.Hash {
+	return e.crown.AppendPath(e.groups[index/groupSize].tree.AppendPath(path, index%groupSize), index/groupSize)
+}
+
+// A Tally counts outcomes: the two kinds of ending, and the steps before one.
+type Tally struct{ Settled, Refused, Steps int }
+
+// Tally counts the block's outcomes.
+func (o *Outcomes) Tally() (tally Tally) {
+	for index := range o.count {
+		switch _, outcome := o.Leaf(index); {
+		case outcome == instruction.Settled:
+			tally.Settled++
+		case outcome.Ended():
+			tally.Refused++
+		default:
+			tally.Steps++
+		}
+	}
+	return tally
+}
+
+// Concerning returns the indexes of the leaves that a member is a party to.
+func (o *Outcomes) Concerning(member uint64) []int {
+	o.indexing.Do(func() {
+		o.byMember = map[uint64][]int{}
+		var in instruction.Instruction
+		for index := range o.count {
+			body, _ := o.Leaf(index)
+			_ = in.ParseBody(body) // only a valid instruction gets a leaf
+			for _, party := range [...]uint64{in.By, in.From.Member, in.To.Member, in.Subject} {
+				if list := o.byMember[party]; in.Concerns(party) && (len(list) == 0 || list[len(list)-1] != index) {
+					o.byMember[party] = append(list, index)
+				}
+			}
+		}
+	})
+	return o.byMember[member]
+}
+
+// archive caches the outcomes of blocks that have been read back from the store. It has one lock for whole blocks and
+// one for excerpts, so those who read history can keep at most two cores busy.
+type archive struct {
+	// turns has a *sync.Mutex for each member that has read an old block: see AwaitTurn.
+	turns sync.Map
+
+	excerpting sync.Mutex
+	// excerpted is the reader of the block from which an excerpt was last asked for. It is kept because desks retry a
+	// backlog in thousands of small submissions, and nearly all of those ask about the same block.
+	excerpted *recordReader
+
+	mutex  sync.Mutex
+	blocks [archivedBlocks]*Outcomes
+	next   int
+}
+
+// Block returns a final block without reading its contents. It fails as Outcomes does.
+func (r *Replica) Block(height uint64) (chain.FinalBlock, error) {
+	if final := r.Final(); height == final.Height {
+		return final, nil
+	}
+	return r.store.Block(height)
+}
+
+// Outcomes returns the outcomes of a final block. It fails with
+// store.ErrNotFound above the final height, and store.ErrPruned below the history.
+func (r *Replica) Outcomes(height uint64) (*Outcomes, error) {
+	if recent, err := r.recent(height); recent != nil || err != nil {
+		return recent, err
+	}
+	r.archive.mutex.Lock()
+	defer r.archive.mutex.Unlock()
+	for _, old := range r.archive.blocks {
+		if old != nil && old.Final.Height == height {
+			return old, nil
+		}
+	}
+	outcomes, err := r.readOutcomes(height)
+	if err == nil {
+		r.archive.blocks[r.archive.next], r.archive.next = outcomes, (r.archive.next+1)%archivedBlocks
+	}
+	return outcomes, err
+}
+
+func (r *Replica) readOutcomes(height uint64) (*Outcomes, error) {
+	listing, batches, err := r.readBlock(height)
+	if err != nil {
+		return nil, err
+	}
+	return decodeOutcomes(listing.Final, batches, listing.Outcomes)
+}
+
+// Excerpt is like Outcomes, but for a caller that needs only the leaves with these indexes, as when answering a retry.
+// From an old block it reads and hashes little more than those leaves.
+func (r *Replica) Excerpt(height uint64, indexes ...int) (*Excerpt, error) {
+	if recent, err := r.recent(height); err != nil {
+		return nil, err
+	} else if recent != nil {
+		return &recent.Excerpt, nil
+	}
+	r.archive.excerpting.Lock()
+	defer r.archive.excerpting.Unlock()
+	reader, err := r.openRecord(height)
+	for i := 0; i < len(indexes) && err == nil; i++ {
+		err = reader.include(indexes[i])
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.archive.excerpted = reader
+	return &reader.Excerpt, nil
+}
+
+func (r *Replica) openRecord(height uint64) (*recordReader, error) {
+	if last := r.archive.excerpted; last != nil && last.Final.Height == height {
+		return last, nil
+	}
+	listing, err := r.store.Listing(height)
+	if err != nil {
+		return nil, err
+	}
+	return readRecord(listing.Final, listing.Outcomes, func(index int) ([][]byte, error) { return listing.Batches(index, index+1) })
+}
+
+// AwaitTurn lets each member have only one read of an old block under way, and returns the function that ends the turn.
+// A member may have a thousand calls open, but they queue here first, so another member's read waits behind at most one
+// of them. A recent block is in memory, and needs no turn.
+func (r *Replica) AwaitTurn(member, height uint64) (release func()) {
+	if recent, err := r.recent(height); recent != nil || err != nil {
+		return func() {}
+	}
+	stored, _ := r.archive.turns.LoadOrStore(member, new(sync.Mutex))
+	turn := stored.(*sync.Mutex)
+	turn.Lock()
+	return turn.Unlock
+}
+
+// OutcomesFor calls Outcomes once it is the member's turn: see AwaitTurn.
+func (r *Replica) OutcomesFor(member, height uint64) (*Outcomes, error) {
+	defer r.AwaitTurn(member, height)()
+	return r.Outcomes(height)
+}
+
+// ExcerptFor calls Excerpt once it is the member's turn: see AwaitTurn.
+func (r *Replica) ExcerptFor(member, height uint64, indexes ...int) (*Excerpt, error) {
+	defer r.AwaitTurn(member, height)()
+	return r.Excerpt(height, indexes...)
+}
+
+// recent returns the outcomes of a final block if they are still in memory, and nil if they must be read from the
+// store.
+func (r *Replica) recent(height uint64) (*Outcomes, error) {
+	view := r.view.Load()
+	if height > view.final.Height {
+		return nil, fmt.Errorf("height %d: %w", height, store.ErrNotFound)
+	}
+	if recent := view.recent[height%recentBlocks]; recent != nil && recent.Final.Height == height {
+		return recent, nil
+	}
+	return nil, nil
+}

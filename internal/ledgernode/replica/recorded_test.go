@@ -1,0 +1,75 @@
+//go:build unix
+
+package replica
+
+import (
+	"flag"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+var recordedNetwork = flag.String("recorded", "", "the --data directory of a bench, whose chain BenchmarkRecorded executes again")
+
+// A recording is the chain that the first validator of a bench has left behind.
+type recording struct {
+	*Replica
+	config Config
+}
+
+func openRecording(b *testing.B) recording {
+	if *recordedNetwork == "" {
+		b.Skip("it needs -recorded")
+	}
+	file := must.Get(genesis.Load(filepath.Join(*recordedNetwork, "genesis.json")))
+	opening := must.Get(os.Open(filepath.Join(*recordedNetwork, "opening.state")))
+	saved := must.Get(store.Open(disk.OS{}, filepath.Join(*recordedNetwork, "validators", "0", "data"), store.Options{}))
+	b.Cleanup(func() { opening.Close(); saved.Close() })
+	network := must.Get(epoch.NewHistory(file, chain.BLS())).First()
+	return recording{&Replica{store: saved}, Config{Network: network, Opening: io.NewSectionReader(opening, 0, must.Get(opening.Stat()).Size())}}
+}
+
+// BenchmarkRecorded measures all that a replica does for the rows of a real run, and fails if any result differs
+// from that run's. Run it with GOGC=50 -cpu 1 -benchtime 1x.
+func BenchmarkRecorded(b *testing.B) {
+	from, spoil, rows := openRecording(b), cacheSpoiler(b), 0
+	spent, allocated := map[string]time.Duration{}, uint64(0)
+	timed := func(name string, work func()) {
+		before, start := heap().TotalAlloc, processTime()
+		work()
+		spent[name] += processTime() - start
+		allocated += heap().TotalAlloc - before
+	}
+	for b.Loop() {
+		from.config.Store = must.Get(store.Open(disk.OS{}, b.TempDir(), store.Options{}))
+		v := &validator{Replica: must.Get(Open(from.config))}
+		for height := uint64(1); height <= from.store.Height(); height++ {
+			block := must.Get(from.readPastBlock(height))
+			for _, held := range block.Contents {
+				must.Do(v.store.PutBatch(held.Digest, held.Signed()))
+				rows += len(held.Bodies)
+			}
+			spoil()
+			timed([]string{"closing", "transfers"}[height%2], func() { must.Get(v.Execute(block.Final.Block, block.Contents)) })
+			timed("finalize", func() { must.Do(v.Finalize(block.Final)) })
+			timed("upkeep", func() { must.Do(v.upkeep()) })
+		}
+		runtime.GC()
+		b.ReportMetric(float64(heap().HeapAlloc)/1e6, "live-MB")
+		v.stop()
+	}
+	for name, total := range spent {
+		b.ReportMetric(float64(total)/float64(rows), name+"-ns/row")
+	}
+	b.ReportMetric(float64(allocated)/float64(rows), "B/row")
+}

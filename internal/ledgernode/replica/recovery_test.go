@@ -1,0 +1,388 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+var (
+	archiveOptions = store.Options{Archive: true, SegmentSize: 16 << 10, RefTableEntries: 128}
+	pruningOptions = store.Options{KeepHeights: testInterval, SegmentSize: 16 << 10, RefTableEntries: 128}
+)
+
+// harms are what can happen to a file of a size.
+var harms = map[string]func(files *disk.Memory, path string, size int64){
+	"first bit flipped":  func(files *disk.Memory, path string, _ int64) { files.Damage(path, 0) },
+	"middle bit flipped": func(files *disk.Memory, path string, size int64) { files.Damage(path, size/2) },
+	"last bit flipped":   func(files *disk.Memory, path string, size int64) { files.Damage(path, size-1) },
+	"cut short": func(files *disk.Memory, path string, size int64) {
+		must.Do(must.Get(files.Open(path)).Truncate(size / 3))
+	},
+	"removed": func(files *disk.Memory, path string, _ int64) { must.Do(files.Remove(path)) },
+}
+
+// A target is a file, by its place in a folder from 0 (the first) to 1 (the last).
+type target struct {
+	folder string
+	place  float64
+}
+
+func (at target) suffer(files *disk.Memory, harm string) (path string) {
+	names := must.Get(files.List(at.folder))
+	path = filepath.Join(at.folder, names[int(at.place*float64(len(names)-1))])
+	harms[harm](files, path, must.Get(files.Open(path)).Size())
+	return path
+}
+
+func (v *validator) filesIn(folders ...string) map[string][]byte {
+	files := map[string][]byte{}
+	for _, folder := range folders {
+		for _, name := range must.Get(v.disk.List(folder)) {
+			path := filepath.Join(folder, name)
+			files[path] = must.Get(disk.ReadFile(v.disk, path))
+		}
+	}
+	return files
+}
+
+// recoverFrom does what a node does: it catches up, and restarts whenever its store fails.
+func (v *validator) recoverFrom(leader *validator, links []link) {
+	for restarts := 0; v.Final().Height < leader.Final().Height; {
+		next := links[v.Final().Height]
+		err := v.apply(next)
+		if err == nil && next.Height == leader.Final().Height {
+			err = v.lookUpEveryRef()
+		}
+		for ; err != nil; err = v.tryToStart() {
+			restarts++
+			if restarts > 8 || !errors.Is(err, store.ErrCorrupt) {
+				v.world.Fatalf("after %d restarts: %v", restarts, err)
+			}
+			v.stop()
+		}
+	}
+}
+
+func (v *validator) lookUpEveryRef() error {
+	entries, err := v.store.Refs().Read(0, int(v.store.Refs().Len()))
+	for i := 0; i < len(entries) && err == nil; i++ {
+		_, err = v.store.Refs().Lookup(entries[i].Key, 0, uint64(len(entries)))
+	}
+	return err
+}
+
+// repairFrom scrubs the history and fills its gaps. It returns how many blocks that took.
+func (v *validator) repairFrom(leader *validator) (fetched int) {
+	for !must.Get(v.store.Scrub()) {
+	}
+	for _, gap := range v.store.Gaps() {
+		for height := gap.First; height <= gap.Last; height++ {
+			if v.store.Check(height) != nil {
+				listing, batches, err := leader.readBlock(height)
+				must.Do(errors.Join(err, v.store.Repair(listing.Final, batches, listing.Outcomes)))
+				fetched++
+			}
+		}
+	}
+	return fetched
+}
+
+func (v *validator) expectWholeHistory(leader *validator) {
+	if gaps := v.store.Gaps(); len(gaps) > 0 || v.options.Archive && v.store.Oldest() != 1 {
+		v.world.Fatalf("history from %d, with gaps %v", v.store.Oldest(), gaps)
+	}
+	for height := v.store.Oldest(); height <= leader.Final().Height; height++ {
+		must.Succeed(v.world, v.store.Check(height))
+		if !bytes.Equal(must.Get(v.store.Outcomes(height)), must.Get(leader.store.Outcomes(height))) {
+			v.world.Fatalf("the outcomes of height %d differ", height)
+		}
+	}
+}
+
+func TestEveryHarmToEveryKindOfFileIsRepaired(t *testing.T) {
+	w := newWorld(t)
+	leader := w.validator()
+	links := leader.lead(4*testInterval + 3)
+	targets := []target{
+		{"data/chain", 0}, {"data/chain", 0.5}, {"data/chain", 1}, {"data/checkpoints", 0}, {"data/checkpoints", 1},
+		{"data/refs", 0}, {"data/refs", 1}, // a run of the index, and the log
+	}
+	for _, options := range []store.Options{archiveOptions, pruningOptions} {
+		for _, at := range targets {
+			for harm := range harms {
+				for _, running := range []bool{false, true} {
+					t.Run(fmt.Sprintf("archive %v, %v %s, running %v", options.Archive, at, harm, running), func(t *testing.T) {
+						own := *w
+						own.TB = t
+						own.validatorWith(options).survive(at, harm, running, leader, links)
+					})
+				}
+			}
+		}
+	}
+}
+
+func (v *validator) survive(at target, harm string, running bool, leader *validator, links []link) {
+	// The log ends at a checkpoint, so damage to its last file is below that.
+	v.follow(links[:3*testInterval])
+	v.saveCheckpoints()
+	if !running {
+		v.stop()
+	}
+	sound := v.filesIn(at.folder)
+	harmed := at.suffer(v.disk, harm)
+	// A block may be lost if it is in the file, or if a running node has yet to write it there.
+	atRisk := slices.DeleteFunc(slices.Clone(links), func(l link) bool {
+		return !bytes.Contains(sound[harmed], l.Header.Append(nil)) && !(running && l.Height > 3*testInterval)
+	})
+	if !running {
+		before := v.filesIn("data/chain", "data/checkpoints")
+		v.start()
+		after := v.filesIn("data/chain", "data/checkpoints")
+		for path, contents := range before {
+			if !bytes.HasPrefix(after[path], contents) && (path != harmed || at.folder == "data/chain") {
+				v.world.Fatalf("starting removed or cut %s", path)
+			}
+		}
+	}
+	for range 2 {
+		v.recoverFrom(leader, links)
+		if fetched := v.repairFrom(leader); fetched > len(atRisk) {
+			v.world.Errorf("harm to a file with %d blocks cost %d", len(atRisk), fetched)
+		}
+		v.agreeWith(leader, links)
+		v.expectWholeHistory(leader)
+		v.saveCheckpoints()
+		v.losePower()
+	}
+}
+
+// Validators check a state by its hash, so a bug in reading one strikes them all.
+func TestASoundCheckpointThatCannotBeLoadedStopsTheNodeAndIsKept(t *testing.T) {
+	w := newWorld(t)
+	v := w.validatorWith(pruningOptions)
+	v.lead(4 * testInterval)
+	v.saveCheckpoints()
+	file := must.Get(openCheckpoint(v.store, 4*testInterval))
+	state := must.Get(io.ReadAll(file.state))
+	for _, spoiled := range [][]byte{append(state, 0), state[:len(state)-1], []byte("\x00\x00\x00\x07rubbish")} {
+		must.Do(writeCheckpoint(v.store, file.checkpointHeader, func(out io.Writer) error {
+			_, err := out.Write(spoiled)
+			return err
+		}))
+		v.stop()
+		before := v.filesIn("data/chain", "data/checkpoints", "data/refs")
+		if err := v.tryToStart(); err == nil || !strings.Contains(err.Error(), "checkpoint 32") {
+			t.Fatalf("started with: %v", err)
+		}
+		if !maps.EqualFunc(before, v.filesIn("data/chain", "data/checkpoints", "data/refs"), bytes.Equal) {
+			t.Fatal("the files were changed")
+		}
+		// An operator may move it away, and start from the one before.
+		must.Do(v.disk.Remove("data/checkpoints/0000000000000032"))
+		v.start()
+		if v.Final().Height != 4*testInterval {
+			t.Fatalf("at height %d", v.Final().Height)
+		}
+		v.saveCheckpoints()
+	}
+}
+
+// If every node of a network that prunes has such damage, nobody has anything to fetch.
+func TestAPruningNodeNeedsOnlyTheOneRefThatIsDamaged(t *testing.T) {
+	const path, entrySize = "data/refs/log-0", 44
+	v := newWorld(t).validatorWith(pruningOptions)
+	v.lead(8 * testInterval)
+	v.saveCheckpoints()
+	sound, length := must.Get(disk.ReadFile(v.disk, path)), v.store.Refs().Len()
+	v.disk.Damage(path, 3*entrySize)
+	if err := v.lookUpEveryRef(); !errors.Is(err, store.ErrCorrupt) {
+		t.Fatal(err)
+	}
+	v.stop()
+	v.start()
+	if v.Final().Height != 0 {
+		t.Fatal("the chain was not pruned, so this shows nothing")
+	}
+	v.stop()
+	aside := must.Get(disk.ReadFile(v.disk, fmt.Sprintf("data/refs/entries-3-%d.aside", length)))
+	must.Get(must.Get(v.disk.Open(path)).Write(slices.Concat(sound[3*entrySize:4*entrySize], aside[entrySize:])))
+	v.start()
+	if v.Final().Height != 8*testInterval || v.lookUpEveryRef() != nil {
+		t.Errorf("at height %d", v.Final().Height)
+	}
+}
+
+// blockCounter makes no mistake. It counts the blocks that are executed.
+type blockCounter struct{ blocks int }
+
+func (c *blockCounter) Limits(_ *chain.Block, right ledger.Limits) ledger.Limits {
+	c.blocks++
+	return right
+}
+
+func (*blockCounter) AlsoCovers(*chain.Block) []byte { return nil }
+
+// startCounting starts a stopped validator, and returns how many blocks it executed before it was up.
+func (v *validator) startCounting() (executed int, err error) {
+	opened, err := store.Open(v.disk, "data", v.options)
+	if err != nil {
+		return 0, err
+	}
+	var counter blockCounter
+	started, err := Open(Config{Store: opened, Network: v.network, Opening: v.world.opening, Mistakes: &counter})
+	if err != nil {
+		return 0, errors.Join(err, opened.Close())
+	}
+	v.Replica = started
+	return counter.blocks, nil
+}
+
+// Nothing answers, not even /health, until Open has returned. So its work must not grow with the age of the chain.
+func TestAnArchiveStartsInBoundedTime(t *testing.T) {
+	const age, bound = 40 * testInterval, (maxUnsavedIntervals + 2) * testInterval
+	w := newForgetfulWorld(t)
+	leader := w.validatorWith(store.Options{RefTableEntries: 128})
+	links, _ := leader.leadStamped(age + 8*testInterval + testInterval/2)
+	archive := w.validatorWith(archiveOptions)
+	archive.follow(links[:age+2])
+	archive.saveCheckpoints()
+	archive.stop()
+	copyOfArchive := func() *validator {
+		v := &validator{world: w, disk: archive.disk.Backup(), options: archiveOptions}
+		v.start()
+		return v
+	}
+
+	t.Run("after a power cut in a snapshot sync", func(t *testing.T) {
+		m, _ := leader.manifest()
+		must.Do(m.Complete(func(i int) ([]byte, error) { return leader.piece(m, i) }))
+		for writes, done := 0, false; !done; writes++ {
+			v := copyOfArchive()
+			for i, hash := range m.Pieces {
+				must.Do(v.store.StagePiece(hash, must.Get(leader.piece(m, i))))
+			}
+			v.disk.FailAfter(writes, errors.New("the power is cut"))
+			done = v.Import(m, func(i int) ([]byte, error) { return v.store.StagedPiece(m.Pieces[i]) }) == nil
+			v.disk.CutPower()
+			v.stop()
+			if executed := must.Get(v.startCounting()); executed > bound {
+				t.Fatalf("with the power cut after %d writes, it executed %d blocks of a chain of %d before it was up", writes, executed, age+2)
+			} else if v.Final().Height < age+2 {
+				t.Fatalf("with the power cut after %d writes, it is back at height %d", writes, v.Final().Height)
+			}
+			v.stop()
+		}
+	})
+
+	t.Run("after one bit of the ref log has flipped", func(t *testing.T) {
+		v := copyOfArchive()
+		v.damageRememberedRef()
+		if executed := must.Get(v.startCounting()); executed > bound {
+			t.Fatalf("it executed %d blocks of a chain of %d before it was up", executed, age+2)
+		}
+		v.stop()
+	})
+}
+
+// damageRememberedRef flips a bit in an entry that both of a validator's checkpoints need. The validator then
+// meets the damage, and stops.
+func (v *validator) damageRememberedRef() {
+	const entrySize = 44
+	damaged := v.view.Load().refs.Forgotten.Refs + 1
+	var first uint64
+	for _, name := range must.Get(v.disk.List("data/refs")) {
+		var number uint64
+		if _, err := fmt.Sscanf(name, "log-%d", &number); err == nil && number <= damaged {
+			first = max(first, number)
+		}
+	}
+	v.disk.Damage(fmt.Sprint("data/refs/log-", first), int64(damaged-first)*entrySize)
+	if _, err := v.store.Refs().Read(damaged, 1); !errors.Is(err, store.ErrCorrupt) {
+		v.world.Fatalf("reading the damaged entry: %v", err)
+	}
+	v.stop()
+}
+
+// docs/storage.md says that if every relay's log is damaged, and no archive has the old blocks to recompute it from,
+// each waits with its data intact. Here the only archive has a gap at height 3.
+func TestARefLogThatCannotBeRecomputedIsKept(t *testing.T) {
+	w := newForgetfulWorld(t)
+	v := w.validatorWith(archiveOptions)
+	links, _ := v.leadStamped(12 * testInterval)
+	v.saveCheckpoints()
+	for path, contents := range v.filesIn("data/chain") {
+		if at := bytes.Index(contents, links[2].batches[0].Data); at >= 0 {
+			v.disk.Damage(path, int64(at)+100)
+		}
+	}
+	before := must.Get(v.store.Refs().Read(v.view.Load().refs.Forgotten.Refs, 1))
+	v.damageRememberedRef()
+	v.start()
+	if v.Final().Height == uint64(len(links)) {
+		t.Fatal("the log was recomputed, so this shows nothing")
+	}
+	for _, contents := range v.filesIn("data/refs") {
+		if bytes.Contains(contents, appendEntries(nil, before)) {
+			return
+		}
+	}
+	t.Fatalf("it is at height %d of %d, and has deleted the sound entries before the damage, which its checkpoints need", v.Final().Height, len(links))
+}
+
+// A flipped bit in any of these places costs some height at most: see TestDamageAnywhereCostsOnlyHeight.
+func TestAnUnreadableSectorCostsOnlyHeight(t *testing.T) {
+	w := newWorld(t)
+	leader := w.validator()
+	links := leader.lead(2*testInterval + 3)
+	for _, folder := range []string{"data/checkpoints", "data/refs", "data/chain"} {
+		for quarter := range int64(4) {
+			v := w.validator()
+			v.follow(links)
+			v.saveCheckpoints()
+			v.stop()
+			names := must.Get(v.disk.List(folder))
+			path := filepath.Join(folder, names[len(names)-1])
+			v.disk.MakeUnreadable(path, must.Get(v.disk.Open(path)).Size()*quarter/4)
+			if err := v.tryToStart(); err != nil || !slices.Contains(v.disk.Paths(), path) {
+				t.Fatalf("%s, quarter %d: it doesn't start, or has removed the file: %v", path, quarter, err)
+			}
+			v.follow(links)
+			v.repairFrom(leader)
+			v.agreeWith(leader, links)
+			v.expectWholeHistory(leader)
+		}
+	}
+}
+
+// A long run of blocks becomes final at once, and the power fails before any of their checkpoints is saved.
+func TestASoundDiskStartsWhereItStoppedHoweverOldItsCheckpoint(t *testing.T) {
+	for _, saved := range []int{0, testInterval} {
+		v := newWorld(t).validator()
+		v.lead(saved)
+		v.saveCheckpoints()
+		var finals []chain.FinalBlock
+		last := v.tip()
+		for range 2 * maxOpeningIntervals * testInterval {
+			last = v.grow(last, nil)
+			finals = append(finals, v.world.proof(last))
+		}
+		must.Succeed(t, v.Finalize(finals...))
+		if v.losePower(); v.Final().Height != last.Height {
+			t.Errorf("it stopped at height %d, and starts at %d", last.Height, v.Final().Height)
+		}
+	}
+}

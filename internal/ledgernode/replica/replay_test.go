@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+func (v *validator) past(first, last uint64) (blocks []PastBlock) {
+	for height := first; height <= last; height++ {
+		blocks = append(blocks, must.Get(v.readPastBlock(height)))
+	}
+	return blocks
+}
+
+func TestAReplaySavesNoCheckpointUntilItIsLongOrOver(t *testing.T) {
+	const long = maxUnsavedIntervals * testInterval
+	w := newWorld(t)
+	leader, v := w.validator(), w.validator()
+	links := leader.lead(long + 2*testInterval - 1)
+	replay := func(first, last uint64, saved ...uint64) {
+		t.Helper()
+		must.Do(errors.Join(v.Replay(leader.past(first, last)...), v.upkeep()))
+		if !slices.Equal(v.store.Checkpoints(), saved) {
+			t.Fatalf("at height %d the checkpoints are %v", last, v.store.Checkpoints())
+		}
+	}
+	replay(1, long-1)
+	replay(long-5, long+1, long)
+	v.losePower()
+	replay(long+2, long+2*testInterval-2, long)
+	v.follow(links)
+	if !slices.Equal(v.store.Checkpoints(), []uint64{long, long + testInterval}) {
+		t.Fatalf("the checkpoints are %v", v.store.Checkpoints())
+	}
+	v.agreeWith(leader, links)
+}
+
+// A replay takes a checkpoint's root on a quorum's word, but must not save a state that has another.
+func TestARootThatWasTakenOnTrustIsCheckedWhenItIsSaved(t *testing.T) {
+	const vouching = testInterval + testInterval/2
+	w := newWorld(t)
+	leader, v := w.validator(), w.validator()
+	links := leader.lead(vouching)
+	blocks, forged := leader.past(1, vouching), links[vouching-1]
+	last := &blocks[vouching-1]
+	last.Summary.vouched.root[0]++
+	forged.results.State = last.Summary.state()
+	last.Final = w.proof(forged)
+	must.Do(v.Replay(blocks...))
+	if err := v.apply(v.grow(v.tip(), nil)); !errors.Is(err, ErrDiverged) || len(v.store.Checkpoints()) > 0 {
+		t.Fatalf("got %v, and the checkpoints %v", err, v.store.Checkpoints())
+	}
+}
+
+func TestBlocksBecomeFinalTogetherOrNotAtAll(t *testing.T) {
+	w := newWorld(t)
+	leader := w.validator()
+	links := leader.lead(5)
+	for writes, done := 0, false; !done; writes++ {
+		v := w.validator()
+		var finals []chain.FinalBlock
+		for _, l := range links {
+			must.Get(v.Execute(l.Block, l.batches))
+			finals = append(finals, w.proof(l))
+		}
+		v.grow(links[1], v.randomInstructions(links[1])) // The ledger is on a fork that loses.
+		v.disk.FailAfter(writes, errors.New("the disk is full"))
+		done = v.Finalize(finals...) == nil
+		v.disk.FailAfter(0, nil)
+		told := v.Final().Height
+		v.losePower()
+		if v.Final().Height < told || v.Final().Height%5 != 0 {
+			t.Fatalf("after %d writes it told of height %d, and came up at %d", writes, told, v.Final().Height)
+		}
+		v.follow(links)
+		v.agreeWith(leader, links)
+	}
+}
+
+func TestRelaysTakeTurnsToSaveACheckpointBetweenTwoPairsVotes(t *testing.T) {
+	const height, interval = 32, 16
+	for turn, want := range map[float64]uint64{0: 33, 0.33: 33, 0.34: 35, 0.99: 37} {
+		r, final := &Replica{saveTurn: turn}, uint64(height)
+		for !r.isTurnToSave(&checkpoint{height: height}, final, interval) {
+			final++
+		}
+		if final != want {
+			t.Errorf("with the turn %v, it is saved once %d is final, want %d", turn, final, want)
+		}
+	}
+}

@@ -1,0 +1,378 @@
+// Package replica is a relay's or an observer's copy of the ledger, kept in step with the
+// chain and with its store. Consensus has it execute blocks and finalize them,
+// the API reads from it, and catch-up exports and imports its checkpoints.
+//
+// A block is executed before it is final, and nearly always only once. If another fork
+// wins, the ledger is taken back to the common ancestor and the other blocks run.
+// Readers only ever see final blocks, and only once they are on disk.
+//
+// The replica has no goroutines and no clock. Execute, Finalize, Replay and Import wait for
+// the disk, and belong in the Ledger lane. StartUpkeep hands out the rest of its work as jobs.
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/storage/refindex"
+)
+
+// maxSpeculativeBlocks bounds the blocks that are executed but not final.
+const maxSpeculativeBlocks = 1 << 14
+
+var (
+	// ErrDiverged means that this validator's results are not the ones that a
+	// quorum signed. Its ledger can't be trusted, so it must stop.
+	ErrDiverged = errors.New("this validator's ledger disagrees with the final chain")
+	// ErrUnknownParent means that a block's parent is neither executed nor the
+	// newest final block.
+	ErrUnknownParent = errors.New("the block's parent has not been executed")
+)
+
+// Replica is safe for concurrent use.
+type Replica struct {
+	store          *store.Store
+	network        *chain.Network
+	limits         ledger.Limits
+	versions       Versions
+	mistakes       Mistakes
+	verifier       Verifier
+	view           atomic.Pointer[view]
+	preview        atomic.Pointer[Preview]
+	archive        archive
+	archived       archiveProgress
+	offers         offers
+	withoutOpening bool
+
+	// mutex is held by whatever changes the ledger.
+	mutex    sync.Mutex
+	failure  error
+	ledger   *ledger.Ledger
+	executed map[chain.Hash]*execution
+	// applied is the newest final block, then the fork that the ledger is on.
+	applied []*execution
+	// unsaved is the newest final checkpoint, until it is due to be saved.
+	unsaved *checkpoint
+	// scheduled is the height of the last checkpoint that was loaded, or that fell due to be saved.
+	scheduled uint64
+	// saveTurn is a random number from 0 to 1, which sets how many heights this validator waits before it saves a
+	// checkpoint. Each validator draws its own, so that few are busy saving at any moment.
+	saveTurn float64
+
+	// due is the checkpoint that waits for a job to save it. Whoever takes a checkpoint from here must release it.
+	due atomic.Pointer[checkpoint]
+	// upkeeping says that a job of upkeep is running. Only the node's loop may use it.
+	upkeeping bool
+	// indexTurns is how many more jobs for the ref indexes may run before a checkpoint that is due is saved.
+	indexTurns int
+}
+
+// execution is a block and what came of executing it. When the ledger moves to another fork, the outcomes, record, refs
+// and commitment are dropped, and they are made again if the ledger comes back. The results are kept.
+type execution struct {
+	block   *chain.Block
+	hash    chain.Hash
+	batches []*mempool.Batch
+	results chain.Results
+	// summary is the Summary that came with a final block which is being replayed. It gives us the checkpoint's root
+	// without hashing the ledger. It is nil for a block that consensus has us execute.
+	summary *Summary
+	// succession is the ledger's epoch after the block, with any change to that epoch.
+	succession *ledger.Succession
+
+	outcomes   *Outcomes
+	record     []byte // without its summary
+	refs       []refindex.Entry
+	commitment commitment
+}
+
+// Execute runs a block on its parent, which must be executed or the newest
+// final block, and returns the results that its children must carry. The
+// batches' signatures must have been checked by this validator or by a quorum.
+func (r *Replica) Execute(block *chain.Block, batches []*mempool.Batch) (chain.Results, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	e, err := r.execute(block, batches, nil)
+	if err != nil {
+		return chain.Results{}, err
+	}
+	r.publishPreview(block.Height, batches)
+	return e.results, nil
+}
+
+func (r *Replica) execute(block *chain.Block, batches []*mempool.Batch, summary *Summary) (*execution, error) {
+	hash := block.Hash()
+	if known := r.executed[hash]; known != nil || r.failure != nil {
+		return known, r.failure
+	}
+	parent := r.executed[block.Parent]
+	switch {
+	case parent == nil || parent.block.Height+1 != block.Height:
+		return nil, fmt.Errorf("height %d: %w", block.Height, ErrUnknownParent)
+	case !slices.EqualFunc(block.Batches, batches, func(digest chain.Hash, b *mempool.Batch) bool { return b != nil && b.Digest == digest }):
+		return nil, fmt.Errorf("height %d: these are not the block's batches", block.Height)
+	case len(r.executed) > maxSpeculativeBlocks:
+		return nil, fmt.Errorf("height %d: %d blocks are not yet final", block.Height, maxSpeculativeBlocks)
+	}
+	e := &execution{block: block, hash: hash, batches: batches, summary: summary}
+	if err := r.fail(r.reach(e)); err != nil {
+		return nil, err
+	}
+	r.executed[hash] = e
+	return e, nil
+}
+
+// ChangeAfter returns the change that is proposed or running after a block that has been executed, if there is one.
+func (r *Replica) ChangeAfter(block chain.Hash) *epoch.Change {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if e := r.executed[block]; e != nil && e.succession != nil {
+		return e.succession.Change
+	}
+	return nil
+}
+
+// IsLongCycleDue reports whether the closing block of the block that was executed last may take a while.
+func (r *Replica) IsLongCycleDue() bool { return r.view.Load().ledger.IsLongCycleDue() }
+
+// reach executes and undoes blocks as needed, until e's block is among those applied to the ledger.
+func (r *Replica) reach(e *execution) error {
+	depth := int(e.block.Height - r.applied[0].block.Height)
+	if depth < len(r.applied) && r.applied[depth] == e {
+		return nil
+	}
+	if err := r.reach(r.executed[e.block.Parent]); err != nil {
+		return err
+	}
+	r.undoTo(depth)
+	return r.apply(e)
+}
+
+// undoTo undoes the newest blocks until applied has the given length, which counts the final block.
+func (r *Replica) undoTo(length int) {
+	for len(r.applied) > length {
+		top := r.applied[len(r.applied)-1]
+		if taken := top.commitment.takenAt(top.block.Height); taken != nil {
+			taken.release()
+		}
+		r.ledger.Undo()
+		top.outcomes, top.record, top.refs, top.commitment = nil, nil, nil, commitment{}
+		r.applied = slices.Delete(r.applied, len(r.applied)-1, len(r.applied))
+	}
+}
+
+func (r *Replica) apply(e *execution) error {
+	block := ledger.Block{Time: int64(e.block.Time), Bodies: bodiesOf(e.batches), Starts: e.block.Starts(), Retires: e.block.Retires()}
+	if r.mistakes != nil {
+		r.ledger.Limits = r.mistakes.Limits(e.block, r.limits)
+	}
+	effects, err := r.ledger.Apply(block, history{r.store.Refs(), r.view.Load().refs.Remembered})
+	if err != nil {
+		return err
+	}
+	version := effects.Succession.Epoch.Version
+	if err := r.versions.Check(version); err != nil {
+		return err
+	}
+	e.commitment, e.succession = r.applied[len(r.applied)-1].commitment, effects.Succession
+	seed := e.commitment.saltSeed(e.block.Batches)
+	e.outcomes = newOutcomes(effects.Leaves, seed)
+	e.record = encodeRecord(e.outcomes, e.batches)
+	e.commitment.record = recordDigest(hashParts(e.record))
+	e.refs = make([]refindex.Entry, len(effects.Refs))
+	for i, ref := range effects.Refs {
+		e.refs[i] = entryOf(ref)
+	}
+	e.results.Outcomes, e.results.Change = e.outcomes.crown.Root(), effects.Succession.ChangeHash()
+	e.commitment.extend(seed, e.results.Outcomes, effects.Positions, e.refs)
+	if covers := r.versions[version].AlsoCovers; covers != nil {
+		e.commitment.cover(covers(&e.block.Header))
+	}
+	if r.mistakes != nil {
+		e.commitment.cover(r.mistakes.AlsoCovers(e.block))
+	}
+	r.applied = append(r.applied, e)
+	err = r.followCheckpoints(e, &effects)
+	e.results.State = e.commitment.state()
+	return err
+}
+
+// Finalize makes executed blocks final, and waits for the disk once for all of them.
+// They must be in order, with verified proofs. Any that are final already are passed over.
+func (r *Replica) Finalize(finals ...chain.FinalBlock) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.finalize(finals, live)
+}
+
+// A PastBlock is a final block with all that it takes to replay it.
+type PastBlock struct {
+	Final    chain.FinalBlock
+	Contents []*mempool.Batch
+	Summary  Summary
+}
+
+// Replay executes past blocks and makes them final. As for Finalize, they must be in order, with verified proofs. The
+// caller must have checked each block's summary with Summary.Describes.
+func (r *Replica) Replay(blocks ...PastBlock) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.replay(blocks, fetched)
+}
+
+// A provenance is where a final block has come from.
+type provenance int
+
+const (
+	live    provenance = iota // consensus
+	fetched                   // a peer's history
+	stored                    // this validator's own store
+)
+
+func (r *Replica) replay(blocks []PastBlock, from provenance) error {
+	finals := make([]chain.FinalBlock, len(blocks))
+	for i, block := range blocks {
+		finals[i] = block.Final
+		own := r.applied[0]
+		if block.Final.Height <= own.block.Height {
+			continue
+		}
+		if block.Final.Height == own.block.Height+1 && block.Final.Parent != own.hash {
+			return r.conflictWith(block.Final)
+		}
+		if _, err := r.execute(block.Final.Block, block.Contents, &block.Summary); err != nil {
+			return err
+		}
+	}
+	return r.finalize(finals, from)
+}
+
+// conflictWith returns the error for a final block of the next height that has another parent than the final block here.
+func (r *Replica) conflictWith(next chain.FinalBlock) error {
+	own := r.Final()
+	if fork := chain.FindFork(own.Lineage(), next.Lineage()); fork != nil && r.network.AreCredible(fork.Lower, fork.Higher) {
+		return fork
+	}
+	return fmt.Errorf("%w, unless a retired table has forged it: height %d is %v here, and %v there", ErrDiverged, own.Height, own.Hash(), next.Parent)
+}
+
+func (r *Replica) finalize(finals []chain.FinalBlock, from provenance) error {
+	for len(finals) > 0 && finals[0].Height <= r.applied[0].block.Height {
+		finals = finals[1:]
+	}
+	if r.failure != nil || len(finals) == 0 {
+		return r.failure
+	}
+	if err := r.reachFinal(finals); err != nil {
+		return err
+	}
+	if from != stored {
+		if err := r.fail(r.save(finals)); err != nil {
+			return err
+		}
+	}
+	for _, final := range finals {
+		if err := r.fail(r.commit(r.applied[1], final, from)); err != nil {
+			return err
+		}
+	}
+	r.dropDeadForks()
+	return nil
+}
+
+// reachFinal checks the results of blocks that have become final, and puts the ledger on their fork.
+func (r *Replica) reachFinal(finals []chain.FinalBlock) error {
+	parent := r.applied[0]
+	for _, final := range finals {
+		e := r.executed[final.Hash()]
+		if e == nil || final.Parent != parent.hash {
+			return fmt.Errorf("height %d is not an executed child of final height %d", final.Height, parent.block.Height)
+		}
+		if e.results != final.Finality.Results() {
+			return r.fail(fmt.Errorf("%w: height %d gave %+v here, but %+v is final", ErrDiverged, final.Height, e.results, final.Finality.Results()))
+		}
+		parent = e
+	}
+	return r.fail(r.reach(parent))
+}
+
+func (r *Replica) save(finals []chain.FinalBlock) error {
+	blocks := make([]store.WholeBlock, len(finals))
+	for i, final := range finals {
+		e := r.applied[1+i]
+		blocks[i] = store.WholeBlock{Final: final, Batches: dataOf(e.batches), Outcomes: append(e.commitment.Summary.Append(nil), e.record...)}
+	}
+	return r.store.Append(blocks...)
+}
+
+func (r *Replica) commit(e *execution, final chain.FinalBlock, from provenance) error {
+	if err := r.store.Refs().Append(e.refs); err != nil {
+		return err
+	}
+	r.ledger.Commit()
+	e.outcomes.Final = final
+	r.publish(final, e)
+	r.scheduleCheckpoint(e, final, from != live)
+	e.batches, e.outcomes, e.record, e.refs = nil, nil, nil, nil
+	r.applied = slices.Delete(r.applied, 0, 1)
+	return nil
+}
+
+// dropDeadForks keeps only the final block and its descendants.
+func (r *Replica) dropDeadForks() {
+	byHeight := slices.SortedFunc(maps.Values(r.executed), func(a, b *execution) int { return cmp.Compare(a.block.Height, b.block.Height) })
+	for _, e := range byHeight {
+		if e != r.applied[0] && (e.block.Height <= r.applied[0].block.Height || r.executed[e.block.Parent] == nil) {
+			delete(r.executed, e.hash)
+		}
+	}
+}
+
+// fail remembers the first error, after which the replica refuses every change, since the ledger and the store may now
+// differ. It returns the error that it is given, which may be nil.
+func (r *Replica) fail(err error) error {
+	if r.failure == nil {
+		r.failure = err
+	}
+	return err
+}
+
+func decodeBatches(encoded [][]byte) (batches []*mempool.Batch, err error) {
+	batches = make([]*mempool.Batch, len(encoded))
+	for i, data := range encoded {
+		if batches[i], err = mempool.Decode(data); err != nil {
+			return nil, err
+		}
+	}
+	return batches, nil
+}
+
+// dataOf returns the batches' bytes for the store: with desks' signatures if we have them, and otherwise without.
+func dataOf(batches []*mempool.Batch) [][]byte {
+	encoded := make([][]byte, len(batches))
+	for i, b := range batches {
+		encoded[i] = b.Signed()
+		if encoded[i] == nil {
+			encoded[i] = b.Data
+		}
+	}
+	return encoded
+}
+
+func bodiesOf(batches []*mempool.Batch) [][]byte {
+	lists := make([][][]byte, len(batches))
+	for i, b := range batches {
+		lists[i] = b.Bodies
+	}
+	return slices.Concat(lists...)
+}

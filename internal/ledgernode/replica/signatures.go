@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+)
+
+// ErrUnsigned means that this validator lacks desks' signatures for a block, because it fetched the block after it was
+// final, and so without them. An archive fetches the signatures later.
+var ErrUnsigned = errors.New("this validator doesn't have the block's signatures")
+
+// SignedBatches returns a final block's batches with desks' signatures.
+func (r *Replica) SignedBatches(height uint64) ([][]byte, error) {
+	batches, err := r.store.Batches(height)
+	if err != nil || !slices.ContainsFunc(batches, isUnsigned) {
+		return batches, err
+	}
+	batches, err = r.store.RepairedBatches(height)
+	if errors.Is(err, store.ErrNotFound) || slices.ContainsFunc(batches, isUnsigned) {
+		return nil, fmt.Errorf("height %d: %w", height, ErrUnsigned)
+	}
+	return batches, err
+}
+
+// SomeSignedBatches is like SignedBatches, but starts at the batch with the index first. It returns at least one batch,
+// and stops once the batches add up to enough bytes.
+func (r *Replica) SomeSignedBatches(height uint64, first, enough int) ([][]byte, error) {
+	some, err := r.store.SomeBatches(height, first, enough)
+	if err != nil || !slices.ContainsFunc(some, isUnsigned) {
+		return some, err
+	}
+	all, err := r.SignedBatches(height)
+	if err != nil {
+		return nil, err
+	}
+	some = nil
+	for ; first < len(all) && enough > 0; first++ {
+		some, enough = append(some, all[first]), enough-len(all[first])
+	}
+	return some, nil
+}
+
+// Signatures returns the signatures, and their paths, of a final instruction that used its ref.
+func (r *Replica) Signatures(in *instruction.Instruction) ([]byte, error) {
+	// An instruction that stayed open has several outcomes. Its signatures are in the block of the first.
+	terms := ledger.Terms(in)
+	uses, err := r.finder(true).uses(in.Sender(), ledger.FirstKey(in.Sender(), in.Ref))
+	uses = slices.DeleteFunc(uses, func(use ledger.Ref) bool { return use.Terms != terms })
+	if len(uses) == 0 {
+		return nil, cmp.Or(err, store.ErrNotFound)
+	}
+	place := uses[len(uses)-1]
+	encoded, err := r.SignedBatches(place.Height)
+	if err != nil {
+		return nil, err
+	}
+	batches, err := decodeBatches(encoded)
+	wanted := in.AppendBody(nil)
+	for _, batch := range batches {
+		if at := slices.IndexFunc(batch.Bodies, func(body []byte) bool { return bytes.Equal(body, wanted) }); at >= 0 {
+			whole, err := batch.Whole()
+			if err != nil {
+				return nil, err
+			}
+			return whole[at][len(wanted):], nil
+		}
+	}
+	return nil, cmp.Or(err, store.ErrNotFound)
+}
+
+// FindKey returns the leaf that brought in a version of a member's key. There is none for a key of the genesis file.
+func (r *Replica) FindKey(member, version uint64) (Place, bool, error) {
+	origin, height, brought := r.view.Load().members.KeyOrigin(member, version)
+	if !brought {
+		return Place{}, false, nil
+	}
+	// We search the block, since the ref may be forgotten long before the block is pruned.
+	outcomes, err := r.Outcomes(height)
+	var in instruction.Instruction
+	for index := 0; err == nil && index < outcomes.Len(); index++ {
+		leaf := outcomes.leaf(index)
+		if leaf.Outcome == instruction.Settled && in.ParseBody(leaf.Body) == nil && ledger.FirstKey(in.Sender(), in.Ref) == origin {
+			return Place{Height: height, Index: index}, true, nil
+		}
+	}
+	return Place{}, false, cmp.Or(err, store.ErrNotFound)
+}
+
+func isUnsigned(encoded []byte) bool { return len(mempool.Unsigned(encoded)) == len(encoded) }

@@ -1,0 +1,196 @@
+package ledgernode
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/link"
+	"github.com/tidewater-clearing/tidewater/internal/link/condition"
+	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// Status is what a ledger node knows about itself and its validator.
+type Status struct {
+	Condition condition.Condition
+	// Relay is false for an observer, and for an archive that only keeps its history.
+	Relay, Observer bool
+	// Unsure means that the node may know less than it reported before it started: see isSure.
+	Unsure bool
+	// Fetched means that the node has every final block that its validator knows of.
+	Fetched bool
+	// LacksArchive means that the node prunes, and has long heard of no relay that doesn't.
+	LacksArchive bool
+	// Final is the newest block on its disk.
+	Final chain.FinalBlock
+	// Alarm says why it has halted. Fork is the proof, if it has halted for a fork.
+	Alarm string
+	Fork  *chain.Fork
+	// Validator is what the node's validator last said of itself. On an observer, package observer supplies it.
+	Validator link.Standing
+	// Roster says who is who, and Electorate who votes now.
+	Roster     *roster.Roster
+	Electorate *chain.Network
+
+	// These are for Reason.
+	gap, unsigned, lacking store.Gap
+	seated                 bool
+	unreached              unreached
+}
+
+// unreached counts the relays that answered the last roll call, but whose ledger nodes are out of reach.
+type unreached struct {
+	count   int
+	largest stake.Index
+}
+
+// currency is how a ledger node knows whether it is up to date, and so may answer desks.
+type currency struct {
+	standing link.Standing
+	// heard is set once the validator has sent its first Standing. floor is the final height in that Standing.
+	heard bool
+	floor uint64
+	// caughtUp is set once the ledger has reached the validator's final height, until it falls behind again.
+	caughtUp bool
+	// meshed is set once the node has caught up for the first time. From then on it keeps links to all the relays.
+	meshed bool
+}
+
+func (n *Node) takeStanding(now time.Time, standing link.Standing) {
+	before := n.standing
+	n.standing = standing
+	if !n.heard {
+		n.heard, n.floor = true, standing.Final
+	}
+	if standing.Electorate != before.Electorate {
+		n.followElectorate(now)
+	}
+}
+
+// Status returns the status as of the last call or job. It is safe for concurrent use.
+func (n *Node) Status() Status { return *n.status.Load() }
+
+func (n *Node) publish() {
+	status := n.assess()
+	if n.caughtUp && !n.meshed {
+		n.meshed = true
+		n.keepLinks()
+	}
+	if last := n.status.Load(); last == nil || *last != status {
+		n.status.Store(new(status))
+	}
+}
+
+// isSure reports whether the final height is at least any that an earlier ledger node of this validator has reported.
+//
+// A ledger node can't tell an old disk from a current one, and its peers may have old disks too. So it relies on its
+// validator, in two steps. Any height that was reported before the validator started is at least two below the block
+// that holds the validator's nonce. Any height that an earlier ledger node has reported since then is no higher than
+// floor, because no ledger node reports a height that its validator doesn't know to be final.
+func (n *Node) isSure() bool {
+	final, validator := n.final.Height, &n.standing
+	return validator.NonceAt > 0 && final+2 >= validator.NonceAt && final >= n.floor && final <= validator.Final
+}
+
+func (n *Node) assess() Status {
+	// A validator that is joining the table serves no desk before the handover. If the change that adds it is
+	// withdrawn, nobody tells it so, and its ledger goes stale.
+	seated := n.config.Observer || int(n.self) < len(n.roster.Latest.Validators)
+	usable := n.heard && seated && !n.isBehind() && !n.replica.IsBlank()
+	fetched := usable && n.final.Height >= n.standing.Final
+	n.caughtUp = usable && (n.caughtUp || fetched && n.standing.Condition != condition.CatchingUp)
+	status := Status{
+		Condition: n.standing.Condition, Relay: n.relay, Observer: n.config.Observer, Unsure: !n.isSure() || n.halted(), Fetched: fetched && n.standing.Connected,
+		Final: n.final, Alarm: n.alarm, Fork: n.fork, Validator: n.standing, Roster: n.roster, Electorate: n.electorate(), lacking: n.lackingInStall(), seated: seated,
+		LacksArchive: n.catchUp.LacksArchive(), unreached: n.unreachedInStall(),
+	}
+	status.gap, status.unsigned = n.firstRepairs()
+	switch {
+	case n.halted():
+		status.Condition = condition.Halted
+	case !n.caughtUp:
+		status.Condition = condition.CatchingUp
+	case cmp.Or(status.gap, status.unsigned) != store.Gap{} && (status.Condition == condition.Healthy || status.Condition == condition.Emergency):
+		status.Condition = condition.Repairing
+	}
+	return status
+}
+
+// firstRepairs returns the lowest heights of which an archive lacks the blocks, and the lowest that may lack signatures.
+func (n *Node) firstRepairs() (gap, unsigned store.Gap) {
+	if n.config.Store.Archive { // The gaps come first, since a repair marks a block as unsigned before it closes the gap.
+		gap = n.store.FirstGap()
+		unsigned = n.store.FirstUnsigned(n.final.Height)
+	}
+	return gap, unsigned
+}
+
+// mayLackHistory reports whether this is an archive that is not known to be whole.
+func (n *Node) mayLackHistory() bool {
+	return n.config.Store.Archive && (!n.caughtUp || cmp.Or(n.firstRepairs()) != store.Gap{})
+}
+
+// lackingInStall returns the ratified blocks that a relay's ledger has yet to execute while the chain stands still, or
+// zero. They may be what the chain is waiting for.
+func (n *Node) lackingInStall() store.Gap {
+	if !n.relay || n.standing.Condition != condition.Stalled || n.executed >= n.tipHeight() {
+		return store.Gap{}
+	}
+	return store.Gap{First: n.executed + 1, Last: n.tipHeight()}
+}
+
+// unreachedInStall returns zero unless the chain stands still.
+func (n *Node) unreachedInStall() (u unreached) {
+	if !n.relay || n.standing.Condition != condition.Stalled {
+		return u
+	}
+	table := n.electorate().Table
+	for _, relay := range n.roster.Relays {
+		if n.rollCall.Present.Has(relay) && n.unlinked[relay] {
+			if u.count++; u.count == 1 || table.Of(relay) > table.Of(u.largest) {
+				u.largest = relay
+			}
+		}
+	}
+	return u
+}
+
+// repairs says what an archive is fetching.
+func (s Status) repairs() string {
+	if s.gap != (store.Gap{}) {
+		return fmt.Sprintf("blocks %d to %d of the archive are damaged or missing, and it is asking its peers for them", s.gap.First, s.gap.Last)
+	}
+	return fmt.Sprintf("blocks %d to %d of the archive may lack desks' signatures, or be an unchecked copy: it is reading them, and asking its peers for what they lack", s.unsigned.First, s.unsigned.Last)
+}
+
+// Reason says in words why all is not well, or is empty.
+func (s Status) Reason() string {
+	theirs := s.Validator.Reason
+	switch {
+	case s.Fork != nil:
+		return "ALARM: this node has halted, because " + s.Alarm
+	case s.Alarm != "":
+		return "ALARM: this ledger node has halted, because the chain and its own ledger disagree: " + s.Alarm
+	case s.lacking != store.Gap{}:
+		return fmt.Sprintf("%s; this ledger node lacks blocks %d to %d, and if no other has them, one must be given a copy: see \"Lost blocks\" in the operator's guide",
+			theirs, s.lacking.First, s.lacking.Last)
+	case s.Condition == condition.Stalled && s.unreached.count > 0:
+		return fmt.Sprintf("%s; relays that answered the last roll call, but whose ledger nodes are out of reach: %d, of which validator %d is the largest",
+			theirs, s.unreached.count, s.unreached.largest)
+	case s.Condition == condition.Repairing:
+		return strings.TrimSuffix(s.repairs()+"; "+theirs, "; ")
+	case s.LacksArchive && s.Condition == condition.Healthy && theirs == "":
+		return "no relay in reach is an archive, so old blocks and their receipts may be pruned for good"
+	case s.Condition != condition.CatchingUp || s.Observer && theirs != "":
+		return theirs
+	case s.Validator.Final > s.Final.Height:
+		return fmt.Sprintf("fetching the chain: at height %d of %d", s.Final.Height, s.Validator.Final)
+	case !s.seated:
+		return cmp.Or(theirs, "this validator is not in the table yet")
+	}
+	return cmp.Or(theirs, "its ledger is behind the chain")
+}

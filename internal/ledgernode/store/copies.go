@@ -1,0 +1,56 @@
+package store
+
+import (
+	"encoding/binary"
+	"io"
+	"path/filepath"
+
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/storage/record"
+)
+
+// An archive's lists say what was wrong with the files that it has read. They say nothing of a copy of those files, such as a
+// restored backup, which may have a flipped bit or lack a folder. A scrub takes hours to find that, and an operator deletes the
+// original as soon as the archive says that it is whole.
+//
+// So an archive keeps a file that holds its own identity, which no copy shares. If that doesn't match, the list of unsigned
+// heights is dropped. Every height then counts as unsigned, until a repair has read its block and found the signatures.
+
+const identityFile = "identity"
+
+// doubtIfCopied drops an archive's list of unsigned heights unless the directory is the one that was last opened. It writes
+// the identity last, so that a crash can't lose the doubt, and at every start, so that an older file which is written over this
+// one doesn't match.
+func (s *Store) doubtIfCopied() error {
+	path := filepath.Join(s.directory, identityFile)
+	original, err := s.holdsOwnIdentity(path)
+	if err != nil && !isLost(err) {
+		return err
+	}
+	if !original {
+		if err := s.removeList(&s.unsigned); err != nil {
+			return err
+		}
+	}
+	return disk.Replace(s.fs, path, func(w io.Writer) error {
+		identity, err := s.fs.Identify(path + disk.UnfinishedSuffix)
+		if err == nil {
+			encoded, _ := binary.Append(nil, binary.LittleEndian, identity)
+			_, err = w.Write(record.Append(nil, kindIdentity, encoded))
+		}
+		return err
+	})
+}
+
+func (s *Store) holdsOwnIdentity(path string) (bool, error) {
+	contents, err := s.readSingleRecord(path)
+	if err != nil {
+		return false, err
+	}
+	var held disk.Identity
+	if _, err := binary.Decode(contents, binary.LittleEndian, &held); err != nil {
+		return false, ErrCorrupt
+	}
+	actual, err := s.fs.Identify(path)
+	return err == nil && held.Matches(actual), err
+}

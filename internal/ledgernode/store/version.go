@@ -1,0 +1,33 @@
+package store
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+)
+
+// The name of an empty file says how a data directory is laid out. Having no contents,
+// it can't be damaged into naming another version.
+const formatPrefix, formatVersion = "format-", "1"
+
+// checkFormat refuses a directory in another format, and marks a new directory with this build's format. It must run
+// before anything is read. Recovery treats whatever fails its checksum as damage, and replaces it, and would do just
+// that to the files of a newer build.
+func checkFormat(files disk.FS, directory string) error {
+	names, err := files.List(directory)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if version, isFormat := strings.CutPrefix(name, formatPrefix); isFormat && version != formatVersion {
+			return fmt.Errorf("%w: the data is in format %s, and this build reads only format %s; nothing has been changed", ErrUnusable, version, formatVersion)
+		}
+	}
+	if slices.Contains(names, formatPrefix+formatVersion) {
+		return nil
+	}
+	return disk.Touch(files, filepath.Join(directory, formatPrefix+formatVersion))
+}

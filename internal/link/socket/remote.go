@@ -1,0 +1,136 @@
+package socket
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"net"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/p2p/gate"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+)
+
+// Between machines the validator dials, so the machine with the vote key opens no port for this. The two ends share one
+// key, and each proves that it has that key. The link carries the validator's network key, so it is encrypted too.
+
+// handshakeTimeout is how long a caller has to prove itself.
+const handshakeTimeout = 5 * time.Second
+
+const (
+	// maxHandshakes bounds the callers that have yet to prove themselves. Each holds a file descriptor, and a ledger
+	// node that runs out of those exits.
+	maxHandshakes = 256
+	// maxHandshakeBytes is how much of a handshake is read. An honest one takes about 2 KiB.
+	maxHandshakeBytes = 4 << 10
+)
+
+// maxSilence is how long it takes to notice that the other machine has gone without a word.
+const maxSilence = 10 * time.Second
+
+// keepAlive notices a vanished machine within maxSilence while the link is idle. boundSilence does the same while the
+// link is busy.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 4 * time.Second, Interval: 2 * time.Second, Count: 3}
+
+// Pair returns the two ends of a Unix socket. It has no name, so no other process can connect to it. The second is a file, to be given to a child.
+func Pair() (net.Conn, *os.File, error) {
+	// The lock keeps any other child from inheriting the two descriptors, which would keep the link open.
+	syscall.ForkLock.RLock()
+	descriptors, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	if err == nil {
+		syscall.CloseOnExec(descriptors[0])
+		syscall.CloseOnExec(descriptors[1])
+	}
+	syscall.ForkLock.RUnlock()
+	if err != nil {
+		return nil, nil, os.NewSyscallError("socketpair", err)
+	}
+	theirs := os.NewFile(uintptr(descriptors[1]), "link")
+	ours, err := FromFile(os.NewFile(uintptr(descriptors[0]), "link"))
+	if err != nil {
+		return nil, nil, errors.Join(err, theirs.Close())
+	}
+	return ours, theirs, nil
+}
+
+// FromFile turns an end of a Pair into a stream, and closes the file.
+func FromFile(file *os.File) (net.Conn, error) {
+	defer file.Close()
+	return net.FileConn(file)
+}
+
+// Dial connects a validator to a ledger node on another machine.
+func Dial(ctx context.Context, address string, key ed25519.PrivateKey) (net.Conn, error) {
+	ctx, stop := context.WithTimeout(ctx, handshakeTimeout)
+	defer stop()
+	socket, err := (&net.Dialer{KeepAliveConfig: keepAlive, Control: boundSilence}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	secured := gate.Client(socket, sharing(key))
+	if err := secured.Handshake(ctx, maxHandshakeBytes); err != nil {
+		return nil, err
+	}
+	return secured, nil
+}
+
+// Listen opens the port at which a ledger node's machine waits for its validator.
+func Listen(ctx context.Context, address string) (net.Listener, error) {
+	return (&net.ListenConfig{KeepAliveConfig: keepAlive, Control: boundSilence}).Listen(ctx, "tcp", address)
+}
+
+// Accept returns a channel that delivers each connection whose caller has proved that it has the key. It closes the
+// listener when ctx ends.
+func Accept(ctx context.Context, listener net.Listener, key ed25519.PrivateKey) <-chan net.Conn {
+	context.AfterFunc(ctx, func() { listener.Close() })
+	proven, config, places := make(chan net.Conn), sharing(key), gate.NewPlaces(maxHandshakes)
+	go func() {
+		for paced := gate.Paced(listener); ctx.Err() == nil; {
+			if caller, err := paced.Accept(); err == nil {
+				go admit(ctx, gate.Server(caller, config), places.Take(gate.AddressOf(caller), caller.Close), proven)
+			} else {
+				// The process is probably out of file descriptors, until some handshakes time out.
+				time.Sleep(handshakeTimeout / 50)
+			}
+		}
+	}()
+	return proven
+}
+
+func admit(ctx context.Context, caller *gate.Conn, place *gate.Place, proven chan<- net.Conn) {
+	defer place.Leave()
+	limited, stop := context.WithTimeout(ctx, handshakeTimeout)
+	defer stop()
+	if caller.Handshake(limited, maxHandshakeBytes) == nil {
+		select {
+		case proven <- caller:
+			return
+		case <-ctx.Done():
+		}
+	}
+	caller.Close()
+}
+
+// sharing returns a TLS configuration that completes a handshake only with another holder of the key.
+func sharing(key ed25519.PrivateKey) *tls.Config {
+	template := new(x509.Certificate)
+	certificate, _ := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key) // Can't fail for Ed25519.
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
+		ClientAuth:             tls.RequireAnyClientCert,
+		SessionTicketsDisabled: true,
+		InsecureSkipVerify:     true, // skips only the check of certificate chains: VerifyConnection checks the key
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if !key.Public().(ed25519.PublicKey).Equal(access.ShownKey(state)) {
+				return errors.New("the other end has another link key")
+			}
+			return nil
+		},
+	}
+}

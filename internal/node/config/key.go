@@ -1,0 +1,224 @@
+package config
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
+)
+
+// maxKeyFileBytes bounds what is read from a file that should hold a key.
+const maxKeyFileBytes = 4096
+
+// Seed is the secret from which a key pair is derived. It prints and logs as a
+// placeholder; only a key file's Write reveals it.
+type Seed [32]byte
+
+// NewSeed draws a seed from the operating system's randomness.
+func NewSeed() Seed {
+	var seed Seed
+	rand.Read(seed[:])
+	return seed
+}
+
+const hidden = "[secret]"
+
+// Format hides the seed from every fmt verb.
+func (Seed) Format(state fmt.State, _ rune) { io.WriteString(state, hidden) }
+
+// MarshalText hides the seed from JSON and structured logs.
+func (Seed) MarshalText() ([]byte, error) { return []byte(hidden), nil }
+
+// Ed25519 derives the seed's Ed25519 key.
+func (s Seed) Ed25519() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(s[:]) }
+
+// ValidatorKey holds a validator's secrets.
+type ValidatorKey struct {
+	// Vote derives the BLS key that signs votes.
+	Vote Seed
+	// Network derives the Ed25519 key that authenticates connections.
+	Network Seed
+	// Purpose is zero for a validator's first key.
+	Purpose epoch.Purpose
+}
+
+// MemberKey holds the secret with which a member signs instructions.
+type MemberKey struct {
+	Member uint64
+	// Version counts how often the member has replaced its key.
+	Version uint64
+	Signing Seed
+}
+
+// ObserverKey holds the secret with which an observer proves itself to relays and desks.
+type ObserverKey struct{ Network Seed }
+
+// Public returns the key that a permit names.
+func (k ObserverKey) Public() genesis.Key { return genesis.Key(k.Network.Ed25519()[ed25519.SeedSize:]) }
+
+// LinkKey is the secret that a validator shares with a ledger node on another machine.
+type LinkKey struct{ Network Seed }
+
+const (
+	linkKind      = "link"
+	observerKind  = "observer"
+	validatorKind = "validator"
+	memberKind    = "member"
+)
+
+// keyFile is the JSON on disk, for any kind of key.
+type keyFile struct {
+	Kind      string       `json:"kind"`
+	Member    *uint64      `json:"member,omitempty"`
+	Version   uint64       `json:"version,omitempty"`
+	Validator *stake.Index `json:"validator,omitempty"`
+	Signing   string       `json:"signing_secret,omitempty"`
+	Vote      string       `json:"vote_secret,omitempty"`
+	Network   string       `json:"network_secret,omitempty"`
+}
+
+// ReadValidatorKey reads a validator's key file. It fails if other users have access to the file.
+func ReadValidatorKey(path string) (ValidatorKey, error) {
+	return readKey(path, parseValidatorKey)
+}
+
+// ReadMemberKey reads a member's key file. It fails if other users have access to the file.
+func ReadMemberKey(path string) (MemberKey, error) {
+	return readKey(path, parseMemberKey)
+}
+
+// ReadObserverKey reads an observer's key file. It fails if other users have access to the file.
+func ReadObserverKey(path string) (ObserverKey, error) {
+	return readKey(path, parseObserverKey)
+}
+
+// ReadLinkKey reads a link's key file. It fails if other users have access to the file.
+func ReadLinkKey(path string) (LinkKey, error) {
+	return readKey(path, func(text []byte) (LinkKey, error) {
+		seed, err := parseNetworkSeed(text, linkKind)
+		return LinkKey{seed}, err
+	})
+}
+
+// Write saves the key for its owner's eyes only. It never replaces a file.
+func (k LinkKey) Write(path string) error {
+	return keyFile{Kind: linkKind, Network: hex.EncodeToString(k.Network[:])}.write(path, nil)
+}
+
+// Write saves the key for its owner's eyes only. It never replaces a file.
+func (k ObserverKey) Write(path string) error {
+	return keyFile{Kind: observerKind, Network: hex.EncodeToString(k.Network[:])}.write(path, nil)
+}
+
+// Write saves the key for its owner's eyes only. It never replaces a file.
+func (k ValidatorKey) Write(path string) error { return k.file().write(path, nil) }
+
+func (k ValidatorKey) file() keyFile {
+	file := keyFile{Kind: validatorKind, Vote: hex.EncodeToString(k.Vote[:]), Network: hex.EncodeToString(k.Network[:])}
+	if k.Purpose.Replaces {
+		file.Validator = &k.Purpose.Validator
+	}
+	return file
+}
+
+// Write saves the key for its owner's eyes only. It never replaces a file.
+func (k MemberKey) Write(path string) error {
+	return keyFile{Kind: memberKind, Member: &k.Member, Version: k.Version, Signing: hex.EncodeToString(k.Signing[:])}.write(path, nil)
+}
+
+// write saves a key for the owner of the file like, or for the caller if that is nil.
+func (k keyFile) write(path string, like fs.FileInfo) error {
+	text, err := json.MarshalIndent(k, "", "  ")
+	if err != nil {
+		return err
+	}
+	return durable.CreateSecret(path, append(text, '\n'), like)
+}
+
+func readKey[Key any](path string, parse func([]byte) (Key, error)) (key Key, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return key, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return key, err
+	}
+	if err := checkPrivate(path, info); err != nil {
+		return key, err
+	}
+	text, err := io.ReadAll(io.LimitReader(file, maxKeyFileBytes))
+	if err != nil {
+		return key, err
+	}
+	if key, err = parse(text); err != nil {
+		return key, fmt.Errorf("%s: %w", path, err)
+	}
+	return key, nil
+}
+
+func checkPrivate(path string, info os.FileInfo) error {
+	mode := info.Mode().Perm()
+	return demand(mode&0o077 == 0, "%s: other users have access to this secret key (mode %04o); run `chmod 600 %s`", path, mode, path)
+}
+
+func parseKeyFile(text []byte, kind string) (keyFile, error) {
+	var file keyFile
+	// The decoder's own error may quote the file, so it is not passed on.
+	if json.Unmarshal(text, &file) != nil {
+		return file, errors.New("not a key file made by `tidewater keygen`")
+	}
+	return file, demand(file.Kind == kind, "kind: expected the %s's key", kind)
+}
+
+func parseValidatorKey(text []byte) (key ValidatorKey, err error) {
+	file, err := parseKeyFile(text, validatorKind)
+	if err != nil {
+		return key, err
+	}
+	if file.Validator != nil {
+		key.Purpose = epoch.Replacing(*file.Validator)
+	}
+	err = errors.Join(key.Vote.parse("vote_secret", file.Vote), key.Network.parse("network_secret", file.Network))
+	return key, err
+}
+
+func parseObserverKey(text []byte) (ObserverKey, error) {
+	seed, err := parseNetworkSeed(text, observerKind)
+	return ObserverKey{seed}, err
+}
+
+func parseNetworkSeed(text []byte, kind string) (seed Seed, err error) {
+	file, err := parseKeyFile(text, kind)
+	if err != nil {
+		return seed, err
+	}
+	err = seed.parse("network_secret", file.Network)
+	return seed, err
+}
+
+func parseMemberKey(text []byte) (MemberKey, error) {
+	signer, err := instruction.ParseSigner(text)
+	if err != nil {
+		return MemberKey{}, err
+	}
+	return MemberKey{Member: signer.Member, Version: signer.KeyVersion, Signing: Seed(signer.Secret.Seed())}, nil
+}
+
+func (s *Seed) parse(field, text string) error {
+	decoded, err := hex.DecodeString(text)
+	copy(s[:], decoded)
+	return demand(err == nil && len(decoded) == len(s), "%s: must be %d hexadecimal digits", field, 2*len(s))
+}

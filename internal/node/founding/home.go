@@ -1,0 +1,143 @@
+package founding
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/node"
+	"github.com/tidewater-clearing/tidewater/internal/node/config"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+)
+
+// Init makes a home for a validator that has never voted, and returns its entry in the genesis file. For a newcomer,
+// which is not in that file, the entry has only its keys. The files that home names are relative to the working
+// directory.
+func Init(dir string, home config.Home) (validator genesis.Validator, err error) {
+	if _, err := os.Stat(filepath.Join(dir, config.FileName)); err == nil {
+		return validator, fmt.Errorf("%s is a home already; a second empty signing record could let its validator sign twice", dir)
+	}
+	if err := makeAbsolute(&home.Paths); err != nil {
+		return validator, err
+	}
+	if validator, err = identify(home.Paths, len(home.Peers.Join) > 0); err != nil {
+		return validator, err
+	}
+	if err := checkStarted(home.Paths.Genesis); err != nil {
+		return validator, err
+	}
+	if err := home.Write(dir); err != nil {
+		return validator, err
+	}
+	home, err = config.Load(dir)
+	if err == nil {
+		err = node.Found(home)
+	}
+	if err != nil {
+		return validator, errors.Join(err, os.Remove(filepath.Join(dir, config.FileName)))
+	}
+	return validator, nil
+}
+
+// checkStarted fails before the time of the genesis. No block is dated before that, so validators that ran sooner would
+// put the chain's time ahead.
+func checkStarted(genesisPath string) error {
+	file, err := genesis.Load(genesisPath)
+	if err != nil {
+		return err
+	}
+	if start := time.UnixMilli(int64(file.Time)); time.Now().Before(start) {
+		return fmt.Errorf("%s: the chain starts at %s, which by this machine's clock has not come; run this again then", genesisPath, start.UTC().Format(time.RFC3339))
+	}
+	return nil
+}
+
+// defaultArchives is how many of the largest founders keep the whole history, unless their operators say otherwise.
+const defaultArchives = 3
+
+// ShouldArchive reports whether a new home is of one of the founders that are archives by default. Each can tell that from
+// the genesis, so a network has archives without anyone arranging it. If the files can't be read, Init will say why.
+func ShouldArchive(home config.Home) bool {
+	file, err := genesis.Load(home.Paths.Genesis)
+	if err != nil || home.IsObserver() {
+		return false
+	}
+	validator, err := identify(home.Paths, len(home.Peers.Join) > 0)
+	largest := slices.SortedStableFunc(slices.Values(file.Validators), func(a, b genesis.Validator) int { return cmp.Compare(b.Stake, a.Stake) })
+	return err == nil && slices.ContainsFunc(largest[:min(len(largest), defaultArchives)], func(other genesis.Validator) bool {
+		return other.NetworkKey == validator.NetworkKey
+	})
+}
+
+// InitObserver makes a home for an observer, and returns its permit.
+func InitObserver(dir string, home config.Home) (none access.Permit, err error) {
+	if _, err := os.Stat(filepath.Join(dir, config.FileName)); err == nil {
+		return none, fmt.Errorf("%s is a home already", dir)
+	}
+	if err := makeAbsolute(&home.Paths); err != nil {
+		return none, err
+	}
+	file, err := readNetwork(home.Paths)
+	if err != nil {
+		return none, err
+	}
+	_, permit, err := config.ReadObserver(home.Paths, file.ChainID())
+	if err := cmp.Or(err, file.VerifyProofs()); err != nil {
+		return none, err
+	}
+	return permit, home.Write(dir)
+}
+
+func makeAbsolute(paths *config.Paths) (err error) {
+	for _, path := range []*string{&paths.Key, &paths.Genesis, &paths.Opening, &paths.Addresses, &paths.Permit} {
+		if *path != "" && err == nil {
+			*path, err = filepath.Abs(*path)
+		}
+	}
+	return err
+}
+
+// readNetwork checks that the files which all nodes share fit together.
+func readNetwork(paths config.Paths) (*genesis.File, error) {
+	file, genesisErr := genesis.Load(paths.Genesis)
+	var addresses []config.Address
+	var addressesErr, openingErr error
+	if paths.Addresses != "" {
+		addresses, addressesErr = config.ReadAddresses(paths.Addresses)
+	}
+	if paths.Opening != "" {
+		_, openingErr = os.Stat(paths.Opening)
+	}
+	if err := errors.Join(genesisErr, addressesErr, openingErr); err != nil {
+		return nil, err
+	}
+	if paths.Addresses != "" && len(addresses) != len(file.Validators) {
+		return nil, fmt.Errorf("%s: lists %d validators, but genesis has %d", paths.Addresses, len(addresses), len(file.Validators))
+	}
+	return file, nil
+}
+
+// identify finds the validator in the genesis file whose key is at paths.Key. If there is none and mayJoin is set, it
+// returns a nameless entry. It also checks the genesis file's proofs of possession, which take too long to check at
+// every start.
+func identify(paths config.Paths, mayJoin bool) (none genesis.Validator, err error) {
+	key, keyErr := config.ReadValidatorKey(paths.Key)
+	file, networkErr := readNetwork(paths)
+	if err := errors.Join(keyErr, networkErr); err != nil {
+		return none, err
+	}
+	own := Validator("", 0, key)
+	index := slices.IndexFunc(file.Validators, func(listed genesis.Validator) bool { return PublicKey(listed) == PublicKey(own) })
+	switch {
+	case index >= 0:
+		return file.Validators[index], file.VerifyProofs()
+	case mayJoin:
+		return own, file.VerifyProofs()
+	}
+	return none, fmt.Errorf("%s: is not the key of any validator in %s; a newcomer needs --join", paths.Key, paths.Genesis)
+}

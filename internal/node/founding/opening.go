@@ -1,0 +1,90 @@
+package founding
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/csvfile"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
+)
+
+// Opening is the accounts and positions that a chain starts from. An account that has a holding need not be listed in
+// Accounts, unless it is to accept unsolicited bonds.
+type Opening struct {
+	Accounts []ledger.Account
+	Holdings []ledger.Holding
+}
+
+// Encode writes the opening state and returns the hash that genesis needs. It fits the file's quotas to that state.
+func (o Opening) Encode(out io.Writer, file *genesis.File) (genesis.Hash, error) {
+	members := map[uint64]bool{}
+	for _, member := range file.Members {
+		members[member.ID] = true
+	}
+	for _, account := range o.Accounts {
+		if !members[account.Member] {
+			return genesis.Hash{}, fmt.Errorf("accounts: member: %d is not among the members", account.Member)
+		}
+	}
+	for _, holding := range o.Holdings {
+		if !members[holding.Account.Member] {
+			return genesis.Hash{}, fmt.Errorf("holdings: member: %d is not among the members", holding.Account.Member)
+		}
+	}
+	hash, err := ledger.WriteOpening(out, o.Holdings, o.Accounts...)
+	if err != nil {
+		return hash, fmt.Errorf("holdings: %w", err)
+	}
+	ledger.FitQuotas(file, o.needs())
+	return hash, nil
+}
+
+// needs returns the quotas with which every member can double. Others can fill only half of the quota of positions.
+func (o Opening) needs() (needed ledger.Limits) {
+	accounts, positions, seen := map[uint64]int{}, map[uint64]int{}, make(map[instruction.Account]bool, len(o.Accounts))
+	open := func(account instruction.Account) {
+		if !seen[account] {
+			seen[account] = true
+			accounts[account.Member]++
+			needed.Accounts = max(needed.Accounts, 2*accounts[account.Member])
+		}
+	}
+	for _, account := range o.Accounts {
+		open(account.Account)
+	}
+	for _, holding := range o.Holdings {
+		open(holding.Account)
+		positions[holding.Account.Member]++
+		needed.Positions = max(needed.Positions, 4*positions[holding.Account.Member])
+	}
+	return needed
+}
+
+// readOpening reads the files of accounts and of holdings. Either path may be empty.
+func readOpening(accounts, holdings string) (o Opening, err error) {
+	if accounts != "" {
+		o.Accounts, err = csvfile.CollectFile(accounts, []string{"member", "account", "unsolicited?", csvfile.NoOthers}, func(row *csvfile.Row) ledger.Account {
+			unsolicited := row.Trimmed("unsolicited")
+			if unsolicited != "" && unsolicited != "true" && unsolicited != "false" {
+				row.Fail("unsolicited", "is neither true nor false")
+			}
+			return ledger.Account{Account: readAccount(row), Unsolicited: unsolicited == "true"}
+		})
+	}
+	if holdings != "" && err == nil {
+		o.Holdings, err = csvfile.CollectFile(holdings, []string{"member", "account", "asset", "quantity", csvfile.NoOthers}, func(row *csvfile.Row) ledger.Holding {
+			return ledger.Holding{Account: readAccount(row), Asset: row.Word("asset"), Quantity: row.Uint("quantity")}
+		})
+	}
+	return o, err
+}
+
+func readAccount(row *csvfile.Row) instruction.Account {
+	account := instruction.Account{Member: row.Uint("member"), ID: row.Word("account")}
+	if instruction.CheckAccountID(account.ID) != nil {
+		row.Fail("account", "is not 1 to 35 printable ASCII characters")
+	}
+	return account
+}

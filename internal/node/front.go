@@ -1,0 +1,243 @@
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/node/config"
+	"github.com/tidewater-clearing/tidewater/internal/node/console"
+	"github.com/tidewater-clearing/tidewater/internal/node/genesiscache"
+	"github.com/tidewater-clearing/tidewater/internal/node/steady"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+)
+
+// front is all of a node that desks and operators see.
+type front struct {
+	Options
+	// data is the node's own directory. admin is its address for administration, and adminField names the setting that
+	// gave that address, for error messages.
+	data, admin, adminField string
+	// slack returns how much garbage may pile up, given how much memory must be scanned.
+	slack func(scanned uint64) uint64
+
+	// clock is Options.Now without its jumps.
+	clock *steady.Clock
+
+	log        *slog.Logger
+	versions   []uint32
+	history    *epoch.History
+	network    *chain.Network
+	networkKey func() ed25519.PrivateKey
+
+	status  func() api.Status
+	api     *api.Server
+	console *console.Console
+	metrics *metrics
+	drought *drought
+
+	apiListener, adminListener net.Listener
+}
+
+func newFront(options Options, data, adminField, admin string) front {
+	if options.Versions == nil {
+		options.Versions = replica.Released()
+	}
+	return front{
+		Options: options, data: data, admin: admin, adminField: adminField, slack: slackWithLedger, drought: new(drought), clock: steady.New(options.Now),
+		log: newLogger(options.Home.Log, options.Log), versions: options.Versions.List(),
+	}
+}
+
+// prepare reads the genesis. It also tries the lock on the data directory, so that a second process on the same home is
+// told that, and not just that its ports are taken.
+func (f *front) prepare() error {
+	history, saveCache, err := genesiscache.Open(f.Home.Paths.Genesis, f.FS, f.data)
+	if err != nil {
+		return err
+	}
+	history.ResolveForks(f.Home.History.ForksResolvedTo)
+	f.history, f.network = history, history.First()
+	lock, err := store.Lock(f.FS, f.data)
+	if err != nil {
+		return fmt.Errorf("%s: %w", f.data, err)
+	}
+	if err := saveCache(); err != nil {
+		f.log.Warn("the genesis could not be cached, so the next start will parse it again", "error", err)
+	}
+	return lock.Close()
+}
+
+func newLogger(settings config.Log, out io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: settings.Level}
+	if settings.Format == "json" {
+		return slog.New(slog.NewJSONHandler(out, options))
+	}
+	return slog.New(slog.NewTextHandler(out, options))
+}
+
+// readFounders reads the addresses of the validators in the genesis. It returns nil if no file of addresses is set, and
+// the validator then asks its peers for them.
+func (f *front) readFounders() (founders []epoch.Addresses, err error) {
+	path := f.Home.Paths.Addresses
+	if path == "" {
+		return nil, nil
+	}
+	addresses, err := config.ReadAddresses(path)
+	if validators := f.network.Table.Len(); err == nil && len(addresses) != validators {
+		return nil, fmt.Errorf("%s: %d addresses for %d validators", path, len(addresses), validators)
+	}
+	for _, address := range addresses {
+		founders = append(founders, epoch.Addresses(address))
+	}
+	return founders, err
+}
+
+// qualified adds to a node's own status what only its API knows (see api.Server.Qualify), and what only a run of final
+// blocks shows.
+func (f *front) qualified(status func() api.Status) func() api.Status {
+	return func() api.Status { return f.drought.qualify(f.api.Qualify(status()), time.Now()) }
+}
+
+func (f *front) listenForDesks() (err error) {
+	f.apiListener, err = listenOn("listen.api", f.Home.Listen.API)
+	return err
+}
+
+func (f *front) listenForAdmin() (err error) {
+	if f.admin != "" {
+		f.adminListener, err = listenOn(f.adminField, f.admin)
+	}
+	return err
+}
+
+func listenOn(field, address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", field, err)
+	}
+	return listener, nil
+}
+
+func (f *front) closeListeners(others ...net.Listener) {
+	for _, listener := range append(others, f.apiListener, f.adminListener) {
+		if listener != nil {
+			_ = listener.Close()
+		}
+	}
+}
+
+// serve runs the front and the node's other parts, until ctx ends or one of them fails.
+func (f *front) serve(ctx context.Context, parts ...func(context.Context) error) error {
+	group, running := errgroup.WithContext(ctx)
+	for _, part := range append(parts, f.tuneGarbageCollection) {
+		group.Go(func() error { return part(running) })
+	}
+	if err := group.Wait(); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+// linger waits for alarmTime, during which a node that has halted goes on serving its status and metrics.
+func linger(ctx context.Context) { sleep(ctx, alarmTime) }
+
+// sleep waits for a while, and reports false if ctx has ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// soundAlarm waits for alarmTime, and then returns the error with which a node that has raised an alarm exits.
+func (f *front) soundAlarm(ctx context.Context) error {
+	linger(ctx)
+	return fmt.Errorf("%s; once that is explained, remove %s", f.status().Reason, filepath.Join(f.data, store.AlarmFile))
+}
+
+// attested passes an attestation on to the API and the console.
+func (f *front) attested(header chain.Header) {
+	f.api.Attested(header)
+	f.console.Attested(header.Statement(chain.Attest))
+}
+
+// finalized passes a final block on to the API, the console and the metrics.
+func (f *front) finalized(final ledgernode.Final) {
+	f.compareClock(final.Time)
+	f.api.Finalized(final.FinalBlock)
+	f.metrics.countFinal(final)
+	if !chain.IsClosing(final.Height) {
+		f.drought.note(f.network.IsEmergency(final.Iteration), time.Now())
+	}
+	if !final.Fetched {
+		f.console.Finalized(final.FinalBlock, console.Measures{
+			Settled: final.Outcomes.Settled, Refused: final.Outcomes.Refused, Present: final.Present,
+			StakePresent: f.status().StakePresent, LongestWait: final.LongestWait, MeanWait: final.MeanWait,
+		})
+	}
+}
+
+// monitoring returns the routes that both listeners offer.
+func (f *front) monitoring() *http.ServeMux {
+	routes := http.NewServeMux()
+	routes.Handle("/", f.console.Handler())
+	routes.HandleFunc("GET /health", f.serveHealth)
+	routes.Handle("GET /metrics", promhttp.HandlerFor(f.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4, DisableCompression: true}))
+	return routes
+}
+
+// serveHealth answers 200 while transfers are being confirmed and an archive is whole, and 503 otherwise.
+func (f *front) serveHealth(response http.ResponseWriter, _ *http.Request) {
+	status := f.status()
+	response.Header().Set("Content-Type", "application/json")
+	if status.Condition != api.Healthy && status.Condition != api.Emergency {
+		response.WriteHeader(http.StatusServiceUnavailable)
+	}
+	_ = json.NewEncoder(response).Encode(struct { // A caller that has gone needs no answer.
+		Condition string `json:"condition"`
+		Reason    string `json:"reason,omitempty"`
+		Voting    bool   `json:"voting"`
+	}{conditions[status.Condition], status.Reason, status.Voting})
+}
+
+var conditions = map[api.Condition]string{
+	api.Healthy: "healthy", api.Emergency: "emergency", api.Stalled: "stalled", api.CatchingUp: "catching_up", api.Repairing: "repairing",
+	api.Retired: "retired", api.WrongClock: "wrong_clock",
+}
+
+func (f *front) serveAPI(ctx context.Context) error {
+	certificate := api.TLS{NetworkKey: f.networkKey, CertificateFile: f.Home.TLS.Certificate, KeyFile: f.Home.TLS.Key}
+	return f.api.Serve(ctx, f.apiListener, certificate, f.monitoring())
+}
+
+// serveAdmin serves the same as serveAPI, without TLS, and adds profiling. The configuration allows only a loopback
+// address for it.
+func (f *front) serveAdmin(ctx context.Context) error {
+	if f.adminListener == nil {
+		return nil
+	}
+	routes := f.monitoring()
+	routes.HandleFunc("/debug/pprof/", pprof.Index)
+	routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	routes.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return f.api.ServePlain(ctx, f.adminListener, routes)
+}

@@ -1,0 +1,219 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api"
+	"github.com/tidewater-clearing/tidewater/internal/link"
+	"github.com/tidewater-clearing/tidewater/internal/link/socket"
+	"github.com/tidewater-clearing/tidewater/internal/node/config"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/release"
+)
+
+// relayCheckpoints is how many checkpoints a relay keeps. A peer that starts to fetch the newest then has about four
+// minutes before that checkpoint is removed.
+const relayCheckpoints = 8
+
+var errStopped = errors.New("the node has stopped")
+
+// ledgerNode is the process of a validator's ledger node.
+type ledgerNode struct {
+	ledgerProcess
+	wiring *Wiring
+	link   *socket.End[link.Report, link.Notice]
+	// table is the validator's first notice. early are any other notices that arrived with it.
+	table link.Table
+	early []link.Notice
+}
+
+// RunLedgerNode is the child's side of Options.LedgerCommand. It runs a ledger node
+// until ctx ends, until its validator closes the link, or until it can't go on safely.
+func RunLedgerNode(ctx context.Context, options Options) error {
+	stream, err := socket.FromFile(os.NewFile(linkDescriptor, "link"))
+	if err != nil {
+		return fmt.Errorf("a ledger node is started by its validator, unless ledger.link puts it on a machine of its own: %w", err)
+	}
+	return runLedgerNode(ctx, options, new(Wiring), stream)
+}
+
+// ServeLedgerNodes runs on a ledger node's own machine. It runs a fresh ledger node for each link that the validator
+// makes, until ctx ends or a ledger node can't go on safely. A new link ends the previous link's ledger node first.
+func ServeLedgerNodes(ctx context.Context, options Options) error {
+	key, err := config.ReadLinkKey(options.Home.Ledger.LinkKey)
+	if err != nil {
+		return err
+	}
+	listener, err := socket.Listen(ctx, options.Home.Ledger.Link)
+	if err != nil {
+		return fmt.Errorf("ledger.link: %w", err)
+	}
+	newLogger(options.Home.Log, options.Log).Info("waiting for the validator, which calls whenever it needs a ledger node", "link", options.Home.Ledger.Link)
+	defer listener.Close()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	return runForEach(ctx, options, socket.Accept(ctx, listener, key.Network.Ed25519()))
+}
+
+func runForEach(ctx context.Context, options Options, links <-chan net.Conn) (err error) {
+	var current net.Conn
+	for ended := make(chan error, 1); err == nil; {
+		select {
+		case next := <-links:
+			if current != nil {
+				current.Close()
+				if err := <-ended; err != nil {
+					return errors.Join(err, next.Close())
+				}
+			}
+			current = next
+			go func() { ended <- runLedgerNode(ctx, options, new(Wiring), next) }()
+		case err = <-ended:
+			current = nil
+		case <-ctx.Done():
+			if current != nil {
+				err = <-ended
+			}
+			return err
+		}
+	}
+	return err
+}
+
+func runLedgerNode(ctx context.Context, options Options, wiring *Wiring, stream net.Conn) error {
+	defer stream.Close()
+	options.FS = cmp.Or(options.LedgerFS, options.FS)
+	l := &ledgerNode{wiring: wiring}
+	l.peerNode = newPeerNode(newFront(options, options.Home.Ledger.Data, "ledger.admin", options.Home.Ledger.Admin))
+	l.log = l.log.With("process", "ledger")
+	defer l.close()
+	err := l.run(ctx, stream)
+	if errors.Is(err, socket.ErrClosed) {
+		l.log.Info("the link to the validator has ended", "reason", err)
+	}
+	if errors.Is(err, socket.ErrClosed) || errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+func (l *ledgerNode) run(ctx context.Context, stream net.Conn) error {
+	if l.OwnsProcess {
+		lowerPriority(ledgerNiceness)
+	}
+	awaitTable := func() error { return l.awaitTable(ctx, stream) }
+	if err := startUp(l.prepare, awaitTable, l.listenForAdmin, l.open, l.listenForPeers); err != nil {
+		return err
+	}
+	l.assemble(l.backend(), l.transport.Version)
+	l.metrics.watchLedgerNode(l)
+	status, parts := l.node.Status(), []func(context.Context) error{l.servePeers, l.adaptToPressure}
+	if status.Relay {
+		if err := l.listenForDesks(); err != nil {
+			return err
+		}
+		parts = append(parts, l.serveAPI)
+	}
+	l.log.Info("started", "version", release.Version(), "validator", l.table.Self, "relay", status.Relay, "final", status.Final.Height)
+	return l.follow(ctx, l.followValidator, parts...)
+}
+
+func (l *ledgerNode) awaitTable(ctx context.Context, stream net.Conn) error {
+	l.link = socket.LedgerEnd(ctx, stream, l.network.ID, l.clock.Now)
+	notices, err := l.link.Receive()
+	if err != nil {
+		return err
+	}
+	table, isTable := notices[0].(link.Table)
+	if !isTable {
+		return errors.New("the validator has not said who it is")
+	}
+	l.table, l.early = table, notices[1:]
+	return nil
+}
+
+// listenForPeers opens the port for other ledger nodes. It is the last step of starting up. If the port were open while
+// the ledger opens, the kernel would queue every peer's call. The node would then both answer those calls and dial the
+// same peers, making two handshakes with each.
+func (l *ledgerNode) listenForPeers() (err error) {
+	l.peerListener, err = listenOn("ledger.peer", l.Home.Ledger.Peer)
+	return err
+}
+
+// LedgerNetwork is what links between ledger nodes use in place of the chain's id, so that such a link can never be
+// taken for a link between validators.
+func LedgerNetwork(chainID chain.Hash) chain.Hash {
+	return sha256.Sum256(append([]byte("tidewater/ledger nodes"), chainID[:]...))
+}
+
+func (l *ledgerNode) open() (err error) {
+	l.makeTransport(LedgerNetwork(l.network.ID), l.table.Key)
+	l.wiring.attach(l.transport)
+	settings := l.settings(l)
+	settings.Table, settings.Report, settings.Transport = l.table, l.link.Send, &l.loop.outgoing
+	settings.Store.KeepCheckpoints, settings.WrapHost, settings.NewVerifier = relayCheckpoints, l.wiring.WrapHost, l.wiring.NewVerifier
+	settings.Remote = l.Home.Ledger.IsRemote()
+	settings.Congested = l.transport.Congested
+	l.node, err = ledgernode.Open(settings, l.clock.Now)
+	return err
+}
+
+func (l *ledgerNode) backend() api.Backend {
+	backend := api.Backend{Self: l.table.Self, ServesObservers: l.Home.Observers.Serve, OfferNonce: l.offerNonce, FoundFork: l.foundFork, Interceptors: l.wiring.Interceptors}
+	if l.node.Status().Relay {
+		backend.Ledger, backend.Pool = l.node.Replica(), l
+	}
+	if l.wiring.WrapPool != nil {
+		backend.Pool = l.wiring.WrapPool(backend.Pool)
+	}
+	return backend
+}
+
+func (l *ledgerNode) offerNonce(member uint64, nonce chain.Nonce) {
+	l.loop.inTurn(func(time.Time) { l.link.Send(link.ObserverNonce{Member: member, Nonce: nonce}) })
+}
+
+func (l *ledgerNode) foundFork(fork *chain.Fork) {
+	l.loop.urgently(func(now time.Time) { l.node.FoundFork(now, fork) })
+}
+
+// followValidator passes the validator's notices to the ledger node. It ends the node when the link ends, so no desk is
+// ever answered by a ledger node that has lost its validator.
+func (l *ledgerNode) followValidator(ctx context.Context) (err error) {
+	defer context.AfterFunc(ctx, l.link.Close)()
+	for notices := l.early; err == nil; notices, err = l.link.Receive() {
+		l.loop.urgently(func(now time.Time) { l.node.Notify(now, notices...) })
+	}
+	if status := l.node.Status(); ctx.Err() != nil || status.Alarm != "" && !status.AwaitsValidator() {
+		return nil // The node is ending for another reason, which is reported elsewhere.
+	}
+	return err
+}
+
+func (l *ledgerNode) close() {
+	if l.link != nil {
+		l.link.Close()
+	}
+	l.ledgerProcess.close()
+}
+
+// Submit and Flooding implement api.Pool.
+
+func (l *ledgerNode) Submit(encoded [][]byte, replicated func()) error {
+	err := errStopped
+	l.loop.inTurn(func(now time.Time) { err = l.node.Submit(now, encoded, replicated) })
+	return err
+}
+
+func (l *ledgerNode) Flooding(encoded [][]byte) (flooding bool) {
+	l.loop.inTurn(func(time.Time) { flooding = l.node.Flooding(encoded) })
+	return flooding
+}

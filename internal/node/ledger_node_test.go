@@ -1,0 +1,113 @@
+package node_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/node"
+	"github.com/tidewater-clearing/tidewater/internal/node/config"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+// startNetworkThatNeedsAVote leaves a bare quorum running, so nothing is ratified without validator 0. The relays are
+// the first four, and a Check needs 42%, which two of them have without it.
+func startNetworkThatNeedsAVote(t *testing.T) *network {
+	n := startNetworkOf(t, []uint64{16, 16, 21, 22, 13, 12}, func(p *genesis.Parameters) { p.MinimumRelays = 4 })
+	n.validators[1].stop()
+	n.validators[5].stop()
+	return n
+}
+
+func TestAValidatorVotesOnWhileItsLedgerNodeFailsAndRestartsIt(t *testing.T) {
+	n := startNetworkThatNeedsAVote(t)
+	v := n.validators[0]
+	v.ledgerDisk.broken.Store(true)
+	select {
+	case err := <-v.ledgerEnded:
+		if !errors.Is(err, syscall.EIO) {
+			t.Fatalf("its ledger node ended with: %v", err)
+		}
+	case <-time.After(patience):
+		t.Fatal("its ledger node runs on")
+	}
+	missed := n.transfer("without its ledger node")
+	v.awaitOwn("0")
+	v.ledgerDisk.broken.Store(false)
+	v.awaitVoting(missed.Height)
+}
+
+func TestALedgerNodeWithAnAlarmHaltsAlone(t *testing.T) {
+	n := startNetworkThatNeedsAVote(t)
+	v := n.validators[0]
+	v.stop()
+	n.check(os.WriteFile(filepath.Join(v.home.Ledger.Data, store.AlarmFile), []byte("an earlier finding"), 0o600))
+	v.start()
+	v.await("halted", func(status *v1.GetNetworkResponse) bool { return strings.Contains(status.Reason, "ALARM") })
+	n.transfer("needs its vote")
+	v.awaitOwn("0")
+}
+
+// The chain stalls before the ledger is so far behind that it counts as catching up.
+func TestALedgerNodeThatLacksAFinalBlockGivesNoPositions(t *testing.T) {
+	n := startNetworkOf(t, []uint64{1, 1, 1, 1}, func(p *genesis.Parameters) { p.BlockInterval = 1000 })
+	v := n.validators[0]
+	v.ledgerDisk.stuck.Lock()
+	defer v.ledgerDisk.stuck.Unlock()
+	v.awaitOwn("1") // Its ledger may have had that block already.
+	v.awaitOwn("1")
+	n.validators[1].stop()
+	n.validators[2].stop()
+	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+		if statement, err := v.api.Positions(t.Context(), n.member); connect.CodeOf(err) == connect.CodeUnavailable {
+			return
+		} else if time.Since(began) > patience {
+			t.Fatalf("its validator is at height %s, and it answers %v, %v", v.metric("final_height"), statement, err)
+		}
+	}
+}
+
+// moveLedgerNode gives a stopped validator's ledger node a home of its own, without the validator's key.
+// It borrows an observer's addresses, but not its port for peers: that is the default, which all tests would share.
+func (v *validator) moveLedgerNode() *validator {
+	spare, err := config.Load(v.cluster.ObserverHome(0))
+	v.check(err)
+	v.home.Ledger.Link, v.home.Ledger.LinkKey = spare.Listen.Admin, filepath.Join(v.TempDir(), "link.key")
+	v.check(config.LinkKey{Network: config.NewSeed()}.Write(v.home.Ledger.LinkKey))
+	machine := &validator{network: v.network, number: v.number, home: v.home, api: v.api}
+	machine.home.Paths.Key, machine.home.Paths.Data, v.home.Listen.API = "", "", spare.Listen.API
+	machine.run(node.ServeLedgerNodes)
+	v.Cleanup(machine.stop)
+	return machine
+}
+
+// The validator is the whole network, so every receipt needs that ledger node.
+func TestALedgerNodeOnAnotherMachineServesOnlyWhileItsValidatorIsLinked(t *testing.T) {
+	n := startNetwork(t, 1)
+	v := n.validators[0]
+	v.stop()
+	machine := v.moveLedgerNode()
+	v.start()
+	n.transfer("across the link")
+
+	machine.stop()
+	machine.run(node.ServeLedgerNodes)
+	n.transfer("after the ledger node's restart")
+
+	v.stop()
+	for began, err := time.Now(), error(nil); err == nil; _, err = machine.api.Status(t.Context()) {
+		if time.Since(began) > patience {
+			t.Fatal("it goes on answering without its validator")
+		}
+	}
+	v.start()
+	n.transfer("after the validator's")
+}

@@ -1,0 +1,92 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/node/console"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// ledgerProcess is what every ledger node's process has, whether it is a validator's or an observer.
+type ledgerProcess struct {
+	peerNode
+	node      *ledgernode.Node
+	executing prometheus.Histogram
+}
+
+// settings returns the part of a ledger node's configuration that doesn't depend on where its blocks come from.
+func (l *ledgerProcess) settings(listener ledgernode.Listener) ledgernode.Config {
+	settings := ledgernode.Config{
+		History: l.history, Versions: l.Versions, Files: l.FS, Data: l.data, Opening: l.Home.Paths.Opening,
+		Store: store.Options{Archive: l.Home.History.Archive, KeepHeights: l.Home.History.KeepBlocks},
+		Jobs:  &l.loop.lanes, Listener: listener, Log: l.log, Mistakes: l.Mistakes,
+	}
+	rand.Read(settings.Seed[:])
+	return settings
+}
+
+// assemble makes the API, the console and the metrics. The backend need only say who the node is, and what it offers desks.
+func (l *ledgerProcess) assemble(backend api.Backend, versionOf func(stake.Index) uint32) {
+	backend.Network, backend.Status, backend.Evidence, backend.Now = l.network, l.describe, l.node.Evidence, l.trueTime
+	l.api = api.New(backend)
+	l.status = l.qualified(l.describe)
+	l.console = console.New(console.Node{
+		Network: l.network, Self: backend.Self, ObserverOf: backend.ObserverOf, Status: l.consoleStatus,
+		KeepsLedger: backend.Ledger != nil, Block: l.api.StoredBlock, VersionOf: versionOf,
+	})
+	l.metrics = newMetrics(l.network, l.status)
+}
+
+// follow runs the node with its source of blocks and any other parts. It returns when ctx ends, when a part or the disk
+// fails, or alarmTime after an alarm. An alarm stops the source at once. For a relay that closes the link, so the
+// validator knows that it has no ledger node to rely on. After a fork it runs for as long as the link lasts, to show observers the proof.
+func (l *ledgerProcess) follow(ctx context.Context, source func(context.Context) error, parts ...func(context.Context) error) error {
+	defer func() { l.log.Info("stopped", "final", l.node.Status().Final.Height) }()
+	l.loop.start(l.node, func() (bool, error) { return l.node.Status().Alarm != "", l.node.Err() })
+	untilAlarm := func(ctx context.Context) error {
+		sound, stop := context.WithCancel(ctx)
+		defer stop()
+		go func() {
+			_, _ = l.loop.wait(sound) // l.watch reports the result.
+			if !l.node.Status().AwaitsValidator() {
+				stop()
+			}
+		}()
+		return source(sound)
+	}
+	return l.serve(ctx, append(parts, untilAlarm, l.watch, l.serveAdmin)...)
+}
+
+func (l *ledgerProcess) watch(ctx context.Context) error {
+	if halted, err := l.loop.wait(ctx); !halted {
+		return err
+	}
+	if l.node.Status().AwaitsValidator() {
+		return nil
+	}
+	return l.soundAlarm(ctx)
+}
+
+// close stops the node and releases its files and ports. It ignores errors: whatever matters was synced before anything
+// relied on it.
+func (l *ledgerProcess) close() {
+	l.loop.stop()
+	if l.node != nil {
+		_ = l.node.Close()
+	}
+	l.closeListeners(l.peerListener)
+}
+
+// Attested, Finalized and Executed implement ledgernode.Listener.
+
+func (l *ledgerProcess) Attested(header chain.Header)     { l.attested(header) }
+func (l *ledgerProcess) Finalized(final ledgernode.Final) { l.finalized(final) }
+func (l *ledgerProcess) Executed(took time.Duration)      { l.executing.Observe(took.Seconds()) }

@@ -1,0 +1,126 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api"
+	"github.com/tidewater-clearing/tidewater/internal/link/condition"
+	"github.com/tidewater-clearing/tidewater/internal/node/console"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+// apiConditions gives the condition that desks are shown. A node that has halted is shown as stalled, since its chain
+// doesn't move, and the status's reason says why.
+var apiConditions = [condition.Conditions]api.Condition{
+	condition.CatchingUp: api.CatchingUp, condition.Healthy: api.Healthy, condition.Emergency: api.Emergency,
+	condition.Repairing: api.Repairing, condition.Stalled: api.Stalled, condition.Halted: api.Stalled, condition.Retired: api.Retired,
+}
+
+// describe is the engine's status in the API's terms.
+func (v *validator) describe() api.Status {
+	status := v.engine.Status()
+	described := v.withClock(api.Status{
+		Condition: apiConditions[status.Condition], Reason: v.withShortage(status.Reason()), Voting: status.Voting, StakePresent: status.Present,
+		CatchUp: api.Progress{Height: status.Final, Target: status.Target},
+		Unsure:  status.Unsure, Halted: status.Stopped != nil, Stopped: status.Stopped != nil && !errors.Is(status.Stopped, engine.ErrAlarm), Final: status.Newest, Fork: status.Fork,
+		Electorate: status.Electorate, Proposal: v.describeProposal(status.Roster.Proposed, status.Final, status.ReadyStake), Versions: v.versions,
+	})
+	if doubt := v.doubtArchive(status); doubt != "" && (described.Condition == api.Healthy || described.Condition == api.Emergency) {
+		described.Condition, described.Reason = api.Repairing, strings.TrimSuffix(doubt+"; "+described.Reason, "; ")
+	}
+	return described
+}
+
+// doubtArchive says why the validator may have an archive that is not whole, or is empty. An operator may delete other copies
+// of the history once there is no doubt, and only a ledger node that follows the chain can remove it.
+func (v *validator) doubtArchive(status engine.Status) string {
+	archive := v.Home.History.Archive
+	switch {
+	case status.Repairing || status.Relay && !status.Followed && archive:
+		return "its archive may lack blocks or signatures: its ledger node's status says which"
+	case status.Relay && !status.Followed && v.Home.Ledger.IsRemote():
+		return "its ledger node, which may be an archive, has yet to say that it lacks nothing"
+	case !status.Relay && archive && v.hasBeenRelay(status.Self):
+		return "its archive may lack blocks, and gets none while it is no relay: keep every copy of its ledger/ until some relay is a healthy archive, and then set archive = false"
+	}
+	return ""
+}
+
+// hasBeenRelay reports whether the validator has been a relay in any epoch. It asks the chain, since the disk may be a backup's.
+func (v *validator) hasBeenRelay(self stake.Index) bool {
+	if v.history.First().IsRelay(self) {
+		return true
+	}
+	for _, handover := range v.history.Handovers(v.leafThrough.Load(), math.MaxInt) {
+		number := handover.Change.Number
+		if network, err := v.history.Network(chain.Alone(number)); err != nil || network.IsRelay(self) {
+			return true
+		}
+		v.leafThrough.Store(number)
+	}
+	return false
+}
+
+// describe is the ledger node's status in the API's terms. What it says of voting is its validator's word.
+func (l *ledgerProcess) describe() api.Status {
+	status := l.node.Status()
+	final, validator, halted := status.Final.Height, status.Validator, status.Condition == condition.Halted
+	return l.withClock(api.Status{
+		Condition: apiConditions[status.Condition], Reason: l.withShortage(status.Reason()), Voting: validator.Voting && !halted, StakePresent: validator.Present,
+		CatchUp: api.Progress{Height: final, Target: max(final, validator.Final)},
+		Unsure:  status.Unsure, Fetched: status.Fetched, KnownFinal: validator.Final, Halted: halted, Stopped: halted && status.Alarm == "", Final: status.Final, Fork: status.Fork,
+		Electorate: status.Electorate, Proposal: l.describeProposal(status.Roster.Proposed, final, validator.Ready), Versions: l.versions,
+	})
+}
+
+func (f *front) describeProposal(proposed *epoch.Epoch, final, ready uint64) *v1.Proposal {
+	if proposed == nil {
+		return nil
+	}
+	joint, err := f.network.For(chain.Jointly(proposed.Number))
+	if err != nil {
+		return nil
+	}
+	_, table := joint.Table.Columns()
+	return &v1.Proposal{
+		Epoch: proposed.Number, Version: proposed.Version, EarliestHeight: proposed.EarliestHeight,
+		StakeReady: ready, StakeNeeded: joint.Threshold(joint.Ready(final)).New, StakeTotal: table.Total(),
+	}
+}
+
+func (v *validator) consoleStatus(context.Context) (console.Status, error) {
+	status := v.engine.Status()
+	presence := console.Presence{RollCall: status.Relay}
+	if !v.loop.inTurn(func(time.Time) { presence.Validators, presence.Height = v.engine.Presence() }) {
+		return console.Status{}, errStopped
+	}
+	return v.showStatus(presence, status.LowOnStake()), nil
+}
+
+func (l *ledgerProcess) consoleStatus(context.Context) (console.Status, error) {
+	presence := console.Presence{RollCall: !l.node.Status().Observer}
+	if !l.loop.inTurn(func(time.Time) {
+		presence.Validators, presence.Height = l.node.RollCall().Present, l.node.RollCall().Height
+	}) {
+		return console.Status{}, errStopped
+	}
+	return l.showStatus(presence, l.node.Status().Validator.LowOnStake), nil
+}
+
+// showStatus is the node's status in the console's terms.
+func (f *front) showStatus(presence console.Presence, lowOnStake bool) console.Status {
+	status := f.status()
+	return console.Status{
+		Condition: conditions[status.Condition], Reason: status.Reason, Voting: status.Voting,
+		Current:      status.Condition != api.CatchingUp && !status.Unsure,
+		StakePresent: status.Electorate.Table.Sum(presence.Validators), Presence: presence, LowOnStake: lowOnStake, Proposal: status.Proposal,
+	}
+}

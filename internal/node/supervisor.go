@@ -1,0 +1,228 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/link/socket"
+	"github.com/tidewater-clearing/tidewater/internal/node/config"
+	"github.com/tidewater-clearing/tidewater/internal/node/watchdog"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+)
+
+// linkDescriptor is the file descriptor at which a child finds its end of the link: the first after the standard three.
+const linkDescriptor = 3
+
+// errRoleChanged ends whatever was started for the validator's old role, when a leaf becomes a relay or a relay a leaf.
+var errRoleChanged = errors.New("the validator has become a relay or a leaf")
+
+// A supervisor keeps a ledger node running for as long as its validator needs one, and replaces a ledger node that
+// hangs. Nothing that happens to the ledger node ends the validator, or holds up a vote.
+//
+// A relay's ledger node listens at the address that desks know, so the process with the vote key is then out of their
+// reach. On a leaf, or if the ledger node is on another machine, the validator listens at its API address itself, to
+// refer desks to the relays.
+type supervisor struct {
+	*validator
+	// relay says whether the engine last called itself a relay. changed gets a value when that changes. Only the loop
+	// writes either.
+	relay   bool
+	changed chan struct{}
+	// starts counts the ledger nodes that have been started, or dialled with success.
+	starts atomic.Uint64
+	loops  watchdog.LoopGuard
+}
+
+func (s *supervisor) note(relay bool) {
+	if relay != s.relay {
+		s.relay = relay
+		select {
+		case s.changed <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (s *supervisor) run(ctx context.Context) error {
+	for {
+		relay, remote := s.engine.Status().Relay, s.Home.Ledger.IsRemote()
+		parts, running := errgroup.WithContext(ctx)
+		if relay || s.keepsHistory() {
+			parts.Go(func() error { s.keepLedgerNode(running, relay); return nil })
+		}
+		if !relay || remote {
+			parts.Go(func() error { return s.referDesks(running) })
+		}
+		parts.Go(func() error { return s.awaitChange(running, relay) })
+		if err := parts.Wait(); !errors.Is(err, errRoleChanged) {
+			return err
+		}
+	}
+}
+
+// keepsHistory reports whether a validator that is no relay has an archive from when it was one. That archive may have
+// blocks that nobody else has.
+func (s *supervisor) keepsHistory() bool {
+	home := &s.Home
+	return home.History.Archive && s.engine.Status().Stopped == nil && (home.Ledger.IsRemote() || store.Exists(cmp.Or(s.LedgerFS, s.FS), home.Ledger.Data))
+}
+
+func (s *supervisor) awaitChange(ctx context.Context, relay bool) error {
+	for s.engine.Status().Relay == relay {
+		select {
+		case <-s.changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return errRoleChanged
+}
+
+func (s *supervisor) referDesks(ctx context.Context) error {
+	if err := s.listenForDesks(); err != nil {
+		return err
+	}
+	return s.serveAPI(ctx)
+}
+
+// keepLedgerNode starts a ledger node, and another whenever that one ends. The pause in between doubles each time,
+// unless the last ledger node ran for steadyLife.
+func (s *supervisor) keepLedgerNode(ctx context.Context, relay bool) {
+	live := s.runChild
+	if s.Home.Ledger.IsRemote() {
+		live = s.linkRemote
+	}
+	s.awaitTurn(ctx)
+	s.repeat(ctx, relay, live, s.engine.Status)
+}
+
+// repeat calls live again whenever it returns, and reports each end that no change of role explains.
+func (s *supervisor) repeat(ctx context.Context, relay bool, live func(context.Context, bool) error, status func() engine.Status) {
+	for pause := time.Duration(0); sleep(ctx, pause); {
+		began, roleChanges := time.Now(), status().RoleChanges
+		err := live(ctx, relay)
+		if now := status(); ctx.Err() != nil || now.Relay != relay || now.RoleChanges != roleChanges {
+			pause = shortestRestartPause
+			continue
+		}
+		if pause = min(max(2*pause, shortestRestartPause), longestRestartPause); time.Since(began) > steadyLife {
+			pause = shortestRestartPause
+		}
+		s.log.Error("the ledger node has ended or can't be reached, and this validator goes on voting without it", "error", err, "next_try_in", pause)
+		if s.LedgerEnded != nil {
+			s.LedgerEnded(err)
+		}
+	}
+}
+
+// runChild starts a ledger node, waits for it to end, and returns why it ended.
+func (s *supervisor) runChild(ctx context.Context, relay bool) error {
+	ours, theirs, err := socket.Pair()
+	if err != nil {
+		return err
+	}
+	alive, stop := context.WithCancel(ctx)
+	defer stop()
+	process, wait, err := s.startChild(alive, theirs)
+	if err != nil {
+		return errors.Join(err, ours.Close())
+	}
+	hung := make(chan error, 1)
+	go func() { hung <- s.killIfHung(alive, process) }()
+	linkErr := s.link(ctx, ours, relay)
+	// A ledger node ends by itself when its link does, unless it is stuck or is showing an alarm. Give it time for the
+	// alarm, and then stop it.
+	defer time.AfterFunc(alarmTime+stopPatience, stop).Stop()
+	err = wait()
+	stop()
+	return cmp.Or(<-hung, err, linkErr)
+}
+
+// killIfHung watches a ledger node until ctx ends, or until it has had to kill it.
+func (s *supervisor) killIfHung(ctx context.Context, process *os.Process) error {
+	var dog watchdog.Watchdog
+	for process != nil && sleep(ctx, watchdog.Interval) {
+		var unanswered bool
+		var headway uint64
+		s.loop.urgently(func(time.Time) { unanswered, headway = s.engine.Ping(), s.engine.Headway() })
+		if !unanswered {
+			dog = watchdog.Watchdog{}
+			s.loops.Answered()
+			continue
+		}
+		vitals := watchdog.VitalsOf(process.Pid)
+		if err := cmp.Or(dog.Look(vitals), s.loops.Look(vitals, headway)); err != nil {
+			return errors.Join(err, process.Kill())
+		}
+	}
+	return nil
+}
+
+// startChild starts a ledger node, and hands it its end of the link. If the ledger node runs inside this process, the
+// returned process is nil.
+func (s *supervisor) startChild(ctx context.Context, end *os.File) (_ *os.Process, wait func() error, err error) {
+	if s.LedgerCommand == nil || s.Rewire != nil {
+		stream, err := socket.FromFile(end)
+		if err != nil {
+			return nil, nil, err
+		}
+		options, ended := s.Options, make(chan error, 1)
+		options.OwnsProcess = false
+		go func() { ended <- runLedgerNode(ctx, options, s.wiring, stream) }()
+		return nil, func() error { return <-ended }, nil
+	}
+	defer end.Close()
+	command, err := s.LedgerCommand(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	command.ExtraFiles, command.SysProcAttr = []*os.File{end}, childAttributes()
+	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, stopPatience
+	err = command.Start()
+	return command.Process, command.Wait, err
+}
+
+func (s *supervisor) linkRemote(ctx context.Context, relay bool) error {
+	key, err := config.ReadLinkKey(s.Home.Ledger.LinkKey)
+	if err != nil {
+		return err
+	}
+	stream, err := socket.Dial(ctx, s.Home.Ledger.Link, key.Network.Ed25519())
+	if err != nil {
+		return fmt.Errorf("ledger.link: %w", err)
+	}
+	return s.link(ctx, stream, relay)
+}
+
+// link carries reports to the engine until the link ends. If the validator has become a relay or a leaf since this
+// ledger node was started, it closes the link at once.
+func (s *supervisor) link(ctx context.Context, stream net.Conn, relay bool) error {
+	s.starts.Add(1)
+	end := socket.ValidatorEnd(ctx, stream, s.network.ID, s.clock.Now)
+	defer end.Close()
+	s.loop.urgently(func(now time.Time) {
+		if s.engine.Status().Relay == relay {
+			s.engine.Attach(now, end)
+		} else {
+			end.Close()
+		}
+	})
+	defer s.loop.urgently(s.engine.Detach)
+	for {
+		reports, err := end.Receive()
+		if err != nil {
+			return err
+		}
+		s.loop.urgently(func(now time.Time) { s.engine.Hear(now, reports...) })
+	}
+}

@@ -1,0 +1,28 @@
+# Bug 112: a poll outvoted right clocks, and a day that had ended stayed open
+
+**Known issue.** If over two-thirds of stake has equally wrong clocks, as when all machines were paused together, the first clocks that are put right are outvoted by a poll. What is sent can then count as before a day's end that has passed, and such a relay doesn't hold back what has expired (the clients still do). If the wrong clocks are fast, blocks can be dated further ahead. That lasts until those validators hear that over a third of stake is right: usually a block or two, some minutes for a leaf that fast clocks outvoted, and for as long as the rest of that third is cut off. So after such a pause, set all clocks right before desks send again. Restart a validator that says that it goes by a poll though its clock is right.
+
+**Found by.** A review of the fix for bug 73.
+
+**How it showed.** Six validators were paused over a day's end. The clocks of 30% were put right, and 5 s later those of another 20%. Nobody lied, and half of all stake had right clocks. A transfer that was sent then was dated on the day that had ended.
+
+**Cause.** The [poll that corrects a wrong clock](bug-73-wrong-clocks.md) can't tell the first clock that is put right from one that has gone wrong. Only a new quorum undid a correction, and a validator that doubts a jump signs for no time.
+So where a third of right clocks used to stop backdating, it took up to two-thirds.
+
+**Fix.** A pollster whose machine's clock is later than the time that it goes by [objects](../../docs/protocol.md#polling-the-clocks). If the machines of over a third of stake have reached its time, everyone goes by its own clock again.
+An objection can only bring a validator back to its own clock, so it needs nobody to be honest.
+
+That fix missed the mirror image. Fast clocks of 70% outvoted right ones, which still dated and judged blocks an hour ahead after half of all stake was right. Now any poll that over a third signs undoes the bound that it contradicts,
+and a pollster that was corrected forwards polls for its machine's time. An objection also undid both bounds, and so could set a slow clock back that it said was not late enough. Now it undoes only the upper one.
+And a pollster left its own question out of its poll, so the only relay with a right clock stayed outvoted for good.
+
+If only leaves had been outvoted by slow clocks, and the relays that were put right had been restarted, nobody objected, and the day stayed open. Now a pollster also objects when a block of a day that has ended is ratified.
+And an objection went only to those who had asked that pollster, for which a leaf could wait for minutes. Now it goes to all.
+
+What is left [can't be mended](../limit-started-with-a-wrong-date.md#what-a-correction-must-assume) unless one fast clock may again stop all transfers in an outage. It arises only just after the assumption about clocks has failed, when the slow clocks could backdate by themselves,
+or if a corrected machine stands still and nobody sets its clock. We keep the polls, since one wrong clock is far likelier than either.
+
+**Cost.** A flag in a poll. A pollster whose clock is wrong corrects nobody, and polls whenever it is its turn. Objections took the place of other polls, which caused [bug 148](bug-148-objections-left-no-poll-for-a-jump.md). An objection that succeeds sends about 400 bytes to every validator, and a faulty pollster can make one in each turn. Liars who hold over a third together with the wrong clocks can undo their correction, but could have prevented it as well.
+
+**Test.** `TestRightClocksThatAPollOutvotedCountAgainOnceTheyHoldAThird`, `TestRightClocksThatFastOnesOutvotedCountAgainOnceTheyHoldAThird`, `TestAnObjectionUndoesACorrectionOnlyIfAThirdOfStakeContradictsIt`, `TestARelayThatAPollOutvotedCountsAgainThoughNoOtherRelayIsRight`, `TestLeavesThatAPollOutvotedCountAgainThoughNoRelayWasOutvoted`, `TestAnOldObjectionUndoesNoCorrection`, `TestAnObjectionSetsNoClockBack` and `TestASlowClockStaysCorrectedUnlessAThirdOfStakeShowsAnEarlierTime`.
+`TestRightClocksThatAPollOutvotedCountAgainThoughTheRestOfTheirThirdIsCutOff` shows the limit, and is expected to fail.
