@@ -124,7 +124,7 @@ func TestImportsPointDown(t *testing.T) {
 }
 
 // formats are what anyone needs to check a receipt. They hold no part of a node.
-var formats = []string{"internal/storage/durable", "internal/protocol/bls", "internal/protocol/chain", "internal/protocol/epoch", "internal/protocol/merkle", "internal/protocol/portfolio", "internal/protocol/stake", "internal/protocol/strictjson", "internal/protocol/wire"}
+var formats = []string{"internal/invariant", "internal/storage/durable", "internal/protocol/bls", "internal/protocol/chain", "internal/protocol/epoch", "internal/protocol/merkle", "internal/protocol/portfolio", "internal/protocol/stake", "internal/protocol/strictjson", "internal/protocol/wire"}
 
 func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 	graph := readImports(t)

@@ -17,7 +17,7 @@ import (
 // Each leaf has a secret salt. Without one, a counterparty could guess at the instruction beside its own, and test the
 // guess against the first hash of its path.
 const (
-	groupDomain = "tidewater group 1\x00"
+	groupDomain = "tidewater group 2\x00"
 	saltDomain  = "tidewater group salt 1\x00"
 
 	// MaxGroupSize is how many instructions one signature can cover.
@@ -100,7 +100,7 @@ func signGroup(chainID [32]byte, signer Signer, group []*Instruction) {
 		leaves[i] = groupLeaf(salter.Sum(salts[i][:0])[:saltSize], buffer)
 	}
 	tree := merkle.NewTree(leaves)
-	signature, root := Signature{Member: signer.Member, KeyVersion: signer.KeyVersion}, tree.Root()
+	signature, root := signer.unsigned(), tree.Root()
 	signature.Bytes = signer.sign(signature.appendMessage(nil, groupDomain, chainID, root[:]))
 	for i, in := range group {
 		buffer = appendPath(buffer[:0], salts[i][:saltSize], tree.Sides(i), tree.Path(i))

@@ -78,7 +78,7 @@ func TestAGroupsSignatureCoversNothingElse(t *testing.T) {
 		"too long a path": first.Path + Path(strings.Repeat("h", 32*(maxPathLength-1))),
 	} {
 		in := *all[0]
-		in.Signatures = []Signature{{first.Member, first.KeyVersion, first.Bytes, path}, in.Signatures[1]}
+		in.Signatures = []Signature{{first.Member, first.KeyVersion, first.SignedAt, first.Bytes, path}, in.Signatures[1]}
 		if NewVerifier(testChain, testKeys).VerifyAll([][]byte{all[1].Encode(), in.Encode()}) == nil {
 			t.Errorf("it passes with %s", name)
 		}
@@ -309,5 +309,18 @@ func BenchmarkCheckAGathering(b *testing.B) {
 			b.ReportMetric(float64(PackedSignatures(packed))/float64(size), "signatures/transfer")
 			b.ReportMetric(float64(len(packed))/float64(size), "bytes/transfer")
 		})
+	}
+}
+
+// A relay checks one signature for each packed tree, and must not take that to cover a leaf that names another time.
+func TestAPackerCannotChangeTheTimeOfOneInstructionOfAGroup(t *testing.T) {
+	all := tradesOf(4, 2)
+	for changed := range 2 {
+		all[2].Signatures[0].SignedAt += int64(changed)
+		bodies, signatures := Pack([][]byte{all[0].Encode(), all[1].Encode(), all[2].Encode()})
+		err := NewVerifier(testChain, testKeys).VerifyPacked(must.Get(ReadPacked(bodies, signatures, nil)))
+		if (err != nil) != (changed > 0) {
+			t.Errorf("with the time changed by %d ms, got %v", changed, err)
+		}
 	}
 }

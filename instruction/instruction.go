@@ -1,9 +1,8 @@
 // Package instruction defines what a member can ask of the ledger, how that is encoded and signed, and the outcomes it
 // can have. docs/encoding.md specifies the same bytes for other languages.
 //
-// An instruction's name is its sender and its ref. Its terms are everything but its expiry and signatures: a later
-// instruction with the same name and terms is a retry, and is answered with the first one's outcome. An instruction
-// that arrives after its expiry doesn't count as the first.
+// An instruction's name is its sender and its ref. Its terms are everything but Checked, its expiry and its signatures: a
+// later instruction with the same name and terms is a retry, and is answered with the first one's outcome.
 package instruction
 
 import (
@@ -49,6 +48,11 @@ const (
 	// Hold keeps the open instruction Target from settling, until By sends Release.
 	Hold
 	Release
+	// Void uses its ref and does nothing else, so its receipt proves that nothing under that ref will ever settle.
+	Void
+	// Reserve lets a copy of the instruction Target that could be carried out now still be carried out at any time up to
+	// Until, however many refs the ledger forgets meanwhile.
+	Reserve
 )
 
 // Key is a member's Ed25519 public key.
@@ -59,7 +63,10 @@ type Signature struct {
 	Member uint64
 	// KeyVersion is 0 until the member first replaces its key.
 	KeyVersion uint64
-	Bytes      [ed25519.SignatureSize]byte
+	// SignedAt is the time by the signer's own clock, in Unix milliseconds, or 0 if the signer gave none. It keeps a block
+	// that is dated long before from carrying the instruction out.
+	SignedAt int64
+	Bytes    [ed25519.SignatureSize]byte
 	// Path is empty, unless the member signed a group of instructions at once: see SignTogether.
 	Path Path
 }
@@ -70,11 +77,11 @@ type Instruction struct {
 	Kind Kind
 	// Ref is the sender's own name for the instruction.
 	Ref string
-	// Stamp is when the instruction was first signed, in Unix milliseconds. It is one of
-	// the terms, so a retry must keep it. It lets the ledger forget old refs: an instruction
-	// whose signing time is older than what the ledger remembers is never carried out. Always set it:
-	// zero means 1970, which is too old as soon as the network has forgotten anything.
+	// Stamp is no longer encoded. It goes with the last code that sets it.
 	Stamp int64
+	// Checked is a height. It claims that no block up to that height has used the ref, and 0 claims nothing. The ledger
+	// asks for the claim if it may have forgotten a use of the ref. A false one can make its signer pay twice.
+	Checked uint64
 	// Expiry is the last block time, in Unix milliseconds, at which it may settle.
 	Expiry int64
 
@@ -92,9 +99,11 @@ type Instruction struct {
 	// TargetSender is the member who sent the instruction Target, or nil if By sent it. A DVP's ref belongs to its
 	// first signer, so the second signer names the first here.
 	TargetSender *uint64
-	Subject      uint64
-	Key          Key
-	BIC          string
+	// Until is the end of a reservation, in Unix milliseconds.
+	Until   int64
+	Subject uint64
+	Key     Key
+	BIC     string
 	Governance
 
 	// Unsolicited lets other members deliver to the opened account bonds that its member has not signed for.
@@ -202,6 +211,7 @@ const (
 	hasBIC
 	hasUnsolicited
 	hasRecord
+	hasUntil
 )
 
 var kinds = [...]struct {
@@ -226,6 +236,8 @@ var kinds = [...]struct {
 	ReceiveFree: {"RECEIVE_FREE", hasFrom | hasTo | hasSecurities},
 	Hold:        {"HOLD", hasBy | hasTarget},
 	Release:     {"RELEASE", hasBy | hasTarget},
+	Void:        {"VOID", hasBy},
+	Reserve:     {"RESERVE", hasBy | hasTarget | hasUntil},
 
 	Amend:       {"AMEND", hasBy | hasAmendment},
 	Petition:    {"PETITION", hasBy | hasKey | hasAmendment},

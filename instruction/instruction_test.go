@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 var testChain = [32]byte{7}
@@ -25,13 +26,13 @@ func testKeys(member, version uint64) (Key, bool) {
 
 func signed(in Instruction, others ...uint64) Instruction {
 	for _, member := range slices.Concat(others, in.Cosigners(), []uint64{in.Sender()}) {
-		in.Sign(testChain, signerOf(member))
+		in.Sign(testChain, signerOf(member).At(time.UnixMilli(1_799_999_400_000)))
 	}
 	return in
 }
 
 func trade() Instruction {
-	return Instruction{Kind: DVP, Ref: "T-1", Stamp: 1_799_999_400_000, Expiry: 1_800_000_000_000, From: Account{5, "300"}, To: Account{2, "1"},
+	return Instruction{Kind: DVP, Ref: "T-1", Checked: 300, Expiry: 1_800_000_000_000, From: Account{5, "300"}, To: Account{2, "1"},
 		ISIN: "US0378331005", Quantity: 1000, Currency: "USD", Amount: 99_500}
 }
 
@@ -49,6 +50,8 @@ func oneOfEachKind() []Instruction {
 		{Kind: ReceiveFree, From: from, To: to, ISIN: isin, Quantity: 1, Schedule: Schedule{MaxDate, 7, MaxTime, true, false, true, Top, Matching{"deal", "", "client"}}},
 		{Kind: Hold, By: 3, Target: "T-1", TargetSender: new(uint64(0))},
 		{Kind: Release, By: 3, Target: "T-1"},
+		{Kind: Void, By: 3},
+		{Kind: Reserve, By: 3, Target: "T-1", Until: MaxTime},
 		{Kind: Issue, By: 3, To: to, ISIN: isin, Quantity: 1},
 		{Kind: Redeem, By: 3, From: from, ISIN: isin, Quantity: 1},
 		{Kind: Fund, By: 3, To: to, Currency: "EUR", Amount: 2},

@@ -79,7 +79,7 @@ func (in *Instruction) Entitlement(held uint64) (amount uint64, ok bool) {
 func (in *Instruction) Proceeds(holder Account, held uint64) Instruction {
 	amount, _ := in.Entitlement(held) // Can't fail: the ledger has checked the amount for the bond's whole supply.
 	proceeds := Instruction{
-		Kind: Interest, Ref: in.Ref, Stamp: in.Stamp, Expiry: in.Expiry, By: in.From.Member, To: holder,
+		Kind: Interest, Ref: in.Ref, Expiry: in.Expiry, By: in.From.Member, To: holder,
 		ISIN: in.ISIN, Quantity: held, Currency: in.Currency, Amount: amount,
 	}
 	if in.Kind == Repay {

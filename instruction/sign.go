@@ -5,24 +5,38 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
-const signingDomain = "tidewater instruction 1\x00"
+const signingDomain = "tidewater instruction 2\x00"
 
 // Signer is one version of a member's secret key.
 type Signer struct {
 	Member     uint64
 	KeyVersion uint64
 	Secret     ed25519.PrivateKey
+
+	signedAt int64
+}
+
+// At returns the same signer, whose signatures say that they were made at that time: see Signature.SignedAt.
+func (s Signer) At(now time.Time) Signer {
+	s.signedAt = now.UnixMilli()
+	return s
+}
+
+// unsigned returns the signer's Signature, without its bytes.
+func (s Signer) unsigned() Signature {
+	return Signature{Member: s.Member, KeyVersion: s.KeyVersion, SignedAt: s.signedAt}
 }
 
 // Sign adds signer's signature for the chain with that id, in place of any
 // earlier one by the same member. Members may sign in any order, but every
 // other field must be set first.
 func (in *Instruction) Sign(chainID [32]byte, signer Signer) {
-	signature := Signature{Member: signer.Member, KeyVersion: signer.KeyVersion}
+	signature := signer.unsigned()
 	var signed, message [192]byte
 	signature.Bytes = signer.sign(signature.appendMessage(message[:0], signingDomain, chainID, in.appendSigned(signed[:0])))
 	in.addSignature(signature)
@@ -53,9 +67,9 @@ func (in *Instruction) addSignature(signature Signature) {
 	in.Signatures = signatures
 }
 
-// appendSigned appends what all signers consent to: the terms and the expiry.
+// appendSigned appends what all signers consent to: the terms, Checked and the expiry.
 func (in *Instruction) appendSigned(b []byte) []byte {
-	return binary.AppendUvarint(in.AppendTerms(b), uint64(in.Expiry))
+	return binary.AppendUvarint(binary.AppendUvarint(in.AppendTerms(b), in.Checked), uint64(in.Expiry))
 }
 
 // appendMessage appends what one signer signs. The subject is an instruction's terms and expiry, or a group's root.

@@ -11,8 +11,9 @@ import (
 
 // A slot stands for one signature of one instruction. An instruction with two signers has two slots.
 type slot struct {
-	signer signerName
-	body   int32
+	signer   signerName
+	signedAt int64
+	body     int32
 	// signedSize is the size of the instruction's terms and expiry, with which its body starts.
 	signedSize int32
 	// ownKey is the signer's key if the instruction is a petition, which carries its own key. Otherwise it is nil, and
@@ -101,19 +102,19 @@ func (p *Packed) Signatures() [][]byte {
 }
 
 // toCheck yields the slots whose signatures must be checked. That is usually one slot for each tree. It is more only if
-// the tree's leaves name different signers, which an honest packer's never do, or are petitions.
+// the tree's leaves name different signers or times, which an honest packer's never do, or are petitions.
 //
 // One slot is enough because the tree's hashes were computed here from the bodies, so the paths of all its leaves lead
-// to the same root. Two leaves that name the same signer therefore have the same key, message and signature.
+// to the same root. Two leaves that name the same signer and time therefore have the same key, message and signature.
 func (p *Packed) toCheck(yield func(*slot) bool) {
-	checkedAs := make([]*signerName, 1+len(p.trees))
+	checkedAs := make([]*slot, 1+len(p.trees))
 	for i := range p.slots {
 		next := &p.slots[i]
 		if next.ownKey == nil {
-			if checked := checkedAs[next.tree]; checked != nil && *checked == next.signer {
+			if checked := checkedAs[next.tree]; checked != nil && checked.signer == next.signer && checked.signedAt == next.signedAt {
 				continue
 			}
-			checkedAs[next.tree] = &next.signer
+			checkedAs[next.tree] = next
 		}
 		if !yield(next) {
 			return
@@ -123,7 +124,7 @@ func (p *Packed) toCheck(yield func(*slot) bool) {
 
 // appendMessage appends the message against which a slot's signature must be verified.
 func (p *Packed) appendMessage(b []byte, chainID [32]byte, of *slot) []byte {
-	signer := Signature{Member: of.signer.member, KeyVersion: of.signer.keyVersion}
+	signer := Signature{Member: of.signer.member, KeyVersion: of.signer.keyVersion, SignedAt: of.signedAt}
 	if of.salt == 0 {
 		return signer.appendMessage(b, signingDomain, chainID, p.bodies[of.body][:of.signedSize])
 	}
@@ -142,7 +143,7 @@ func (p *Packed) makeSlots(parsed func(int, *Instruction)) error {
 		}
 		signedSize := int32(len(in.signedIn(body)))
 		for i := range in.Signatures {
-			p.slots = append(p.slots, slot{signer: in.Signatures[i].signer(), body: int32(index), signedSize: signedSize, ownKey: in.ownKey()})
+			p.slots = append(p.slots, slot{signer: in.Signatures[i].signer(), signedAt: in.Signatures[i].SignedAt, body: int32(index), signedSize: signedSize, ownKey: in.ownKey()})
 		}
 		p.firstSlots = append(p.firstSlots, len(p.slots))
 		if parsed != nil {

@@ -2,7 +2,6 @@ package instruction
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"unicode/utf8"
 
@@ -25,14 +24,16 @@ const (
 
 // FieldError says which field of an instruction is wrong, and why.
 type FieldError struct {
-	Field   string
+	Field string
+	// Problem is for people. Programs go by Reason.
 	Problem string
+	Reason  Reason
 }
 
 func (e *FieldError) Error() string { return e.Field + ": " + e.Problem }
 
 func invalid(field, format string, args ...any) error {
-	return &FieldError{field, fmt.Sprintf(format, args...)}
+	return Malformed.At(field, format, args...)
 }
 
 // Validate checks all that can be checked without keys or a ledger, including
@@ -69,6 +70,7 @@ func (in *Instruction) ValidateUnsigned() error {
 		{"bic", hasBIC, in.BIC != ""},
 		{"unsolicited", hasUnsolicited, in.Unsolicited},
 		{"record", hasRecord, in.Record != 0},
+		{"until", hasUntil, in.Until != 0},
 	} {
 		if field.set && uses&field.bit == 0 {
 			return invalid(field.name, "has no place in a %v", in.Kind)
@@ -99,6 +101,9 @@ func (in *Instruction) validateUsedFields() error {
 	}
 	if uses&hasRecord != 0 {
 		return in.validatePayout()
+	}
+	if uses&hasUntil != 0 && (in.Until <= 0 || in.Until > MaxTime) {
+		return invalid("until", "must be a time from 1970 to 9999, in milliseconds")
 	}
 	if uses&hasTarget != 0 {
 		return in.validateTarget()
@@ -146,6 +151,9 @@ func (in *Instruction) validateSigners() error {
 	}
 	if err := in.validatePaths(); err != nil {
 		return err
+	}
+	if slices.ContainsFunc(in.Signatures, func(s Signature) bool { return s.SignedAt < 0 || s.SignedAt > MaxTime }) {
+		return invalid("signatures", "each must be made at a time from 1970 to 9999")
 	}
 	others := in.Signatures[1:]
 	switch cosigner, needed := in.Cosigner(); {
