@@ -170,7 +170,7 @@ func DecodeLeaf(leaf []byte) (Instruction, Outcome, Progress, error) {
 	r.Take(1 + len(Salt{}))
 	in.readBody(r)
 	progress := ReadProgress(r)
-	if progress != (Progress{}) && !in.Kind.OneSided() && !in.Scheduled() && !in.Kind.IsPayout() {
+	if progress.SaysMoreThanClock() && !in.Kind.OneSided() && !in.Scheduled() && !in.Kind.IsPayout() {
 		r.Fail("this instruction can have no progress")
 	}
 	if err := in.finish(r); err != nil {

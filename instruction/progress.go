@@ -1,6 +1,7 @@
 package instruction
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -23,8 +24,8 @@ const (
 
 func (s Sides) String() string { return [...]string{"neither", "from", "to", "both"}[s&BothSides] }
 
-// Progress is what a leaf of a block's outcome tree says about a trade, in addition to its outcome. It is zero for an
-// instruction that is neither one-sided nor scheduled.
+// Progress is what a leaf of a block's outcome tree says about a trade, in addition to its outcome. An instruction
+// that is neither one-sided nor scheduled nor a payout has at most a Clock.
 type Progress struct {
 	// Moved is what this very leaf settled, and Total all that the trade has settled so far, Moved included. If the two
 	// sides gave different amounts of cash, these figures go by the seller's.
@@ -35,21 +36,34 @@ type Progress struct {
 	// had to cover only its net change over the whole set, so a balance worked out part of the way through the set
 	// never existed.
 	Netted bool
+	// Clock is the time of the settlement clock, in Unix milliseconds, if the clock brought the outcome about. It is
+	// earlier than the block's time while the clock works off a backlog. It is zero if an instruction brought the outcome
+	// about, which then counts as of its block's time.
+	Clock int64
 }
 
-// MaxProgressSize bounds the encoding of a Progress.
-const MaxProgressSize = 1 + 4*binary.MaxVarintLen64
+// SaysMoreThanClock reports whether anything but the Clock is set.
+func (p Progress) SaysMoreThanClock() bool { return p != Progress{Clock: p.Clock} }
 
-const nettedBit = 1 << 4
+// AsOf returns the time as of which an outcome counts, given the time of its block.
+func (p Progress) AsOf(blockTime int64) int64 { return cmp.Or(p.Clock, blockTime) }
+
+// MaxProgressSize bounds the encoding of a Progress.
+const MaxProgressSize = 1 + 5*binary.MaxVarintLen64
+
+const nettedBit, clockBit = 1 << 4, 1 << 5
 
 // Append appends nothing for the zero Progress.
 func (p *Progress) Append(b []byte) []byte {
 	if *p == (Progress{}) {
 		return b
 	}
-	b = append(b, byte(p.Held|p.Cancelling<<2)|bitIf(p.Netted, nettedBit))
+	b = append(b, byte(p.Held|p.Cancelling<<2)|bitIf(p.Netted, nettedBit)|bitIf(p.Clock != 0, clockBit))
 	for _, number := range [...]uint64{p.Moved.Quantity, p.Moved.Amount, p.Total.Quantity, p.Total.Amount} {
 		b = binary.AppendUvarint(b, number)
+	}
+	if p.Clock != 0 {
+		b = binary.AppendUvarint(b, uint64(p.Clock))
 	}
 	return b
 }
@@ -62,7 +76,12 @@ func ReadProgress(r *wire.Reader) Progress {
 	bits := r.Byte()
 	p := Progress{Held: Sides(bits) & BothSides, Cancelling: Sides(bits>>2) & BothSides, Netted: bits&nettedBit != 0}
 	p.Moved, p.Total = Movement{r.Uvarint(), r.Uvarint()}, Movement{r.Uvarint(), r.Uvarint()}
-	if bits >= 2*nettedBit || p == (Progress{}) {
+	if bits&clockBit != 0 {
+		if p.Clock = int64(r.Uvarint()); p.Clock <= 0 {
+			r.Fail("bad time of the settlement clock")
+		}
+	}
+	if bits >= 2*clockBit || p == (Progress{}) {
 		r.Fail("bad progress")
 	}
 	return p
@@ -71,7 +90,7 @@ func ReadProgress(r *wire.Reader) Progress {
 // Moved returns what a leaf of this instruction moved. Each side of a matched trade has its own leaf, and both report
 // the same movement, so don't add them up.
 func (in *Instruction) Moved(outcome Outcome, progress Progress) Movement {
-	if outcome == Settled && progress == (Progress{}) && !in.Kind.IsPayout() {
+	if outcome == Settled && !progress.SaysMoreThanClock() && !in.Kind.IsPayout() {
 		return Movement{in.Quantity, in.Amount}
 	}
 	return progress.Moved

@@ -119,6 +119,9 @@ type Effects struct {
 	Positions [32]byte
 	// Succession is the same pointer from block to block while nothing in it changes.
 	Succession *Succession
+	// Clock is the settlement clock's time after the block. All events before that time are done, so no later block has
+	// an outcome that counts as of an earlier time. It never falls, and is the block's time unless there is a backlog.
+	Clock int64
 }
 
 func newLedger(file *genesis.File, first *layer, books []*book) *Ledger {
@@ -144,7 +147,7 @@ func (l *Ledger) Apply(block Block, history History) (Effects, error) {
 		l.pop()
 		return Effects{}, err
 	}
-	return Effects{Leaves: x.leaves, Refs: l.pending.newest(x.refs), Remembered: x.memory.Remembered, Positions: x.digest(), Succession: x.amendments.Succession}, nil
+	return Effects{Leaves: x.leaves, Refs: l.pending.newest(x.refs), Remembered: x.memory.Remembered, Positions: x.digest(), Succession: x.amendments.Succession, Clock: block.Time}, nil
 }
 
 // Undo takes back the newest block, which must not be committed or have an
