@@ -17,7 +17,7 @@ var testChain = [32]byte{7}
 const testMembers = 180
 
 func signerOf(member uint64) Signer {
-	return Signer{Member: member, Secret: ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%032d", member))}
+	return Signer{Member: member, Secret: ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%032d", member))}.At(time.UnixMilli(1_799_999_400_000))
 }
 
 func testKeys(member, version uint64) (Key, bool) {
@@ -26,7 +26,7 @@ func testKeys(member, version uint64) (Key, bool) {
 
 func signed(in Instruction, others ...uint64) Instruction {
 	for _, member := range slices.Concat(others, in.Cosigners(), []uint64{in.Sender()}) {
-		in.Sign(testChain, signerOf(member).At(time.UnixMilli(1_799_999_400_000)))
+		in.Sign(testChain, signerOf(member))
 	}
 	return in
 }
