@@ -81,7 +81,10 @@ func Dial(ctx context.Context, address string, key ed25519.PrivateKey) (net.Conn
 
 // Listen opens the port at which a ledger node's machine waits for its validator.
 func Listen(ctx context.Context, address string) (net.Listener, error) {
-	return (&net.ListenConfig{KeepAliveConfig: keepAlive, Control: boundSilence}).Listen(ctx, "tcp", address)
+	config := net.ListenConfig{KeepAliveConfig: keepAlive, Control: boundSilence}
+	// Go listens with Multipath TCP where the kernel has it, and such a socket lacks the option that boundSilence sets.
+	config.SetMultipathTCP(false)
+	return config.Listen(ctx, "tcp", address)
 }
 
 // Accept returns a channel that delivers each connection whose caller has proved that it has the key. It closes the
