@@ -14,11 +14,11 @@ import (
 // caller returns the token that the call carries, if it is good.
 func (s *Server) caller(ctx context.Context) (access.Token, error) {
 	call, _ := connect.CallInfoForHandlerContext(ctx)
-	text, found := strings.CutPrefix(call.RequestHeader().Get("Authorization"), "Bearer ")
-	if !found {
+	scheme, text, _ := strings.Cut(call.RequestHeader().Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
 		return access.Token{}, unauthenticated(errors.New("give `Bearer TOKEN`, with a token from `tidewater token`"))
 	}
-	token, err := access.ParseToken(text)
+	token, err := access.ParseToken(strings.TrimLeft(text, " "))
 	if err != nil {
 		return token, unauthenticated(err)
 	}

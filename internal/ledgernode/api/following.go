@@ -19,13 +19,14 @@ type follower struct {
 // room for watches, and so keep new instructions out. If there is no room for another follower, the session gets only
 // the newest step, and has to ask again.
 type followers struct {
-	byName   map[name][]follower
-	bySender map[uint64]int
-	count    int
+	byName    map[name][]follower
+	bySender  map[uint64]int
+	bySession sessionCounts
+	count     int
 }
 
 func newFollowers() followers {
-	return followers{byName: map[name][]follower{}, bySender: map[uint64]int{}}
+	return followers{byName: map[name][]follower{}, bySender: map[uint64]int{}, bySession: sessionCounts{}}
 }
 
 // add reports whether there was room.
@@ -40,6 +41,7 @@ func (f *followers) add(of name, next follower) bool {
 	of.ref = strings.Clone(of.ref) // The ref points into a request or a block, which must not be kept in memory.
 	f.byName[of] = append(others, next)
 	f.bySender[of.member]++
+	f.bySession.add(next.session, 1)
 	f.count++
 	return true
 }
@@ -62,7 +64,15 @@ func (f *followers) tell(in *instruction.Instruction, outcome instruction.Outcom
 
 func (f *followers) drop(of name, unwanted func(follower) bool) {
 	all := f.byName[of]
-	kept := slices.DeleteFunc(all, unwanted)
+	kept := all[:0]
+	for _, old := range all {
+		if unwanted(old) {
+			f.bySession.add(old.session, -1)
+		} else {
+			kept = append(kept, old)
+		}
+	}
+	clear(all[len(kept):])
 	f.bySender[of.member] -= len(all) - len(kept)
 	f.count -= len(all) - len(kept)
 	if len(kept) == 0 {

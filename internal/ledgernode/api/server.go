@@ -8,7 +8,6 @@ package api
 import (
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"net"
 	"net/http"
 	"net/netip"
@@ -161,28 +160,25 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, keys TLS, pag
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	server := newHTTPServer(ctx, s.handler(pages))
 	config.NextProtos = []string{"h2", "http/1.1"}
 	if s.backend.Ledger != nil {
 		next := s.backend.Ledger.Final().Height + 1
 		group.Go(func() error { s.follow(ctx, next); return nil })
 	}
-	group.Go(func() error { return server.Serve(limit(listener, newLimiter(maxConnections), config)) })
-	<-ctx.Done()
-	server.Close()
+	group.Go(func() error {
+		return serveHTTP(ctx, limit(listener, newLimiter(maxConnections), config), s.handler(pages))
+	})
+	err = group.Wait()
 	if s.backend.Ledger != nil {
 		s.open.Lock()
 	}
-	if err := group.Wait(); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	return err
 }
 
 func (s *Server) handler(pages http.Handler) http.Handler {
 	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxRequestBytes),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(markServed), connect.UnaryInterceptorFunc(addFieldsToAnswer)),
+		connect.WithInterceptors(stopInterceptor{}, connect.UnaryInterceptorFunc(markServed), connect.UnaryInterceptorFunc(addFieldsToAnswer)),
 		connect.WithInterceptors(s.backend.Interceptors...),
 		connect.WithCompression("gzip", nil, nil), // hashes and signatures don't compress
 		connect.WithCodec(frugal.Codec{MaxFields: maxFields}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")))

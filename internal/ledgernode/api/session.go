@@ -19,11 +19,13 @@ import (
 )
 
 // A notice is news for a session: a final block, or else that the submission with a number is replicated, or must be sent again.
+// The last notice says that the caller has closed its sending half, and is owed nothing more.
 type notice struct {
 	outcomes   *replica.Outcomes
 	matches    []match
 	submission uint64
 	askAgain   bool
+	last       bool
 }
 
 // A session is one Settle stream. Its handler reads and acknowledges submissions;
@@ -33,6 +35,8 @@ type session struct {
 	end context.CancelCauseFunc
 	// wake tells the sender that there are notices. It must not block.
 	wake func()
+	// halfClosed says that the caller has no more to send. The waiting list's mutex guards it.
+	halfClosed bool
 
 	mutex   sync.Mutex
 	notices []notice
@@ -64,7 +68,11 @@ func (s *Server) Settle(ctx context.Context, stream *connect.BidiStream[v1.Settl
 		desk.end(desk.write(s.backend.Ledger.Final(), woken))
 		callOf(ctx).SetReadDeadline(time.Now()) // This makes the reader's Receive return.
 	})
-	desk.end(s.read(desk, stream))
+	if err := s.read(desk, stream); errors.Is(err, io.EOF) {
+		s.waiting.halfClose(desk)
+	} else {
+		desk.end(err)
+	}
 	writer.Wait()
 	desk.takeNotices() // The session's watches outlive it and point to it, so it must keep no block in memory.
 	if err := context.Cause(desk.ctx); !errors.Is(err, io.EOF) {
@@ -232,6 +240,9 @@ func (d *session) sendNotices() (err error) {
 }
 
 func (d *session) sendNotice(news notice) error {
+	if news.last {
+		return io.EOF
+	}
 	if news.askAgain {
 		return d.send(&v1.SettleResponse{Event: &v1.SettleResponse_AskAgain{AskAgain: news.submission}})
 	}

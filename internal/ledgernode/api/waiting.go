@@ -87,6 +87,30 @@ func (l *waitingList) leave(s *session) {
 	delete(l.sessions, s)
 }
 
+// halfClose notes that a session's caller has no more to send. The session goes on until it has had all its receipts.
+func (l *waitingList) halfClose(s *session) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	s.halfClosed = true
+	l.dismissIfAnswered(s)
+}
+
+// dismissIfAnswered ends a half-closed session that waits for nothing, after the notices that it has. The mutex is held.
+func (l *waitingList) dismissIfAnswered(s *session) {
+	if s.halfClosed && l.watches.bySession[s]+l.followers.bySession[s] == 0 {
+		s.notify(notice{last: true})
+	}
+}
+
+// sessionCounts says how many watches, or followers, each session has. It keeps no session that has none.
+type sessionCounts map[*session]int
+
+func (c sessionCounts) add(s *session, amount int) {
+	if c[s] += amount; c[s] == 0 {
+		delete(c, s)
+	}
+}
+
 func (l *waitingList) idle() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -122,7 +146,12 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 	l.tellToAskAgain(unfollowed)
 	l.followers.dropEnded()
 	if height := outcomes.Final.Height; height%watchLife == 0 && height > 0 {
-		l.watches = l.watches.since(height - watchLife)
+		var forgotten []*watch
+		l.watches, forgotten = l.watches.since(height - watchLife)
+		l.tellToAskAgain(forgotten)
+	}
+	for s := range l.sessions {
+		l.dismissIfAnswered(s)
 	}
 }
 

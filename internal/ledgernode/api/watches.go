@@ -69,9 +69,10 @@ func (w *watch) mayRead(executed *instruction.Instruction, body []byte) bool {
 // under one ref, with as many terms or expiries. Comparing each of those watches with each of their outcomes would take
 // a billion steps, under the mutex that all callers wait for.
 type watchIndex struct {
-	byKey    map[string][]*watch
-	byName   map[name]int
-	bySender map[uint64]int // leaves out the common watches
+	byKey     map[string][]*watch
+	byName    map[name]int
+	bySender  map[uint64]int // leaves out the common watches
+	bySession sessionCounts
 	// count counts all watches, and common the common ones.
 	count, common int
 	// oldest is no later than the signing time of any watch.
@@ -79,7 +80,7 @@ type watchIndex struct {
 }
 
 func newWatchIndex() watchIndex {
-	return watchIndex{byKey: map[string][]*watch{}, byName: map[name]int{}, bySender: map[uint64]int{}, oldest: math.MaxInt64}
+	return watchIndex{byKey: map[string][]*watch{}, byName: map[name]int{}, bySender: map[uint64]int{}, bySession: sessionCounts{}, oldest: math.MaxInt64}
 }
 
 // hasRoomFor decides whose share a watch belongs to, and reports whether that has room.
@@ -99,6 +100,7 @@ func (x *watchIndex) hasRoomFor(w *watch) bool {
 
 func (x *watchIndex) charge(w *watch, amount int) {
 	x.count += amount
+	x.bySession.add(w.session, amount)
 	if w.common {
 		x.common += amount
 	} else {
@@ -141,18 +143,22 @@ func (x *watchIndex) remove(w *watch) bool {
 	return true
 }
 
-// since returns an index of the watches that came at a height or later. It builds a new index, and doesn't delete from
-// this one, because maps and slices keep the room that a backlog once took.
-func (x *watchIndex) since(height uint64) watchIndex {
-	kept := newWatchIndex()
+// since returns an index of the watches that came at a height or later, and the other watches. It builds a new index,
+// and doesn't delete from this one, because maps and slices keep the room that a backlog once took.
+func (x *watchIndex) since(height uint64) (kept watchIndex, older []*watch) {
+	kept = newWatchIndex()
 	for key, group := range x.byKey {
 		for _, w := range group {
-			if w.since >= height && w.entries[byTerms].key == key {
+			switch {
+			case w.entries[byTerms].key != key: // Each is filed twice.
+			case w.since >= height:
 				kept.add(w)
+			default:
+				older = append(older, w)
 			}
 		}
 	}
-	return kept
+	return kept, older
 }
 
 // takeTooOld removes and returns the watches whose signing times are too old.
