@@ -32,9 +32,9 @@ type Stage int32
 
 const (
 	Stage_STAGE_UNSPECIFIED Stage = 0
-	// This node knows nothing of it. Another node may, and only an archive knows old refs.
+	// This node knows nothing of it. That proves nothing: the member's history does.
 	Stage_STAGE_UNKNOWN Stage = 1
-	// This node turned it away in its admission check.
+	// This node turned this copy away. That proves nothing, and another copy may have settled.
 	Stage_STAGE_REJECTED Stage = 2
 	// This node took it in. Nothing is promised.
 	Stage_STAGE_PENDING Stage = 3
@@ -42,8 +42,7 @@ const (
 	Stage_STAGE_ATTESTED Stage = 4
 	// Its block can never be undone. An instruction has ended: only this stage has an outcome.
 	Stage_STAGE_FINAL Stage = 5
-	// Its signing time is older than the refs that the ledger remembers. It can't be carried
-	// out any more, but it may have been: ask an archive. Only Submit says this.
+	// Never sent. It goes with the last code that reads it.
 	Stage_STAGE_TOO_OLD Stage = 6
 	// An instruction has had a step in a final block, and has yet to end.
 	Stage_STAGE_OPEN Stage = 7
@@ -100,6 +99,98 @@ func (Stage) EnumDescriptor() ([]byte, []int) {
 	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{0}
 }
 
+// Reason is the code for why a node did not take an instruction. None is proven, so none means
+// that the instruction did not settle. Treat one that you don't know as "send it again later".
+type Reason int32
+
+const (
+	Reason_REASON_UNSPECIFIED Reason = 0
+	// A field is wrong, whatever the ledger holds.
+	Reason_REASON_MALFORMED     Reason = 1
+	Reason_REASON_BAD_SIGNATURE Reason = 2
+	// The node knows no such member, or no such version of its key.
+	Reason_REASON_UNKNOWN_KEY  Reason = 3
+	Reason_REASON_KEY_REPLACED Reason = 4
+	// Too few operators have signed.
+	Reason_REASON_SIGNERS_MISSING Reason = 5
+	// A signer lacks the right to ask for this.
+	Reason_REASON_NOT_PERMITTED Reason = 6
+	// The node is well below the height `checked`. Send it again, here or elsewhere.
+	Reason_REASON_CHECKED_AHEAD Reason = 7
+	// The ledger may have forgotten a use of the ref. Look for it in the member's history, and if
+	// it is absent, sign again with `checked` at the height up to which that history is proven.
+	Reason_REASON_CHECK_HISTORY Reason = 8
+	// The ref has been used, and this node has no receipt with these terms that the caller may read.
+	// The first use may still be this very instruction. Get its receipt from `first_use`, GetStatus or the history.
+	Reason_REASON_USED Reason = 9
+	// A signature's time is far ahead of the node's clock.
+	Reason_REASON_SIGNED_AHEAD      Reason = 10
+	Reason_REASON_AMENDMENT_INVALID Reason = 11
+	// Another amendment has followed the one that this one names as the one before it.
+	Reason_REASON_AMENDMENT_OVERTAKEN Reason = 12
+)
+
+// Enum value maps for Reason.
+var (
+	Reason_name = map[int32]string{
+		0:  "REASON_UNSPECIFIED",
+		1:  "REASON_MALFORMED",
+		2:  "REASON_BAD_SIGNATURE",
+		3:  "REASON_UNKNOWN_KEY",
+		4:  "REASON_KEY_REPLACED",
+		5:  "REASON_SIGNERS_MISSING",
+		6:  "REASON_NOT_PERMITTED",
+		7:  "REASON_CHECKED_AHEAD",
+		8:  "REASON_CHECK_HISTORY",
+		9:  "REASON_USED",
+		10: "REASON_SIGNED_AHEAD",
+		11: "REASON_AMENDMENT_INVALID",
+		12: "REASON_AMENDMENT_OVERTAKEN",
+	}
+	Reason_value = map[string]int32{
+		"REASON_UNSPECIFIED":         0,
+		"REASON_MALFORMED":           1,
+		"REASON_BAD_SIGNATURE":       2,
+		"REASON_UNKNOWN_KEY":         3,
+		"REASON_KEY_REPLACED":        4,
+		"REASON_SIGNERS_MISSING":     5,
+		"REASON_NOT_PERMITTED":       6,
+		"REASON_CHECKED_AHEAD":       7,
+		"REASON_CHECK_HISTORY":       8,
+		"REASON_USED":                9,
+		"REASON_SIGNED_AHEAD":        10,
+		"REASON_AMENDMENT_INVALID":   11,
+		"REASON_AMENDMENT_OVERTAKEN": 12,
+	}
+)
+
+func (x Reason) Enum() *Reason {
+	p := new(Reason)
+	*p = x
+	return p
+}
+
+func (x Reason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Reason) Descriptor() protoreflect.EnumDescriptor {
+	return file_tidewater_v1_desk_proto_enumTypes[1].Descriptor()
+}
+
+func (Reason) Type() protoreflect.EnumType {
+	return &file_tidewater_v1_desk_proto_enumTypes[1]
+}
+
+func (x Reason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Reason.Descriptor instead.
+func (Reason) EnumDescriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{1}
+}
+
 // Sides are the members of a trade's two accounts.
 type Sides int32
 
@@ -138,11 +229,11 @@ func (x Sides) String() string {
 }
 
 func (Sides) Descriptor() protoreflect.EnumDescriptor {
-	return file_tidewater_v1_desk_proto_enumTypes[1].Descriptor()
+	return file_tidewater_v1_desk_proto_enumTypes[2].Descriptor()
 }
 
 func (Sides) Type() protoreflect.EnumType {
-	return &file_tidewater_v1_desk_proto_enumTypes[1]
+	return &file_tidewater_v1_desk_proto_enumTypes[2]
 }
 
 func (x Sides) Number() protoreflect.EnumNumber {
@@ -151,7 +242,7 @@ func (x Sides) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Sides.Descriptor instead.
 func (Sides) EnumDescriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{1}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{2}
 }
 
 type Condition int32
@@ -210,11 +301,11 @@ func (x Condition) String() string {
 }
 
 func (Condition) Descriptor() protoreflect.EnumDescriptor {
-	return file_tidewater_v1_desk_proto_enumTypes[2].Descriptor()
+	return file_tidewater_v1_desk_proto_enumTypes[3].Descriptor()
 }
 
 func (Condition) Type() protoreflect.EnumType {
-	return &file_tidewater_v1_desk_proto_enumTypes[2]
+	return &file_tidewater_v1_desk_proto_enumTypes[3]
 }
 
 func (x Condition) Number() protoreflect.EnumNumber {
@@ -223,7 +314,7 @@ func (x Condition) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Condition.Descriptor instead.
 func (Condition) EnumDescriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{2}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{3}
 }
 
 // Block names a block and says whether it is attested or final.
@@ -305,7 +396,7 @@ func (x *Block) GetTimeMs() int64 {
 	return 0
 }
 
-// Span is the part of the chain whose refs a node knows, in Unix milliseconds.
+// Span is never sent. It goes with the last code that reads it.
 type Span struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Any use that the node has forgotten was before this time. It is 0 if it has forgotten none.
@@ -367,18 +458,24 @@ type InstructionStatus struct {
 	Stage Stage                  `protobuf:"varint,2,opt,name=stage,proto3,enum=tidewater.v1.Stage" json:"stage,omitempty"`
 	// If rejected: why.
 	Rejection *FieldError `protobuf:"bytes,3,opt,name=rejection,proto3" json:"rejection,omitempty"`
-	// If attested, open or final: the height of its newest block.
+	// If attested, open or final: the height of its newest block, or 0 if this node doesn't know it.
 	Height uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	// If final: "settled", or the reason for a refusal. Believe the receipt, not this.
 	Outcome string `protobuf:"bytes,5,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	// If final: the receipt in its compact form (docs/receipts.md). A node that
-	// has pruned the block gives neither outcome nor receipt: ask an archive.
+	// If final: the receipt in its compact form (docs/receipts.md). If the node can't find the block,
+	// GetStatus gives neither outcome nor receipt, and Submit rejects the copy as REASON_USED.
 	Receipt []byte `protobuf:"bytes,6,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// If open: its newest step, and that step's receipt, unless the node has pruned the block.
 	Step        string `protobuf:"bytes,7,opt,name=step,proto3" json:"step,omitempty"`
 	StepReceipt []byte `protobuf:"bytes,8,opt,name=step_receipt,json=stepReceipt,proto3" json:"step_receipt,omitempty"`
-	// From GetStatus, if this node knows of no such final use of the ref: how much of the chain it has searched.
+	// Never sent. It goes with the last code that reads it.
 	Unused *Span `protobuf:"bytes,9,opt,name=unused,proto3" json:"unused,omitempty"`
+	// If rejected as REASON_USED: the newest receipt of the instruction that used the ref, which has other terms.
+	// It is given only if the call bears the sender's token, and the node has the block.
+	FirstUse []byte `protobuf:"bytes,10,opt,name=first_use,json=firstUse,proto3" json:"first_use,omitempty"`
+	// From GetStatus, if unknown: any use that this node has forgotten was at this height or below. At 0 it
+	// has forgotten none.
+	ForgottenHeight uint64 `protobuf:"varint,11,opt,name=forgotten_height,json=forgottenHeight,proto3" json:"forgotten_height,omitempty"`
 	// With either receipt: what it says of the instruction and its outcome, such as "kind", "isin" and
 	// "quantity". The names and values are those of a receipt's file. They are unproven until it is verified.
 	Fields        map[string]string `protobuf:"bytes,15,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -479,6 +576,20 @@ func (x *InstructionStatus) GetUnused() *Span {
 	return nil
 }
 
+func (x *InstructionStatus) GetFirstUse() []byte {
+	if x != nil {
+		return x.FirstUse
+	}
+	return nil
+}
+
+func (x *InstructionStatus) GetForgottenHeight() uint64 {
+	if x != nil {
+		return x.ForgottenHeight
+	}
+	return 0
+}
+
 func (x *InstructionStatus) GetFields() map[string]string {
 	if x != nil {
 		return x.Fields
@@ -489,9 +600,11 @@ func (x *InstructionStatus) GetFields() map[string]string {
 // FieldError names what is wrong with a request. It is also the detail of
 // every invalid_argument error.
 type FieldError struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Field         string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
-	Problem       string                 `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Field string                 `protobuf:"bytes,1,opt,name=field,proto3" json:"field,omitempty"`
+	// For people. Programs go by the reason.
+	Problem       string `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`
+	Reason        Reason `protobuf:"varint,3,opt,name=reason,proto3,enum=tidewater.v1.Reason" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +651,13 @@ func (x *FieldError) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *FieldError) GetReason() Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return Reason_REASON_UNSPECIFIED
 }
 
 // RetryLater means that the node is overloaded or catching up. It is also the
@@ -661,8 +781,8 @@ type SubmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each instruction, in order.
 	Statuses []*InstructionStatus `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
-	// What is rejected or too old was so at this final height. Don't believe it if you had
-	// verified a later block when you asked. It is 0 from a node that is not current, which says neither.
+	// What is rejected was so at this final height. Don't believe it if you had
+	// verified a later block when you asked. It is 0 from a node that is not current, which rejects nothing.
 	FinalHeight   uint64 `protobuf:"varint,2,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -873,7 +993,8 @@ type SettleResponse_Final struct {
 }
 
 type SettleResponse_AskAgain struct {
-	// Some of the submission with this number has grown too old, or has had a step and can't be followed. Send it again.
+	// Some of the submission with this number will get no receipt on this stream: other terms have used its ref, it
+	// needs a higher `checked` by now, or it has had a step and can't be followed. Send it again to learn which.
 	AskAgain uint64 `protobuf:"varint,4,opt,name=ask_again,json=askAgain,proto3,oneof"`
 }
 
@@ -893,17 +1014,17 @@ type Acknowledgement struct {
 	Retry *RetryLater `protobuf:"bytes,2,opt,name=retry,proto3" json:"retry,omitempty"`
 	// By index in the submission.
 	Rejections map[uint32]*FieldError `protobuf:"bytes,3,rep,name=rejections,proto3" json:"rejections,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The indexes of retries whose outcome is final in a block that this node no longer has.
+	// These three are never sent. They go with the last code that reads them.
 	Pruned []uint32 `protobuf:"varint,4,rep,packed,name=pruned,proto3" json:"pruned,omitempty"`
-	// The indexes of those that are at STAGE_TOO_OLD.
 	TooOld []uint32 `protobuf:"varint,5,rep,packed,name=too_old,json=tooOld,proto3" json:"too_old,omitempty"`
-	// Those of the pruned that are still open. The stream will bring their later steps and their endings.
-	Open []uint32 `protobuf:"varint,6,rep,packed,name=open,proto3" json:"open,omitempty"`
+	Open   []uint32 `protobuf:"varint,6,rep,packed,name=open,proto3" json:"open,omitempty"`
 	// As in SubmitResponse.
 	FinalHeight uint64 `protobuf:"varint,7,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
 	// The indexes of those that must be sent again in a moment, here or elsewhere. Either the node is not
 	// current enough to turn them away, or it has taken them and has no room to note who is owed their receipts.
-	AskAgain      []uint32 `protobuf:"varint,8,rep,packed,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
+	AskAgain []uint32 `protobuf:"varint,8,rep,packed,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
+	// By index in the submission, as `first_use` in InstructionStatus. The token is that of the stream, while it lasts.
+	FirstUses     map[uint32][]byte `protobuf:"bytes,9,rep,name=first_uses,json=firstUses,proto3" json:"first_uses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -990,6 +1111,13 @@ func (x *Acknowledgement) GetFinalHeight() uint64 {
 func (x *Acknowledgement) GetAskAgain() []uint32 {
 	if x != nil {
 		return x.AskAgain
+	}
+	return nil
+}
+
+func (x *Acknowledgement) GetFirstUses() map[uint32][]byte {
+	if x != nil {
+		return x.FirstUses
 	}
 	return nil
 }
@@ -1135,8 +1263,7 @@ type GetStatusRequest struct {
 	WaitMs uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// As in SubmitRequest.
 	StepsAfterHeight *uint64 `protobuf:"varint,3,opt,name=steps_after_height,json=stepsAfterHeight,proto3,oneof" json:"steps_after_height,omitempty"`
-	// A ref that is forgotten can be used again. This asks for each ref's nth use that the node knows of, from 1 for the
-	// oldest, in place of its latest. If there are fewer, the status has `unused`.
+	// Ignored. It goes with the last code that sets it.
 	NthUse        uint32 `protobuf:"varint,4,opt,name=nth_use,json=nthUse,proto3" json:"nth_use,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3184,7 +3311,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"<\n" +
 	"\x04Span\x12\x19\n" +
 	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12\x19\n" +
-	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"\xb7\x03\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"\xff\x03\n" +
 	"\x11InstructionStatus\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x12)\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x13.tidewater.v1.StageR\x05stage\x126\n" +
@@ -3194,15 +3321,19 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\areceipt\x18\x06 \x01(\fR\areceipt\x12\x12\n" +
 	"\x04step\x18\a \x01(\tR\x04step\x12!\n" +
 	"\fstep_receipt\x18\b \x01(\fR\vstepReceipt\x12*\n" +
-	"\x06unused\x18\t \x01(\v2\x12.tidewater.v1.SpanR\x06unused\x12C\n" +
+	"\x06unused\x18\t \x01(\v2\x12.tidewater.v1.SpanR\x06unused\x12\x1b\n" +
+	"\tfirst_use\x18\n" +
+	" \x01(\fR\bfirstUse\x12)\n" +
+	"\x10forgotten_height\x18\v \x01(\x04R\x0fforgottenHeight\x12C\n" +
 	"\x06fields\x18\x0f \x03(\v2+.tidewater.v1.InstructionStatus.FieldsEntryR\x06fields\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"<\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"j\n" +
 	"\n" +
 	"FieldError\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblem\"?\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\x12,\n" +
+	"\x06reason\x18\x03 \x01(\x0e2\x14.tidewater.v1.ReasonR\x06reason\"?\n" +
 	"\n" +
 	"RetryLater\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x19\n" +
@@ -3227,7 +3358,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"replicated\x123\n" +
 	"\x05final\x18\x03 \x01(\v2\x1b.tidewater.v1.FinalReceiptsH\x00R\x05final\x12\x1d\n" +
 	"\task_again\x18\x04 \x01(\x04H\x00R\baskAgainB\a\n" +
-	"\x05event\"\x8e\x03\n" +
+	"\x05event\"\x99\x04\n" +
 	"\x0fAcknowledgement\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\x04R\n" +
@@ -3240,10 +3371,15 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\atoo_old\x18\x05 \x03(\rR\x06tooOld\x12\x12\n" +
 	"\x04open\x18\x06 \x03(\rR\x04open\x12!\n" +
 	"\ffinal_height\x18\a \x01(\x04R\vfinalHeight\x12\x1b\n" +
-	"\task_again\x18\b \x03(\rR\baskAgain\x1aW\n" +
+	"\task_again\x18\b \x03(\rR\baskAgain\x12K\n" +
+	"\n" +
+	"first_uses\x18\t \x03(\v2,.tidewater.v1.Acknowledgement.FirstUsesEntryR\tfirstUses\x1aW\n" +
 	"\x0fRejectionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.tidewater.v1.FieldErrorR\x05value:\x028\x01\"\x84\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.tidewater.v1.FieldErrorR\x05value:\x028\x01\x1a<\n" +
+	"\x0eFirstUsesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x84\x01\n" +
 	"\rFinalReceipts\x12\x1a\n" +
 	"\bfinality\x18\x01 \x01(\fR\bfinality\x12;\n" +
 	"\breceipts\x18\x02 \x03(\v2\x1f.tidewater.v1.SubmissionReceiptR\breceipts\x12\x1a\n" +
@@ -3427,7 +3563,22 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\vSTAGE_FINAL\x10\x05\x12\x11\n" +
 	"\rSTAGE_TOO_OLD\x10\x06\x12\x0e\n" +
 	"\n" +
-	"STAGE_OPEN\x10\a*L\n" +
+	"STAGE_OPEN\x10\a*\xd3\x02\n" +
+	"\x06Reason\x12\x16\n" +
+	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10REASON_MALFORMED\x10\x01\x12\x18\n" +
+	"\x14REASON_BAD_SIGNATURE\x10\x02\x12\x16\n" +
+	"\x12REASON_UNKNOWN_KEY\x10\x03\x12\x17\n" +
+	"\x13REASON_KEY_REPLACED\x10\x04\x12\x1a\n" +
+	"\x16REASON_SIGNERS_MISSING\x10\x05\x12\x18\n" +
+	"\x14REASON_NOT_PERMITTED\x10\x06\x12\x18\n" +
+	"\x14REASON_CHECKED_AHEAD\x10\a\x12\x18\n" +
+	"\x14REASON_CHECK_HISTORY\x10\b\x12\x0f\n" +
+	"\vREASON_USED\x10\t\x12\x17\n" +
+	"\x13REASON_SIGNED_AHEAD\x10\n" +
+	"\x12\x1c\n" +
+	"\x18REASON_AMENDMENT_INVALID\x10\v\x12\x1e\n" +
+	"\x1aREASON_AMENDMENT_OVERTAKEN\x10\f*L\n" +
 	"\x05Sides\x12\x15\n" +
 	"\x11SIDES_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -3476,138 +3627,142 @@ func file_tidewater_v1_desk_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_desk_proto_rawDescData
 }
 
-var file_tidewater_v1_desk_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_tidewater_v1_desk_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_tidewater_v1_desk_proto_goTypes = []any{
 	(Stage)(0),                       // 0: tidewater.v1.Stage
-	(Sides)(0),                       // 1: tidewater.v1.Sides
-	(Condition)(0),                   // 2: tidewater.v1.Condition
-	(*Block)(nil),                    // 3: tidewater.v1.Block
-	(*Span)(nil),                     // 4: tidewater.v1.Span
-	(*InstructionStatus)(nil),        // 5: tidewater.v1.InstructionStatus
-	(*FieldError)(nil),               // 6: tidewater.v1.FieldError
-	(*RetryLater)(nil),               // 7: tidewater.v1.RetryLater
-	(*SubmitRequest)(nil),            // 8: tidewater.v1.SubmitRequest
-	(*SubmitResponse)(nil),           // 9: tidewater.v1.SubmitResponse
-	(*SettleRequest)(nil),            // 10: tidewater.v1.SettleRequest
-	(*SettleResponse)(nil),           // 11: tidewater.v1.SettleResponse
-	(*Acknowledgement)(nil),          // 12: tidewater.v1.Acknowledgement
-	(*FinalReceipts)(nil),            // 13: tidewater.v1.FinalReceipts
-	(*SubmissionReceipt)(nil),        // 14: tidewater.v1.SubmissionReceipt
-	(*GetStatusRequest)(nil),         // 15: tidewater.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 16: tidewater.v1.GetStatusResponse
-	(*GetAuthorisationRequest)(nil),  // 17: tidewater.v1.GetAuthorisationRequest
-	(*GetAuthorisationResponse)(nil), // 18: tidewater.v1.GetAuthorisationResponse
-	(*GetAdmissionRequest)(nil),      // 19: tidewater.v1.GetAdmissionRequest
-	(*GetAdmissionResponse)(nil),     // 20: tidewater.v1.GetAdmissionResponse
-	(*WatchOutcomesRequest)(nil),     // 21: tidewater.v1.WatchOutcomesRequest
-	(*WatchOutcomesResponse)(nil),    // 22: tidewater.v1.WatchOutcomesResponse
-	(*Outcome)(nil),                  // 23: tidewater.v1.Outcome
-	(*ListPositionsRequest)(nil),     // 24: tidewater.v1.ListPositionsRequest
-	(*ListPositionsResponse)(nil),    // 25: tidewater.v1.ListPositionsResponse
-	(*GetStatementRequest)(nil),      // 26: tidewater.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),     // 27: tidewater.v1.GetStatementResponse
-	(*Position)(nil),                 // 28: tidewater.v1.Position
-	(*ListOpenTradesRequest)(nil),    // 29: tidewater.v1.ListOpenTradesRequest
-	(*ListOpenTradesResponse)(nil),   // 30: tidewater.v1.ListOpenTradesResponse
-	(*OpenTrade)(nil),                // 31: tidewater.v1.OpenTrade
-	(*ListBlocksRequest)(nil),        // 32: tidewater.v1.ListBlocksRequest
-	(*ListBlocksResponse)(nil),       // 33: tidewater.v1.ListBlocksResponse
-	(*ProvenBlock)(nil),              // 34: tidewater.v1.ProvenBlock
-	(*ListHandoversRequest)(nil),     // 35: tidewater.v1.ListHandoversRequest
-	(*ListHandoversResponse)(nil),    // 36: tidewater.v1.ListHandoversResponse
-	(*Handover)(nil),                 // 37: tidewater.v1.Handover
-	(*WatchBlocksRequest)(nil),       // 38: tidewater.v1.WatchBlocksRequest
-	(*WatchBlocksResponse)(nil),      // 39: tidewater.v1.WatchBlocksResponse
-	(*GetNetworkRequest)(nil),        // 40: tidewater.v1.GetNetworkRequest
-	(*GetNetworkResponse)(nil),       // 41: tidewater.v1.GetNetworkResponse
-	(*Proposal)(nil),                 // 42: tidewater.v1.Proposal
-	(*CatchUp)(nil),                  // 43: tidewater.v1.CatchUp
-	(*ListEvidenceRequest)(nil),      // 44: tidewater.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),     // 45: tidewater.v1.ListEvidenceResponse
-	(*Evidence)(nil),                 // 46: tidewater.v1.Evidence
-	nil,                              // 47: tidewater.v1.InstructionStatus.FieldsEntry
-	nil,                              // 48: tidewater.v1.Acknowledgement.RejectionsEntry
-	nil,                              // 49: tidewater.v1.SubmissionReceipt.FieldsEntry
-	nil,                              // 50: tidewater.v1.GetAuthorisationResponse.FieldsEntry
-	nil,                              // 51: tidewater.v1.GetAdmissionResponse.FieldsEntry
-	nil,                              // 52: tidewater.v1.Outcome.FieldsEntry
-	nil,                              // 53: tidewater.v1.OpenTrade.FieldsEntry
-	(*GetGovernanceRequest)(nil),     // 54: tidewater.v1.GetGovernanceRequest
-	(*GetGovernanceResponse)(nil),    // 55: tidewater.v1.GetGovernanceResponse
+	(Reason)(0),                      // 1: tidewater.v1.Reason
+	(Sides)(0),                       // 2: tidewater.v1.Sides
+	(Condition)(0),                   // 3: tidewater.v1.Condition
+	(*Block)(nil),                    // 4: tidewater.v1.Block
+	(*Span)(nil),                     // 5: tidewater.v1.Span
+	(*InstructionStatus)(nil),        // 6: tidewater.v1.InstructionStatus
+	(*FieldError)(nil),               // 7: tidewater.v1.FieldError
+	(*RetryLater)(nil),               // 8: tidewater.v1.RetryLater
+	(*SubmitRequest)(nil),            // 9: tidewater.v1.SubmitRequest
+	(*SubmitResponse)(nil),           // 10: tidewater.v1.SubmitResponse
+	(*SettleRequest)(nil),            // 11: tidewater.v1.SettleRequest
+	(*SettleResponse)(nil),           // 12: tidewater.v1.SettleResponse
+	(*Acknowledgement)(nil),          // 13: tidewater.v1.Acknowledgement
+	(*FinalReceipts)(nil),            // 14: tidewater.v1.FinalReceipts
+	(*SubmissionReceipt)(nil),        // 15: tidewater.v1.SubmissionReceipt
+	(*GetStatusRequest)(nil),         // 16: tidewater.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 17: tidewater.v1.GetStatusResponse
+	(*GetAuthorisationRequest)(nil),  // 18: tidewater.v1.GetAuthorisationRequest
+	(*GetAuthorisationResponse)(nil), // 19: tidewater.v1.GetAuthorisationResponse
+	(*GetAdmissionRequest)(nil),      // 20: tidewater.v1.GetAdmissionRequest
+	(*GetAdmissionResponse)(nil),     // 21: tidewater.v1.GetAdmissionResponse
+	(*WatchOutcomesRequest)(nil),     // 22: tidewater.v1.WatchOutcomesRequest
+	(*WatchOutcomesResponse)(nil),    // 23: tidewater.v1.WatchOutcomesResponse
+	(*Outcome)(nil),                  // 24: tidewater.v1.Outcome
+	(*ListPositionsRequest)(nil),     // 25: tidewater.v1.ListPositionsRequest
+	(*ListPositionsResponse)(nil),    // 26: tidewater.v1.ListPositionsResponse
+	(*GetStatementRequest)(nil),      // 27: tidewater.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),     // 28: tidewater.v1.GetStatementResponse
+	(*Position)(nil),                 // 29: tidewater.v1.Position
+	(*ListOpenTradesRequest)(nil),    // 30: tidewater.v1.ListOpenTradesRequest
+	(*ListOpenTradesResponse)(nil),   // 31: tidewater.v1.ListOpenTradesResponse
+	(*OpenTrade)(nil),                // 32: tidewater.v1.OpenTrade
+	(*ListBlocksRequest)(nil),        // 33: tidewater.v1.ListBlocksRequest
+	(*ListBlocksResponse)(nil),       // 34: tidewater.v1.ListBlocksResponse
+	(*ProvenBlock)(nil),              // 35: tidewater.v1.ProvenBlock
+	(*ListHandoversRequest)(nil),     // 36: tidewater.v1.ListHandoversRequest
+	(*ListHandoversResponse)(nil),    // 37: tidewater.v1.ListHandoversResponse
+	(*Handover)(nil),                 // 38: tidewater.v1.Handover
+	(*WatchBlocksRequest)(nil),       // 39: tidewater.v1.WatchBlocksRequest
+	(*WatchBlocksResponse)(nil),      // 40: tidewater.v1.WatchBlocksResponse
+	(*GetNetworkRequest)(nil),        // 41: tidewater.v1.GetNetworkRequest
+	(*GetNetworkResponse)(nil),       // 42: tidewater.v1.GetNetworkResponse
+	(*Proposal)(nil),                 // 43: tidewater.v1.Proposal
+	(*CatchUp)(nil),                  // 44: tidewater.v1.CatchUp
+	(*ListEvidenceRequest)(nil),      // 45: tidewater.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),     // 46: tidewater.v1.ListEvidenceResponse
+	(*Evidence)(nil),                 // 47: tidewater.v1.Evidence
+	nil,                              // 48: tidewater.v1.InstructionStatus.FieldsEntry
+	nil,                              // 49: tidewater.v1.Acknowledgement.RejectionsEntry
+	nil,                              // 50: tidewater.v1.Acknowledgement.FirstUsesEntry
+	nil,                              // 51: tidewater.v1.SubmissionReceipt.FieldsEntry
+	nil,                              // 52: tidewater.v1.GetAuthorisationResponse.FieldsEntry
+	nil,                              // 53: tidewater.v1.GetAdmissionResponse.FieldsEntry
+	nil,                              // 54: tidewater.v1.Outcome.FieldsEntry
+	nil,                              // 55: tidewater.v1.OpenTrade.FieldsEntry
+	(*GetGovernanceRequest)(nil),     // 56: tidewater.v1.GetGovernanceRequest
+	(*GetGovernanceResponse)(nil),    // 57: tidewater.v1.GetGovernanceResponse
 }
 var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	0,  // 0: tidewater.v1.Block.stage:type_name -> tidewater.v1.Stage
 	0,  // 1: tidewater.v1.InstructionStatus.stage:type_name -> tidewater.v1.Stage
-	6,  // 2: tidewater.v1.InstructionStatus.rejection:type_name -> tidewater.v1.FieldError
-	4,  // 3: tidewater.v1.InstructionStatus.unused:type_name -> tidewater.v1.Span
-	47, // 4: tidewater.v1.InstructionStatus.fields:type_name -> tidewater.v1.InstructionStatus.FieldsEntry
-	5,  // 5: tidewater.v1.SubmitResponse.statuses:type_name -> tidewater.v1.InstructionStatus
-	12, // 6: tidewater.v1.SettleResponse.acknowledgement:type_name -> tidewater.v1.Acknowledgement
-	13, // 7: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
-	7,  // 8: tidewater.v1.Acknowledgement.retry:type_name -> tidewater.v1.RetryLater
-	48, // 9: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
-	14, // 10: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.SubmissionReceipt
-	49, // 11: tidewater.v1.SubmissionReceipt.fields:type_name -> tidewater.v1.SubmissionReceipt.FieldsEntry
-	5,  // 12: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
-	50, // 13: tidewater.v1.GetAuthorisationResponse.fields:type_name -> tidewater.v1.GetAuthorisationResponse.FieldsEntry
-	51, // 14: tidewater.v1.GetAdmissionResponse.fields:type_name -> tidewater.v1.GetAdmissionResponse.FieldsEntry
-	3,  // 15: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
-	23, // 16: tidewater.v1.WatchOutcomesResponse.outcomes:type_name -> tidewater.v1.Outcome
-	52, // 17: tidewater.v1.Outcome.fields:type_name -> tidewater.v1.Outcome.FieldsEntry
-	0,  // 18: tidewater.v1.ListPositionsResponse.stage:type_name -> tidewater.v1.Stage
-	28, // 19: tidewater.v1.ListPositionsResponse.positions:type_name -> tidewater.v1.Position
-	0,  // 20: tidewater.v1.ListOpenTradesResponse.stage:type_name -> tidewater.v1.Stage
-	31, // 21: tidewater.v1.ListOpenTradesResponse.trades:type_name -> tidewater.v1.OpenTrade
-	1,  // 22: tidewater.v1.OpenTrade.held_by:type_name -> tidewater.v1.Sides
-	1,  // 23: tidewater.v1.OpenTrade.cancellation_requested_by:type_name -> tidewater.v1.Sides
-	53, // 24: tidewater.v1.OpenTrade.fields:type_name -> tidewater.v1.OpenTrade.FieldsEntry
-	34, // 25: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
-	3,  // 26: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
-	37, // 27: tidewater.v1.ListHandoversResponse.handovers:type_name -> tidewater.v1.Handover
-	3,  // 28: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
-	2,  // 29: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
-	3,  // 30: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
-	3,  // 31: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
-	43, // 32: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
-	42, // 33: tidewater.v1.GetNetworkResponse.proposal:type_name -> tidewater.v1.Proposal
-	46, // 34: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
-	6,  // 35: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
-	8,  // 36: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
-	10, // 37: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
-	15, // 38: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
-	17, // 39: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
-	19, // 40: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
-	21, // 41: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
-	24, // 42: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
-	26, // 43: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
-	29, // 44: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
-	32, // 45: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
-	35, // 46: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
-	38, // 47: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
-	40, // 48: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
-	44, // 49: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
-	54, // 50: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
-	9,  // 51: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
-	11, // 52: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
-	16, // 53: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
-	18, // 54: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
-	20, // 55: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
-	22, // 56: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
-	25, // 57: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
-	27, // 58: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
-	30, // 59: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
-	33, // 60: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
-	36, // 61: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
-	39, // 62: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
-	41, // 63: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
-	45, // 64: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
-	55, // 65: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
-	51, // [51:66] is the sub-list for method output_type
-	36, // [36:51] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	7,  // 2: tidewater.v1.InstructionStatus.rejection:type_name -> tidewater.v1.FieldError
+	5,  // 3: tidewater.v1.InstructionStatus.unused:type_name -> tidewater.v1.Span
+	48, // 4: tidewater.v1.InstructionStatus.fields:type_name -> tidewater.v1.InstructionStatus.FieldsEntry
+	1,  // 5: tidewater.v1.FieldError.reason:type_name -> tidewater.v1.Reason
+	6,  // 6: tidewater.v1.SubmitResponse.statuses:type_name -> tidewater.v1.InstructionStatus
+	13, // 7: tidewater.v1.SettleResponse.acknowledgement:type_name -> tidewater.v1.Acknowledgement
+	14, // 8: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
+	8,  // 9: tidewater.v1.Acknowledgement.retry:type_name -> tidewater.v1.RetryLater
+	49, // 10: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
+	50, // 11: tidewater.v1.Acknowledgement.first_uses:type_name -> tidewater.v1.Acknowledgement.FirstUsesEntry
+	15, // 12: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.SubmissionReceipt
+	51, // 13: tidewater.v1.SubmissionReceipt.fields:type_name -> tidewater.v1.SubmissionReceipt.FieldsEntry
+	6,  // 14: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
+	52, // 15: tidewater.v1.GetAuthorisationResponse.fields:type_name -> tidewater.v1.GetAuthorisationResponse.FieldsEntry
+	53, // 16: tidewater.v1.GetAdmissionResponse.fields:type_name -> tidewater.v1.GetAdmissionResponse.FieldsEntry
+	4,  // 17: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
+	24, // 18: tidewater.v1.WatchOutcomesResponse.outcomes:type_name -> tidewater.v1.Outcome
+	54, // 19: tidewater.v1.Outcome.fields:type_name -> tidewater.v1.Outcome.FieldsEntry
+	0,  // 20: tidewater.v1.ListPositionsResponse.stage:type_name -> tidewater.v1.Stage
+	29, // 21: tidewater.v1.ListPositionsResponse.positions:type_name -> tidewater.v1.Position
+	0,  // 22: tidewater.v1.ListOpenTradesResponse.stage:type_name -> tidewater.v1.Stage
+	32, // 23: tidewater.v1.ListOpenTradesResponse.trades:type_name -> tidewater.v1.OpenTrade
+	2,  // 24: tidewater.v1.OpenTrade.held_by:type_name -> tidewater.v1.Sides
+	2,  // 25: tidewater.v1.OpenTrade.cancellation_requested_by:type_name -> tidewater.v1.Sides
+	55, // 26: tidewater.v1.OpenTrade.fields:type_name -> tidewater.v1.OpenTrade.FieldsEntry
+	35, // 27: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
+	4,  // 28: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
+	38, // 29: tidewater.v1.ListHandoversResponse.handovers:type_name -> tidewater.v1.Handover
+	4,  // 30: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
+	3,  // 31: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
+	4,  // 32: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
+	4,  // 33: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
+	44, // 34: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
+	43, // 35: tidewater.v1.GetNetworkResponse.proposal:type_name -> tidewater.v1.Proposal
+	47, // 36: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
+	7,  // 37: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
+	9,  // 38: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
+	11, // 39: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
+	16, // 40: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
+	18, // 41: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
+	20, // 42: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
+	22, // 43: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
+	25, // 44: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
+	27, // 45: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
+	30, // 46: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
+	33, // 47: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
+	36, // 48: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
+	39, // 49: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
+	41, // 50: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
+	45, // 51: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
+	56, // 52: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
+	10, // 53: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
+	12, // 54: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
+	17, // 55: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
+	19, // 56: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
+	21, // 57: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
+	23, // 58: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
+	26, // 59: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
+	28, // 60: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
+	31, // 61: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
+	34, // 62: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
+	37, // 63: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
+	40, // 64: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
+	42, // 65: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
+	46, // 66: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
+	57, // 67: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
+	53, // [53:68] is the sub-list for method output_type
+	38, // [38:53] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_desk_proto_init() }
@@ -3631,8 +3786,8 @@ func file_tidewater_v1_desk_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_desk_proto_rawDesc), len(file_tidewater_v1_desk_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   51,
+			NumEnums:      4,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

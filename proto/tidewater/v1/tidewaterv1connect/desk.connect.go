@@ -82,7 +82,8 @@ const (
 // DeskServiceClient is a client for the tidewater.v1.DeskService service.
 type DeskServiceClient interface {
 	// Submit hands in signed instructions, and can wait for their receipts.
-	// Sending an instruction again, to any node, is always safe.
+	// Sending an instruction again, to any node, is always safe. It needs no token, but only
+	// the sender's token gets `first_use`.
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Settle is Submit for a steady flow: instructions go up, and receipts come
 	// down as blocks become final: the newest step, each later one, and the ending. It needs HTTP/2.
@@ -370,7 +371,8 @@ func (c *deskServiceClient) GetGovernance(ctx context.Context, req *v1.GetGovern
 // DeskServiceHandler is an implementation of the tidewater.v1.DeskService service.
 type DeskServiceHandler interface {
 	// Submit hands in signed instructions, and can wait for their receipts.
-	// Sending an instruction again, to any node, is always safe.
+	// Sending an instruction again, to any node, is always safe. It needs no token, but only
+	// the sender's token gets `first_use`.
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Settle is Submit for a steady flow: instructions go up, and receipts come
 	// down as blocks become final: the newest step, each later one, and the ending. It needs HTTP/2.
