@@ -98,6 +98,11 @@ type File struct {
 	// Opening commits to the opening positions. They are a file of their own,
 	// which desks don't need.
 	Opening Hash `json:"opening"`
+	// Predecessor is nil unless the chain continues another.
+	Predecessor *Predecessor `json:"predecessor,omitempty"`
+
+	// format1 is nil unless the file was read from that format.
+	format1 *Format1Parameters
 }
 
 // Load reads and validates a genesis file.
@@ -117,6 +122,9 @@ func Load(path string) (*File, error) {
 func Parse(data []byte) (*File, error) {
 	file := new(File)
 	if err := strictjson.Unmarshal(data, file); err != nil {
+		if old := parseFormat1(data); old != nil {
+			return old, old.Validate()
+		}
 		return nil, fmt.Errorf("not a genesis file: %w", err)
 	}
 	// Cloning frees the decoder's spare capacity, which can be half as much again.
@@ -127,7 +135,7 @@ func Parse(data []byte) (*File, error) {
 // Save writes the file as indented JSON.
 func (f *File) Save(path string) error {
 	data, err := json.MarshalIndent(f, "", "  ")
-	if err != nil {
+	if err := cmp.Or(err, f.CheckFormat()); err != nil {
 		return err
 	}
 	return durable.WriteFile(path, append(data, '\n'))
@@ -153,7 +161,8 @@ func (f *File) Validate() error {
 	if _, err := f.Table(); err != nil {
 		return fmt.Errorf("validators: %w", err)
 	}
-	return errors.Join(f.Parameters.Validate(), f.validateKeys(), f.validateMembers(), f.validateBICs(), f.Settlement.validate())
+	return errors.Join(f.Parameters.Validate(), f.validateKeys(), f.validateMembers(), f.validateBICs(), f.Settlement.validate(),
+		f.Predecessor.validate(len(f.Validators)))
 }
 
 func (f *File) validateKeys() error {
@@ -247,7 +256,7 @@ func (f *File) VerifyProofs() error {
 func (f *File) ChainID() Hash {
 	out := wire.AppendBytes(wire.AppendBytes([]byte("tidewater/genesis"), f.Name), f.BIC)
 	out = binary.BigEndian.AppendUint64(out, f.Time)
-	out, _ = binary.Append(out, binary.BigEndian, f.Parameters) // Can't fail: every field has a fixed size.
+	out, _ = binary.Append(out, binary.BigEndian, f.hashedParameters()) // Can't fail: every field has a fixed size.
 	const usualValidatorSize = 200
 	out = binary.AppendUvarint(slices.Grow(out, usualValidatorSize*len(f.Validators)), uint64(len(f.Validators)))
 	for _, validator := range f.Validators {
@@ -275,5 +284,5 @@ func (f *File) ChainID() Hash {
 	if f.Roles.RecoveryDelay > 0 {
 		out = binary.BigEndian.AppendUint32(out, uint32(f.Roles.RecoveryDelay))
 	}
-	return sha256.Sum256(out)
+	return sha256.Sum256(f.Predecessor.append(out))
 }

@@ -73,7 +73,7 @@ const handoversUsage = "`FILE` that proves the changes of the validators' table 
 func (d *desk) handoversPath() string { return cmp.Or(d.handovers, receipt.HandoversBeside(d.genesis)) }
 
 func (d *desk) loadGenesis() (*genesis.File, error) {
-	file, err := genesis.Load(d.genesis)
+	file, err := genesis.LoadCurrent(d.genesis)
 	if err != nil {
 		return nil, fmt.Errorf("--genesis: %w", err)
 	}
@@ -113,8 +113,8 @@ func (d *desk) listNodes(file *genesis.File) ([]client.Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("give --node or --addresses: %w", err)
 	}
-	if len(addresses) != len(file.Validators) {
-		return nil, fmt.Errorf("%s lists %d validators, and the genesis file %d", path, len(addresses), len(file.Validators))
+	if len(addresses) != file.Founders() {
+		return nil, fmt.Errorf("%s lists %d validators, and the genesis file %d", path, len(addresses), file.Founders())
 	}
 	for i, address := range addresses {
 		name := file.Validators[i].Name

@@ -63,7 +63,7 @@ func (r permitRequest) sign() (none access.Permit, _ error) {
 	if err != nil {
 		return none, err
 	}
-	file, err := genesis.Load(r.genesis)
+	file, err := genesis.LoadCurrent(r.genesis)
 	if err != nil {
 		return none, fmt.Errorf("--genesis: %w", err)
 	}

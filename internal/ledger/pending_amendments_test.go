@@ -107,7 +107,7 @@ func (c *council) setStake(validator stake.Index, amount uint64) instruction.Ins
 }
 
 func (c *council) upgrade() instruction.Instruction {
-	return c.approved(&epoch.Upgrade{Version: 2, Parameters: genesis.DefaultParameters()}, 0, 3)
+	return c.approved(&epoch.Upgrade{Version: 3, Parameters: genesis.DefaultParameters()}, 0, 3)
 }
 
 func (c *council) rotateTo(validator int, key epoch.Newcomer) instruction.Instruction {
@@ -285,7 +285,7 @@ func TestARetractionTakesBackEveryEarlierDraftOfTheSameTermsAndNoOther(t *testin
 	const start, retractedAt = 1000, 61_000
 	for _, kind := range []struct{ same, other epoch.Terms }{
 		{&epoch.SetStakes{Stakes: []epoch.Stake{{Amount: 99}}}, &epoch.SetStakes{Stakes: []epoch.Stake{{Amount: 98}}}},
-		{&epoch.Upgrade{Version: 2, Parameters: genesis.DefaultParameters()}, &epoch.Upgrade{Version: 3, Parameters: genesis.DefaultParameters()}},
+		{&epoch.Upgrade{Version: 3, Parameters: genesis.DefaultParameters()}, &epoch.Upgrade{Version: 4, Parameters: genesis.DefaultParameters()}},
 	} {
 		for _, draft := range []struct {
 			terms  epoch.Terms
@@ -332,7 +332,7 @@ func TestAChangeThatIsNotReadyHoldsUpNoOther(t *testing.T) {
 	c.now += fullTurnIntervals * int64(genesis.DefaultParameters().BlockInterval)
 	c.idle(fullTurn - 1)
 	c.complete()
-	if now := c.Membership().Succession(); now.Epoch.Validators[1].KeySince == 0 || now.Epoch.Validators[0].Stake != 10 || now.Next.Version != 2 {
+	if now := c.Membership().Succession(); now.Epoch.Validators[1].KeySince == 0 || now.Epoch.Validators[0].Stake != 10 || now.Next.Version != 3 {
 		t.Errorf("%+v, then %+v", now.Epoch, now.Next)
 	}
 }
@@ -586,11 +586,11 @@ func TestRetractedKeysDoNotComeBackBelowASerialThatHasYetToCome(t *testing.T) {
 func TestAnUpgradeThatWasMadeBeforeAnotherStartedCannotUndoIt(t *testing.T) {
 	c, changed := newCouncil(t, 4), genesis.DefaultParameters()
 	changed.Uplinks--
-	c.expect(instruction.Settled, c.approved(&epoch.Upgrade{Version: 1, Parameters: changed}, 0, 3))
+	c.expect(instruction.Settled, c.approved(&epoch.Upgrade{Version: 2, Parameters: changed}, 0, 3))
 	c.wait(time.Minute)
 	drafted := c.upgrade()
 	c.wait(time.Minute)
 	c.run(Block{Starts: c.Membership().Succession().Change.Number})
 	c.expect(instruction.AmendmentRefused, drafted)
-	c.expect(instruction.Settled, c.approved(&epoch.Upgrade{Version: 2, Parameters: changed}, 0, 3))
+	c.expect(instruction.Settled, c.approved(&epoch.Upgrade{Version: 3, Parameters: changed}, 0, 3))
 }

@@ -162,7 +162,7 @@ func Open(config Config, clock func() time.Time) (_ *Node, err error) {
 		return nil, err
 	}
 	options := config.Store
-	options.Seed = n.seedFor("store")
+	options.Seed, options.Origin = n.seedFor("store"), n.network.Origin.Height
 	if n.store, err = store.Open(config.Files, config.Data, options); err != nil {
 		return nil, err
 	}

@@ -164,7 +164,7 @@ func (v *validator) restartWith(versions replica.Versions) {
 
 func (v *validator) expectUnsupported() {
 	v.Helper()
-	if err := <-v.ended; !errors.As(err, new(*replica.UnsupportedError)) || !strings.Contains(err.Error(), "protocol version 2") {
+	if err := <-v.ended; !errors.As(err, new(*replica.UnsupportedError)) || !strings.Contains(err.Error(), "protocol version 3") {
 		v.Errorf("validator %d ended with %v", v.number, err)
 	}
 	if _, err := os.Stat(filepath.Join(v.home.Ledger.Data, store.AlarmFile)); err == nil {
@@ -180,7 +180,7 @@ func TestAVersionWaitsForItsStakeAndStopsThoseThatCannotFollow(t *testing.T) {
 	n.amend(&epoch.Upgrade{Version: next.Version(), Parameters: n.cluster.Genesis.Parameters})
 	awaitReady := func(stake uint64) {
 		last.await(fmt.Sprint("told that ", stake, " is ready"), func(status *v1.GetNetworkResponse) bool {
-			return status.Proposal.GetStakeReady() == stake && status.Proposal.GetStakeNeeded() == 97 && status.Version == 1
+			return status.Proposal.GetStakeReady() == stake && status.Proposal.GetStakeNeeded() == 97 && status.Version == 2
 		})
 	}
 	second.restartWith(next.Versions())
@@ -192,7 +192,7 @@ func TestAVersionWaitsForItsStakeAndStopsThoseThatCannotFollow(t *testing.T) {
 
 	second.restartWith(next.Versions())
 	second.awaitEpoch(2)
-	last.await("stopped", func(status *v1.GetNetworkResponse) bool { return strings.Contains(status.Reason, "protocol version 2") })
+	last.await("stopped", func(status *v1.GetNetworkResponse) bool { return strings.Contains(status.Reason, "protocol version 3") })
 	last.cancel()
 	last.expectUnsupported()
 	second.restartWith(nil)

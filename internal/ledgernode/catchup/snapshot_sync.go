@@ -167,7 +167,7 @@ func (s *syncSession) weigh(now time.Time, snapshot *snapshotSync, manifest *rep
 func (s *syncSession) watchForFork() {
 	own := s.Replica.Final()
 	next := own.Height + 1
-	if own.Height == 0 || !s.fetcher.claim(holdsBlock(next)) {
+	if own.Finality == nil || !s.fetcher.claim(holdsBlock(next)) {
 		return
 	}
 	s.fetcher.withdraw(s.child)

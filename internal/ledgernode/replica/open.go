@@ -167,7 +167,7 @@ func (r *Replica) newestBase(opening *io.SectionReader) (*base, error) {
 }
 
 // IsBlank reports whether the replica has had no state to start from. It can't execute any block.
-func (r *Replica) IsBlank() bool { return r.withoutOpening && r.Final().Height == 0 }
+func (r *Replica) IsBlank() bool { return r.withoutOpening && r.Final().Finality == nil }
 
 // hasRefsOf reports whether the ref index holds all the entries that a checkpoint needs. If a crash cut the
 // checkpoint's import short and the fetched pieces are still on disk, it first finishes importing the entries.

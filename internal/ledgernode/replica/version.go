@@ -20,7 +20,7 @@ type Rules struct {
 type Versions map[uint32]Rules
 
 // Released returns the protocol versions that this source code supports.
-func Released() Versions { return Versions{1: {}} }
+func Released() Versions { return Versions{chain.FirstVersion: {}} }
 
 // Supports reports whether a version is in the set.
 func (v Versions) Supports(version uint32) bool {

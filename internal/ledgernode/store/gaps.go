@@ -148,7 +148,7 @@ func (s *Store) loadGaps() error {
 	if err := s.loadList(&s.unsigned); !isLost(err) {
 		return err
 	}
-	s.unsigned.add(Gap{1, EndOfTime})
+	s.unsigned.add(Gap{s.options.Origin + 1, EndOfTime})
 	return nil
 }
 

@@ -30,8 +30,8 @@ func (s *Store) recoverLog() error {
 		return err
 	}
 	if len(segments) == 0 {
-		s.oldest.segment, s.oldest.height = 1, 1
-		return s.beginSegment(1, segmentHeader{first: 1, start: 1}, nil, nil)
+		s.oldest.segment, s.oldest.height = 1, s.options.Origin+1
+		return s.beginSegment(1, s.firstHeader(), nil, nil)
 	}
 	if err := s.recoverTail(segments); err != nil {
 		return err
@@ -40,11 +40,15 @@ func (s *Store) recoverLog() error {
 		return err
 	}
 	if s.options.Archive {
-		s.oldest.segment, s.oldest.height = 1, 1
+		s.oldest.segment, s.oldest.height = 1, s.options.Origin+1
 	} else if err := s.findOldest(segments[0]); err != nil {
 		return err
 	}
 	return s.noteMissingSegments(segments)
+}
+
+func (s *Store) firstHeader() segmentHeader {
+	return segmentHeader{first: s.options.Origin + 1, start: s.options.Origin + 1}
 }
 
 // checkOrder refuses a segment that begins below the one before it. Segments are numbered as they are written, so one
@@ -106,7 +110,7 @@ func (s *Store) recoverTail(segments []uint64) error {
 	if err := s.setAside(segments); err != nil {
 		return err
 	}
-	return s.beginSegment(last+1, segmentHeader{first: 1, start: 1}, nil, nil)
+	return s.beginSegment(last+1, s.firstHeader(), nil, nil)
 }
 
 // setAside renames segments of which nothing could be read, and leaves empty files in their place. The log is about to go on

@@ -54,7 +54,9 @@ func IsGap(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err,
 
 // Options configure a Store.
 type Options struct {
-	// Archive makes the store answer for every height from 1 on, and never prune.
+	// Origin is the height before the chain's first block.
+	Origin uint64
+	// Archive makes the store answer for every height above Origin, and never prune.
 	Archive bool
 	// KeepHeights is how many of the newest heights pruning leaves, at least. 0 keeps all.
 	KeepHeights uint64

@@ -11,7 +11,10 @@ import (
 
 // The name of an empty file says how a data directory is laid out. Having no contents,
 // it can't be damaged into naming another version.
-const formatPrefix, formatVersion = "format-", "1"
+const formatPrefix, formatVersion = "format-", "2"
+
+// FormatFile is that name in a directory of this build's.
+const FormatFile = formatPrefix + formatVersion
 
 // checkFormat refuses a directory in another format, and marks a new directory with this build's format. It must run
 // before anything is read. Recovery treats whatever fails its checksum as damage, and replaces it, and would do just
@@ -21,13 +24,16 @@ func checkFormat(files disk.FS, directory string) error {
 	if err != nil {
 		return err
 	}
+	if slices.Contains(names, formatPrefix+"1") {
+		return fmt.Errorf("%w: it is in format 1. Run `tidewater migrate` on the node's home; nothing has been changed", ErrUnusable)
+	}
 	for _, name := range names {
 		if version, isFormat := strings.CutPrefix(name, formatPrefix); isFormat && version != formatVersion {
 			return fmt.Errorf("%w: the data is in format %s, and this build reads only format %s; nothing has been changed", ErrUnusable, version, formatVersion)
 		}
 	}
-	if slices.Contains(names, formatPrefix+formatVersion) {
+	if slices.Contains(names, FormatFile) {
 		return nil
 	}
-	return disk.Touch(files, filepath.Join(directory, formatPrefix+formatVersion))
+	return disk.Touch(files, filepath.Join(directory, FormatFile))
 }

@@ -47,7 +47,7 @@ func Init(dir string, home config.Home) (validator genesis.Validator, err error)
 // checkStarted fails before the time of the genesis. No block is dated before that, so validators that ran sooner would
 // put the chain's time ahead.
 func checkStarted(genesisPath string) error {
-	file, err := genesis.Load(genesisPath)
+	file, err := genesis.LoadCurrent(genesisPath)
 	if err != nil {
 		return err
 	}
@@ -63,7 +63,7 @@ const defaultArchives = 3
 // ShouldArchive reports whether a new home is of one of the founders that are archives by default. Each can tell that from
 // the genesis, so a network has archives without anyone arranging it. If the files can't be read, Init will say why.
 func ShouldArchive(home config.Home) bool {
-	file, err := genesis.Load(home.Paths.Genesis)
+	file, err := genesis.LoadCurrent(home.Paths.Genesis)
 	if err != nil || home.IsObserver() {
 		return false
 	}
@@ -104,7 +104,7 @@ func makeAbsolute(paths *config.Paths) (err error) {
 
 // readNetwork checks that the files which all nodes share fit together.
 func readNetwork(paths config.Paths) (*genesis.File, error) {
-	file, genesisErr := genesis.Load(paths.Genesis)
+	file, genesisErr := genesis.LoadCurrent(paths.Genesis)
 	var addresses []config.Address
 	var addressesErr, openingErr error
 	if paths.Addresses != "" {
@@ -116,8 +116,8 @@ func readNetwork(paths config.Paths) (*genesis.File, error) {
 	if err := errors.Join(genesisErr, addressesErr, openingErr); err != nil {
 		return nil, err
 	}
-	if paths.Addresses != "" && len(addresses) != len(file.Validators) {
-		return nil, fmt.Errorf("%s: lists %d validators, but genesis has %d", paths.Addresses, len(addresses), len(file.Validators))
+	if paths.Addresses != "" && len(addresses) != file.Founders() {
+		return nil, fmt.Errorf("%s: lists %d validators, but genesis has %d", paths.Addresses, len(addresses), file.Founders())
 	}
 	return file, nil
 }

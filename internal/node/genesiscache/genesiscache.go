@@ -48,6 +48,9 @@ func Open(path string, files disk.FS, data string) (history *epoch.History, save
 	var keys bls.Decoder
 	file, err := genesis.Parse(text)
 	if err == nil {
+		err = file.CheckFormat()
+	}
+	if err == nil {
 		history, err = epoch.NewHistory(file, chain.BLSWith(&keys))
 	}
 	if err != nil {

@@ -10,7 +10,7 @@ import (
 )
 
 // FirstVersion is the protocol version with which every chain starts.
-const FirstVersion = 1
+const FirstVersion = 2
 
 // An Electorate names those who vote on a block: the table of one epoch, or, while the table changes, two epochs'
 // tables jointly. The number never falls from a block to its child.

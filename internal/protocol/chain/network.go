@@ -16,7 +16,7 @@ import (
 type Network struct {
 	ID      Hash
 	Genesis *genesis.File
-	// Origin is the block of height 0. Its parent is the chain's ID.
+	// Origin is the block before the first, of height 0 unless the chain continues another. Its parent is the chain's ID.
 	Origin FinalBlock
 	// Directory knows the chain's other electorates. If it is nil, no other electorate is known.
 	Directory Directory
@@ -49,7 +49,8 @@ func NewNetwork(file *genesis.File, keys Keys) (*Network, error) {
 		return nil, err
 	}
 	network := &Network{ID: file.ChainID(), Genesis: file}
-	network.Origin.Block = &Block{Header: Header{Parent: network.ID, Time: file.Time, Contents: ContentsHash(nil)}}
+	height, time := file.Origin()
+	network.Origin.Block = &Block{Header: Header{Height: height, Parent: network.ID, Time: time, Contents: ContentsHash(nil)}}
 	first := &Membership{ID: network.ID, Version: FirstVersion, Parameters: file.Parameters, Table: table, VoteKeys: voteKeysOf(file)}
 	return network.seat(Alone(0), first, first, table, keys), nil
 }

@@ -146,7 +146,7 @@ func (d *Draft) Add(amendment *Amendment) error {
 	if err := d.checkSigner(amendment); err != nil {
 		return err
 	}
-	if err := amendment.Terms.authorise(d, amendment); err != nil {
+	if err := amendment.Terms.authorise(d, amendment); err != nil && !d.next.isInherited(amendment) {
 		return err
 	}
 	return d.prove(amendment)

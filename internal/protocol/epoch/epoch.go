@@ -50,6 +50,8 @@ type Epoch struct {
 	// UpgradeSerial is the serial of the last Upgrade. Upgrades have their own sequence because one may wait for days,
 	// while later amendments change stakes and raise Serial.
 	UpgradeSerial uint64
+	// Inherited are the amendments that were waiting when the chain was migrated: see isInherited.
+	Inherited []genesis.Bytes
 }
 
 // A Validator is a row of an epoch's table.
@@ -118,6 +120,7 @@ func First(file *genesis.File) *Epoch {
 		member := file.Members[slices.IndexFunc(file.Members, func(m genesis.Member) bool { return m.ID == operator })]
 		first.Operators = append(first.Operators, Operator{Member: operator, Key: genesis.Key(member.Key)})
 	}
+	first.inherit(file.Predecessor)
 	return first
 }
 
@@ -175,6 +178,7 @@ func (e *Epoch) Append(out []byte) []byte {
 	out = appendList(out, e.Operators, func(operator *Operator, out []byte) []byte {
 		return binary.BigEndian.AppendUint64(operator.appendKey(out), operator.Serial)
 	})
+	out = appendList(out, e.Inherited, func(amendment *genesis.Bytes, out []byte) []byte { return wire.AppendBytes(out, []byte(*amendment)) })
 	out = binary.BigEndian.AppendUint32(out, e.Threshold)
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(out, e.Serial), e.UpgradeSerial)
 }
@@ -189,6 +193,7 @@ func Read(r *wire.Reader) *Epoch {
 			operator.Serial = r.Uint64()
 			return operator
 		}),
+		Inherited: readList(r, math.MaxInt, func(r *wire.Reader) genesis.Bytes { return slices.Clone(r.Bytes(MaxAmendmentSize)) }),
 		Threshold: r.Uint32(), Serial: r.Uint64(), UpgradeSerial: r.Uint64(),
 	}
 	_, err := stake.NewTable(e.stakes())

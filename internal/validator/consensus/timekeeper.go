@@ -198,7 +198,7 @@ func (c *Core) doubtsClock(now reading) bool {
 	if c.timekeeper.own(now).span().isWide() || c.timekeeper.corrects(now) {
 		return true
 	}
-	if tip == nil || tip.Height == 0 {
+	if tip == nil || tip.Height == c.network.Origin.Height {
 		return false
 	}
 	age := c.tipRatifiedAt(now).Sub(time.UnixMilli(int64(tip.Time)))
@@ -214,7 +214,7 @@ func (c *Core) tipRatifiedAt(now reading) time.Time {
 // It is a false alarm after a stall over a day's end, until a block has a proposer again.
 func (c *Core) isTipBackdated(now reading) bool {
 	tip := c.forest.TipBlock()
-	return tip != nil && tip.Height > 0 && c.doubtsClock(now) && int64(tip.Time) < c.startOfDay(c.tipRatifiedAt(now).Add(-maxClockError))
+	return tip != nil && tip.Height > c.network.Origin.Height && c.doubtsClock(now) && int64(tip.Time) < c.startOfDay(c.tipRatifiedAt(now).Add(-maxClockError))
 }
 
 // PollTime returns the time for the poll with which this validator answers queries.

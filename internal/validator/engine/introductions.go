@@ -169,7 +169,7 @@ func (e *Engine) Introduced(address string, answer []byte) {
 func (e *Engine) takeIntroduction(now time.Time, address string, introduction roster.Introduction) {
 	e.hearOf(introduction.Newest)
 	e.stale = true
-	if founders := introduction.Addresses; e.takesAddressesFrom(address) && len(founders) == len(e.network.Genesis.Validators) {
+	if founders := introduction.Addresses; e.takesAddressesFrom(address) && len(founders) == e.network.Genesis.Founders() {
 		e.config.Founders, e.roster = founders, e.roster.WithFounders(founders)
 		e.applyRoster(now)
 		files, data := e.config.Files, e.config.Data
