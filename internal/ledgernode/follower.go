@@ -167,7 +167,7 @@ func (n *Node) follow(now time.Time) {
 	if _, executed := n.executions[n.selectFor]; executed && n.path.Whole && n.selectFor == n.forest.TipHash() && !n.pool.AwaitsOffers() {
 		batches := n.host.Select(now, n.path.Blocks)
 		next := &chain.Block{Header: chain.Header{Electorate: n.forest.TipBlock().Next}, Batches: batches}
-		n.report(link.Selection{Parent: n.selectFor, Batches: batches, Full: n.host.Full(next)})
+		n.report(link.Selection{Parent: n.selectFor, Batches: batches, Full: n.host.Full(next), NeededTime: n.pool.NeededTime(next)})
 		n.selectFor = chain.Hash{}
 	}
 }
@@ -240,7 +240,7 @@ func (n *Node) judge(check link.Check) (judged bool) {
 	switch {
 	case holding == chain.Missing:
 		return false
-	case holding == chain.Invalid || !check.OwedBefore.IsZero() && n.host.Censors(candidate, n.path.Blocks, check.OwedBefore):
+	case holding == chain.Invalid, n.isDatedTooEarly(candidate), !check.OwedBefore.IsZero() && n.host.Censors(candidate, n.path.Blocks, check.OwedBefore):
 		n.report(link.Verdict{Candidate: candidate.Hash()})
 		return true
 	}
@@ -251,6 +251,11 @@ func (n *Node) judge(check link.Check) (judged bool) {
 		n.favourite, n.moved = candidate, true
 	}
 	return true
+}
+
+func (n *Node) isDatedTooEarly(candidate *chain.Block) bool {
+	parent := n.forest.TipBlock()
+	return parent != nil && n.pool.IsDatedTooEarly(candidate, parent.Time)
 }
 
 // secure tells the validator that a candidate is fit, once the candidate's batches are on disk.

@@ -135,7 +135,8 @@ func AppendReport(out []byte, report Report) []byte {
 	case Verdict:
 		return wire.AppendBool(append(append(out, verdictKind), r.Candidate[:]...), r.Fit)
 	case Selection:
-		return wire.AppendBool(chain.AppendHashes(append(append(out, selectionKind), r.Parent[:]...), r.Batches), r.Full)
+		out = chain.AppendHashes(append(append(out, selectionKind), r.Parent[:]...), r.Batches)
+		return binary.AppendUvarint(wire.AppendBool(out, r.Full), r.NeededTime)
 	case Want:
 		return binary.AppendUvarint(append(append(out, wantKind), r.Block[:]...), r.Ancestors)
 	case Pong:
@@ -159,7 +160,7 @@ func ReadReport(r *wire.Reader) Report {
 	case verdictKind:
 		return Verdict{Candidate: chain.ReadHash(r), Fit: r.Bool()}
 	case selectionKind:
-		return Selection{Parent: chain.ReadHash(r), Batches: chain.ReadHashes(r, genesis.MaxBlockBatchesLimit), Full: r.Bool()}
+		return Selection{Parent: chain.ReadHash(r), Batches: chain.ReadHashes(r, genesis.MaxBlockBatchesLimit), Full: r.Bool(), NeededTime: r.Uvarint()}
 	case wantKind:
 		return Want{Block: chain.ReadHash(r), Ancestors: r.Uvarint()}
 	case pongKind:

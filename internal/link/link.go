@@ -103,6 +103,8 @@ type Selection struct {
 	Batches []chain.Hash
 	// Full says that more batches may be waiting than the block has room for.
 	Full bool
+	// NeededTime is the earliest time at which the block carries out all of their instructions.
+	NeededTime uint64
 }
 
 // A Want asks the validator for a ratified block that the ledger node lacks. It replaces any earlier Want. The zero

@@ -183,6 +183,7 @@ func (p *Pool) Final(now time.Time, block *chain.Block) {
 		c.forgotten = block.Height - 1
 	}
 	p.noteDoubles(block)
+	requeue := p.takeBackSkipped(block)
 	c.final, c.finalTime, c.finalAt = block.Height, block.Time, now
 	clear(p.intake.barred)
 	clear(p.intake.premature)
@@ -194,6 +195,7 @@ func (p *Pool) Final(now time.Time, block *chain.Block) {
 		}
 	}
 	p.restage()
+	requeue()
 	if now.Sub(c.roundAt) >= roundTime {
 		p.endRound()
 	}

@@ -55,6 +55,8 @@ type heldBatch struct {
 	askedAt  uint64
 	// isClaimTrue is nil until the signature of its claim has been checked.
 	isClaimTrue *bool
+	// signedAt is nil until its instructions have been read: see lastSignedAt.
+	signedAt *int64
 	// spentBelow is an index below which hasNews has found every instruction spent. It is reset when the chain
 	// changes.
 	spentBelow int

@@ -342,8 +342,10 @@ func verifyTogether(arrivals []*arrival, verifier Verifier, answered func(*instr
 
 // read returns a batch's instructions and signatures, and sets its answered.
 func (h *heldBatch) read(isAnswered func(*instruction.Instruction) bool) (*instruction.Packed, error) {
-	h.answered = make([]bool, len(h.Bodies))
-	return h.Packed(func(index int, body *instruction.Instruction) { h.answered[index] = isAnswered(body) })
+	h.answered, h.signedAt = make([]bool, len(h.Bodies)), new(int64)
+	return h.Packed(func(index int, body *instruction.Instruction) {
+		h.answered[index], *h.signedAt = isAnswered(body), max(*h.signedAt, body.SignedAt())
+	})
 }
 
 // finishVerification holds or rejects each batch that was checked. finalBefore was the final height when the check

@@ -95,6 +95,8 @@ type limits struct {
 	reserve int
 	// relaysStake is what lanes are shares of.
 	relaysStake uint64
+	// interval and clockTolerance bound a block's time: see dating.go.
+	interval, clockTolerance time.Duration
 }
 
 func newLimits(network *chain.Network) limits {
@@ -102,6 +104,7 @@ func newLimits(network *chain.Network) limits {
 	l := limits{blockBatches: int(network.Parameters.MaxBlockBatches), block: block, minWindow: max(block/16, MaxSize), maxWindow: 3 * block, intake: 12 * block}
 	l.reserve = 2 * l.intake / max(len(network.Relays()), 32)
 	l.relaysStake = network.Table.Sum(stake.SetOf(network.Relays()...))
+	l.interval, l.clockTolerance = network.Parameters.BlockInterval.Duration(), network.Parameters.ClockTolerance.Duration()
 	return l
 }
 

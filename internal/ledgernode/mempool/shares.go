@@ -202,7 +202,7 @@ func (c class) numbersKept() int {
 	return spareClaims
 }
 
-// takeQueue takes all but the overdue out of the queue, until their load fills the room. It returns them class by class,
+// takeQueue takes all but the overdue and the early out of the queue, until their load fills the room. It returns them class by class,
 // each in the order of arrival. Lower tiers come first.
 func (p *Pool) takeQueue(room int) (classes []class, byClass map[class][][]byte) {
 	all, classOf := &p.submissions, map[uint64]class{}
@@ -220,7 +220,7 @@ func (p *Pool) takeQueue(room int) (classes []class, byClass map[class][][]byte)
 		if s.batch != nil || all.outstanding[s.key] != s {
 			continue
 		}
-		if room <= 0 || p.isOverdue(s) {
+		if room <= 0 || p.isOverdue(s) || p.isEarly(s) {
 			all.push(s)
 			continue
 		}

@@ -13,6 +13,8 @@ type submission struct {
 	cost    int
 	// deadline is the time of the last block in which it can settle, in milliseconds: see isOverdue.
 	deadline int64
+	// heldUntil keeps it in the queue until a final block has that time: see isEarly.
+	heldUntil int64
 	// batch is the batch that is expected to carry the instruction into a block. It may be another relay's.
 	batch *heldBatch
 	// letDown says that this relay once gave up on a batch that had the instruction. From then on it relies only on

@@ -3,6 +3,7 @@ package consensus
 import (
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -16,7 +17,8 @@ import (
 //
 // The lower bound is the day, and not the clock itself, because a block that is merely slow to arrive looks just like
 // a backdated block. With the clock as the bound, a network on which every block takes 3 s to reach the leaves would
-// refuse them all. With the day, that network loses only the last block of each day.
+// refuse them all. With the day, that network loses only the last block of each day. Within the day, and whatever the
+// validators' clocks show, a desk is protected by the time in its own signature: see instruction.IsAheadOf.
 
 // isMisdated reports whether a block's time forbids a vote for it. It notes those that this validator's clock forbids.
 func (c *Core) isMisdated(offer *offer) bool {
@@ -79,20 +81,26 @@ func (c *Core) startOfDay(at time.Time) int64 {
 // blockTime returns the time for a new block. That is usually one interval after its parent's, however
 // late the block is. The next height then opens on time, and no transfer is delayed twice.
 //
-// There are three exceptions. After a stall the time jumps to one interval before the clock. A full block
-// is dated an interval back, so that the next opens at once and a backlog drains. And no block is dated yesterday.
-func (c *Core) blockTime(iteration uint32, full bool) uint64 {
+// There are four exceptions. After a stall the time jumps to one interval before the clock. A full block
+// is dated an interval back, so that the next opens at once and a backlog drains. No block is dated yesterday.
+// And a block is dated as late as its instructions need, as far as the clock allows. The odd iterations that yield to
+// slow clocks keep to the timetable even then, so that some block can win.
+func (c *Core) blockTime(iteration uint32, selection *link.Selection) uint64 {
 	now := c.Time().Earliest
 	latest := now.UnixMilli()
 	overdue := latest - c.timers.interval.Milliseconds()
-	if full {
+	if selection.Full {
 		latest = overdue
 	}
 	dated := max(int64(c.forest.TipBlock().Time), min(int64(c.nextOnGrid()), latest), c.startOfDay(now))
-	if c.yieldsToSlowClocks(iteration) {
-		return uint64(dated)
+	reach := max(int64(c.nextOnGrid()), now.UnixMilli())
+	switch {
+	case !c.yieldsToSlowClocks(iteration):
+		dated = max(dated, overdue)
+	case c.isOddTicket(iteration):
+		reach = int64(c.nextOnGrid())
 	}
-	return uint64(max(dated, overdue))
+	return uint64(max(dated, min(int64(selection.NeededTime), reach)))
 }
 
 // nextOnGrid is the tip's time plus one block interval. It is the latest time that validators accept however slow
@@ -113,7 +121,11 @@ func (c *Core) yieldsToSlowClocks(iteration uint32) bool {
 	if c.mustJump() {
 		return false
 	}
-	return c.network.IsEmergency(c.forest.TipBlock().Iteration) || !c.network.IsSequential(iteration) && iteration%2 == 1
+	return c.network.IsEmergency(c.forest.TipBlock().Iteration) || c.isOddTicket(iteration)
+}
+
+func (c *Core) isOddTicket(iteration uint32) bool {
+	return !c.network.IsSequential(iteration) && iteration%2 == 1
 }
 
 // mayHaveStalled reports whether a height has lasted longer than it can with a quorum. It is also true if this
