@@ -33,7 +33,7 @@ type frontier struct {
 	// block at learnedAt, and estimates that it was made at madeAt.
 	blockTime         uint64
 	learnedAt, madeAt time.Time
-	// backlog is how long the oldest unanswered copy at the best relay had waited at madeAt.
+	// backlog is how long the oldest unanswered copy at the best relay had waited at madeAt, if that is over passMargin.
 	backlog time.Duration
 	// answeredAt is when the last receipt came.
 	answeredAt time.Time
@@ -90,6 +90,11 @@ func (c *Client) findPassedOver(now time.Time) {
 		if l.working && !l.overloaded && !l.isWitness() {
 			c.frontier.backlog = min(c.frontier.backlog, c.frontier.madeAt.Sub(l.clearedTo))
 		}
+	}
+	// What came too late for the block is no sign that the block was full. If it counted, a spare that every relay
+	// happened to get 50 ms before the block would excuse a relay that had been sitting on a submission for 600 ms.
+	if c.frontier.backlog <= passMargin {
+		c.frontier.backlog = 0
 	}
 	for _, l := range c.links {
 		if l.height >= c.final {

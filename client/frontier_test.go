@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -60,6 +61,7 @@ func newModel(t *testing.T, relays int) *model {
 		Client: offlineClient(), t: t, start: time.Now(), capacity: 1 << 30,
 		submitted: map[*submission]time.Time{}, proposable: map[*submission]time.Time{},
 	}
+	m.simulation = &Simulation{Now: time.Now, Random: rand.New(rand.NewPCG(1, 0))}
 	m.crowdOfLinks(relays)
 	return m
 }
@@ -142,23 +144,38 @@ func (m *model) copiesEach() float64 { return float64(m.copies) / float64(len(m.
 // is not derived from the client's timers, since raising one would then loosen it.
 const oneBlockLost = 550*time.Millisecond + 2*modelInterval + modelDecision
 
+// With some of these seeds every sound relay gets a spare just before a block, which must not pass for a backlog.
 func TestARelayThatGetsNothingIntoBlocksCostsOneBlock(t *testing.T) {
 	for name, failing := range failings {
-		t.Run(name, func(t *testing.T) {
-			var worst, mistaken time.Duration
-			for phase := time.Duration(0); phase < modelInterval; phase += modelInterval / 5 {
-				synctest.Test(t, func(t *testing.T) {
-					m := newModel(t, 13)
-					m.faulty, m.failing, m.failsAt = 4, failing, 2*modelInterval+phase
-					m.run(2, 10*modelInterval)
-					worst, mistaken = max(worst, m.worst), max(mistaken, m.lastMistake-m.failsAt)
-				})
-			}
-			t.Logf("the worst wait was %v, and faulty relays got first copies for %v", worst, mistaken)
-			if worst > oneBlockLost || mistaken > 4*modelInterval+modelDecision {
-				t.Fail()
-			}
-		})
+		for _, seed := range []uint64{1, 4009, 4021, 4092} {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				var worst, mistaken time.Duration
+				for phase := time.Duration(0); phase < modelInterval; phase += modelInterval / 5 {
+					synctest.Test(t, func(t *testing.T) {
+						m := newModel(t, 13)
+						m.simulation.Random = rand.New(rand.NewPCG(seed, 0))
+						m.faulty, m.failing, m.failsAt = 4, failing, 2*modelInterval+phase
+						m.run(2, 10*modelInterval)
+						worst, mistaken = max(worst, m.worst), max(mistaken, m.lastMistake-m.failsAt)
+					})
+				}
+				t.Logf("the worst wait was %v, and faulty relays got first copies for %v", worst, mistaken)
+				if worst > oneBlockLost || mistaken > 4*modelInterval+modelDecision {
+					t.Fail()
+				}
+			})
+		}
+	}
+}
+
+func TestCopiesThatCameTooLateForABlockAreNoBacklog(t *testing.T) {
+	c, made := offlineClient(), time.Now()
+	c.sendCopy(c.enqueue(t), made.Add(-600*time.Millisecond))
+	c.enqueue(t).copies = []relayCopy{{link: c.links[1], sent: made.Add(-150 * time.Millisecond)}}
+	c.showBlock(made, made.Add(modelDecision))
+	if !c.links[0].passedOver || c.links[1].passedOver {
+		t.Errorf("passed over: the relay that had 600 ms, %t; the one that had 150 ms, %t", c.links[0].passedOver, c.links[1].passedOver)
 	}
 }
 

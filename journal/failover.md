@@ -152,3 +152,12 @@ The pool then filled slowly, because a draw that fell on a relay which had just 
 We thought of giving each link a random lifetime, which would cost handshakes for ever, and of keeping spare links warm, which only makes the pool larger. Instead the draw is made once, as a line of all relays,
 and **a relay that fails keeps its place**. The next in line stands in for it at once, and leaves when it is back. So the pool is the same draw by stake before every outage, and the waiting for a drawn relay is gone:
 a client that starts before the network ends up with the head of its line, whoever answered first.
+
+## Late spares passed for a backlog (bug 266)
+
+About one run in 150 of the model waited 5.1 s behind a mute relay, against a limit of 5.05 s. The draws of relays were unseeded, so it looked like a flaky test. It was the rule.
+A relay is passed over at 0.5 s plus twice the best relay's lag. Now and then every sound relay got a spare in the last 200 ms before a block, too late for it. The least lag was then 50 ms and not 0,
+which excused a relay that had sat on a submission for 575 ms, and so cost that submission a second block.
+
+Now a lag of under 0.5 s counts as none, since no block is expected to hold such a copy. The model is seeded, and keeps the seeds that failed.
+The price is in a mild overload, whose first block is now more often taken for a failing relay: at 1.2 times what blocks hold, copies rose from 2.30 to 2.52 for each submission. The other three loads did not change.
