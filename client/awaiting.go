@@ -31,6 +31,7 @@ const (
 type settlementWatch struct {
 	awaitingSettlement []*submission
 	nextToReview       int
+	abandoned          []abandonment
 	// resends is how many more items may be sent again. Each review tops it up, to at most resendsPerReview. A large
 	// submission may take it below zero.
 	resends int
@@ -70,23 +71,24 @@ func (s *stepSequencer) end() {
 
 // noteOpen records that the ledger holds an instruction which has yet to settle. That may take weeks,
 // so we no longer judge a relay by how soon it sends the final receipt.
-func (t *submissionTracker) noteOpen(answers []answer, s *submission, it *item) []answer {
+func (c *Client) noteOpen(answers []answer, s *submission, it *item) []answer {
 	if it.answered.Load() || it.awaitingSettlement {
 		return answers
 	}
 	it.awaitingSettlement = true
 	s.awaitingSettlement++
-	return append(answers, t.leaveQueue(s, it))
+	return append(answers, c.leaveQueue(s, it))
 }
 
-func (t *submissionTracker) awaitSettlement(s *submission, now time.Time) {
+func (c *Client) awaitSettlement(s *submission, now time.Time) {
 	for i := range s.copies {
 		if held := &s.copies[i]; !held.replicated() {
 			// LeaveQueue has called release on the copy. Marking it replicated makes a second call do nothing.
 			held.replicatedAt = now
 		}
 	}
-	s.passes, t.awaitingSettlement = 0, append(t.awaitingSettlement, s)
+	c.watchContexts(s)
+	s.passes, c.awaitingSettlement = 0, append(c.awaitingSettlement, s)
 }
 
 // reviewAwaiting looks at the next few submissions that are awaiting settlement. It drops the items that callers have
@@ -98,7 +100,6 @@ func (c *Client) reviewAwaiting(answers []answer, now time.Time) []answer {
 	for range min(awaitingPerReview, len(c.awaitingSettlement)) {
 		c.nextToReview %= len(c.awaitingSettlement)
 		s := c.awaitingSettlement[c.nextToReview]
-		answers = c.abandon(answers, s, func(it *item) error { return it.ctx.Err() })
 		if s.awaitingSettlement == 0 {
 			c.awaitingSettlement[c.nextToReview] = c.awaitingSettlement[len(c.awaitingSettlement)-1]
 			c.awaitingSettlement = slices.Delete(c.awaitingSettlement, len(c.awaitingSettlement)-1, len(c.awaitingSettlement))
@@ -118,7 +119,7 @@ func (c *Client) reviewAwaiting(answers []answer, now time.Time) []answer {
 			c.resends, spare = c.resends-renewalCost*s.awaitingSettlement, false
 		}
 	}
-	return answers
+	return c.reviewAbandoned(answers)
 }
 
 // lacksHonestHolder reports whether all the relays that hold a submission may be liars, and the newest has had widenTime.

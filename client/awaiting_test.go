@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -209,6 +210,64 @@ func openTrades(t *testing.T, now time.Time) *Client {
 		}
 	}
 	return c
+}
+
+// A countedContext counts how often it is asked whether it has ended.
+type countedContext struct {
+	context.Context
+	asked int
+}
+
+func (c *countedContext) Err() error {
+	c.asked++
+	return c.Context.Err()
+}
+
+// holdOpen gives an offline client full submissions of open trades, each at both of its relays.
+func (c *Client) holdOpen(ctx context.Context, submissions int) {
+	for range submissions {
+		c.lastNumber++
+		s := &submission{number: c.lastNumber, outstanding: maxSubmissionItems}
+		c.submissions[s.number] = s
+		for range maxSubmissionItems {
+			s.items = append(s.items, &item{ctx: ctx})
+		}
+		for _, l := range c.links {
+			s.copies = append(s.copies, relayCopy{link: l, sent: time.Now(), replicatedAt: time.Now()})
+		}
+		for _, it := range s.items {
+			c.noteOpen(nil, s, it)
+		}
+	}
+}
+
+func TestReviewsLookAtNoOpenTradeUntilItsCallerGivesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		c, counted := offlineClient(), &countedContext{Context: ctx}
+		c.holdOpen(t.Context(), 1)
+		c.holdOpen(counted, 20)
+		if answers := c.reviewAwaiting(nil, time.Now()); len(answers) > 0 || counted.asked > 0 {
+			t.Fatalf("a review gave %d answers, and looked at %d contexts", len(answers), counted.asked)
+		}
+		cancel()
+		synctest.Wait()
+		var answered []int
+		for range 4 {
+			answered = append(answered, len(c.reviewAwaiting(nil, time.Now())))
+		}
+		if !slices.Equal(answered, []int{8192, 8192, 4096, 0}) || len(c.submissions) != 1 {
+			t.Errorf("reviews answered %v trades, and left %d submissions", answered, len(c.submissions))
+		}
+	})
+}
+
+func BenchmarkAReviewOfAMillionOpenTrades(b *testing.B) {
+	c := offlineClient()
+	c.holdOpen(b.Context(), 1024)
+	for b.Loop() {
+		c.reviewAwaiting(nil, time.Now())
+	}
 }
 
 func TestCopiesOfOpenTradesLeaveRoomForNewInstructions(t *testing.T) {

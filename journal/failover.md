@@ -161,3 +161,9 @@ which excused a relay that had sat on a submission for 575 ms, and so cost that 
 
 Now a lag of under 0.5 s counts as none, since no block is expected to hold such a copy. The model is seeded, and keeps the seeds that failed.
 The price is in a mild overload, whose first block is now more often taken for a failing relay: at 1.2 times what blocks hold, copies rose from 2.30 to 2.52 for each submission. The other three loads did not change.
+
+## Open trades locked the client up (bug 270)
+
+Each review, 40 times a second and under the mutex, asked every open trade's context whether it had ended. With a million open trades a review took 35 ms of its 25, and no new transfer got the mutex.
+Asking only once in 2 s was tried on real nodes and was enough there, but its cost still grows with the trades. Now each context reports its own end (`context.AfterFunc`), once for all of a submission's items that share it.
+A review of a million open trades takes 48 µs (`BenchmarkAReviewOfAMillionOpenTrades`).
