@@ -50,7 +50,7 @@ type liar struct {
 }
 
 func startLiar(t *testing.T, chain *apitest.Chain, validator int, l lie) Node {
-	config, err := access.NodeTLS(func() ed25519.PrivateKey { return chain.NetworkKeys[validator] }, "", "")
+	config, err := access.NodeTLS(func() ed25519.PrivateKey { return chain.NetworkKeys[validator] }, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -105,6 +105,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Packets are queued or lost on most links of {{ $labels.instance }}."}
 
+      - alert: TidewaterLogDropped
+        expr: increase(tidewater_log_dropped_lines_total[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} can't write its log, and is dropping lines."}
+
       - alert: TidewaterPermitExpires
         expr: tidewater_permit_expiry_seconds - time() < 14 * 86400
         for: 10m

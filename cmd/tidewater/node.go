@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/node"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
@@ -48,7 +49,7 @@ After every start it catches up before it answers, and a validator sits out a fe
 		},
 	}
 	command.Flags().StringVar(&directory, "home", ".", "the node's home directory")
-	return command
+	return cli.AsService(command)
 }
 
 func nodeOptions(command *cobra.Command, home config.Home) node.Options {
@@ -78,7 +79,7 @@ genesis and the opening positions. It needs no other key. It then waits for the 
 		},
 	}
 	command.Flags().StringVar(&directory, "home", ".", "the directory that has config.toml")
-	return command
+	return cli.AsService(command)
 }
 
 func newOverrideRecordCommand() *cobra.Command {

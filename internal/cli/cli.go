@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -25,12 +26,24 @@ func Run(root *cobra.Command) {
 	root.SilenceUsage, root.SilenceErrors = true, true
 	refuseUnknownSubcommands(root)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := root.ExecuteContext(ctx)
+	command, err := root.ExecuteContextC(ctx)
 	stop()
 	if err != nil {
+		if _, isService := command.Annotations[serviceAnnotation]; isService {
+			time.AfterFunc(time.Second, func() { os.Exit(1) })
+		}
 		fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name(), err)
 		os.Exit(1)
 	}
+}
+
+const serviceAnnotation = "service"
+
+// AsService marks a command that runs a node. If that fails, it exits even though nobody reads its error, so that it
+// can be started again.
+func AsService(command *cobra.Command) *cobra.Command {
+	command.Annotations = map[string]string{serviceAnnotation: ""}
+	return command
 }
 
 // refuseUnknownSubcommands makes a mistyped subcommand an error at every level. Below the root, cobra would print the

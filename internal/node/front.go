@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -25,6 +24,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/node/console"
 	"github.com/tidewater-clearing/tidewater/internal/node/genesiscache"
 	"github.com/tidewater-clearing/tidewater/internal/node/steady"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
@@ -85,14 +85,6 @@ func (f *front) prepare() error {
 	return lock.Close()
 }
 
-func newLogger(settings config.Log, out io.Writer) *slog.Logger {
-	options := &slog.HandlerOptions{Level: settings.Level}
-	if settings.Format == "json" {
-		return slog.New(slog.NewJSONHandler(out, options))
-	}
-	return slog.New(slog.NewTextHandler(out, options))
-}
-
 // readFounders reads the addresses of the validators in the genesis. It returns nil if no file of addresses is set, and
 // the validator then asks its peers for them.
 func (f *front) readFounders() (founders []epoch.Addresses, err error) {
@@ -129,7 +121,9 @@ func (f *front) listenForAdmin() (err error) {
 }
 
 func listenOn(field, address string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
+	var plain net.ListenConfig
+	plain.SetMultipathTCP(false) // A socket that Multipath TCP accepts ignores the options that links depend on.
+	listener, err := plain.Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", field, err)
 	}
@@ -224,9 +218,14 @@ var conditions = map[api.Condition]string{
 	api.Retired: "retired", api.WrongClock: "wrong_clock",
 }
 
-func (f *front) serveAPI(ctx context.Context) error {
-	certificate := api.TLS{NetworkKey: f.networkKey, CertificateFile: f.Home.TLS.Certificate, KeyFile: f.Home.TLS.Key}
-	return f.api.Serve(ctx, f.apiListener, certificate, f.monitoring())
+func (f *front) serveAPI(ctx context.Context) (err error) {
+	keys := api.TLS{NetworkKey: f.networkKey}
+	if files := f.Home.TLS; files.Certificate != "" {
+		if keys.Certificate, err = access.OpenCertificate(files.Certificate, files.Key, f.log); err != nil {
+			return fmt.Errorf("tls.certificate: %w", err)
+		}
+	}
+	return f.api.Serve(ctx, f.apiListener, keys, f.monitoring())
 }
 
 // serveAdmin serves the same as serveAPI, without TLS, and adds profiling. The configuration allows only a loopback

@@ -38,6 +38,7 @@ type ledgerNode struct {
 // RunLedgerNode is the child's side of Options.LedgerCommand. It runs a ledger node
 // until ctx ends, until its validator closes the link, or until it can't go on safely.
 func RunLedgerNode(ctx context.Context, options Options) error {
+	defer options.shieldLog()()
 	stream, err := socket.FromFile(os.NewFile(linkDescriptor, "link"))
 	if err != nil {
 		return fmt.Errorf("a ledger node is started by its validator, unless ledger.link puts it on a machine of its own: %w", err)
@@ -48,6 +49,7 @@ func RunLedgerNode(ctx context.Context, options Options) error {
 // ServeLedgerNodes runs on a ledger node's own machine. It runs a fresh ledger node for each link that the validator
 // makes, until ctx ends or a ledger node can't go on safely. A new link ends the previous link's ledger node first.
 func ServeLedgerNodes(ctx context.Context, options Options) error {
+	defer options.shieldLog()()
 	key, err := config.ReadLinkKey(options.Home.Ledger.LinkKey)
 	if err != nil {
 		return err

@@ -42,7 +42,7 @@ func (l *ledgerProcess) assemble(backend api.Backend, versionOf func(stake.Index
 		Network: l.network, Self: backend.Self, ObserverOf: backend.ObserverOf, Status: l.consoleStatus,
 		KeepsLedger: backend.Ledger != nil, Block: l.api.StoredBlock, VersionOf: versionOf,
 	})
-	l.metrics = newMetrics(l.network, l.status)
+	l.metrics = newMetrics(&l.front)
 }
 
 // follow runs the node with its source of blocks and any other parts. It returns when ctx ends, when a part or the disk

@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/node/pressure"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
@@ -31,7 +30,8 @@ type metrics struct {
 }
 
 // newMetrics registers the metrics that every node has.
-func newMetrics(network *chain.Network, status func() api.Status) *metrics {
+func newMetrics(f *front) *metrics {
+	network, status := f.network, f.status
 	m := &metrics{registry: prometheus.NewRegistry(), network: network}
 	m.registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	m.factory = promauto.With(prometheus.WrapRegistererWithPrefix("tidewater_", m.registry))
@@ -43,6 +43,7 @@ func newMetrics(network *chain.Network, status func() api.Status) *metrics {
 	m.gauge("final_height", "The highest final block on disk.", nil, func() uint64 { return status().CatchUp.Height })
 	m.gauge("stake", "All stake in the table in force.", nil, func() uint64 { return epoch.HistoryOf(network).Current().Table.Total() })
 	m.gauge("alarm", "1 if this node has found a ratified block false, or two final blocks that conflict, and halted.", nil, func() uint64 { return oneIf(status().Halted && !status().Stopped) })
+	m.counter("log_dropped_lines_total", "Lines of the log that could not be written.", nil, f.droppedLogLines)
 	latest := epoch.HistoryOf(network).Latest
 	m.gauge("epoch", "The latest epoch that a handover proves.", nil, func() uint64 { return uint64(latest().Number) })
 	m.gauge("protocol_version", "The protocol version of that epoch.", nil, func() uint64 { return uint64(latest().Version) })

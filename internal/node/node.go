@@ -58,6 +58,7 @@ type Options struct {
 
 // Run runs a validator, with its ledger node, or an observer. It does so until ctx ends, or until the node can't go on safely.
 func Run(ctx context.Context, options Options) error {
+	defer options.shieldLog()()
 	if options.Home.IsObserver() {
 		return runObserver(ctx, options)
 	}

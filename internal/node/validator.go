@@ -111,7 +111,7 @@ func (v *validator) assemble() {
 	v.console = console.New(console.Node{
 		Network: v.network, Self: v.self, Status: v.consoleStatus, Block: v.api.StoredBlock, VersionOf: v.transport.Version,
 	})
-	v.metrics = newMetrics(v.network, v.status)
+	v.metrics = newMetrics(&v.front)
 	v.metrics.watchValidator(v)
 	v.slack = func(uint64) uint64 {
 		if v.engine.Status().Relay {

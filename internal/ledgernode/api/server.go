@@ -109,10 +109,10 @@ type Backend struct {
 	Now func() time.Time
 }
 
-// TLS holds the node's keys for the API. The files are optional.
+// TLS holds the node's keys for the API. The certificate is optional.
 type TLS struct {
-	NetworkKey               func() ed25519.PrivateKey
-	CertificateFile, KeyFile string
+	NetworkKey  func() ed25519.PrivateKey
+	Certificate *access.Certificate
 }
 
 // A Server answers desks. Its exported methods are those of the schema, and
@@ -155,7 +155,7 @@ func New(backend Backend) *Server {
 // ledger can then serve again. Paths outside the schema go to pages.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, keys TLS, pages http.Handler) error {
 	defer listener.Close()
-	config, err := access.NodeTLS(keys.NetworkKey, keys.CertificateFile, keys.KeyFile)
+	config, err := access.NodeTLS(keys.NetworkKey, keys.Certificate)
 	if err != nil {
 		return err
 	}

@@ -176,7 +176,7 @@ func (w *world) start(feeds ...tidewaterv1connect.FeedServiceHandler) *running {
 		OnLoop: r.onLoop, Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Permit: func() (access.Permit, error) { return access.Permit{}, nil },
 	}
 	for number, each := range feeds {
-		listener := must.Get(tls.Listen("tcp", "127.0.0.1:0", must.Get(access.NodeTLS(func() ed25519.PrivateKey { return w.NetworkKeys[number] }, "", ""))))
+		listener := must.Get(tls.Listen("tcp", "127.0.0.1:0", must.Get(access.NodeTLS(func() ed25519.PrivateKey { return w.NetworkKeys[number] }, nil))))
 		handler := http.NewServeMux()
 		handler.Handle(tidewaterv1connect.NewFeedServiceHandler(each))
 		if desk, answers := each.(tidewaterv1connect.DeskServiceHandler); answers {

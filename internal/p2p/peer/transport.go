@@ -179,6 +179,9 @@ func (t *Transport) SendPastTap(to stake.Index, channel Channel, payload []byte)
 }
 
 func (t *Transport) enqueuePastTap(to stake.Index, channel Channel, m message) (owed *link, accepted bool) {
+	if to == t.directory.Load().Self { // Callers send to all relays alike, and nothing is lost by this.
+		return nil, false
+	}
 	l := t.link(to)
 	if l == nil || len(m.payload) > channel.MaxPayload() {
 		t.traffic[channel].dropped.Add(1)

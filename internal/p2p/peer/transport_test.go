@@ -288,3 +288,13 @@ func TestUnfinishedMessagesOfOtherLeavesDoNotCutOffAnOrdinaryOne(t *testing.T) {
 	r.Transports[1].Send(0, peer.Batch, make([]byte, 128<<10))
 	next(t, r.inboxes[0])
 }
+
+func TestAMessageToOneselfIsNotCountedAsDropped(t *testing.T) {
+	transport := record(t, 2).Transports[0]
+	const self, nobody = 0, 7
+	transport.Send(self, peer.Consensus, []byte("vote"))
+	transport.Send(nobody, peer.Consensus, []byte("vote"))
+	if dropped := transport.Stats().Channels[peer.Consensus].Dropped; dropped != 1 {
+		t.Errorf("%d were dropped", dropped)
+	}
+}

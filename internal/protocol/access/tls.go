@@ -22,10 +22,10 @@ import (
 const genesisName = "validator.tidewater.invalid"
 
 // NodeTLS returns a node's TLS configuration. It shows the present network key to callers who ask for that, and the
-// operator's certificate to all others. If no certificate file is given, it makes a self-signed certificate for them.
-func NodeTLS(networkKey func() ed25519.PrivateKey, certificateFile, keyFile string) (*tls.Config, error) {
+// operator's certificate to all others. If that is nil, it makes a self-signed certificate for them.
+func NodeTLS(networkKey func() ed25519.PrivateKey, operators *Certificate) (*tls.Config, error) {
 	var shown atomic.Pointer[tls.Certificate]
-	public, err := publicCertificate(certificateFile, keyFile)
+	public, err := publicCertificate(operators)
 	if err != nil {
 		return nil, err
 	}
@@ -33,7 +33,7 @@ func NodeTLS(networkKey func() ed25519.PrivateKey, certificateFile, keyFile stri
 		MinVersion: tls.VersionTLS13,
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 			if hello.ServerName != genesisName {
-				return &public, nil
+				return public(), nil
 			}
 			key := networkKey()
 			if identity := shown.Load(); identity != nil && key.Equal(identity.PrivateKey) {
@@ -46,15 +46,16 @@ func NodeTLS(networkKey func() ed25519.PrivateKey, certificateFile, keyFile stri
 	}, nil
 }
 
-func publicCertificate(certificateFile, keyFile string) (tls.Certificate, error) {
-	if certificateFile != "" {
-		return tls.LoadX509KeyPair(certificateFile, keyFile)
+func publicCertificate(operators *Certificate) (current func() *tls.Certificate, _ error) {
+	if operators != nil {
+		return operators.current, nil
 	}
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
-		return tls.Certificate{}, err
+		return nil, err
 	}
-	return selfSigned(key)
+	own, err := selfSigned(key)
+	return func() *tls.Certificate { return &own }, err
 }
 
 func selfSigned(key crypto.Signer) (tls.Certificate, error) {
