@@ -138,7 +138,7 @@ func (f *File) Save(path string) error {
 	if err := cmp.Or(err, f.CheckFormat()); err != nil {
 		return err
 	}
-	return durable.WriteFile(path, append(data, '\n'))
+	return durable.Publish(path, append(data, '\n'))
 }
 
 // Table returns the validators' stakes.

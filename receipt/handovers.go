@@ -129,5 +129,5 @@ func (v *Verifier) SaveHandovers(path string) error {
 	if saved, _ := os.ReadFile(path); bytes.Equal(saved, text) {
 		return nil
 	}
-	return durable.WriteFile(path, text)
+	return durable.Publish(path, text)
 }

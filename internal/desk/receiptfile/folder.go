@@ -57,7 +57,7 @@ func keep(path string, text []byte) (kept bool, err error) {
 		name, _ := nameOf(text)
 		return heldName == name, err
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o644)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return false, err
 	}

@@ -38,7 +38,7 @@ type Writer struct {
 
 // Append opens a file, or makes it. It drops a last line that an interrupted run left unfinished.
 func Append(path string) (*Writer, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o644)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}

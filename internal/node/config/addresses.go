@@ -86,5 +86,5 @@ func WriteAddresses(path string, addresses []Address) error {
 	if err := csv.NewWriter(&text).WriteAll(rows); err != nil {
 		return err
 	}
-	return durable.WriteFile(path, text.Bytes())
+	return durable.Publish(path, text.Bytes())
 }

@@ -29,7 +29,7 @@ func WritePermit(path string, permit access.Permit) error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(path, append(text, '\n'))
+	return durable.Publish(path, append(text, '\n'))
 }
 
 // ReadObserver reads an observer's key and permit, and checks that they fit each other and the chain.

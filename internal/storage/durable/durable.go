@@ -1,6 +1,8 @@
 // Package durable writes the files that people keep: keys, receipts, proofs, drafts and a network's founding files.
 // Many of those can't be had again. So once a call has returned, the file and its name are on the disk, and a crash
 // before that leaves no file half written.
+//
+// Most hold a member's affairs or a secret, so only its owner may read a new file or directory, unless Publish wrote it.
 package durable
 
 import (
@@ -24,12 +26,17 @@ var flush = (*os.File).Sync
 // WriteFile is Replace for contents that are in memory.
 func WriteFile(path string, data []byte) error { return Replace(path, writing(data)) }
 
+// Publish is WriteFile for what anyone may know, such as a genesis file. The umask says who may read a new file.
+func Publish(path string, data []byte) error { return replace(path, 0o644, writing(data)) }
+
 // Replace writes a file, or replaces one with another of the same owner, group and mode. It follows a symbolic link.
 // What is no file, such as a pipe, is only written to, and so is a file that the program was given open for output.
-func Replace(path string, write func(io.Writer) error) error {
+func Replace(path string, write func(io.Writer) error) error { return replace(path, 0o600, write) }
+
+func replace(path string, modeIfNew fs.FileMode, write func(io.Writer) error) error {
 	old, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return place(path, 0o644, buffered(write), os.Rename)
+		return place(path, modeIfNew, buffered(write), os.Rename)
 	} else if err != nil {
 		return err
 	}
@@ -154,13 +161,13 @@ func place(path string, mode fs.FileMode, fill func(draft *os.File) error, move 
 func MakeDirectory(path string) error {
 	path = filepath.Clean(path)
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return os.MkdirAll(path, 0o755) // This says what is wrong, if it is no directory.
+		return os.MkdirAll(path, 0o700) // This says what is wrong, if it is no directory.
 	}
 	parent := filepath.Dir(path)
 	if err := MakeDirectory(parent); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(path, 0o755); err != nil {
+	if err := os.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
 	return Sync(parent)

@@ -134,3 +134,14 @@ func TestAFileThatWasGivenOpenForReadingIsReplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyWhatIsPublishedCanBeReadByOthers(t *testing.T) {
+	t.Chdir(t.TempDir())
+	defer syscall.Umask(syscall.Umask(0o022))
+	must.Succeed(t, errors.Join(MakeDirectory("a/b"), WriteFile("receipt", nil), Replace("statement", writing(nil)), Publish("genesis", nil)))
+	for path, want := range map[string]fs.FileMode{"a": 0o700, "a/b": 0o700, "receipt": 0o600, "statement": 0o600, "genesis": 0o644} {
+		if mode := must.Get(os.Stat(path)).Mode().Perm(); mode != want {
+			t.Errorf("%s has the mode %o", path, mode)
+		}
+	}
+}
