@@ -116,7 +116,7 @@ func TestTheJournalIndexesEveryEntry(t *testing.T) {
 
 func TestThePageOnReceiptsGivesTheRangeOfEveryParameter(t *testing.T) {
 	rows := regexp.MustCompile("(?m)^\\| `(\\w+)` \\| ([\\d,]+)[^|]* \\| ([\\d,]+)[^|]* \\|$").FindAllStringSubmatch(readAll(t, "receipts.md")["docs/receipts.md"], -1)
-	if numbers := reflect.TypeFor[genesis.Parameters]().NumField() - 1; len(rows) != numbers { // roll_call is a flag.
+	if numbers := reflect.TypeFor[genesis.Parameters]().NumField() - 2; len(rows) != numbers { // roll_call and observers are flags.
 		t.Errorf("it has the ranges of %d parameters, of %d", len(rows), numbers)
 	}
 	for _, row := range rows {

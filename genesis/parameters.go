@@ -81,6 +81,11 @@ type Parameters struct {
 	// long its return takes.
 	RefWindow Milliseconds `json:"ref_window_ms"`
 	RefsKept  uint32       `json:"refs_kept"`
+
+	// Observers lets relays send the chain to members' observers, so that a member can check every block itself. That
+	// gain is trust, and has no figure. It is off by default, because an observer reads every member's instructions, and
+	// what has been shown can't be taken back. Turn it on once the members have agreed to that. See journal/observers.md.
+	Observers bool `json:"observers"`
 }
 
 // MaxBlockBatchesLimit bounds Parameters.MaxBlockBatches, and with it the size

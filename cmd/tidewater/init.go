@@ -75,7 +75,7 @@ func addHomeFlags(flags *pflag.FlagSet, home *config.Home) {
 	flags.StringVar(&home.Ledger.Peer, "listen-ledger", "", "where other ledger nodes connect to this validator's, when it has one (default: three ports above --listen-peer)")
 	flags.StringVar(&home.Ledger.Admin, "listen-ledger-admin", "", "loopback address for that ledger node's console, metrics and profiling (default: two ports above --listen-admin)")
 	flags.BoolVar(&home.History.Archive, "archive", false, "keep every block; this has no effect on a leaf (default: only the three largest validators of the genesis do)")
-	flags.BoolVar(&home.Observers.Serve, "serve-observers", false, "as a relay, send the chain to members' observers, which then see every instruction")
+	flags.BoolVar(&home.Observers.Serve, "serve-observers", false, "as a relay, send the chain to members' observers, if the network's operators allow them")
 }
 
 // initHome makes a validator's or an observer's home, and returns in words whose it is.

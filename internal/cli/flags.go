@@ -35,14 +35,14 @@ func (p *ParameterFlags) Add(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&p.others, "parameter", nil, "any parameter, by its name in genesis.json, such as committee_seats=128; repeatable")
 }
 
-// Parameters returns the defaults, as the flags have changed them.
-func (p *ParameterFlags) Parameters() (genesis.Parameters, error) {
+// Parameters returns the defaults, as any usual settings and then the flags have changed them.
+func (p *ParameterFlags) Parameters(usual ...string) (genesis.Parameters, error) {
 	parameters := genesis.DefaultParameters()
 	settings := []string{fmt.Sprint("block_interval_ms=", p.blockInterval.Milliseconds())}
 	if p.forceEmergency {
 		settings = append(settings, "sequential_iterations=0")
 	}
-	err := SetParameters(&parameters, append(settings, p.others...))
+	err := SetParameters(&parameters, slices.Concat(usual, settings, p.others))
 	return parameters, err
 }
 
@@ -144,7 +144,7 @@ func (n *NetworkFlags) Add(flags *pflag.FlagSet) {
 func (n *NetworkFlags) Options(founded *workload.Workload) (options devnet.Options, err error) {
 	options = devnet.Options{Dir: n.Dir, Workload: founded, Seed: n.seed, KeepBlocks: n.keepBlocks, Host: n.host, RoundTrips: n.roundTrips, Weights: n.weights}
 	options.Observers, options.Settlement = n.observers, n.settlement
-	options.Parameters, err = n.parameters.Parameters()
+	options.Parameters, err = n.parameters.Parameters("observers=true")
 	if err != nil || n.hosts == "" {
 		return options, err
 	}

@@ -173,6 +173,7 @@ func replaceKey(key interface{ Write(path string) error }, path string) error {
 // real country has.
 func newGenesis(options Options, secrets secrets) *genesis.File {
 	file := &genesis.File{Name: "devnet", BIC: "TDWRZZ22XXX", Parameters: options.Parameters, Settlement: options.Settlement}
+	file.Parameters.Observers = file.Parameters.Observers || options.Observers > 0
 	file.Validators = make([]genesis.Validator, len(options.Workload.Validators))
 	inParallel(len(file.Validators), func(number int) error {
 		stake := options.Workload.Validators[number].Stake

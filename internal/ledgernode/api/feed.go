@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -64,8 +65,8 @@ func (s *Server) Follow(ctx context.Context, request *v1.FollowRequest, stream *
 	if status := s.backend.Status(); status.Fork != nil { // The proof is no secret, so it takes no permit.
 		return cmp.Or(stream.Send(&v1.FollowResponse{Fork: status.Fork.Append(nil)}), error(connect.NewError(connect.CodeDataLoss, errors.New(status.Reason))))
 	}
-	if !s.backend.ServesObservers {
-		return connect.NewError(connect.CodeFailedPrecondition, errors.New("this node serves no observers"))
+	if err := s.checkObserversAllowed(); err != nil {
+		return err
 	}
 	ctx, stop := context.WithTimeout(ctx, feedLife)
 	defer stop()
@@ -89,6 +90,17 @@ func (s *Server) Follow(ctx context.Context, request *v1.FollowRequest, stream *
 		}
 	}
 	return err
+}
+
+// checkObserversAllowed fails unless both the network's operators and this relay's have agreed to observers.
+func (s *Server) checkObserversAllowed() error {
+	switch {
+	case !epoch.HistoryOf(s.backend.Network).Latest().Parameters.Observers:
+		return connect.NewError(connect.CodeFailedPrecondition, errors.New("the network's operators allow no observers: its parameter `observers` is false"))
+	case !s.backend.ServesObservers:
+		return connect.NewError(connect.CodeFailedPrecondition, errors.New("this node serves no observers"))
+	}
+	return nil
 }
 
 // admitInTurn checks an observer's credential, in one of maxAdmitting slots. No member's budget pays for a call that is
@@ -195,6 +207,9 @@ func (f *feed) await(height uint64) error {
 	ledger := f.backend.Ledger
 	for {
 		advanced, preview := ledger.Advanced(), ledger.Preview()
+		if err := f.checkObserversAllowed(); err != nil {
+			return err
+		}
 		// The observer still gets the block that ended its permit, and none after it, however slowly it reads. If that
 		// block replaced a key, the observer learns so, and stops accepting the old key too.
 		if last, ended := ledger.StandingEnded(f.permit.Member, f.permit.KeyVersion); ended && height > last {

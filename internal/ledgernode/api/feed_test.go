@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
@@ -46,6 +47,30 @@ func callFeed(ctx context.Context, c *apitest.Chain, request *v1.FollowRequest) 
 		err = stream.Err()
 	}
 	return stream, err
+}
+
+func TestTheOperatorsDecideWhetherARelayServesObservers(t *testing.T) {
+	c := apitest.Start(t, 2, func(file *genesis.File) { file.Parameters.Observers = genesis.DefaultParameters().Observers })
+	allow := func(observers bool) {
+		upgrade := &epoch.Upgrade{Version: c.History.Latest().Version, Parameters: c.Parameters}
+		upgrade.Parameters.Observers = observers
+		for c.StartChange(c.Ordered(upgrade)); c.History.Latest().Parameters.Observers != observers; {
+			c.Step()
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	credential := permitOf(c.ID, 1, 0, time.Hour).Credential(observerKey, 0)
+	if _, err := follow(ctx, c, credential); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Errorf("by default: %v", err)
+	}
+	allow(true)
+	stream := must.Get(follow(ctx, c, credential))
+	for allow(false); stream.Receive(); {
+	}
+	if err := stream.Err(); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Errorf("an open stream, once observers are forbidden: %v", err)
+	}
 }
 
 func TestAFeedNeedsAMembersPermitAndTheObserversKey(t *testing.T) {

@@ -60,10 +60,9 @@ func (h Home) IsObserver() bool { return h.Paths.Permit != "" }
 
 // Observers says what a relay does for members' observers.
 type Observers struct {
-	// Serve lets observers follow this relay's feed of final blocks, so that a member can check every block itself.
-	// That gain is trust, and has no figure. It is off by default, because the feed shows every member's instructions
-	// to any member that runs an observer, and what has been shown can't be taken back. Turn it on, at several relays,
-	// once the members have agreed to that. See journal/observers.md.
+	// Serve lets observers follow this relay's feed of final blocks, if the network's parameter "observers" allows them.
+	// The gain is a member's trust, and has no figure. It is off by default, because each observer takes as much of the
+	// relay's bandwidth as the chain does. Turn it on at several relays, archives among them. See journal/observers.md.
 	Serve bool `toml:"serve"`
 }
 
@@ -273,5 +272,5 @@ func (h Home) Write(dir string) error {
 	if err := durable.MakeDirectory(dir); err != nil {
 		return err
 	}
-	return durable.WriteFile(filepath.Join(dir, FileName), text.Bytes())
+	return durable.Publish(filepath.Join(dir, FileName), text.Bytes())
 }

@@ -73,6 +73,7 @@ func StartWithArchives(t testing.TB, nodes, archives int, adjustments ...func(*g
 	hash := must.Get(ledger.WriteOpening(&opening, holdings, accounts...))
 	c.opening = io.NewSectionReader(bytes.NewReader(opening.Bytes()), 0, int64(opening.Len()))
 	adjustments = append(adjustments, ledgertest.Found, func(file *genesis.File) { file.Opening = hash })
+	adjustments = slices.Insert(adjustments, 0, func(file *genesis.File) { file.Parameters.Observers = true })
 	c.Network = chaintest.New(t, slices.Repeat([]uint64{1}, nodes), adjustments...)
 	c.tip = c.Origin.Block
 	for i := range nodes {
