@@ -44,10 +44,11 @@ func FormatDecimal(units uint64, decimals int) string {
 
 var decimalPattern = regexp.MustCompile(`^\+?([0-9]*)(?:\.([0-9]*))?$`)
 
-// ParseAmount is the inverse of FormatAmount. It never rounds.
+// ParseAmount is the inverse of FormatAmount. It never rounds. It refuses more decimals than the asset has, even zeros,
+// since 250.000 is a quarter of a million in much of Europe.
 func ParseAmount(asset, text string) (uint64, error) {
 	units, valid := ParseDecimal(text, Decimals(asset))
-	if !valid {
+	if _, decimals, _ := strings.Cut(text, "."); !valid || len(decimals) > Decimals(asset) {
 		return 0, invalid("amount", "%.40q is not a number from 0 to %s, or has more decimals than the %d of %s",
 			text, FormatAmount(asset, MaxQuantity), Decimals(asset), asset)
 	}

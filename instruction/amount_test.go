@@ -15,12 +15,12 @@ func TestAmountsAreWrittenInTheirCurrencysDecimals(t *testing.T) {
 			t.Errorf("%+v: wrote %s, and read %d, %v", test, text, units, err)
 		}
 	}
-	for _, text := range []string{"497.5", "+0497.5000"} {
+	for _, text := range []string{"497.5", "+0497.50"} {
 		if units, err := ParseAmount("USD", text); units != 49750 {
 			t.Errorf("%s: read %d, %v", text, units, err)
 		}
 	}
-	for _, text := range []string{"", ".", "497.505", "-1", "1,000", "1e3", "1 ", "10000000000000000", "99999999999999999999"} {
+	for _, text := range []string{"", ".", "497.505", "250.000", "-1", "1,000", "1e3", "1 ", "10000000000000000", "99999999999999999999"} {
 		if units, err := ParseAmount("USD", text); err == nil {
 			t.Errorf("%q: read %d", text, units)
 		}

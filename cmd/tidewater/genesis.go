@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/node/founding"
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
+	"github.com/tidewater-clearing/tidewater/internal/totals"
 )
 
 func newGenesisCommand() *cobra.Command {
@@ -75,14 +76,21 @@ func found(output io.Writer, charter founding.Charter, directory string, asJSON 
 	}
 	names := config.Default().Paths
 	genesisPath, openingPath := filepath.Join(directory, names.Genesis), filepath.Join(directory, names.Opening)
-	file, err := charter.Found(genesisPath, openingPath)
+	file, opening, err := charter.Found(genesisPath, openingPath)
 	if err != nil {
 		return err
 	}
+	held := totals.Totals{}
+	for _, holding := range opening.Holdings {
+		held.Add(holding.Asset, holding.Quantity)
+	}
 	if asJSON {
-		return cli.PrintJSON(output, map[string]any{"chain_id": file.ChainID(), "genesis": genesisPath, "opening": openingPath})
+		return cli.PrintJSON(output, map[string]any{"chain_id": file.ChainID(), "genesis": genesisPath, "opening": openingPath, "holdings": len(opening.Holdings), "totals": held})
 	}
 	fmt.Fprintf(output, "Wrote %s and %s: %d validators and %d members.\nChain id %v\n",
 		genesisPath, openingPath, len(file.Validators), len(file.Members), file.ChainID())
+	if len(held) > 0 {
+		fmt.Fprintf(output, "The totals of %d holdings:\n%v", len(opening.Holdings), held)
+	}
 	return nil
 }

@@ -22,7 +22,8 @@ func newSubmitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "submit FILE.csv --key FILE",
 		Short: "Submit a CSV file of instructions",
-		Long: `Check every line of a CSV file and, if all are good, sign and submit them and verify each receipt.
+		Long: `Check every line of a CSV file and, if all are good, print their totals, sign and submit them, and
+verify each receipt.
 
 The first line names the columns, in any order; leave out or leave empty those that a kind lacks:
   ref,kind,from_member,from_account,to_member,to_account,isin,quantity,currency,amount,target,stamp
@@ -44,6 +45,7 @@ is 0 only if every line settled or is open.`,
 	}
 	flags := command.Flags()
 	flags.StringArrayVar(&f.keys, "key", nil, "your key `FILE`; repeat it for each other member that signs")
+	flags.BoolVar(&f.dryRun, "dry-run", false, "check the file and print its totals, but send nothing")
 	flags.BoolVar(&f.options.InOrder, "in-order", false, "wait for each line's receipt before sending the next, which takes seconds a line")
 	flags.DurationVar(&f.options.Life, "expires-in", waitsForOthers, "no block that is dated later takes this run's lines, and those without dates or waiting lapse then")
 	f.addBookFlags(command)
@@ -59,6 +61,7 @@ type fileSubmission struct {
 	keys     []string
 	signers  []instruction.Signer
 	receipts string
+	dryRun   bool
 	options  bulk.Options
 
 	tally tally
@@ -68,6 +71,7 @@ type fileSubmission struct {
 }
 
 type tally struct {
+	fileTotals
 	Settled  int           `json:"settled"`
 	Open     int           `json:"open"`
 	Refused  int           `json:"refused"`
@@ -90,12 +94,21 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) (err error)
 	if err != nil {
 		return err
 	}
+	sums := totalsOf(lines)
+	if f.dryRun || !f.json { // JSON is one object, which is printed at the end.
+		if err := sums.print(command.OutOrStdout(), f.json); err != nil || f.dryRun {
+			return err
+		}
+	}
+	if err := f.openReceipts(); err != nil {
+		return err
+	}
 	if f.allReceipts != nil {
 		defer func() { err = errors.Join(err, f.allReceipts.Close()) }()
 	} else if f.folder != nil {
 		defer func() { err = errors.Join(err, f.folder.Close()) }()
 	}
-	f.tally, f.options.Patience = tally{Unknown: len(lines), Lines: make([]lineOutcome, len(lines))}, f.timeout
+	f.tally, f.options.Patience = tally{fileTotals: sums, Unknown: len(lines), Lines: make([]lineOutcome, len(lines))}, f.timeout
 	f.options.Progress = func(answered int) { command.PrintErrf("%d of %d answered\n", answered, len(lines)) }
 	for i, line := range lines {
 		f.tally.Lines[i] = lineOutcome{Line: line.Number, Ref: line.Instruction.Ref, Outcome: "unknown"}
@@ -139,12 +152,16 @@ func (f *fileSubmission) read(path string) ([]bulk.Line, error) {
 	if err != nil {
 		return nil, fmt.Errorf("nothing was sent, since %s has faults:\n%w", path, err)
 	}
+	return lines, nil
+}
+
+func (f *fileSubmission) openReceipts() (err error) {
 	if strings.HasSuffix(f.receipts, receiptfile.Extension) {
 		f.allReceipts, err = receiptfile.Append(f.receipts)
 	} else if f.receipts != "" {
 		f.folder, err = receiptfile.OpenFolder(f.receipts)
 	}
-	return lines, err
+	return err
 }
 
 func (f *fileSubmission) note(answer bulk.Answer) error {

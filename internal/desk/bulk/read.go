@@ -6,7 +6,6 @@ package bulk
 
 import (
 	"cmp"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/csvfile"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
 )
 
@@ -32,46 +32,60 @@ type Line struct {
 // Read checks a whole file, and reports each bad line. There must be at least one
 // signer. The first is the sender of every line that names no other.
 func Read(source io.Reader, signers []instruction.Signer, calendar genesis.Calendar) ([]Line, error) {
-	records := csv.NewReader(source)
-	columns, err := readHeader(records)
+	rows, err := csvfile.NewReader(source, format())
 	if err != nil {
-		return nil, fmt.Errorf("line 1: %w", err)
+		return nil, err
 	}
-	file := reading{columns: columns, signers: signers, calendar: calendar, refs: map[name]int{}}
+	file := reading{signers: signers, calendar: calendar, refs: map[name]int{}}
 	var faults []error
 	for len(faults) < maxFaults {
-		record, err := records.Read()
+		row, err := rows.Next()
 		if err == io.EOF {
 			return file.lines, errors.Join(faults...)
 		}
-		if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
-			faults = append(faults, fmt.Errorf("line %d: %w", malformed.StartLine, malformed.Err))
-			continue
+		if err == nil {
+			row.Refuse(file.add(row.Line, fieldsOf(row)))
+			err = row.Err()
+		}
+		if _, ofOneLine := errors.AsType[*csvfile.LineError](err); ofOneLine {
+			faults = append(faults, err)
 		} else if err != nil {
 			return nil, err
-		}
-		number, _ := records.FieldPos(0)
-		if err := file.add(number, record); err != nil {
-			faults = append(faults, fmt.Errorf("line %d: %w", number, err))
 		}
 	}
 	return nil, errors.Join(append(faults, errors.New("the rest was not read"))...)
 }
 
-func readHeader(records *csv.Reader) ([]string, error) {
-	const byteOrderMark = "\ufeff"
-	columns, err := records.Read()
-	if err != nil {
-		return nil, fmt.Errorf("expected the names of the columns: %w", err)
+var columns = append(slices.Clip(drafts.Names), drafts.SettlementDate, drafts.RecordDate)
+
+func format() csvfile.Format {
+	f := csvfile.Format{NoOthers: true, NoShortLines: true, NoOpenEnd: true}
+	for _, column := range columns {
+		f.Columns = append(f.Columns, column+"?")
 	}
-	names := append(slices.Clip(drafts.Names), drafts.SettlementDate, drafts.RecordDate)
-	for i := range columns {
-		columns[i] = strings.Trim(columns[i], " "+byteOrderMark)
-		if !slices.Contains(names, columns[i]) || slices.Contains(columns[:i], columns[i]) {
-			return nil, fmt.Errorf("the column %q is repeated, or is none of %s", columns[i], strings.Join(names, ","))
+	return f
+}
+
+// fieldsOf returns a row's fields that are not empty, spelt as in a draft.
+func fieldsOf(row *csvfile.Row) map[string]string {
+	fields := map[string]string{}
+	for column, text := range row.Filled {
+		switch column {
+		case "quantity", "amount":
+			text = row.Number(column)
+		case "wait", "hold", "partial", "unsolicited":
+			if !row.Bool(column) {
+				continue // A spreadsheet may say FALSE on every line, whatever its kind.
+			}
+			text = "true"
+		case "kind", "isin", "currency":
+			text = strings.ToUpper(text)
+		case "priority":
+			text = strings.ToLower(text)
 		}
+		fields[column] = text
 	}
-	return columns, nil
+	return fields
 }
 
 type name struct {
@@ -80,18 +94,13 @@ type name struct {
 }
 
 type reading struct {
-	columns  []string
 	signers  []instruction.Signer
 	calendar genesis.Calendar
 	lines    []Line
 	refs     map[name]int // the line on which each ref was used
 }
 
-func (r *reading) add(number int, record []string) error {
-	fields := map[string]string{}
-	for i, column := range r.columns {
-		fields[column] = strings.TrimSpace(record[i])
-	}
+func (r *reading) add(number int, fields map[string]string) error {
 	if err := cmp.Or(toMinorUnits(fields), drafts.ResolveDates(fields, r.calendar)); err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ func TestEveryBadLineIsNamed(t *testing.T) {
 		{"FOP,c,1,0,2,0,US0378331005,5,,0", "line 5: amount: has no place in this FOP"},
 		{"DVP,d,1,0,2,0,US0378331005,5,USD,1", "line 6: member 2 must sign this DVP, and its key was not given"},
 		{"FOP,good,1,0,2,0,US0378331005,6,,", `line 7: ref: "good" is on line 2 too`},
-		{"FOP,e", "line 8: wrong number of fields"},
+		{"FOP,e", "line 8: it has 2 fields, and the header 10"},
 		{"GIFT,f,,,,,,,,", `line 9: kind: "GIFT" is not a kind of instruction`},
 	} {
 		file, want = file+bad[0]+"\n", want+bad[1]+"\n"

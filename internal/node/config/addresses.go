@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"net/url"
 	"os"
-	"slices"
 	"strconv"
 
+	"github.com/tidewater-clearing/tidewater/internal/csvfile"
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 )
 
@@ -28,8 +28,6 @@ type Address struct {
 
 var addressColumns = []string{"validator", "peer", "api", "region", "ledger"}
 
-const requiredColumns = 3
-
 // ReadAddresses returns the validators' addresses in the order of genesis.
 func ReadAddresses(path string) ([]Address, error) {
 	text, err := os.ReadFile(path)
@@ -43,28 +41,19 @@ func ReadAddresses(path string) ([]Address, error) {
 	return addresses, nil
 }
 
-func parseAddresses(text []byte) ([]Address, error) {
-	rows, err := csv.NewReader(bytes.NewReader(text)).ReadAll()
-	if err != nil {
-		return nil, err
-	}
-	if len(rows) == 0 || len(rows[0]) < requiredColumns || !slices.Equal(rows[0], addressColumns[:min(len(rows[0]), len(addressColumns))]) {
-		return nil, errors.New("line 1: the header must be validator,peer,api, and may go on with region or region,ledger")
-	}
-	addresses := make([]Address, len(rows)-1)
-	for index, row := range rows[1:] {
-		row = append(row, "", "") // for the optional columns
-		addresses[index] = Address{Peer: row[1], API: row[2], Region: row[3], Ledger: row[4]}
-		if err := errors.Join(
-			demand(row[0] == strconv.Itoa(index), "validator: expected %d, since validators count from 0 in the order of genesis", index),
-			checkAddress("peer", row[1]),
-			checkURL("api", row[2]),
-			checkOptionalAddress("ledger", row[4]),
-		); err != nil {
-			return nil, fmt.Errorf("line %d: %w", index+2, err)
-		}
-	}
-	return addresses, nil
+func parseAddresses(text []byte) (addresses []Address, err error) {
+	format := csvfile.Format{Columns: []string{"validator", "peer", "api", "region?", "ledger?"}, NoOthers: true, NoShortLines: true}
+	err = format.Read(bytes.NewReader(text), func(row *csvfile.Row) {
+		address := Address{Peer: row.Word("peer"), API: row.Word("api"), Region: row.Word("region"), Ledger: row.Word("ledger")}
+		row.Refuse(errors.Join(
+			demand(row.Trimmed("validator") == strconv.Itoa(len(addresses)), "validator: expected %d, since validators count from 0 in the order of genesis", len(addresses)),
+			checkAddress("peer", address.Peer),
+			checkURL("api", address.API),
+			checkOptionalAddress("ledger", address.Ledger),
+		))
+		addresses = append(addresses, address)
+	})
+	return addresses, err
 }
 
 func checkURL(field, text string) error {

@@ -45,7 +45,7 @@ func readMembers(path string) ([]genesis.Member, genesis.Roles, error) {
 		if row.Trimmed("weight") != "" {
 			member.Weight = readWeight(row)
 		}
-		for role := range strings.FieldsSeq(row.Word("roles")) {
+		for role := range strings.FieldsSeq(strings.ToLower(row.Word("roles"))) {
 			if list, known := holders[role]; known {
 				*list = append(*list, member.ID)
 			} else {
@@ -108,11 +108,25 @@ type Charter struct {
 	Weights map[uint64]uint32
 }
 
-// Found checks the charter's CSV files, and writes the network's genesis file and opening state.
-func (c Charter) Found(genesisPath, openingPath string) (_ *genesis.File, err error) {
+// Found checks the charter's CSV files, and writes the network's genesis file and opening state. It returns what
+// it wrote to each.
+func (c Charter) Found(genesisPath, openingPath string) (*genesis.File, Opening, error) {
 	if _, err := os.Stat(genesisPath); err == nil {
-		return nil, fmt.Errorf("%s already founds a network, and is never replaced", genesisPath)
+		return nil, Opening{}, fmt.Errorf("%s already founds a network, and is never replaced", genesisPath)
 	}
+	file, err := c.readGenesis()
+	if err != nil {
+		return nil, Opening{}, err
+	}
+	opening, err := readOpening(c.Accounts, c.Holdings)
+	if err != nil {
+		return nil, Opening{}, err
+	}
+	return file, opening, Write(file, opening, genesisPath, openingPath)
+}
+
+// readGenesis returns the genesis file, but for what depends on the opening state.
+func (c Charter) readGenesis() (_ *genesis.File, err error) {
 	file := &genesis.File{Name: c.Name, BIC: instruction.FullBIC(c.BIC), Time: uint64(cmp.Or(c.Start, time.Now()).UnixMilli()), Parameters: c.Parameters, Settlement: c.Settlement}
 	if file.Validators, err = readValidators(c.Validators); err != nil {
 		return nil, err
@@ -129,12 +143,5 @@ func (c Charter) Found(genesisPath, openingPath string) (_ *genesis.File, err er
 	}
 	operators := uint32(len(file.Roles.Operators))
 	file.Roles.OperatorThreshold = cmp.Or(c.OperatorThreshold, min(operators, operators/2+1))
-	if err := file.VerifyProofs(); err != nil {
-		return nil, err
-	}
-	opening, err := readOpening(c.Accounts, c.Holdings)
-	if err != nil {
-		return nil, err
-	}
-	return file, Write(file, opening, genesisPath, openingPath)
+	return file, file.VerifyProofs()
 }

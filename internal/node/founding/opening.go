@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/csvfile"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 )
 
@@ -60,31 +59,4 @@ func (o Opening) needs() (needed ledger.Limits) {
 		needed.Positions = max(needed.Positions, 4*positions[holding.Account.Member])
 	}
 	return needed
-}
-
-// readOpening reads the files of accounts and of holdings. Either path may be empty.
-func readOpening(accounts, holdings string) (o Opening, err error) {
-	if accounts != "" {
-		o.Accounts, err = csvfile.CollectFile(accounts, []string{"member", "account", "unsolicited?", csvfile.NoOthers}, func(row *csvfile.Row) ledger.Account {
-			unsolicited := row.Trimmed("unsolicited")
-			if unsolicited != "" && unsolicited != "true" && unsolicited != "false" {
-				row.Fail("unsolicited", "is neither true nor false")
-			}
-			return ledger.Account{Account: readAccount(row), Unsolicited: unsolicited == "true"}
-		})
-	}
-	if holdings != "" && err == nil {
-		o.Holdings, err = csvfile.CollectFile(holdings, []string{"member", "account", "asset", "quantity", csvfile.NoOthers}, func(row *csvfile.Row) ledger.Holding {
-			return ledger.Holding{Account: readAccount(row), Asset: row.Word("asset"), Quantity: row.Uint("quantity")}
-		})
-	}
-	return o, err
-}
-
-func readAccount(row *csvfile.Row) instruction.Account {
-	account := instruction.Account{Member: row.Uint("member"), ID: row.Word("account")}
-	if instruction.CheckAccountID(account.ID) != nil {
-		row.Fail("account", "is not 1 to 35 printable ASCII characters")
-	}
-	return account
 }

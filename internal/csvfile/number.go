@@ -1,0 +1,51 @@
+package csvfile
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+var (
+	// twoWays is 1,250 or 1.250, which is over a thousand in some countries and under two in others.
+	twoWays = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}$`)
+	// The notations capture a number's whole part and its decimals.
+	notations = []*regexp.Regexp{
+		regexp.MustCompile(`^([1-9]\d{0,2}(?:[,'’\p{Zs}]\d{3})+)(?:\.(\d+))?$`),
+		regexp.MustCompile(`^([1-9]\d{0,2}(?:[.'’\p{Zs}]\d{3})+|\d+)(?:,(\d+))?$`),
+	}
+	restOfNumber = regexp.MustCompile(`^\d{1,3}(\.\d+)?$`)
+	notDigits    = regexp.MustCompile(`\D`)
+)
+
+// Number returns a field without separators of thousands, and with a point before any decimals. A spreadsheet saves a
+// number as it shows it, such as 1,497.50 or 1.497,50. Number leaves any other text as it is, for the caller to refuse.
+func (r *Row) Number(column string) string {
+	text := r.Trimmed(column)
+	if r.mayGoOnInNextField(column) {
+		r.Fail(column, "may go on in the next field, since the line has more fields than the header; write numbers without commas")
+	}
+	if r.commaSeparated && isPlain(text) {
+		return text
+	}
+	if twoWays.MatchString(text) {
+		r.Fail(column, "could have decimals or thousands; write it without a separator of thousands, or start it with a 0")
+		return text
+	}
+	for _, notation := range notations {
+		if parts := notation.FindStringSubmatch(text); parts != nil {
+			return strings.TrimSuffix(notDigits.ReplaceAllString(parts[1], "")+"."+parts[2], ".")
+		}
+	}
+	return text
+}
+
+func isPlain(number string) bool {
+	return strings.Trim(number, "0123456789.") == "" && strings.Count(number, ".") < 2
+}
+
+// mayGoOnInNextField tells a last separator from the comma of 1,497.50, which has pushed an empty field off the line's end.
+func (r *Row) mayGoOnInNextField(column string) bool {
+	place := r.places[slices.Index(r.columns, column)]
+	return r.commaSeparated && len(r.fields) > r.headerFields && place >= 0 && restOfNumber.MatchString(r.fields[place+1])
+}

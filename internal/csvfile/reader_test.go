@@ -1,0 +1,79 @@
+package csvfile
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+var strict = Format{Columns: []string{"name", "amount", "hold?", "note?"}, NoOthers: true, NoShortLines: true, NoOpenEnd: true}
+
+func describe(file string) (rows string, err error) {
+	err = strict.Read(iotest.HalfReader(strings.NewReader(file)), func(row *Row) {
+		rows += fmt.Sprintf("%s %s %t|", row.Trimmed("name"), row.Number("amount"), row.Bool("hold"))
+	})
+	return rows, err
+}
+
+const clean = "name,amount,hold\nSociété,1497.50,true\nOak,1250000,false\n"
+
+func TestAFileAsASpreadsheetSavesItReadsLikeACleanOne(t *testing.T) {
+	for form, file := range map[string]string{
+		"clean":                     clean,
+		"Windows":                   strings.ReplaceAll(clean, "\n", "\r\n"),
+		"no last line end":          strings.TrimSpace(clean),
+		"a mark before a quote":     "\ufeff\"name\"" + clean[4:],
+		"capitals":                  "Name, AMOUNT ,Hold\nSociété,1497.50,TRUE\nOak,1250000,FALSE\n",
+		"empty rows":                ",,\n" + strings.ReplaceAll(clean, "e\n", "e\n,,\n  \n\n"),
+		"a last separator":          strings.ReplaceAll(clean, "\n", ",\n"),
+		"one only after the header": strings.ReplaceAll(clean, "e\n", "e,\n"),
+		"an empty first column":     "," + strings.ReplaceAll(clean, "\n", "\n,"),
+		"semicolons":                strings.ReplaceAll(clean, ",", ";"),
+		"English thousands":         "name,amount,hold\nSociété,\"1,497.50\",true\nOak,\"1,250,000\",\n",
+		"German":                    "name;amount;hold\nSociété;1.497,50;true\nOak;1.250.000;\n",
+		"French":                    "name;amount;hold\nSociété;1497,50;true\nOak;1\u202f250\u202f000;\n",
+		"Unicode text":              must.Get(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(clean, ",", "\t"))),
+	} {
+		if rows, err := describe(file); err != nil || rows != "Société 1497.50 true|Oak 1250000 false|" {
+			t.Errorf("%s: %q, %v", form, rows, err)
+		}
+	}
+}
+
+func TestWhatIsAmbiguousIsRefusedWithItsCause(t *testing.T) {
+	for file, want := range map[string]string{
+		"":                                     "it is empty; its first line must name the columns, among name,amount,hold,note",
+		"name,amount\nOak,1\nElm,125":          `line 3: the file ends in "125" without a line end`,
+		"name,amount\nElm,125.":                "line 2: the file ends in",
+		"name,amount\nSoci\xe9t\xe9,1\n":       `line 2: "Soci\xe9t\xe9" is not text in UTF-8`,
+		"\ufeffname,amount\nSoci\xe9t\xe9,1\n": "is not text in UTF-8",
+		"n\x00a\x00m\x00e\x00\n":               "is not text in UTF-8",
+		"name;amount\nOak;250.000\n":           `line 2: amount: "250.000" could have decimals or thousands`,
+		"name,amount\nOak,\"250,000\"\n":       "could have decimals or thousands",
+		"name,amount\nOak,25,000\n":            "line 2: it has 3 fields, and the header 2",
+		"name,amount,note\nOak,1,497.50,\n":    `line 2: amount: "1" may go on in the next field`,
+		"name,amount,hold\nOak,1\n":            "line 2: it has 2 fields, and the header 3",
+		"name,,amount\nOak,1,2\n":              "which has no name",
+		"name,amount,Amount\n":                 "has the column amount twice",
+		"name,amount,hodl\n":                   `the column "hodl" is none of`,
+		"name,amount,hold\nOak,1,perhaps\n":    "is neither true nor false",
+	} {
+		if rows, err := describe(file); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gives %q, %v", file, rows, err)
+		}
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	f.Add(clean)
+	f.Fuzz(func(t *testing.T, file string) {
+		if _, err := describe(file); err != nil && !strings.HasPrefix(err.Error(), "line ") && !strings.HasPrefix(err.Error(), "it is empty") {
+			t.Errorf("the error names no line: %v", err)
+		}
+	})
+}
