@@ -3,6 +3,7 @@ package csvfile
 import (
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -14,13 +15,15 @@ var (
 		regexp.MustCompile(`^([1-9]\d{0,2}(?:[,'’\p{Zs}]\d{3})+)(?:\.(\d+))?$`),
 		regexp.MustCompile(`^([1-9]\d{0,2}(?:[.'’\p{Zs}]\d{3})+|\d+)(?:,(\d+))?$`),
 	}
+	scientific   = regexp.MustCompile(`^(\d)(?:[.,](\d+))?[eE]\+?(\d\d?)$`)
 	restOfNumber = regexp.MustCompile(`^\d{1,3}(\.\d+)?$`)
 	notDigits    = regexp.MustCompile(`\D`)
 )
 
 // Number returns a field without separators of thousands, and with a point before any decimals. A spreadsheet saves a
 // number as it shows it, such as 1,497.50 or 1.497,50. Number leaves any other text as it is, for the caller to refuse.
-func (r *Row) Number(column string) string {
+// decimals is how many the number can have.
+func (r *Row) Number(column string, decimals int) string {
 	text := r.Trimmed(column)
 	if r.mayGoOnInNextField(column) {
 		r.Fail(column, "may go on in the next field, since the line has more fields than the header; write numbers without commas")
@@ -28,8 +31,11 @@ func (r *Row) Number(column string) string {
 	if r.commaSeparated && isPlain(text) {
 		return text
 	}
+	if parts := scientific.FindStringSubmatch(text); parts != nil {
+		return r.withoutExponent(column, parts[1]+parts[2], parts[3], decimals)
+	}
 	if twoWays.MatchString(text) {
-		r.Fail(column, "could have decimals or thousands; write it without a separator of thousands, or start it with a 0")
+		r.Fail(column, "could have decimals or thousands; write thousands without a separator, and decimals with a 0 in front")
 		return text
 	}
 	for _, notation := range notations {
@@ -38,6 +44,16 @@ func (r *Row) Number(column string) string {
 		}
 	}
 	return text
+}
+
+// withoutExponent takes 1.25000E+05, but not 1.25E+05, which is what a spreadsheet makes of 125,499 too.
+func (r *Row) withoutExponent(column, digits, exponent string, decimals int) string {
+	power, _ := strconv.Atoi(exponent) // It has one or two digits.
+	if whole := power + 1; len(digits) >= whole+decimals {
+		return strings.TrimSuffix(digits[:whole]+"."+strings.TrimRight(digits[whole:], "0"), ".")
+	}
+	r.Fail(column, "may have lost digits to its exponent; format the cell as a plain number")
+	return ""
 }
 
 func isPlain(number string) bool {

@@ -25,7 +25,7 @@ import (
 type Format struct {
 	// Columns are the names in lower case. One with a question mark after it may be left out, and then reads as empty.
 	Columns []string
-	// NoOthers refuses any other column. That could be an optional one that is misspelt, or could take the rest of a
+	// NoOthers refuses any other column but one for remarks. That could be an optional one that is misspelt, or could take the rest of a
 	// number that is written with a comma.
 	NoOthers bool
 	// NoShortLines refuses a line that has fewer fields than the header names.
@@ -98,7 +98,7 @@ func (r *Reader) locateColumns() error {
 		column, optional := strings.CutSuffix(column, "?")
 		place := slices.Index(r.header, column)
 		if place < 0 && !optional {
-			return fmt.Errorf("the header lacks the column %s", column)
+			return fmt.Errorf("the header lacks the column %s; it is %.80q", column, strings.Join(r.row.fields, ","))
 		}
 		if place >= 0 && slices.Contains(r.header[place+1:], column) {
 			return fmt.Errorf("the header has the column %s twice", column)
@@ -106,12 +106,15 @@ func (r *Reader) locateColumns() error {
 		r.row.columns, r.row.places = append(r.row.columns, column), append(r.row.places, place)
 	}
 	for place, name := range r.header {
-		if r.format.NoOthers && name != "" && !slices.Contains(r.row.columns, name) {
+		if r.format.NoOthers && name != "" && !slices.Contains(r.row.columns, name) && !forPeople.MatchString(name) {
 			return fmt.Errorf("the column %.60q is none of %s", r.row.fields[place], r.columnNames())
 		}
 	}
 	return nil
 }
+
+// forPeople matches the name of a column that is always ignored.
+var forPeople = regexp.MustCompile(`^(remark|comment|note|memo|description)s?$`)
 
 // Next returns the next row, which is valid until Next is called again. After the last it returns io.EOF.
 func (r *Reader) Next() (*Row, error) {
@@ -170,7 +173,8 @@ func (r *Reader) checkShape() error {
 // ofFixedLength matches a date, an ISIN or a key. If one of those is cut short, its own check fails.
 var ofFixedLength = regexp.MustCompile(`^(\d{4}-\d\d-\d\d|[A-Z]{2}[A-Z\d]{10}|[\da-fA-F]{64,})$`)
 
-// An ending notes how much has been read, and the last byte. It repeats an error, so that peeking loses none.
+// An ending makes every line end in "\n", and notes how much has been read and the last byte. It repeats an error, so
+// that peeking loses none.
 type ending struct {
 	io.Reader
 	size int64
@@ -182,10 +186,17 @@ func (e *ending) Read(into []byte) (count int, _ error) {
 	if e.err == nil {
 		count, e.err = e.Reader.Read(into)
 	}
-	if count > 0 {
-		e.size, e.last = e.size+int64(count), into[count-1]
+	kept := into[:0]
+	for _, c := range into[:count] {
+		if c == '\r' {
+			kept = append(kept, '\n')
+		} else if c != '\n' || e.last != '\r' {
+			kept = append(kept, c)
+		}
+		e.last = c
 	}
-	return count, e.err
+	e.size += int64(len(kept))
+	return len(kept), e.err
 }
 
 // isFigureAt reports whether a line that ends at this offset ends in a figure, and so without a line end.

@@ -11,11 +11,11 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
-var strict = Format{Columns: []string{"name", "amount", "hold?", "note?"}, NoOthers: true, NoShortLines: true, NoOpenEnd: true}
+var strict = Format{Columns: []string{"name", "amount", "hold?", "client?"}, NoOthers: true, NoShortLines: true, NoOpenEnd: true}
 
 func describe(file string) (rows string, err error) {
 	err = strict.Read(iotest.HalfReader(strings.NewReader(file)), func(row *Row) {
-		rows += fmt.Sprintf("%s %s %t|", row.Trimmed("name"), row.Number("amount"), row.Bool("hold"))
+		rows += fmt.Sprintf("%s %s %t|", row.Trimmed("name"), row.Number("amount", 2), row.Bool("hold"))
 	})
 	return rows, err
 }
@@ -25,6 +25,9 @@ const clean = "name,amount,hold\nSociété,1497.50,true\nOak,1250000,false\n"
 func TestAFileAsASpreadsheetSavesItReadsLikeACleanOne(t *testing.T) {
 	for form, file := range map[string]string{
 		"clean":                     clean,
+		"Macintosh":                 strings.ReplaceAll(clean, "\n", "\r"),
+		"remarks":                   strings.ReplaceAll(clean, "\n", ",Remarks\n"),
+		"an exponent":               strings.Replace(clean, "1250000", "1.25000000E+06", 1),
 		"Windows":                   strings.ReplaceAll(clean, "\n", "\r\n"),
 		"no last line end":          strings.TrimSpace(clean),
 		"a mark before a quote":     "\ufeff\"name\"" + clean[4:],
@@ -47,8 +50,9 @@ func TestAFileAsASpreadsheetSavesItReadsLikeACleanOne(t *testing.T) {
 
 func TestWhatIsAmbiguousIsRefusedWithItsCause(t *testing.T) {
 	for file, want := range map[string]string{
-		"":                                     "it is empty; its first line must name the columns, among name,amount,hold,note",
+		"":                                     "it is empty; its first line must name the columns, among name,amount,hold,client",
 		"name,amount\nOak,1\nElm,125":          `line 3: the file ends in "125" without a line end`,
+		"name,amount\nElm,1.25E+05\n":          "may have lost digits",
 		"name,amount\nElm,125.":                "line 2: the file ends in",
 		"name,amount\nSoci\xe9t\xe9,1\n":       `line 2: "Soci\xe9t\xe9" is not text in UTF-8`,
 		"\ufeffname,amount\nSoci\xe9t\xe9,1\n": "is not text in UTF-8",
@@ -56,7 +60,7 @@ func TestWhatIsAmbiguousIsRefusedWithItsCause(t *testing.T) {
 		"name;amount\nOak;250.000\n":           `line 2: amount: "250.000" could have decimals or thousands`,
 		"name,amount\nOak,\"250,000\"\n":       "could have decimals or thousands",
 		"name,amount\nOak,25,000\n":            "line 2: it has 3 fields, and the header 2",
-		"name,amount,note\nOak,1,497.50,\n":    `line 2: amount: "1" may go on in the next field`,
+		"name,amount,client\nOak,1,497.50,\n":  `line 2: amount: "1" may go on in the next field`,
 		"name,amount,hold\nOak,1\n":            "line 2: it has 2 fields, and the header 3",
 		"name,,amount\nOak,1,2\n":              "which has no name",
 		"name,amount,Amount\n":                 "has the column amount twice",
@@ -76,4 +80,18 @@ func FuzzRead(f *testing.F) {
 			t.Errorf("the error names no line: %v", err)
 		}
 	})
+}
+
+func TestADateIsReadOnlyIfItsFormHasOneReading(t *testing.T) {
+	read := func(text string) ([]string, error) {
+		return Collect(strings.NewReader("date\n"+text), []string{"date"}, func(row *Row) string { return row.Date("date") })
+	}
+	for _, text := range []string{"2027-06-03", "2027/06/03", "03.06.2027", "3 Jun 2027"} {
+		if dates, err := read(text); err != nil || dates[0] != "2027-06-03" {
+			t.Errorf("%s gives %v, %v", text, dates, err)
+		}
+	}
+	if dates, err := read("03/06/2027"); err == nil {
+		t.Errorf("it guesses %v", dates)
+	}
 }

@@ -78,7 +78,7 @@ func (r *Row) Word(column string) string {
 func (r *Row) Uint(column string) uint64 {
 	value, err := strconv.ParseUint(r.Trimmed(column), 10, 64)
 	if err != nil {
-		value, err = strconv.ParseUint(r.Number(column), 10, 64)
+		value, err = strconv.ParseUint(r.Number(column, 0), 10, 64)
 	}
 	if err != nil {
 		r.Fail(column, "is not a whole number that fits in 64 bits")

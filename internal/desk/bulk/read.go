@@ -71,8 +71,12 @@ func fieldsOf(row *csvfile.Row) map[string]string {
 	fields := map[string]string{}
 	for column, text := range row.Filled {
 		switch column {
-		case "quantity", "amount":
-			text = row.Number(column)
+		case "quantity":
+			text = row.Number(column, 0)
+		case "amount":
+			text = row.Number(column, instruction.Decimals(strings.ToUpper(row.Trimmed("currency"))))
+		case "trade_date", drafts.SettlementDate, drafts.RecordDate:
+			text = row.Date(column)
 		case "wait", "hold", "partial", "unsolicited":
 			if !row.Bool(column) {
 				continue // A spreadsheet may say FALSE on every line, whatever its kind.

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/csvfile"
@@ -25,7 +27,7 @@ func PublicKey(validator genesis.Validator) string {
 // readValidators reads a file with the columns name,stake,public_key.
 func readValidators(path string) ([]genesis.Validator, error) {
 	return csvfile.CollectFile(path, []string{"name", "stake", "public_key", csvfile.NoOthers}, func(row *csvfile.Row) genesis.Validator {
-		validator := genesis.Validator{Name: row.Word("name"), Stake: row.Uint("stake")}
+		validator := genesis.Validator{Name: readName(row), Stake: row.Uint("stake")}
 		splitKey(row, "validator", validator.VoteKey[:], validator.Proof[:], validator.NetworkKey[:])
 		return validator
 	})
@@ -37,7 +39,7 @@ func readMembers(path string) ([]genesis.Member, genesis.Roles, error) {
 	var roles genesis.Roles
 	holders := map[string]*[]uint64{"issuer": &roles.Issuers, "cash_agent": &roles.CashAgents, "operator": &roles.Operators}
 	members, err := csvfile.CollectFile(path, []string{"member", "name", "public_key", "roles", "weight?", "bic?", csvfile.NoOthers}, func(row *csvfile.Row) genesis.Member {
-		member := genesis.Member{ID: row.Uint("member"), Name: row.Word("name"), BIC: instruction.FullBIC(row.Trimmed("bic"))}
+		member := genesis.Member{ID: row.Uint("member"), Name: readName(row), BIC: instruction.FullBIC(row.Trimmed("bic"))}
 		splitKey(row, "member", member.Key[:])
 		if instruction.Key(member.Key).Check() != nil {
 			row.Fail("public_key", "is not a usable Ed25519 key")
@@ -55,6 +57,11 @@ func readMembers(path string) ([]genesis.Member, genesis.Roles, error) {
 		return member
 	})
 	return members, roles, err
+}
+
+// readName spells a name in one way, since the chain id covers it: with composed accents, and with plain spaces.
+func readName(row *csvfile.Row) string {
+	return norm.NFC.String(strings.Join(strings.Fields(row.Word("name")), " "))
 }
 
 func readWeight(row *csvfile.Row) uint32 {
