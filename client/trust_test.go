@@ -25,7 +25,7 @@ var payer = ledgertest.Signer(1, 0)
 // startForgetful starts four nodes, of which so many are archives, and has the relays forget that "old" has settled.
 func startForgetful(t *testing.T, archives int) (*apitest.Chain, *instruction.Instruction) {
 	chain := apitest.StartWithArchives(t, 4, archives, func(file *genesis.File) {
-		file.Parameters.BlockInterval, file.Parameters.RefWindow, file.Parameters.RefsKept = 100, 1000, 0
+		file.Parameters.BlockInterval, file.Parameters.RefsKept = 100, 0
 	})
 	old := chain.Transfer("old", 5)
 	old.Stamp, old.Signatures = time.Now().UnixMilli(), nil
@@ -35,8 +35,8 @@ func startForgetful(t *testing.T, archives int) (*apitest.Chain, *instruction.In
 	chain.Run(50 * time.Millisecond)
 	eventually(t, "it is forgotten", func() bool {
 		return !slices.ContainsFunc(chain.Nodes, func(node *apitest.Node) bool {
-			_, found, _, _ := node.Ledger().Search(1, "old", false)
-			return found || !node.Ledger().TooOld(old)
+			_, found := node.Ledger().Recall(old)
+			return !found
 		})
 	})
 	return chain, old

@@ -286,7 +286,7 @@ func TestANodeThatHoldsNoCopyCannotHaveAnotherPassedBy(t *testing.T) {
 func TestAnInstructionThatGrowsTooOldWhilePendingIsSoonAnswered(t *testing.T) {
 	t.Parallel()
 	chain := apitest.Start(t, 1, func(file *genesis.File) {
-		file.Parameters.BlockInterval, file.Parameters.RefWindow, file.Parameters.RefsKept = 100, 1000, 0
+		file.Parameters.BlockInterval, file.Parameters.RefsKept = 100, 0
 	})
 	chain.Nodes[0].Fail(apitest.Deceiving)
 	in := chain.Transfer("late", 1)

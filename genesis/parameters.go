@@ -11,9 +11,6 @@ type Milliseconds uint32
 // Duration converts to the standard type.
 func (m Milliseconds) Duration() time.Duration { return time.Duration(m) * time.Millisecond }
 
-// MaxClockAllowance is the ClockAllowance, in milliseconds, of a network whose RefWindow is two minutes or more.
-const MaxClockAllowance = 30_000
-
 // Parameters are the settings that all validators must share. The measurements
 // behind the defaults are in journal/parameters.md.
 type Parameters struct {
@@ -75,12 +72,10 @@ type Parameters struct {
 	// blocks from its own disk, and as many from its peers. Each relay hashes its whole ledger within half of this
 	// interval.
 	CheckpointInterval uint32 `json:"checkpoint_interval"`
-	// The ledger forgets a ref once it is older than RefWindow and is not among the newest RefsKept. The time up to
-	// which refs are forgotten is the horizon, and an instruction that was signed before it can't be carried out. A
-	// relay that returns must fetch all the refs that are remembered before it votes, so these two parameters bound how
-	// long its return takes.
-	RefWindow Milliseconds `json:"ref_window_ms"`
-	RefsKept  uint32       `json:"refs_kept"`
+	// RefsKept is how many of the network's newest refs the ledger remembers. It also remembers each member's newest, up
+	// to an equal share of this number. Each takes 16 bytes of a checkpoint. To forget a ref never lets it be used again,
+	// but a desk whose refs don't rise must then read its history.
+	RefsKept uint32 `json:"refs_kept"`
 
 	// Observers lets relays send the chain to members' observers, so that a member can check every block itself. That
 	// gain is trust, and has no figure. It is off by default, because an observer reads every member's instructions, and
@@ -121,8 +116,7 @@ func DefaultParameters() Parameters {
 		MaxBlockBatches:      1024,
 		MaxBlockBytes:        6 << 20,
 		CheckpointInterval:   32,
-		RefWindow:            600_000,
-		RefsKept:             1_500_000,
+		RefsKept:             1 << 21,
 	}
 }
 
@@ -137,7 +131,7 @@ func (p Parameters) ValidateForUse() error {
 
 // Validate names the first parameter that is out of range.
 func (p Parameters) Validate() error {
-	const tenMinutes, oneWeek = 600_000, 604_800_000
+	const tenMinutes = 600_000
 	for _, limit := range []struct {
 		name               string
 		value, least, most uint32
@@ -161,7 +155,6 @@ func (p Parameters) Validate() error {
 		{"max_block_batches", p.MaxBlockBatches, 1, MaxBlockBatchesLimit},
 		{"max_block_bytes", p.MaxBlockBytes, 1 << 20, 256 << 20},
 		{"checkpoint_interval", p.CheckpointInterval, 4, 1 << 20},
-		{"ref_window_ms", uint32(p.RefWindow), 1000, oneWeek},
 		{"refs_kept", p.RefsKept, 0, 1 << 30},
 	} {
 		if limit.value < limit.least || limit.value > limit.most {
@@ -170,6 +163,3 @@ func (p Parameters) Validate() error {
 	}
 	return nil
 }
-
-// ClockAllowance is how far a desk's clock may be ahead of a block's before its instructions count as postdated.
-func (p Parameters) ClockAllowance() Milliseconds { return min(p.RefWindow/4, MaxClockAllowance) }

@@ -19,7 +19,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -353,15 +352,7 @@ func (s *sequence) pause() {
 	}
 }
 
-func (s *sequence) awaitForgetting() {
-	remembered := func() replica.Span {
-		_, _, span, _ := s.chain.Nodes[0].Ledger().Search(1, s.ref, false)
-		return span
-	}
-	for soFar := remembered().Until; remembered().Since < soFar; {
-		time.Sleep(20 * time.Millisecond)
-	}
-}
+func (s *sequence) awaitForgetting() { <-s.chain.Nodes[0].Ledger().Advanced() }
 
 func (s *sequence) newPath() string { return must.Get(os.MkdirTemp(s.dir, s.ref+"-")) }
 

@@ -182,9 +182,6 @@ func (s *submission) write(command *cobra.Command, draft *drafts.Draft) error {
 	if err := s.signing.signAfter(s.stampUnsent(command, &draft.Instruction)); err != nil {
 		return err
 	}
-	if window := int64(draft.Epoch.Parameters.RefWindow); window > 0 && draft.Stamp+window < draft.Expiry {
-		command.PrintErrf("Submit it by %s, or it may be too old. If that is too soon, see --postdate.\n", formatTime(draft.Stamp+window))
-	}
 	if s.signOnly {
 		return cli.PrintJSON(command.OutOrStdout(), map[string]any{"instructions": [][]byte{draft.Encode()}, "waitMs": min(s.timeout, time.Minute).Milliseconds()})
 	}

@@ -17,8 +17,8 @@ func TestNoFlagSetsTooFewBatchesInABlock(t *testing.T) {
 
 func TestAParameterWithoutAPlainValueIsRefused(t *testing.T) {
 	for _, value := range []string{"", "null", "600000}", "600000}0", `600000,"refs_kept":1`, "600,000", "0600000"} {
-		if parameters := genesis.DefaultParameters(); SetParameters(&parameters, []string{"ref_window_ms=" + value}) == nil {
-			t.Errorf("%q is taken for %d", value, parameters.RefWindow)
+		if parameters := genesis.DefaultParameters(); SetParameters(&parameters, []string{"block_interval_ms=" + value}) == nil {
+			t.Errorf("%q is taken for %d", value, parameters.BlockInterval)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -74,7 +75,7 @@ func (a *pendingAmendments) authorise(petition *instruction.Instruction) error {
 	if petition.By == instruction.Anyone || validator < uint64(len(table)) && table[validator].NetworkKey == genesis.Key(petition.Key) {
 		return nil
 	}
-	return &instruction.FieldError{Field: "key", Problem: fmt.Sprintf("is not the network key of validator %d", validator)}
+	return instruction.SignerNotPermitted.At("key", "is not the network key of validator %d", validator)
 }
 
 func (x *execution) amend(p *prepared) instruction.Outcome {
@@ -326,7 +327,7 @@ func (m *Membership) checkAmendment(in *instruction.Instruction) error {
 		err = m.ration(in, c.verify)()
 	}
 	if err != nil {
-		return &instruction.FieldError{Field: "amendment", Problem: err.Error()}
+		return instruction.AmendmentInvalid.At("amendment", "%v", err)
 	}
 	return nil
 }
@@ -338,7 +339,7 @@ func (m *Membership) checkAmendment(in *instruction.Instruction) error {
 func (m *Membership) ration(in *instruction.Instruction, check func() error) func() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	terms := Terms(in)
+	terms := chain.Hash(sha256.Sum256(in.AppendTerms(nil)))
 	if m.verdicts[terms] == nil {
 		if m.asked[in.By] == admissionsPerBlock {
 			return func() error { return fmt.Errorf("%w: send it again after the next block", errNoRoom) }

@@ -44,7 +44,7 @@ func (c *crowdedLedger) pair(bodies [][]byte) (took [2]time.Duration) {
 	c.now += 2000
 	for i, block := range []Block{{Time: c.now, Bodies: bodies}, {Time: c.now}} {
 		start := time.Now()
-		must.Get(c.Apply(block, mapHistory{}))
+		c.Apply(block)
 		c.Commit()
 		took[i] = time.Since(start)
 	}

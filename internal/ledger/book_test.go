@@ -56,29 +56,3 @@ func TestBookAgreesWithMap(t *testing.T) {
 		t.Errorf("%d pages in use and %d free, for %d positions", len(subject.index), len(subject.free), subject.size)
 	}
 }
-
-func TestPendingRefsAgreeWithList(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 1))
-	var subject pendingRefs
-	var reference []Ref
-	for step := range uint64(100_000) {
-		key := RefKey{byte(random.UintN(256)), 15: byte(random.UintN(8))}
-		at := slices.IndexFunc(reference, func(ref Ref) bool { return ref.Key == key })
-		if got, found := subject.find(key); found != (at >= 0) || found && got != reference[at] {
-			t.Fatalf("step %d: found %v, %v", step, got, found)
-		}
-		switch count := random.IntN(len(reference) + 1); random.IntN(600) {
-		case 0:
-			subject.dropOldest(count)
-			reference = reference[count:]
-		case 1:
-			subject.dropNewest(count)
-			reference = reference[:len(reference)-count]
-		default:
-			if at < 0 {
-				reference = append(reference, Ref{Key: key, Height: step})
-				subject.add(reference[len(reference)-1])
-			}
-		}
-	}
-}

@@ -16,7 +16,6 @@ const stride = 256
 // scratch is memory that one block's execution hands on to the next.
 type scratch struct {
 	window   [stride]prepared
-	keys     [stride]RefKey
 	searches [2 * stride]search
 	written  []byte
 	changes  []change
@@ -29,24 +28,19 @@ type prepared struct {
 	instruction.Instruction
 	malformed          bool
 	key                RefKey
-	terms              TermsHash
 	bond, cash         uint64 // asset codes
 	fromGuess, toGuess guess
-	// inHistory says that a committed block has an entry in the ref log under key. If so, committed is the newest such
-	// entry.
-	inHistory bool
-	committed Ref
 }
 
 // execution is one block being applied to the top layer.
 type execution struct {
 	*layer
-	ledger  *Ledger
-	queues  *queues
-	parent  registry
-	block   Block
-	history History
-	leaves  []Leaf
+	ledger *Ledger
+	queues *queues
+	parent registry
+	block  Block
+	leaves []Leaf
+	places []Ref
 	// source is the index of the instruction that is being executed.
 	source       int32
 	positions    hash.Hash
@@ -66,7 +60,7 @@ type execution struct {
 	backlog    backlog
 }
 
-func (l *Ledger) begin(block Block, history History) *execution {
+func (l *Ledger) begin(block Block) *execution {
 	parent, count := l.tip(), len(block.Bodies)
 	top := &layer{height: parent.height + 1, time: block.Time, registry: parent.registry}
 	top.undo = undoLog{changes: l.scratch.changes, newest: make([]uint32, len(l.books))}
@@ -78,25 +72,21 @@ func (l *Ledger) begin(block Block, history History) *execution {
 	l.layers = append(l.layers, top)
 	// leaves gets an eighth more room than there are instructions. That is for the outcomes of open trades from earlier
 	// blocks, which this block's instructions may match or let settle.
-	return &execution{layer: top, ledger: l, queues: &l.queues, parent: parent.registry, block: block, history: history,
+	return &execution{layer: top, ledger: l, queues: &l.queues, parent: parent.registry, block: block, places: make([]Ref, 0, count+count/8),
 		leaves: make([]Leaf, 0, count+count/8), positions: sha256.New(), outOfTurnBy: map[uint32]int{},
 		leastNeeds: map[positionKey]*leastNeeds{}, backlog: newBacklog(parent.register, l.Limits.Work)}
 }
 
-func (x *execution) run() error {
-	x.moveWindow()
+func (x *execution) run() {
+	x.forgetRefs()
 	x.followHeader()
 	scratch := &x.ledger.scratch
 	for first := 0; first < len(x.block.Bodies); first += stride {
 		window := scratch.window[:min(stride, len(x.block.Bodies)-first)]
-		if err := x.prepare(window, x.block.Bodies[first:]); err != nil {
-			return err
-		}
+		prepare(window, x.block.Bodies[first:])
 		x.prefetch(window)
 		for i := range window {
-			if err := x.execute(&window[i], first+i); err != nil {
-				return err
-			}
+			x.execute(&window[i], first+i)
 		}
 		x.hashWritten()
 	}
@@ -104,7 +94,6 @@ func (x *execution) run() error {
 	x.attendToTrades()
 	x.hashWritten()
 	x.proposeChange()
-	return nil
 }
 
 func (x *execution) hashWritten() {
@@ -114,20 +103,12 @@ func (x *execution) hashWritten() {
 
 func (x *execution) digest() [32]byte { return [32]byte(x.positions.Sum(nil)) }
 
-func (x *execution) prepare(window []prepared, bodies [][]byte) error {
-	keys := x.ledger.scratch.keys[:len(window)]
+func prepare(window []prepared, bodies [][]byte) {
 	for i := range window {
 		p := &window[i]
-		p.malformed, p.inHistory = p.ParseBody(bodies[i]) != nil, false
-		if !p.malformed {
-			p.key, p.terms = FirstKey(p.Sender(), p.Ref), shortHash(p.TermsIn(bodies[i]))
-		}
-		p.bond, p.cash = assetCode(p.ISIN), assetCode(p.Currency)
-		keys[i] = p.key
+		p.malformed = p.ParseBody(bodies[i]) != nil
+		p.key, p.bond, p.cash = p.RefKey(), assetCode(p.ISIN), assetCode(p.Currency)
 	}
-	return x.history.LookupAll(keys, func(i int, newest Ref) {
-		window[i].inHistory, window[i].committed = true, newest
-	})
 }
 
 // decide carries out an instruction that has not expired, and whose ref is unused.

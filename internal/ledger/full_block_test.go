@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 // A mix makes the next few instructions of a flood out of a free transfer, which is the shortest.
@@ -109,7 +108,7 @@ func (c *crowdedLedger) processorTimeOf(bodies [][]byte) time.Duration {
 	}
 	c.now += 2000
 	start := used()
-	must.Get(c.Apply(Block{Time: c.now, Bodies: bodies}, mapHistory{}))
+	c.Apply(Block{Time: c.now, Bodies: bodies})
 	c.Commit()
 	return used() - start
 }

@@ -20,6 +20,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -44,7 +45,6 @@ type Ledger struct {
 	// snapshot or a listing needs them.
 	layers  []*layer
 	final   int
-	pending pendingRefs
 	scratch scratch
 }
 
@@ -54,7 +54,6 @@ type layer struct {
 	time   int64
 	registry
 	undo      undoLog
-	refs      int // how many entries the block added to the ref log
 	snapshots int
 	// listed says that a caller has read a page of a listing as of this block, and may come back for the next page.
 	listed bool
@@ -69,7 +68,7 @@ type registry struct {
 	register   *register
 	payouts    *payouts
 	amendments *pendingAmendments
-	memory     memory
+	refs       *refs.Memory
 }
 
 // Block is what the ledger needs to know of a block.
@@ -109,11 +108,10 @@ const Earlier = -1
 // Effects is what a block did.
 type Effects struct {
 	Leaves []Leaf
-	// Refs are the block's entries of the ref log. The caller must copy them before the
-	// next Apply, and add them to the History before it commits the block.
+	// Refs has the key of each leaf for which IsFirstOrLast holds, in order.
 	Refs []Ref
-	// Remembered is the part of the ref log that has not been forgotten after the block.
-	Remembered Remembered
+	// UsedRefs is how many refs the network has ever used.
+	UsedRefs uint64
 	// Positions is a hash of every quantity written, so that a validator whose positions have gone wrong finds out as
 	// soon as a block uses a wrong position.
 	Positions [32]byte
@@ -137,17 +135,13 @@ func newLedger(file *genesis.File, first *layer, books []*book) *Ledger {
 func (l *Ledger) tip() *layer { return l.layers[len(l.layers)-1] }
 
 // Apply executes the next block, whose signatures have been checked. The ledger keeps no reference to the block's
-// bodies, but the returned leaves point into them. Apply fails only if a lookup in history fails, and then it changes
-// nothing.
-func (l *Ledger) Apply(block Block, history History) (Effects, error) {
+// bodies, but the returned leaves point into them.
+func (l *Ledger) Apply(block Block) Effects {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	x := l.begin(block, history)
-	if err := x.run(); err != nil {
-		l.pop()
-		return Effects{}, err
-	}
-	return Effects{Leaves: x.leaves, Refs: l.pending.newest(x.refs), Remembered: x.memory.Remembered, Positions: x.digest(), Succession: x.amendments.Succession, Clock: block.Time}, nil
+	x := l.begin(block)
+	x.run()
+	return Effects{Leaves: x.leaves, Refs: x.places, UsedRefs: x.refs.Used(), Positions: x.digest(), Succession: x.amendments.Succession}
 }
 
 // Undo takes back the newest block, which must not be committed or have an
@@ -158,16 +152,11 @@ func (l *Ledger) Undo() {
 	if l.final == len(l.layers)-1 || l.tip().snapshots > 0 {
 		panic("ledger: undoing a block that is committed or in a snapshot")
 	}
-	l.pop()
-}
-
-func (l *Ledger) pop() {
 	top := l.tip()
 	for member, book := range l.books {
 		top.undo.revert(uint32(member), book)
 	}
 	l.queues.revert(&top.undo)
-	l.pending.dropNewest(top.refs)
 	l.layers = slices.Delete(l.layers, len(l.layers)-1, len(l.layers))
 }
 
@@ -177,7 +166,6 @@ func (l *Ledger) Commit() {
 	defer l.mutex.Unlock()
 	l.final++
 	l.layers[l.final].undo.replacements = nil
-	l.pending.dropOldest(l.layers[l.final].refs)
 	l.publishMembership(l.layers[l.final])
 	l.trim()
 }
@@ -201,11 +189,4 @@ func (l *Ledger) copyBook(into *book, at *layer, member uint32) {
 	for i := len(l.layers) - 1; l.layers[i] != at; i-- {
 		l.layers[i].undo.revert(member, into)
 	}
-}
-
-// PendingRef finds a ref among the blocks that are not committed.
-func (l *Ledger) PendingRef(key RefKey) (Ref, bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.pending.find(key)
 }

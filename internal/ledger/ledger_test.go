@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -22,17 +21,6 @@ import (
 func restore(file *genesis.File, height uint64, snapshot []byte) (*Ledger, error) {
 	restored, _, err := Restore(file, height, bytes.NewReader(snapshot), int64(len(snapshot)))
 	return restored, err
-}
-
-type mapHistory map[RefKey]Ref
-
-func (h mapHistory) LookupAll(keys []RefKey, found func(int, Ref)) error {
-	for i, key := range keys {
-		if ref, known := h[key]; known {
-			found(i, ref)
-		}
-	}
-	return nil
 }
 
 func world() (file *genesis.File, holdings []Holding, opening []byte) {
@@ -74,9 +62,8 @@ func encode(snapshot *Snapshot) []byte {
 // trial runs the ledger and the naive one side by side.
 type trial struct {
 	*testing.T
-	source  *ledgertest.Source
-	ledger  *Ledger
-	history mapHistory
+	source *ledgertest.Source
+	ledger *Ledger
 	// steps[0] is the last committed block.
 	steps []step
 	seen  map[instruction.Outcome]int
@@ -85,9 +72,6 @@ type trial struct {
 type step struct {
 	height uint64
 	naive  *naive.Ledger
-	refs   []Ref
-	// forgotten is how many entries of the log no longer count.
-	forgotten uint64
 	// early was encoded at once. The late one must match it, whatever came between.
 	early []byte
 	late  *Snapshot
@@ -99,7 +83,7 @@ const netted, proceeds instruction.Outcome = 0, 2
 func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
 	seen := runTrials(t, standardLimits)
 	for _, outcome := range append(instruction.Outcomes(), netted, proceeds) {
-		if expected := outcome <= instruction.BeingRepaid || !outcome.Ended(); expected && seen[outcome] == 0 && outcome != instruction.TooManyOpen && outcome != instruction.LimitReached {
+		if expected := outcome <= instruction.BeingRepaid || !outcome.Ended(); expected && seen[outcome] == 0 && outcome != instruction.RefUsed && outcome != instruction.TooManyOpen && outcome != instruction.LimitReached {
 			t.Errorf("the trials never produced %q", outcome)
 		}
 	}
@@ -158,16 +142,16 @@ func runTrialsWith(t *testing.T, limits Limits, parameters genesis.Parameters, a
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			file, holdings, _ := world()
-			r := &trial{T: t, source: ledgertest.NewSource(seed), ledger: openedWith(parameters), history: mapHistory{}, seen: seen}
+			r := &trial{T: t, source: ledgertest.NewSource(seed), ledger: openedWith(parameters), seen: seen}
 			r.ledger.Limits, file.Parameters = limits, parameters
 			r.source.Schedules, r.source.Payouts = true, seed%2 == 0
 			if parameters != genesis.DefaultParameters() {
-				r.source.StampSpread = 2 * int64(parameters.RefWindow)
+				r.source.Unordered = true
 			}
 			for _, adjust := range adjustments {
 				adjust(r.source)
 			}
-			r.steps = []step{r.step(0, naive.New(file, asNaive(holdings), naive.Limits(limits)), nil)}
+			r.steps = []step{r.step(0, naive.New(file, asNaive(holdings), naive.Limits(limits)))}
 			for range 100 {
 				r.advance()
 				r.compareFinalState()
@@ -194,8 +178,8 @@ func (r *trial) restore(s step) *Ledger {
 	return restored
 }
 
-func (r *trial) step(height uint64, state *naive.Ledger, refs []Ref) step {
-	s := step{height, state, refs, r.ledger.tip().memory.Forgotten.Refs, encode(r.ledger.Snapshot()), r.ledger.Snapshot()}
+func (r *trial) step(height uint64, state *naive.Ledger) step {
+	s := step{height, state, encode(r.ledger.Snapshot()), r.ledger.Snapshot()}
 	r.restore(s)
 	return s
 }
@@ -217,12 +201,6 @@ func (r *trial) advance() {
 		r.steps = r.steps[:len(r.steps)-1]
 		r.ledger.Undo()
 	default:
-		for _, ref := range r.steps[1].refs {
-			if earlier, repeated := r.history[ref.Key]; repeated && earlier.Terms != ref.Terms && earlier.Number >= r.steps[1].forgotten {
-				r.Fatalf("two instructions share a key")
-			}
-			r.history[ref.Key] = ref
-		}
 		r.ledger.Commit()
 		r.finish(r.steps[0])
 		r.steps = r.steps[1:]
@@ -232,7 +210,7 @@ func (r *trial) advance() {
 func (r *trial) restart() {
 	final := r.steps[0]
 	r.ledger = r.restore(final)
-	r.steps = []step{r.step(final.height, final.naive, nil)}
+	r.steps = []step{r.step(final.height, final.naive)}
 }
 
 func (r *trial) apply() {
@@ -242,8 +220,9 @@ func (r *trial) apply() {
 		versions[id] = member.KeyVersion
 	}
 	block := Block{Time: 1_000_000 + 2000*int64(parent.height)}
+	r.source.Height = parent.height + 1
 	block.Bodies = r.source.Block([]int{10, 40, 40, stride + 50}[r.source.IntN(4)], block.Time, versions)
-	want, effects := parent.naive.After(block.Time, block.Bodies), must.Get(r.ledger.Apply(block, r.history))
+	want, effects := parent.naive.After(block.Time, block.Bodies), r.ledger.Apply(block)
 	var got []naive.Leaf
 	for i, leaf := range effects.Leaves {
 		got = append(got, naive.Leaf{Body: string(leaf.Body), Outcome: leaf.Outcome, Progress: leaf.Said()})
@@ -255,17 +234,14 @@ func (r *trial) apply() {
 		if in.Kind.IsProceeds() {
 			r.seen[proceeds]++
 		}
-		logs := func(ref Ref) bool {
-			return ref == Ref{KeyOf(&in, Terms(&in), leaf.Outcome), Terms(&in), parent.height + 1, uint32(i), ref.Number}
-		}
-		if leaf.IsLogged() && !slices.ContainsFunc(effects.Refs, logs) {
-			r.Fatalf("leaf %d is not in the log", i)
+		if leaf.IsFirstOrLast() && !slices.Contains(effects.Refs, Ref{in.RefKey(), parent.height + 1, uint32(i)}) {
+			r.Fatalf("leaf %d is not among the refs", i)
 		}
 	}
 	if !slices.Equal(got, want.Leaves) {
 		r.Fatalf("outcomes differ at height %d:\n got %v\nwant %v", parent.height+1, got, want.Leaves)
 	}
-	r.steps = append(r.steps, r.step(parent.height+1, want, slices.Clone(effects.Refs)))
+	r.steps = append(r.steps, r.step(parent.height+1, want))
 }
 
 func (r *trial) compareFinalState() {
@@ -291,7 +267,7 @@ func delivery(member uint64, ref int) instruction.Instruction {
 
 func tally(l *Ledger, block Block) map[instruction.Outcome]int {
 	counts := map[instruction.Outcome]int{}
-	for _, leaf := range must.Get(l.Apply(block, mapHistory{})).Leaves {
+	for _, leaf := range l.Apply(block).Leaves {
 		counts[leaf.Outcome]++
 	}
 	return counts
@@ -320,7 +296,7 @@ func TestAStateBeyondTheLimitsIsStillRestored(t *testing.T) {
 		in := instruction.Instruction{Kind: instruction.ReplaceKey, Ref: fmt.Sprint(version), Expiry: 10, Key: ledgertest.Key(0, version+1)}
 		block.Bodies = append(block.Bodies, ledgertest.Body(in, map[uint64]uint64{0: version}))
 	}
-	must.Get(l.Apply(block, mapHistory{}))
+	l.Apply(block)
 	snapshot := encode(l.Snapshot())
 	restored, err := restore(founding(), 1, snapshot)
 	must.Succeed(t, err)
@@ -347,33 +323,6 @@ func TestOperatorsCannotSuspendThemselvesBelowTheirThreshold(t *testing.T) {
 		if got := tally(l, Block{Bodies: [][]byte{ledgertest.Body(in, nil, test.and)}}); got[instruction.Settled] != test.settles {
 			t.Errorf("step %d: %v", i, got)
 		}
-	}
-}
-
-type failingHistory struct{ calls int }
-
-func (h *failingHistory) LookupAll([]RefKey, func(int, Ref)) error {
-	h.calls++
-	if h.calls > 1 {
-		return errors.New("the disk has failed")
-	}
-	return nil
-}
-
-func TestFailedBlockChangesNothing(t *testing.T) {
-	l := opened()
-	before := encode(l.Snapshot())
-	block := Block{Time: 5}
-	for ref := range 2 * stride {
-		in := delivery(0, ref)
-		in.Kind += instruction.Kind(ref%2) * (instruction.Receive - instruction.Deliver)
-		block.Bodies = append(block.Bodies, ledgertest.Body(in, nil))
-	}
-	if _, err := l.Apply(block, new(failingHistory)); err == nil {
-		t.Fatal("the history's error was lost")
-	}
-	if !bytes.Equal(encode(l.Snapshot()), before) || len(l.pending.refs) > l.pending.first {
-		t.Error("the failed block left something behind")
 	}
 }
 
@@ -418,11 +367,11 @@ func FuzzRestore(f *testing.F) {
 	source := ledgertest.NewSource(1)
 	source.Schedules, source.Payouts = true, true
 	block := Block{Time: 1_000_000, Bodies: source.Block(200, 1_000_000, nil)}
-	must.Get(l.Apply(block, mapHistory{}))
+	l.Apply(block)
 	f.Add(encode(l.Snapshot()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if restored, err := restore(founding(), 1, data); err == nil {
-			must.Get(restored.Apply(block, mapHistory{}))
+			restored.Apply(block)
 			restored.Positions(0)
 			encode(restored.Snapshot())
 		}

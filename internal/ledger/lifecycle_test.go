@@ -59,14 +59,14 @@ func (d *depository) block(instructions ...instruction.Instruction) (leaves []st
 	d.now += 1000
 	block := Block{Time: d.now}
 	for _, in := range instructions {
-		in.Stamp, in.Expiry = d.now-1, d.now+60_000
+		in.Expiry = d.now + 60_000
 		var others []uint64
 		if in.Kind.ByOperators() {
 			others = []uint64{1}
 		}
 		block.Bodies = append(block.Bodies, ledgertest.Body(in, nil, others...))
 	}
-	for _, leaf := range must.Get(d.Apply(block, mapHistory{})).Leaves {
+	for _, leaf := range d.Apply(block).Leaves {
 		text := must.Get(instruction.DecodeBody(leaf.Body)).Ref + " " + leaf.Outcome.String()
 		if moved := leaf.Said().Moved; moved != (instruction.Movement{}) {
 			text += fmt.Sprintf(" %d for %d", moved.Quantity, moved.Amount)
@@ -216,7 +216,7 @@ func TestInstructionsThatWaitForTheirEndingsHideNoMatch(t *testing.T) {
 	receipt.Expiry = math.MaxInt64
 
 	// They have expired in a block that is undone, and so can still match in its rival.
-	must.Get(d.Apply(Block{Time: d.now + 120_000, Bodies: [][]byte{ledgertest.Body(receipt, nil)}}, mapHistory{}))
+	d.Apply(Block{Time: d.now + 120_000, Bodies: [][]byte{ledgertest.Body(receipt, nil)}})
 	if left := d.queues.unmatched.size; left != 1 {
 		t.Errorf("the next search would pass %d keys again", left-1)
 	}
@@ -357,7 +357,6 @@ func TestWorkThatIsLeftOverSurvivesACheckpointAndGetsDone(t *testing.T) {
 	for seed := range uint64(6) {
 		l, source := opened(), ledgertest.NewSource(seed)
 		l.Limits.Work, source.Schedules = 1+int(seed%2), true
-		history := mapHistory{}
 		for height := range uint64(260) {
 			snapshot := encode(l.Snapshot())
 			twin := must.Get(restore(founding(), height, snapshot))
@@ -366,12 +365,9 @@ func TestWorkThatIsLeftOverSurvivesACheckpointAndGetsDone(t *testing.T) {
 			if height < 60 {
 				block.Bodies = source.Block(150, block.Time, nil)
 			}
-			want, got := must.Get(l.Apply(block, history)), must.Get(twin.Apply(block, history))
+			want, got := l.Apply(block), twin.Apply(block)
 			if !reflect.DeepEqual(got.Leaves, want.Leaves) || !bytes.Equal(encode(l.Snapshot()), encode(twin.Snapshot())) {
 				t.Fatalf("seed %d: a restored ledger goes another way at height %d", seed, height+1)
-			}
-			for _, ref := range want.Refs {
-				history[ref.Key] = ref
 			}
 			l.Commit()
 		}
@@ -387,7 +383,7 @@ func TestWorkThatIsLeftOverSurvivesACheckpointAndGetsDone(t *testing.T) {
 // Trades of every priority compete, and cycles leave due ones behind. The ledger also takes back a cycle before each block.
 func TestALedgerThatUndoesBlocksKeepsToOneThatIsRestoredInABacklog(t *testing.T) {
 	for seed := range uint64(6) {
-		l, source, history := opened(), ledgertest.NewSource(seed), mapHistory{}
+		l, source := opened(), ledgertest.NewSource(seed)
 		l.Limits.Work, source.Schedules, source.Crowded = 1+int(seed%3), true, true
 		for height := range uint64(50) {
 			twin, block := must.Get(restore(founding(), height, encode(l.Snapshot()))), Block{Time: 1_000_000 + 500*int64(height)}
@@ -395,14 +391,11 @@ func TestALedgerThatUndoesBlocksKeepsToOneThatIsRestoredInABacklog(t *testing.T)
 			if height%2 == 0 {
 				block.Bodies = source.Block(120, block.Time, nil)
 			}
-			must.Get(l.Apply(Block{Time: block.Time + 4000}, history))
+			l.Apply(Block{Time: block.Time + 4000})
 			l.Undo()
-			want, got := must.Get(l.Apply(block, history)), must.Get(twin.Apply(block, history))
+			want, got := l.Apply(block), twin.Apply(block)
 			if !reflect.DeepEqual(got.Leaves, want.Leaves) || !bytes.Equal(encode(l.Snapshot()), encode(twin.Snapshot())) {
 				t.Fatalf("seed %d: they go different ways at height %d", seed, height+1)
-			}
-			for _, ref := range want.Refs {
-				history[ref.Key] = ref
 			}
 			l.Commit()
 		}

@@ -24,7 +24,7 @@ func (c *churn) step() {
 	switch choice := c.source.IntN(5); {
 	case c.uncommitted == 0 || choice < 2:
 		now := 1_000_000 + 2000*int64(c.tip().height)
-		must.Get(c.Apply(Block{Time: now, Bodies: c.source.Block(100, now, nil)}, mapHistory{}))
+		c.Apply(Block{Time: now, Bodies: c.source.Block(100, now, nil)})
 		c.uncommitted++
 	case choice == 2:
 		c.Undo()
@@ -81,7 +81,7 @@ func TestAnAbandonedListingIsForgotten(t *testing.T) {
 	listing.Token = must.Get(l.ListPositions(listing)).Next
 	for range listingLife + 1 {
 		must.Get(l.ListPositions(listing))
-		must.Get(l.Apply(Block{}, mapHistory{}))
+		l.Apply(Block{})
 		l.Commit()
 	}
 	if _, err := l.ListPositions(listing); !errors.Is(err, ErrListingExpired) || len(l.layers) != 1 {

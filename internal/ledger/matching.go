@@ -17,7 +17,7 @@ func (x *execution) enter(p *prepared, body []byte) instruction.Outcome {
 	if refusal != unrefused {
 		return refusal
 	}
-	t := tradeOf(&p.Instruction, body, Ref{Key: p.key, Terms: p.terms}, party{from.member, from.account}, party{to.member, to.account}, x.ledger.calendar)
+	t := tradeOf(&p.Instruction, body, Ref{Key: p.key}, party{from.member, from.account}, party{to.member, to.account}, x.ledger.calendar)
 	if t.due > t.giveUp {
 		return instruction.Lapsed
 	}

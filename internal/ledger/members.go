@@ -13,7 +13,7 @@ import (
 
 // ErrKeyReplaced means that a signature was made with a key that its member has
 // since replaced.
-var ErrKeyReplaced error = &instruction.FieldError{Field: "signatures", Problem: "the key has been replaced"}
+var ErrKeyReplaced = instruction.KeyReplaced.At("signatures", "the key has been replaced")
 
 // Member is a member's current key, and whether it is suspended.
 type Member struct {
@@ -51,8 +51,7 @@ type memberKey struct {
 	// origin is the ref key of the Admit or the replacement that brought this key in. It is zero for a key from the
 	// genesis file.
 	origin RefKey
-	// height is where that instruction settled. origin alone would not identify the instruction, since a ref may be
-	// used again once it is forgotten.
+	// height is where that instruction settled.
 	height uint64
 }
 
@@ -96,7 +95,7 @@ func (m *members) clone() *members { return &members{slices.Clone(m.list), m.ind
 // transit, could use up the sender's ref.
 func (m *members) authorise(in *instruction.Instruction) error {
 	if len(in.Signatures) == 0 {
-		return &instruction.FieldError{Field: "signatures", Problem: "there are none"}
+		return instruction.SignersMissing.At("signatures", "there are none")
 	}
 	for i := range in.Signatures {
 		signature := &in.Signatures[i]
@@ -121,7 +120,7 @@ func (m *members) authorise(in *instruction.Instruction) error {
 func (m *members) checkOperators(signatures []instruction.Signature) error {
 	for _, signature := range signatures {
 		if id := signature.Member; !slices.Contains(m.roles.Operators, id) || m.find(id).suspended {
-			return &instruction.FieldError{Field: "signatures", Problem: fmt.Sprintf("member %d is not an operator in good standing", id)}
+			return instruction.SignerNotPermitted.At("signatures", "member %d is not an operator in good standing", id)
 		}
 	}
 	return nil
@@ -129,7 +128,7 @@ func (m *members) checkOperators(signatures []instruction.Signature) error {
 
 func (m *members) checkApprovers(repayment *instruction.Instruction) error {
 	if lacking := repayment.ApproversLacking(m.roles.Operators, m.roles.OperatorThreshold); lacking > 0 {
-		return &instruction.FieldError{Field: "signatures", Problem: fmt.Sprintf("%d more of the operators must be named, and sign", lacking)}
+		return instruction.SignersMissing.At("signatures", "%d more of the operators must be named, and sign", lacking)
 	}
 	return nil
 }
@@ -141,9 +140,9 @@ func checkThreshold(in *instruction.Instruction, threshold int) error {
 	isSubject := func(signature instruction.Signature) bool { return signature.Member == in.Subject }
 	switch {
 	case len(in.Signatures) < threshold:
-		return &instruction.FieldError{Field: "signatures", Problem: fmt.Sprintf("%d operators must sign", threshold)}
+		return instruction.SignersMissing.At("signatures", "%d operators must sign", threshold)
 	case len(in.Signatures) == threshold && in.Kind == instruction.Suspend && slices.ContainsFunc(in.Signatures, isSubject):
-		return &instruction.FieldError{Field: "signatures", Problem: fmt.Sprintf("%d operators besides the one to be suspended must sign", threshold)}
+		return instruction.SignersMissing.At("signatures", "%d operators besides the one to be suspended must sign", threshold)
 	}
 	return nil
 }
@@ -161,7 +160,7 @@ type Membership struct {
 	// The remaining fields serve ration. verdicts has the check of each amendment that a relay was asked to admit since
 	// that block, and asked counts those amendments by sender.
 	mutex    sync.Mutex
-	verdicts map[TermsHash]func() error
+	verdicts map[chain.Hash]func() error
 	asked    map[uint64]int
 }
 
@@ -171,7 +170,7 @@ func (l *Ledger) Membership() *Membership { return l.membership.Load() }
 func (l *Ledger) publishMembership(final *layer) {
 	l.membership.Store(&Membership{
 		members: final.members, amendments: final.amendments, height: final.height, time: final.time, scheme: &l.Scheme,
-		verdicts: map[TermsHash]func() error{}, asked: map[uint64]int{},
+		verdicts: map[chain.Hash]func() error{}, asked: map[uint64]int{},
 	})
 }
 
@@ -199,7 +198,7 @@ func (m *Membership) CheckParties(in *instruction.Instruction) error {
 		{"by", true, in.Sender()},
 	} {
 		if party.named && m.members.find(party.member) == nil {
-			return &instruction.FieldError{Field: party.field, Problem: fmt.Sprintf("%d is not a member", party.member)}
+			return instruction.UnknownKey.At(party.field, "%d is not a member", party.member)
 		}
 	}
 	if err := m.members.authorise(in); err != nil || in.Kind != instruction.Amend {

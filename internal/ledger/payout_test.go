@@ -74,7 +74,7 @@ func (s *issue) bodies(all ...instruction.Instruction) (bodies [][]byte) {
 // block commits one, a second after the last, and returns its leaves.
 func (s *issue) block(t testing.TB, all ...instruction.Instruction) []Leaf {
 	s.now += 1000
-	leaves := must.Get(s.Apply(Block{Time: s.now, Bodies: s.bodies(all...)}, mapHistory{})).Leaves
+	leaves := s.Apply(Block{Time: s.now, Bodies: s.bodies(all...)}).Leaves
 	s.Commit()
 	for _, leaf := range leaves {
 		in := must.Get(instruction.DecodeBody(leaf.Body))
@@ -115,7 +115,7 @@ func (s *issue) expect(t *testing.T, ref string, want ...instruction.Outcome) {
 
 // disturb executes and undoes a block, and sometimes restarts from a checkpoint.
 func (s *issue) disturb(random *rand.Rand, trades []instruction.Instruction) {
-	must.Get(s.Apply(Block{Time: s.now + 1000, Bodies: s.bodies(trades[:random.IntN(2)*len(trades)]...)}, mapHistory{}))
+	s.Apply(Block{Time: s.now + 1000, Bodies: s.bodies(trades[:random.IntN(2)*len(trades)]...)})
 	s.Undo()
 	if random.IntN(4) == 0 {
 		snapshot, limits := encode(s.Snapshot()), s.Limits
@@ -207,7 +207,7 @@ func TestAUnitThatPassesThroughManyAccountsLeavesNothingBehind(t *testing.T) {
 	}
 	s.block(t, later)
 	s.block(t, route...)
-	if saved := s.payouts().byKey[FirstKey(1, "coupon")].saved.size; saved != 2 {
+	if saved := s.payouts().byKey[instruction.KeyOfRef(1, "coupon")].saved.size; saved != 2 {
 		t.Errorf("%d quantities are saved, though only two positions differ from the record time's", saved)
 	}
 	s.block(t)
@@ -239,7 +239,7 @@ func TestUnitsThatRunAheadOfTheSweepLeaveNothingBehind(t *testing.T) {
 		}
 		s.block(t)
 	}
-	if saved := s.payouts().byKey[FirstKey(1, "coupon")].saved.size; saved != units+1 {
+	if saved := s.payouts().byKey[instruction.KeyOfRef(1, "coupon")].saved.size; saved != units+1 {
 		t.Errorf("%d quantities are saved, for %d holders of record and one position that the sweep has yet to pass", saved, units)
 	}
 	s.block(t)
@@ -366,7 +366,7 @@ func BenchmarkCoupon(b *testing.B) {
 		s.block(b, coupon("", 0))
 		for ; len(s.payouts().byKey) > 0; blocks++ {
 			began := time.Now()
-			must.Get(s.Apply(Block{Time: s.now}, mapHistory{}))
+			s.Apply(Block{Time: s.now})
 			worst = max(worst, time.Since(began))
 			s.Commit()
 		}

@@ -44,10 +44,9 @@ func seat(file *genesis.File, count validatorKey) {
 type council struct {
 	*testing.T
 	*Ledger
-	naive   *naive.Ledger
-	history mapHistory
-	now     int64
-	serial  uint64
+	naive  *naive.Ledger
+	now    int64
+	serial uint64
 	// versions are those of members' keys, and made are the validators' keys that there are.
 	versions map[uint64]uint64
 	made     map[genesis.Key]validatorKey
@@ -56,7 +55,7 @@ type council struct {
 func newCouncil(t *testing.T, validators validatorKey) *council {
 	file, holdings, opening := world()
 	seat(file, validators)
-	c := &council{T: t, history: mapHistory{}, versions: map[uint64]uint64{}, made: map[genesis.Key]validatorKey{}, now: 1000}
+	c := &council{T: t, versions: map[uint64]uint64{}, made: map[genesis.Key]validatorKey{}, now: 1000}
 	c.Ledger = must.Get(Open(file, bytes.NewReader(opening), int64(len(opening))))
 	c.naive = naive.New(file, asNaive(holdings), naive.Limits(standardLimits))
 	c.Scheme, c.naive.Amendments.Scheme = standin.Scheme{}, standin.Scheme{}
@@ -140,7 +139,7 @@ func retraction(serial uint64) instruction.Instruction {
 
 func (c *council) body(in instruction.Instruction) []byte {
 	c.serial++
-	in.Ref, in.Stamp, in.Expiry = fmt.Sprint(c.serial), c.now, math.MaxInt64
+	in.Ref, in.Expiry = fmt.Sprint(c.serial), math.MaxInt64
 	if in.Kind.ByOperators() {
 		return ledgertest.Body(in, c.versions, 1)
 	}
@@ -158,12 +157,12 @@ func (c *council) run(block Block, instructions ...instruction.Instruction) (out
 		block.Bodies = append(block.Bodies, c.body(in))
 	}
 	before := encode(c.Snapshot())
-	must.Get(c.Apply(block, c.history))
+	c.Apply(block)
 	c.Undo()
 	if !bytes.Equal(encode(c.Snapshot()), before) {
 		c.Fatal("undoing a block left something behind")
 	}
-	effects := must.Get(c.Apply(block, c.history))
+	effects := c.Apply(block)
 	c.naive = c.naive.Before(block.Starts, block.Retires).After(block.Time, block.Bodies)
 	for i, leaf := range effects.Leaves {
 		outcomes = append(outcomes, leaf.Outcome)

@@ -31,17 +31,12 @@ func (x *execution) prefetch(window []prepared) {
 	x.ledger.scratch.fetched = fetched + findPages(searches) + x.prefetchCredits(window)
 }
 
-// prefetchRefs loads each ref's slots in two hash tables: that of open trades, and that of pending refs, where the ref
-// is about to be added.
+// prefetchRefs loads each ref's slots in two hash tables: that of open trades, and that of its sender's used refs.
 func (x *execution) prefetchRefs(window []prepared) (fetched byte) {
-	open, pending := x.register.byRef, &x.ledger.pending
+	open := x.register.byRef
 	for i := range window {
 		at, _ := open.home(window[i].key)
-		fetched += byte(open.slots[at])
-		if pending.filled > 0 {
-			at, _ = pending.home(window[i].key)
-			fetched += byte(pending.slots[at].number)
-		}
+		fetched += byte(open.slots[at]) + x.refs.Prefetch(window[i].name())
 	}
 	return fetched
 }

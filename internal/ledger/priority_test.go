@@ -421,8 +421,8 @@ func TestNoNormalTradeTakesALegThatAPartWithPriorityCouldHaveHad(t *testing.T) {
 // partRobbedBy names a short trade, if it could settle a part but for one normal trade that has settled. Bonds cost a
 // cent each. A part is all that the seller holds, so a trade doesn't count if its seller's other deliveries made it cheaper.
 func (d *depository) partRobbedBy(trades []instruction.Instruction, leaves []string) string {
-	x := d.begin(Block{}, nil)
-	defer d.pop()
+	x := d.begin(Block{})
+	defer d.Undo()
 	for _, short := range x.register.byNumber.all() {
 		part, legs := must.Get(instruction.DecodeBody(short.sides[0].body)), short.legs()
 		tooDear := slices.Index(leaves, part.Ref+" awaiting cash")

@@ -1,85 +1,103 @@
 package ledger
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
-
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 )
 
-// RefKey names an entry of the ref log. A member's ref has three kinds of key:
-// FirstKey, a ReuseKey for each other set of terms sent under it, and an
-// ExpiredKey for each copy that came too late.
-type RefKey = [16]byte
+// RefKey stands for a sender's ref.
+type RefKey = instruction.RefKey
 
-// TermsHash is a hash of an instruction's terms, which tells a retry from a reuse of the ref with other terms. It can't
-// be shorter. A sender who found two sets of terms with one hash could have the second set taken for a retry, and an
-// honest cosigner of that set would never get a receipt.
-type TermsHash = [16]byte
-
-// Ref says where a leaf is, and which terms its instruction had.
+// Ref says where a leaf is, and under which ref.
 type Ref struct {
 	Key    RefKey
-	Terms  TermsHash
 	Height uint64
 	Leaf   uint32 // its index in the block
-	// Number is the entry's place in the ref log. It is set only in a Ref that was read from the log.
-	Number uint64
 }
 
-// History is the ref log, as far as the last committed block. It is the part of the
-// state that is too large for memory, so the ledger leaves it to its caller.
-type History interface {
-	// LookupAll calls found for each of the keys that the log has, with the key's index and its newest entry. It may
-	// leave out entries that are forgotten.
-	LookupAll(keys []RefKey, found func(i int, ref Ref)) error
-}
-
-const (
-	firstDomain byte = iota
-	reuseDomain
-	expiredDomain
+// Why an instruction can't use its ref. It then gets no outcome.
+var (
+	ErrCheckedAhead = instruction.CheckedAhead.At("checked", "is a height that this node has yet to reach; send it again")
+	ErrUsed         = instruction.Used.At("ref", "has been used, perhaps by this very instruction; its sender's history has the receipt")
+	ErrCheckHistory = instruction.CheckHistory.At("checked", "is too low, since the ledger may have forgotten a use of the ref; look for it in the sender's history")
 )
 
-// FirstKey names the outcomes of the instruction that used a member's ref.
-func FirstKey(member uint64, ref string) RefKey {
-	var buffer [64]byte
-	return shortHash(append(binary.BigEndian.AppendUint64(append(buffer[:0], firstDomain), member), ref...))
-}
-
-// ReuseKey names the refusal of other terms under a ref that was already used.
-func ReuseKey(first RefKey, terms TermsHash) RefKey {
-	var buffer [33]byte
-	return shortHash(append(append(append(buffer[:0], reuseDomain), first[:]...), terms[:]...))
-}
-
-// ExpiredKey names the refusal of a copy that reached a block after its expiry.
-func ExpiredKey(first RefKey, terms TermsHash, expiry int64) RefKey {
-	var buffer [41]byte
-	return shortHash(binary.BigEndian.AppendUint64(append(append(append(buffer[:0], expiredDomain), first[:]...), terms[:]...), uint64(expiry)))
-}
-
-// KeyOf returns the key under which a leaf is logged.
-func KeyOf(in *instruction.Instruction, terms TermsHash, outcome instruction.Outcome) RefKey {
-	first := FirstKey(in.Sender(), in.Ref)
-	switch outcome {
-	case instruction.RefUsed:
-		return ReuseKey(first, terms)
-	case instruction.Expired:
-		return ExpiredKey(first, terms, in.Expiry)
+// checkRef returns why the block of some height, if it began with this state, would not let an instruction use its ref.
+func (r *registry) checkRef(name refs.Name, checked, height uint64) error {
+	switch {
+	case checked >= height:
+		return ErrCheckedAhead
+	case r.isUsed(name):
+		return ErrUsed
+	case checked < r.refs.Bar(name):
+		return ErrCheckHistory
 	}
-	return first
+	return nil
 }
 
-// Terms hashes an instruction's terms.
-func Terms(in *instruction.Instruction) TermsHash {
-	var buffer [128]byte
-	return shortHash(in.AppendTerms(buffer[:0]))
+func (r *registry) isUsed(name refs.Name) bool {
+	return r.refs.Has(name) || r.openUnder(name.Key) != nil
 }
 
-// shortHash is the first 128 bits of SHA-256. That is enough for a ref's key. To hit another member's ref takes a
-// second preimage, and a member that finds a collision among its own refs only gets its own instruction ignored.
-func shortHash(data []byte) [16]byte {
-	sum := sha256.Sum256(data)
-	return [16]byte(sum[:])
+// FinalRefs is what the state knew of refs after a committed block. It never changes, and reading it takes no lock.
+type FinalRefs struct {
+	Height uint64
+	state  *registry
+}
+
+// FinalRefs describes the last committed block.
+func (l *Ledger) FinalRefs() FinalRefs {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	final := l.layers[l.final]
+	return FinalRefs{final.height, new(final.registry)}
+}
+
+// CheckedLead is how far above its final height a node admits a Checked. A desk may have seen a block or two at another
+// node that are about to be final at this one.
+const CheckedLead = 4
+
+// Check is the admission check of a ref. It returns nil, ErrCheckedAhead, ErrUsed or ErrCheckHistory.
+func (f FinalRefs) Check(name refs.Name, checked uint64) error {
+	return f.state.checkRef(name, checked, f.Height+CheckedLead+1)
+}
+
+// IsUsed reports whether the ledger remembers a use of a ref.
+func (f FinalRefs) IsUsed(name refs.Name) bool { return f.state.isUsed(name) }
+
+// Bar returns the last height at which a ref can have had a use that the ledger has forgotten, or 0 if it had none.
+func (f FinalRefs) Bar(name refs.Name) uint64 { return f.state.refs.Bar(name) }
+
+// Open returns the body and the newest leaf of the open instruction under a ref. The body is nil if there is none.
+func (f FinalRefs) Open(key RefKey) (body []byte, newest Ref) {
+	if open := f.state.openUnder(key); open != nil {
+		return open.body, open.newest
+	}
+	return nil, Ref{}
+}
+
+// PendingUse returns the height of the block that uses a ref, if that block is not committed.
+func (l *Ledger) PendingUse(name refs.Name) (height uint64, found bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for i := l.final + 1; i < len(l.layers); i++ {
+		if l.layers[i].refs.Has(name) && !l.layers[i-1].refs.Has(name) {
+			return l.layers[i].height, true
+		}
+	}
+	return 0, false
+}
+
+func (e encoder) refs(memory *refs.Memory) {
+	for part := range memory.Parts() {
+		e.sized(part)
+	}
+}
+
+func (d *decoder) refs() *refs.Memory {
+	memory, err := refs.Read(d.sized)
+	if err != nil {
+		d.fail("%v", err)
+	}
+	return memory
 }

@@ -65,15 +65,13 @@ func (x *execution) ownRegister() *register {
 // trade returns the open trade with a number, or nil if that trade has ended.
 func (r *register) trade(number uint64) *trade { return r.byNumber.get([1]uint64{number}) }
 
-// openRef returns the newest leaf of an open instruction.
-func (r *registry) openRef(key RefKey) (Ref, bool) {
+// openUnder returns the open instruction that has used a ref, or nil.
+func (r *registry) openUnder(key RefKey) *openInstruction {
 	if p := r.payouts.byKey[key]; p != nil {
-		return p.newest, true
+		return &p.openInstruction
 	}
-	if _, open := r.register.find(key); open != nil {
-		return open.newest, true
-	}
-	return Ref{}, false
+	_, open := r.register.find(key)
+	return open
 }
 
 // shareOf returns a copy of a member's share. To change it, use ownShare.

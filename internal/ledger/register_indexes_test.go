@@ -3,6 +3,8 @@ package ledger
 import (
 	"fmt"
 	"testing"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
 func TestTheIndexesServeEveryVersionAndGiveBackTheirMemory(t *testing.T) {
@@ -16,7 +18,7 @@ func TestTheIndexesServeEveryVersionAndGiveBackTheirMemory(t *testing.T) {
 	full := nextBlock()
 	for i := range trades {
 		trades[i] = &trade{number: uint64(i + 1), members: [2]uint32{0, uint32(i % members)}}
-		trades[i].sides[0].newest.Key = FirstKey(0, fmt.Sprint(i))
+		trades[i].sides[0].newest.Key = instruction.KeyOfRef(0, fmt.Sprint(i))
 		full.replace(nil, trades[i])
 	}
 	emptied := nextBlock()

@@ -9,7 +9,7 @@ import (
 // target returns the trade that a Hold, a Release or a Cancel is about, and the sides on which its
 // sender has agreed to it. It returns no sides if there is no such trade.
 func (x *execution) target(p *prepared) (*trade, instruction.Sides) {
-	key := FirstKey(p.TargetName())
+	key := instruction.KeyOfRef(p.TargetName())
 	sender, _ := x.members.index(p.By) // The sender has signed, so it is a member.
 	t, open := x.register.find(key)
 	if t == nil || t.sidesOf(sender) == 0 || open == t.request {
@@ -29,7 +29,7 @@ func (x *execution) setHeld(p *prepared) instruction.Outcome {
 	}
 	if old.matched && sides == instruction.BothSides {
 		// A custodian has instructed for two of its clients, and each instruction has its own hold.
-		sides = old.sideOf(FirstKey(p.TargetName()))
+		sides = old.sideOf(instruction.KeyOfRef(p.TargetName()))
 	}
 	t := new(*old)
 	t.held &^= sides
@@ -46,7 +46,7 @@ func (x *execution) setHeld(p *prepared) instruction.Outcome {
 // cancel ends a trade once every side that agreed to it has asked. If both sides must ask, the first side's Cancel
 // stays open, so that the Cancel's own ending says whether the trade was cancelled.
 func (x *execution) cancel(p *prepared, body []byte) instruction.Outcome {
-	if p.TargetSender == nil && x.cancelPayout(FirstKey(p.By, p.Target)) {
+	if p.TargetSender == nil && x.cancelPayout(instruction.KeyOfRef(p.By, p.Target)) {
 		return instruction.Settled
 	}
 	old, sides := x.target(p)

@@ -49,7 +49,7 @@ func (s *Snapshot) Write(w io.Writer) error {
 	e.numbers(uint64(s.at.time))
 	e.pendingAmendments(s.at.amendments)
 	e.members(s.at.members)
-	e.memory(s.at.memory)
+	e.refs(s.at.refs)
 	s.Contents = Contents{assets: offset()}
 	e.assets(s.at.assets)
 	e.numbers(s.at.assets.owners...)

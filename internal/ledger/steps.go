@@ -141,7 +141,7 @@ func (x *execution) emitFor(open *openInstruction, outcome instruction.Outcome, 
 		leaf.Source = x.source
 	}
 	open.newest.Height, open.newest.Leaf = x.height, uint32(len(x.leaves))
-	x.emit(leaf, open.newest.Key, open.newest.Terms)
+	x.emit(leaf, open.newest.Key)
 }
 
 // isLive reports whether a trade may still match or settle. A block has time to end only so many trades. So a trade

@@ -141,10 +141,8 @@ func newOpenInstruction(in *instruction.Instruction, body []byte, sender uint32)
 	return openInstruction{bytes.Clone(body), nameOf(in), sender}
 }
 
-// nameOf returns an instruction's entry of the ref log, without the height and index of an outcome.
-func nameOf(in *instruction.Instruction) Ref {
-	return Ref{Key: FirstKey(in.Sender(), in.Ref), Terms: Terms(in)}
-}
+// nameOf returns an instruction's Ref, without the height and index of an outcome.
+func nameOf(in *instruction.Instruction) Ref { return Ref{Key: in.RefKey()} }
 
 func (t *trade) instructions() []openInstruction {
 	if t.matched {

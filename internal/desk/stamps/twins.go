@@ -67,7 +67,7 @@ func (s Stamper) Reconcile(ctx context.Context, refused ...*instruction.Instruct
 // It waits for a block that is dated after this call began. That is more than a new ref needs: a node whose last block
 // is of 10:00:00 calls a ref new until 10:00:30, though it may have been used at 10:00:02.
 func (s Stamper) Twins(ctx context.Context, refused ...*instruction.Instruction) []Finding {
-	present := time.Now().Add(s.Client.Verifier().History().Latest().Parameters.ClockAllowance().Duration())
+	present := time.Now().Add(30 * time.Second)
 	findings := map[*instruction.Instruction]Finding{}
 	for _, in := range refused {
 		findings[in] = Finding{Doubt: fmt.Errorf("%w until its sender has asked: add the sender's --key, or run tidewater status REF", ErrTwinUnknown)}

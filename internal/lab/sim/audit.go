@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/naive"
@@ -41,7 +40,7 @@ func (w *world) audit() {
 	for _, o := range w.desks.confirmed {
 		w.checkAnswers(o)
 	}
-	w.checkOnce()
+	w.desks.checkOnce()
 	w.checkProofsAgain()
 	for _, m := range w.relays {
 		w.checkPositions(m)
@@ -92,38 +91,24 @@ func (w *world) askAgain(m *machine, needed uint64, owed map[*machine][]*order) 
 }
 
 func (w *world) askFor(p *process, o *order) error {
-	place, found, err := p.ledger.Replica().FindTerms(&o.Instruction)
-	if err != nil {
-		return err
-	}
-	if !found && p.ledger.Replica().TooOld(&o.Instruction) {
-		if p.storeOptions.Archive {
-			return errors.New("it is too old") // until the archive has filled its gaps and indexed them
-		}
-		return nil
-	}
-	if !found {
+	verdict := p.ledger.Replica().CheckRef(&o.Instruction)
+	_, err := p.ledger.Replica().Block(o.answers[0].Height)
+	switch {
+	case verdict.Answered:
+		err = w.desks.verify(p, o, verdict.Place)
+	case verdict.Rejection == nil:
 		w.fail("%v knows nothing of %v, which was confirmed at height %d", p, o, o.answers[0].Height)
-		return nil
+	case err == nil:
+		err = verdict.Rejection // until it has filled its gaps, and indexed its blocks
 	}
-	err = w.desks.verify(p, o, place)
 	if errors.Is(err, store.ErrPruned) && !p.storeOptions.Archive {
 		return nil
 	}
 	return err
 }
 
-// stageOf sorts endings into two stages: Expired, and all others, which it returns as Settled. An instruction may
-// have one ending of each stage, since a later copy of its terms can still be carried out after it has expired.
-func stageOf(outcome instruction.Outcome) instruction.Outcome {
-	if outcome == instruction.Expired {
-		return outcome
-	}
-	return instruction.Settled
-}
-
 // checkAnswers requires that every receipt for an order is what the naive ledger gives, and that the order has at
-// most one ending of each stage: see stageOf.
+// most one ending.
 func (w *world) checkAnswers(o *order) {
 	for _, given := range o.answers {
 		if given.Height >= uint64(len(w.judge.leaves)) {
@@ -134,8 +119,7 @@ func (w *world) checkAnswers(o *order) {
 			w.fail("%v got a receipt of height %d that the naive ledger would not give", o, given.Height)
 		}
 		if slices.ContainsFunc(o.answers, func(other answer) bool {
-			return other.Place != given.Place && other.leaf.Outcome.Ended() && given.leaf.Outcome.Ended() &&
-				stageOf(other.leaf.Outcome) == stageOf(given.leaf.Outcome)
+			return other.Place != given.Place && other.leaf.Outcome.Ended() && given.leaf.Outcome.Ended()
 		}) {
 			w.fail("%v was answered twice", o)
 		}

@@ -343,7 +343,7 @@ func (o *operators) petition(by uint64, key ed25519.PrivateKey, amendment *epoch
 
 func (o *operators) submit(in instruction.Instruction, key ed25519.PrivateKey, signers ...uint64) (expiry int64) {
 	now := dawn.Add(o.now)
-	in.Ref, in.Stamp, in.Expiry = fmt.Sprint("change ", o.nextSerial()), now.UnixMilli(), now.Add(amendmentLife).UnixMilli()
+	in.Ref, in.Expiry = fmt.Sprint("change ", o.nextSerial()), now.Add(amendmentLife).UnixMilli()
 	for _, member := range signers {
 		in.Signatures = append(in.Signatures, instruction.Signature{Member: member})
 	}

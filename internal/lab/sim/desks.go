@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/naive"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
@@ -38,12 +39,12 @@ type desks struct {
 	signed map[string]bool
 
 	pending, confirmed []*order
-	// denied are the orders that an archive has said were never carried out.
-	denied      []*order
-	tooOld      int
-	receipts    int
-	longestWait time.Duration
-	slowest     *order
+	history            usedRefs
+	// reused counts the orders whose refs other terms had used, and signedAgain those that needed a higher Checked.
+	reused, signedAgain int
+	receipts            int
+	longestWait         time.Duration
+	slowest             *order
 }
 
 // An order is an instruction, and what has come of it.
@@ -76,10 +77,8 @@ func (o *order) isTransfer() bool { return !o.Kind.ByOperators() && o.Amendment 
 func newDesks(w *world) desks {
 	source := ledgertest.NewSource(w.random.Uint64())
 	source.Schedules, source.Payouts = w.Schedules, w.Schedules
-	if w.Forgetful {
-		source.StampSpread = 30_000
-	}
-	return desks{world: w, source: source, signed: map[string]bool{}}
+	source.Unordered = w.Forgetful
+	return desks{world: w, source: source, signed: map[string]bool{}, history: usedRefs{uses: map[instruction.RefKey]firstUse{}}}
 }
 
 func (d *desks) open() {
@@ -157,8 +156,6 @@ func (d *desks) submit(p *process, now time.Time, orders []*order) {
 		case rejection != nil:
 			d.rejected(p, o, rejection)
 		case d.fetch(p, o):
-		case p.ledger.Replica().TooOld(&o.Instruction):
-			d.giveUpOn(o)
 		default:
 			o.askedOf, fresh = append(o.askedOf, p), append(fresh, o.encoded)
 		}
@@ -176,13 +173,21 @@ func (d *desks) rejected(p *process, o *order, rejection error) {
 	switch {
 	case errors.Is(rejection, instruction.ErrBadSignature):
 		d.fail("%v rejects %v: %v", p, o, rejection)
-	case isAbout(rejection, "stamp") && p.ledger.Replica().TooOld(&o.Instruction):
-		d.denied = append(d.denied, o)
-		d.giveUpOn(o)
+	case errors.Is(rejection, ledger.ErrCheckHistory):
+		d.consultHistory(o)
+	case errors.Is(rejection, ledger.ErrUsed):
+		if !d.consultHistory(o) && p.ledger.Replica().Final().Height <= d.history.height {
+			d.fail("%v rejects %v: %v", p, o, rejection)
+		}
 	case !o.isTransfer() || isStranger(o.Sender()) || isStranger(o.From.Member) || isStranger(o.To.Member),
 		o.Kind == instruction.Repay && (isStranger(o.Subject) || isAbout(rejection, "signatures")): // It is not approved.
 		d.finish(o)
 	}
+}
+
+func isAbout(rejection error, field string) bool {
+	named, ok := errors.AsType[*instruction.FieldError](rejection)
+	return ok && named.Field == field
 }
 
 // collect takes the receipts that a relay can send now that another block is final.

@@ -1,19 +1,21 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // No relay is an archive, so none can tell whether these instructions have settled. There are two windows' worth.
-func TestReplaysThatAreTooOldDoNotUseUpTheirSendersShare(t *testing.T) {
+func TestReplaysBelowTheirBarDoNotUseUpTheirSendersShare(t *testing.T) {
 	parameters := withRelays(4)
-	parameters.RefWindow, parameters.RefsKept, parameters.MaxBlockBytes = 4000, 0, 1<<20
+	parameters.RefsKept, parameters.MaxBlockBytes = 0, 1<<20
 	w := unstarted(t, parameters, 25, 25, 25, 25)
 	for _, m := range w.machines {
 		m.storeOptions.Archive = false
@@ -22,18 +24,19 @@ func TestReplaysThatAreTooOldDoNotUseUpTheirSendersShare(t *testing.T) {
 	w.liars.launch(adversary.Plot{Accomplices: stake.SetOf(3)}, stake.SetOf(3))
 	w.warmUp()
 	victim, liar := w.machines[0], w.machines[3]
-	old, fresh := w.load.signedTransfer("old", 0), w.load.signedTransfer("fresh", 0)
-	expect(t, w, 2*time.Minute, "it is too old", func() bool { return victim.ledgerNode.ledger.Replica().TooOld(&old.Instruction) })
+	old, fresh := w.load.signedTransfer("~old", 0), w.load.signedTransfer("fresh", 0)
+	w.desks.take([]*order{&old})
+	expect(t, w, 2*time.Minute, "it is forgotten", func() bool {
+		return victim.ledgerNode.ledger.Replica().FinalRefs().Bar(refs.NameOf(old.Sender(), old.Ref)) > 0
+	})
 	for serial := range uint64(50) {
 		var replays [][]byte
-		for range 900 {
-			replays = append(replays, w.load.plottersTransfer())
+		for i := range 900 {
+			replays = append(replays, w.load.signedTransfer(fmt.Sprint("~replay ", serial, "-", i), 0).encoded)
 		}
 		const kindBatch = 1
 		attacker{liar}.Send(peer.Batch, append([]byte{kindBatch}, mempool.Encode(liar.index, serial, replays)...), victim.index)
 	}
-	fresh.Stamp, fresh.encoded = dawn.Add(w.now).UnixMilli(), nil
-	w.desks.sign(&fresh)
 	ledger := victim.ledgerNode.ledger
 	if w.runUntil(promisedWait, func() bool { return ledger.Flooding([][]byte{fresh.encoded}) }) {
 		t.Error("the member is turned away as overloaded")

@@ -1,48 +1,63 @@
 package sim
 
 import (
-	"errors"
+	"strings"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-func isAbout(rejection error, field string) bool {
-	named, ok := errors.AsType[*instruction.FieldError](rejection)
-	return ok && named.Field == field
+// A firstUse is the first outcome under a ref.
+type firstUse struct {
+	height uint64
+	body   string
+	ended  bool
 }
 
-// giveUpOn ends the wait for an order that is too old. Its signing time was drawn to be too old, or became so during
-// a fault.
-func (d *desks) giveUpOn(o *order) {
-	if !o.answered {
-		d.tooOld++
-		o.signedAt = d.now
-		d.finish(o)
-	}
+// usedRefs is every ref of the final chain. It stands for the members' proven histories, and relies on nothing that the
+// real or the naive ledger remembers.
+type usedRefs struct {
+	uses map[instruction.RefKey]firstUse
+	// height is the last that has been read.
+	height uint64
 }
 
-// checkOnce checks that no instruction was carried out twice. It goes through the whole chain, and relies on nothing
-// that the real or the naive ledger remembers. No terms may have two endings if one is settled, and an archive may
-// have denied only terms that have no ending.
-func (w *world) checkOnce() {
-	endings := map[string][]instruction.Outcome{}
-	for height, leaves := range w.judge.leaves {
-		for _, leaf := range leaves {
+// checkOnce reads the new final blocks, and checks that no ref has been used twice, and no instruction ended twice.
+func (d *desks) checkOnce() {
+	for h := &d.history; h.height+1 < uint64(len(d.judge.leaves)); {
+		h.height++
+		for _, leaf := range d.judge.leaves[h.height] {
 			in, _ := instruction.DecodeBody([]byte(leaf.Body)) // Only a valid instruction gets a leaf.
-			terms := string(in.AppendTerms(nil))
-			earlier := endings[terms]
-			if in.Kind.IsProceeds() || !leaf.Outcome.Ended() || leaf.Outcome == instruction.Expired && len(earlier) == 0 {
+			first, used := h.uses[in.RefKey()]
+			switch {
+			case in.Kind.IsProceeds():
 				continue
+			case !used:
+				first = firstUse{height: h.height, body: leaf.Body}
+			case first.ended || first.body != leaf.Body:
+				d.fail("%q of member %d was used at height %d, and is %v at height %d", in.Ref, in.Sender(), first.height, leaf.Outcome, h.height)
 			}
-			if len(earlier) > 0 && (leaf.Outcome != instruction.RefUsed && leaf.Outcome != instruction.Expired || earlier[0] != instruction.RefUsed) {
-				w.fail("%v %q of member %d was %v, and then %v at height %d", in.Kind, in.Ref, in.Sender(), earlier, leaf.Outcome, height)
-			}
-			endings[terms] = append(earlier, leaf.Outcome)
+			first.ended = leaf.Outcome.Ended()
+			h.uses[in.RefKey()] = first
 		}
 	}
-	for _, o := range w.desks.denied {
-		if had := endings[string(o.AppendTerms(nil))]; len(had) > 0 {
-			w.fail("an archive denied %v, which was %v", o, had)
-		}
+}
+
+// consultHistory does what a desk does when a relay says that an order's ref is used, or may be. It reports whether it is.
+func (d *desks) consultHistory(o *order) bool {
+	d.checkOnce()
+	first, used := d.history.uses[o.RefKey()]
+	switch {
+	case !used:
+		d.signedAgain++
+		signedAt := o.signedAt
+		o.Checked, o.encoded = d.history.height, nil
+		d.sign(o)
+		o.signedAt = signedAt
+	case !strings.HasPrefix(first.body, string(o.AppendTerms(nil))):
+		d.reused++
+		d.finish(o)
+	case first.height <= o.issuedAfter:
+		o.signedAt = d.now // The order repeats an old one. Searching for an archive is no part of the promised wait.
 	}
+	return used
 }

@@ -48,7 +48,7 @@ func (m *machine) rotateKeys(workload.Fault) {
 func (p *playing) amend(amendment *epoch.Amendment, sender instruction.Signer) {
 	w, now := p.world, dawn.Add(p.world.now)
 	in := instruction.Instruction{Kind: instruction.Amend, By: sender.Member, Ref: fmt.Sprint("change ", w.operators.nextSerial())}
-	in.Amendment, in.Stamp, in.Expiry = string(amendment.Append(nil)), now.UnixMilli(), now.Add(time.Hour).UnixMilli()
+	in.Amendment, in.Expiry = string(amendment.Append(nil)), now.Add(time.Hour).UnixMilli()
 	if instruction.IsPetitioner(sender.Member) {
 		in.Kind, in.Key = instruction.Petition, instruction.Key(publicOf(sender.Secret))
 	}

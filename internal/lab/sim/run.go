@@ -52,10 +52,8 @@ type Options struct {
 	Changes bool
 	// Schedules has desks send payouts, and trades that have dates or wait, on a calendar whose days are a second long.
 	Schedules bool
-	// Forgetful makes the ledger remember refs for only seconds, and has desks send signing times from both inside
-	// and outside that window.
-	// It found an instruction that was refused twice within 60 seeds. It is off by default, as Changes is. Turn it on
-	// after work on refs or signing times. See journal/ref-window.md.
+	// Forgetful makes the ledger remember few refs, and has desks send refs in no order, voids and reservations. It is
+	// off by default, as Changes is. Turn it on after work on refs. See journal/refs-once.md.
 	Forgetful bool
 	// Rivals adds the loss of a validator's directory alone, and ends with delays that get rival blocks ratified.
 	// Without bug 2's fix, 4 of its first 30 seeds stop for good. It is off by default, as Changes is. Turn it on after
@@ -86,8 +84,8 @@ type Result struct {
 	// Handovers counts the changes of the table, and RoleChanges the moves between leaf and relay. SleptThrough is
 	// how many changes one validator slept through.
 	Handovers, RoleChanges, SleptThrough int
-	// TooOld counts the instructions that a relay called too old, and Denied those that an archive said were never carried out.
-	TooOld, Denied int
+	// SignedAgain counts the instructions that needed a higher Checked, and Reused those whose refs other terms had used.
+	SignedAgain, Reused int
 	// Version is the protocol version at the end.
 	Version uint32
 }
@@ -123,7 +121,7 @@ func (o Options) Run(seed uint64) (result Result, err error) {
 	}
 	w.audit()
 	result.Heights, result.Receipts, result.Unsealed = len(w.judge.leaves)-1, w.desks.receipts, w.judge.longestUnsealed
-	result.TooOld, result.Denied = w.desks.tooOld, len(w.desks.denied)
+	result.SignedAgain, result.Reused = w.desks.signedAgain, w.desks.reused
 	result.Handovers, result.RoleChanges, result.SleptThrough = w.judge.handovers, w.judge.roleChanges, w.judge.longestSleep
 	result.PartedTables, result.RivalTransitions = w.judge.partedTables, w.judge.rivalTransitions
 	result.Version = w.history.Latest().Version

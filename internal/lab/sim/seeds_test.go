@@ -56,7 +56,7 @@ func TestTradesThatWaitThroughTheFaultsBreakNoPromise(t *testing.T) {
 func TestForgettingRefsAmongTheFaultsBreaksNoPromise(t *testing.T) {
 	results, err := Each(0, 30, Options{Forgetful: true, Schedules: true}.Run)
 	must.Succeed(t, err)
-	if !slices.ContainsFunc(results, func(r Result) bool { return r.TooOld > 20 && r.Denied > 0 }) {
+	if !slices.ContainsFunc(results, func(r Result) bool { return r.SignedAgain > 20 && r.Reused > 0 }) {
 		t.Error("no run had many instructions that were too old, and an archive that denied one")
 	}
 }

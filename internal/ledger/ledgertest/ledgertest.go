@@ -85,10 +85,12 @@ type Source struct {
 	Payouts bool
 	// Crowded draws little else than trades that compete for a few positions.
 	Crowded bool
-	// StampSpread, if not 0, is how far a signing time may be from the block's time, either way. Otherwise signing times are 0.
-	StampSpread int64
-	earlier     []instruction.Instruction
-	spare       instruction.Key
+	// Unordered adds refs that don't rise, and Void and Reserve.
+	Unordered bool
+	// Height, if not 0, is that of the block. Unordered then draws values of Checked near it, true or not.
+	Height  uint64
+	earlier []instruction.Instruction
+	spare   instruction.Key
 	// versions are those of the members' keys, for the block that is being drawn.
 	versions map[uint64]uint64
 }
@@ -110,6 +112,9 @@ func (s *Source) Block(size int, now int64, versions map[uint64]uint64) (bodies 
 	}
 	for range s.IntN(size + 1) {
 		in := s.draw(now)
+		if s.Unordered {
+			in = s.unordered(in, now)
+		}
 		s.earlier = append(s.earlier, in)
 		var others []uint64
 		if in.Kind.ByOperators() && s.IntN(8) > 0 {
@@ -139,22 +144,18 @@ func (s *Source) draw(now int64) instruction.Instruction {
 	if s.Payouts && s.IntN(6) == 0 {
 		fresh = s.payingOut(instruction.Instruction{Ref: fresh.Ref, Expiry: fresh.Expiry}, now)
 	}
-	fresh.Stamp = s.stamp(now)
 	if len(s.earlier) == 0 || s.IntN(2) == 0 {
 		return fresh
 	}
 	echo := s.earlier[len(s.earlier)-1-s.IntN(min(len(s.earlier), 1<<s.IntN(10)))]
 	echo.Expiry = fresh.Expiry
-	if s.StampSpread > 0 && s.IntN(3) == 0 {
-		echo.Stamp = fresh.Stamp
-	}
 	switch oneSided := echo.Kind == instruction.Deliver || echo.Kind == instruction.Receive; {
 	case echo.Kind.IsPayout() && s.IntN(2) == 0:
 		return s.requestAbout(echo, fresh.Ref)
 	case s.Schedules && !echo.Kind.IsPayout() && (echo.Kind.OneSided() || echo.Scheduled() || echo.Target != "") && s.IntN(5) > 0:
 		return s.followUp(echo, fresh.Ref)
 	case oneSided && s.IntN(4) == 0:
-		return instruction.Instruction{Kind: instruction.Cancel, Ref: fresh.Ref, Stamp: fresh.Stamp, Expiry: fresh.Expiry, By: echo.Sender(), Target: echo.Ref}
+		return instruction.Instruction{Kind: instruction.Cancel, Ref: fresh.Ref, Expiry: fresh.Expiry, By: echo.Sender(), Target: echo.Ref}
 	case oneSided && s.IntN(4) > 0:
 		echo.Kind, echo.Ref = pick(s, []instruction.Kind{instruction.Deliver, instruction.Receive}), fresh.Ref
 	case echo.Quantity > 0:
@@ -220,16 +221,6 @@ func (s *Source) account() instruction.Account {
 		return instruction.Account{Member: s.member(), ID: pick(s, UnopenedAccounts)}
 	}
 	return instruction.Account{Member: s.member(), ID: pick(s, Accounts)}
-}
-
-func (s *Source) stamp(now int64) int64 {
-	switch {
-	case s.StampSpread == 0:
-		return 0
-	case s.IntN(4) > 0:
-		return now
-	}
-	return now - s.StampSpread + s.Int64N(2*s.StampSpread)
 }
 
 func (s *Source) member() uint64 { return pick(s, Members[:Founders+s.IntN(3)]) }

@@ -72,7 +72,7 @@ func (s *Source) requestAbout(earlier instruction.Instruction, ref string) instr
 		members = []uint64{sender, earlier.By, s.member()}
 	}
 	kinds := []instruction.Kind{instruction.Cancel, instruction.Cancel, instruction.Hold, instruction.Release}
-	in := instruction.Instruction{Kind: pick(s, kinds), Ref: ref, Stamp: earlier.Stamp, Expiry: earlier.Expiry, By: pick(s, members), Target: target}
+	in := instruction.Instruction{Kind: pick(s, kinds), Ref: ref, Expiry: earlier.Expiry, By: pick(s, members), Target: target}
 	if in.By != sender {
 		in.TargetSender = &sender
 	}

@@ -20,8 +20,6 @@ const (
 // bonds. Half the time a trader is any account at all, and half the time one of a busy few.
 type Market struct {
 	*rand.Rand
-	// Stamp is given to each instruction. On a chain that outlasts the window, keep it at the chain's time.
-	Stamp    int64
 	accounts int
 	bonds    []string
 	refs     int
@@ -78,7 +76,7 @@ func (m *Market) Holdings(hold func(account instruction.Account, asset string, q
 func (m *Market) Transfer(paid instruction.Kind) instruction.Instruction {
 	m.refs++
 	seller := m.trader()
-	in := instruction.Instruction{Kind: instruction.FOP, Ref: fmt.Sprintf("TRADE-%010d", m.refs), Stamp: m.Stamp, Expiry: 1 << 42,
+	in := instruction.Instruction{Kind: instruction.FOP, Ref: fmt.Sprintf("TRADE-%010d", m.refs), Expiry: 1 << 42,
 		From: m.account(seller), To: m.account(m.trader()), ISIN: m.bond(seller, m.IntN(2)), Quantity: 1 + m.Uint64N(10_000)}
 	if m.IntN(2) == 0 {
 		in.Kind, in.Currency, in.Amount = paid, "USD", in.Quantity*99

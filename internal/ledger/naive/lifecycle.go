@@ -27,9 +27,7 @@ type lifecycle struct {
 	credited          map[position]bool
 	revokers          map[uint64]bool
 	changedSinceSweep bool
-	// arriving names the instruction that is being carried out.
-	arriving  name
-	lastCycle int64
+	lastCycle         int64
 }
 
 type trade struct {
@@ -66,9 +64,7 @@ func (l lifecycle) clone(now int64) lifecycle {
 // carryOut gives an instruction its first leaf.
 func (n *Ledger) carryOut(in instruction.Instruction, now int64) {
 	var outcome instruction.Outcome
-	n.arriving = nameOf(in)
 	n.noting(func() { outcome = n.decide(in, now) })
-	n.arriving = name{}
 	if outcome != reported {
 		n.addLeaf(in, outcome)
 	}
@@ -321,9 +317,6 @@ func (n *Ledger) report(t *trade, outcome instruction.Outcome, moved instruction
 	progress.Moved, progress.Netted = moved, netted
 	for _, in := range t.sides {
 		n.Leaves = append(n.Leaves, Leaf{string(in.AppendBody(nil)), outcome, progress})
-		if outcome.Ended() && nameOf(in) != n.arriving {
-			n.refs.noteUse(in)
-		}
 	}
 	if !outcome.Ended() {
 		n.changedSinceSweep = n.changedSinceSweep || t.isShort()
@@ -342,7 +335,6 @@ func (n *Ledger) answerRequest(t *trade, ending instruction.Outcome) {
 	}
 	if t.request != nil {
 		n.addLeaf(*t.request, answer)
-		n.refs.noteUse(*t.request)
 	}
 }
 
@@ -415,7 +407,6 @@ func (n *Ledger) catchUp(t *trade) bool {
 	case t.revoked != 0:
 		if t.revoked&t.progress.Cancelling != 0 {
 			n.addLeaf(*t.request, instruction.Cancelled)
-			n.refs.noteUse(*t.request)
 			t.request, t.progress.Cancelling = nil, 0
 		}
 		t.progress.Held, t.revoked, t.step = t.progress.Held|t.revoked, 0, instruction.OnHold

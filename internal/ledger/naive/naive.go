@@ -68,7 +68,7 @@ type position struct {
 func New(file *genesis.File, holdings []Holding, limits Limits) *Ledger {
 	n := &Ledger{roles: file.Roles, limits: limits, accounts: map[instruction.Account]bool{}, positions: map[position]uint64{}, Members: map[uint64]Member{},
 		owners: map[string]uint64{}, made: map[uint64]int{}, extraRoom: map[uint64]int{}, pastKeys: map[uint64][]instruction.Key{},
-		refs: refs{postdated: map[entry]int64{}}, notices: map[uint64]notice{}}
+		notices: map[uint64]notice{}}
 	n.Amendments = PendingAmendments{Scheme: chain.BLS(), Epoch: epoch.First(file), fullAt: map[uint64]int64{}, keysFullAt: map[uint64]int64{}, replacedAt: map[uint64]int64{}}
 	for _, m := range file.Members {
 		n.Members[m.ID] = Member{ID: m.ID, Key: instruction.Key(m.Key), BIC: m.BIC}
@@ -95,7 +95,7 @@ func firstOrNobody(members []uint64) uint64 {
 // After returns the state that follows a block with this time and these bodies.
 func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 	n = &Ledger{maps.Clone(n.Members), nil, n.roles, n.limits, maps.Clone(n.accounts), maps.Clone(n.positions), maps.Clone(n.owners), maps.Clone(n.made),
-		maps.Clone(n.extraRoom), maps.Clone(n.pastKeys), n.refs.after(now, n.Amendments.Epoch.Parameters), n.lifecycle.clone(now), n.payouts, n.notices, n.Amendments}
+		maps.Clone(n.extraRoom), maps.Clone(n.pastKeys), n.refs.after(now, n.Amendments.Epoch.Parameters, len(n.Members)), n.lifecycle.clone(now), n.payouts, n.notices, n.Amendments}
 	n.followHeader(now)
 	n.record()
 	n.checkOffices()

@@ -171,9 +171,6 @@ func (n *Ledger) reportPayout(p *payout, outcome instruction.Outcome, progress i
 		return
 	}
 	n.payouts = slices.DeleteFunc(slices.Clone(n.payouts), func(other *payout) bool { return other == p })
-	if nameOf(p.Instruction) != n.arriving {
-		n.refs.noteUse(p.Instruction)
-	}
 }
 
 // endPayouts ends some of those that are not paying yet, and reports whether there were any.
@@ -210,7 +207,7 @@ func (n *Ledger) payHolders(p *payout) (paid instruction.Movement) {
 		return cmp.Or(slices.Index(n.admitted, a.Member)-slices.Index(n.admitted, b.Member), slices.Index(n.opened, a)-slices.Index(n.opened, b))
 	}
 	for _, holder := range slices.SortedFunc(maps.Keys(p.holders), inOrder) {
-		part := instruction.Instruction{Kind: instruction.Interest, Ref: p.Ref, Stamp: p.Stamp, Expiry: p.Expiry, By: p.Sender(), To: holder,
+		part := instruction.Instruction{Kind: instruction.Interest, Ref: p.Ref, Expiry: p.Expiry, By: p.Sender(), To: holder,
 			ISIN: p.ISIN, Quantity: p.holders[holder], Currency: p.Currency, Amount: p.priceOf(new(big.Int).SetUint64(p.holders[holder])).Uint64()}
 		if p.Kind == instruction.Repay {
 			part.Kind = instruction.Principal

@@ -2,6 +2,7 @@ package naive
 
 import (
 	"maps"
+	"regexp"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -10,26 +11,31 @@ import (
 
 // refs is what is remembered of past instructions.
 type refs struct {
-	// log has every entry ever made. Those before forgotten.entries no longer count.
-	log            []entry
-	forgotten, now mark
-	marks          []mark
-	// postdated has the signing time until which each entry is kept.
-	postdated map[entry]int64
+	height       uint64
+	used         int
+	senders      map[uint64]pages
+	reservations []reservation
 }
 
-type mark struct {
-	height  uint64
-	entries int
-	edge    int64
+// pages are one sender's refs.
+type pages struct {
+	forgotten, newest []string
+	full              []page
+	horizon           uint64
 }
 
-// An entry says that terms have used a ref, or have been refused.
-type entry struct {
-	name
-	terms   string
-	refusal instruction.Outcome // RefUsed, Expired or neither
-	expiry  int64               // only if Expired
+type page struct {
+	refs   []string
+	height uint64
+	used   int
+}
+
+type reservation struct {
+	by     uint64
+	target name
+	bar    uint64
+	until  int64
+	dead   bool
 }
 
 type name struct {
@@ -39,106 +45,126 @@ type name struct {
 
 func nameOf(in instruction.Instruction) name { return name{in.Sender(), in.Ref} }
 
-func termsOf(in instruction.Instruction) string { return string(in.AppendTerms(nil)) }
+// shared puts all petitioners' refs under one sender, unranked.
+func (n name) shared() name {
+	if instruction.IsPetitioner(n.member) {
+		key := instruction.KeyOfRef(n.member, n.ref)
+		return name{instruction.Anyone, "~" + string(key[:])}
+	}
+	return n
+}
 
 // after returns what is remembered when a block of that time begins.
-func (r refs) after(now int64, parameters genesis.Parameters) refs {
-	window, least := int64(parameters.RefWindow), int(parameters.RefsKept)
-	r.log, r.marks, r.postdated, r.now.entries = slices.Clone(r.log), slices.Clone(r.marks), maps.Clone(r.postdated), len(r.log)
-	last := r.forgotten
-	if len(r.marks) > 0 {
-		last = r.marks[len(r.marks)-1]
-	}
-	if window > 0 && r.now.edge-last.edge > window/32 && r.now.entries-last.entries >= least/32 {
-		r.marks = append(r.marks, r.now)
-	}
-	r.now.height, r.now.edge = r.now.height+1, max(r.now.edge, now+min(window/4, 30_000))
-	for len(r.marks) > 0 && now-r.marks[0].edge >= window && len(r.log)-r.marks[0].entries >= least &&
-		r.now.height-r.marks[0].height >= uint64(parameters.RefWindow/parameters.BlockInterval) {
-		r.forgotten, r.marks = r.marks[0], r.marks[1:]
-	}
-	for kept, stamp := range r.postdated {
-		if stamp < r.now.edge {
-			r.log = append(r.log, kept)
-			delete(r.postdated, kept)
+func (r refs) after(now int64, parameters genesis.Parameters, members int) refs {
+	r.height, r.senders = r.height+1, maps.Collect(maps.All(r.senders))
+	r.reservations = slices.DeleteFunc(slices.Clone(r.reservations), func(one reservation) bool { return one.until < now })
+	kept := int(parameters.RefsKept)
+	for sender, p := range r.senders {
+		for len(p.full) > 0 && r.used-p.full[0].used >= kept && len(refsIn(p.full[1:])) >= kept/members {
+			p.forgotten, p.horizon, p.full = slices.Concat(p.forgotten, p.full[0].refs), p.full[0].height, p.full[1:]
 		}
+		r.senders[sender] = p
 	}
 	return r
 }
 
-// TooOld reports whether an instruction with this signing time can no longer get an outcome.
-func (n *Ledger) TooOld(stamp int64) bool { return stamp < n.refs.forgotten.edge }
+func refsIn(pages []page) (all []string) {
+	for _, p := range pages {
+		all = append(all, p.refs...)
+	}
+	return all
+}
+
+var digits = regexp.MustCompile("[0-9]+")
+
+func stemOf(ref string) (stem string) {
+	longest := 0
+	for _, run := range digits.FindAllStringIndex(ref, -1) {
+		if run[1]-run[0] > longest {
+			stem, longest = ref[:run[0]], run[1]-run[0]
+		}
+	}
+	return stem
+}
+
+// mayBeForgotten reports whether a ref is unranked, or no higher than a forgotten one of its series.
+func (p pages) mayBeForgotten(ref string) bool {
+	if len(ref) > 35 || ref[0] == '~' {
+		return true
+	}
+	alike := slices.DeleteFunc(slices.Clone(p.forgotten), func(old string) bool { return len(old) != len(ref) || old[0] == '~' })
+	var stems []string
+	for _, old := range alike {
+		if stem := stemOf(old); len(stems) < 16 && !slices.Contains(stems, stem) {
+			stems = append(stems, stem)
+		}
+	}
+	series := slices.Index(stems, stemOf(ref))
+	return slices.ContainsFunc(alike, func(old string) bool { return old >= ref && slices.Index(stems, stemOf(old)) == series })
+}
+
+func (r *refs) bar(ref name) (bar uint64) {
+	if p := r.senders[ref.shared().member]; p.mayBeForgotten(ref.shared().ref) {
+		bar = p.horizon
+	}
+	for _, one := range r.reservations {
+		if one.target == ref && !one.dead {
+			bar = min(bar, one.bar)
+		}
+	}
+	return bar
+}
+
+func (n *Ledger) isUsed(ref name) bool {
+	p, text := n.refs.senders[ref.shared().member], ref.shared().ref
+	return slices.Contains(p.newest, text) || slices.ContainsFunc(p.full, func(one page) bool { return slices.Contains(one.refs, text) }) ||
+		slices.ContainsFunc(n.openInstructions(), func(open instruction.Instruction) bool { return nameOf(open) == ref })
+}
+
+func (r *refs) use(ref name, parameters genesis.Parameters) {
+	p := r.senders[ref.shared().member]
+	p.newest, r.used = append(slices.Clip(p.newest), ref.shared().ref), r.used+1
+	if len(p.newest) >= int(min(parameters.RefsKept/64, 1024)) {
+		p.full, p.newest = append(slices.Clip(p.full), page{p.newest, r.height, r.used}), nil
+	}
+	r.senders[ref.shared().member] = p
+	for i := range r.reservations {
+		r.reservations[i].dead = r.reservations[i].dead || r.reservations[i].target == ref
+	}
+}
 
 // take gives an instruction its leaf, if it is to have one.
 func (n *Ledger) take(in instruction.Instruction, now int64) {
-	r, ref, terms := &n.refs, nameOf(in), termsOf(in)
-	user, used := n.userOf(ref)
-	remembers := func(e entry) bool { return slices.Contains(r.log[r.forgotten.entries:], e) || r.postdated[e] > 0 }
-	reuse, expiry := entry{ref, terms, instruction.RefUsed, 0}, entry{ref, terms, instruction.Expired, in.Expiry}
+	parameters := n.Amendments.Epoch.Parameters
+	if in.IsAheadOf(now, parameters.ClockTolerance.Duration()) || in.Checked >= n.refs.height || n.isUsed(nameOf(in)) || in.Checked < n.refs.bar(nameOf(in)) {
+		return
+	}
+	n.refs.use(nameOf(in), parameters)
 	switch {
-	case n.TooOld(in.Stamp) || !r.hasRoomFor(in) || user == terms || remembers(expiry) || used && remembers(reuse):
-	case used:
-		n.addLeaf(in, instruction.RefUsed)
-		r.log = append(r.log, reuse)
-		since := r.forgotten
-		if len(r.marks) > 0 {
-			since = r.marks[len(r.marks)-1]
-		}
-		if renewal := (entry{name: ref, terms: user}); !slices.Contains(r.log[since.entries:], renewal) {
-			r.log = append(r.log, renewal)
-		}
-		r.keep(in.Stamp, reuse, entry{name: ref, terms: user})
 	case now > in.Expiry:
 		n.addLeaf(in, instruction.Expired)
-		r.log = append(r.log, expiry)
-		r.keep(in.Stamp, expiry)
+	case in.Kind == instruction.Void:
+		n.addLeaf(in, instruction.Cancelled)
+	case in.Kind == instruction.Reserve:
+		n.addLeaf(in, n.reserveRef(in, now))
 	default:
 		n.carryOut(in, now)
-		r.noteUse(in)
-		r.keep(in.Stamp, entry{name: ref, terms: terms})
 	}
+}
+
+func (n *Ledger) reserveRef(in instruction.Instruction, now int64) instruction.Outcome {
+	var target name
+	target.member, target.ref = in.TargetName()
+	if _, known := n.Members[target.member]; !known {
+		return instruction.UnknownMember
+	}
+	if own := slices.DeleteFunc(slices.Clone(n.refs.reservations), func(one reservation) bool { return one.by != in.By }); len(own) >= 4096 {
+		return instruction.LimitReached
+	}
+	n.refs.reservations = append(n.refs.reservations, reservation{in.By, target, n.refs.bar(target), min(in.Until, now+32*24*60*60*1000), n.isUsed(target)})
+	return instruction.Settled
 }
 
 func (n *Ledger) addLeaf(in instruction.Instruction, outcome instruction.Outcome) {
 	n.Leaves = append(n.Leaves, Leaf{Body: string(in.AppendBody(nil)), Outcome: outcome})
-}
-
-// noteUse is called for an instruction's first outcome, and for a later one that ends it.
-func (r *refs) noteUse(in instruction.Instruction) {
-	r.log = append(r.log, entry{name: nameOf(in), terms: termsOf(in)})
-}
-
-func (n *Ledger) userOf(ref name) (terms string, used bool) {
-	for _, open := range n.openInstructions() {
-		if nameOf(open) == ref {
-			return termsOf(open), true
-		}
-	}
-	for _, e := range slices.AppendSeq(slices.Clip(n.refs.log[n.refs.forgotten.entries:]), maps.Keys(n.refs.postdated)) {
-		if e.name == ref && e.refusal == 0 {
-			return e.terms, true
-		}
-	}
-	return "", false
-}
-
-func (r *refs) hasRoomFor(in instruction.Instruction) bool {
-	if in.Stamp < r.now.edge {
-		return true
-	}
-	others := 0
-	for kept := range r.postdated {
-		if kept.member == in.Sender() {
-			others++
-		}
-	}
-	return in.Stamp-r.now.edge <= 32*24*60*60*1000 && others < 4096 && (others < 8 || in.Kind != instruction.Petition)
-}
-
-func (r *refs) keep(stamp int64, entries ...entry) {
-	for _, e := range entries {
-		if stamp >= r.now.edge {
-			r.postdated[e] = max(stamp, r.postdated[e])
-		}
-	}
 }

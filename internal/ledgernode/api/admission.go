@@ -1,34 +1,33 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
-// An arrival is what the admission check made of one instruction: rejected, already
-// final, too old to say, or else pending.
+// An arrival is what the admission check made of one instruction: rejected, answered already, or else pending.
 type arrival struct {
 	instruction instruction.Instruction
-	rejection   *v1.FieldError
-	final       bool
-	place       replica.Place
-	tooOld      bool
-	// pruned says that the ref has been used in a block that the node no longer has, and that the instruction's keys may
-	// be told no more than that, and place.Open.
-	pruned bool
+	replica.Verdict
 	// unwatched says that it has yet to end, and that there is no room to note who is owed its receipts.
 	unwatched bool
 }
 
-// isTurnedAway reports whether the answer is one that only a node that is current may give.
-func (a *arrival) isTurnedAway() bool { return a.rejection != nil || a.tooOld }
+// isRejected reports whether the answer is one that only a node that is current may give.
+func (a *arrival) isRejected() bool { return a.Rejection != nil }
+
+func (a *arrival) isPending() bool { return !a.Answered && !a.isRejected() }
+
+func (a *arrival) isOpen() bool { return a.Answered && a.Place.Open }
 
 // A submission is instructions that are taken in together.
 type submission struct {
@@ -49,20 +48,24 @@ var errFlooding = errors.New("more is waiting for a block than the relays can ch
 // rest to the pool. If it fails, the node is overloaded and has kept nothing.
 func (s *Server) admit(ctx context.Context, sent submission) ([]*arrival, error) {
 	present := slices.DeleteFunc(slices.Clone(sent.encoded), sent.isPlaceholder)
-	if s.hasNoRoomFor(ctx, present) { // This is checked before the signatures, which are most of the work.
+	flooding := s.isFlooding(ctx, present) // This is checked before the signatures, which are most of the work.
+	if flooding && s.hasNoRoomForNew(ctx, present) {
 		return nil, errFlooding
 	}
 	faults, charged, err := s.check(ctx, present)
 	if err != nil {
 		return nil, err
 	}
+	if flooding && cmp.Or(faults...) != nil { // Any other answer would tell a stranger that the refs are used.
+		return nil, errFlooding
+	}
 	arrivals, watches := s.sortOut(sent, faults)
 	s.waiting.add(watches)
 	var fresh [][]byte
 	var answered []*watch
 	for _, w := range watches {
-		if a := arrivals[w.slot.index]; s.recall(a) || a.tooOld {
-			w.open, answered = a.final && a.place.Open, append(answered, w)
+		if a := arrivals[w.slot.index]; !s.checkRef(a).isPending() {
+			w.open, answered = a.isOpen(), append(answered, w)
 		} else {
 			fresh = append(fresh, w.encoded)
 		}
@@ -71,7 +74,7 @@ func (s *Server) admit(ctx context.Context, sent submission) ([]*arrival, error)
 	connectionOf(ctx).account.charge(submissionPrice(watches, arrivals, len(faults)-len(watches)-charged))
 	for _, w := range watches {
 		a := arrivals[w.slot.index]
-		a.unwatched = w.unwatched && !a.tooOld && (!a.final || a.place.Open)
+		a.unwatched = w.unwatched && (a.isPending() || a.isOpen())
 	}
 	replicated := func() {
 		if sent.session != nil {
@@ -87,16 +90,14 @@ func (s *Server) admit(ctx context.Context, sent submission) ([]*arrival, error)
 	return arrivals, nil
 }
 
-// hasNoRoomFor reports whether the pool would turn a submission away. It doesn't count the instructions that have an
-// outcome already: a desk whose relay lags asks another relay for the receipts, and must get them however full that
-// relay is.
-func (s *Server) hasNoRoomFor(ctx context.Context, encoded [][]byte) bool {
-	if !s.isFlooding(ctx, encoded) {
-		return false
-	}
+// hasNoRoomForNew is for a submission that the pool has no room for. It reports whether that is so even without the
+// instructions that may be retries: a desk whose relay lags asks another relay for the receipts, and must get them
+// however full that relay is.
+func (s *Server) hasNoRoomForNew(ctx context.Context, encoded [][]byte) bool {
+	var in instruction.Instruction
+	final := s.backend.Ledger.FinalRefs()
 	fresh := slices.DeleteFunc(slices.Clone(encoded), func(one []byte) bool {
-		var a arrival
-		return a.instruction.Parse(one) == nil && s.recall(&a)
+		return in.Parse(one) == nil && final.Check(nameOf(&in).keyed(), in.Checked) != nil
 	})
 	return len(fresh) == len(encoded) || s.isFlooding(ctx, fresh)
 }
@@ -136,7 +137,7 @@ func (s *Server) check(ctx context.Context, encoded [][]byte) (faults []error, c
 		from.account.charge(time.Duration(unproving) * rejectionPrice)
 		faults, charged = append(faults, verdicts...), charged+unproving
 	}
-	s.backend.Ledger.CheckAgainstLedger(encoded, faults)
+	s.backend.Ledger.CheckParties(encoded, faults)
 	return faults, charged, nil
 }
 
@@ -157,7 +158,8 @@ func proveBy(from *connection, encoded [][]byte, verdicts []error) (unproving in
 // sortOut returns an arrival for every instruction of a submission, and a watch for each instruction that is not
 // rejected. faults has a fault, or nil, for each instruction that is not a placeholder.
 func (s *Server) sortOut(sent submission, faults []error) ([]*arrival, []*watch) {
-	height, now := s.backend.Ledger.Final().Height, s.backend.Now().UnixMilli()
+	final := s.backend.Ledger.Final()
+	now, tolerance := max(s.backend.Now().UnixMilli(), int64(final.Time)), s.backend.Ledger.Succession().Epoch.Parameters.ClockTolerance
 	// Placeholders share one blank arrival, since an arrival has hundreds of bytes, and a placeholder takes two to send.
 	arrivals, watches := slices.Repeat([]*arrival{new(arrival)}, len(sent.encoded)), make([]*watch, 0, len(faults))
 	for i, encoded := range sent.encoded {
@@ -169,41 +171,57 @@ func (s *Server) sortOut(sent submission, faults []error) ([]*arrival, []*watch)
 		if a.instruction.Parse(encoded) != nil {
 			a.instruction = instruction.Instruction{} // Not even its ref is safe to repeat in the answer.
 		}
-		if used, pruned := errors.AsType[*replica.PrunedUseError](fault); pruned {
-			a.pruned, a.place.Open = true, used.Open
-			continue
-		}
 		// What has had an outcome is not rejected, whatever this node's clock makes of it.
-		if judged := judgeSigningTime(&a.instruction, fault, now); judged != nil && (fault != nil || !s.recall(a)) {
-			a.rejection, a.tooOld = rejection(judged), false
+		if fault == nil && a.instruction.IsAheadOf(now, tolerance.Duration()) && s.checkRef(a).isPending() {
+			fault = instruction.ErrSignedAhead
+		}
+		if a.Rejection = fault; a.isRejected() {
 			continue
 		}
 		w := newWatch(&a.instruction, encoded)
-		w.session, w.slot, w.since = sent.session, slot{sent.number, uint32(i)}, height
+		w.session, w.slot, w.since = sent.session, slot{sent.number, uint32(i)}, final.Height
 		watches = append(watches, w)
 	}
 	return arrivals, watches
 }
 
-// judgeSigningTime corrects the ledger's verdict on an instruction by this node's clock. It rejects an instruction that
-// is dated too far ahead of the clock. And it lets in an instruction that the ledger rejected as one postdated
-// instruction too many, if by the clock it isn't postdated. After a stall of a minute the chain's time may be a minute
-// behind for a block or two, and a member's whole backlog would look postdated.
-func judgeSigningTime(in *instruction.Instruction, fault error, now int64) error {
-	chainIsBehind := errors.Is(fault, ledger.ErrTooManyPostdated) && in.Kind != instruction.Petition && in.Stamp <= now+ledger.MaxClockAllowance
-	if fault == nil || chainIsBehind {
-		return in.CheckPostdating(now)
-	}
-	return fault
+// checkRef brings an arrival's verdict up to the final block, and returns the arrival.
+func (s *Server) checkRef(a *arrival) *arrival {
+	a.Verdict = s.backend.Ledger.CheckRef(&a.instruction)
+	return a
 }
 
-// recall looks for the instruction's outcome.
-func (s *Server) recall(a *arrival) bool {
-	// This is asked first. If the instruction is too old by now, Recall will search an archive's index too.
-	tooOld := s.backend.Ledger.TooOld(&a.instruction)
-	a.place, a.final = s.backend.Ledger.Recall(&a.instruction)
-	a.tooOld = tooOld && !a.final
-	return a.final
+// firstUses returns a function that gives, for an instruction that is rejected as ledger.ErrUsed, the newest receipt of
+// the instruction that used the ref. It gives nil unless the call bears the sender's token: a cosigner holds the signed
+// instruction too, and may not learn what else the sender has done.
+func (s *Server) firstUses(ctx context.Context) func(*arrival) []byte {
+	caller := sync.OnceValues(func() (access.Token, error) { return s.caller(ctx) })
+	return func(a *arrival) []byte {
+		if a.Place.Height == 0 {
+			return nil
+		}
+		token, err := caller()
+		sender, _ := s.backend.Ledger.Member(a.instruction.Sender()) // Its key may have been replaced during a wait.
+		if err != nil || token.Member != a.instruction.Sender() || token.KeyVersion != sender.KeyVersion {
+			return nil
+		}
+		first := s.finalStatus(nameOf(&a.instruction), a.Place, nil)
+		return slices.Concat(first.Receipt, first.StepReceipt) // At most one is set.
+	}
+}
+
+// statusOf returns an arrival's status as of the final block. last is its status from the previous look, if any.
+func (s *Server) statusOf(a *arrival, last *v1.InstructionStatus, firstUse func(*arrival) []byte) *v1.InstructionStatus {
+	if a.isPending() || a.isOpen() {
+		s.checkRef(a)
+	}
+	switch {
+	case a.isRejected():
+		return &v1.InstructionStatus{Ref: a.instruction.Ref, Stage: v1.Stage_STAGE_REJECTED, Rejection: rejection(a.Rejection), FirstUse: firstUse(a)}
+	case a.Answered:
+		return s.finalStatus(nameOf(&a.instruction), a.Place, last)
+	}
+	return &v1.InstructionStatus{Ref: a.instruction.Ref, Stage: v1.Stage_STAGE_PENDING}
 }
 
 // Submit implements the schema. It needs no token: whoever holds a signed instruction may see its receipt.
@@ -221,26 +239,15 @@ func (s *Server) Submit(ctx context.Context, request *v1.SubmitRequest) (*v1.Sub
 	if err != nil {
 		return nil, err
 	}
-	statuses, err := s.await(ctx, request.WaitMs, request.StepsAfterHeight, len(arrivals), func(i int, last *v1.InstructionStatus) (*v1.InstructionStatus, error) {
-		a := arrivals[i]
-		switch {
-		case a.rejection != nil:
-			return &v1.InstructionStatus{Ref: a.instruction.Ref, Stage: v1.Stage_STAGE_REJECTED, Rejection: a.rejection}, nil
-		case a.pruned:
-			return &v1.InstructionStatus{Ref: a.instruction.Ref, Stage: stageAt(a.place)}, nil
-		case a.final && !a.place.Open || s.recall(a):
-			return s.finalStatus(nameOf(&a.instruction), a.place, last), nil
-		case a.tooOld:
-			return &v1.InstructionStatus{Ref: a.instruction.Ref, Stage: v1.Stage_STAGE_TOO_OLD}, nil
-		}
-		return &v1.InstructionStatus{Ref: a.instruction.Ref, Stage: v1.Stage_STAGE_PENDING}, nil
+	firstUse := s.firstUses(ctx)
+	statuses, err := s.await(ctx, request.WaitMs, request.StepsAfterHeight, len(arrivals), func(i int, last *v1.InstructionStatus) *v1.InstructionStatus {
+		return s.statusOf(arrivals[i], last, firstUse)
 	})
 	return &v1.SubmitResponse{Statuses: statuses, FinalHeight: height}, err
 }
 
 // answerEnded is Submit for a node that is behind, as it may be for as long as a stall lasts. No later block changes how
-// an instruction has ended, so it gives their receipts if it has them all. Otherwise it returns the refusal. Expired is no
-// ending: a copy with a later expiry may have settled in a block that the node lacks.
+// an instruction has ended, so it gives their receipts if it has them all. Otherwise it returns the refusal.
 func (s *Server) answerEnded(ctx context.Context, encoded [][]byte, refusal error) (*v1.SubmitResponse, error) {
 	if !s.holds(1) {
 		return nil, refusal
@@ -253,11 +260,11 @@ func (s *Server) answerEnded(ctx context.Context, encoded [][]byte, refusal erro
 	connectionOf(ctx).account.charge(time.Duration(len(sound))*repeatPrice + time.Duration(len(faults)-len(sound)-charged)*rejectionPrice)
 	response := new(v1.SubmitResponse)
 	for _, a := range arrivals {
-		if a.rejection != nil || a.pruned || !s.recall(a) {
+		if a.isRejected() || !s.checkRef(a).Answered {
 			return nil, refusal
 		}
-		status := s.finalStatus(nameOf(&a.instruction), a.place, nil)
-		if status.Receipt == nil || status.Outcome == instruction.Expired.String() {
+		status := s.finalStatus(nameOf(&a.instruction), a.Place, nil)
+		if status.Receipt == nil {
 			return nil, refusal
 		}
 		if err := hold(ctx, receiptSize(status)); err != nil {
@@ -279,7 +286,7 @@ func (s *Server) admitWhenCurrent(ctx context.Context, sent submission) ([]*arri
 			return nil, 0, overloaded(err.Error())
 		case current:
 			return arrivals, height, nil
-		case !slices.ContainsFunc(arrivals, (*arrival).isTurnedAway):
+		case !slices.ContainsFunc(arrivals, (*arrival).isRejected):
 			return arrivals, 0, nil
 		}
 		if err := s.awaitCurrent(); err != nil {

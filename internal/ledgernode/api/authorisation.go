@@ -42,11 +42,11 @@ func (s *Server) GetAuthorisation(ctx context.Context, request *v1.GetAuthorisat
 
 func (s *Server) authorisationFor(caller uint64, of name) ([]byte, error) {
 	ledger := s.backend.Ledger
-	place, found, err := ledger.FindEver(of.member, of.ref)
-	if err != nil || !found {
+	use := ledger.FindUse(of.keyed())
+	if use.Height == 0 {
 		return nil, errNotShown
 	}
-	latest, in, err := s.receiptAt(place)
+	latest, in, err := s.receiptAt(use.Place)
 	if err != nil || !in.Concerns(caller) {
 		return nil, errNotShown
 	}

@@ -17,7 +17,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -67,23 +66,18 @@ func TestNoRouteTakesAnEndlessBody(t *testing.T) {
 	}
 }
 
-// After a stall, a block may be dated long ago. What desks have signed meanwhile then counts as postdated, and can fill a quota.
+// After a stall, a block may be dated long ago.
 func TestADeskIsNotRejectedBecauseTheChainsTimeIsBehind(t *testing.T) {
 	d := newDesk(t)
 	d.Lag = time.Hour
-	stamped := func(ref any, ahead time.Duration) *instruction.Instruction {
+	signed := func(ref any, ahead time.Duration) *instruction.Instruction {
 		in := d.Transfer(ref, 1)
-		in.Stamp, in.Signatures = time.Now().Add(ahead).UnixMilli(), nil
-		in.Sign(d.ID, ledgertest.Signer(1, 0))
+		in.Sign(d.ID, ledgertest.Signer(1, 0).At(time.Now().Add(ahead)))
 		return in
 	}
-	var backlog []*instruction.Instruction
-	for ref := range ledger.MaxPostdated {
-		backlog = append(backlog, stamped(ref, 0))
-	}
-	d.finalize(backlog...)
-	statuses := d.submit(0, stamped("on time", 0), stamped("postdated", time.Hour))
-	if statuses[0].Stage != v1.Stage_STAGE_PENDING || statuses[1].Stage != v1.Stage_STAGE_REJECTED {
+	d.finalize(d.Transfer("earlier", 1))
+	statuses := d.submit(0, signed("on time", 0), signed("ahead", time.Hour))
+	if statuses[0].Stage != v1.Stage_STAGE_PENDING || statuses[1].GetRejection().GetReason() != v1.Reason_REASON_SIGNED_AHEAD {
 		t.Errorf("got %v", statuses)
 	}
 }

@@ -109,7 +109,7 @@ func submissionPrice(accepted []*watch, arrivals []*arrival, rejected int) time.
 		return price + refusalPrice
 	}
 	for _, w := range accepted {
-		if a := arrivals[w.slot.index]; w.common || a.final || a.tooOld {
+		if a := arrivals[w.slot.index]; w.common || !a.isPending() {
 			price += repeatPrice
 		} else {
 			price, wage = price-instructionWage, submissionWage

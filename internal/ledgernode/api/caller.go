@@ -13,8 +13,10 @@ import (
 
 // caller returns the token that the call carries, if it is good.
 func (s *Server) caller(ctx context.Context) (access.Token, error) {
-	call, _ := connect.CallInfoForHandlerContext(ctx)
-	scheme, text, _ := strings.Cut(call.RequestHeader().Get("Authorization"), " ")
+	var scheme, text string
+	if call, overHTTP := connect.CallInfoForHandlerContext(ctx); overHTTP {
+		scheme, text, _ = strings.Cut(call.RequestHeader().Get("Authorization"), " ")
+	}
 	if !strings.EqualFold(scheme, "Bearer") {
 		return access.Token{}, unauthenticated(errors.New("give `Bearer TOKEN`, with a token from `tidewater token`"))
 	}

@@ -17,7 +17,7 @@ import (
 
 func invalid(field, format string, arguments ...any) error {
 	problem := fmt.Sprintf(format, arguments...)
-	return detailed(connect.CodeInvalidArgument, field+": "+problem, &v1.FieldError{Field: field, Problem: problem})
+	return detailed(connect.CodeInvalidArgument, field+": "+problem, &v1.FieldError{Field: field, Problem: problem, Reason: v1.Reason_REASON_MALFORMED})
 }
 
 func overloaded(reason string) error {
@@ -45,9 +45,9 @@ func detailed(code connect.Code, message string, detail proto.Message) *connect.
 // rejection names the field of an instruction that the admission check found fault with.
 func rejection(fault error) *v1.FieldError {
 	if named, ok := errors.AsType[*instruction.FieldError](fault); ok {
-		return &v1.FieldError{Field: named.Field, Problem: strings.ToValidUTF8(named.Problem, "?")}
+		return &v1.FieldError{Field: named.Field, Problem: strings.ToValidUTF8(named.Problem, "?"), Reason: v1.Reason(named.Reason)}
 	}
-	return &v1.FieldError{Field: "instruction", Problem: fault.Error()}
+	return &v1.FieldError{Field: "instruction", Problem: fault.Error(), Reason: v1.Reason_REASON_MALFORMED}
 }
 
 func (s *Server) status() Status { return s.Qualify(s.backend.Status()) }

@@ -50,8 +50,7 @@ func (f *followers) add(of name, next follower) bool {
 // drops those followers.
 func (f *followers) tell(in *instruction.Instruction, outcome instruction.Outcome, leaf int, matches map[*session][]match) {
 	of := nameOf(in)
-	// RefUsed and Expired have the same sender and ref as the open instruction, but are outcomes of other instructions.
-	if len(f.byName[of]) == 0 || outcome == instruction.RefUsed || outcome == instruction.Expired {
+	if len(f.byName[of]) == 0 {
 		return
 	}
 	for _, told := range f.byName[of] {

@@ -27,8 +27,8 @@ func (s *Server) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*
 		return nil, err
 	}
 	response := &v1.GetStatusResponse{FinalHeight: s.backend.Ledger.Final().Height}
-	response.Statuses, err = s.await(ctx, request.WaitMs, request.StepsAfterHeight, len(request.Refs), func(i int, last *v1.InstructionStatus) (*v1.InstructionStatus, error) {
-		return s.lookUp(name{token.Member, request.Refs[i]}, request.NthUse, last)
+	response.Statuses, err = s.await(ctx, request.WaitMs, request.StepsAfterHeight, len(request.Refs), func(i int, last *v1.InstructionStatus) *v1.InstructionStatus {
+		return s.lookUp(name{token.Member, request.Refs[i]}, last)
 	})
 	if err := cmp.Or(err, s.authorise(token)); err != nil { // The key may have been replaced during the wait.
 		return nil, err
@@ -37,36 +37,27 @@ func (s *Server) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*
 }
 
 // lookUp returns the status of a ref. It asks about the stages in the order that instructions pass through them, so
-// that an instruction that moves on meanwhile is still found. If nth is not 0, it is about that use of the ref.
-func (s *Server) lookUp(of name, nth uint32, last *v1.InstructionStatus) (*v1.InstructionStatus, error) {
+// that an instruction that moves on meanwhile is still found.
+func (s *Server) lookUp(of name, last *v1.InstructionStatus) *v1.InstructionStatus {
 	status := &v1.InstructionStatus{Ref: of.ref, Stage: v1.Stage_STAGE_UNKNOWN}
 	if s.waiting.has(of) {
 		status.Stage = v1.Stage_STAGE_PENDING
 	}
-	if header, executed := s.backend.Ledger.Executed(of.member, of.ref); executed {
+	if header, executed := s.backend.Ledger.Executed(of.keyed()); executed {
 		status.Stage = v1.Stage_STAGE_PENDING
 		if s.reports.attests(header) {
 			status.Stage, status.Height = v1.Stage_STAGE_ATTESTED, header.Height
 		}
 	}
-	place, final, searched, err := s.search(of, nth, status.Stage)
-	if err != nil {
-		return nil, connect.NewError(connect.CodeInternal, err)
+	use := s.backend.Ledger.FindUse(of.keyed())
+	switch {
+	case !use.Used:
+		status.ForgottenHeight = use.Forgotten
+		return status
+	case use.Height == 0:
+		return &v1.InstructionStatus{Ref: of.ref, Stage: v1.Stage_STAGE_FINAL}
 	}
-	if !final {
-		status.Unused = &v1.Span{SinceMs: searched.Since, UntilMs: searched.Until}
-		return status, nil
-	}
-	return s.finalStatus(of, place, last), nil
-}
-
-func (s *Server) search(of name, nth uint32, soFar v1.Stage) (replica.Place, bool, replica.Span, error) {
-	if nth > 0 {
-		return s.backend.Ledger.SearchNth(of.member, of.ref, nth)
-	}
-	// Only a ref that is unknown so far is searched for among forgotten ones. A pending instruction may be a new use of
-	// a forgotten ref, and then the caller is not asking about the old use.
-	return s.backend.Ledger.Search(of.member, of.ref, soFar == v1.Stage_STAGE_UNKNOWN)
+	return s.finalStatus(of, use.Place, last)
 }
 
 // finalStatus returns the status, with its receipt, of a leaf in a final block. last is the status from the previous
@@ -118,10 +109,10 @@ func reserve(ctx context.Context, waitMs uint32, count int) error {
 }
 
 // await looks each of count instructions up, now and after each final block, until all are done or the wait is over. An
-// instruction is done once it has ended, been rejected or been found too old. If stepsAfter is not nil, a step above
+// instruction is done once it has ended or been rejected. If stepsAfter is not nil, a step above
 // that height will do too. If there is no room for another call to wait, it looks only once.
 func (s *Server) await(ctx context.Context, waitMs uint32, stepsAfter *uint64, count int,
-	look func(i int, last *v1.InstructionStatus) (*v1.InstructionStatus, error)) (_ []*v1.InstructionStatus, err error) {
+	look func(i int, last *v1.InstructionStatus) *v1.InstructionStatus) ([]*v1.InstructionStatus, error) {
 	statuses, last := make([]*v1.InstructionStatus, count), make([]bool, count)
 	deadline := time.Now()
 	if waitMs > 0 {
@@ -137,12 +128,12 @@ func (s *Server) await(ctx context.Context, waitMs uint32, stepsAfter *uint64, c
 				continue
 			}
 			held := receiptSize(statuses[i])
-			statuses[i], err = look(i, statuses[i])
-			if err := cmp.Or(err, ctx.Err(), hold(ctx, receiptSize(statuses[i])-held)); err != nil {
+			statuses[i] = look(i, statuses[i])
+			if err := cmp.Or(ctx.Err(), hold(ctx, receiptSize(statuses[i])-held)); err != nil {
 				return nil, err
 			}
 			stage := statuses[i].Stage
-			last[i] = stage == v1.Stage_STAGE_FINAL || stage == v1.Stage_STAGE_REJECTED || stage == v1.Stage_STAGE_TOO_OLD
+			last[i] = stage == v1.Stage_STAGE_FINAL || stage == v1.Stage_STAGE_REJECTED
 			// One that has had its step is still looked at, since it may end while the call waits for the others.
 			stepped := stage == v1.Stage_STAGE_OPEN && stepsAfter != nil && statuses[i].Height > *stepsAfter
 			waiting = waiting || !last[i] && !stepped

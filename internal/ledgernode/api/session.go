@@ -13,6 +13,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -136,23 +137,23 @@ func (s *Server) receive(desk *session, request *v1.SettleRequest, acknowledgeme
 		acknowledgement.Retry = retryLater(err.Error(), overloadPause)
 		return nil
 	}
-	if catchingUp != nil && slices.ContainsFunc(arrivals, func(a *arrival) bool { return a.rejection != nil }) {
+	if catchingUp != nil && slices.ContainsFunc(arrivals, (*arrival).isRejected) {
 		return catchingUp
 	}
 	retries := map[uint64][]match{}
-	acknowledgement.Rejections = map[uint32]*v1.FieldError{}
+	acknowledgement.Rejections, acknowledgement.FirstUses = map[uint32]*v1.FieldError{}, map[uint32][]byte{}
+	firstUse := s.firstUses(desk.ctx)
 	for i := range arrivals {
 		switch a, index := arrivals[i], uint32(i); {
-		case a.isTurnedAway() && !current: // A block that this node lacks may hold the signer's key, and the outcome.
+		case a.isRejected() && !current: // A block that this node lacks may hold the signer's key, and the outcome.
 			acknowledgement.AskAgain = append(acknowledgement.AskAgain, index)
-		case a.rejection != nil:
-			acknowledgement.Rejections[index] = a.rejection
-		case a.tooOld:
-			acknowledgement.TooOld = append(acknowledgement.TooOld, index)
-		case a.pruned:
-			notePruned(acknowledgement, index, a.place)
-		case a.final:
-			retries[a.place.Height] = append(retries[a.place.Height], match{slot{request.Submission, index}, a.place.Index})
+		case a.isRejected():
+			acknowledgement.Rejections[index] = rejection(a.Rejection)
+			if first := firstUse(a); first != nil {
+				acknowledgement.FirstUses[index] = first
+			}
+		case a.Answered:
+			retries[a.Place.Height] = append(retries[a.Place.Height], match{slot{request.Submission, index}, a.Place.Index})
 		}
 		if arrivals[i].unwatched {
 			acknowledgement.AskAgain = append(acknowledgement.AskAgain, uint32(i))
@@ -172,7 +173,7 @@ func (s *Server) answerRetries(desk *session, arrivals []*arrival, retries map[u
 		outcomes, err := s.backend.Ledger.ExcerptFor(sender, height, leaves...)
 		if err != nil {
 			for _, retry := range retries[height] {
-				notePruned(acknowledgement, retry.index, arrivals[retry.index].place)
+				notePruned(acknowledgement, retry.index, arrivals[retry.index].Place)
 			}
 		} else if err := desk.sendReceipts(outcomes, retries[height], false); err != nil {
 			return err
@@ -181,10 +182,12 @@ func (s *Server) answerRetries(desk *session, arrivals []*arrival, retries map[u
 	return nil
 }
 
+// notePruned answers a retry whose newest receipt can't be read. If it is open, the session follows it all the same.
 func notePruned(acknowledgement *v1.Acknowledgement, index uint32, place replica.Place) {
-	acknowledgement.Pruned = append(acknowledgement.Pruned, index)
 	if place.Open {
 		acknowledgement.Open = append(acknowledgement.Open, index)
+	} else {
+		acknowledgement.Rejections[index] = rejection(ledger.ErrUsed)
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 )
 
@@ -16,6 +18,8 @@ type name struct {
 }
 
 func nameOf(in *instruction.Instruction) name { return name{in.Sender(), in.Ref} }
+
+func (n name) keyed() refs.Name { return refs.NameOf(n.member, n.ref) }
 
 // A slot is the place of an instruction among a session's submissions.
 type slot struct {
@@ -121,7 +125,7 @@ func (l *waitingList) idle() bool {
 func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	matches, tried := map[*session][]match{}, map[attempt]bool{}
+	matches, tried := map[*session][]match{}, map[string]bool{}
 	var in instruction.Instruction
 	var unfollowed []*watch
 	for leaf := 0; leaf < outcomes.Len() && l.watches.count+l.followers.count > 0; leaf++ {
@@ -131,7 +135,7 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 			continue
 		}
 		l.followers.tell(&in, outcome, leaf, matches)
-		for _, w := range l.takeAnswered(&in, body, outcome, tried) {
+		for _, w := range l.takeAnswered(&in, body, tried) {
 			if l.sessions[w.session] {
 				matches[w.session] = append(matches[w.session], match{w.slot, leaf})
 				if !outcome.Ended() && !l.followers.add(w.name, follower{w.session, w.slot}) {
@@ -155,13 +159,19 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 	}
 }
 
-// dropTooOld forgets the instructions that have grown too old while they were pending. No block will give them an
-// outcome, so their sessions are told to ask again.
-func (l *waitingList) dropTooOld(tooOld func(stamp int64) bool) {
+// dropBarred forgets the pending instructions that can no longer use their refs, because other terms have, or their bars
+// have risen. No block will give them an outcome, so their sessions are told to ask again. The list must have been
+// resolved up to the same final block.
+func (l *waitingList) dropBarred(final ledger.FinalRefs) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.tellToAskAgain(l.watches.takeTooOld(tooOld))
+	l.tellToAskAgain(l.watches.take(func(w *watch) bool {
+		return w.since+usualWait < final.Height && final.Check(w.name.keyed(), w.checked) != nil
+	}))
 }
+
+// usualWait is how many heights nearly every instruction is answered within. Until then dropBarred spends no time on it.
+const usualWait = 2
 
 // tellToAskAgain tells sessions, once for each submission, that they will hear no more of some instructions. The mutex is held.
 func (l *waitingList) tellToAskAgain(dropped []*watch) {
@@ -174,23 +184,14 @@ func (l *waitingList) tellToAskAgain(dropped []*watch) {
 	}
 }
 
-// An attempt records that an outcome's body has been compared with the watches under one sort of key: byTerms or
-// byExpiry.
-type attempt struct {
-	body string
-	sort int
-}
-
 // takeAnswered removes and returns the watches that an outcome answers. It leaves any watch whose signers may not read
 // that outcome, and then notes the body in tried, so as not to compare them again. A trade can have thousands of steps
 // in a block, all with the same body, and those watches would otherwise be compared with every step. The mutex is held.
-func (l *waitingList) takeAnswered(in *instruction.Instruction, body []byte, outcome instruction.Outcome, tried map[attempt]bool) (answered []*watch) {
-	var buffer [160]byte
-	key, sort := appendKey(buffer[:0], in, body, outcome)
-	if tried[attempt{string(body), sort}] {
+func (l *waitingList) takeAnswered(in *instruction.Instruction, body []byte, tried map[string]bool) (answered []*watch) {
+	if tried[string(body)] {
 		return nil
 	}
-	group := l.watches.byKey[string(key)]
+	group := l.watches.byTerms[string(in.TermsIn(body))]
 	l.comparisons += len(group)
 	for _, w := range group {
 		if w.mayRead(in, body) {
@@ -198,7 +199,7 @@ func (l *waitingList) takeAnswered(in *instruction.Instruction, body []byte, out
 		}
 	}
 	if len(answered) < len(group) {
-		tried[attempt{string(body), sort}] = true
+		tried[string(body)] = true
 	}
 	for _, w := range answered {
 		l.watches.remove(w)
@@ -272,6 +273,8 @@ func (s *Server) resolve(height uint64) error {
 		return storeError(height, err)
 	}
 	s.waiting.resolve(outcomes)
-	s.waiting.dropTooOld(func(stamp int64) bool { return s.backend.Ledger.TooOld(&instruction.Instruction{Stamp: stamp}) })
+	if final := s.backend.Ledger.FinalRefs(); final.Height == height {
+		s.waiting.dropBarred(final)
+	}
 	return nil
 }

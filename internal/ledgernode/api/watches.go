@@ -2,9 +2,6 @@ package api
 
 import (
 	"bytes"
-	"encoding/binary"
-	"math"
-	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
@@ -16,43 +13,19 @@ type watch struct {
 	session *session // nil if nobody is to be told
 	slot    slot
 	since   uint64 // the final height when it came
-	stamp   int64
+	checked uint64
 	open    bool // the ledger had a step for it when it came
 	// common says that it is charged to no member. unwatched says that there was no room for it, or for its follower.
 	common, unwatched bool
-	// entries are the watch's two places in a watchIndex: by terms, and by terms and expiry.
-	entries [2]entry
-}
-
-// An entry is a watch's place among those that share a key.
-type entry struct {
-	key   string
+	// terms is the key under which it is filed, and place its index among the watches with those terms.
+	terms string
 	place int
-}
-
-// A watch is filed under two keys. One is its terms, since most outcomes answer every copy with the same terms. The
-// other is its terms and expiry, since Expired answers only the copies with that expiry: see instruction.Answers. No
-// encoding of terms is the start of another, so a key of one sort never equals a key of the other.
-const byTerms, byExpiry = 0, 1
-
-// appendKey returns the key of the watches that a leaf could answer, and its sort.
-func appendKey(key []byte, in *instruction.Instruction, body []byte, outcome instruction.Outcome) ([]byte, int) {
-	key = append(key, in.TermsIn(body)...)
-	if outcome == instruction.Expired {
-		return binary.AppendUvarint(key, uint64(in.Expiry)), byExpiry
-	}
-	return key, byTerms
 }
 
 // newWatch takes an instruction and the encoding that it was parsed from.
 func newWatch(in *instruction.Instruction, encoded []byte) *watch {
 	body, _ := instruction.Split(encoded)
-	var buffer [160]byte
-	key, _ := appendKey(buffer[:0], in, body, instruction.Expired)
-	w := &watch{name: nameOf(in), encoded: encoded, stamp: in.Stamp, common: in.Kind == instruction.Petition}
-	w.entries[byExpiry].key = string(key)
-	w.entries[byTerms].key = w.entries[byExpiry].key[:len(in.TermsIn(body))]
-	return w
+	return &watch{name: nameOf(in), encoded: encoded, checked: in.Checked, common: in.Kind == instruction.Petition, terms: string(in.TermsIn(body))}
 }
 
 // mayRead reports whether the watcher may see a leaf that answers its instruction.
@@ -66,21 +39,19 @@ func (w *watch) mayRead(executed *instruction.Instruction, body []byte) bool {
 
 // A watchIndex holds the watches. It finds those that an outcome answers without looking at any others, and removes a
 // watch without searching for it. A list for each ref would not do: one member may have 32,768 instructions pending
-// under one ref, with as many terms or expiries. Comparing each of those watches with each of their outcomes would take
+// under one ref, with as many terms. Comparing each of those watches with each of their outcomes would take
 // a billion steps, under the mutex that all callers wait for.
 type watchIndex struct {
-	byKey     map[string][]*watch
+	byTerms   map[string][]*watch
 	byName    map[name]int
 	bySender  map[uint64]int // leaves out the common watches
 	bySession sessionCounts
 	// count counts all watches, and common the common ones.
 	count, common int
-	// oldest is no later than the signing time of any watch.
-	oldest int64
 }
 
 func newWatchIndex() watchIndex {
-	return watchIndex{byKey: map[string][]*watch{}, byName: map[name]int{}, bySender: map[uint64]int{}, bySession: sessionCounts{}, oldest: math.MaxInt64}
+	return watchIndex{byTerms: map[string][]*watch{}, byName: map[name]int{}, bySender: map[uint64]int{}, bySession: sessionCounts{}}
 }
 
 // hasRoomFor decides whose share a watch belongs to, and reports whether that has room.
@@ -90,7 +61,7 @@ func newWatchIndex() watchIndex {
 // copies, and any of 2,000 validators can sign petitions, so those have one share in common. And a member gets no more
 // than is still free, so n members that flood get 1/(n+1) of the room each, and some is always left.
 func (x *watchIndex) hasRoomFor(w *watch) bool {
-	w.common = w.common || len(x.byKey[w.entries[byTerms].key]) > 0
+	w.common = w.common || len(x.byTerms[w.terms]) > 0
 	if w.common {
 		return x.common < maxCommonWatches
 	}
@@ -109,32 +80,25 @@ func (x *watchIndex) charge(w *watch, amount int) {
 }
 
 func (x *watchIndex) add(w *watch) {
-	for sort := range w.entries {
-		e := &w.entries[sort]
-		e.place = len(x.byKey[e.key])
-		x.byKey[e.key] = append(x.byKey[e.key], w)
-	}
+	w.place = len(x.byTerms[w.terms])
+	x.byTerms[w.terms] = append(x.byTerms[w.terms], w)
 	x.byName[w.name]++
-	x.oldest = min(x.oldest, w.stamp)
 	x.charge(w, 1)
 }
 
-// remove takes a watch out, and reports whether it was still there. In each list of watches with the same key, the last
-// watch moves into its place.
+// remove takes a watch out, and reports whether it was still there. The last watch with its terms moves into its place.
 func (x *watchIndex) remove(w *watch) bool {
-	if own := w.entries[byTerms]; own.place >= len(x.byKey[own.key]) || x.byKey[own.key][own.place] != w {
+	group := x.byTerms[w.terms]
+	if w.place >= len(group) || group[w.place] != w {
 		return false
 	}
-	for sort, e := range w.entries {
-		group := x.byKey[e.key]
-		last := len(group) - 1
-		group[last].entries[sort].place = e.place
-		group[e.place], group[last] = group[last], nil
-		if last == 0 {
-			delete(x.byKey, e.key)
-		} else {
-			x.byKey[e.key] = group[:last]
-		}
+	last := len(group) - 1
+	group[last].place = w.place
+	group[w.place], group[last] = group[last], nil
+	if last == 0 {
+		delete(x.byTerms, w.terms)
+	} else {
+		x.byTerms[w.terms] = group[:last]
 	}
 	if x.byName[w.name]--; x.byName[w.name] == 0 {
 		delete(x.byName, w.name)
@@ -147,13 +111,11 @@ func (x *watchIndex) remove(w *watch) bool {
 // and doesn't delete from this one, because maps and slices keep the room that a backlog once took.
 func (x *watchIndex) since(height uint64) (kept watchIndex, older []*watch) {
 	kept = newWatchIndex()
-	for key, group := range x.byKey {
+	for _, group := range x.byTerms {
 		for _, w := range group {
-			switch {
-			case w.entries[byTerms].key != key: // Each is filed twice.
-			case w.since >= height:
+			if w.since >= height {
 				kept.add(w)
-			default:
+			} else {
 				older = append(older, w)
 			}
 		}
@@ -161,20 +123,17 @@ func (x *watchIndex) since(height uint64) (kept watchIndex, older []*watch) {
 	return kept, older
 }
 
-// takeTooOld removes and returns the watches whose signing times are too old.
-func (x *watchIndex) takeTooOld(tooOld func(stamp int64) bool) (taken []*watch) {
-	if x.count == 0 || !tooOld(x.oldest) {
-		return nil
-	}
-	x.oldest = math.MaxInt64
-	for _, group := range x.byKey {
+// take removes and returns the unwanted watches.
+func (x *watchIndex) take(unwanted func(*watch) bool) (taken []*watch) {
+	for _, group := range x.byTerms {
 		for _, w := range group {
-			if tooOld(w.stamp) {
+			if unwanted(w) {
 				taken = append(taken, w)
-			} else {
-				x.oldest = min(x.oldest, w.stamp)
 			}
 		}
 	}
-	return slices.DeleteFunc(taken, func(w *watch) bool { return !x.remove(w) }) // Each is filed twice.
+	for _, w := range taken {
+		x.remove(w)
+	}
+	return taken
 }

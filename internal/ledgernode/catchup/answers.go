@@ -31,7 +31,7 @@ func (s *server) holdings() holdings {
 }
 
 func (s *server) answer(request message) ([]byte, error) {
-	if request.kind.wantsPiece() && s.staging().height > 0 {
+	if request.kind == askState && s.staging().height > 0 {
 		if piece, err := s.Store.StagedPiece(request.piece); err == nil {
 			return piece, nil
 		}
@@ -49,8 +49,6 @@ func (s *server) answer(request message) ([]byte, error) {
 		return s.manifest(request.height)
 	case askState:
 		return s.Replica.StatePiece(request.height, int(request.index))
-	case askRefs:
-		return s.Replica.RefPiece(request.height, int(request.count))
 	}
 	return nil, nil
 }

@@ -86,7 +86,6 @@ func foundMarket(b *testing.B, accounts int, absence time.Duration) (c *cluster,
 	c.author.open()
 	for height := 1; height <= leavingHeight+int(absence.Seconds()); height++ {
 		var block [][]byte
-		market.Stamp = int64(c.author.Replica.Final().Time)
 		for _, body := range market.Block(height % 2 * blockTransfers) {
 			block = append(block, append(body, make([]byte, 96)...)) // half have two signatures
 		}

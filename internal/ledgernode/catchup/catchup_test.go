@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -197,12 +198,14 @@ func TestWithoutTheOpeningPositionsItWaitsForACheckpoint(t *testing.T) {
 	}
 }
 
-func TestSnapshotSyncFetchesALongRefLog(t *testing.T) {
-	c := foundCluster(t, 4, pruning, 4)
-	c.follow(4*70+2, c.nodes[0])
+func TestSnapshotSyncFetchesMorePiecesThanItAsksForAtOnce(t *testing.T) {
+	testkit.Slow(t)
+	c := newClusterOfPieces(t, 4, pruning, maxPiecesAhead+2)
+	c.nodes[3].forgetOpening()
+	c.follow(14, c.nodes[0])
 	must.Succeed(t, c.catchUp(c.nodes[3]))
-	if asked(askRefs, c.nodes) < 70 {
-		t.Fatalf("it took only %d pieces", asked(askRefs, c.nodes))
+	if asked(askState, c.nodes) <= maxPiecesAhead {
+		t.Fatalf("it took only %d pieces", asked(askState, c.nodes))
 	}
 }
 
@@ -318,7 +321,6 @@ var lies = map[string]struct {
 	"extra batches":    {askBatches, func(_ *cluster, body []byte) []byte { return slices.Repeat(body, 2) }},
 	"altered manifest": {askManifest, flipABit},
 	"altered state":    {askState, flipABit},
-	"altered refs":     {askRefs, flipABit},
 }
 
 // Each lie is told while the honest peer claims to be busy, so that it is sure to be heard.
@@ -404,7 +406,7 @@ func TestResumesWhereverTheDiskFails(t *testing.T) {
 }
 
 func TestPiecesAlreadyHeldAreNotFetchedAgain(t *testing.T) {
-	c := newCluster(t, 4, pruning)
+	c := newClusterOfPieces(t, 4, pruning, 3)
 	server, returning := c.nodes[0], c.nodes[3]
 	c.follow(17, returning)
 	c.follow(70, server)
@@ -412,11 +414,11 @@ func TestPiecesAlreadyHeldAreNotFetchedAgain(t *testing.T) {
 	// A process numbers its requests from a random start. One of the first's may still be on its way when it has ended.
 	firstID := returning.fetcher.nextID
 	refuse(busy, func(request message) bool {
-		if request.kind != askRefs {
+		if request.kind != askState {
 			return false
 		}
-		piece := uint32(must.Get(server.Store.Refs().Read(request.height, 1))[0].Height-1) / 8
-		withheld := piece == 7 && request.id-firstID < 1<<20
+		piece := request.index
+		withheld := piece == 2 && request.id-firstID < 1<<20
 		if !withheld {
 			given = append(given, piece)
 		}
@@ -426,27 +428,26 @@ func TestPiecesAlreadyHeldAreNotFetchedAgain(t *testing.T) {
 	c.run(3 * stuckAfter)
 	returning.restart()
 	must.Succeed(t, c.catchUp(returning))
-	// Pieces 0 and 1 are the refs up to heights 8 and 16.
 	slices.Sort(given)
-	if !slices.Equal(given, []uint32{2, 3, 4, 5, 6, 7}) || server.asked[askState] != 1 {
-		t.Fatalf("pieces %v of the refs were sent, and the state %d times", given, server.asked[askState])
+	if !slices.Equal(given, []uint32{0, 1, 2}) {
+		t.Fatalf("pieces %v were sent", given)
 	}
 }
 
-// The only relay that stayed sends the first to return every piece but one, and the second no refs at all.
+// The only relay that stayed sends the first to return every piece but one, and the second none.
 func TestRelaysInSnapshotSyncPassPiecesOn(t *testing.T) {
-	c := newCluster(t, 4, pruning)
+	c := newClusterOfPieces(t, 4, pruning, 3)
 	server, first, second := c.nodes[0], c.nodes[2], c.nodes[3]
 	c.follow(70, server)
-	isOldest := func(request message) bool { return request.kind == askRefs && request.height == 0 }
-	refuse(busy, isOldest, server)
+	isFirst := func(request message) bool { return request.kind == askState && request.index == 0 }
+	refuse(busy, isFirst, server)
 	c.reach(first)
 	c.run(stuckAfter / 2)
-	refuse(busy, func(request message) bool { return request.kind == askRefs }, server)
+	refuse(busy, func(request message) bool { return request.kind == askState }, server)
 	c.reach(second)
 	c.run(stuckAfter / 3)
-	if staged := must.Get(second.files.List("data/pieces")); len(staged) != 8 || first.height() > 0 {
-		t.Fatalf("it has %d of the 9 pieces, with the first at height %d", len(staged), first.height())
+	if staged := must.Get(second.files.List("data/pieces")); len(staged) != 2 || first.height() > 0 {
+		t.Fatalf("it has %d of the 3 pieces, with the first at height %d", len(staged), first.height())
 	}
 	refuse(busy, func(message) bool { return false }, server)
 	must.Succeed(t, c.catchUp(first, second))

@@ -64,8 +64,17 @@ func newCluster(t testing.TB, count int, options store.Options) *cluster {
 	return foundCluster(t, count, options, 8)
 }
 
-func foundCluster(t testing.TB, count int, options store.Options, checkpointInterval uint32) *cluster {
+// newClusterOfPieces has so many accounts that a checkpoint takes a number of pieces.
+func newClusterOfPieces(t testing.TB, count int, options store.Options, pieces int) *cluster {
+	const pieceSize, accountSize = 1 << 20, 47
 	var holdings []ledger.Holding
+	for number := range (pieces*pieceSize - pieceSize/2) / accountSize {
+		holdings = append(holdings, ledger.Holding{Account: instruction.Account{Member: 77, ID: fmt.Sprintf("%035d", number)}, Asset: "USD", Quantity: 1 << 60})
+	}
+	return foundCluster(t, count, options, 8, holdings...)
+}
+
+func foundCluster(t testing.TB, count int, options store.Options, checkpointInterval uint32, holdings ...ledger.Holding) *cluster {
 	var accounts []ledger.Account
 	ledgertest.Holdings(func(account instruction.Account, asset string, quantity uint64) {
 		holdings = append(holdings, ledger.Holding{Account: account, Asset: asset, Quantity: quantity})
@@ -74,7 +83,6 @@ func foundCluster(t testing.TB, count int, options store.Options, checkpointInte
 	c := foundNetwork(t, count, holdings, func(file *genesis.File) {
 		ledgertest.Found(file)
 		file.Parameters.CheckpointInterval = checkpointInterval
-		file.Parameters.RefsKept = 0 // so that each checkpoint ends a piece of the ref log
 	}, accounts...)
 	c.author = c.newNode(disk.NewMemory(), "data", store.Options{})
 	c.author.open()
@@ -262,7 +270,7 @@ func (c *cluster) catchUp(nodes ...*node) (err error) {
 
 func (n *node) compareWithAuthor() error {
 	c := n.cluster
-	if n.Replica.Results() != c.author.Replica.Results() || n.Store.Refs().Len() != c.author.Store.Refs().Len() {
+	if n.Replica.Results() != c.author.Replica.Results() || n.Replica.UsedRefs() != c.author.Replica.UsedRefs() {
 		return errors.New("the ledger differs")
 	}
 	for height := n.Store.Oldest(); height <= n.height(); height++ {

@@ -175,7 +175,7 @@ func TestNoAnswerWithOneFieldChangedIsTaken(t *testing.T) {
 	must.Succeed(t, c.catchUp(returning))
 	returning.awaitSignatures()
 	for _, wanted := range []sample{
-		{kind: askBlocks}, {kind: askBatches}, {kind: askManifest}, {kind: askState}, {kind: askRefs},
+		{kind: askBlocks}, {kind: askBatches}, {kind: askManifest}, {kind: askState},
 		{askBlocks, 0, true}, {askSignedBatches, 0, true}, {askOutcomes, 0, true}, {askOutcomes, 1, true},
 	} {
 		if lies[wanted] < 10 {

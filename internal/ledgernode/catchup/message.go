@@ -31,8 +31,6 @@ const (
 	askManifest
 	// askState is answered with piece index of the state in the checkpoint of height.
 	askState
-	// askRefs is answered with count entries of the ref log, from the one whose number is in height.
-	askRefs
 
 	answered
 	busy
@@ -42,9 +40,7 @@ const (
 func (k kind) isRequest() bool { return k < answered }
 
 // isLarge reports whether the answer to this kind of request may be as large as fullAnswer.
-func (k kind) isLarge() bool { return k == askBatches || k == askSignedBatches || k.wantsPiece() }
-
-func (k kind) wantsPiece() bool { return k == askState || k == askRefs }
+func (k kind) isLarge() bool { return k == askBatches || k == askSignedBatches || k == askState }
 
 const (
 	// maxBlocksPerAnswer bounds a listing of blocks. So many take about 50 ms to verify.
@@ -61,7 +57,7 @@ type message struct {
 	height       uint64
 	index, count uint32
 	patient      bool
-	// piece is the hash of the piece that askState or askRefs wants. A peer that is still fetching the same checkpoint
+	// piece is the hash of the piece that askState wants. A peer that is still fetching the same checkpoint
 	// finds the piece by that hash, among those that it has staged.
 	piece chain.Hash
 	// held has a bit for each of the block's batches that the sender of askBatches doesn't need.
@@ -98,7 +94,7 @@ func (m message) encode() []byte {
 	case m.kind.isRequest():
 		out = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(out, m.height), m.index)
 		out = wire.AppendBool(binary.BigEndian.AppendUint32(out, m.count), m.patient)
-		if m.kind.wantsPiece() {
+		if m.kind == askState {
 			out = append(out, m.piece[:]...)
 		} else if m.kind == askBatches {
 			out = wire.AppendBytes(out, []byte(m.held))
@@ -120,7 +116,7 @@ func decodeMessage(data []byte) (message, error) {
 		r.Fail("unknown kind of message")
 	case m.kind.isRequest():
 		m.height, m.index, m.count, m.patient = r.Uint64(), r.Uint32(), r.Uint32(), r.Bool()
-		if m.kind.wantsPiece() {
+		if m.kind == askState {
 			m.piece = chain.ReadHash(r)
 		} else if m.kind == askBatches {
 			m.held = r.Bytes(genesis.MaxBlockBatchesLimit / 8)

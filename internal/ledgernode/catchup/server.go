@@ -123,7 +123,7 @@ func (s *server) serveNext(now time.Time) {
 func (s *server) charge(now time.Time, served queued, bytes int) {
 	price := time.Duration(bytes+requestCost) * time.Second / time.Duration(s.rate)
 	s.paidAt = now.Add(max(s.paidAt.Sub(now), 0) + price)
-	if served.kind.wantsPiece() {
+	if served.kind == askState {
 		price *= snapshotWeight
 	}
 	s.usedUntil[served.by] = now.Add(min(max(s.usedUntil[served.by].Sub(now), 0)+fairShares*price, usageMemory))

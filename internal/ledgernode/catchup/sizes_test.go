@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
-	"github.com/tidewater-clearing/tidewater/internal/storage/refindex"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -116,20 +115,6 @@ func TestSizesAroundAFullAnswer(t *testing.T) {
 				c.returnsUnharmed()
 			}
 		})
-	}
-}
-
-func TestCountsOfRefsAroundAFullPiece(t *testing.T) {
-	t.Parallel()
-	const perPiece = fullAnswer / refindex.EntrySize
-	for count := perPiece - 1; count <= perPiece+1; count++ {
-		c := foundCluster(t, 4, archive, 4)
-		c.extend(transfers(count))
-		c.extendTo(6)
-		c.returnsUnharmed()
-		if pieces := asked(askRefs, c.nodes); pieces != (count+perPiece-1)/perPiece {
-			t.Errorf("%d refs came in %d pieces", count, pieces)
-		}
 	}
 }
 

@@ -50,8 +50,8 @@ type snapshotSync struct {
 	// underWay counts the pieces that have been asked for or are being staged, plus one while findWantedPieces is at
 	// work.
 	underWay int
-	// complete is set once all pieces' hashes are known.
-	complete bool
+	// listed says that wanted has been worked out. A failed import clears it, so that damaged pieces are fetched again.
+	listed bool
 }
 
 func (s *syncSession) advanceSnapshotSync(now time.Time) {
@@ -68,7 +68,7 @@ func (s *syncSession) advanceSnapshotSync(now time.Time) {
 		s.progressAt, s.weighed, s.snapshotTook = now, 0, now.Sub(snapshot.askedAt)
 	case len(snapshot.wanted) > 0 || snapshot.underWay > 0:
 		s.requestPieces(snapshot)
-	case !snapshot.complete:
+	case !snapshot.listed:
 		s.findWantedPieces(snapshot)
 	default:
 		s.importCheckpoint(snapshot)
@@ -134,15 +134,14 @@ func (s *syncSession) requestManifest(least uint64) {
 			if err == nil && manifest.Height < least {
 				err = errors.New("it sent an older manifest than was asked for")
 			}
-			refs := s.Store.Refs().Len()
+			refs := s.Replica.UsedRefs()
 			return func(now time.Time) { s.weigh(now, snapshot, manifest, refs) }, err
 		},
 	}))
 }
 
 // weigh decides whether to fetch the checkpoint. It does if no peer delivers the next block, or if a snapshot sync is
-// quicker than replaying. A snapshot sync must still fetch the refs that were missed, which are nearly as large as the
-// instructions. So all that it saves is executing the instructions, and verifying the blocks' proofs.
+// quicker than replaying. It saves executing the instructions, each of which used a ref, and verifying the blocks' proofs.
 func (s *syncSession) weigh(now time.Time, snapshot *snapshotSync, manifest *replica.Manifest, heldRefs uint64) {
 	s.withdrawRequests(snapshot)
 	if manifest.Height <= s.height() {
@@ -154,7 +153,7 @@ func (s *syncSession) weigh(now time.Time, snapshot *snapshotSync, manifest *rep
 		s.snapshot = nil
 		return
 	}
-	s.Logger.Info("fetching a checkpoint", "height", manifest.Height, "pieces", len(s.Replica.Lacks(manifest)))
+	s.Logger.Info("fetching a checkpoint", "height", manifest.Height, "pieces", len(manifest.Pieces))
 	snapshot.manifest, s.goal = manifest, max(s.goal, manifest.Height)
 	s.skipTo(now, manifest.Height+1)
 	s.watchForFork()
@@ -193,29 +192,24 @@ func (s *syncSession) costOfSnapshotSync(manifest *replica.Manifest) time.Durati
 	serving := s.fetcher.count(offersCheckpoint(manifest.Height))
 	crowd := s.fetcher.count(func(h holdings) bool { return h != holdings{} && h.newest < manifest.Height })
 	transfer := pieceTransfer * time.Duration(crowd+1) / time.Duration(max(serving, 1))
-	return max(snapshotOverhead+time.Duration(manifest.StatePieces()+s.ExtraPieces)*(pieceCost+transfer), s.snapshotTook)
+	return max(snapshotOverhead+time.Duration(len(manifest.Pieces)+s.ExtraPieces)*(pieceCost+transfer), s.snapshotTook)
 }
 
-// findWantedPieces lists the pieces that are not staged yet. The hashes of the ref log's pieces are
-// in the state. So it first asks only for the state, and is called again once that is here.
+// findWantedPieces lists the pieces that are not staged yet.
 func (s *syncSession) findWantedPieces(snapshot *snapshotSync) {
 	var wanted []int
-	var complete bool
 	snapshot.underWay++
 	s.start(job.Ledger, answerCost, func() error {
-		complete = snapshot.manifest.Complete(s.stagedPieces(snapshot.manifest)) == nil
-		wanted = slices.DeleteFunc(s.Replica.Lacks(snapshot.manifest), func(index int) bool {
-			_, err := s.Store.StagedPiece(snapshot.manifest.Pieces[index])
-			return err == nil
-		})
-		if !complete {
-			return s.Store.Err()
+		for index, hash := range snapshot.manifest.Pieces {
+			if _, err := s.Store.StagedPiece(hash); err != nil {
+				wanted = append(wanted, index)
+			}
 		}
 		return s.Store.DiscardPieces(snapshot.manifest.Pieces)
 	}, func(now time.Time) {
 		snapshot.underWay--
 		s.fetcher.random.Shuffle(len(wanted), func(a, b int) { wanted[a], wanted[b] = wanted[b], wanted[a] })
-		snapshot.wanted, snapshot.complete, s.progressAt = wanted, complete, now
+		snapshot.wanted, snapshot.listed, s.progressAt = wanted, true, now
 	})
 }
 
@@ -234,10 +228,6 @@ func (s *syncSession) requestPieces(snapshot *snapshotSync) {
 func (s *syncSession) pieceRequest(snapshot *snapshotSync, index int) *request {
 	height, hash := snapshot.manifest.Height, snapshot.manifest.Pieces[index]
 	query, keeps := message{kind: askState, height: height, index: uint32(index), piece: hash}, offersCheckpoint(height)
-	if index >= snapshot.manifest.StatePieces() {
-		first, count := snapshot.manifest.RefsIn(index)
-		query, keeps = message{kind: askRefs, height: first, count: uint32(count), piece: hash}, func(h holdings) bool { return h.newest >= height }
-	}
 	r := &request{query: query, rank: height, cost: answerCost, servedBy: func(h holdings) bool { return keeps(h) || h.staged.has(height, index) }}
 	r.check = func(piece []byte) (func(time.Time), error) {
 		if sha256.Sum256(piece) != hash {
@@ -274,6 +264,6 @@ func (s *syncSession) importCheckpoint(snapshot *snapshotSync) {
 			s.snapshot, s.snapshotTook = nil, s.progressAt.Sub(snapshot.askedAt)
 			s.repairs.stretches = nil // The pass that is under way may take days, and the new gap can't wait.
 		}
-		snapshot.complete = false
+		snapshot.listed = false
 	})
 }

@@ -1,37 +1,43 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 )
 
-// A PrunedUseError is no rejection. It says that an instruction's ref has been used in a block that this node can't
-// read, so it can't tell whether the instruction's keys, which have been replaced, signed that use. Any terms get it,
-// so that a stolen key can't test guesses.
-type PrunedUseError struct {
-	// Open says that the use has yet to end.
-	Open bool
-}
-
-func (*PrunedUseError) Error() string { return "the ref has been used in a block that has been pruned" }
+func nameOf(in *instruction.Instruction) refs.Name { return refs.NameOf(in.Sender(), in.Ref) }
 
 // Check is the admission check: it gives nil for each instruction that may go into
 // a block, and otherwise an error that wraps an *instruction.FieldError. Expired
-// instructions and retries pass, so that they get their answer. What may be a retry, but
-// can't be shown its answer, gets a *PrunedUseError.
+// instructions pass, and so do retries whose answer this node has.
 //
 // Signatures come first. Until they are found right the caller may be anyone, and
 // its answer must not depend on what any member has done.
 func (r *Replica) Check(encoded [][]byte) []error {
 	verdicts := r.CheckSignatures(encoded)
-	r.CheckAgainstLedger(encoded, verdicts)
+	r.CheckParties(encoded, verdicts)
+	checkRest(encoded, verdicts, func(in *instruction.Instruction) error { return r.CheckRef(in).Rejection })
 	return verdicts
 }
 
-// CheckSignatures is the first half of Check. It takes processor time, and never waits for the disk.
+// checkRest gives a verdict to each instruction that has passed every check so far.
+func checkRest(encoded [][]byte, verdicts []error, check func(*instruction.Instruction) error) {
+	var in instruction.Instruction
+	for i, data := range encoded {
+		if verdicts[i] == nil {
+			_ = in.Parse(data) // It has parsed before.
+			verdicts[i] = check(&in)
+		}
+	}
+}
+
+// CheckSignatures is the first part of Check. It takes processor time, and never waits for the disk.
 func (r *Replica) CheckSignatures(encoded [][]byte) []error {
 	verdicts := r.verifier.VerifyEach(encoded)
 	var in instruction.Instruction
@@ -45,69 +51,78 @@ func (r *Replica) CheckSignatures(encoded [][]byte) []error {
 	return verdicts
 }
 
-// CheckAgainstLedger is the second half of Check. It takes the verdicts that CheckSignatures returned, and fills in an
-// error for each instruction that the ledger's state rules out. It may read an old block for each retry.
-func (r *Replica) CheckAgainstLedger(encoded [][]byte, verdicts []error) {
-	var in instruction.Instruction
-	for i, data := range encoded {
-		if verdicts[i] == nil {
-			_ = in.Parse(data) // It has parsed before.
-			verdicts[i] = r.checkAgainstLedger(&in)
-		}
-	}
+// CheckParties is the second part of Check. It takes the verdicts of CheckSignatures, and adds one for each instruction
+// that names a stranger, lacks authority, or has an amendment that would be refused. It lets a retry through even if
+// its signers have since been suspended or replaced their keys, so that it gets its receipt.
+func (r *Replica) CheckParties(encoded [][]byte, verdicts []error) {
+	checkRest(encoded, verdicts, r.checkParties)
 }
 
-// checkAgainstLedger checks an instruction's parties, its sender's quota of postdated refs and its age, against the
-// final ledger. It lets a retry through even if its signers have since been suspended or replaced their keys: a
-// rejection would suggest that the original never settled.
-func (r *Replica) checkAgainstLedger(in *instruction.Instruction) error {
+func (r *Replica) checkParties(in *instruction.Instruction) error {
 	view := r.view.Load()
-	rejection := cmp.Or(view.members.CheckParties(in), view.refs.CheckQuota(in))
-	switch tooOld := view.refs.TooOld(in.Stamp); {
-	case rejection == nil && tooOld:
-		return r.checkTooOld(in)
-	case rejection == nil || tooOld && !r.hasArchived(view):
+	if in.Amendment != "" && view.members.Authorise(in) == nil && view.refs.Check(nameOf(in), in.Checked) != nil {
+		return nil // It may be a retry, which would be called a repeat of itself. CheckRef deals with it.
+	}
+	rejection := view.members.CheckParties(in)
+	if rejection == nil {
 		return nil
 	}
-	latest, used, err := r.FindEver(in.Sender(), in.Ref)
-	if err == nil && !used {
-		// The outcome Expired leaves its ref unused. If its block is pruned, any other answer would confirm a guess at the terms.
-		if _, expired := r.Recall(in); expired {
-			return nil
-		}
-		return rejection
+	if verdict := r.CheckRef(in); verdict.Answered || verdict.Rejection == ledger.ErrUsed && r.hasCurrentKey(in) {
+		return verdict.Rejection
 	}
-	place, answered, termsErr := r.FindTerms(in)
-	if err != nil || termsErr != nil {
-		return nil // It may be a retry. If it is not, its block gives it no outcome.
-	}
-	// Whether these keys may read an outcome takes an old block to say, and so takes time. We read one for other terms
-	// too. Otherwise the holder of a replaced key could guess at the terms, and tell a right guess by how long it took.
-	if !answered {
-		place = latest
-	}
-	if !r.hasCurrentKey(in) {
-		if may, err := r.mayRead(in, place); err != nil {
-			return &PrunedUseError{Open: latest.Open}
-		} else if !may {
-			return rejection
-		}
-	}
-	if !answered {
-		return rejection
-	}
-	return nil
+	return rejection
 }
 
-// Recall finds the outcome that a desk's instruction has already had, as FindTerms does, but only if the keys that
-// signed the instruction may read that outcome. The signatures must have been checked. A failing disk counts as not
-// found: the failure stops the node soon, and submitting again is harmless.
-func (r *Replica) Recall(in *instruction.Instruction) (Place, bool) {
-	place, found, _ := r.FindTerms(in)
-	if found && !r.hasCurrentKey(in) {
-		found, _ = r.mayRead(in, place)
+// A Verdict is what the final ledger makes of an instruction's ref. If it is zero, the instruction can use the ref.
+type Verdict struct {
+	// Answered says that the instruction is a retry, and that its signers may read the outcome.
+	Answered bool
+	// Rejection is, for any other instruction, why it can't use the ref: see ledger.FinalRefs.Check.
+	Rejection error
+	// Place is that of the newest leaf of the instruction that has used the ref, if this node knows it.
+	Place Place
+}
+
+// CheckRef is the last part of Check. It may read an old block for a ref that has been used.
+func (r *Replica) CheckRef(in *instruction.Instruction) Verdict {
+	view, name := r.view.Load(), nameOf(in)
+	verdict := Verdict{Rejection: view.refs.Check(name, in.Checked)}
+	if verdict.Rejection == nil {
+		return verdict
 	}
-	return place, found
+	terms := in.AppendTerms(nil) // No encoding of terms is the start of another.
+	for place, body := range r.newestLeaves(view, name) {
+		if bytes.HasPrefix(body, terms) && r.mayRead(in, body) {
+			return Verdict{Answered: true, Place: place}
+		}
+		verdict = Verdict{Rejection: ledger.ErrUsed, Place: place}
+	}
+	return verdict
+}
+
+// Recall returns the newest leaf that answers a retry, if CheckRef finds one.
+func (r *Replica) Recall(in *instruction.Instruction) (Place, bool) {
+	if verdict := r.CheckRef(in); verdict.Answered {
+		return verdict.Place, true
+	}
+	return Place{}, false
+}
+
+// IsDoneWith reports whether executing an instruction would do nothing: it can't use its ref, or its signers may not
+// speak for it. Whoever overheard such an instruction can send it again for ever. A key or a height that is not known
+// here doesn't count, since this node may be behind.
+func (r *Replica) IsDoneWith(in *instruction.Instruction) bool {
+	view := r.view.Load()
+	if fault := view.members.Authorise(in); fault != nil && !errors.Is(fault, instruction.ErrUnknownKey) {
+		return true
+	}
+	return view.refs.Check(nameOf(in), min(in.Checked, view.final.Height)) != nil
+}
+
+// mayRead reports whether the keys that signed an instruction may read the outcomes of a body with the same terms.
+func (r *Replica) mayRead(in *instruction.Instruction, body []byte) bool {
+	var executed instruction.Instruction
+	return r.hasCurrentKey(in) || executed.ParseBody(body) == nil && in.MayRead(&executed)
 }
 
 // hasCurrentKey reports whether a party to the instruction has signed it with its current key, with which it could read
@@ -117,16 +132,4 @@ func (r *Replica) hasCurrentKey(in *instruction.Instruction) bool {
 		member, _ := r.Member(signature.Member)
 		return member.KeyVersion == signature.KeyVersion && in.Concerns(signature.Member)
 	})
-}
-
-// mayRead reports whether the keys that signed an instruction may read the outcome at a place. That depends on who
-// signed the instruction that was executed there, so it fails if the block can't be read, as when it has been pruned.
-func (r *Replica) mayRead(in *instruction.Instruction, place Place) (bool, error) {
-	excerpt, err := r.ExcerptFor(in.Sender(), place.Height, place.Index)
-	if err != nil {
-		return false, err
-	}
-	body, _ := excerpt.Leaf(place.Index)
-	var executed instruction.Instruction
-	return executed.ParseBody(body) == nil && in.MayRead(&executed), nil
 }

@@ -6,12 +6,12 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
-func TestATradeWhoseBlockIsPrunedIsNotRejectedWhoeverHasReplacedAKey(t *testing.T) {
+func TestATradeWhoseBlockIsPrunedConfirmsNoGuessToAReplacedKey(t *testing.T) {
 	v := newWorld(t).validatorWith(pruningOptions)
 	trade := func(ref string, quantity uint64) []byte {
 		in := transfer(ref)
@@ -28,21 +28,16 @@ func TestATradeWhoseBlockIsPrunedIsNotRejectedWhoeverHasReplacedAKey(t *testing.
 	v.settle(trade("ended", 1), trade("open", 1))
 	replaceKey(transfer("").To.Member)
 	v.pruneFirstBlock()
-	for _, ref := range []string{"ended", "open"} {
-		retry := must.Get(instruction.Decode(trade(ref, 1)))
-		place, found := v.Recall(&retry)
-		if err := v.Check([][]byte{retry.Encode()})[0]; err != nil || !found || place.Open != (ref == "open") {
-			t.Errorf("%s, once the counterparty has a new key: %v, at %+v", ref, err, place)
+	// The ledger holds an open trade's body, so that one is recognised without its block.
+	expect := func(when string, other error) {
+		got := v.Check([][]byte{trade("open", 1), trade("open", 2), trade("ended", 1), trade("ended", 2)})
+		if got[0] != nil || !errors.Is(got[1], other) || !errors.Is(got[2], other) || !errors.Is(got[3], other) {
+			t.Errorf("%s: %v", when, got)
 		}
 	}
+	expect("once the counterparty has a new key", ledger.ErrUsed)
 	replaceKey(transfer("").From.Member)
-	for _, ref := range []string{"ended", "open"} {
-		for guess, err := range v.Check([][]byte{trade(ref, 1), trade(ref, 2)}) {
-			if used, pruned := errors.AsType[*PrunedUseError](err); !pruned || used.Open != (ref == "open") {
-				t.Errorf("%s, guess %d, once both have new keys: %v", ref, guess, err)
-			}
-		}
-	}
+	expect("once both have new keys", ledger.ErrKeyReplaced)
 	if err := v.Check([][]byte{trade("new", 1)})[0]; !errors.As(err, new(*instruction.FieldError)) {
 		t.Errorf("a new trade under the old keys: %v", err)
 	}

@@ -98,7 +98,6 @@ func (m *market) run(b *testing.B, v *validator, paid instruction.Kind, backlog 
 		*total += processTime() - start
 	}
 	for b.Loop() {
-		m.Stamp = int64(v.Final().Time)
 		instructions := next
 		next = nil
 		for range blockTransfers {

@@ -49,12 +49,10 @@ func (e *execution) checkpointInterval() uint64 {
 
 // followCheckpoints does the work for checkpoints that belongs to the block just applied. At a multiple of the
 // checkpoint interval it takes a checkpoint, and half an interval later it puts that checkpoint's roots in the summary.
-func (r *Replica) followCheckpoints(e *execution, effects *ledger.Effects) error {
+func (r *Replica) followCheckpoints(e *execution) error {
 	interval, c := e.checkpointInterval(), &e.commitment
 	switch age := e.block.Height % interval; {
 	case age == 0:
-		c.refs.closePiece(int(effects.Succession.Epoch.Parameters.RefsKept / piecesOfRefsKept))
-		c.refs.forget(effects.Remembered.Forgotten.Refs)
 		c.next = &checkpoint{header: &e.block.Header, height: e.block.Height, commitment: *c, snapshot: r.ledger.Snapshot()}
 	case age == interval/2 && c.next != nil:
 		name, err := c.next.findName(e.summary)
@@ -114,7 +112,7 @@ func (r *Replica) StartUpkeep(jobs job.Runner) {
 	if upkeep.Work != nil && r.indexTurns > 0 {
 		r.indexTurns--
 	} else if due := r.due.Swap(nil); due != nil {
-		upkeep.Cost, upkeep.Work = checkpointCost, func() error { return r.saveCheckpoint(due) }
+		upkeep.Cost, upkeep.Work = checkpointCost, func() error { return due.save(r.store) }
 		r.indexTurns = indexTurnsPerCheckpoint
 	} else if upkeep.Work == nil {
 		return
@@ -133,11 +131,11 @@ func (r *Replica) StartUpkeep(jobs job.Runner) {
 // checkpoint interval brings.
 const indexTurnsPerCheckpoint = 16
 
-// nextIndexWork returns the next piece of work for the ref index or the archive's index, or nil if neither needs any.
+// nextIndexWork returns the next piece of work for the recent places or the archive's index, or nil if neither needs any.
 func (r *Replica) nextIndexWork() func() error {
 	switch archived := r.store.ArchivedRefs(); {
-	case r.store.Refs().CompactionDue():
-		return r.store.Refs().Compact
+	case r.view.Load().places.unread.Load() > 0:
+		return r.recallSomeRefs
 	case archived != nil && archived.CompactionDue():
 		return archived.Compact
 	case r.archivingDue():
@@ -162,35 +160,6 @@ func (c *checkpoint) findName(final *Summary) (checkpointName, error) {
 		}
 	}
 	return *c.name, nil
-}
-
-// saveCheckpoint writes a checkpoint to the store, and then drops the old entries of the ref log that none of the
-// store's checkpoints needs.
-func (r *Replica) saveCheckpoint(c *checkpoint) error {
-	if err := c.save(r.store); err != nil {
-		return err
-	}
-	return r.store.Refs().Forget(min(r.firstRefKept(), c.commitment.refs.first))
-}
-
-// firstRefKept returns the number of the first ref log entry that the oldest stored checkpoint needs. It reads that
-// from the file, since the checkpoint may be from before the last restart. If the file can't be read it returns 0, so
-// no entry is dropped until the store has replaced that checkpoint.
-func (r *Replica) firstRefKept() uint64 {
-	kept := r.store.Checkpoints()
-	if len(kept) == 0 {
-		return 0
-	}
-	file, err := openCheckpoint(r.store, kept[0])
-	if err != nil {
-		return 0
-	}
-	defer file.Close()
-	oldest, err := readSection(file.state, file.state.Size(), readCommitment)
-	if err != nil {
-		return 0
-	}
-	return oldest.refs.first
 }
 
 // save writes the checkpoint's file. It holds the mutex while it writes and hashes the state, but not while the file is
@@ -237,7 +206,7 @@ func (c *checkpoint) writeState(out io.Writer) error {
 
 // nameOf returns the roots of the checkpoint that was taken with this commitment.
 func (c *commitment) nameOf(at *chain.Header, statePieces []chain.Hash, contents ledger.Contents) checkpointName {
-	return checkpointName{at.Height, checkpointRoot(statePieces, c.refs.end()), newHoldingsTree(at, c.running, contents.Books).Root()}
+	return checkpointName{at.Height, checkpointRoot(statePieces, c.usedRefs), newHoldingsTree(at, c.running, contents.Books).Root()}
 }
 
 // checkpointHeader is the first section of a checkpoint's file.

@@ -9,7 +9,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/portfolio"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
-	"github.com/tidewater-clearing/tidewater/internal/storage/refindex"
 )
 
 // Results.State must let a returning node check the whole ledger, yet hashing the whole ledger for every block would
@@ -23,12 +22,6 @@ import (
 const (
 	// pieceSize is the size of the parts that a checkpoint is fetched and checked in.
 	pieceSize = 1 << 20
-	// refsPerPiece is how many entries of the ref log fit in pieceSize bytes.
-	refsPerPiece = pieceSize / refindex.EntrySize
-	// piecesOfRefsKept sets the smallest piece of the ref log that a checkpoint cuts off: 1/64 of the parameter
-	// RefsKept. Without it a quiet network, whose remembered refs span many checkpoints, would cut its log into many
-	// tiny pieces.
-	piecesOfRefsKept = 64
 	// maxPieces bounds a list of pieces that is being decoded. So many pieces would be a petabyte.
 	maxPieces = 1 << 30
 )
@@ -44,7 +37,8 @@ type Summary struct {
 // commitment is a summary, and what it takes to make those of later blocks.
 type commitment struct {
 	Summary
-	refs refLog
+	// usedRefs is how many refs the network has ever used.
+	usedRefs uint64
 	// next is the checkpoint that has been taken but is not yet vouched for.
 	next *checkpoint
 }
@@ -57,11 +51,10 @@ type checkpointName struct {
 	holdings chain.Hash
 }
 
-// extend advances the running hash and the ref log by one block. The previous running hash is not hashed in directly,
+// extend advances the running hash by one block. The previous running hash is not hashed in directly,
 // because the seed is made from it.
-func (c *commitment) extend(seed saltSeed, outcomes, positions chain.Hash, refs []refindex.Entry) {
+func (c *commitment) extend(seed saltSeed, outcomes, positions chain.Hash) {
 	c.running = sha256.Sum256(slices.Concat([]byte("tidewater/running"), seed[:], outcomes[:], positions[:]))
-	c.refs.extend(refs)
 }
 
 // cover mixes more bytes into the running hash. It does nothing if there are none.
@@ -104,80 +97,16 @@ func (c *commitment) takenAt(height uint64) *checkpoint {
 }
 
 func (c *commitment) append(out []byte) []byte {
-	out = binary.AppendUvarint(c.Summary.Append(out), c.refs.first)
-	out = binary.AppendUvarint(out, uint64(len(c.refs.pieces)))
-	for _, piece := range c.refs.pieces {
-		out = append(binary.AppendUvarint(out, piece.end), piece.hash[:]...)
-	}
-	return wire.AppendBytes(out, c.refs.open)
+	return binary.AppendUvarint(c.Summary.Append(out), c.usedRefs)
 }
 
 func readCommitment(r *wire.Reader) (c commitment) {
-	c.Summary, c.refs.first = ReadSummary(r), r.Uvarint()
-	for count := r.Count(maxPieces); count > 0 && r.Err() == nil; count-- {
-		c.refs.pieces = append(c.refs.pieces, refPiece{r.Uvarint(), chain.ReadHash(r)})
-	}
-	c.refs.open = slices.Clone(r.Bytes(pieceSize))
+	c.Summary, c.usedRefs = ReadSummary(r), r.Uvarint()
 	return c
 }
 
-// refLog hashes the ref log in pieces as it grows, so that no checkpoint has to read the log again. Copies of a refLog
-// share their memory, so only the newest copy may be extended.
-type refLog struct {
-	first  uint64 // the number of entries that are forgotten, and so in no piece
-	pieces []refPiece
-	open   []byte // the entries after the last piece
-}
-
-type refPiece struct {
-	end  uint64 // the number of entries in this piece and all before it
-	hash chain.Hash
-}
-
-// start returns the number of entries before a piece.
-func (l *refLog) start(piece int) uint64 {
-	if piece == 0 {
-		return l.first
-	}
-	return l.pieces[piece-1].end
-}
-
-func (l *refLog) openCount() int { return len(l.open) / refindex.EntrySize }
-
-func (l *refLog) end() uint64 { return l.start(len(l.pieces)) + uint64(l.openCount()) }
-
-func (l *refLog) extend(entries []refindex.Entry) {
-	for len(entries) > 0 {
-		count := min(len(entries), refsPerPiece-l.openCount())
-		l.open, entries = appendEntries(slices.Grow(l.open, pieceSize-len(l.open)), entries[:count]), entries[count:]
-		l.closePiece(refsPerPiece)
-	}
-}
-
-// closePiece makes a new piece of the entries after the last piece, unless they are fewer than least.
-func (l *refLog) closePiece(least int) {
-	if l.openCount() >= max(least, 1) {
-		l.pieces, l.open = append(l.pieces, refPiece{l.end(), sha256.Sum256(l.open)}), nil
-	}
-}
-
-// forget drops the pieces whose entries are all numbered below before.
-func (l *refLog) forget(before uint64) {
-	for len(l.pieces) > 0 && l.pieces[0].end <= before {
-		l.first, l.pieces = l.pieces[0].end, l.pieces[1:]
-	}
-}
-
-func appendEntries(out []byte, entries []refindex.Entry) []byte {
-	for _, entry := range entries {
-		out = refindex.AppendEntry(out, entry)
-	}
-	return out
-}
-
-// checkpointRoot hashes the list of the pieces of a checkpoint's state, and the length of its ref log. That covers the
-// ref log's contents too, since the state opens with the hashes of the log's pieces. The length is in the state as
-// well. It is repeated here so that a relay can tell how much it has missed before it fetches any piece.
+// checkpointRoot hashes the list of the pieces of a checkpoint's state, and the number of refs ever used. That number is
+// in the state as well. It is repeated here so that a relay can tell how much it has missed before it fetches any piece.
 func checkpointRoot(statePieces []chain.Hash, refs uint64) chain.Hash {
 	return sha256.Sum256(binary.BigEndian.AppendUint64(chain.AppendHashes([]byte("tidewater/checkpoint"), statePieces), refs))
 }

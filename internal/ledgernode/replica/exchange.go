@@ -13,21 +13,18 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
-	"github.com/tidewater-clearing/tidewater/internal/storage/refindex"
 )
 
 // Manifest describes a checkpoint that a final block vouches for. Each of its
 // pieces can come from a different peer, and be checked alone.
 type Manifest struct {
 	Height uint64
-	// Pieces is the SHA-256 of each piece of the state. Complete appends the hashes of the ref log's pieces.
+	// Pieces is the SHA-256 of each piece of the state.
 	Pieces []chain.Hash
-	// Refs is the length of the ref log, counting the entries that have been forgotten.
+	// Refs is how many refs the network had used by then.
 	Refs uint64
 
-	final       chain.FinalBlock
-	statePieces int
-	log         refLog
+	final chain.FinalBlock
 }
 
 // CheckManifest verifies what another validator's Offer returned, against
@@ -46,7 +43,7 @@ func CheckManifest(network *chain.Network, data []byte) (*Manifest, error) {
 	if err := errors.Join(final.Verify(network), witness.Verify(network)); err != nil {
 		return nil, fmt.Errorf("manifest: %w", err)
 	}
-	return &Manifest{Height: final.Height, Pieces: statePieces, Refs: refs, final: final, statePieces: len(statePieces)}, nil
+	return &Manifest{Height: final.Height, Pieces: statePieces, Refs: refs, final: final}, nil
 }
 
 // ManifestProofs returns the proofs in a manifest that CheckManifest has passed: of its block, and of the one that vouches for it.
@@ -58,27 +55,8 @@ func ManifestProofs(data []byte) []*chain.Finality {
 // Final returns the checkpoint's block.
 func (m *Manifest) Final() chain.FinalBlock { return m.final }
 
-// StatePieces returns how many of the pieces are of the state.
-func (m *Manifest) StatePieces() int { return m.statePieces }
-
-// Complete adds the hashes of the ref log's pieces, which it reads from the first pieces of the state.
-func (m *Manifest) Complete(piece func(index int) ([]byte, error)) error {
-	c, err := readSection(&stateReader{source: pieceSource{m, piece}}, int64(m.statePieces)*pieceSize, readCommitment)
-	if err != nil {
-		return err
-	}
-	m.log, m.Pieces = c.refs, m.Pieces[:m.statePieces]
-	for _, piece := range m.log.pieces {
-		m.Pieces = append(m.Pieces, piece.hash)
-	}
-	return nil
-}
-
-// RefsIn says which entries of the ref log are in one of the pieces that Complete has added.
-func (m *Manifest) RefsIn(index int) (first uint64, count int) {
-	first = m.log.start(index - m.statePieces)
-	return first, int(m.log.pieces[index-m.statePieces].end - first)
-}
+// UsedRefs returns how many refs the network has used, up to the final block.
+func (r *Replica) UsedRefs() uint64 { return r.view.Load().commitment.usedRefs }
 
 // offer is what a checkpoint's manifest is made from. It is only worked out on demand.
 type offer struct {
@@ -159,23 +137,13 @@ func (r *Replica) readOffer(height uint64) (*offer, error) {
 	if err == nil {
 		_, err = io.Copy(hasher, file.state)
 	}
-	return &offer{file.final, hasher.pieces(), c.refs.end()}, err
+	return &offer{file.final, hasher.pieces(), c.usedRefs}, err
 }
 
 // StatePiece returns one of the pieces of a checkpoint's state.
 func (r *Replica) StatePiece(height uint64, index int) ([]byte, error) {
 	piece, err := r.readStatePiece(height, int64(index)*pieceSize)
 	return piece, errors.Join(err, r.discardIfCorrupt(height, err))
-}
-
-// RefPiece returns count entries of the ref log, from the number first. The log is the same everywhere, so a validator
-// that has passed a checkpoint's height can serve the log's pieces, whether or not it saved that checkpoint.
-func (r *Replica) RefPiece(first uint64, count int) ([]byte, error) {
-	if count > refsPerPiece {
-		return nil, fmt.Errorf("%d entries of the ref log: %w", count, store.ErrNotFound)
-	}
-	entries, err := r.store.Refs().Read(first, count)
-	return appendEntries(make([]byte, 0, len(entries)*refindex.EntrySize), entries), err
 }
 
 func (r *Replica) readStatePiece(height uint64, offset int64) ([]byte, error) {
@@ -192,20 +160,8 @@ func (r *Replica) readStatePiece(height uint64, offset int64) ([]byte, error) {
 	return piece, err
 }
 
-// Lacks returns the indexes of the pieces that Import will ask for: every piece of the state, and the pieces of the ref
-// log that reach beyond the end of this validator's own log.
-func (r *Replica) Lacks(m *Manifest) (indexes []int) {
-	held := r.view.Load().refs.Newest.Refs
-	for i := range m.Pieces {
-		if i < m.statePieces || m.log.pieces[i-m.statePieces].end > held {
-			indexes = append(indexes, i)
-		}
-	}
-	return indexes
-}
-
-// Import jumps to a checkpoint above the final height, skipping the blocks before it. Complete must have been called on
-// the manifest. Import may ask for a piece more than once. If a piece is wrong or can't be had, the replica stays as it
+// Import jumps to a checkpoint above the final height, skipping the blocks before it.
+// It may ask for a piece more than once. If a piece is wrong or can't be had, the replica stays as it
 // was.
 func (r *Replica) Import(m *Manifest, piece func(index int) ([]byte, error)) error {
 	r.mutex.Lock()
@@ -217,73 +173,16 @@ func (r *Replica) Import(m *Manifest, piece func(index int) ([]byte, error)) err
 		return fmt.Errorf("checkpoint %d is not above the final height, %d", m.Height, final)
 	}
 	source := pieceSource{m, piece}
-	start, err := r.readState(m.final, &stateReader{source: source}, int64(m.statePieces)*pieceSize)
+	start, err := r.readState(m.final, &stateReader{source: source}, int64(len(m.Pieces))*pieceSize)
 	if err != nil {
 		return err
 	}
 	start.imported = true
-	log, held := &start.commitment.refs, r.store.Refs().Len()
-	refPiece := func(hash chain.Hash) ([]byte, error) { return piece(slices.Index(m.Pieces, hash)) }
-	if err := log.checkPieces(held, refPiece); err != nil {
-		return err
-	}
-	// After a long absence the imported refs replace our old ones, and our own checkpoints are useless without those.
-	// So the pieces and the imported checkpoint are saved first, and a start after a crash finishes the import from them.
-	if err := r.store.SyncPieces(); err != nil {
-		return err
-	}
 	if err := r.saveImported(source); err != nil {
 		return err
 	}
 	r.giveUpUnsaved()
-	if err := r.fail(r.importRefs(log, max(held, log.first), refPiece)); err != nil {
-		return err
-	}
 	return r.fail(r.adopt(start))
-}
-
-// checkPieces makes sure that every piece with entries numbered from or higher can be fetched, and has the right hash.
-func (l *refLog) checkPieces(from uint64, fetch func(chain.Hash) ([]byte, error)) error {
-	return l.eachPiece(from, fetch, func([]byte) error { return nil })
-}
-
-// eachPiece visits the log's encoded entries from a number on.
-func (l *refLog) eachPiece(from uint64, fetch func(chain.Hash) ([]byte, error), visit func([]byte) error) error {
-	for i, piece := range l.pieces {
-		if piece.end <= from {
-			continue
-		}
-		data, err := fetch(piece.hash)
-		if err != nil {
-			return err
-		}
-		if sha256.Sum256(data) != piece.hash {
-			return fmt.Errorf("the piece of the ref log that ends at %d: %w", piece.end, store.ErrCorrupt)
-		}
-		if err := visit(data[(max(from, l.start(i))-l.start(i))*refindex.EntrySize:]); err != nil {
-			return err
-		}
-	}
-	start := l.start(len(l.pieces))
-	return visit(l.open[(max(from, start)-start)*refindex.EntrySize:])
-}
-
-// importRefs writes the imported log's entries, from the number from on, to our ref index. Earlier entries need no
-// import, since every validator's log is the same.
-func (r *Replica) importRefs(log *refLog, from uint64, fetch func(chain.Hash) ([]byte, error)) error {
-	index := r.store.Refs()
-	index.Seek(from)
-	err := log.eachPiece(from, fetch, func(data []byte) error {
-		entries, err := refindex.DecodeEntries(data)
-		if err != nil {
-			return err
-		}
-		return index.Append(entries)
-	})
-	if err != nil {
-		return err
-	}
-	return index.Sync()
 }
 
 func (r *Replica) saveImported(source pieceSource) error {
@@ -317,7 +216,7 @@ type stateReader struct {
 
 func (r *stateReader) Read(into []byte) (read int, err error) {
 	if len(r.rest) == 0 {
-		if r.next == r.source.statePieces {
+		if r.next == len(r.source.Pieces) {
 			return 0, io.EOF
 		}
 		if r.rest, err = r.source.get(r.next); err != nil {

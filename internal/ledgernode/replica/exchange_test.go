@@ -25,20 +25,16 @@ func (v *validator) manifest() (*Manifest, []byte) {
 }
 
 func (v *validator) piece(m *Manifest, index int) ([]byte, error) {
-	if index < m.statePieces {
-		return v.StatePiece(m.Height, index)
-	}
-	return v.RefPiece(m.RefsIn(index))
+	return v.StatePiece(m.Height, index)
 }
 
 func (v *validator) importFrom(server *validator) error {
 	m, _ := server.manifest()
 	piece := func(i int) ([]byte, error) { return server.piece(m, i) }
-	must.Do(m.Complete(piece))
 	return v.Import(m, piece)
 }
 
-func TestManifestDoesNotGrowWithTheRefLog(t *testing.T) {
+func TestManifestDoesNotGrowWithEachCheckpoint(t *testing.T) {
 	w := newWorld(t)
 	leader, v := w.validator(), w.validator()
 	var all [][]byte
@@ -55,10 +51,6 @@ func TestManifestDoesNotGrowWithTheRefLog(t *testing.T) {
 	}
 	if before, after := grow(2), grow(5); after > before {
 		t.Errorf("the manifest grew from %d bytes to %d", before, after)
-	}
-	m, _ := leader.manifest()
-	if m.Complete(func(i int) ([]byte, error) { return append(must.Get(leader.piece(m, i)), 0), nil }) == nil {
-		t.Error("hashes were taken from a wrong piece")
 	}
 	must.Do(v.importFrom(leader))
 	if retried := v.settle(all[:len(all)-1]...); must.Get(v.Outcomes(retried.Height)).Len() > 0 {
@@ -80,7 +72,6 @@ func TestACheckpointIsOfferedUntilALaterOneIsOnTheDisk(t *testing.T) {
 	}
 	m := must.Get(CheckManifest(v.network, data))
 	piece := func(i int) ([]byte, error) { return server.piece(m, i) }
-	must.Do(m.Complete(piece))
 	must.Do(v.Import(m, piece))
 	v.follow(links)
 	v.agreeWith(leader, links[testInterval:])
@@ -140,14 +131,13 @@ func TestImportInManyPieces(t *testing.T) {
 	w := newWorld(t, holdings...)
 	leader, v := w.validator(), w.validator()
 	var many [][]byte
-	for i := range refsPerPiece + 100 {
+	for i := range pieceSize / len(ledger.RefKey{}) {
 		many = append(many, ledgertest.Body(transfer(fmt.Sprint(i)), nil))
 	}
 	links := append([]link{leader.settle(many...)}, leader.lead(testInterval+testInterval/2-1)...)
 	m, _ := leader.manifest()
-	must.Do(m.Complete(func(i int) ([]byte, error) { return leader.piece(m, i) }))
-	if m.statePieces != 2 || len(m.Pieces) != 4 {
-		t.Fatalf("%d pieces, %d of them state", len(m.Pieces), m.statePieces)
+	if len(m.Pieces) != 3 {
+		t.Fatalf("%d pieces", len(m.Pieces))
 	}
 	for bad := range m.Pieces {
 		err := v.Import(m, func(i int) ([]byte, error) {
@@ -160,7 +150,7 @@ func TestImportInManyPieces(t *testing.T) {
 			}
 			return piece, nil
 		})
-		if err == nil || v.Final().Height != 0 || v.store.Refs().Len() != 0 {
+		if err == nil || v.Final().Height != 0 || v.UsedRefs() != 0 {
 			t.Fatalf("with piece %d wrong: %v, at height %d", bad, err, v.Final().Height)
 		}
 	}
@@ -222,7 +212,7 @@ func FuzzCheckManifest(f *testing.F) {
 }
 
 func FuzzReadCommitment(f *testing.F) {
-	f.Add((&commitment{refs: refLog{pieces: []refPiece{{end: 7}}}}).append(nil))
+	f.Add((&commitment{usedRefs: 7}).append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := wire.NewReader(data)
 		if c := readCommitment(r); r.Finish() == nil && !bytes.Equal(c.append(nil), data) {

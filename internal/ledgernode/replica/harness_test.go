@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -54,7 +55,6 @@ func newWorldWith(t testing.TB, adjust func(*genesis.Parameters), holdings ...le
 	return foundWorld(t, holdings, func(file *genesis.File) {
 		ledgertest.Found(file)
 		file.Parameters.CheckpointInterval = testInterval
-		file.Parameters.RefsKept = 0 // so that each checkpoint ends a piece of the ref log
 		adjust(&file.Parameters)
 	}, accounts...)
 }
@@ -216,10 +216,11 @@ func (v *validator) agreeWith(leader *validator, links []link) {
 			t.Fatalf("the positions of %d differ", member)
 		}
 	}
+	must.Do(v.upkeep())
 	for _, l := range links {
 		for _, body := range bodiesOf(l.batches) {
-			if in, err := instruction.DecodeBody(body); err == nil && v.placeOf(&in) != leader.placeOf(&in) {
-				t.Fatalf("%q is at %v, not %v", in.Ref, v.placeOf(&in), leader.placeOf(&in))
+			if in, err := instruction.DecodeBody(body); err == nil {
+				v.agreeOn(&in, leader)
 			}
 		}
 	}
@@ -227,10 +228,19 @@ func (v *validator) agreeWith(leader *validator, links []link) {
 
 // placeOf is zero for an instruction that has no answer.
 func (v *validator) placeOf(in *instruction.Instruction) Place {
-	place, found, err := v.FindTerms(in)
-	must.Do(err)
-	if !found {
-		return Place{}
-	}
+	place, _ := v.Recall(in)
 	return place
+}
+
+// admit is Check without the signatures.
+func (v *validator) admit(in *instruction.Instruction) error {
+	return cmp.Or(v.checkParties(in), v.CheckRef(in).Rejection)
+}
+
+// agreeOn checks the answer to an instruction. Only a validator that lacks the outcome's block may lack the outcome.
+func (v *validator) agreeOn(in *instruction.Instruction, leader *validator) {
+	got, want := v.CheckRef(in), leader.CheckRef(in)
+	if got != want && (got.Rejection == nil || got.Place != Place{} || want.Place == Place{} || v.store.Check(want.Place.Height) == nil) {
+		v.world.Fatalf("%q gets %+v, not %+v", in.Ref, got, want)
+	}
 }

@@ -86,7 +86,6 @@ func (r *Replica) open(opening *io.SectionReader, replayAll bool) error {
 	if err != nil {
 		return err
 	}
-	r.store.Refs().Seek(start.commitment.refs.end())
 	if err := errors.Join(r.adopt(start), r.resumeArchiving()); err != nil {
 		return err
 	}
@@ -157,29 +156,14 @@ func (r *Replica) newestBase(opening *io.SectionReader) (*base, error) {
 		case err != nil:
 			return nil, fmt.Errorf("checkpoint %d can't be loaded, and has been left as it is: %w", height, err)
 		default:
-			if usable, err := r.hasRefsOf(start); usable || err != nil {
-				return start, err
-			}
+			return start, nil
 		}
-		// This checkpoint needs entries of the ref log that are lost. Its file is kept, since the log may be rebuilt.
 	}
 	return r.loadOpening(opening)
 }
 
 // IsBlank reports whether the replica has had no state to start from. It can't execute any block.
 func (r *Replica) IsBlank() bool { return r.withoutOpening && r.Final().Finality == nil }
-
-// hasRefsOf reports whether the ref index holds all the entries that a checkpoint needs. If a crash cut the
-// checkpoint's import short and the fetched pieces are still on disk, it first finishes importing the entries.
-func (r *Replica) hasRefsOf(start *base) (bool, error) {
-	log, index := &start.commitment.refs, r.store.Refs()
-	if start.imported && !index.Holds(log.first, log.end()) && log.checkPieces(0, r.store.StagedPiece) == nil {
-		if err := r.importRefs(log, log.first, r.store.StagedPiece); err != nil {
-			return false, err
-		}
-	}
-	return index.Holds(log.first, log.end()), nil
-}
 
 func (r *Replica) loadOpening(opening *io.SectionReader) (*base, error) {
 	file := *r.network.Genesis
@@ -265,6 +249,7 @@ func (r *Replica) adopt(start *base) error {
 	}
 	e := &execution{block: start.final.Block, hash: start.final.Hash(), results: start.results, commitment: start.commitment}
 	r.ledger, r.applied, r.executed = start.ledger, []*execution{e}, map[chain.Hash]*execution{e.hash: e}
+	r.places = newRecentRefs(start.final.Height)
 	r.publish(start.final, e)
 	return nil
 }

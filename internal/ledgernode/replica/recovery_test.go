@@ -77,9 +77,13 @@ func (v *validator) recoverFrom(leader *validator, links []link) {
 }
 
 func (v *validator) lookUpEveryRef() error {
-	entries, err := v.store.Refs().Read(0, int(v.store.Refs().Len()))
+	index := v.store.ArchivedRefs()
+	if index == nil {
+		return nil
+	}
+	entries, err := index.Read(0, int(index.Len()))
 	for i := 0; i < len(entries) && err == nil; i++ {
-		_, err = v.store.Refs().Lookup(entries[i].Key, 0, uint64(len(entries)))
+		_, err = index.Lookup(entries[i].Key, 0, uint64(len(entries)))
 	}
 	return err
 }
@@ -118,10 +122,13 @@ func TestEveryHarmToEveryKindOfFileIsRepaired(t *testing.T) {
 	links := leader.lead(4*testInterval + 3)
 	targets := []target{
 		{"data/chain", 0}, {"data/chain", 0.5}, {"data/chain", 1}, {"data/checkpoints", 0}, {"data/checkpoints", 1},
-		{"data/refs", 0}, {"data/refs", 1}, // a run of the index, and the log
+		{"data/archived-refs", 0}, {"data/archived-refs", 1}, // a run of the index, and the log
 	}
 	for _, options := range []store.Options{archiveOptions, pruningOptions} {
 		for _, at := range targets {
+			if at.folder == "data/archived-refs" && !options.Archive {
+				continue
+			}
 			for harm := range harms {
 				for _, running := range []bool{false, true} {
 					t.Run(fmt.Sprintf("archive %v, %v %s, running %v", options.Archive, at, harm, running), func(t *testing.T) {
@@ -184,11 +191,11 @@ func TestASoundCheckpointThatCannotBeLoadedStopsTheNodeAndIsKept(t *testing.T) {
 			return err
 		}))
 		v.stop()
-		before := v.filesIn("data/chain", "data/checkpoints", "data/refs")
+		before := v.filesIn("data/chain", "data/checkpoints")
 		if err := v.tryToStart(); err == nil || !strings.Contains(err.Error(), "checkpoint 32") {
 			t.Fatalf("started with: %v", err)
 		}
-		if !maps.EqualFunc(before, v.filesIn("data/chain", "data/checkpoints", "data/refs"), bytes.Equal) {
+		if !maps.EqualFunc(before, v.filesIn("data/chain", "data/checkpoints"), bytes.Equal) {
 			t.Fatal("the files were changed")
 		}
 		// An operator may move it away, and start from the one before.
@@ -198,31 +205,6 @@ func TestASoundCheckpointThatCannotBeLoadedStopsTheNodeAndIsKept(t *testing.T) {
 			t.Fatalf("at height %d", v.Final().Height)
 		}
 		v.saveCheckpoints()
-	}
-}
-
-// If every node of a network that prunes has such damage, nobody has anything to fetch.
-func TestAPruningNodeNeedsOnlyTheOneRefThatIsDamaged(t *testing.T) {
-	const path, entrySize = "data/refs/log-0", 44
-	v := newWorld(t).validatorWith(pruningOptions)
-	v.lead(8 * testInterval)
-	v.saveCheckpoints()
-	sound, length := must.Get(disk.ReadFile(v.disk, path)), v.store.Refs().Len()
-	v.disk.Damage(path, 3*entrySize)
-	if err := v.lookUpEveryRef(); !errors.Is(err, store.ErrCorrupt) {
-		t.Fatal(err)
-	}
-	v.stop()
-	v.start()
-	if v.Final().Height != 0 {
-		t.Fatal("the chain was not pruned, so this shows nothing")
-	}
-	v.stop()
-	aside := must.Get(disk.ReadFile(v.disk, fmt.Sprintf("data/refs/entries-3-%d.aside", length)))
-	must.Get(must.Get(v.disk.Open(path)).Write(slices.Concat(sound[3*entrySize:4*entrySize], aside[entrySize:])))
-	v.start()
-	if v.Final().Height != 8*testInterval || v.lookUpEveryRef() != nil {
-		t.Errorf("at height %d", v.Final().Height)
 	}
 }
 
@@ -256,7 +238,7 @@ func TestAnArchiveStartsInBoundedTime(t *testing.T) {
 	const age, bound = 40 * testInterval, (maxUnsavedIntervals + 2) * testInterval
 	w := newForgetfulWorld(t)
 	leader := w.validatorWith(store.Options{RefTableEntries: 128})
-	links, _ := leader.leadStamped(age + 8*testInterval + testInterval/2)
+	links, _ := leader.leadTransfers(age + 8*testInterval + testInterval/2)
 	archive := w.validatorWith(archiveOptions)
 	archive.follow(links[:age+2])
 	archive.saveCheckpoints()
@@ -269,7 +251,6 @@ func TestAnArchiveStartsInBoundedTime(t *testing.T) {
 
 	t.Run("after a power cut in a snapshot sync", func(t *testing.T) {
 		m, _ := leader.manifest()
-		must.Do(m.Complete(func(i int) ([]byte, error) { return leader.piece(m, i) }))
 		for writes, done := 0, false; !done; writes++ {
 			v := copyOfArchive()
 			for i, hash := range m.Pieces {
@@ -288,9 +269,10 @@ func TestAnArchiveStartsInBoundedTime(t *testing.T) {
 		}
 	})
 
-	t.Run("after one bit of the ref log has flipped", func(t *testing.T) {
+	t.Run("after one bit of its index of refs has flipped", func(t *testing.T) {
 		v := copyOfArchive()
-		v.damageRememberedRef()
+		v.stop()
+		v.disk.Damage("data/archived-refs/log-0", 0)
 		if executed := must.Get(v.startCounting()); executed > bound {
 			t.Fatalf("it executed %d blocks of a chain of %d before it was up", executed, age+2)
 		}
@@ -298,59 +280,14 @@ func TestAnArchiveStartsInBoundedTime(t *testing.T) {
 	})
 }
 
-// damageRememberedRef flips a bit in an entry that both of a validator's checkpoints need. The validator then
-// meets the damage, and stops.
-func (v *validator) damageRememberedRef() {
-	const entrySize = 44
-	damaged := v.view.Load().refs.Forgotten.Refs + 1
-	var first uint64
-	for _, name := range must.Get(v.disk.List("data/refs")) {
-		var number uint64
-		if _, err := fmt.Sscanf(name, "log-%d", &number); err == nil && number <= damaged {
-			first = max(first, number)
-		}
-	}
-	v.disk.Damage(fmt.Sprint("data/refs/log-", first), int64(damaged-first)*entrySize)
-	if _, err := v.store.Refs().Read(damaged, 1); !errors.Is(err, store.ErrCorrupt) {
-		v.world.Fatalf("reading the damaged entry: %v", err)
-	}
-	v.stop()
-}
-
-// docs/storage.md says that if every relay's log is damaged, and no archive has the old blocks to recompute it from,
-// each waits with its data intact. Here the only archive has a gap at height 3.
-func TestARefLogThatCannotBeRecomputedIsKept(t *testing.T) {
-	w := newForgetfulWorld(t)
-	v := w.validatorWith(archiveOptions)
-	links, _ := v.leadStamped(12 * testInterval)
-	v.saveCheckpoints()
-	for path, contents := range v.filesIn("data/chain") {
-		if at := bytes.Index(contents, links[2].batches[0].Data); at >= 0 {
-			v.disk.Damage(path, int64(at)+100)
-		}
-	}
-	before := must.Get(v.store.Refs().Read(v.view.Load().refs.Forgotten.Refs, 1))
-	v.damageRememberedRef()
-	v.start()
-	if v.Final().Height == uint64(len(links)) {
-		t.Fatal("the log was recomputed, so this shows nothing")
-	}
-	for _, contents := range v.filesIn("data/refs") {
-		if bytes.Contains(contents, appendEntries(nil, before)) {
-			return
-		}
-	}
-	t.Fatalf("it is at height %d of %d, and has deleted the sound entries before the damage, which its checkpoints need", v.Final().Height, len(links))
-}
-
 // A flipped bit in any of these places costs some height at most: see TestDamageAnywhereCostsOnlyHeight.
 func TestAnUnreadableSectorCostsOnlyHeight(t *testing.T) {
 	w := newWorld(t)
 	leader := w.validator()
 	links := leader.lead(2*testInterval + 3)
-	for _, folder := range []string{"data/checkpoints", "data/refs", "data/chain"} {
+	for _, folder := range []string{"data/checkpoints", "data/archived-refs", "data/chain"} {
 		for quarter := range int64(4) {
-			v := w.validator()
+			v := w.validatorWith(store.Options{Archive: folder == "data/archived-refs"})
 			v.follow(links)
 			v.saveCheckpoints()
 			v.stop()

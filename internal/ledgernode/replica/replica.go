@@ -24,7 +24,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
-	"github.com/tidewater-clearing/tidewater/internal/storage/refindex"
 )
 
 // maxSpeculativeBlocks bounds the blocks that are executed but not final.
@@ -58,6 +57,7 @@ type Replica struct {
 	mutex    sync.Mutex
 	failure  error
 	ledger   *ledger.Ledger
+	places   *recentRefs
 	executed map[chain.Hash]*execution
 	// applied is the newest final block, then the fork that the ledger is on.
 	applied []*execution
@@ -92,7 +92,7 @@ type execution struct {
 
 	outcomes   *Outcomes
 	record     []byte // without its summary
-	refs       []refindex.Entry
+	refs       []ledger.Ref
 	commitment commitment
 }
 
@@ -176,10 +176,7 @@ func (r *Replica) apply(e *execution) error {
 	if r.mistakes != nil {
 		r.ledger.Limits = r.mistakes.Limits(e.block, r.limits)
 	}
-	effects, err := r.ledger.Apply(block, history{r.store.Refs(), r.view.Load().refs.Remembered})
-	if err != nil {
-		return err
-	}
+	effects := r.ledger.Apply(block)
 	version := effects.Succession.Epoch.Version
 	if err := r.versions.Check(version); err != nil {
 		return err
@@ -189,12 +186,9 @@ func (r *Replica) apply(e *execution) error {
 	e.outcomes = newOutcomes(effects.Leaves, seed)
 	e.record = encodeRecord(e.outcomes, e.batches)
 	e.commitment.record = recordDigest(hashParts(e.record))
-	e.refs = make([]refindex.Entry, len(effects.Refs))
-	for i, ref := range effects.Refs {
-		e.refs[i] = entryOf(ref)
-	}
+	e.refs, e.commitment.usedRefs = effects.Refs, effects.UsedRefs
 	e.results.Outcomes, e.results.Change = e.outcomes.crown.Root(), effects.Succession.ChangeHash()
-	e.commitment.extend(seed, e.results.Outcomes, effects.Positions, e.refs)
+	e.commitment.extend(seed, e.results.Outcomes, effects.Positions)
 	if covers := r.versions[version].AlsoCovers; covers != nil {
 		e.commitment.cover(covers(&e.block.Header))
 	}
@@ -202,7 +196,7 @@ func (r *Replica) apply(e *execution) error {
 		e.commitment.cover(r.mistakes.AlsoCovers(e.block))
 	}
 	r.applied = append(r.applied, e)
-	err = r.followCheckpoints(e, &effects)
+	err := r.followCheckpoints(e)
 	e.results.State = e.commitment.state()
 	return err
 }
@@ -316,9 +310,7 @@ func (r *Replica) save(finals []chain.FinalBlock) error {
 }
 
 func (r *Replica) commit(e *execution, final chain.FinalBlock, from provenance) error {
-	if err := r.store.Refs().Append(e.refs); err != nil {
-		return err
-	}
+	r.places.Add(e.refs)
 	r.ledger.Commit()
 	e.outcomes.Final = final
 	r.publish(final, e)

@@ -96,16 +96,6 @@ func TestCheckpointsFallDueWhileNothingIsFinal(t *testing.T) {
 	v.agreeWith(leader, links)
 }
 
-// executedSince reports whether a place is after another, and holds a copy of the instruction that came in time.
-func (v *validator) executedSince(earlier, place Place, in *instruction.Instruction) bool {
-	if place.Height < earlier.Height || place.Height == earlier.Height && place.Index <= earlier.Index {
-		return false
-	}
-	body, outcome := must.Get(v.Outcomes(place.Height)).Leaf(place.Index)
-	executed := must.Get(instruction.DecodeBody(body))
-	return outcome != instruction.Expired && executed.SameTerms(in)
-}
-
 func TestEveryLeafProvesItselfAndCanBeFound(t *testing.T) {
 	v := newWorld(t).validator()
 	links := v.lead(20)
@@ -118,13 +108,11 @@ func TestEveryLeafProvesItselfAndCanBeFound(t *testing.T) {
 			}
 			in := must.Get(instruction.DecodeBody(body))
 			here, answer := Place{Height: l.Height, Index: i}, v.placeOf(&in)
-			first, _, _, _ := v.Search(in.Sender(), in.Ref, false)
-			// An expired copy is answered by a later one with its terms, if that has used the ref.
-			superseded := outcome == instruction.Expired && answer == first && v.executedSince(here, answer, &in)
-			if outcome.Ended() && answer != here && !superseded {
+			first := v.FindUse(nameOf(&in)).Place
+			if outcome.Ended() && answer != here {
 				t.Fatalf("leaf %d of height %d is found at %v", i, l.Height, answer)
 			}
-			if outcome == instruction.Expired && first == here || outcome != instruction.Expired && (first == answer) == (outcome == instruction.RefUsed) {
+			if first != answer || first == (Place{}) {
 				t.Fatalf("the ref of leaf %d of height %d, %v, leads to %v", i, l.Height, outcome, first)
 			}
 			for _, member := range ledgertest.Members {
@@ -156,7 +144,7 @@ func TestNothingIsVisibleBeforeItIsFinal(t *testing.T) {
 	if _, err := v.Outcomes(1); !errors.Is(err, store.ErrNotFound) || v.placeOf(&in) != (Place{}) || !slices.Equal(before, during) {
 		t.Error("an executed block shows before it is final")
 	}
-	if header, found := v.Executed(1, "a"); !found || header != l.Header {
+	if header, found := v.Executed(nameOf(&in)); !found || header != l.Header {
 		t.Error("the ref is not found in its executed block")
 	}
 	must.Do(v.Finalize(w.proof(l)))

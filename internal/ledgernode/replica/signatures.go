@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 )
@@ -51,19 +50,21 @@ func (r *Replica) SomeSignedBatches(height uint64, first, enough int) ([][]byte,
 // Signatures returns the signatures, and their paths, of a final instruction that used its ref.
 func (r *Replica) Signatures(in *instruction.Instruction) ([]byte, error) {
 	// An instruction that stayed open has several outcomes. Its signatures are in the block of the first.
-	terms := ledger.Terms(in)
-	uses, err := r.finder(true).uses(in.Sender(), ledger.FirstKey(in.Sender(), in.Ref))
-	uses = slices.DeleteFunc(uses, func(use ledger.Ref) bool { return use.Terms != terms })
-	if len(uses) == 0 {
-		return nil, cmp.Or(err, store.ErrNotFound)
+	body := in.AppendBody(nil)
+	for place, leaf := range r.indexedLeaves(r.view.Load(), nameOf(in)) {
+		if leaf.UsedRef() && bytes.Equal(leaf.Body, body) {
+			return r.signaturesIn(place.Height, body)
+		}
 	}
-	place := uses[len(uses)-1]
-	encoded, err := r.SignedBatches(place.Height)
+	return nil, store.ErrNotFound
+}
+
+func (r *Replica) signaturesIn(height uint64, wanted []byte) ([]byte, error) {
+	encoded, err := r.SignedBatches(height)
 	if err != nil {
 		return nil, err
 	}
 	batches, err := decodeBatches(encoded)
-	wanted := in.AppendBody(nil)
 	for _, batch := range batches {
 		if at := slices.IndexFunc(batch.Bodies, func(body []byte) bool { return bytes.Equal(body, wanted) }); at >= 0 {
 			whole, err := batch.Whole()
@@ -87,7 +88,7 @@ func (r *Replica) FindKey(member, version uint64) (Place, bool, error) {
 	var in instruction.Instruction
 	for index := 0; err == nil && index < outcomes.Len(); index++ {
 		leaf := outcomes.leaf(index)
-		if leaf.Outcome == instruction.Settled && in.ParseBody(leaf.Body) == nil && ledger.FirstKey(in.Sender(), in.Ref) == origin {
+		if leaf.Outcome == instruction.Settled && in.ParseBody(leaf.Body) == nil && in.RefKey() == origin {
 			return Place{Height: height, Index: index}, true, nil
 		}
 	}

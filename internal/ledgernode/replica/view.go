@@ -21,6 +21,7 @@ type view struct {
 	// ledger is the one live ledger, which may have moved past this view. So its answers come with their own heights.
 	ledger  *ledger.Ledger
 	refs    ledger.FinalRefs
+	places  *recentRefs
 	members *ledger.Membership
 	recent  [recentBlocks]*Outcomes
 	// witnesses vouch for the last few checkpoints, oldest first.
@@ -39,7 +40,7 @@ type witness struct {
 }
 
 func (r *Replica) publish(final chain.FinalBlock, e *execution) {
-	next := &view{final: final, results: e.results, commitment: e.commitment, ledger: r.ledger, refs: r.ledger.FinalRefs(), members: r.ledger.Membership(), advanced: make(chan struct{})}
+	next := &view{final: final, results: e.results, commitment: e.commitment, ledger: r.ledger, refs: r.ledger.FinalRefs(), places: r.places, members: r.ledger.Membership(), advanced: make(chan struct{})}
 	if last := r.view.Load(); last != nil {
 		next.recent, next.witnesses = last.recent, last.witnesses
 		defer close(last.advanced)

@@ -34,13 +34,13 @@ func (s *Store) Checkpoints() []uint64 {
 	return slices.Clone(s.checkpoints)
 }
 
-// WriteCheckpoint writes a checkpoint, whole or not at all, after syncing the ref index. It then removes old
+// WriteCheckpoint writes a checkpoint, whole or not at all. It then removes old
 // checkpoints, and prunes old blocks. If the function write fails for a reason of its own, its error is returned, and
 // the store stays usable.
 func (s *Store) WriteCheckpoint(height uint64, write func(io.Writer) error) error {
 	s.checkpointing.Lock()
 	defer s.checkpointing.Unlock()
-	if err := errors.Join(s.Err(), s.refs.Sync()); err != nil {
+	if err := s.Err(); err != nil {
 		return err
 	}
 	var abandoned error

@@ -261,19 +261,19 @@ func (d *linuxDisk) loseCache() {
 // One sync fails, and the ledger node stops. Its validator starts another, whose syncs all succeed.
 func TestWhatIsSyncedAfterAFailedSyncSurvivesAPowerCut(t *testing.T) {
 	appendRefs := func(s *Store, to uint64) (err error) {
-		for height := s.Refs().Len(); height < to && err == nil; height++ {
-			err = s.Refs().Append([]refindex.Entry{{Height: height}})
+		for height := s.ArchivedRefs().Len(); height < to && err == nil; height++ {
+			err = s.ArchivedRefs().Append([]refindex.Entry{{Height: height}})
 		}
-		return errors.Join(err, s.Refs().Sync())
+		return errors.Join(err, s.ArchivedRefs().Sync())
 	}
 	for _, files := range []*linuxDisk{
-		{path: "data/chain/0000000000000001"}, {path: "data/chain/0000000000000001", stubborn: true}, {path: "data/refs/log-0", stubborn: true},
+		{path: "data/chain/0000000000000001"}, {path: "data/chain/0000000000000001", stubborn: true}, {path: "data/archived-refs/log-0", stubborn: true},
 	} {
 		files.Memory = disk.NewMemory()
 		var s *Store
 		for _, to := range []uint64{5, 10, 11, 40} {
 			files.Kill()
-			s = open(t, files, Options{})
+			s = open(t, files, Options{Archive: true})
 			files.failing = to == 11
 			if err := errors.Join(grow(s, to), appendRefs(s, to)); (err != nil) != (to == 11) {
 				t.Fatalf("%s: growing to %d: %v", files.path, to, err)
@@ -281,8 +281,8 @@ func TestWhatIsSyncedAfterAFailedSyncSurvivesAPowerCut(t *testing.T) {
 		}
 		files.CutPower()
 		files.loseCache()
-		if s = open(t, files, Options{}); s.Height() != 40 || s.Refs().Len() != 40 {
-			t.Errorf("%s: 40 blocks and refs were reported as synced, and %d and %d are left", files.path, s.Height(), s.Refs().Len())
+		if s = open(t, files, Options{Archive: true}); s.Height() != 40 || s.ArchivedRefs().Len() != 40 {
+			t.Errorf("%s: 40 blocks and refs were reported as synced, and %d and %d are left", files.path, s.Height(), s.ArchivedRefs().Len())
 		}
 		checkAll(t, s)
 	}

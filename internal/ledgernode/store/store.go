@@ -1,5 +1,5 @@
 // Package store keeps a relay's or an observer's copy of the chain: batches, final blocks
-// with their outcomes, checkpoints and the ref index.
+// with their outcomes, checkpoints, and an archive's index of refs.
 //
 // Three rules say what happens when something is wrong:
 //
@@ -77,7 +77,6 @@ type Store struct {
 	directory    string
 	options      Options
 	lock         io.Closer
-	refs         *refindex.Index
 	archivedRefs *refindex.Index // nil unless this is an archive
 	gaps         gapList
 	// unsigned are the heights that an archive may have stored without desks' signatures, or has not read since it was copied.
@@ -163,8 +162,7 @@ func (s *Store) open() (err error) {
 	if err := errors.Join(s.pruneRepaired(), s.fs.MakeDirectory(s.folderPath(pieceFolder))); err != nil {
 		return err
 	}
-	s.refs, err = s.openIndex("refs")
-	if err == nil && s.options.Archive {
+	if s.options.Archive {
 		s.archivedRefs, err = s.openIndex("archived-refs")
 	}
 	return err
@@ -187,11 +185,8 @@ func (s *Store) Close() (err error) {
 	s.checkpointing.Lock()
 	defer s.checkpointing.Unlock()
 	defer s.lockAll()()
-	if s.refs != nil {
-		err = s.refs.Close()
-	}
 	if s.archivedRefs != nil {
-		err = errors.Join(err, s.archivedRefs.Close())
+		err = s.archivedRefs.Close()
 	}
 	if s.tail != nil {
 		err = errors.Join(err, s.tail.file.Close())
@@ -213,9 +208,6 @@ func (s *Store) lockAll() (unlock func()) {
 
 // ArchivedRefs returns an archive's index of every ref since the chain began. It is nil on other nodes.
 func (s *Store) ArchivedRefs() *refindex.Index { return s.archivedRefs }
-
-// Refs returns the log of the refs that the ledger remembers, with its index.
-func (s *Store) Refs() *refindex.Index { return s.refs }
 
 // Err returns why the store has failed or is closed, or nil if it can be used.
 func (s *Store) Err() error {

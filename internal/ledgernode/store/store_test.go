@@ -16,7 +16,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
-	"github.com/tidewater-clearing/tidewater/internal/storage/refindex"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -300,17 +299,6 @@ func TestSkipToACheckpoint(t *testing.T) {
 		t.Fatalf("heights %d to %d", s.Oldest(), s.Height())
 	}
 	checkAll(t, s)
-}
-
-// A checkpoint is of no use without the refs that it counts on.
-func TestACheckpointsRefsOutlastAPowerCut(t *testing.T) {
-	files := disk.NewMemory()
-	s := open(t, files, small)
-	must.Succeed(t, errors.Join(s.Refs().Append([]refindex.Entry{{Height: 7}}), checkpoint(s, 8, nil)))
-	files.CutPower()
-	if s = open(t, files, small); !s.Refs().Holds(0, 1) {
-		t.Error("the ref is gone")
-	}
 }
 
 func TestCheckpointsAreChecksummed(t *testing.T) {

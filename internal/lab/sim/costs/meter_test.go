@@ -15,7 +15,7 @@ func TestAGroupsSignatureIsChargedOnceForEachVerifier(t *testing.T) {
 	var group []*instruction.Instruction
 	for index := range 4 {
 		group = append(group, &instruction.Instruction{
-			Kind: instruction.Pay, Ref: fmt.Sprint(index), Stamp: 1, Expiry: 1, Currency: "EUR", Amount: 1,
+			Kind: instruction.Pay, Ref: fmt.Sprint(index), Expiry: 1, Currency: "EUR", Amount: 1,
 			From: instruction.Account{Member: 1, ID: "a"}, To: instruction.Account{Member: 2, ID: "b"},
 		})
 	}

@@ -3,11 +3,11 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
@@ -18,17 +18,16 @@ const perBlock = 40
 // newForgetfulWorld forgets a ref after about two checkpoint intervals.
 func newForgetfulWorld(t *testing.T) *world {
 	return newWorldWith(t, func(parameters *genesis.Parameters) {
-		parameters.RefWindow, parameters.RefsKept = 1000, 2*testInterval*perBlock
+		parameters.RefsKept = 2 * testInterval * perBlock
 	})
 }
 
-// leadStamped makes blocks of fresh transfers, and returns the first of each.
-func (v *validator) leadStamped(count int) (links []link, firsts []instruction.Instruction) {
+// leadTransfers makes blocks of fresh transfers, and returns the first of each.
+func (v *validator) leadTransfers(count int) (links []link, firsts []instruction.Instruction) {
 	for range count {
 		var bodies [][]byte
 		for i := range perBlock {
-			in := transfer(fmt.Sprint(v.Final().Height, "-", i))
-			in.Stamp = int64(v.Final().Time)
+			in := transfer(fmt.Sprintf("%04d-%02d", v.Final().Height, i))
 			bodies = append(bodies, ledgertest.Body(in, nil))
 		}
 		links, firsts = append(links, v.settle(bodies...)), append(firsts, must.Get(instruction.DecodeBody(bodies[0])))
@@ -43,42 +42,56 @@ func (v *validator) sizeOf(folder string) (size int) {
 	return size
 }
 
-func TestTheRefLogAndWhatAnEmptyDiskFetchesStopGrowing(t *testing.T) {
+func TestWhatAnEmptyDiskFetchesStopsGrowing(t *testing.T) {
 	v := newForgetfulWorld(t).validatorWith(pruningOptions)
-	var sizes, pieces [2]int
+	var sizes [2]int
 	for i := range sizes {
-		v.leadStamped(12 * testInterval)
-		m, _ := v.manifest()
-		must.Do(m.Complete(func(i int) ([]byte, error) { return v.piece(m, i) }))
-		sizes[i], pieces[i] = v.sizeOf("data/refs"), len(m.Pieces)
+		v.leadTransfers(12 * testInterval)
+		v.saveCheckpoints()
+		sizes[i] = v.sizeOf("data/checkpoints")
 	}
-	if sizes[1] > sizes[0]*5/4 || pieces[1] > pieces[0] {
-		t.Errorf("as the chain doubled, the refs took %v bytes and a checkpoint %v pieces", sizes, pieces)
+	if sizes[1] > sizes[0]*5/4 {
+		t.Errorf("as the chain doubled, the checkpoints took %v bytes", sizes)
 	}
 }
 
-func TestOnlyAnArchiveAnswersBeyondTheWindow(t *testing.T) {
-	w := newForgetfulWorld(t)
-	archive, relay := w.validatorWith(archiveOptions), w.validatorWith(pruningOptions)
-	links, sent := archive.leadStamped(6 * testInterval)
-	relay.follow(links)
+func TestAnArchiveAnswersARetryOfAnyAge(t *testing.T) {
+	archive := newForgetfulWorld(t).validatorWith(archiveOptions)
+	links, sent := archive.leadTransfers(6 * testInterval)
 	archive.losePower()
+	archive.places.unread.Store(0) // As if they were too many to keep in memory.
 	must.Do(archive.upkeep())
-	old, lost := &sent[1], sent[1]
-	lost.Ref = "never sent"
-	if _, found := relay.Recall(old); found || !relay.TooOld(old) || relay.checkAgainstLedger(&lost) != nil {
-		t.Error("a relay claims to know what it has forgotten")
-	}
 	for i := range sent {
-		if place, _ := archive.Recall(&sent[i]); place.Height != links[i].Height || archive.checkAgainstLedger(&sent[i]) != nil {
+		if place := archive.placeOf(&sent[i]); place.Height != links[i].Height || archive.admit(&sent[i]) != nil {
 			t.Fatalf("the archive puts the transfer of height %d at %v", links[i].Height, place)
 		}
 	}
-	if err := archive.checkAgainstLedger(&lost); err == nil || !strings.Contains(err.Error(), "never was") {
-		t.Errorf("of one that it never saw, the archive says: %v", err)
+	other, unsent := sent[1], sent[1]
+	other.Quantity, unsent.Ref = 2, "~never sent"
+	if got := archive.CheckRef(&other); got.Rejection != ledger.ErrUsed || got.Place.Height != links[1].Height {
+		t.Errorf("other terms get %+v", got)
 	}
-	if again := archive.settle(ledgertest.Body(*old, nil), ledgertest.Body(lost, nil)); must.Get(archive.Outcomes(again.Height)).Len() > 0 {
-		t.Error("an instruction that is too old has an outcome")
+	if use := archive.FindUse(nameOf(&unsent)); use != (Use{}) || archive.admit(&unsent) != ledger.ErrCheckHistory {
+		t.Errorf("of one that it never saw, it says %+v and %v", use, archive.admit(&unsent))
+	}
+	if again := archive.settle(ledgertest.Body(sent[1], nil), ledgertest.Body(unsent, nil)); must.Get(archive.Outcomes(again.Height)).Len() > 0 {
+		t.Error("an instruction below its bar has an outcome")
+	}
+}
+
+func TestARelayAnswersRetriesFromAllItsBlocksAfterARestart(t *testing.T) {
+	relay := newForgetfulWorld(t).validatorWith(pruningOptions)
+	links, sent := relay.leadTransfers(12 * testInterval)
+	relay.losePower()
+	must.Do(relay.upkeep())
+	for i := range sent {
+		got, kept := relay.CheckRef(&sent[i]), links[i].Height >= relay.store.Oldest()
+		if got.Answered != kept || !kept && got.Rejection == nil || !relay.IsDoneWith(&sent[i]) {
+			t.Errorf("with blocks from %d, the transfer of height %d gets %+v", relay.store.Oldest(), links[i].Height, got)
+		}
+	}
+	if use := relay.FindUse(nameOf(&sent[0])); use.Used || use.Forgotten == 0 {
+		t.Errorf("of a ref that it has forgotten, it says %+v", use)
 	}
 }
 
@@ -86,27 +99,25 @@ func TestOnlyAnArchiveAnswersBeyondTheWindow(t *testing.T) {
 func TestAnArchiveThatHasJumpedDeniesNothingUntilItIsWhole(t *testing.T) {
 	w := newForgetfulWorld(t)
 	leader, archive := w.validatorWith(archiveOptions), w.validatorWith(archiveOptions)
-	links, sent := leader.leadStamped(6*testInterval + testInterval/2)
+	links, sent := leader.leadTransfers(6*testInterval + testInterval/2)
 	must.Do(archive.importFrom(leader))
 	archive.follow(links)
-	if _, found := archive.Recall(&sent[1]); found || archive.checkAgainstLedger(&sent[1]) != nil {
+	if use := archive.FindUse(nameOf(&sent[1])); use.Used || use.Forgotten == 0 {
 		t.Fatal("it has an opinion")
 	}
 	archive.repairFrom(leader)
-	more, _ := leader.leadStamped(1)
+	more, _ := leader.leadTransfers(1)
 	archive.follow(more)
 	if place, _ := archive.Recall(&sent[1]); place.Height != links[1].Height {
 		t.Errorf("it puts the transfer at %v", place)
 	}
 }
 
-// The new refs replace the old, and with them goes the use of the relay's own checkpoints.
-func TestAJumpOverTheWholeWindowSurvivesAFailureAtAnyWrite(t *testing.T) {
+func TestAJumpOverAllRememberedRefsSurvivesAFailureAtAnyWrite(t *testing.T) {
 	w := newForgetfulWorld(t)
 	leader := w.validatorWith(store.Options{RefTableEntries: 128})
-	links, sent := leader.leadStamped(8*testInterval + testInterval/2)
+	links, sent := leader.leadTransfers(8*testInterval + testInterval/2)
 	m, _ := leader.manifest()
-	must.Do(m.Complete(func(i int) ([]byte, error) { return leader.piece(m, i) }))
 	for writes, done := 0, false; !done; writes++ {
 		v := w.validatorWith(pruningOptions)
 		v.follow(links[:testInterval+2])
@@ -123,28 +134,17 @@ func TestAJumpOverTheWholeWindowSurvivesAFailureAtAnyWrite(t *testing.T) {
 			t.Fatalf("after %d writes it came up at height %d", writes, v.Final().Height)
 		}
 		v.follow(links)
-		if recent := &sent[len(sent)-testInterval]; v.Results() != leader.Results() || v.placeOf(recent) != leader.placeOf(recent) {
+		if recent := &sent[len(sent)-testInterval]; v.Results() != leader.Results() || !v.IsDoneWith(recent) {
 			t.Fatalf("after %d writes it disagrees", writes)
 		}
 		v.stop()
 	}
 }
 
-// An empty block keeps its parent's time, which at the start of a test network is 1970.
-func TestAStaleFinalBlockMakesNoInstructionTooFarAhead(t *testing.T) {
-	v := newWorld(t).validator()
-	v.settle()
-	in := transfer("R")
-	in.Stamp = int64(v.Final().Time) + 100*86_400_000
-	if err := v.checkAgainstLedger(new(must.Get(instruction.DecodeBody(ledgertest.Body(in, nil))))); err != nil {
-		t.Error(err)
-	}
-}
-
 func TestEveryCheckpointThatIsKeptKeepsItsRefs(t *testing.T) {
 	w := newForgetfulWorld(t)
 	leader, options := w.validator(), pruningOptions
-	links, _ := leader.leadStamped(12 * testInterval)
+	links, _ := leader.leadTransfers(12 * testInterval)
 	options.KeepCheckpoints = 6
 	for _, restarts := range []bool{false, true} {
 		v := w.validatorWith(options)
@@ -161,7 +161,7 @@ func TestEveryCheckpointThatIsKeptKeepsItsRefs(t *testing.T) {
 		}
 		v.stop()
 		v.start()
-		if len(kept) != options.KeepCheckpoints || v.store.Refs().Holds(0, 1) || v.Results() != leader.Results() {
+		if len(kept) != options.KeepCheckpoints || v.Results() != leader.Results() {
 			t.Errorf("with restarts %v: from the oldest of %v, it came up at height %d", restarts, kept, v.Final().Height)
 		}
 	}
@@ -170,7 +170,6 @@ func TestEveryCheckpointThatIsKeptKeepsItsRefs(t *testing.T) {
 func TestAnArchiveRejectsNoSettledTransferWhoseRefANewKeyHasUsedAgain(t *testing.T) {
 	archive := newForgetfulWorld(t).validatorWith(archiveOptions)
 	signed := func(in instruction.Instruction, member, version uint64) *instruction.Instruction {
-		in.Stamp = int64(archive.Final().Time)
 		in.Sign(archive.world.ID, ledgertest.Signer(member, version))
 		return &in
 	}
@@ -179,16 +178,16 @@ func TestAnArchiveRejectsNoSettledTransferWhoseRefANewKeyHasUsedAgain(t *testing
 	first := signed(in, 3, 0)
 	settled := archive.settle(first.Encode())
 	archive.settle(signed(instruction.Instruction{Kind: instruction.ReplaceKey, Ref: "key", Expiry: 1 << 50, By: 3, Key: ledgertest.Key(3, 1)}, 3, 0).Encode())
-	archive.leadStamped(6 * testInterval)
-	in.Quantity++
+	archive.leadTransfers(6 * testInterval)
+	in.Quantity, in.Checked = 2, archive.Final().Height // The claim is false.
 	second := signed(in, 3, 1)
 	archive.settle(second.Encode())
-	if place, _ := archive.Recall(first); place.Height != settled.Height || archive.checkAgainstLedger(first) != nil {
-		t.Errorf("it is at %v, and the archive says: %v", place, archive.checkAgainstLedger(first))
+	if place, _ := archive.Recall(first); place.Height != settled.Height || archive.admit(first) != nil {
+		t.Errorf("it is at %v, and the archive says: %v", place, archive.admit(first))
 	}
 	second.Signatures = nil
 	second.Sign(archive.world.ID, ledgertest.Signer(3, 0))
-	if archive.checkAgainstLedger(second) == nil {
+	if archive.admit(second) == nil {
 		t.Error("the old key may ask about the second")
 	}
 }
@@ -196,7 +195,6 @@ func TestAnArchiveRejectsNoSettledTransferWhoseRefANewKeyHasUsedAgain(t *testing
 func TestAnExpiredTransferIsNotRejectedOnceItsKeyHasBeenReplaced(t *testing.T) {
 	archive := newForgetfulWorld(t).validatorWith(archiveOptions)
 	signed := func(in instruction.Instruction, version uint64) *instruction.Instruction {
-		in.Stamp = int64(archive.Final().Time)
 		in.Sign(archive.world.ID, ledgertest.Signer(3, version))
 		return &in
 	}
@@ -210,14 +208,14 @@ func TestAnExpiredTransferIsNotRejectedOnceItsKeyHasBeenReplaced(t *testing.T) {
 	archive.settle(foreign.Encode())
 	foreign.Signatures = nil
 	foreign.Sign(archive.world.ID, ledgertest.Signer(3, 0))
-	for _, when := range []string{"within the window", "after it"} {
-		if err := archive.checkAgainstLedger(own); err != nil {
+	for _, when := range []string{"while it is remembered", "afterwards"} {
+		if err := archive.admit(own); err != nil {
 			t.Errorf("%s: %v", when, err)
 		}
-		if archive.checkAgainstLedger(foreign) == nil {
+		if archive.admit(foreign) == nil {
 			t.Errorf("%s, the old key may ask about what the new one signed", when)
 		}
-		archive.leadStamped(6 * testInterval)
+		archive.leadTransfers(6 * testInterval)
 	}
 }
 
@@ -225,7 +223,7 @@ func TestAnExpiredTransferIsNotRejectedOnceItsKeyHasBeenReplaced(t *testing.T) {
 func TestAnArchiveIndexesNoRepairedBlockThatMayYetBeReplaced(t *testing.T) {
 	w := newForgetfulWorld(t)
 	leader, forger, archive := w.validatorWith(archiveOptions), w.validatorWith(archiveOptions), w.validatorWith(archiveOptions)
-	links, sent := leader.leadStamped(6*testInterval + testInterval/2)
+	links, sent := leader.leadTransfers(6*testInterval + testInterval/2)
 	must.Do(archive.importFrom(leader))
 	for range 2 {
 		listing, batches, err := forger.readBlock(forger.settle().Height)
@@ -235,9 +233,9 @@ func TestAnArchiveIndexesNoRepairedBlockThatMayYetBeReplaced(t *testing.T) {
 	must.Do(archive.upkeep())
 	for archive.repairFrom(leader) > 0 {
 	}
-	more, _ := leader.leadStamped(1)
+	more, _ := leader.leadTransfers(1)
 	archive.follow(more)
 	if place, _ := archive.Recall(&sent[1]); place.Height != links[1].Height {
-		t.Errorf("it puts the transfer at %v, and says: %v", place, archive.checkAgainstLedger(&sent[1]))
+		t.Errorf("it puts the transfer at %v, and says: %v", place, archive.admit(&sent[1]))
 	}
 }

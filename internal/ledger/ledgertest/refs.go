@@ -1,0 +1,34 @@
+package ledgertest
+
+import (
+	"fmt"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// unordered sometimes gives an instruction a ref that doesn't rise, or makes a Void or a Reserve of it.
+func (s *Source) unordered(in instruction.Instruction, now int64) instruction.Instruction {
+	switch sender := in.Sender(); s.IntN(12) {
+	case 0:
+		in = instruction.Instruction{Kind: instruction.Void, Ref: s.oddRef(), Expiry: in.Expiry, By: sender}
+	case 1, 2:
+		in = instruction.Instruction{Kind: instruction.Reserve, Ref: in.Ref, Expiry: in.Expiry, By: sender, Target: s.oddRef(), Until: now + s.Int64N(60_000)}
+		if other := s.member(); other != sender {
+			in.TargetSender = &other
+		}
+	case 3, 4, 5:
+		in.Ref = s.oddRef()
+	}
+	if s.Height > 0 && s.IntN(2) == 0 {
+		in.Checked = s.Height - s.Uint64N(min(s.Height, 8))
+	}
+	return in
+}
+
+// oddRef draws from few refs, so that they come again. They have more stems than get a series each.
+func (s *Source) oddRef() string {
+	if s.IntN(2) == 0 {
+		return fmt.Sprintf("%c%d", 'A'+s.IntN(22), s.IntN(4))
+	}
+	return fmt.Sprintf(pick(s, []string{"~%d", "7-%02d-x", "ééééééééééééééééééé%d"}), s.IntN(8))
+}

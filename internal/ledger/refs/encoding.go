@@ -1,0 +1,152 @@
+package refs
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// Parts yields the memory's encoding in small parts, since all of it takes tens of megabytes. First come the counts,
+// then each sender followed by its pages, then each reservation. A part is valid until the next is yielded. Equal
+// memories have equal parts.
+func (m *Memory) Parts() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		var buffer []byte
+		more := true
+		emit := func(part []byte) { buffer, more = part[:0], more && yield(part) }
+		emit(appendNumbers(buffer, m.used, m.reservations.made, uint64(len(m.senders)), uint64(m.reservations.all.Len())))
+		for _, id := range slices.Sorted(maps.Keys(m.senders)) {
+			s := m.senders[id]
+			emit(s.floors.append(s.stems.append(appendNumbers(buffer, id, s.horizon, uint64(len(s.full))))))
+			number := s.keys.first
+			for _, p := range append(slices.Clip(s.full), s.newest) {
+				part := appendNumbers(p.tops.append(buffer), p.height, p.used, uint64(p.count))
+				for end := number + uint64(p.count); number < end; number++ {
+					part = append(part, s.keys.at(number)[:]...)
+				}
+				emit(part)
+			}
+		}
+		for _, r := range m.reservations.all.All() {
+			part := appendNumbers(buffer, r.number, r.reserver, r.sender, r.bar, uint64(r.until))
+			emit(wire.AppendBool(append(part, r.key[:]...), m.reservations.isLive(r)))
+		}
+	}
+}
+
+func appendNumbers(out []byte, numbers ...uint64) []byte {
+	for _, number := range numbers {
+		out = binary.AppendUvarint(out, number)
+	}
+	return out
+}
+
+// append lists each stem after the length of its refs, and ends with a length of 0.
+func (s *stems) append(out []byte) []byte {
+	for length := range longestRanked + 1 {
+		for _, stem := range s.ofLength(length) {
+			out = wire.AppendBytes(append(out, byte(length)), stem)
+		}
+	}
+	return append(out, 0)
+}
+
+func (t tops) append(out []byte) []byte {
+	out = appendNumbers(out, uint64(len(t)))
+	for i := range t {
+		out = wire.AppendBytes(append(out, byte(t[i].series.place())), t[i].ref())
+	}
+	return out
+}
+
+// Read returns the memory whose Parts are given by successive calls of next.
+func Read(next func() []byte) (*Memory, error) {
+	d := decoder{Memory: new(Memory), next: next}
+	var senders, reservations uint64
+	d.part(func(r *wire.Reader) {
+		d.used, d.reservations.made, senders, reservations = r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()
+	})
+	for ; senders > 0 && d.err == nil; senders-- {
+		d.sender()
+	}
+	for ; reservations > 0 && d.err == nil; reservations-- {
+		d.part(d.reservation)
+	}
+	if d.err != nil {
+		return nil, fmt.Errorf("the memory of refs: %w", d.err)
+	}
+	return d.Memory, nil
+}
+
+type decoder struct {
+	*Memory
+	next func() []byte
+	err  error
+}
+
+// part reads the next part, unless an earlier one was malformed.
+func (d *decoder) part(read func(*wire.Reader)) {
+	if d.err == nil {
+		r := wire.NewReader(d.next())
+		read(r)
+		d.err = r.Finish()
+	}
+}
+
+func (d *decoder) sender() {
+	var s *sender
+	var full uint64
+	d.part(func(r *wire.Reader) {
+		s = d.own(r.Uvarint())
+		s.horizon, full, s.stems, s.floors = r.Uvarint(), r.Uvarint(), readStems(r), readTops(r)
+	})
+	for ; full > 0 && d.err == nil; full-- {
+		s.full = append(s.full, d.page(&s.keys))
+	}
+	s.newest = d.page(&s.keys)
+	s.keys.index()
+}
+
+func (d *decoder) page(keys *keyList) (p page) {
+	d.part(func(r *wire.Reader) {
+		p = page{tops: readTops(r), height: r.Uvarint(), used: r.Uvarint(), count: r.Count(math.MaxInt32)}
+		var key instruction.RefKey
+		for range p.count {
+			r.Fill(key[:])
+			keys.addUnindexed(key)
+		}
+	})
+	return p
+}
+
+func (d *decoder) reservation(r *wire.Reader) {
+	read := &reservation{number: r.Uvarint(), reserver: r.Uvarint(), sender: r.Uvarint(), bar: r.Uvarint(), until: int64(r.Uvarint())}
+	r.Fill(read.key[:])
+	d.addReservation(read, r.Bool())
+}
+
+func readStems(r *wire.Reader) *stems {
+	read := new(stems)
+	for length := r.Byte(); length != 0 && r.Err() == nil; length = r.Byte() {
+		if length > longestRanked {
+			r.Fail("a stem is of refs that are too long")
+			break
+		}
+		read[length] = append(read[length], string(r.Bytes(longestRanked)))
+	}
+	return read
+}
+
+func readTops(r *wire.Reader) (read tops) {
+	for range r.Count(longestRanked * (stemsPerLength + 1)) {
+		place, ref := r.Byte(), r.Bytes(longestRanked)
+		read = read.raise(seriesAt(len(ref), int(place)), string(ref))
+	}
+	return read
+}

@@ -1,0 +1,130 @@
+package refs
+
+import (
+	"hash/maphash"
+	"math/bits"
+	"sync/atomic"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// chunkSize is how many keys are allocated together.
+const chunkSize = 1024
+
+// A keyList is a queue of keys that can be searched. Keys are numbered in the order of their arrival.
+//
+// A copy of the list shares its storage and its hash table with the original, and only ever writes beyond the
+// original's end. Nothing is deleted from the table: a search ignores a slot whose number is outside its own list's
+// bounds, or now belongs to another key. So undoing a block or forgetting a page costs nothing, and admission reads the
+// final block's list, without a lock, while later blocks are executed.
+type keyList struct {
+	// first and end bound the keys' numbers.
+	first, end uint64
+	// full begins with the chunk of the key numbered first, unless that is in last.
+	full  []*[chunkSize]instruction.RefKey
+	last  []instruction.RefKey
+	table *keyTable
+}
+
+// A keyTable finds a key's number, by linear probing. A free slot is zero. Any other has the key's number less base,
+// plus one, in the bits of numberMask, and some of the key's hash in the rest.
+type keyTable struct {
+	slots      []uint32
+	base       uint64
+	numberMask uint32
+	// room is how many more slots may be filled. Only the writer uses it.
+	room int
+}
+
+// Senders choose their keys, so they must not know which ones collide. The order of slots reaches no result.
+var tableSeed = maphash.MakeSeed()
+
+func (t *keyTable) home(key instruction.RefKey) (at int, tag uint32) {
+	hash := maphash.Comparable(tableSeed, key)
+	home, _ := bits.Mul64(hash, uint64(len(t.slots)))
+	return int(home), uint32(hash) &^ t.numberMask
+}
+
+func (t *keyTable) after(at int) int {
+	if at+1 == len(t.slots) {
+		return 0
+	}
+	return at + 1
+}
+
+// take returns a free slot for a key, and what to store in it.
+func (t *keyTable) take(key instruction.RefKey, number uint64) (*uint32, uint32) {
+	at, tag := t.home(key)
+	for t.slots[at] != 0 {
+		at = t.after(at)
+	}
+	t.room--
+	return &t.slots[at], tag | uint32(number-t.base+1)
+}
+
+func (l *keyList) len() int { return int(l.end - l.first) }
+
+func (l *keyList) at(number uint64) *instruction.RefKey {
+	if chunk := number/chunkSize - l.first/chunkSize; chunk < uint64(len(l.full)) {
+		return &l.full[chunk][number%chunkSize]
+	}
+	return &l.last[number%chunkSize]
+}
+
+func (l *keyList) has(key instruction.RefKey) bool {
+	t := l.table
+	if t == nil {
+		return false
+	}
+	for at, tag := t.home(key); ; at = t.after(at) {
+		slot := atomic.LoadUint32(&t.slots[at])
+		if slot == 0 {
+			return false
+		}
+		number := t.base + uint64(slot&t.numberMask) - 1
+		if slot&^t.numberMask == tag && number >= l.first && number < l.end && *l.at(number) == key {
+			return true
+		}
+	}
+}
+
+func (l *keyList) prefetch(key instruction.RefKey) byte {
+	if l.table == nil {
+		return 0
+	}
+	at, _ := l.table.home(key)
+	return byte(atomic.LoadUint32(&l.table.slots[at]))
+}
+
+func (l *keyList) add(key instruction.RefKey) {
+	if l.table == nil || l.table.room == 0 {
+		l.index()
+	}
+	atomic.StoreUint32(l.table.take(key, l.end))
+	l.addUnindexed(key)
+}
+
+func (l *keyList) addUnindexed(key instruction.RefKey) {
+	l.last = append(l.last, key)
+	l.end++
+	if len(l.last) == chunkSize {
+		l.full = append(l.full, (*[chunkSize]instruction.RefKey)(l.last))
+		l.last = make([]instruction.RefKey, 0, chunkSize)
+	}
+}
+
+// index gives the list a new table, a third full, which lasts until it is two-thirds full. Earlier copies keep theirs.
+func (l *keyList) index() {
+	size := 3*l.len() + 48
+	t := &keyTable{slots: make([]uint32, size), base: l.first, numberMask: 1<<bits.Len(uint(size)) - 1, room: size * 2 / 3}
+	for number := l.first; number < l.end; number++ {
+		slot, value := t.take(*l.at(number), number)
+		*slot = value
+	}
+	l.table = t
+}
+
+func (l *keyList) dropOldest(count int) {
+	first := l.first + uint64(count)
+	l.full, l.first = l.full[first/chunkSize-l.first/chunkSize:], first
+}
