@@ -1,6 +1,6 @@
 # Needs Go and a C compiler; Go fetches everything else.
 
-.PHONY: build faults fuzz mutants demo test test-promises test-typescript test-console lint generate model release cometbft
+.PHONY: build faults fuzz mutants demo check test test-quick test-plain test-race test-promises test-typescript test-console lint lint-go lint-scripts generate model release cometbft
 
 build:
 	go build -o bin/ ./cmd/...
@@ -17,28 +17,56 @@ WITH_RACE = $(filter-out $(shell go list $(WITHOUT_RACE)),$(shell go list ./...)
 # Other tests of the replica need the detector, but not this one, which is its longest.
 LONG_AND_SERIAL = TestEveryHarmToEveryKindOfFileIsRepaired
 
-# lint has vetted everything already. On two cores the simulator comes close to the usual timeout of ten minutes.
-test: lint model test-typescript test-promises
-	go test -vet=off -timeout 30m $(WITHOUT_RACE) ./internal/ledgernode/replica
+# lint vets everything. The tag turns on internal/invariant, also in the programs that tests build. On two cores the
+# simulator takes more than the usual timeout of ten minutes.
+GO_TEST = GOFLAGS=-tags=invariants go test -vet=off -timeout 60m
+# Stages run side by side if there are cores for that. Each prints when it has ended.
+STAGES = $(MAKE) --no-print-directory --keep-going --output-sync=target --jobs=$(shell expr $$(getconf _NPROCESSORS_ONLN) / 4 + 1)
+
+check:
+	@$(STAGES) lint test-quick
+
+test:
+	@$(STAGES) test-plain test-race test-promises test-typescript test-console model lint
+
+# All but the tests that are marked with testkit.Slow.
+test-quick:
+	$(GO_TEST) -short ./...
+
+test-plain:
+	$(GO_TEST) $(WITHOUT_RACE) ./internal/ledgernode/replica
+
+test-race:
 	@echo go test -race, for the other packages
-	@go test -vet=off -timeout 30m -race -skip $(LONG_AND_SERIAL) $(WITH_RACE)
+	@$(GO_TEST) -race -skip $(LONG_AND_SERIAL) $(WITH_RACE)
 
 # The second checker and its doctored records, on a small real run. It fetches Python if there is none.
 test-promises: build
 	scripts/promises/test bin
 
-test-typescript:
 ifeq ($(shell command -v npm),)
-	@echo "SKIPPED: the TypeScript client's tests need Node.js 20.19 or later, with npm."
+test-typescript test-console lint-scripts:
+	@echo "SKIPPED: $@ needs Node.js 20.19 or later, with npm."
 else
-	go build -o bin/tidewater ./cmd/tidewater
-	cd sdk/typescript && npm ci --ignore-scripts --no-audit --no-fund && npm test
+%/node_modules: %/package-lock.json
+	cd $* && npm ci --ignore-scripts --no-audit --no-fund
+
+test-typescript: build sdk/typescript/node_modules
+	cd sdk/typescript && npm test
+
+# It follows test-typescript, since both compile into one directory.
+test-console: build sdk/typescript/node_modules $(filter test-typescript,$(MAKECMDGOALS))
+ifeq ($(CHROMIUM)$(shell command -v chromium),)
+	@echo "SKIPPED: $@ needs Chromium, on the PATH or named by CHROMIUM."
+else
+	cd sdk/typescript && npm run test-console
 endif
 
-# Not part of test: it needs Chromium, on the PATH or named by CHROMIUM.
-test-console:
-	go build -o bin/tidewater ./cmd/tidewater
-	cd sdk/typescript && npm ci --ignore-scripts --no-audit --no-fund && npm run test-console
+lint-scripts: tools/node_modules sdk/typescript/node_modules
+	tools/node_modules/.bin/oxlint --config tools/oxlint.json --ignore-pattern '**/verifier.js'
+	tools/node_modules/.bin/pyright --project tools
+	cd sdk/typescript && npx tsc --noEmit
+endif
 
 # Every fault, on 100 validators at 3,000 transfers a second: about 75 s a trial.
 # For example: make faults FLAGS='-only kill -at-once 2'
@@ -62,7 +90,9 @@ release:
 model:
 	spec/check
 
-lint:
+lint: lint-go lint-scripts
+
+lint-go:
 	@test -z "$$(gofmt -l .)" || { echo "not formatted:"; gofmt -l .; exit 1; }
 	go vet ./...
 	go tool staticcheck ./...
