@@ -75,6 +75,8 @@ func ours(d *day) []bool {
 	for number, trade := range d.trades {
 		candidates[number].Trade = trade
 	}
-	taken, _ := netting.Choose(candidates, d.balances, netting.Budget)
+	effort := netting.EffortFor(len(candidates), true)
+	effort.Value = netting.Budget
+	taken := netting.Choose(candidates, d.balances, effort).Taken
 	return taken
 }

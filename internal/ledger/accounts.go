@@ -21,6 +21,8 @@ func (x *execution) open(p *prepared) instruction.Outcome {
 	}
 	account, added := accounts.add(p.To.ID)
 	x.undo.recordAccount(member, accountChange{uint32(account), added, accounts.takesUnsolicited(account)})
+	x.noteChange(accountsFigure|figure(member), int64(packFlags(added)))
+	x.noteChange(unsolicitedFigure|figure(party{member, account}.word()), int64(packFlags(p.Unsolicited)-packFlags(accounts.takesUnsolicited(account))))
 	accounts.setUnsolicited(account, p.Unsolicited)
 	return instruction.Settled
 }
@@ -88,7 +90,7 @@ func (x *execution) admitGift(kind instruction.Kind, securities, cash *leg) inst
 // used half of its quota, so others can never keep the member from trading.
 func (x *execution) admitUnsolicited(to place, held uint64, isBond bool) instruction.Outcome {
 	switch {
-	case isBond && !x.ledger.books[to.member].accounts.takesUnsolicited(to.account):
+	case isBond && !x.takesUnsolicited(party{to.member, to.account}):
 		return instruction.NotAccepted
 	case held == 0 && !x.hasRoomForUnsolicited(to.member, 1):
 		return instruction.LimitReached
@@ -99,4 +101,9 @@ func (x *execution) admitUnsolicited(to place, held uint64, isBond bool) instruc
 // hasRoomForUnsolicited reports whether a member would be within half of its quota with that many more positions.
 func (x *execution) hasRoomForUnsolicited(member uint32, growth int) bool {
 	return x.ledger.books[member].size+growth <= x.ledger.Limits.Unsolicited
+}
+
+func (x *execution) takesUnsolicited(p party) bool {
+	present := packFlags(x.ledger.books[p.member].accounts.takesUnsolicited(p.account))
+	return x.asOfNow(unsolicitedFigure|figure(p.word()), int(present)) != 0
 }

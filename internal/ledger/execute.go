@@ -48,16 +48,11 @@ type execution struct {
 	// checks counts the amendments that this block has checked in full, against checksPerBlock. anyonesChecks does the
 	// same for petitions from instruction.Anyone, against anyonesChecksPerBlock.
 	checks, anyonesChecks int
-	// givingWay is the work that this block has spent on the trades that due trades give way to.
-	givingWay int
-	// urgent has the positions that this block has credited, and that a short trade with priority lacks. The trades
-	// have been tried out of turn for as much work as outOfTurn says in all, and outOfTurnBy for each member.
-	urgent      set[urgentKey]
-	outOfTurn   int
-	outOfTurnBy map[uint32]int
-	// leastNeeds keeps a block from searching one queue for each of many due trades or credits.
-	leastNeeds map[positionKey]*leastNeeds
-	backlog    backlog
+	// onClock says that the settlement clock is at work, and not an instruction. now is the time of whichever it is.
+	// overtaking says that it is an instruction, and that the clock is behind.
+	onClock, overtaking bool
+	now                 int64
+	budget              budget
 }
 
 func (l *Ledger) begin(block Block) *execution {
@@ -73,12 +68,12 @@ func (l *Ledger) begin(block Block) *execution {
 	// leaves gets an eighth more room than there are instructions. That is for the outcomes of open trades from earlier
 	// blocks, which this block's instructions may match or let settle.
 	return &execution{layer: top, ledger: l, queues: &l.queues, parent: parent.registry, block: block, places: make([]Ref, 0, count+count/8),
-		leaves: make([]Leaf, 0, count+count/8), positions: sha256.New(), outOfTurnBy: map[uint32]int{},
-		leastNeeds: map[positionKey]*leastNeeds{}, backlog: newBacklog(parent.register, l.Limits.Work)}
+		leaves: make([]Leaf, 0, count+count/8), positions: sha256.New(), now: block.Time, budget: budgetFor(block, l.Limits.Budget)}
 }
 
 func (x *execution) run() {
 	x.forgetRefs()
+	x.runClockTo(blockBegins)
 	x.followHeader()
 	scratch := &x.ledger.scratch
 	for first := 0; first < len(x.block.Bodies); first += stride {
@@ -90,8 +85,7 @@ func (x *execution) run() {
 		}
 		x.hashWritten()
 	}
-	x.attendToPayouts()
-	x.attendToTrades()
+	x.endBlock()
 	x.hashWritten()
 	x.proposeChange()
 }
@@ -149,6 +143,8 @@ func (x *execution) write(at place, quantity uint64) {
 	before := x.ledger.books[at.member].set(at.position, at.hint, quantity)
 	x.undo.record(at.member, at.position, before)
 	x.saveForPayouts(at, before, quantity)
-	x.noteChange(at, quantity > before)
+	if !x.noteChange(at.figure(), int64(quantity-before)) && quantity > before {
+		x.noteCredit(at)
+	}
 	x.ledger.scratch.written = binary.BigEndian.AppendUint64(x.ledger.scratch.written, quantity)
 }

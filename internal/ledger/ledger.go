@@ -41,6 +41,7 @@ type Ledger struct {
 	mutex  sync.Mutex
 	books  []*book // by member index
 	queues queues
+	leads  leads
 	// layers[final] is the last committed block. Earlier ones stay only while a
 	// snapshot or a listing needs them.
 	layers  []*layer
@@ -67,6 +68,7 @@ type registry struct {
 	supplies   []supply // by asset
 	register   *register
 	payouts    *payouts
+	agenda     agenda
 	amendments *pendingAmendments
 	refs       *refs.Memory
 }
@@ -120,14 +122,17 @@ type Effects struct {
 	// Clock is the settlement clock's time after the block. All events before that time are done, so no later block has
 	// an outcome that counts as of an earlier time. It never falls, and is the block's time unless there is a backlog.
 	Clock int64
+	// Behind says that the block has left the clock work to do.
+	Behind bool
 }
 
 func newLedger(file *genesis.File, first *layer, books []*book) *Ledger {
 	l := &Ledger{Limits: limitsOf(file), Scheme: chain.BLS(), settlement: file.Settlement, calendar: file.Calendar(), books: books}
 	l.layers = []*layer{first}
 	for _, t := range first.register.byNumber.all() {
-		l.queues.replace(nil, t)
+		l.queues.replace(filing{}, first.register.filingOf(t))
 	}
+	l.leads = leadsOf(first.agenda)
 	l.publishMembership(first)
 	return l
 }
@@ -141,7 +146,8 @@ func (l *Ledger) Apply(block Block) Effects {
 	defer l.mutex.Unlock()
 	x := l.begin(block)
 	x.run()
-	return Effects{Leaves: x.leaves, Refs: x.places, UsedRefs: x.refs.Used(), Positions: x.digest(), Succession: x.amendments.Succession}
+	return Effects{Leaves: x.leaves, Refs: x.places, UsedRefs: x.refs.Used(), Positions: x.digest(), Succession: x.amendments.Succession,
+		Clock: x.register.clock, Behind: x.isBehind()}
 }
 
 // Undo takes back the newest block, which must not be committed or have an
@@ -158,6 +164,7 @@ func (l *Ledger) Undo() {
 	}
 	l.queues.revert(&top.undo)
 	l.layers = slices.Delete(l.layers, len(l.layers)-1, len(l.layers))
+	l.leads = leadsOf(l.tip().agenda)
 }
 
 // Commit makes the oldest uncommitted block permanent.

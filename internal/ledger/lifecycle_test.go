@@ -177,17 +177,6 @@ func TestTradesLapseAfterTheirBusinessDays(t *testing.T) {
 	}
 }
 
-func TestNothingSettlesAfterItsGiveUpButItsFirstTry(t *testing.T) {
-	d := newDepository(t)
-	brief := instruction.Schedule{Due: d.now + 5000, GiveUp: d.now + 6000, Wait: true}
-	d.expect("dated awaiting date", sale(instruction.FOP, "dated", 2, 1, 1, 0, brief))
-	brief.Due = 0
-	d.expect("short awaiting securities", sale(instruction.FOP, "short", 0, 1, 101, 0, brief))
-	d.now += 4000
-	d.expect("more settled, short lapsed", gift("more", 3, 0, 1))
-	d.expect("dated settled 1 for 0")
-}
-
 // The desk has overlooked that its settlement date is a Saturday, and gives up that afternoon.
 func TestNothingSettlesWhoseDateMovesPastItsGiveUp(t *testing.T) {
 	const hour = 3_600_000
@@ -202,7 +191,7 @@ func TestNothingSettlesWhoseDateMovesPastItsGiveUp(t *testing.T) {
 		sale(instruction.DVP, "P", 0, 1, 10, 100_00, patient))
 	d.skipTo(monday)
 	d.expect("P settled 10 for 10000")
-	d.expect("late lapsed", sale(instruction.DVP, "late", 0, 1, 10, 100_00, brief))
+	d.expect("late lapsed, R lapsed", sale(instruction.DVP, "late", 0, 1, 10, 100_00, brief))
 }
 
 func TestInstructionsThatWaitForTheirEndingsHideNoMatch(t *testing.T) {
@@ -224,7 +213,10 @@ func TestInstructionsThatWaitForTheirEndingsHideNoMatch(t *testing.T) {
 	d.expect("earlier 0 settled 1 for 1000, first settled 1 for 1000", sale(instruction.Receive, "first", 0, 1, 1, 10_00, waits))
 
 	d.now += 120_000
-	d.expect("D unmatched, D settled 1 for 1000, R settled 1 for 1000", sale(instruction.Deliver, "D", 0, 1, 1, 10_00, waits), receipt)
+	got := d.block(sale(instruction.Deliver, "D", 0, 1, 1, 10_00, waits), receipt)
+	if want := []string{"D unmatched", "D settled 1 for 1000", "R settled 1 for 1000", "earlier 1 lapsed"}; !slices.Equal(got[:len(want)], want) {
+		t.Errorf("%q", got)
+	}
 }
 
 // A custodian instructs both sides of a trade between two of its clients.
@@ -295,7 +287,7 @@ func circle(lastPrice uint64) []instruction.Instruction {
 func TestJunkDoesNotHideACircle(t *testing.T) {
 	for _, fundedLater := range []bool{false, true} {
 		d := newDepository(t)
-		d.Limits.Work = 16
+		d.Limits.Window = 128
 		var junk []instruction.Instruction
 		for i := range uint64(600) { // They lack the very positions that the circle does.
 			junk = append(junk, sale(instruction.DVP, fmt.Sprint("junk", i), 1+i%3, 0, 10_000+i, 1, waits))
@@ -321,42 +313,12 @@ func TestJunkDoesNotHideACircle(t *testing.T) {
 	}
 }
 
-func TestOneMembersBacklogIsBoundedAndDelaysNobodyElse(t *testing.T) {
-	for name, schedule := range map[string]func(*depository) instruction.Schedule{
-		"due": func(d *depository) instruction.Schedule { return instruction.Schedule{Due: d.now + 2500} },
-		"lapsing": func(d *depository) instruction.Schedule {
-			return instruction.Schedule{GiveUp: d.now + 2500, Hold: true}
-		},
-		"retried": func(*depository) instruction.Schedule { return waits },
-	} {
-		d := newDepository(t)
-		d.Limits.Work = 2
-		d.block(gift("0", 0, 3, 100), gift("1", 1, 3, 100))
-		var flood []instruction.Instruction
-		for i := range 100 {
-			flood = append(flood, sale(instruction.FOP, fmt.Sprint("flood", i), 0, 2, 1, 0, schedule(d)))
-		}
-		d.block(append(flood, sale(instruction.FOP, "honest", 1, 2, 1, 0, schedule(d)))...)
-		d.now += 5000
-		first := append(d.block(gift("2", 3, 0, 100), gift("3", 3, 1, 1)), d.block()...)
-		if !slices.ContainsFunc(first, func(leaf string) bool { return strings.HasPrefix(leaf, "honest") }) || len(first) > 2+timetableWork*d.Limits.Work {
-			t.Errorf("%s: the first two blocks have %v", name, first)
-		}
-		for range 100 {
-			d.block()
-		}
-		if _, open := d.OpenTrades(0); len(open) > 0 {
-			t.Errorf("%s: %d are still open", name, len(open))
-		}
-	}
-}
-
 // The naive ledger has no allowances. So with tiny ones, a ledger is held to a copy of itself that is restored
 // at every block, and to the rules that allowances must not bend.
 func TestWorkThatIsLeftOverSurvivesACheckpointAndGetsDone(t *testing.T) {
 	for seed := range uint64(6) {
 		l, source := opened(), ledgertest.NewSource(seed)
-		l.Limits.Work, source.Schedules = 1+int(seed%2), true
+		l.Limits.Work, l.Limits.Window, l.Limits.Budget, source.Schedules = 1+int(seed%2), 8, 200_000, true
 		for height := range uint64(260) {
 			snapshot := encode(l.Snapshot())
 			twin := must.Get(restore(founding(), height, snapshot))
@@ -371,11 +333,8 @@ func TestWorkThatIsLeftOverSurvivesACheckpointAndGetsDone(t *testing.T) {
 			}
 			l.Commit()
 		}
-		if r, q := l.tip().register, &l.queues; r.byNumber.size+r.refs+q.unmatched.size+q.timetable.size+q.short.size+q.dated.size+r.credited.size > 0 {
+		if r, q := l.tip().register, &l.queues; r.byNumber.size+r.refs+q.unmatched.size+q.alarms.size+q.short.size+q.otherLegs.size+q.fresh.size+q.dated.size+q.urgent+r.stirred.size+r.offers.size > 0 {
 			t.Errorf("seed %d: %d trades never ended, or an index has kept some", seed, r.byNumber.size)
-		}
-		if s := &l.queues.stakes; s.otherLegs.size+s.credits.size+len(s.wanted) > 0 || s.postponed != 0 {
-			t.Errorf("seed %d: trades that have ended still have stakes", seed)
 		}
 	}
 }
@@ -384,7 +343,7 @@ func TestWorkThatIsLeftOverSurvivesACheckpointAndGetsDone(t *testing.T) {
 func TestALedgerThatUndoesBlocksKeepsToOneThatIsRestoredInABacklog(t *testing.T) {
 	for seed := range uint64(6) {
 		l, source := opened(), ledgertest.NewSource(seed)
-		l.Limits.Work, source.Schedules, source.Crowded = 1+int(seed%3), true, true
+		l.Limits.Window, l.Limits.Budget, source.Schedules, source.Crowded = 8<<(seed%3), 100_000, true, true
 		for height := range uint64(50) {
 			twin, block := must.Get(restore(founding(), height, encode(l.Snapshot()))), Block{Time: 1_000_000 + 500*int64(height)}
 			twin.Limits = l.Limits
@@ -408,7 +367,7 @@ func TestAPartSettlesOnceItHasBecomeSmallEnoughToPayFor(t *testing.T) {
 	for _, changes := range [][]instruction.Instruction{{away, cash}, {cash, away}} {
 		for _, hopeless := range []int{0, 30} { // With so many, only the sweep finds it.
 			d := newDepository(t)
-			d.Limits.Work = 2
+			d.Limits.Window = 16
 			trades := []instruction.Instruction{payment("all", 1, 2, 1000_00, instruction.Schedule{}), sale(instruction.DVP, "sale", 0, 1, 100, 1000_00, instruction.Schedule{Wait: true, Partial: true})}
 			for i := range hopeless {
 				trades = append(trades, payment(fmt.Sprint("hopeless ", i), 3, 2, 9999_00, waits))
@@ -431,7 +390,7 @@ func TestAPartSettlesOnceItHasBecomeSmallEnoughToPayFor(t *testing.T) {
 // Each part that is repriced moves back in the queue, to where the sweep has yet to come. Only the last is then covered.
 func TestASweepThatRepricesManyPartsMissesNone(t *testing.T) {
 	d, inParts := newDepository(t), instruction.Schedule{Wait: true, Partial: true}
-	d.Limits.Work = 1
+	d.Limits.Window = 8
 	var trades []instruction.Instruction
 	for i := range uint64(20) {
 		trades = append(trades, sale(instruction.DVP, fmt.Sprint("dear ", i), 0, 1, 100, 1300_00-i*10_00, inParts))

@@ -21,9 +21,11 @@ type Limits struct {
 	// These five limits apply to each member. Positions counts only positions that are not zero. Open counts the
 	// member's open instructions for trades, and Payouts its open payouts.
 	Accounts, Positions, KeyVersions, Open, Payouts int
-	// SpareOpen is the number of open trades in the network below which a member may go beyond Open, up to
-	// genesis.DefaultMaxOpen. A few members do most of the trading, and equal shares would refuse them on an empty ledger.
-	SpareOpen int
+	// SpareOpen is how many trades the network may have open beyond the members' shares, and Borrowed how many
+	// instructions one member may have among them. A few members do most of the trading, and equal shares would refuse
+	// their night. The room is lent only to trades that fall due as a later business day starts. Otherwise a member
+	// could refill it all day, and keep the clock behind.
+	SpareOpen, Borrowed int
 	// Unagreed is how many open trades one member may have that name one other, which has not signed for them. That
 	// other finds them all in its lists.
 	Unagreed int
@@ -34,8 +36,16 @@ type Limits struct {
 	// Unsolicited is the number of positions at which a member stops getting new ones from credits that it has not
 	// signed for.
 	Unsolicited int
-	// Work scales all that a block does for open trades and payouts, beyond its instructions. It must be positive.
+	// Work scales how many revoked trades a block sees to, and how many holders a tick pays. It must be positive.
 	Work int
+	// Window is how many trades are netted together. It must be at least 8.
+	Window int
+	// Misses and Places are what each member may use from one regular cycle to the next: retries that fail, and places
+	// in windows that are full.
+	Misses, Places int
+	// Budget is the clock's work in a block without instructions. It must be positive. Unlike all the above, it decides
+	// only when outcomes come. With math.MaxInt the clock is never behind.
+	Budget int
 }
 
 const mostAssetsMade = 1 << 15
@@ -45,15 +55,19 @@ var standardLimits = Limits{
 	Members: 1 << 16, Assets: unknownAsset, AssetsMade: mostAssetsMade, SpareAssets: unknownAsset - allAssetsMade,
 	Accounts: genesis.MostAccounts, Positions: genesis.MostPositions, Unsolicited: genesis.MostPositions / 2,
 	KeyVersions: 1 << 10, Open: genesis.DefaultMaxOpen, Unagreed: genesis.DefaultMaxOpen / UnagreedParts,
-	Payouts: 4096, Work: 4096,
+	Payouts: 4096, Work: 4096, Window: 1 << 15, Budget: standardBudget,
 }
 
 // The founding members have equal shares of these, unless the genesis file sets their quotas. A fixed share, unlike a
 // common pool, can't be used up by others. A quarter of the assets is left for the opening, and as SpareAssets.
 const allOpen, allAccounts, allPositions, allAssetsMade = 1 << 21, 1 << 25, 1 << 28, 3 << (assetBits - 2)
 
-// spareOpen is the SpareOpen of a network that sets no quota of open instructions.
-const spareOpen = 1 << 20
+// The founding members have equal shares of these too. Nobody pays for this work with an instruction, so with the
+// sweeps it must fit well within half of a budget. The clock then catches up, however many members are hostile.
+const allMisses, allPlaces = 1 << 14, 1 << 12
+
+// spareOpen and mostBorrowed are the SpareOpen and Borrowed of a network that sets no quota of open instructions.
+const spareOpen, mostBorrowed = 1 << 21, 1 << 20
 
 // UnagreedParts is the number by which Limits.Open is divided to give Limits.Unagreed.
 const UnagreedParts = 8
@@ -66,8 +80,9 @@ func limitsOf(file *genesis.File) Limits {
 	limits.Positions = cmp.Or(int(settlement.MaxPositions), min(limits.Positions, allPositions/members))
 	limits.Unsolicited, limits.AssetsMade = limits.Positions/2, min(limits.AssetsMade, allAssetsMade/members)
 	limits.Unagreed = max(limits.Open/UnagreedParts, 1024)
+	limits.Misses, limits.Places = allMisses/members, allPlaces/members
 	if settlement.MaxOpen == 0 {
-		limits.SpareOpen = spareOpen
+		limits.SpareOpen, limits.Borrowed = spareOpen, mostBorrowed
 	}
 	return limits
 }
@@ -81,17 +96,12 @@ func FitQuotas(file *genesis.File, needed Limits) {
 			*quota = uint32(min(need, most))
 		}
 	}
-	if needed.Open > limits.Open { // A quota that is set has no spare room, so it must allow as much as that would.
+	if needed.Open > limits.Open { // A quota that is set has no spare room, so it must be generous.
 		needed.Open = max(needed.Open, genesis.DefaultMaxOpen)
 	}
 	fit(&settlement.MaxOpen, limits.Open, needed.Open, math.MaxInt32)
 	fit(&settlement.MaxAccounts, limits.Accounts, needed.Accounts, genesis.MostAccounts)
 	fit(&settlement.MaxPositions, limits.Positions, needed.Positions, genesis.MostPositions)
-}
-
-// mayOpen reports whether a member with some open instructions may have one more, on a network with some open trades.
-func (l *Limits) mayOpen(own, all int) bool {
-	return own < l.Open || own < genesis.DefaultMaxOpen && all < l.SpareOpen
 }
 
 // mayMakeAsset reports whether a member that has made some of the network's assets may make one more.

@@ -18,7 +18,7 @@ func (x *execution) enter(p *prepared, body []byte) instruction.Outcome {
 		return refusal
 	}
 	t := tradeOf(&p.Instruction, body, Ref{Key: p.key}, party{from.member, from.account}, party{to.member, to.account}, x.ledger.calendar)
-	if t.due > t.giveUp {
+	if max(t.due, x.now) > t.giveUp {
 		return instruction.Lapsed
 	}
 	sender := t.sides[0].sender
@@ -26,7 +26,7 @@ func (x *execution) enter(p *prepared, body []byte) instruction.Outcome {
 		t.held = t.sidesOf(sender)
 	}
 	other := x.matchFor(&p.Instruction, &t)
-	full := other == nil && x.isAtQuota(&t)
+	full := other == nil && !x.findRoom(&t)
 	switch {
 	case other != nil:
 		t = joined(&t, other)
@@ -52,11 +52,14 @@ func (x *execution) enter(p *prepared, body []byte) instruction.Outcome {
 	return reported
 }
 
-// isAtQuota reports whether a trade's sender has no room for it, if it matches nothing and stays open.
-func (x *execution) isAtQuota(t *trade) bool {
-	limits, pair := &x.ledger.Limits, t.pair()
-	return !limits.mayOpen(x.register.shareOf(pair.sender).open, x.register.byNumber.size) ||
-		t.isUnagreed() && x.queues.unagreed[pair] >= limits.Unagreed
+// findRoom reports whether a trade's sender has room for it, if it matches nothing and stays open. The trade takes spare
+// room if it may, so that a member's night leaves it its whole share for the day.
+func (x *execution) findRoom(t *trade) bool {
+	limits, own := &x.ledger.Limits, x.register.shareOf(t.sides[0].sender)
+	isWelcome := func(most int) bool { return !t.isUnagreed() || x.queues.unagreed[t.pair()] < most }
+	t.borrowed = t.due > x.now && x.ledger.calendar.IsEndOfDay(t.due)
+	t.borrowed = t.borrowed && own.borrowed < limits.Borrowed && x.register.borrowed < limits.SpareOpen && isWelcome(limits.Borrowed/UnagreedParts)
+	return t.borrowed || own.open < limits.Open && isWelcome(limits.Unagreed)
 }
 
 // matchFor returns the unmatched trade that is the other side of an instruction, or nil. If several match, it takes the

@@ -7,14 +7,10 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/netting"
 )
 
-const (
-	// stepsPerTrade is the netting's budget for each candidate.
-	stepsPerTrade = netting.Budget / 20_000
-	// maxNetted is the largest leg that is netted. All the legs of one cycle then add up to less than half of the
-	// largest position. Netting leaves out trades that might overflow a position, so without this bound a few trades of
-	// absurd size could get real trades on the same positions left out.
-	maxNetted = 1 << 47
-)
+// maxNetted is the largest leg that is netted. All the legs of one window then add up to less than half of the largest
+// position. Netting leaves out trades that might overflow a position, so without this bound a few trades of absurd size
+// could get real trades on the same positions left out.
+const maxNetted = 1 << 47
 
 // A netSet is candidates as package netting takes them, with their positions numbered.
 type netSet struct {
@@ -34,6 +30,8 @@ type netPosition struct {
 	place
 	// started marks an empty position that some candidate credits.
 	started bool
+	// ahead is what the position holds beyond its balance in the set, because that came after the clock's time.
+	ahead uint64
 }
 
 func (x *execution) newNetSet(candidates []*trade) *netSet {
@@ -52,28 +50,22 @@ func (x *execution) newNetSet(candidates []*trade) *netSet {
 	return set
 }
 
-// net settles those of the candidates that package netting picks. It returns the numbers of the trades that it would
-// have settled too, but for the trades with priority.
-func (x *execution) net(candidates []*trade) (putOff map[uint64]bool) {
+// net settles those of the candidates that package netting picks. It reports whether that has put off any for the sake
+// of trades with priority.
+func (x *execution) net(candidates []*trade) (putOff bool) {
 	slices.SortFunc(candidates, byPrecedence)
 	for i, t := range candidates {
 		candidates[i] = x.reprice(t)
 	}
-	set := x.newNetSet(x.withoutHeldBack(candidates))
-	// What keeps a trade out, such as a suspension, can end while no position changes.
-	if len(set.trades) < len(candidates) {
-		x.register.changedSinceSweep = true
-	}
+	set := x.newNetSet(candidates)
 	offered, places := x.offer(set)
-	chosen, displaced := netting.Choose(offered, set.balances, stepsPerTrade*len(set.legs))
-	taken, putOff := make([]bool, len(places)), map[uint64]bool{}
+	choice := netting.Choose(offered, set.balances, netting.EffortFor(len(set.legs), x.register.cycle == regularCycle))
+	x.charge(len(candidates)*candidateWork + choice.Steps*nettingWork)
+	taken := make([]bool, len(places))
 	for i, place := range places {
-		if taken[i] = chosen[place]; displaced[place] {
-			putOff[set.trades[i].number], x.register.changedSinceSweep = true, true
-		}
+		taken[i], putOff = choice.Taken[place], putOff || choice.PutOff[place]
 	}
 	x.settleTogether(set, taken)
-	x.countUnnetted(candidates)
 	return putOff
 }
 
@@ -84,7 +76,7 @@ func (x *execution) offer(set *netSet) (offered []netting.Candidate, places []in
 		for ; priority > t.priority; priority-- {
 			offered = append(offered, claims[priority]...)
 		}
-		candidate := netting.Candidate{Trade: set.legs[i], Member: t.memberInTurn()}
+		candidate := netting.Candidate{Trade: set.legs[i], Member: t.lacks().member}
 		if t.priority > instruction.Normal {
 			candidate.Standing = netting.Urgent
 		}
@@ -97,7 +89,7 @@ func (x *execution) settleTogether(set *netSet, taken []bool) {
 	after, overdrawn := set.after(taken)
 	for number, balance := range after {
 		if balance != set.balances[number] {
-			x.write(set.positions[number].place, uint64(balance))
+			x.write(set.positions[number].place, uint64(balance)+set.positions[number].ahead)
 		}
 	}
 	x.leaves = slices.Grow(x.leaves, len(taken))
@@ -124,8 +116,13 @@ func (x *execution) mayNet(t *trade) bool {
 	left := t.remaining()
 	return t.seller != t.buyer && max(left.Quantity, left.Amount) <= maxNetted && x.isLive(t) &&
 		!x.members.list[t.seller.member].suspended && !x.members.list[t.buyer.member].suspended &&
-		(left.Quantity == 0 || x.assets.index(t.bond) != unknownAsset && !x.isFrozen(x.assets.index(t.bond))) &&
-		(left.Amount == 0 || x.assets.index(t.cash) != unknownAsset)
+		(left.Quantity == 0 || x.exists(x.assets.index(t.bond)) && !x.isFrozen(x.assets.index(t.bond))) &&
+		(left.Amount == 0 || x.exists(x.assets.index(t.cash)))
+}
+
+// exists reports whether an asset has been made by now.
+func (x *execution) exists(asset uint32) bool {
+	return int(asset) < x.asOfNow(assetsFigure, len(x.assets.codes))
 }
 
 // addTo adds a trade to the set, unless its receiver doesn't accept it, or it credits an empty position that the receiver's quota
@@ -139,6 +136,9 @@ func (x *execution) addTo(set *netSet, t *trade, near hints) {
 		}
 		legs[i] = netting.Leg{From: x.numberIn(set, leg.from, from[i]), To: x.numberIn(set, leg.to, to[i]), Quantity: int64(leg.quantity)}
 		credited, held := &set.positions[legs[i].To], uint64(set.balances[legs[i].To])
+		if held += credited.ahead; credited.ahead > 0 && held > MaxPosition/4 {
+			return // Netting guards against an overflow only in what it sees.
+		}
 		unsolicited := t.isUnagreed()
 		if unsolicited && x.admitUnsolicited(credited.place, held, i == 0) != unrefused {
 			return
@@ -161,12 +161,14 @@ func (x *execution) addTo(set *netSet, t *trade, near hints) {
 func (x *execution) numberIn(set *netSet, key positionKey, near hint) int32 {
 	at := x.placeOf(key)
 	at.hint = near
-	name := key.word()<<assetBits | uint64(at.asset)
+	name := uint64(at.figure())
 	if known := set.numbers.get(name); known != 0 {
 		return int32(known - 1)
 	}
-	set.balances = append(set.balances, int64(x.read(&at)))
-	set.positions = append(set.positions, netPosition{place: at})
+	held := x.read(&at)
+	usable := x.usable(at, held)
+	set.balances = append(set.balances, int64(usable))
+	set.positions = append(set.positions, netPosition{place: at, ahead: held - usable})
 	set.numbers.set(name, uint64(len(set.positions)))
 	return int32(len(set.positions) - 1)
 }

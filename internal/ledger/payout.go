@@ -21,6 +21,9 @@ import (
 // quantity is dropped if the position returns to it. So a holder's entitlement follows from its saved quantity if it
 // has one, and otherwise from its position. If A holds 100 at the record time and then sells 30 to B, who held none,
 // the ledger saves 100 for A and 0 for B.
+//
+// While the clock is behind, instructions may be past a record time that the clock is not. What the clock then moves
+// counts as before the record time, and so changes the saved quantities too.
 
 // maxPayoutsOfBond is how many payouts one bond may have open. A transfer may have to save its quantities for each of them.
 const maxPayoutsOfBond = 4
@@ -47,10 +50,12 @@ type payout struct {
 	// the quantity of the bond that they were paid for.
 	reserved uint64
 	paid     instruction.Movement
-	// swept says that the payout has joined its issuer's sweep. cursor is the first position that the sweep has not
+	// deferred says that the clock has yet to reach the payout's instruction.
+	deferred bool
+	// swept says that the payout has joined its issuer's sweep. cursor is the first account that the sweep has not
 	// passed.
 	swept  bool
-	cursor cursor
+	cursor party
 }
 
 // payouts is the set of payouts that have not ended.
@@ -128,7 +133,7 @@ func (x *execution) announce(in *prepared, body []byte) instruction.Outcome {
 	// A record time must be the end of a day: only across that moment do validators refuse a backdated block.
 	case in.Record != 0 && !x.ledger.calendar.IsEndOfDay(in.Record):
 		return instruction.RecordWithinDay
-	case in.Schedule.GiveUp != 0 && x.dueTimeOf(&in.Instruction) > in.Schedule.GiveUp:
+	case in.Schedule.GiveUp != 0 && max(x.dueTimeOf(&in.Instruction), x.now) > in.Schedule.GiveUp:
 		return instruction.Lapsed
 	case in.Kind == instruction.Repay && slices.ContainsFunc(others, isRepayment):
 		return instruction.BeingRepaid
@@ -138,10 +143,13 @@ func (x *execution) announce(in *prepared, body []byte) instruction.Outcome {
 	all := x.ownPayouts()
 	all.numbered++
 	p := &payout{openInstruction: newOpenInstruction(&in.Instruction, body, from.member), number: all.numbered, height: x.height,
-		payer: party{from.member, from.account}, bond: bond, supply: x.supplies[bond]}
+		payer: party{from.member, from.account}, bond: bond, supply: x.supplies[bond], deferred: x.overtaking}
 	_ = p.terms.ParseBody(p.body) // The body has parsed before. Parsing the copy makes the terms' strings point into it.
 	x.setTimes(p)
 	all.add(p)
+	if p.deferred {
+		x.note(event{payoutDeferred, p.number<<assetBits | uint64(bond), x.now})
+	}
 	x.advancePayout(p)
 	return reported
 }
@@ -182,6 +190,7 @@ func (x *execution) setTimes(p *payout) {
 // advancePayout takes a payout that is not paying yet as far as it can go now. If the payout begins to pay, the whole
 // sum is taken from the payer's account.
 func (x *execution) advancePayout(p *payout) {
+	x.charge(tryWork)
 	outcome := x.judgePayout(p)
 	if outcome == p.step {
 		return
@@ -202,9 +211,9 @@ func (x *execution) advancePayout(p *payout) {
 // the others from being paid.
 func (x *execution) judgePayout(p *payout) instruction.Outcome {
 	switch {
-	case x.block.Time < p.due:
+	case x.now < p.due || p.deferred:
 		return instruction.AwaitingDate
-	case x.block.Time > p.lapse && p.step == instruction.AwaitingCash:
+	case x.now > p.lapse:
 		return instruction.Lapsed
 	}
 	if _, refusal := x.permitPayout(&p.terms); refusal != unrefused {
@@ -215,7 +224,7 @@ func (x *execution) judgePayout(p *payout) instruction.Outcome {
 	switch {
 	case !fits || p.supply.exceeds(instruction.MaxQuantity) || x.supplyOf(from.asset).exceeds(MaxPosition):
 		return instruction.Overflow
-	case x.read(&from) >= total:
+	case x.usable(from, x.read(&from)) >= total:
 		return instruction.Paying
 	case p.terms.Schedule.Wait:
 		return instruction.AwaitingCash
@@ -229,26 +238,30 @@ func (x *execution) cashOf(p *payout, account party) place {
 
 // reportPayout writes a payout's next leaf, and removes the payout if it has ended. p must be this block's own copy.
 func (x *execution) reportPayout(p *payout, outcome instruction.Outcome, progress instruction.Progress) {
-	var said *instruction.Progress
-	if progress != (instruction.Progress{}) {
-		said = &progress
-	}
 	p.step = outcome
-	x.emitFor(&p.openInstruction, outcome, said)
+	x.emitFor(&p.openInstruction, outcome, x.said(progress))
 	if outcome.Ended() {
 		x.ownPayouts().remove(p)
 	}
 }
 
-// attendToPayouts advances the payouts that are due, after a block's instructions. Holders are paid only in blocks
-// without instructions: every block of transfers is followed by such a block, and the transfers' receipts don't wait
-// for that block's results.
-func (x *execution) attendToPayouts() {
-	for _, p := range x.payouts.where(func(p *payout) bool { return p.step != instruction.Paying && p.due <= x.block.Time }) {
+// tryDuePayouts is the first work of each of the clock's moments.
+func (x *execution) tryDuePayouts() {
+	x.charge(len(x.payouts.byKey) * eventWork)
+	for _, p := range x.payouts.where(func(p *payout) bool { return p.step != instruction.Paying && p.due <= x.now }) {
 		x.advancePayout(p)
 	}
-	if len(x.block.Bodies) == 0 {
-		x.sweepHolders()
+}
+
+// tryDeferredPayout tries the payout that an event names by its number and its bond, unless it has ended.
+func (x *execution) tryDeferredPayout(subject uint64) {
+	for _, key := range x.payouts.byBond[uint32(subject&unknownAsset)] {
+		if x.payouts.byKey[key].number == subject>>assetBits {
+			p := x.ownPayout(key)
+			p.deferred = false
+			x.advancePayout(p)
+			return
+		}
 	}
 }
 
@@ -285,7 +298,10 @@ func (x *execution) endPayouts(ending instruction.Outcome, wanted func(terms *in
 	}
 }
 
-func (x *execution) isRecorded(p *payout) bool { return p.terms.Record <= x.block.Time }
+// isRecorded reports whether what moves now comes too late to count for a payout.
+func (x *execution) isRecorded(p *payout) bool {
+	return p.terms.Record <= x.now && !(p.deferred && x.onClock)
+}
 
 // isFrozen reports whether a bond is past the record time of its repayment, and so may not move. Whoever bought the
 // bond after that time would lose it in the repayment, and be paid nothing.
@@ -306,10 +322,14 @@ func (x *execution) isFrozen(bond uint32) bool {
 func (x *execution) saveForPayouts(at place, before, after uint64) {
 	for _, key := range x.payouts.byBond[at.asset] {
 		p, holder := x.payouts.byKey[key], [1]uint64{party{at.member, at.account}.word()}
-		if before == after || !x.isRecorded(p) || p.cursor.hasPassed(at) {
+		if before == after || holder[0] < p.cursor.word() {
 			continue
 		}
 		switch recorded, saved := p.saved.find(holder); {
+		case !x.isRecorded(p):
+			if saved {
+				x.ownPayout(key).saved.put(holder, recorded+after-before)
+			}
 		case !saved:
 			x.ownPayout(key).saved.put(holder, before)
 		case recorded == after:

@@ -8,9 +8,9 @@ import (
 func (e encoder) payouts(all *payouts) {
 	e.numbers(all.numbered, uint64(len(all.byKey)))
 	for _, p := range all.where(func(*payout) bool { return true }) {
-		e.Write(wire.AppendBool(wire.AppendBytes(e.AvailableBuffer(), p.body), p.swept))
-		e.numbers(p.number, p.newest.Height, uint64(p.newest.Leaf), uint64(p.step), uint64(p.due), uint64(p.lapse))
-		e.numbers(uint64(p.cursor.member), p.cursor.account, uint64(p.cursor.asset))
+		e.Write(wire.AppendBytes(e.AvailableBuffer(), p.body))
+		e.numbers(packFlags(p.swept, p.deferred), p.number, p.newest.Height, uint64(p.newest.Leaf), uint64(p.step), uint64(p.due), uint64(p.lapse))
+		e.numbers(uint64(p.cursor.member), p.cursor.account)
 		e.numbers(p.supply.high, p.supply.low, p.reserved, p.paid.Quantity, p.paid.Amount, uint64(p.saved.size))
 		for word, quantity := range p.saved.all() {
 			holder := partyOf(word[0])
@@ -49,11 +49,12 @@ func (d *decoder) payout(state *registry, books []*book) *payout {
 		return p
 	}
 	account, open := books[member].accounts.find(p.terms.From.ID)
-	p.openInstruction, p.swept = newOpenInstruction(&p.terms, body, member), d.take(1)[0] != 0
+	p.openInstruction = newOpenInstruction(&p.terms, body, member)
+	d.flags(&p.swept, &p.deferred)
 	p.payer, p.bond = party{member, account}, state.assets.index(assetCode(p.terms.ISIN))
 	p.number, p.newest.Height, p.newest.Leaf = d.number(), d.number(), uint32(d.number())
 	p.step, p.due, p.lapse = instruction.Outcome(d.number()), int64(d.number()), int64(d.number())
-	p.cursor = cursor{uint32(d.number()), position{d.number(), uint32(d.number())}}
+	p.cursor = party{uint32(d.number()), d.number()}
 	p.supply, p.reserved, p.paid = supply{d.number(), d.number()}, d.number(), instruction.Movement{Quantity: d.number(), Amount: d.number()}
 	sound := open && p.bond != unknownAsset
 	for count := d.count(unlimited); count > 0 && sound; count-- {

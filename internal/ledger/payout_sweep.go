@@ -2,35 +2,21 @@ package ledger
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
 // The ledger keeps no index of a bond's holders, since every transfer would have to update it. To find the holders it
-// sweeps through all the books, a part in each block. One sweep serves all of an issuer's payouts that were paying when
+// sweeps through all the books, a part in each closing tick. One sweep serves all of an issuer's payouts that were paying when
 // the sweep began, so a day on which hundreds of its bonds pay costs little more than one coupon. Issuers get equal
-// shares of each block's work, since any issuer can give its own bond millions of holders.
+// shares of each tick's work, since any issuer can give its own bond millions of holders.
 //
-// The sweep pays the positions that are as they were at the record time, and then the saved quantities. A position that
-// changes behind the cursor is not saved, since it has been paid.
+// A sweep's pace goes by accounts and by holders of record, which are the same however far the clock is behind. A
+// position that changes behind the cursor is not saved, since it has been paid.
 
-// What one block may do, in multiples of Limits.Work: about 10 ms of scanning and 20 ms of paying.
-const scanWork, payWork = 512, 4
-
-// A cursor is a place in the order of all positions: by member index, then as in a book.
-type cursor struct {
-	member uint32
-	position
-}
-
-// pastAllBooks is where a cursor rests while the saved quantities are paid.
-const pastAllBooks = math.MaxUint32
-
-func (c cursor) hasPassed(at place) bool {
-	return at.member < c.member || at.member == c.member && at.precedes(c.position) != 0
-}
+// How many accounts one tick may pass and how many holders it may pay, in multiples of Limits.Work.
+const sweptAccounts, paidHolders = 512, 4
 
 // An entitlement is what one account held at one payout's record time.
 type entitlement struct {
@@ -39,29 +25,29 @@ type entitlement struct {
 	quantity uint64
 }
 
-// A sweepPart is the working state for one block's part of the sweeps. The block takes the issuers' sweeps one after
+// A sweepPart is the working state for one tick's part of the sweeps. The tick takes the issuers' sweeps one after
 // another.
 type sweepPart struct {
 	// byBond has the payouts of the sweep in hand. It is a slice, so that a position in another asset costs one load.
 	byBond [][]*payout
 	found  []entitlement
-	// scans is how many more positions the sweep in hand may look at in this block, and payments how many more it may
-	// pay.
-	scans, payments int
+	// accounts is how many more accounts the sweep in hand may pass in this tick, and payments how many more holders it
+	// may pay.
+	accounts, payments int
 }
 
 func (x *execution) sweepHolders() {
 	sweeps, part := x.sweeps(), new(sweepPart)
-	scans, payments := scanWork*x.ledger.Limits.Work, payWork*x.ledger.Limits.Work
+	accounts, payments := sweptAccounts*x.ledger.Limits.Work, paidHolders*x.ledger.Limits.Work
 	var finished []*payout
 	for i, swept := range sweeps {
 		// Each sweep gets an equal share of the work that is left, so what it doesn't use goes to the sweeps after it.
-		part.scans, part.payments = max(scans/(len(sweeps)-i), 1), max(payments/(len(sweeps)-i), 1)
-		scans, payments = scans-part.scans, payments-part.payments
+		part.accounts, part.payments = max(accounts/(len(sweeps)-i), 1), max(payments/(len(sweeps)-i), 1)
+		accounts, payments = accounts-part.accounts, payments-part.payments
 		if x.goOn(part, swept) {
 			finished = append(finished, swept...)
 		}
-		scans, payments = scans+part.scans, payments+part.payments
+		accounts, payments = accounts+part.accounts, payments+part.payments
 	}
 	slices.SortFunc(part.found, func(a, b entitlement) int {
 		return cmp.Or(byAge(a.payout, b.payout), cmp.Compare(a.word(), b.word()))
@@ -101,63 +87,73 @@ func (x *execution) goOn(part *sweepPart, swept []*payout) bool {
 		part.byBond[p.bond] = append(part.byBond[p.bond], p)
 	}
 	at := swept[0].cursor
-	finished := x.scanBooks(part, &at) && part.takeSaved(swept)
+	finished := x.passAccounts(part, swept, &at)
 	for _, p := range swept {
 		p.cursor, part.byBond[p.bond] = at, nil
 	}
 	return finished
 }
 
-// scanBooks moves a cursor on, and reports whether it has passed every book.
-func (x *execution) scanBooks(part *sweepPart, at *cursor) bool {
-	for ; int(at.member) < len(x.members.list); *at = (cursor{member: at.member + 1}) {
-		for entries := range x.ledger.books[at.member].from(at.position) {
-			for i := range entries {
-				if part.scans <= 0 || part.payments <= 0 {
-					at.position = entries[i].position
-					return false
-				}
-				part.scans--
-				if int(entries[i].asset) < len(part.byBond) && part.byBond[entries[i].asset] != nil {
-					part.take(at.member, entries[i])
-				}
-			}
+// passAccounts moves a cursor on, and reports whether it has passed every account.
+func (x *execution) passAccounts(part *sweepPart, swept []*payout, at *party) bool {
+	for ; int(at.member) < len(x.members.list); *at = (party{member: at.member + 1}) {
+		opened := uint64(x.asOfNow(accountsFigure|figure(at.member), x.ledger.books[at.member].accounts.size()))
+		if at.account < opened && part.accounts > 0 && part.payments > 0 {
+			at.account = x.findHolders(part, swept, *at, min(opened, at.account+uint64(part.accounts)))
+		}
+		if at.account < opened {
+			return false
 		}
 	}
-	at.member = pastAllBooks
 	return true
 }
 
-// take notes what a position is owed by each payout of its bond. A position that has a saved quantity is left for
-// takeSaved. A saved zero was there only to keep the sweep from paying this position, so it is dropped now.
-func (part *sweepPart) take(member uint32, e entry) {
-	holder := party{member, e.account}
-	key := [1]uint64{holder.word()}
-	for _, p := range part.byBond[e.asset] {
-		part.payments--
-		switch recorded, saved := p.saved.find(key); {
-		case !saved:
-			part.found = append(part.found, entitlement{p, holder, e.quantity})
-		case recorded == 0:
-			p.saved.remove(key)
-		}
-	}
-}
-
-// takeSaved notes what the saved quantities are owed, as far as the sweep's share of the block allows. It reports
-// whether it has taken them all.
-func (part *sweepPart) takeSaved(swept []*payout) bool {
+// findHolders notes the holders of record among one member's accounts, from the first up to the end, or up to the account
+// that uses up the payments. It returns the account at which it has stopped.
+func (x *execution) findHolders(part *sweepPart, swept []*payout, first party, end uint64) uint64 {
+	found, end := x.findUnchanged(part, first, end)
 	for _, p := range swept {
-		for ; p.saved.size > 0; part.payments-- {
-			if part.payments <= 0 {
-				return false
+		for holder, quantity := range p.saved.from([1]uint64{first.word()}) {
+			if x.charge(scanWork); holder[0] >= (party{first.member, end}).word() {
+				break
 			}
-			holder, quantity, _ := p.saved.first()
-			p.saved.remove(holder)
-			part.found = append(part.found, entitlement{p, partyOf(holder[0]), quantity})
+			if quantity > 0 {
+				found = append(found, entitlement{p, partyOf(holder[0]), quantity})
+			}
 		}
 	}
-	return true
+	if len(found) >= part.payments {
+		slices.SortFunc(found, func(a, b entitlement) int { return cmp.Compare(a.account, b.account) })
+		end = found[part.payments-1].account + 1
+		found = slices.DeleteFunc(found, func(e entitlement) bool { return e.account >= end })
+	}
+	part.found = append(part.found, found...)
+	part.accounts, part.payments = part.accounts-int(end-first.account), part.payments-len(found)
+	return end
+}
+
+// findUnchanged is findHolders for the positions that are as they were at the record time.
+func (x *execution) findUnchanged(part *sweepPart, first party, end uint64) (found []entitlement, stop uint64) {
+	for entries := range x.ledger.books[first.member].from(position{account: first.account}) {
+		for _, e := range entries {
+			if e.account >= end {
+				return found, end
+			}
+			if x.charge(scanWork); int(e.asset) >= len(part.byBond) {
+				continue
+			}
+			for _, p := range part.byBond[e.asset] {
+				holder := party{first.member, e.account}
+				if _, saved := p.saved.find([1]uint64{holder.word()}); !saved {
+					found = append(found, entitlement{p, holder, e.quantity})
+				}
+				if len(found) >= part.payments {
+					end = e.account + 1
+				}
+			}
+		}
+	}
+	return found, end
 }
 
 func (x *execution) payHolder(due entitlement) {
@@ -171,7 +167,8 @@ func (x *execution) payHolder(due entitlement) {
 	x.payFromReserve(p, due.party, proceeds.Amount)
 	p.paid.Quantity, p.paid.Amount = p.paid.Quantity+due.quantity, p.paid.Amount+proceeds.Amount
 	body := proceeds.AppendBody(make([]byte, 0, len(p.body)+len(holder.ID)+8))
-	x.leaves = append(x.leaves, Leaf{Body: body, Source: Earlier, Outcome: instruction.Settled})
+	x.leaves = append(x.leaves, Leaf{Body: body, Source: Earlier, Outcome: instruction.Settled, Progress: x.said(instruction.Progress{})})
+	x.charge(tryWork + leafWork)
 }
 
 // payFromReserve credits an account, whatever its member's quota. If that starts a position which an unsolicited credit

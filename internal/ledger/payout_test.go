@@ -154,7 +154,7 @@ func TestHoldersOfRecordArePaidOnceWhileTheBondTrades(t *testing.T) {
 					}
 				}
 				s.disturb(random, trades)
-				if leaves := s.block(t, instructions...); len(leaves) > len(instructions)+payWork+3 {
+				if leaves := s.block(t, instructions...); len(leaves) > len(instructions)+paidHolders+3 {
 					t.Fatalf("one block has %d leaves", len(leaves))
 				}
 			}
@@ -221,7 +221,7 @@ func TestAUnitThatPassesThroughManyAccountsLeavesNothingBehind(t *testing.T) {
 
 // A block has time for four of the five units, and before each they all move on to empty accounts ahead of the sweep.
 func TestUnitsThatRunAheadOfTheSweepLeaveNothingBehind(t *testing.T) {
-	const units, rounds = payWork + 1, 10
+	const units, rounds = paidHolders + 1, 2
 	stop := func(number int) instruction.Account {
 		return instruction.Account{Member: 0, ID: fmt.Sprintf("stop %02d", number)}
 	}
@@ -237,13 +237,11 @@ func TestUnitsThatRunAheadOfTheSweepLeaveNothingBehind(t *testing.T) {
 			s.block(t, instruction.Instruction{Kind: instruction.Open, To: stop(number + units)},
 				instruction.Instruction{Kind: instruction.FOP, From: stop(number), To: stop(number + units), ISIN: payingBond, Quantity: 1})
 		}
+		if saved := s.payouts().byKey[instruction.KeyOfRef(1, "coupon")].saved.size; saved != 2*units {
+			t.Errorf("%d quantities are saved, for %d holders of record and as many positions", saved, units)
+		}
 		s.block(t)
 	}
-	if saved := s.payouts().byKey[instruction.KeyOfRef(1, "coupon")].saved.size; saved != units+1 {
-		t.Errorf("%d quantities are saved, for %d holders of record and one position that the sweep has yet to pass", saved, units)
-	}
-	s.block(t)
-	s.block(t)
 	s.expect(t, "coupon", instruction.Paying, instruction.Settled)
 }
 

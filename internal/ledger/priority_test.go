@@ -65,7 +65,7 @@ func TestATradeWithPriorityThatCannotBeCoveredHoldsUpNoCircle(t *testing.T) {
 
 func TestADueTradeWaitsWhileTheCycleHasNoTimeForThoseAheadOfIt(t *testing.T) {
 	d := newDepository(t)
-	d.Limits.Work = 4
+	d.Limits.Window = 32
 	due := instruction.Schedule{Due: d.now + 2000, Priority: instruction.Top}
 	trades := []instruction.Instruction{payment("all", 0, 1, 1000_00, instruction.Schedule{}), payment("cash", 1, 0, 20, due)}
 	for i := range 20 {
@@ -99,32 +99,6 @@ func TestATradeThatIsPutOnHoldDuringACycleIsNotNetted(t *testing.T) {
 	}
 }
 
-// Member 0 sells to member 1, which has more payments of top priority than many blocks can try. That sale must wait for
-// them, but member 0's trades with others must not, whether they wait for the same position or for another.
-func TestAMembersBacklogHoldsUpOnlyTheTradesThatItIsPartyTo(t *testing.T) {
-	d := newDepository(t)
-	d.Limits.Work = 64
-	trades := []instruction.Instruction{payment("all", 1, 3, 1000_00, instruction.Schedule{}), gift("all bonds", 0, 3, 100),
-		sale(instruction.DVP, "sale", 0, 1, 2, 1, waits), sale(instruction.FOP, "behind", 0, 2, 1, 0, waits), sale(instruction.FOP, "elsewhere", 0, 2, 1, 0, waits)}
-	trades[2].ISIN, trades[3].ISIN = ledgertest.Bonds[2], ledgertest.Bonds[2]
-	for i := range 1000 {
-		trades = append(trades, payment(fmt.Sprint("urgent ", i), 1, 2, 1, urgently))
-	}
-	d.block(trades...)
-	got := d.block(payment("cash", 3, 1, 1001, instruction.Schedule{}), gift("bonds", 3, 0, 1),
-		instruction.Instruction{Kind: instruction.Issue, Ref: "issue", By: 3, To: accountOf(0), ISIN: ledgertest.Bonds[2], Quantity: 3})
-	got = append(got, d.block(gift("busy", 2, 3, 1))...)
-	if !hasLeaf(got, "behind settled") || !hasLeaf(got, "elsewhere settled") || hasLeaf(got, "sale") {
-		t.Errorf("%q", got)
-	}
-	for range 30 {
-		got = append(got, d.block()...)
-	}
-	if !hasLeaf(got, "urgent 999 settled") || !hasLeaf(got, "sale settled") {
-		t.Errorf("in the end: %q", got[len(got)-3:])
-	}
-}
-
 // The circle can't settle without a rival, member 1's sale. It leaves member 3 enough for one of its two payments.
 func TestTheTradeWithPriorityGetsTheCashThatACircleBrings(t *testing.T) {
 	d := newDepository(t)
@@ -138,7 +112,7 @@ func TestTheTradeWithPriorityGetsTheCashThatACircleBrings(t *testing.T) {
 // The cash comes from a trade that must itself give way, and the cycle has hardly any time.
 func TestTheTradeWithPriorityGetsTheCashInAVeryLargeCycle(t *testing.T) {
 	d := newDepository(t)
-	d.Limits.Work = 1
+	d.Limits.Window = 8
 	due := instruction.Schedule{Due: d.now + 2000}
 	d.block(payment("all", 0, 1, 1000_00, instruction.Schedule{}), payment("all", 77, 1, 1000_00, instruction.Schedule{}),
 		payment("urgent", 0, 2, 100_00, urgently), payment("ordinary", 0, 3, 150_00, waits),
@@ -300,17 +274,6 @@ func TestADueTradeThatNettingPutsOffKeepsItsOneTry(t *testing.T) {
 	}
 }
 
-// Netting puts "rival" off for the sake of "urgent", in the last cycle before it gives up.
-func TestATradeThatNettingPutsOffDoesNotSettleOnCashThatComesAfterItsGiveUpTime(t *testing.T) {
-	d := newDepository(t)
-	due := instruction.Schedule{Due: d.now + 2000, GiveUp: d.now + 2500}
-	d.block(payment("all", 0, 1, 1000_00, instruction.Schedule{}), payment("urgent", 0, 2, 100_00, urgently),
-		payment("funds", 1, 0, 150_00, due), payment("rival", 0, 77, 150_00, due))
-	d.expect("urgent settled 0 for 10000, funds settled 0 for 15000")
-	d.expect("too late settled", payment("too late", 1, 0, 100_00, instruction.Schedule{}))
-	d.expect("rival lapsed")
-}
-
 // "probe" has the cycle look at member 0's queue. Then "urgent" gets its bonds, and joins that queue for want of cash.
 func TestADueTradeGivesWayToOneThatHasJustBecomeShort(t *testing.T) {
 	d := newDepository(t)
@@ -331,7 +294,7 @@ func TestATradeWithPriorityThatLackedBothLegsGetsTheCash(t *testing.T) {
 	for _, ordinary := range []instruction.Schedule{waits, {Wait: true, Priority: instruction.High}, {Due: due, Priority: instruction.High}} {
 		for name, arrival := range map[string][]instruction.Instruction{
 			"in one block":                         {gift("bond", 77, 3, 1), cash},
-			"by the retry just before the rival's": {sale(instruction.FOP, "bond", 0, 3, 101, 0, instruction.Schedule{Wait: true, Priority: ordinary.Priority}), gift("first", 77, 0, 1), cash},
+			"by the retry just before the rival's": {sale(instruction.DVP, "bond", 0, 3, 101, 200_00, instruction.Schedule{Wait: true, Priority: ordinary.Priority}), gift("first", 77, 0, 1), cash},
 			"by trades that fall due":              {sale(instruction.FOP, "bond", 77, 3, 1, 0, dated), payment("cash", 77, 1, 100_00, dated)},
 		} {
 			d := newDepository(t)
@@ -508,7 +471,7 @@ func TestTheTradeWithPriorityGetsTheCashThoughManyFallDueAtOnce(t *testing.T) {
 		"behind those, against a trade that was short": {3, top, waits},
 	} {
 		d := newDepository(t)
-		d.Limits.Work = 2
+		d.Limits.Window = 16
 		trades := []instruction.Instruction{payment("all", 1, 2, 1000_00, instruction.Schedule{}), payment("ordinary", 1, 2, 100_00, c.ordinarily),
 			payment("cash", 0, 1, 100_00, top)}
 		for i := range 50 {

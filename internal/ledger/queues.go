@@ -1,31 +1,45 @@
 package ledger
 
 import (
+	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// The queues are indexes of open trades that only execution uses, above all: unmatched trades by their terms, all open
-// trades by the time at which they next need attention, and short trades by the position that they lack. Nobody reads
-// the queues as of an earlier block, so there is one copy, which is changed in place like the positions. Undoing a
-// block reverses that block's changes to them. Each key ends with the trade's number.
+// The queues are the indexes of open trades that only execution uses. Nobody reads them as of an earlier block, so there
+// is one copy, which is changed in place like the positions. Undoing a block reverses that block's changes to them.
+//
+// Each key ends with the trade's number. Wherever the rules allow, keys start with the asset. The clock goes through
+// a large day by bond, and so works in one corner of each tree at a time, which stays in the processor's cache.
 type queues struct {
 	unmatched set[matchKey]
-	timetable set[timetableKey]
+	// dated has the trades that the clock has yet to admit. alarms has the others, by when they wake or lapse.
+	dated  tree[datedKey, datedTrade]
+	alarms set[alarmKey]
+	fresh  tree[freshKey, *trade]
+	// short has each queued trade under the position that it lacks. otherLegs has it under the other one that it would
+	// debit, if any.
 	short     set[shortKey]
-	stakes
+	otherLegs set[otherLegKey]
 	// lacked has every position that a trade in short is waiting for, and perhaps some others.
 	lacked bloomFilter
+	// urgent counts the queued trades with priority.
+	urgent int
 	// unagreed counts the trades of each pair that only the sender has signed for, if there are any.
 	unagreed map[pair]int
 }
 
-// A pair is the sender of a trade's first instruction, and the other member that it names.
-type pair struct{ sender, other uint32 }
+// A pair is the sender of a trade's first instruction, and the other member that it names. Trades in spare room are
+// counted apart.
+type pair struct {
+	sender, other uint32
+	borrowed      bool
+}
 
 func (t *trade) pair() pair {
-	return pair{t.sides[0].sender, t.members[0] ^ t.members[1] ^ t.sides[0].sender}
+	return pair{t.sides[0].sender, t.members[0] ^ t.members[1] ^ t.sides[0].sender, t.borrowed}
 }
 
 // isUnagreed reports whether a trade names a member that has not signed for it.
@@ -33,26 +47,33 @@ func (t *trade) isUnagreed() bool {
 	return t.agreed != instruction.BothSides && t.members[0] != t.members[1]
 }
 
-func (q *queues) countUnagreed(t *trade, change int) {
-	if t == nil || !t.isUnagreed() {
-		return
-	}
-	if q.unagreed == nil {
-		q.unagreed = map[pair]int{}
-	}
-	if q.unagreed[t.pair()] += change; q.unagreed[t.pair()] == 0 {
-		delete(q.unagreed, t.pair())
+// A filing is all that decides where the queues keep a trade. The trade may be nil, which is kept nowhere.
+type filing struct {
+	*trade
+	// admitted says that the trade awaits its date only as far as desks know: the clock has put it in its queue.
+	admitted bool
+}
+
+// A replacement is one filing taking the place of another.
+type replacement struct{ old, next filing }
+
+func (r *register) filingOf(t *trade) filing {
+	return filing{t, t != nil && t.step == instruction.AwaitingDate && !precedes(&r.admitted, new(t.datedKey()))}
+}
+
+// replace is the only way in which a block changes an open trade. Either version may be nil.
+func (x *execution) replace(old, next *trade) {
+	r := x.ownRegister()
+	x.charge(changeWork)
+	r.replace(old, next)
+	x.refile(r.filingOf(old), r.filingOf(next))
+	if next != nil && next.deferredTo != 0 && (old == nil || old.deferredTo != next.deferredTo) {
+		x.note(event{tradeDeferred, next.number, next.deferredTo})
 	}
 }
 
-// A replacement is one version of a trade taking the place of another. Either may be nil.
-type replacement struct{ old, next *trade }
-
-// replace is the only way in which a block changes an open trade.
-func (x *execution) replace(old, next *trade) {
-	x.ownRegister().replace(old, next)
+func (x *execution) refile(old, next filing) {
 	x.queues.replace(old, next)
-	x.reviseLeastNeeds(old, next)
 	x.undo.replacements = append(x.undo.replacements, replacement{old, next})
 }
 
@@ -66,42 +87,103 @@ func (q *queues) revert(undo *undoLog) {
 	}
 }
 
-func (q *queues) replace(old, next *trade) {
-	if old == nil || next == nil || old.timetableKey() != next.timetableKey() {
-		if old != nil {
-			q.timetable.remove(old.timetableKey())
-		}
-		if next != nil {
-			q.timetable.add(next.timetableKey())
-		}
-	}
-	q.stakes.replace(old, next)
-	q.countUnagreed(old, -1)
-	q.countUnagreed(next, 1)
+// queueKeys are a trade's keys. A key is zero if the trade is not in that index.
+type queueKeys struct {
+	dated    datedKey
+	alarm    alarmKey
+	fresh    freshKey
+	short    shortKey
+	otherLeg otherLegKey
+}
+
+func (f filing) keys() (keys queueKeys) {
 	switch {
-	case old == nil:
-	case old.step == instruction.Unmatched:
+	case f.trade == nil || f.deferredTo != 0:
+		return keys
+	case f.step != instruction.AwaitingDate:
+		keys.alarm = alarmKey{uint64(cmp.Or(f.wakes, max(f.lapse+1, 0))), f.number}
+	case !f.admitted:
+		return queueKeys{dated: f.datedKey()}
+	}
+	if f.fresh {
+		keys.fresh = freshKey{f.bond, f.number}
+	}
+	if f.lacking == 0 || f.wakes != 0 {
+		return keys
+	}
+	lacks, class := f.lacks(), f.class()
+	keys.short = shortKey{lacks.asset, lacks.word()<<classBits | class, ^f.need, f.number}
+	if left := f.remaining(); f.lacking == instruction.AwaitingCash && left.Quantity > 0 {
+		keys.otherLeg = otherLegKey{f.bond, f.seller.word()<<classBits | class, f.number}
+	} else if f.lacking == instruction.AwaitingSecurities && left.Amount > 0 {
+		keys.otherLeg = otherLegKey{f.cash, f.buyer.word()<<classBits | class, f.number}
+	}
+	return keys
+}
+
+func (q *queues) replace(old, next filing) {
+	was, is := old.keys(), next.keys()
+	rekey(&q.alarms, was.alarm, is.alarm)
+	rekey(&q.otherLegs, was.otherLeg, is.otherLeg)
+	if rekey(&q.short, was.short, is.short) {
+		q.noteLacked(is.short)
+	}
+	if vacate(&q.fresh, was.fresh, is.fresh) {
+		q.fresh.put(is.fresh, next.trade)
+	}
+	if vacate(&q.dated, was.dated, is.dated) {
+		q.dated.put(is.dated, datedTrade{next.trade, next.lapse})
+	}
+	q.count(old.trade, was.short, -1)
+	q.count(next.trade, is.short, 1)
+	if old.trade != nil && old.step == instruction.Unmatched {
 		for key := range old.matchKeys {
 			q.unmatched.remove(key)
 		}
-	case old.isShort():
-		q.short.remove(old.shortEntry().key())
 	}
-	switch {
-	case next == nil:
-	case next.step == instruction.Unmatched:
+	if next.trade != nil && next.step == instruction.Unmatched {
 		for key := range next.matchKeys {
 			q.unmatched.add(key)
 		}
-	case next.isShort():
-		q.addShort(next.shortEntry().key())
 	}
 }
 
-func (q *queues) addShort(key shortKey) {
-	q.short.add(key)
+// vacate removes a trade's old key from an index unless it stays, and reports whether the trade has a next key.
+func vacate[Key treeKey, Value any](index *tree[Key, Value], old, next Key) bool {
+	var none Key
+	if old != none && old != next {
+		index.remove(old)
+	}
+	return next != none
+}
+
+// rekey moves a trade within an index, and reports whether it has added a key.
+func rekey[Key treeKey](index *set[Key], old, next Key) bool {
+	added := old != next && vacate(index, old, next)
+	if added {
+		index.add(next)
+	}
+	return added
+}
+
+func (q *queues) count(t *trade, queued shortKey, change int) {
+	if queued != (shortKey{}) && t.priority > instruction.Normal {
+		q.urgent += change
+	}
+	if t == nil || !t.isUnagreed() {
+		return
+	}
+	if q.unagreed == nil {
+		q.unagreed = map[pair]int{}
+	}
+	if q.unagreed[t.pair()] += change; q.unagreed[t.pair()] == 0 {
+		delete(q.unagreed, t.pair())
+	}
+}
+
+func (q *queues) noteLacked(added shortKey) {
 	if q.lacked.room > 0 {
-		q.lacked.add(key.lacks().hash())
+		q.lacked.add(added.lacks().hash())
 		return
 	}
 	q.lacked = newBloomFilter(q.short.size)
@@ -119,84 +201,30 @@ func (q *queues) seekShort(pivot shortKey) (first shortKey, found bool) {
 	return first, found && first.lacks() == pivot.lacks()
 }
 
-// rankOf sorts the highest priority first.
-func rankOf(priority instruction.Priority) uint64 { return uint64(instruction.Top - priority) }
-
-func priorityOf(rank uint64) instruction.Priority {
-	return instruction.Top - instruction.Priority(rank)
-}
-
-// A timetableKey is a member, a priority, and the next time at which a trade needs attention: when it falls due, or
-// else when it lapses. To lapse has normal priority. So has a trade that is postponed, which goes to the back, or it
-// could keep out the very trade that it waits for.
-type timetableKey [3]uint64
-
-func timetableHead(member uint32, priority instruction.Priority) timetableKey {
-	return timetableKey{uint64(member)<<32 | rankOf(priority)}
-}
-
-// seekTimetable returns the first key of the pivot's member, from the pivot on, whose time has come.
-func (q *queues) seekTimetable(pivot timetableKey, now int64) (timetableKey, bool) {
-	for {
-		next, found := q.timetable.seek(pivot)
-		if found = found && next.member() == pivot.member(); !found || next.time() <= now {
-			return next, found
+// debiting yields the numbers of the queued trades that would debit a position: first those that wait for it.
+func (q *queues) debiting(key positionKey) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for next := range q.short.from(queueHead(key)) {
+			if next.lacks() != key.words() {
+				break
+			}
+			if !yield(next.number()) {
+				return
+			}
 		}
-		pivot = timetableKey{next[0] + 1}
+		for next := range q.otherLegs.from(otherLegsHead(key)) {
+			if next.debits() != key.words() || !yield(next.number()) {
+				return
+			}
+		}
 	}
 }
 
-func (k timetableKey) member() uint32 { return uint32(k[0] >> 32) }
-func (k timetableKey) time() int64    { return int64(k[1]) }
-func (k timetableKey) number() uint64 { return k[2] }
-
-func (k timetableKey) successor() timetableKey { return timetableKey{k[0], k[1], k[2] + 1} }
-
-// timetableKey returns the trade's key in the timetable. Members take turns to have their trades attended to, so the
-// trade is filed under a member that has signed for it. Otherwise anyone could delay a member by naming it in many
-// trades.
-func (t *trade) timetableKey() timetableKey {
-	time, priority := t.lapse+1, instruction.Normal
-	if t.isPostponedDue() {
-		time = t.postponed.last
-	} else if t.step == instruction.AwaitingDate {
-		time, priority = t.due, t.priority
+// isWantedAbove reports whether a queued trade of more than some priority would debit a position.
+func (q *queues) isWantedAbove(key positionKey, priority instruction.Priority) bool {
+	if head, found := q.seekShort(queueHead(key)); found && head.priority() > priority {
+		return true
 	}
-	return timetableKey{timetableHead(t.sides[0].sender, priority)[0], uint64(max(time, 0)), t.number}
+	head, found := q.otherLegs.seek(otherLegsHead(key))
+	return found && head.debits() == key.words() && priorityIn(head[1]) > priority
 }
-
-// A shortEntry is a trade's place in the queue for the position that it lacks.
-type shortEntry struct {
-	lacks        positionKey
-	priority     instruction.Priority
-	day          instruction.Date
-	need, number uint64
-}
-
-func (t *trade) shortEntry() shortEntry {
-	return shortEntry{t.lacks(), t.priority, t.day, t.need, t.number}
-}
-
-// A shortKey sorts entries by position, then the highest priority, the earliest day and the greatest need first.
-type shortKey [5]uint64
-
-// dayBits is what a day takes of a shortKey's third word. The priority is above it.
-const dayBits = 56
-
-func (e shortEntry) key() shortKey {
-	rank := rankOf(e.priority)<<dayBits + uint64(e.day+1<<(dayBits-1))
-	return shortKey{e.lacks.word(), e.lacks.asset, rank, ^e.need, e.number}
-}
-
-func queueHead(of positionKey) shortKey { return shortKey{of.word(), of.asset} }
-
-func (k shortKey) lacks() positionWords { return positionWords(k[:2]) }
-func (k shortKey) need() uint64         { return ^k[3] }
-func (k shortKey) number() uint64       { return k[4] }
-
-func (k shortKey) priority() instruction.Priority { return priorityOf(k[2] >> dayBits) }
-
-// needing returns the first possible key of the same position, priority and day whose need is at most the given one.
-func (k shortKey) needing(most uint64) shortKey { return shortKey{k[0], k[1], k[2], ^most, 0} }
-
-func (k shortKey) successor() shortKey { return shortKey{k[0], k[1], k[2], k[3], k[4] + 1} }

@@ -12,38 +12,31 @@ type register struct {
 	byNumber tree[[1]uint64, *trade]
 	byRef    *refIndex
 	byMember [][]uint64 // by member index; it may be shorter than the members
-	// credited has the positions whose waiting trades are to be retried: each position that a short trade lacks, and
-	// that has risen since its waiting trades were last tried.
-	credited set[positionWords]
-	// refs counts the open instructions, the Cancels included.
-	refs int
+	// refs counts the open instructions, the Cancels included, and borrowed the trades in spare room.
+	refs, borrowed int
 
 	shares []share // by member index; it may be shorter than the members
-	// numbered is the highest number that a trade has been given. examined is what numbered was at the last cycle, so
-	// trades with higher numbers are new since then.
-	numbered, examined uint64
-	// Members take turns at each of these four kinds of work. Each field is the member whose turn it was when the last
-	// block reached its limit for that work, and so the member with whom the next block starts.
-	retryTurn, timetableTurn, sweepTurn, revocationTurn uint32
-	// lastCycle is the block time of the last cycle. nextSweep is the earliest block time for the next sweep.
+	// numbered is the highest number that a trade has been given.
+	numbered uint64
+	// revocationTurn is the member with whom the next block's work on revocations starts.
+	revocationTurn uint32
+
+	moment
+	ready
+	// admitted is the key of the last trade that the clock has admitted.
+	admitted datedKey
+	// lastCycle is the time of the last regular cycle. nextSweep is the earliest time for the next sweep, and swept is
+	// where that goes on.
 	lastCycle, nextSweep int64
-	// roundsLeft is for how many more rounds a backlog can postpone trades, and roundBegan is the time of the cycle after
-	// which the present round began: see graceRounds.
-	roundBegan int64
-	roundsLeft uint64
-	// changedSinceSweep says that another sweep might find more: since the last sweep a trade has fallen short or been
-	// repriced, a position has changed while some trades were short, or netting had to leave a candidate out.
-	changedSinceSweep bool
+	swept                shortKey
 }
 
 // A share is what the register knows of one member. It has nothing to do with a member's share of a block.
 type share struct {
-	// open counts the member's open instructions for trades. short counts the trades that are waiting for one of the
-	// member's positions.
-	open, short int
-	// unswept is how many of those short trades the sweep has yet to pass, and swept is the last that it passed.
-	unswept int
-	swept   shortEntry
+	// open counts the member's open instructions for trades within its share, and borrowed those in spare room.
+	open, borrowed int
+	// misses and places count those that the member has used since the last regular cycle began.
+	misses, places int
 	// revocations counts the keys that the member has revoked. If revoking is not zero, it is a trade's number, and the
 	// last revocation has yet to be applied to the member's trades from that number on.
 	revocations uint32
@@ -56,7 +49,8 @@ func newRegister() *register { return &register{byRef: newRefIndex(0)} }
 func (x *execution) ownRegister() *register {
 	if x.register == x.parent.register {
 		r := *x.register
-		r.byNumber, r.credited, r.byMember, r.shares = r.byNumber.fork(), r.credited.fork(), slices.Clone(r.byMember), slices.Clone(r.shares)
+		r.stirred, r.offers = r.stirred.fork(), r.offers.fork()
+		r.byNumber, r.byMember, r.shares = r.byNumber.fork(), slices.Clone(r.byMember), slices.Clone(r.shares)
 		x.register = &r
 	}
 	return x.register
@@ -107,13 +101,17 @@ func (r *register) replace(old, next *trade) {
 // count adds a trade to the register's totals if change is 1, and takes it off them if change is -1.
 func (r *register) count(t *trade, change int) {
 	for i := range t.instructions() {
-		r.ownShare(t.sides[i].sender).open += change
+		if share := r.ownShare(t.sides[i].sender); t.borrowed {
+			share.borrowed += change
+		} else {
+			share.open += change
+		}
 		r.refs += change
 	}
 	if t.request != nil {
 		r.refs += change
 	}
-	if t.isShort() {
-		r.ownShare(t.lacks().member).short += change
+	if t.borrowed {
+		r.borrowed += change
 	}
 }

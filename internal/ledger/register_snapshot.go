@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -10,25 +12,52 @@ import (
 // nothing of a trade that can be read from the instructions' bodies.
 
 func (e encoder) register(r *register) {
-	e.numbers(r.numbered, r.examined, uint64(r.lastCycle), uint64(r.nextSweep),
-		uint64(r.retryTurn), uint64(r.timetableTurn), uint64(r.sweepTurn), uint64(r.revocationTurn), uint64(r.roundBegan), r.roundsLeft)
-	e.Write(wire.AppendBool(e.AvailableBuffer(), r.changedSinceSweep))
-	e.number(len(r.shares))
+	e.numbers(r.numbered, uint64(r.revocationTurn), uint64(len(r.shares)))
 	for _, s := range r.shares {
-		e.numbers(uint64(s.unswept), uint64(s.revocations), s.revoking, uint64(s.swept.priority), uint64(s.swept.day), s.swept.need, s.swept.number)
-		e.positionKey(s.swept.lacks)
+		e.numbers(uint64(s.revocations), s.revoking, uint64(s.misses), uint64(s.places))
 	}
-	e.number(r.credited.size)
-	for words := range r.credited.all() {
-		e.positionKey(words.key())
-	}
+	e.clock(r)
 	e.number(r.byNumber.size)
 	for _, t := range r.byNumber.all() {
 		e.trade(t)
 	}
 }
 
-func (e encoder) positionKey(key positionKey) { e.numbers(uint64(key.member), key.account, key.asset) }
+func (e encoder) clock(r *register) {
+	e.numbers(uint64(r.clock), uint64(r.phase), uint64(r.cycle), uint64(r.lastCycle), uint64(r.nextSweep))
+	e.numbers(uint64(r.pass.size), uint64(r.pass.repeats), packFlags(r.pass.begun, r.pass.strict, r.pass.putOff))
+	e.numbers(slices.Concat(r.pass.next[:], r.admitted[:], r.swept[:])...)
+	e.number(r.stirred.size)
+	for key := range r.stirred.all() {
+		e.numbers(key[:]...)
+	}
+	e.number(r.offers.size)
+	for key := range r.offers.all() {
+		e.numbers(key[:]...)
+	}
+}
+
+func packFlags(flags ...bool) (packed uint64) {
+	for i, set := range flags {
+		if set {
+			packed |= 1 << i
+		}
+	}
+	return packed
+}
+
+func (d *decoder) flags(into ...*bool) {
+	packed := d.number()
+	for i, flag := range into {
+		*flag = packed>>i&1 != 0
+	}
+}
+
+func (d *decoder) words(into []uint64) {
+	for i := range into {
+		into[i] = d.number()
+	}
+}
 
 func (e encoder) trade(t *trade) {
 	e.number(len(t.instructions()))
@@ -36,7 +65,8 @@ func (e encoder) trade(t *trade) {
 		e.openInstruction(&t.sides[i])
 	}
 	e.numbers(t.number, uint64(t.step), uint64(t.day), t.need, t.total.Quantity, t.total.Amount,
-		uint64(t.revocations[0]), uint64(t.revocations[1]), uint64(t.held), uint64(t.cancelling), t.postponed.times, uint64(t.postponed.last), uint64(t.postponed.found))
+		uint64(t.revocations[0]), uint64(t.revocations[1]), uint64(t.held), uint64(t.cancelling),
+		uint64(t.lacking), uint64(t.wakes), uint64(t.deferredTo), uint64(t.misses), uint64(t.rests), packFlags(t.fresh, t.borrowed))
 	if t.request != nil {
 		e.openInstruction(t.request)
 	}
@@ -58,18 +88,12 @@ type registerDecoder struct {
 
 func (d *registerDecoder) register() *register {
 	r := newRegister()
-	r.numbered, r.examined, r.lastCycle, r.nextSweep = d.number(), d.number(), int64(d.number()), int64(d.number())
-	r.retryTurn, r.timetableTurn, r.sweepTurn, r.revocationTurn = uint32(d.number()), uint32(d.number()), uint32(d.number()), uint32(d.number())
-	r.roundBegan, r.roundsLeft = int64(d.number()), d.number()
-	r.changedSinceSweep = d.take(1)[0] != 0
+	r.numbered, r.revocationTurn = d.number(), uint32(d.number())
 	r.shares = make([]share, d.count(len(d.books)))
 	for i := range r.shares {
-		r.shares[i] = share{unswept: int(d.number()), revocations: uint32(d.number()), revoking: d.number(),
-			swept: shortEntry{priority: instruction.Priority(d.number()), day: instruction.Date(d.number()), need: d.number(), number: d.number(), lacks: d.positionKey()}}
+		r.shares[i] = share{revocations: uint32(d.number()), revoking: d.number(), misses: int(d.number()), places: int(d.number())}
 	}
-	for count := d.count(unlimited); count > 0 && d.err == nil; count-- {
-		r.credited.add(d.positionKey().words())
-	}
+	d.clock(r)
 	var last uint64
 	for count := d.count(unlimited); count > 0; count-- {
 		t := d.trade()
@@ -83,12 +107,33 @@ func (d *registerDecoder) register() *register {
 	return r
 }
 
-func (d *registerDecoder) positionKey() positionKey {
-	member, account := d.number(), d.number()
-	if member >= uint64(len(d.books)) || account > maxAccounts {
-		d.fail("a position of no account")
+func (d *registerDecoder) clock(r *register) {
+	r.moment = moment{clock: int64(d.number()), phase: phase(d.number()), cycle: cycleKind(d.number())}
+	r.lastCycle, r.nextSweep, r.pass.size, r.pass.repeats = int64(d.number()), int64(d.number()), int(d.number()), int(d.number())
+	d.flags(&r.pass.begun, &r.pass.strict, &r.pass.putOff)
+	d.words(r.pass.next[:])
+	d.words(r.admitted[:])
+	d.words(r.swept[:])
+	for count := d.count(unlimited); count > 0 && d.err == nil; count-- {
+		var key stirredKey
+		d.keyOfPosition(key[:])
+		r.stirred.add(key)
 	}
-	return positionKey{party{uint32(member), account}, d.number()}
+	for count := d.count(unlimited); count > 0 && d.err == nil; count-- {
+		var key offerKey
+		d.keyOfPosition(key[:])
+		r.offers.add(key)
+	}
+	if r.phase >= phases || r.cycle >= cycleKinds {
+		d.fail("bad settlement clock")
+	}
+}
+
+// keyOfPosition reads a key that ends with a position.
+func (d *registerDecoder) keyOfPosition(key []uint64) {
+	if d.words(key); key[len(key)-1]>>accountBits >= uint64(len(d.books)) {
+		d.fail("a position of no member")
+	}
 }
 
 func (d *registerDecoder) trade() *trade {
@@ -102,7 +147,9 @@ func (d *registerDecoder) trade() *trade {
 	t.need, t.total = d.number(), instruction.Movement{Quantity: d.number(), Amount: d.number()}
 	t.revocations = [2]uint32{uint32(d.number()), uint32(d.number())}
 	t.held, t.cancelling = instruction.Sides(d.number()), instruction.Sides(d.number())
-	t.postponed = postponement{d.number(), int64(d.number()), finding(d.number())}
+	t.lacking, t.wakes, t.deferredTo = instruction.Outcome(d.number()), int64(d.number()), int64(d.number())
+	t.misses, t.rests = uint8(d.number()), uint8(d.number())
+	d.flags(&t.fresh, &t.borrowed)
 	if t.cancelling != 0 {
 		body := d.body()
 		sender, _ := d.members.index(d.in.By)

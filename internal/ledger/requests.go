@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
@@ -15,7 +13,10 @@ func (x *execution) target(p *prepared) (*trade, instruction.Sides) {
 	if t == nil || t.sidesOf(sender) == 0 || open == t.request {
 		return nil, 0
 	}
-	if x.applyDeferred(t) {
+	if x.overtaking && x.isOverdue(t) {
+		return nil, 0 // The clock will have ended it, one way or the other, before it gets to this block.
+	}
+	if x.stopUnlessLive(t) {
 		return x.target(p)
 	}
 	return t, t.sidesOf(sender)
@@ -103,23 +104,41 @@ func (x *execution) disown(old *trade, revoked instruction.Sides) {
 		x.emitFor(new(*t.request), instruction.Cancelled, nil)
 		t.cancelling, t.request = 0, nil
 	}
+	t.leaveQueue()
 	t.held, t.step = t.held|revoked, instruction.OnHold
 	x.report(old, t, instruction.OnHold, t.progress())
 }
 
-// passOnRevocations applies revocations to the next few trades of each member that has revoked a key, as far as the block has time.
+// passOnRevocations applies revocations to the next few trades. The members that have revoked a key take turns, a trade
+// at a time. This is no work of the clock's: the trades can't settle meanwhile, so nobody need wait for it.
 func (x *execution) passOnRevocations() {
-	if !slices.ContainsFunc(x.register.shares, func(s share) bool { return s.revoking != 0 }) {
-		return
-	}
 	r := x.ownRegister()
-	r.revocationTurn = r.inTurn(r.revocationTurn, x.ledger.Limits.Work, func(s *share) bool { return s.revoking != 0 }, func(member uint32) (work int, more bool) {
-		for t := range r.tradesOf(member, r.shares[member].revoking) {
-			r.shares[member].revoking = t.number + 1
-			x.applyDeferred(t)
-			return 1, true
+	var round []uint32
+	for i := range r.shares {
+		if member := (int(r.revocationTurn) + i) % len(r.shares); r.shares[member].revoking != 0 {
+			round = append(round, uint32(member))
 		}
-		r.shares[member].revoking = 0
-		return 0, false
-	})
+	}
+	for left := x.ledger.Limits.Work; left > 0 && len(round) > 0; round = round[1:] {
+		if x.passOnRevocation(round[0]) {
+			left, round = left-1, append(round, round[0])
+		}
+	}
+	if r.revocationTurn = 0; len(round) > 0 {
+		r.revocationTurn = round[0]
+	}
+}
+
+// passOnRevocation sees to a member's next trade, and reports false if it has no more.
+func (x *execution) passOnRevocation(member uint32) bool {
+	r := x.register
+	for t := range r.tradesOf(member, r.shares[member].revoking) {
+		r.shares[member].revoking = t.number + 1
+		if revoked := x.revokedSides(t); revoked != 0 && !x.isOverdue(t) {
+			x.disown(t, revoked)
+		}
+		return true
+	}
+	r.shares[member].revoking = 0
+	return false
 }

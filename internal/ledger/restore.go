@@ -54,6 +54,7 @@ func Restore(file *genesis.File, height uint64, snapshot io.Reader, size int64) 
 	books := d.books(&state)
 	state.register = (&registerDecoder{decoder: d, members: state.members, books: books, calendar: file.Calendar()}).register()
 	state.payouts = d.payouts(&state, books)
+	state.agenda = d.agenda(&state)
 	contents := d.contents()
 	if err := d.finish(); err != nil {
 		return nil, contents, fmt.Errorf("snapshot: %w", err)

@@ -11,32 +11,148 @@ import (
 // passes over all of a day's trades that are too large. So a credit of one unit to a position that 100,000 trades lack
 // costs a seek or two.
 //
-// Members take turns, one try each, until the block has done all the work that it may spend on retries. What is left
-// waits for the next block. A member that keeps the ledger busy thus delays only itself.
+// Each position offers the first trade that it covers, and the clock tries the foremost offer. So no trade is tried
+// while one of higher priority is covered.
 
-// tryWork is how many units of work it counts as to try a trade. A seek counts as one.
-const tryWork = 16
+// ready has every position that covers a trade in its queue, and perhaps others.
+type ready struct {
+	// stirred are the positions whose offers have yet to be looked up.
+	stirred set[stirredKey]
+	// offers may be out of date, but then the position's true offer comes later, or is here too.
+	offers set[offerKey]
+}
 
-// noteChange is called for every position that is written.
-func (x *execution) noteChange(at place, rises bool) {
-	r := x.register
+// A stirredKey is a position, behind the highest priority that its offer may have.
+type stirredKey [3]uint64
+
+// An offerKey is a position, behind the precedence of its offer.
+type offerKey [6]uint64
+
+func (k offerKey) priority() instruction.Priority { return priorityOf(k[0] >> dayBits) }
+
+func (t *trade) offerKey() offerKey {
+	lacks := t.lacks().words()
+	return offerKey{t.class(), ^t.whole.Amount, ^t.whole.Quantity, t.number, lacks[0], lacks[1]}
+}
+
+func (r *ready) stir(key positionKey, priority instruction.Priority) {
+	words := key.words()
+	r.stirred.add(stirredKey{rankOf(priority), words[0], words[1]})
+}
+
+// noteCredit sees to it that the trades which wait for a position, if there are any, are tried again.
+func (x *execution) noteCredit(at place) {
 	if x.queues.short.size == 0 {
 		return
 	}
-	if !r.changedSinceSweep {
-		r = x.ownRegister()
-		r.changedSinceSweep = true
-	}
-	if rises && r.shareOf(at.member).short > 0 {
-		x.noteCredit(positionKey{party{at.member, at.account}, x.assets.codes[at.asset]})
+	key := positionKey{party{at.member, at.account}, x.assets.codes[at.asset]}
+	if head, lacked := x.queues.seekShort(queueHead(key)); lacked {
+		x.register.stir(key, head.priority())
 	}
 }
 
-// noteCredit sees to it that the short trades which wait for a position, if there are any, are tried again.
-func (x *execution) noteCredit(key positionKey) {
-	if head, lacked := x.queues.seekShort(queueHead(key)); lacked {
-		x.ownRegister().credited.add(key.words())
-		x.noteUrgent(key, head.priority())
+// covered yields, in order, the keys in a position's queue whose trades need no more than is available.
+func (x *execution) covered(key positionKey, available func() uint64) iter.Seq[shortKey] {
+	return func(yield func(shortKey) bool) {
+		next, found := x.queues.seekShort(queueHead(key))
+		if !found {
+			return
+		}
+		for most := available(); found; next, found = x.queues.seekShort(next) {
+			x.charge(seekWork)
+			if next.need() > most {
+				next = next.needing(most)
+			} else if yield(next) {
+				next = next.successor()
+			} else {
+				return
+			}
+		}
+	}
+}
+
+// offerOf returns the first trade in a position's queue that the position covers, or nil.
+func (x *execution) offerOf(key positionKey) *trade {
+	x.charge(seekWork)
+	for first := range x.covered(key, func() uint64 { return x.balance(key) }) {
+		return x.register.trade(first.number())
+	}
+	return nil
+}
+
+// file notes a position's offer, if it has one. An offer below the priority in hand would be long out of date at its
+// turn, so it is looked up again then.
+func (r *ready) file(offer *trade, inHand instruction.Priority) {
+	switch {
+	case offer == nil:
+	case offer.priority < inHand:
+		r.stir(offer.lacks(), offer.priority)
+	default:
+		r.offers.add(offer.offerKey())
+	}
+}
+
+// retryNext takes a step towards trying the foremost offer. It reports false if no trade of at least some priority is covered.
+func (x *execution) retryNext(least instruction.Priority) bool {
+	r := &x.register.ready
+	offer, _, offered := r.offers.first()
+	if offered {
+		least = offer.priority()
+	}
+	if next, _, found := r.stirred.first(); found && priorityOf(next[0]) >= least {
+		r.stirred.remove(next)
+		r.file(x.offerOf(positionWords(next[1:]).key()), priorityOf(next[0]))
+		return true
+	}
+	if !offered {
+		return false
+	}
+	r.offers.remove(offer)
+	t := x.offerOf(positionWords(offer[4:]).key())
+	if t == nil || t.offerKey() != offer {
+		r.file(t, least)
+		return true
+	}
+	if !x.stopUnlessLive(t) {
+		x.retry(t)
+	}
+	for leg := range t.moving {
+		r.file(x.offerOf(leg.from), least)
+	}
+	return true
+}
+
+// retry tries a queued trade. One that has fallen due in this cycle is told nothing of a shortage yet.
+func (x *execution) retry(old *trade) {
+	t := *old
+	outcome, progress := x.try(&t, x.deliverable(&t), hints{}, true)
+	if !outcome.Ended() {
+		x.countMiss(&t)
+	}
+	if outcome == t.lacking && old.step == instruction.AwaitingDate {
+		t.step, outcome = old.step, old.step
+	}
+	x.reportIfNew(old, &t, outcome, progress)
+}
+
+const (
+	// A miss is a retry that leaves its trade open. Entering a trade pays for freeMisses.
+	freeMisses = 3
+	// firstRest is in milliseconds. Each rest is four times as long as the last, up to the mostRests-th.
+	firstRest, mostRests = 2000, 16
+)
+
+// countMiss has a trade rest outside its queue, once it and the member that is short have used up their misses.
+// Otherwise two transfers could have all of a member's trades tried in every block, by bringing them one leg at a time.
+func (x *execution) countMiss(t *trade) {
+	if t.misses < freeMisses {
+		t.misses++
+		return
+	}
+	share := x.register.ownShare(t.lacks().member)
+	if share.misses++; share.misses > x.ledger.Limits.Misses {
+		t.wakes = x.now + max(min(firstRest<<(2*t.rests), (t.lapse-x.now)/2), 1)
+		t.rests = min(t.rests+1, mostRests)
 	}
 }
 
@@ -44,181 +160,22 @@ func (x *execution) noteCredit(key positionKey) {
 // buyer could not pay for them. A smaller part costs less, so it may be covered by now. If the seller has too little for
 // any part, the trade waits for securities again: at the old price, no queue would show when a smaller part is covered.
 func (x *execution) reprice(old *trade) *trade {
-	if !x.isOverpriced(old) {
+	if !old.partial || old.lacking != instruction.AwaitingCash {
 		return old
 	}
-	t := new(*old)
-	if x.lacksAnyPart(t) {
-		t.step, t.need = instruction.AwaitingSecurities, t.leastPart()
-		x.report(old, t, t.step, t.progress())
-		return x.register.trade(t.number)
-	}
-	t.need = max(x.deliverable(t).Amount, 1)
-	x.replace(old, t)
-	x.noteCredit(t.lacks())
-	// It has moved back in its queue, so a sweep that is under way may pass it twice, and stop short of another.
-	x.register.changedSinceSweep = true
-	return t
-}
-
-func (x *execution) isOverpriced(t *trade) bool {
-	return t.partial && t.step == instruction.AwaitingCash && (x.lacksAnyPart(t) || max(x.deliverable(t).Amount, 1) < t.need)
-}
-
-func (x *execution) lacksAnyPart(t *trade) bool {
-	return x.balance(positionKey{t.seller, t.bond}) < t.leastPart()
-}
-
-// covered yields, in order, the trades in a position's queue, from a pivot on, that need no more than is available. It
-// adds its seeks to work: one for the position, and one for each priority and day in which it skips larger trades.
-func (x *execution) covered(from shortKey, available uint64, work *int) iter.Seq[*trade] {
-	return func(yield func(*trade) bool) {
-		*work++
-		for pivot := from; ; {
-			next, found := x.queues.seekShort(pivot)
-			if !found {
-				return
-			}
-			if next.need() > available {
-				*work++
-				pivot = next.needing(available)
-				continue
-			}
-			if !yield(x.register.trade(next.number())) {
-				return
-			}
-			pivot = next.successor()
-		}
-	}
-}
-
-// firstCovered returns the first trade in a position's queue, from a pivot on, for which that position holds enough, or nil.
-func (x *execution) firstCovered(pivot shortKey, work *int) *trade {
-	for t := range x.covered(pivot, x.balance(pivot.lacks().key()), work) {
-		return t
-	}
-	return nil
-}
-
-// tryAgain tries a short trade, unless it is held back. It reports whether it did.
-func (x *execution) tryAgain(t *trade) bool {
-	switch {
-	case x.applyDeferred(t):
-	case x.isHeldBack(t):
-		x.postpone(t)
-		return false
+	t := *old
+	switch price := max(x.deliverable(old).Amount, 1); {
+	case x.balance(positionKey{t.seller, t.bond}) < t.leastPart():
+		t.lacking, t.need = instruction.AwaitingSecurities, t.leastPart()
+	case price < t.need:
+		t.need = price
+		x.register.stir(t.lacks(), t.priority)
 	default:
-		x.proceed(t)
+		return old
 	}
-	return true
-}
-
-// retry tries the short trades whose positions have been credited, until it has done allowance units of work. A trade
-// that settles credits other positions, and the trades that wait for those are then tried too.
-//
-// If A's first trade gives way to B's, A's turn goes to those. But B may have so many that A's other trades would never
-// get a turn. So while there is a backlog, which the parent block has left, A passes over a trade that must give way.
-func (x *execution) retry(allowance int) {
-	backlog, turns := x.parent.register.credited.size > 0, newRetryTurns()
-	x.retryAbove(instruction.Normal)
-	for work := 0; x.register.credited.size > 0 && work < allowance; {
-		pivot := x.nextTurn(turns)
-		key := pivot.lacks().key()
-		first := x.firstCovered(pivot, &work)
-		switch {
-		case first == nil && pivot == queueHead(key):
-			x.register.credited.remove(key.words())
-		case first == nil:
-			turns.passed[key.member] = queueHead(positionKey{key.party, key.asset + 1})
-		default:
-			work += tryWork
-			if ahead := x.foremost(first, &work); backlog && ahead != first && ahead.memberInTurn() != key.member || !x.tryAgain(ahead) {
-				turns.passed[key.member] = first.shortEntry().key().successor()
-				turns.lead[key.member]--
-			} else {
-				turns.lead[key.member]++
-			}
-			x.retryAbove(instruction.Normal)
-		}
+	if t.step != instruction.AwaitingDate {
+		t.step = t.lacking
 	}
-	x.backlog.retries = x.backlog.retries || x.register.credited.size > 0
-	if turns.ranOutOfTime(&x.register.credited) {
-		x.noteRetryBacklog()
-	}
-	if x.register.credited.size == 0 && x.register.retryTurn != 0 {
-		x.ownRegister().retryTurn = 0
-	}
-}
-
-// retryTurns is how far the members have got in one call of retry.
-type retryTurns struct {
-	// passed is where a member goes on that has passed over a trade.
-	passed map[uint32]shortKey
-	// lead is how many more of a member's turns have led to a try than have passed over a trade.
-	lead map[uint32]int
-	// lapped has the members that have been through all their queues.
-	lapped map[uint32]bool
-}
-
-func newRetryTurns() retryTurns {
-	return retryTurns{map[uint32]shortKey{}, map[uint32]int{}, map[uint32]bool{}}
-}
-
-// ranOutOfTime reports whether positions are still credited for want of time. Trades that are held back keep their
-// positions credited too, and use up any number of turns. It takes at least one try, so this can be true only so often
-// unless new work arrives.
-func (r retryTurns) ranOutOfTime(credited *set[positionWords]) bool {
-	for member, lead := range r.lead {
-		next, found := credited.seek(positionKey{party: party{member: member}}.words())
-		if found && next.key().member == member && lead > 0 && !r.lapped[member] {
-			return true
-		}
-	}
-	return credited.size > 0 && len(r.lead) > 0 && len(r.passed)+len(r.lapped) == 0
-}
-
-// nextTurn gives the turn to the next member that has a credited position, and returns where in the queues that member
-// goes on. That is after what it has passed over or, if nothing comes after that, at its first credited position.
-func (x *execution) nextTurn(turns retryTurns) shortKey {
-	r := x.ownRegister()
-	first, found := r.credited.seek(positionKey{party: party{member: r.retryTurn}}.words())
-	if !found {
-		first, _ = r.credited.seek(positionWords{})
-	}
-	member := first.key().member
-	r.retryTurn = member + 1
-	if pivot, hasPassed := turns.passed[member]; hasPassed {
-		switch next, found := r.credited.seek(pivot.lacks()); {
-		case found && next == pivot.lacks():
-			return pivot
-		case found && next.key().member == member:
-			return queueHead(next.key())
-		}
-		delete(turns.passed, member)
-		turns.lapped[member] = true
-	}
-	return queueHead(first.key())
-}
-
-// inTurn shares work out fairly among the members for which wants is true. It calls turn for each of them, starting
-// with the member first, round after round. It stops when no member has more to do, or when the turns add up to
-// allowance units of work. It returns the member who is to go first next time.
-func (r *register) inTurn(first uint32, allowance int, wants func(*share) bool, turn func(member uint32) (work int, more bool)) uint32 {
-	var round []uint32
-	for i := range r.shares {
-		if member := (int(first) + i) % len(r.shares); wants(&r.shares[member]) {
-			round = append(round, uint32(member))
-		}
-	}
-	for ; len(round) > 0; round = round[1:] {
-		if allowance <= 0 {
-			return round[0]
-		}
-		work, more := turn(round[0])
-		allowance -= work
-		if more {
-			round = append(round, round[0])
-		}
-	}
-	return 0
+	x.reportIfNew(old, &t, t.step, t.progress())
+	return x.register.trade(t.number)
 }

@@ -73,13 +73,13 @@ func (x *execution) settle(e *exchange) instruction.Outcome {
 	if e.Quantity > 0 && x.isFrozen(securities.from.asset) {
 		return instruction.BeingRepaid
 	}
-	if securities.source < e.Quantity {
+	if x.usable(securities.from, securities.source) < e.Quantity {
 		return instruction.ShortOfSecurities
 	}
 	if e.Amount > 0 {
 		cash = legOf(x.assets.index(e.cash), buyer, seller)
 		x.plan(&cash, e.Amount)
-		if cash.source < e.Amount {
+		if x.usable(cash.from, cash.source) < e.Amount {
 			return instruction.ShortOfCash
 		}
 	}

@@ -68,6 +68,7 @@ func (s *Snapshot) Write(w io.Writer) error {
 	}
 	e.register(s.at.register)
 	e.payouts(s.at.payouts)
+	e.agenda(s.at.agenda)
 	e.contents(s.Contents, offset())
 	return e.Flush()
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/invariant"
 )
 
 // reported is what an instruction's handler returns when it has written the instruction's leaf itself.
@@ -12,35 +13,53 @@ const reported instruction.Outcome = 0
 // hints are where the positions of a trade's seller and buyer are likely to be.
 type hints struct{ seller, buyer hint }
 
-// advance takes a changed copy of a trade as far as it can go now, and returns its outcome.
+// advance takes a changed copy of a trade as far as an instruction can, and returns its outcome.
 func (x *execution) advance(t *trade, near hints) (instruction.Outcome, instruction.Progress) {
-	t.postponed = postponement{}
+	t.leaveQueue()
 	switch {
 	case t.step == instruction.Unmatched:
 	case t.held != 0:
 		t.step = instruction.OnHold
-	case t.due > x.block.Time:
-		t.step = instruction.AwaitingDate
+	case t.due > x.now:
+		t.awaitDate()
+	case x.overtaking && !t.immediate:
+		return x.settleOrDefer(t, near)
 	default:
-		return x.try(t, near)
+		t.fresh = true
+		return x.try(t, x.deliverable(t), near, t.wait)
 	}
 	return t.step, t.progress()
 }
 
-// try settles what is left of a trade that is due. If it can't, it settles a part where the trade allows that, or notes
-// what the trade lacks.
-func (x *execution) try(t *trade, near hints) (instruction.Outcome, instruction.Progress) {
+// settleOrDefer leaves a trade to the clock unless it can settle whole. The backlog may bring what it lacks, or end the
+// repayment that has frozen its bond.
+func (x *execution) settleOrDefer(t *trade, near hints) (instruction.Outcome, instruction.Progress) {
+	t.deferredTo = x.now
+	outcome, progress := x.try(t, t.remaining(), near, true)
+	if outcome == instruction.BeingRepaid {
+		t.lack(instruction.AwaitingSecurities, t.leastPart())
+		return t.step, progress
+	}
+	return outcome, progress
+}
+
+// try settles a part of a due trade, which may be all that is left. If the trade is short and may wait, try notes what it
+// lacks.
+func (x *execution) try(t *trade, part instruction.Movement, near hints, wait bool) (instruction.Outcome, instruction.Progress) {
+	if invariant.Enabled {
+		invariant.Check(t.due <= x.now && x.now <= t.lapse, "trade %d is tried at %d, outside %d to %d", t.number, x.now, t.due, t.lapse)
+	}
+	x.charge(tryWork)
 	if x.members.list[t.seller.member].suspended || x.members.list[t.buyer.member].suspended {
 		return instruction.MemberSuspended, t.progress()
 	}
-	part := x.deliverable(t)
 	switch outcome := x.settle(&exchange{t.kind, t.seller.near(near.seller), t.buyer.near(near.buyer), t.bond, t.cash, part}); {
 	case outcome == instruction.Settled:
 		return t.book(part)
-	case outcome == instruction.ShortOfSecurities && t.wait:
-		t.step, t.need = instruction.AwaitingSecurities, t.leastPart()
-	case outcome == instruction.ShortOfCash && t.wait:
-		t.step, t.need = instruction.AwaitingCash, part.Amount
+	case outcome == instruction.ShortOfSecurities && wait:
+		t.lack(instruction.AwaitingSecurities, t.leastPart())
+	case outcome == instruction.ShortOfCash && wait:
+		t.lack(instruction.AwaitingCash, part.Amount)
 	default:
 		return outcome, t.progress()
 	}
@@ -66,7 +85,7 @@ func (t *trade) book(part instruction.Movement) (instruction.Outcome, instructio
 	if t.total == t.whole {
 		return instruction.Settled, progress
 	}
-	t.step, t.need = instruction.AwaitingSecurities, t.leastPart()
+	t.lack(instruction.AwaitingSecurities, t.leastPart())
 	return instruction.PartlySettled, progress
 }
 
@@ -77,19 +96,30 @@ func (x *execution) placeOf(key positionKey) place {
 	return place{member: key.member, position: position{key.account, x.assets.index(key.asset)}}
 }
 
+// balance returns how much may be taken from a position now.
 func (x *execution) balance(key positionKey) uint64 {
 	at := x.placeOf(key)
-	return x.read(&at)
+	return x.usable(at, x.read(&at))
 }
 
-// proceed advances a trade that is in the register. It reports no outcome if the trade still waits for the same reason as before.
-func (x *execution) proceed(old *trade) {
-	t := *old
-	if outcome, progress := x.advance(&t, hints{}); outcome != old.step {
-		x.report(old, &t, outcome, progress)
+// reportIfNew is report, but writes no outcome if the trade still waits for the same reason as before.
+func (x *execution) reportIfNew(old, t *trade, outcome instruction.Outcome, progress instruction.Progress) {
+	if outcome != old.step {
+		x.report(old, t, outcome, progress)
 	} else {
-		x.replace(old, new(t))
+		x.replace(old, new(*t))
 	}
+}
+
+// said returns a progress as a leaf takes it, with the clock's time if the clock is at work.
+func (x *execution) said(progress instruction.Progress) *instruction.Progress {
+	if x.onClock {
+		progress.Clock = x.now
+	}
+	if progress == (instruction.Progress{}) {
+		return nil
+	}
+	return new(progress)
 }
 
 func (x *execution) end(old *trade, outcome instruction.Outcome) {
@@ -99,10 +129,7 @@ func (x *execution) end(old *trade, outcome instruction.Outcome) {
 // report writes an outcome for each of a changed trade's instructions. If the trade is still open, a copy of it takes
 // the place of old, which is nil for a new trade. Copying only then keeps a trade that ends at once off the heap.
 func (x *execution) report(old, t *trade, outcome instruction.Outcome, progress instruction.Progress) {
-	var shared *instruction.Progress
-	if progress != (instruction.Progress{}) {
-		shared = new(progress)
-	}
+	shared := x.said(progress)
 	for i := range t.instructions() {
 		open := &t.sides[i]
 		if open.newest.Height == 0 && !outcome.Ended() {
@@ -112,7 +139,6 @@ func (x *execution) report(old, t *trade, outcome instruction.Outcome, progress 
 	}
 	if !outcome.Ended() {
 		x.replace(old, new(*t))
-		x.register.changedSinceSweep = x.register.changedSinceSweep || t.isShort()
 		return
 	}
 	if old != nil {
@@ -126,16 +152,17 @@ func (x *execution) report(old, t *trade, outcome instruction.Outcome, progress 
 // answerRequest ends a Cancel that was waiting for the other side's, now that its trade has ended. The Cancel has
 // succeeded only if the trade was cancelled.
 func (x *execution) answerRequest(request openInstruction, ending instruction.Outcome) {
+	outcome := instruction.NothingToCancel
 	if ending == instruction.Cancelled {
-		x.emitFor(&request, instruction.Settled, nil)
-	} else {
-		x.emitFor(&request, instruction.NothingToCancel, nil)
+		outcome = instruction.Settled
 	}
+	x.emitFor(&request, outcome, x.said(instruction.Progress{}))
 }
 
 // emitFor writes an open instruction's next leaf. An instruction's first leaf is always written while that instruction
 // is being executed, so x.source is its index in the block.
 func (x *execution) emitFor(open *openInstruction, outcome instruction.Outcome, progress *instruction.Progress) {
+	x.charge(leafWork)
 	leaf := Leaf{Body: open.body, Source: Earlier, Outcome: outcome, Progress: progress}
 	if open.newest.Height == 0 {
 		leaf.Source = x.source
@@ -144,23 +171,17 @@ func (x *execution) emitFor(open *openInstruction, outcome instruction.Outcome, 
 	x.emit(leaf, open.newest.Key)
 }
 
-// isLive reports whether a trade may still match or settle. A block has time to end only so many trades. So a trade
-// that is overdue, or whose member has revoked its key, may stay in the register for some blocks before it gets its
-// outcome. It must not match or settle meanwhile. So any code that meets a trade either skips it unless isLive, or
-// calls applyDeferred first.
-
+// isLive reports whether a trade may still match or settle. One that is overdue, or whose member has revoked its key,
+// may stay in the register for some blocks before it gets its outcome. So any code that meets a trade either skips it
+// unless isLive, or calls stopUnlessLive first.
 func (x *execution) isLive(t *trade) bool { return !x.isOverdue(t) && x.revokedSides(t) == 0 }
 
-// isOverdue reports whether a trade is past the last time at which it may be open. A trade that still awaits its date
-// is not overdue, so every trade gets its first try, however late the block in which it falls due. But one that has
-// had turns, and was short at each, has had that chance.
-func (x *execution) isOverdue(t *trade) bool {
-	return x.block.Time > t.lapse && (t.step != instruction.AwaitingDate || t.postponed.found == foundShort)
-}
+// isOverdue reports whether a trade is past the last time at which it may be open.
+func (x *execution) isOverdue(t *trade) bool { return x.now > t.lapse }
 
-// applyDeferred lapses a trade that is overdue, or cancels or holds one whose member has revoked its
+// stopUnlessLive lapses a trade that is overdue, or cancels or holds one whose member has revoked its
 // key. It reports whether it did either.
-func (x *execution) applyDeferred(t *trade) bool {
+func (x *execution) stopUnlessLive(t *trade) bool {
 	switch revoked := x.revokedSides(t); {
 	case x.isOverdue(t):
 		x.end(t, instruction.Lapsed)

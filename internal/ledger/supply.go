@@ -21,6 +21,11 @@ func (s supply) minus(quantity uint64) supply {
 	return supply{s.high - borrow, low}
 }
 
+// following returns the supply after the same change as another has had.
+func (s supply) following(before, after supply) supply {
+	return supply{s.high + after.high - before.high, s.low}.plus(after.low).minus(before.low)
+}
+
 func (s supply) exceeds(limit uint64) bool { return s.high > 0 || s.low > limit }
 
 // supplyOf is zero for an asset that is yet to be made.
@@ -38,10 +43,12 @@ func (x *execution) setSupply(asset uint32, changed supply) {
 	if int(asset) == len(x.supplies) {
 		x.supplies = append(x.supplies, supply{})
 	}
+	before := x.supplies[asset]
 	x.supplies[asset] = changed
 	for _, key := range x.payouts.byBond[asset] {
 		if !x.isRecorded(x.payouts.byKey[key]) {
-			x.ownPayout(key).supply = changed
+			p := x.ownPayout(key)
+			p.supply = p.supply.following(before, changed)
 		}
 	}
 }
@@ -105,6 +112,7 @@ func (x *execution) create(p *prepared) instruction.Outcome {
 			return instruction.LimitReached
 		}
 		x.ownMembers().find(p.By).assetsMade++
+		x.noteChange(assetsFigure, 1)
 		own := x.ownAssets()
 		to.asset, own.owners = own.add(s.code), append(own.owners, p.By)
 	}

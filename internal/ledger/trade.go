@@ -36,10 +36,7 @@ type trade struct {
 	// day is the date on which the trade was first due. lapse is the last time at which it is open.
 	day   instruction.Date
 	lapse int64
-	// need is, for a short trade, how much the position that it lacks must hold before the trade is tried again.
-	need uint64
-	// postponed says how the trade has waited for a backlog since it was last tried.
-	postponed postponement
+	standing
 
 	// members are the indexes of the From and the To member. revocations is how many keys each of them had revoked when
 	// the trade was entered, or when a revocation was last applied to it: see revokedSides.
@@ -53,6 +50,11 @@ type trade struct {
 	agreed, held, cancelling instruction.Sides
 	priority                 instruction.Priority
 	matched, wait, partial   bool
+	// immediate says that no side has given a time or asked to wait. Like a plain transfer, such a trade is never left
+	// to the clock.
+	immediate bool
+	// borrowed says that the trade takes spare room, and none of its members' shares.
+	borrowed bool
 
 	// sides has the trade's one instruction or, if it is matched, the deliverer's and the receiver's. The first
 	// instruction's terms are the ones that settle. This field comes late in the struct, since netting reads the fields
@@ -61,6 +63,25 @@ type trade struct {
 	// optional is its optional matching terms, which are needed only while it is unmatched.
 	optional optionalTerms
 }
+
+// A standing is where the clock keeps a trade that is short or awaits its date.
+type standing struct {
+	// need is how much the position that it lacks must hold before it is tried.
+	need uint64
+	// wakes is when its rest ends, or zero if it isn't resting.
+	wakes int64
+	// deferredTo is the time of its try on the agenda, or zero if it has none there.
+	deferredTo int64
+	// lacking is AwaitingSecurities or AwaitingCash, and names its queue. That is its step too, unless it has had no
+	// outcome since it fell due.
+	lacking instruction.Outcome
+	// fresh says that no cycle has ended since it joined a queue.
+	fresh         bool
+	misses, rests uint8
+}
+
+// leaveQueue keeps the counts, so that a hold and a release buy no more misses.
+func (s *standing) leaveQueue() { *s = standing{misses: s.misses, rests: s.rests} }
 
 // An openInstruction is an instruction that has had a step and no ending.
 type openInstruction struct {
@@ -94,9 +115,9 @@ type positionKey struct {
 // positionWords are a positionKey as a tree takes it.
 type positionWords [2]uint64
 
-func (k positionKey) words() positionWords { return positionWords{k.word(), k.asset} }
+func (k positionKey) words() positionWords { return positionWords{k.asset, k.word()} }
 
-func (w positionWords) key() positionKey { return positionKey{partyOf(w[0]), w[1]} }
+func (w positionWords) key() positionKey { return positionKey{partyOf(w[1]), w[0]} }
 
 func (w positionWords) hash() uint64 { return scramble(scramble(w[0]) ^ w[1]) }
 
@@ -112,7 +133,8 @@ func tradeOf(in *instruction.Instruction, body []byte, name Ref, from, to party,
 	t := trade{kind: in.Kind, traded: uint32(s.Traded), askedDue: s.Due, optional: optionalTermsOf(s.Matching),
 		seller: from, buyer: to, bond: assetCode(in.ISIN), cash: assetCode(in.Currency), members: [2]uint32{from.member, to.member},
 		whole: instruction.Movement{Quantity: in.Quantity, Amount: in.Amount}, due: onBusinessDay(s.Due, calendar), giveUp: cmp.Or(s.GiveUp, math.MaxInt64),
-		agreed: instruction.FromSide, priority: s.Priority, wait: s.Wait, partial: s.Partial && from != to}
+		agreed: instruction.FromSide, priority: s.Priority, wait: s.Wait, partial: s.Partial && from != to,
+		immediate: s.Due == 0 && s.GiveUp == 0 && !s.Wait}
 	sender := from.member
 	switch {
 	case in.Kind.Receives():
@@ -173,6 +195,7 @@ func joined(a, b *trade) trade {
 		a, b = b, a
 	}
 	t := *a
+	t.immediate, t.borrowed = a.immediate && b.immediate, a.borrowed || b.borrowed
 	t.sides[1], t.matched = b.sides[0], true
 	t.agreed, t.held, t.priority = instruction.BothSides, a.held|b.held, max(a.priority, b.priority)
 	t.giveUp, t.wait, t.partial = min(a.giveUp, b.giveUp), a.wait && b.wait, a.partial && b.partial
@@ -248,24 +271,25 @@ func (t *trade) part(quantity uint64) instruction.Movement {
 	return instruction.Movement{Quantity: quantity, Amount: paid - t.total.Amount}
 }
 
-func (t *trade) isShort() bool {
-	return t.step == instruction.AwaitingSecurities || t.step == instruction.AwaitingCash
+// lack has the trade wait for securities or for cash.
+func (t *trade) lack(step instruction.Outcome, need uint64) {
+	t.step, t.lacking, t.need = step, step, need
+}
+
+// awaitDate readies the trade for the queue that it joins when it falls due.
+func (t *trade) awaitDate() {
+	if t.lack(instruction.AwaitingSecurities, t.leastPart()); t.need == 0 {
+		t.lack(instruction.AwaitingCash, t.remaining().Amount)
+	}
+	t.step, t.fresh = instruction.AwaitingDate, true
 }
 
 // lacks returns the position that a short trade waits for.
 func (t *trade) lacks() positionKey {
-	if t.step == instruction.AwaitingCash {
+	if t.lacking == instruction.AwaitingCash {
 		return positionKey{t.buyer, t.cash}
 	}
 	return positionKey{t.seller, t.bond}
-}
-
-// memberInTurn is the member whose share of the ledger's work goes to a trade that is short, or else due.
-func (t *trade) memberInTurn() uint32 {
-	if t.isShort() {
-		return t.lacks().member
-	}
-	return t.sides[0].sender
 }
 
 func (t *trade) progress() instruction.Progress {

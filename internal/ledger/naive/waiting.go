@@ -288,7 +288,8 @@ func (n *Ledger) pick(candidates []*trade) (taken, putOff []*trade) {
 	for _, at := range positions {
 		balances = append(balances, int64(n.positions[at]))
 	}
-	takes, putsOff := netting.Choose(offered, balances, netting.Budget/20_000*len(trades))
+	choice := netting.Choose(offered, balances, netting.EffortFor(len(trades), true))
+	takes, putsOff := choice.Taken, choice.PutOff
 	for i, t := range about {
 		if takes[i] {
 			taken = append(taken, t)

@@ -46,28 +46,52 @@ const (
 	Claim
 )
 
-// All the searches for trades that are passed over share prioritySteps, and each round of searches for further trades
-// shares furtherSteps. No search gets more than mostSteps.
-const prioritySteps, furtherSteps, mostSteps = 8_000_000, 1_000_000, 1 << 19
+// mostSteps is the most that one search gets.
+const mostSteps = 1 << 19
 
-// Choose returns which candidates to settle, and which it has put off for the sake of those with priority. A claim is
-// never among them. The candidates come in order of precedence, and budget is for Select.
-func Choose(candidates []Candidate, balances []int64, budget int) (taken, putOff []bool) {
+// An Effort is the steps that Choose may spend.
+type Effort struct {
+	// Value is for Select. All the searches for trades that are passed over share Priority, and each round of searches for
+	// further trades shares Further.
+	Value, Priority, Further int
+}
+
+// EffortFor returns the effort that the ledger spends on so many trades. Unless it is thorough, all of it is in
+// proportion to the trades.
+func EffortFor(trades int, thorough bool) Effort {
+	const stepsPerTrade, prioritySteps, furtherSteps = 1000, 8_000_000, 1_000_000
+	paid := stepsPerTrade * trades
+	if thorough {
+		return Effort{paid, prioritySteps, furtherSteps}
+	}
+	return Effort{paid, min(paid, prioritySteps), min(paid, furtherSteps)}
+}
+
+// A Choice says, for each candidate, whether it is to settle, and whether it was put off for the sake of those with
+// priority. A claim is neither.
+type Choice struct {
+	Taken, PutOff []bool
+	// Steps is how many were spent.
+	Steps int
+}
+
+// Choose decides which candidates to settle. They come in order of precedence.
+func Choose(candidates []Candidate, balances []int64, effort Effort) Choice {
 	s := newSolver(candidates, balances)
-	s.takeByValue(balances, budget)
+	s.effort = effort
+	s.takeByValue(balances)
 	s.takeFurther()
-	putOff = slices.Clone(s.taken)
+	putOff := slices.Clone(s.taken)
 	undecided, changed := s.protect()
 	if changed {
 		s.takeFurther()
 	}
 	s.holdBack(undecided)
-	taken = s.taken
 	for number, candidate := range candidates {
-		taken[number] = taken[number] && candidate.Standing != Claim
-		putOff[number] = putOff[number] && !taken[number]
+		s.taken[number] = s.taken[number] && candidate.Standing != Claim
+		putOff[number] = putOff[number] && !s.taken[number]
 	}
-	return taken, putOff
+	return Choice{s.taken, putOff, s.spent}
 }
 
 // withinReach returns the admissible trades, without those that exceed all that their position could get. Otherwise Select
@@ -103,12 +127,14 @@ func withinReach(trades []Trade, balances []int64) []int32 {
 	return slices.DeleteFunc(admitted, func(number int32) bool { return hopeless[number] })
 }
 
-func (s *solver) takeByValue(balances []int64, budget int) {
+func (s *solver) takeByValue(balances []int64) {
 	trades := make([]Trade, len(s.admitted))
 	for i, number := range s.admitted {
 		trades[i] = s.candidates[number].Trade
 	}
-	for i, taken := range Select(trades, balances, budget) {
+	byValue := searchByValue(trades, balances, s.effort.Value)
+	s.spent += byValue.spent
+	for i, taken := range byValue.taken {
 		if taken {
 			s.flip(s.admitted[i])
 		}
@@ -125,7 +151,7 @@ func (s *solver) takeFurther() {
 			leftOut = append(leftOut, number)
 		}
 	}
-	s.inShares(leftOut, furtherSteps, func(number int32) {
+	s.inShares(leftOut, s.effort.Further, func(number int32) {
 		// What a search has taken stays fixed, and so does a trade for which there is no set.
 		if !s.fixed[number] && !s.include(number) && !s.exhausted() {
 			s.fix(number)
@@ -152,5 +178,6 @@ func (s *solver) inShares(numbers []int32, steps int, search func(number int32))
 		s.steps = allowance
 		search(number)
 		spent[member] += allowance - s.steps
+		s.spent += allowance - s.steps
 	}
 }

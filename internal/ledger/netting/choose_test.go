@@ -52,7 +52,7 @@ func TestWhatIsChosen(t *testing.T) {
 			[]Candidate{pay(0, 2, 5050), pay(0, 1, 5000), pay(1, 0, 5000)}, []int64{100, 100, 0}, []bool{false, true, true},
 		},
 	} {
-		if got, _ := Choose(c.candidates, c.balances, Budget); !slices.Equal(got, c.want) {
+		if got, _ := chooseWithin(c.candidates, c.balances, Budget); !slices.Equal(got, c.want) {
 			t.Errorf("%s: chose %v, want %v", name, got, c.want)
 		}
 	}
@@ -120,7 +120,7 @@ func FuzzNoSubsetOfASmallDayDoesBetterByPriority(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first uint64) {
 		for seed := first; seed != first+100; seed++ {
 			d := newSmallDay(seed, 4+int(seed%7))
-			taken, putOff := Choose(d.candidates, d.balances, Budget)
+			taken, putOff := chooseWithin(d.candidates, d.balances, Budget)
 			chosen := subsetOf(taken)
 			passed, served := d.passedOver(chosen), false
 			for number, c := range d.candidates {
@@ -171,7 +171,7 @@ func TestATradeWhoseSearchRunsOutStillGetsWhatComesWithoutARival(t *testing.T) {
 	}
 	balances := make([]int64, 5+chain)
 	balances[1] = 4000
-	taken, putOff := Choose(candidates, balances, Budget)
+	taken, putOff := chooseWithin(candidates, balances, Budget)
 	if !taken[cash] || !putOff[rival] {
 		t.Errorf("the cash comes: %v, and the rival takes it: %v", taken[cash], taken[rival])
 	}
@@ -191,7 +191,7 @@ func TestAMembersOwnPuzzlesDoNotCostItWhatComesWithoutARival(t *testing.T) {
 		hopeless, circle := puzzle(int32(len(balances)), 30)
 		first, rest, balances = append(first, hopeless), append(rest, circle...), append(balances, 0, 4000, 0)
 	}
-	taken, putOff := Choose(append(first, rest...), balances, Budget)
+	taken, putOff := chooseWithin(append(first, rest...), balances, Budget)
 	if cash, rival := len(first), len(first)+1; !taken[cash] || taken[rival] || !putOff[rival] {
 		t.Errorf("the cash comes: %v, and the rival takes it: %v", taken[cash], taken[rival])
 	}
@@ -209,7 +209,7 @@ func TestAMembersPuzzlesLeaveAnotherItsSteps(t *testing.T) {
 		first, rest, balances = append(first, hopeless), append(rest, circle...), append(balances, 0, 4000, 0)
 	}
 	first = append(first, Candidate{Trade: urgent(0, 2, 150).Trade, Standing: Urgent, Member: 1})
-	taken, _ := Choose(slices.Concat(first, rest, []Candidate{pay(1, 0, 400), pay(0, 1, 200), pay(0, 1, 200), pay(0, 1, 110)}), balances, Budget)
+	taken, _ := chooseWithin(slices.Concat(first, rest, []Candidate{pay(1, 0, 400), pay(0, 1, 200), pay(0, 1, 200), pay(0, 1, 110)}), balances, Budget)
 	if !taken[len(first)-1] {
 		t.Error("the urgent payment is passed over")
 	}
@@ -228,7 +228,7 @@ func lure(at int32) []Candidate {
 
 func TestAPaymentOutOfAPuzzleDoesNotLeadItsPayeesSearchAstray(t *testing.T) {
 	own := []Candidate{urgent(0, 2, 150), pay(1, 0, 400), pay(0, 1, 200), pay(0, 1, 200), pay(0, 1, 110)}
-	if taken, _ := Choose(append(own, lure(3)...), []int64{100, 100, 0, 0, 4000}, Budget); !taken[0] {
+	if taken, _ := chooseWithin(append(own, lure(3)...), []int64{100, 100, 0, 0, 4000}, Budget); !taken[0] {
 		t.Error("the urgent payment is passed over")
 	}
 }
@@ -237,7 +237,15 @@ func TestAPaymentOutOfAPuzzleDoesNotLeadItsPayeesSearchAstray(t *testing.T) {
 func TestAPaymentOutOfAPuzzleDoesNotHideTheCashThatOtherMembersBring(t *testing.T) {
 	honest := []Candidate{urgent(0, 3, 148), pay(1, 0, 296), pay(0, 1, 252), pay(0, 2, 182), pay(2, 1, 230)}
 	honest[1].Member, honest[4].Member = 2, 3
-	if taken, _ := Choose(append(honest, lure(4)...), []int64{38, 76, 50, 0, 0, 4000}, Budget); !taken[0] {
+	if taken, _ := chooseWithin(append(honest, lure(4)...), []int64{38, 76, 50, 0, 0, 4000}, Budget); !taken[0] {
 		t.Error("the urgent payment is passed over")
 	}
+}
+
+// chooseWithin is a thorough Choose, with so many steps for Select.
+func chooseWithin(candidates []Candidate, balances []int64, budget int) (taken, putOff []bool) {
+	effort := EffortFor(len(candidates), true)
+	effort.Value = budget
+	choice := Choose(candidates, balances, effort)
+	return choice.Taken, choice.PutOff
 }

@@ -7,6 +7,8 @@ import (
 
 // improve tries the dropped trades again, the most valuable first, until a whole round gains nothing.
 func (s *search) improve(budget int) {
+	s.spent += budget
+	defer func() { s.spent -= budget }()
 	order := slices.Clone(s.admitted)
 	slices.SortStableFunc(order, func(a, b int32) int { return cmp.Compare(s.trades[b].value(), s.trades[a].value()) })
 	for before := int64(-1); s.value > before && budget > 0; {

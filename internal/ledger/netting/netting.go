@@ -49,10 +49,14 @@ func (t *Trade) value() int64 { return min(t.Cash.Quantity, maxValue) + 1 }
 // takes about budget steps at most. Apart from the search, Select only sorts the trades and goes through them a few
 // times.
 func Select(trades []Trade, balances []int64, budget int) []bool {
+	return searchByValue(trades, balances, budget).taken
+}
+
+func searchByValue(trades []Trade, balances []int64, budget int) *search {
 	s := newSearch(trades, balances)
 	s.repairAll(budget / 2)
 	s.improve(budget / 2)
-	return s.taken
+	return s
 }
 
 // admissible returns the trades that the search may take, by priority. It leaves out any that would take a

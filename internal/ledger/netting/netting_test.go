@@ -96,7 +96,7 @@ func FuzzNothingIsOverdrawnWhateverTheBudget(f *testing.F) {
 				candidates[number] = claim(random.Int32N(int32(len(balances))), 1+random.Int64N(1<<random.IntN(63)))
 			}
 		}
-		kept, _ := Choose(candidates, balances, budget)
+		kept, _ := chooseWithin(candidates, balances, budget)
 		if _, sound := settle(trades, balances, func(number int) bool { return kept[number] }); !sound {
 			t.Errorf("with %d steps, giving way overdraws a position", budget)
 		}

@@ -17,7 +17,7 @@ func (s *solver) protect() (undecided []int32, changed bool) {
 			urgent = append(urgent, int32(number))
 		}
 	}
-	s.inShares(urgent, prioritySteps, func(number int32) {
+	s.inShares(urgent, s.effort.Priority, func(number int32) {
 		if s.taken[number] || !s.mayHaveRival(number) {
 			s.protected[number] = true
 			return

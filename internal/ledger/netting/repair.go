@@ -20,6 +20,7 @@ func (s *search) repairAll(budget int) {
 	for position := s.nextOverdrawn(&overdrawn); position != none; position = s.nextOverdrawn(&overdrawn) {
 		s.steps = allowance[position]
 		number := s.cheapestDrop(position)
+		s.spent += allowance[position] - s.steps
 		allowance[position] = s.steps
 		for number == none || !s.taken[number] {
 			unseen[position]--

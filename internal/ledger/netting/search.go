@@ -17,8 +17,8 @@ type search struct {
 	trail []int32
 	// kept is a trade that is being tried again, and so may not be dropped; otherwise none.
 	kept int32
-	// steps is what the piece of work in hand may still spend.
-	steps int
+	// steps is what the piece of work in hand may still spend, and spent what all pieces have spent.
+	steps, spent int
 }
 
 type position struct {

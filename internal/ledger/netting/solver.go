@@ -29,8 +29,9 @@ type solver struct {
 	claimed []int64
 	// trail lists the trades that are fixed.
 	trail []decision
-	// steps is what the search in hand may still spend.
-	steps int
+	// steps is what the search in hand may still spend, and spent what all searches have spent of the effort.
+	steps, spent int
+	effort       Effort
 }
 
 type decision struct {

@@ -1,0 +1,87 @@
+package settlement
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+const (
+	// midnight starts a business day. A market opens an hour before.
+	midnight = 20_826 * 24 * hour
+	hour     = 3_600_000
+	interval = 2000
+)
+
+// A market is a ledger of 180 members with the default quotas.
+type market struct {
+	*ledger.Ledger
+	now    int64
+	height uint64
+	// took is the time that all blocks have taken. longest is that of the longest with instructions, and without.
+	took    time.Duration
+	longest [2]time.Duration
+}
+
+func openMarket(holdings []ledger.Holding, accounts []ledger.Account) *market {
+	var opening bytes.Buffer
+	file := &genesis.File{Opening: must.Get(ledger.WriteOpening(&opening, holdings, accounts...))}
+	ledgertest.NewMarket(1).Found(file)
+	file.Parameters, file.Validators = genesis.DefaultParameters(), []genesis.Validator{{Stake: 1}}
+	return &market{Ledger: must.Get(ledger.Open(file, &opening, int64(opening.Len()))), now: midnight - hour}
+}
+
+// pair executes the next block of instructions and its closing block, and returns their leaves.
+func (m *market) pair(instructions ...instruction.Instruction) (leaves []ledger.Leaf) {
+	m.now += interval
+	var bodies [][]byte
+	for _, in := range instructions {
+		in.Checked, in.Expiry = m.height, m.now
+		bodies = append(bodies, ledgertest.Body(in, nil))
+	}
+	for i, block := range []ledger.Block{{Time: m.now, Bodies: bodies}, {Time: m.now}} {
+		start := time.Now()
+		effects := m.Apply(block)
+		m.Commit()
+		m.height++
+		took := time.Since(start)
+		m.took, m.longest[i], leaves = m.took+took, max(m.longest[i], took), append(leaves, effects.Leaves...)
+	}
+	return leaves
+}
+
+// enter returns how long the ledger takes to enter some trades.
+func (m *market) enter(trades []instruction.Instruction) (took time.Duration) {
+	for some := range slices.Chunk(trades, 12_000) {
+		m.pair(some...)
+	}
+	took, m.took, m.longest = m.took, 0, [2]time.Duration{}
+	return took
+}
+
+func isin(i int) string {
+	body := fmt.Sprintf("XS%09d", i*7919)
+	digit, _ := instruction.ISINCheckDigit(body)
+	return body + string(digit)
+}
+
+const refPrefix, refDigits = "TRADE-", 10
+
+// numberedRef is the ref of a trade whose outcomes a benchmark follows.
+func numberedRef(number int) string { return fmt.Sprintf("%s%0*d", refPrefix, refDigits, number) }
+
+func numberOf(leaf ledger.Leaf) (number int, numbered bool) {
+	_, digits, numbered := bytes.Cut(leaf.Body, []byte(refPrefix))
+	if numbered {
+		number = must.Get(strconv.Atoi(string(digits[:refDigits])))
+	}
+	return number, numbered
+}

@@ -1,0 +1,172 @@
+package ledger
+
+import (
+	"iter"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// While few trades are queued, a window takes them all. Among a million, the ledger has to search for circles, such as A
+// owing B, B owing C and C owing A, in which nobody can go first. It starts from the window's fresh trades, since a new
+// trade may have closed a circle, and finds the queued trades that would debit what those credit. A later credit can
+// also make a circle possible, so a sweep starts from every queued trade in turn.
+
+// sweptPerMillisecond paces the sweeps by the clock, which keeps them to about a twentieth of a processor.
+const sweptPerMillisecond = 5
+
+// A netWindow is the candidates that are netted together.
+type netWindow struct {
+	x      *execution
+	trades []*trade
+	// offered has the number of each trade that the window has taken, or has left out because its pass is strict.
+	offered table
+	// room is how many more trades the searches may offer, before they need the members' sure places.
+	room int
+}
+
+func (x *execution) newWindow() *netWindow {
+	size := min(x.queues.short.size, x.ledger.Limits.Window)
+	return &netWindow{x: x, trades: make([]*trade, 0, size), offered: newTable(size)}
+}
+
+func (w *netWindow) offer(t *trade) {
+	w.offered.set(t.number, 1)
+	if !w.x.register.pass.strict || !w.x.isOutranked(t) {
+		w.trades = append(w.trades, t)
+	}
+}
+
+// offerNew offers a trade unless that has been done, and reports whether it did.
+func (w *netWindow) offerNew(number uint64) bool {
+	isNew := w.offered.get(number) == 0
+	if isNew {
+		w.offer(w.x.register.trade(number))
+	}
+	return isNew
+}
+
+// isOutranked reports whether a queued trade of higher priority would debit one of the same positions.
+func (x *execution) isOutranked(t *trade) bool {
+	if t.priority == instruction.Top {
+		return false
+	}
+	for leg := range t.moving {
+		if x.charge(seekWork); x.queues.isWantedAbove(leg.from, t.priority) {
+			return true
+		}
+	}
+	return false
+}
+
+// fill adds queued trades to the fresh ones.
+func (w *netWindow) fill() {
+	r, limits, queued := w.x.register, &w.x.ledger.Limits, w.x.queues.short.size
+	sweeps := r.cycle == regularCycle && r.pass.size <= limits.freshPerWindow() && w.x.now >= r.nextSweep
+	switch fresh := len(w.trades); {
+	case queued <= fresh+w.roomForSearches():
+		w.takeAll()
+	case sweeps:
+		w.sweep()
+		r.nextSweep = w.x.now + int64((len(w.trades)-fresh)/sweptPerMillisecond)
+	default:
+		w.search()
+	}
+}
+
+// roomForSearches is one place for each trade that the window has, and in a regular cycle an eighth of its size.
+func (w *netWindow) roomForSearches() int {
+	size, room := w.x.ledger.Limits.Window, len(w.trades)
+	if w.x.register.cycle == regularCycle {
+		room += size / 8
+	}
+	return min(room, size-len(w.trades))
+}
+
+func (w *netWindow) takeAll() {
+	for key := range w.x.queues.short.all() {
+		w.offerNew(key.number())
+	}
+}
+
+// sweep takes all queued trades if a window holds them. Otherwise it takes the next few, and searches from those too.
+func (w *netWindow) sweep() {
+	r, size, short := w.x.register, w.x.ledger.Limits.Window, &w.x.queues.short
+	if short.size <= size {
+		w.takeAll()
+		return
+	}
+	for range size / 8 {
+		next, found := short.seek(r.swept)
+		if !found {
+			next, _, _ = short.first()
+		}
+		r.swept = next.successor()
+		w.offerNew(next.number())
+	}
+	w.search()
+}
+
+// search adds the trades that the window's credits would cover, which are the most likely to settle. It then adds all
+// that would debit what the window credits: a set that can settle only with a fresh trade consists of such trades.
+func (w *netWindow) search() {
+	x := w.x
+	w.room = w.roomForSearches()
+	brought, counted := newTable(2*len(w.trades)), 0
+	w.follow(func(credited positionKey) iter.Seq[uint64] {
+		for ; counted < len(w.trades); counted++ {
+			for leg := range w.trades[counted].moving {
+				name := uint64(x.placeOf(leg.to).figure())
+				brought.set(name, min(brought.get(name)+leg.quantity, MaxPosition))
+			}
+		}
+		return numbersOf(x.covered(credited, func() uint64 {
+			return x.balance(credited) + brought.get(uint64(x.placeOf(credited).figure()))
+		}))
+	})
+	w.follow(x.queues.debiting)
+}
+
+func numbersOf(keys iter.Seq[shortKey]) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		keys(func(key shortKey) bool { return yield(key.number()) })
+	}
+}
+
+// follow goes once through the positions that the window's trades credit, those that it adds included, and offers the
+// trades that find names for each. A trade that finds no room takes a sure place of the member that it debits. That
+// member has signed for it, so no other can use up its places.
+func (w *netWindow) follow(find func(credited positionKey) iter.Seq[uint64]) {
+	seen := newTable(2 * len(w.trades))
+	for i := 0; i < len(w.trades); i++ {
+		for leg := range w.trades[i].moving {
+			if !w.hasPlaceFor(leg.to.member) {
+				continue
+			}
+			if at := w.x.placeOf(leg.to); w.x.exists(at.asset) && seen.get(uint64(at.figure())) == 0 {
+				seen.set(uint64(at.figure()), 1)
+				w.x.charge(seekWork)
+				w.place(find(leg.to), leg.to.member)
+			}
+		}
+	}
+}
+
+func (w *netWindow) hasPlaceFor(member uint32) bool {
+	return w.room > 0 || w.x.register.shareOf(member).places < w.x.ledger.Limits.Places
+}
+
+// place offers trades that debit one member, for as long as there are places for them.
+func (w *netWindow) place(numbers iter.Seq[uint64], member uint32) {
+	for number := range numbers {
+		switch {
+		case !w.offerNew(number):
+		case w.room > 0:
+			w.room--
+		default:
+			w.x.register.ownShare(member).places++
+		}
+		if !w.hasPlaceFor(member) {
+			return
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+// scriptStart is the time from which scripts count. It is ten seconds before a Friday begins.
+const scriptStart = int64(friday)*24*3_600_000 - 10_000
+
+func sinceStart(at int64) time.Duration { return time.Duration(at-scriptStart) * time.Millisecond }
+
+func parseTime(text string) int64 {
+	return scriptStart + must.Get(time.ParseDuration(text)).Milliseconds()
+}
+
+func parseNumber(text string) uint64 { return must.Get(strconv.ParseUint(text, 0, 64)) }
+
+func parseAccount(text string) instruction.Account {
+	member, id, _ := strings.Cut(text, "/")
+	return instruction.Account{Member: parseNumber(member), ID: cmp.Or(strings.ReplaceAll(id, "#", "-"), "A")}
+}
+
+// parseAsset reads "bond", "bond2", "bond3" or a currency.
+func parseAsset(text string) (name string, isBond bool) {
+	if number, isBond := strings.CutPrefix(text, "bond"); isBond {
+		return ledgertest.Bonds[parseNumber(cmp.Or(number, "1"))-1], true
+	}
+	return text, false
+}
+
+// linesOf splits a command's input into words, and writes out the lines that are repeated.
+func linesOf(input string) (lines [][]string) {
+	for line := range strings.Lines(input) {
+		first, rest, _ := strings.Cut(line, "x ")
+		times, err := strconv.Atoi(first)
+		if err != nil {
+			lines = append(lines, strings.Fields(line))
+		}
+		for i := range times {
+			lines = append(lines, strings.Fields(strings.ReplaceAll(rest, "#", fmt.Sprint("#", i))))
+		}
+	}
+	return lines
+}
+
+func parseOpening(input string) (holdings []Holding, accounts []Account) {
+	for _, words := range linesOf(input) {
+		account := parseAccount(words[0])
+		accounts = append(accounts, Account{Account: account, Unsolicited: true})
+		for _, word := range words[1:] {
+			asset, quantity, _ := strings.Cut(word, "=")
+			asset, _ = parseAsset(asset)
+			holdings = append(holdings, Holding{Account: account, Asset: asset, Quantity: parseNumber(quantity)})
+		}
+	}
+	return holdings, accounts
+}
+
+func parseInstruction(words []string, now int64) (body []byte) {
+	in := instruction.Instruction{Ref: words[0], Kind: must.Get(instruction.ParseKind(words[1])), Expiry: now + 60_000}
+	for _, word := range words[2:] {
+		if from, to, isRoute := strings.Cut(word, ">"); isRoute {
+			setRoute(&in, from, to)
+		} else if name, value, _ := strings.Cut(word, "="); !setSchedule(&in.Schedule, name, value) {
+			setField(&in, name, value)
+		}
+	}
+	if in.Kind == instruction.Repay {
+		return ledgertest.Body(in, nil, 0, 3)
+	}
+	return ledgertest.Body(in, nil)
+}
+
+func setRoute(in *instruction.Instruction, from, to string) {
+	if from != "" {
+		in.From = parseAccount(from)
+	}
+	if to != "" {
+		in.To = parseAccount(to)
+	}
+}
+
+func setSchedule(s *instruction.Schedule, name, value string) (known bool) {
+	switch name {
+	case "due":
+		s.Due = parseTime(value)
+	case "give-up":
+		s.GiveUp = parseTime(value)
+	case "wait":
+		s.Wait = true
+	case "partial":
+		s.Wait, s.Partial = true, true
+	case "hold":
+		s.Hold = true
+	case "high", "top":
+		s.Priority = must.Get(instruction.ParsePriority(name))
+	default:
+		return false
+	}
+	return true
+}
+
+func setField(in *instruction.Instruction, name, value string) {
+	switch asset, isBond := parseAsset(name); {
+	case name == "by":
+		in.By = parseNumber(value)
+	case name == "target":
+		in.Target = value
+	case name == "record":
+		in.Record = parseTime(value)
+	case name == "unsolicited":
+		in.Unsolicited = true
+	case isBond:
+		in.ISIN, in.Quantity = asset, parseNumber(value)
+	default:
+		in.Currency, in.Amount = asset, parseNumber(value)
+	}
+}

@@ -1,0 +1,184 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+// TestScripts plays the cases in testdata/scripts. testdata/README.md explains their language.
+func TestScripts(t *testing.T) {
+	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
+		s := &script{T: t}
+		datadriven.RunTest(t, path, s.run)
+		s.replayAtOtherBudgets()
+	})
+}
+
+// A script is the case that the last "ledger" command began.
+type script struct {
+	*testing.T
+	// found returns the ledger as that command describes it.
+	found func() *depository
+	play  *play
+	// blocks are all so far. place is where the case begins in its file.
+	blocks []Block
+	place  string
+}
+
+func (s *script) run(t *testing.T, command *datadriven.TestData) string {
+	switch command.Cmd {
+	case "ledger":
+		s.replayAtOtherBudgets()
+		s.found, s.blocks, s.place = foundingOf(t, *command), nil, command.Pos
+		s.play = newPlay(s.found())
+		return ""
+	case "block":
+		var at time.Duration
+		command.ScanArgs(t, "at", &at)
+		block := Block{Time: scriptStart + at.Milliseconds()}
+		for _, words := range linesOf(command.Input) {
+			block.Bodies = append(block.Bodies, parseInstruction(words, block.Time))
+		}
+		s.blocks = append(s.blocks, block)
+		return s.play.describe(s.play.apply(block))
+	case "catch-up":
+		return s.play.describe(s.play.catchUp())
+	}
+	return "unknown command"
+}
+
+func foundingOf(t *testing.T, command datadriven.TestData) func() *depository {
+	return func() *depository {
+		holdings, accounts := parseOpening(command.Input)
+		d := foundDepository(t, holdings, accounts, func(*genesis.File) {})
+		l := &d.Limits
+		l.Budget = math.MaxInt
+		for name, limit := range map[string]*int{"budget": &l.Budget, "window": &l.Window, "work": &l.Work, "misses": &l.Misses, "places": &l.Places,
+			"open": &l.Open, "spare": &l.SpareOpen, "borrowed": &l.Borrowed} {
+			command.MaybeScanArgs(t, name, limit)
+		}
+		return d
+	}
+}
+
+// replayAtOtherBudgets checks that a case which sets no budget ends the same at any, though blocks are undone and the
+// ledger is restored on the way.
+func (s *script) replayAtOtherBudgets() {
+	if s.play == nil || s.play.Limits.Budget != math.MaxInt {
+		return
+	}
+	for _, budget := range []int{1, 20_000, 300_000, standardLimits.Budget} {
+		p := newPlay(s.found())
+		p.Limits.Budget = budget
+		for i, block := range s.blocks {
+			p.upset(i%2 == 0)
+			p.apply(block)
+		}
+		p.catchUp()
+		for _, name := range slices.Concat(slices.Sorted(maps.Keys(s.play.fates)), slices.Sorted(maps.Keys(p.fates))) {
+			if p.fates[name] != s.play.fates[name] {
+				s.Fatalf("%s: at the budget %d, %s has had %q, and not %q", s.place, budget, name, p.fates[name], s.play.fates[name])
+			}
+		}
+	}
+}
+
+// A play is one ledger's way through a case.
+type play struct {
+	*depository
+	last Effects
+	// fates has each instruction's outcomes that have moved something or ended it, with the times as of which they count.
+	fates map[string]string
+}
+
+func newPlay(d *depository) *play { return &play{depository: d, fates: map[string]string{}} }
+
+func (p *play) apply(block Block) (lines []string) {
+	p.now, p.last = block.Time, p.Apply(block)
+	p.Commit()
+	for _, leaf := range p.last.Leaves {
+		name, text := describeLeaf(leaf)
+		if said := leaf.Said(); leaf.Outcome.Ended() || said.Moved != (instruction.Movement{}) {
+			p.fates[name] += fmt.Sprintf("%s at %v; ", text, sinceStart(said.AsOf(block.Time)))
+		}
+		if asOf := leaf.Said().AsOf(block.Time); asOf != block.Time {
+			text += fmt.Sprint(", as of ", sinceStart(asOf))
+		}
+		lines = append(lines, name+" "+text)
+	}
+	return lines
+}
+
+// catchUp plays empty blocks of the last block's time, until the clock is no longer behind.
+func (p *play) catchUp() (lines []string) {
+	for blocks := 0; p.last.Behind; blocks++ {
+		if blocks%4 == 3 {
+			p.upset(blocks%8 == 3)
+			p.Limits.Budget *= 8
+		}
+		lines = append(lines, p.apply(Block{Time: p.now})...)
+	}
+	return lines
+}
+
+// upset restores the ledger from a snapshot, or else has it execute and undo a block.
+func (p *play) upset(restores bool) {
+	if limits := p.Limits; restores {
+		snapshot := encode(p.Snapshot())
+		p.Ledger = must.Get(restore(p.file, p.tip().height, snapshot))
+		if p.Limits = limits; !bytes.Equal(encode(p.Snapshot()), snapshot) {
+			p.Fatal("a restored ledger writes another snapshot")
+		}
+	} else {
+		p.Apply(Block{Time: p.now + 5000})
+		p.Undo()
+	}
+}
+
+func describeLeaf(leaf Leaf) (name, text string) {
+	in := must.Get(instruction.DecodeBody(leaf.Body))
+	if in.Kind.IsProceeds() {
+		return fmt.Sprintf("%s to %d/%s", in.Ref, in.To.Member, in.To.ID), fmt.Sprintf("pays %d for %d", in.Amount, in.Quantity)
+	}
+	text = leaf.Outcome.String()
+	if moved := leaf.Said().Moved; moved != (instruction.Movement{}) && moved != (instruction.Movement{Quantity: in.Quantity, Amount: in.Amount}) {
+		text += fmt.Sprintf(" %d for %d", moved.Quantity, moved.Amount)
+	}
+	return in.Ref, text
+}
+
+var repeatedRef = regexp.MustCompile(`#\d+`)
+
+// describe lists outcomes, and counts those of a repeated line together.
+func (p *play) describe(lines []string) string {
+	var distinct []string
+	counts := map[string]int{}
+	for _, line := range lines {
+		folded := repeatedRef.ReplaceAllString(line, "#")
+		if counts[folded]++; counts[folded] == 1 || folded == line {
+			distinct = append(distinct, folded)
+		}
+	}
+	for i, line := range distinct {
+		if strings.Contains(line, "#") {
+			distinct[i] = fmt.Sprintf("%dx %s", counts[line], line)
+		}
+	}
+	if p.last.Behind {
+		distinct = append(distinct, fmt.Sprint("the clock is behind, at ", sinceStart(p.last.Clock)))
+	}
+	return strings.Join(distinct, "\n")
+}
