@@ -37,7 +37,7 @@ var layers = [][]string{
 	{"internal/validator/engine", "internal/ledgernode"},
 	{"internal/ledgernode/api", "internal/node/console"},
 	{"internal/ledgernode/catchup", "internal/ledgernode/replica", "internal/p2p/roster", "internal/node/genesiscache"},
-	{"internal/ledgernode/mempool"},
+	{"internal/ledgernode/histories", "internal/ledgernode/mempool"},
 	{"internal/p2p/peer", "internal/ledgernode/store"},
 	{"internal/validator/overlay"},
 	{"internal/validator/consensus"},
@@ -124,7 +124,7 @@ func TestImportsPointDown(t *testing.T) {
 }
 
 // formats are what anyone needs to check a receipt. They hold no part of a node.
-var formats = []string{"internal/invariant", "internal/storage/durable", "internal/protocol/bls", "internal/protocol/chain", "internal/protocol/epoch", "internal/protocol/merkle", "internal/protocol/portfolio", "internal/protocol/stake", "internal/protocol/strictjson", "internal/protocol/wire"}
+var formats = []string{"internal/invariant", "internal/storage/durable", "internal/protocol/bls", "internal/protocol/chain", "internal/protocol/epoch", "internal/protocol/history", "internal/protocol/merkle", "internal/protocol/portfolio", "internal/protocol/stake", "internal/protocol/strictjson", "internal/protocol/wire"}
 
 func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 	graph := readImports(t)

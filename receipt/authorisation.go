@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	authorisationFormat = "tidewater authorisation 1"
+	authorisationFormat = "tidewater authorisation 2"
 	authorisationMagic  = authorisationFormat + "\x00"
 )
 

@@ -87,7 +87,7 @@ func newForge(t *testing.T, name string) *forge {
 
 func (f *forge) everyKind() (leaves [][]byte) {
 	progress := instruction.Progress{Moved: instruction.Movement{Quantity: 2, Amount: 3}, Total: instruction.Movement{Quantity: 4, Amount: 5},
-		Held: instruction.ToSide, Cancelling: instruction.FromSide, Netted: true}
+		Held: instruction.ToSide, Cancelling: instruction.FromSide, Netted: true, Clock: 1_799_107_200_001}
 	outcomes := slices.Insert(instruction.Outcomes()[:instruction.AlreadyRequested-1], 1, instruction.Unmatched)
 	for i, in := range oneOfEachKind() {
 		in.Expiry = 1_900_000_000_000
@@ -347,7 +347,7 @@ func oneOfEachKind() []instruction.Instruction {
 	dated := instruction.Schedule{Traded: 20_822, Due: 1_799_107_200_000, GiveUp: instruction.MaxTime, Wait: true, Partial: true, Priority: instruction.Top,
 		Matching: instruction.Matching{CommonRef: "\ufeffDEAL-77", FromClient: strings.Repeat("é", 35) + "/", ToClient: "<b>"}}
 	return []instruction.Instruction{
-		{Kind: instruction.DVP, Ref: "T-1", Stamp: 1_799_999_400_123, From: a, To: b, ISIN: bond, Quantity: 500, Currency: "EUR", Amount: instruction.MaxQuantity},
+		{Kind: instruction.DVP, Ref: "T-1", Checked: 300, From: a, To: b, ISIN: bond, Quantity: 500, Currency: "EUR", Amount: instruction.MaxQuantity},
 		{Kind: instruction.Deliver, Ref: "\ufeffopens with a byte order mark", From: a, To: b, ISIN: bond, Quantity: 1, Currency: "EUR", Amount: 2},
 		{Kind: instruction.FOP, Ref: strings.Repeat("𝄞", 35), From: a, To: b, ISIN: "AU0000XVGZA3", Quantity: 1},
 		{Kind: instruction.Receive, Ref: `<b>"ref": {1}\`, From: a, To: b, ISIN: bond, Quantity: 1, Currency: "EUR", Amount: 2},
@@ -381,6 +381,8 @@ func oneOfEachKind() []instruction.Instruction {
 		{Kind: instruction.Object, Ref: "B", By: 2},
 		{Kind: instruction.RestoreKey, Ref: "J", By: 1, Subject: 2, Key: ledgertest.Key(2, 1), Governance: instruction.Governance{Version: 1}},
 		{Kind: instruction.RevokeKey, Ref: "Q", By: 2, Key: ledgertest.Key(2, 2)},
+		{Kind: instruction.Void, Ref: "VOID", By: 2},
+		{Kind: instruction.Reserve, Ref: "RSV", By: 2, Target: "T-1", TargetSender: new(uint64(3)), Until: 1_799_107_200_000},
 		{Kind: instruction.FOP, Ref: "the odd leaf", From: b, To: a, ISIN: bond, Quantity: 1},
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -243,9 +242,6 @@ func (s *changingChain) afterFirstChange(change *epoch.Change, joint chain.Heade
 	s.receipt("a block of the retired table after its retirement", refused, 0, 11, everyone)
 	s.receipt("a block of the retired table that ends at the handover's height", refused, 0, 9, everyone)
 	s.receipt("a block of the retired table at an old height and a later time", refused, 0, 7, everyone, func(h *chain.Header) { h.Time = joint.Time + 1 })
-	stamped, _, _, _ := instruction.DecodeLeaf(s.leaves[0])
-	s.receipt("an old block with an instruction stamped 33 days later", accepted, 0, 7, everyone, func(h *chain.Header) { h.Time = uint64(stamped.Stamp) - maxStampAhead })
-	s.receipt("an old block with an instruction stamped later still", refused, 0, 7, everyone, func(h *chain.Header) { h.Time = uint64(stamped.Stamp) - maxStampAhead - 1 })
 	s.receipt("the block that started the change", accepted, 0, 7, everyone, func(h *chain.Header) { h.Next, h.Results.Change = joint.Electorate, change.Hash() })
 	s.receipt("a block of both tables", accepted, chain.Jointly(1), 9, everyone)
 	s.receipt("a block of both tables without the new one's quorum", refused, chain.Jointly(1), 9, oldAlone)

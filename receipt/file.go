@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	fileFormat = "tidewater receipt 1"
+	fileFormat = "tidewater receipt 2"
 	timeLayout = "2006-01-02T15:04:05.000Z"
 )
 
@@ -27,15 +27,10 @@ type Field struct{ Name, Value string }
 // Fields says in words what the receipt proves. Numbers are text, since many
 // JSON readers would round them.
 func (r *Receipt) Fields() []Field {
-	return slices.Concat(
-		describeLeaf(&r.Instruction, r.Outcome, r.Progress),
-		[]Field{
-			{"height", decimal(r.Height)},
-			{"iteration", decimal(uint64(r.Iteration))},
-			{"block_hash", r.BlockHash.String()},
-			{"block_time", formatTime(int64(r.Time))},
-			{"chain_id", r.ChainID.String()},
-		})
+	fields := fieldList(append(describeLeaf(&r.Instruction, r.Outcome, r.Progress), Field{"height", decimal(r.Height)}))
+	fields.add(!r.IsByHistory(), "iteration", decimal(uint64(r.Iteration)))
+	fields.add(!r.IsByHistory(), "block_hash", r.BlockHash.String())
+	return append(fields, Field{"block_time", formatTime(int64(r.Time))}, Field{"chain_id", r.ChainID.String()})
 }
 
 // Describe lists the terms that the instruction's kind uses.
@@ -46,7 +41,6 @@ func Describe(in *instruction.Instruction) []Field {
 			fields = append(fields, more...)
 		}
 	}
-	add(in.Stamp != 0, Field{"stamp", formatTime(in.Stamp)})
 	add(in.Kind.HasFrom(), Field{"from_member", decimal(in.From.Member)}, Field{"from_account", in.From.ID})
 	add(in.Kind.HasTo(), Field{"to_member", decimal(in.To.Member)}, Field{"to_account", in.To.ID})
 	add(in.ISIN != "", Field{"isin", in.ISIN}, Field{"quantity", decimal(in.Quantity)})
@@ -66,6 +60,7 @@ func Describe(in *instruction.Instruction) []Field {
 	add(in.Amendment != "", Field{"amendment", hex.EncodeToString([]byte(in.Amendment))})
 	add(in.Kind == instruction.Open, Field{"unsolicited", strconv.FormatBool(in.Unsolicited)})
 	add(in.Record != 0, Field{"record", formatTime(in.Record)})
+	add(in.Kind == instruction.Reserve, Field{"until", formatTime(in.Until)})
 	return append(fields, describeSchedule(in.Schedule)...)
 }
 
@@ -74,8 +69,9 @@ func formatTime(unixMilli int64) string { return time.UnixMilli(unixMilli).UTC()
 func decimal(number uint64) string { return strconv.FormatUint(number, 10) }
 
 func (r *Receipt) fileFields() []Field {
+	finality, inclusion := r.Parts()
 	return slices.Concat([]Field{{"format", fileFormat}}, r.Fields(),
-		[]Field{{"inclusion", hex.EncodeToString(r.inclusion)}, {"finality", hex.EncodeToString(r.finality)}})
+		[]Field{{"inclusion", hex.EncodeToString(inclusion)}, {"finality", hex.EncodeToString(finality)}})
 }
 
 // MarshalJSON returns the receipt's file: one flat object of strings.

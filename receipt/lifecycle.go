@@ -77,5 +77,6 @@ func DescribeProgress(p instruction.Progress) []Field {
 	fields.add(p.Held != 0, "held_by", p.Held.String())
 	fields.add(p.Cancelling != 0, "cancellation_requested_by", p.Cancelling.String())
 	fields.add(p.Netted, "netted", "true")
+	fields.add(p.Clock != 0, "as_of", formatTime(p.Clock))
 	return fields
 }

@@ -10,6 +10,7 @@
 package receipt
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -23,13 +24,8 @@ import (
 const (
 	// MaxSize bounds a receipt in either form. A usual one has 1 to 5 KB.
 	MaxSize = 8 << 20
-	// maxStampAhead is how far an instruction's signing time may be after its block's time, in milliseconds: a day more
-	// than the ledger allows. The check limits what a thief can do with the keys of a retired stake table. Those keys
-	// can sign only blocks that are dated before the table's handover. So they can't forge an outcome for an
-	// instruction that was first signed over 33 days after that handover.
-	maxStampAhead = (instruction.MaxPostdatingDays + 1) * 24 * 60 * 60 * 1000
 	// magic opens the compact form, and tells it from JSON.
-	magic = "tidewater receipt 1\x00"
+	magic = "tidewater receipt 2\x00"
 )
 
 // A Block is a block whose finality has been verified.
@@ -58,34 +54,47 @@ type Receipt struct {
 	Progress    instruction.Progress
 	// Order sorts a block's receipts in the order in which they were executed, but is not an index: it has gaps. It is
 	// made from the left and right turns of the Merkle path, because the path proves those turns, and would not prove
-	// an index.
+	// an index. A receipt by history has no such path, and its Order is 0: go by its number in the feed.
 	Order uint32
 
+	// A receipt has either of these.
 	inclusion []byte
+	inHistory placeInPage
 }
 
 // Open verifies that an inclusion belongs to this block, and returns its receipt. The receipt refers to the inclusion's
 // bytes, so the caller must not change them.
 func (b *Block) Open(inclusion []byte) (*Receipt, error) {
+	if len(inclusion) > 0 && inclusion[0] == byHistory {
+		return b.openByHistory(inclusion[1:])
+	}
 	r := wire.NewReader(inclusion)
-	leaf := r.Bytes(instruction.MaxLeafSize)
-	way := readPath(r)
+	leaf, path := r.Bytes(instruction.MaxLeafSize), merkle.ReadPath(r)
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("inclusion: %w", err)
 	}
-	if root, ok := way.climb(merkle.Leaf(leaf)); !ok || root != b.outcomes {
+	if path.Climb(merkle.Leaf(leaf)) != b.outcomes {
 		return nil, errors.New("inclusion: the block does not hold this instruction with this outcome")
 	}
+	opened, err := b.receiptOf(leaf)
+	if err == nil {
+		opened.Order, opened.inclusion = uint32(path.Sides)<<(merkle.MaxPathLength-len(path.Siblings)), inclusion
+	}
+	return opened, err
+}
+
+// receiptOf decodes a leaf that has been proven. The caller adds the proof.
+func (b *Block) receiptOf(leaf []byte) (*Receipt, error) {
 	in, outcome, progress, err := instruction.DecodeLeaf(leaf)
 	if err != nil {
 		return nil, fmt.Errorf("inclusion: %w", err)
 	}
-	if stamp := uint64(in.Stamp); stamp > b.Time && stamp-b.Time > maxStampAhead {
-		return nil, errors.New("inclusion: the instruction was first signed long after the block's time")
-	}
-	order := uint32(way.sides) << (maxPathLength - len(way.siblings))
-	return &Receipt{Block: b, Instruction: in, Outcome: outcome, Progress: progress, Order: order, inclusion: inclusion}, nil
+	return &Receipt{Block: b, Instruction: in, Outcome: outcome, Progress: progress}, nil
 }
+
+// AsOf returns the time at which the outcome counts, in Unix milliseconds, and so its business date. That is the
+// settlement clock's time if the clock brought it about, and otherwise its block's.
+func (r *Receipt) AsOf() uint64 { return cmp.Or(uint64(r.Progress.Clock), r.Time) }
 
 // Moved returns what this very outcome moved. For a trade that may be only a part of the whole, and the cash goes by
 // the seller's amount.
@@ -93,7 +102,7 @@ func (r *Receipt) Moved() instruction.Movement { return r.Instruction.Moved(r.Ou
 
 // AppendInclusion appends the inclusion of the leaf at index among count.
 func AppendInclusion(out, leaf []byte, index, count int, siblings []genesis.Hash) []byte {
-	return appendPath(wire.AppendBytes(out, leaf), index, count, siblings)
+	return merkle.NewPath(index, count, siblings).Append(wire.AppendBytes(out, leaf))
 }
 
 // Join makes the compact form of a receipt from its two parts.
@@ -102,4 +111,18 @@ func Join(finality, inclusion []byte) []byte {
 }
 
 // Compact returns the receipt's compact form.
-func (r *Receipt) Compact() []byte { return Join(r.finality, r.inclusion) }
+func (r *Receipt) Compact() []byte { return Join(r.Parts()) }
+
+// LeafHash returns the hash that the outcome has in its block's tree, and in its parties' histories.
+func (r *Receipt) LeafHash() genesis.Hash {
+	_, inclusion := r.Parts()
+	return merkle.Leaf(leafIn(inclusion))
+}
+
+// Parts returns the receipt's two parts.
+func (r *Receipt) Parts() (finality, inclusion []byte) {
+	if r.IsByHistory() {
+		return r.finality, r.inHistory.inclusion()
+	}
+	return r.finality, r.inclusion
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/portfolio"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
@@ -28,8 +29,9 @@ func (s *changingChain) prove(electorate chain.Electorate, height uint64, result
 // statement returns the file of a member's positions at a checkpoint, as the retired table's block of that height proves them.
 func (s *changingChain) statement(blockHeight, height, time uint64, positions ...Position) string {
 	leaf := portfolio.Leaf{Height: height, Time: time, Member: 2, List: sha256.Sum256(encodeList(positions))}
-	finality := s.prove(0, blockHeight, chain.Results{State: portfolio.State(chain.Hash{7}, leaf.Hash())})
-	statement := Statement{s.ID, leaf.Member, height, time, positions, AppendStatementProof(nil, finality, chain.Hash{7}, leaf, 0, 1, nil)}
+	state := history.State{Rest: chain.Hash{7}, Holdings: leaf.Hash()}
+	finality := s.prove(0, blockHeight, chain.Results{State: state.Hash()})
+	statement := Statement{s.ID, leaf.Member, height, time, positions, AppendStatementProof(nil, finality, state, leaf, 0, 1, nil)}
 	return string(must.Get(statement.MarshalJSON()))
 }
 

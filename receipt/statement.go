@@ -13,13 +13,14 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/portfolio"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
 const (
-	statementFormat = "tidewater statement 1"
+	statementFormat = "tidewater statement 2"
 	// MaxStatementSize bounds a statement's file. It allows for the most positions that a member can have.
 	MaxStatementSize = 1<<31 - 1
 )
@@ -45,12 +46,12 @@ type Statement struct {
 }
 
 // AppendStatementProof appends the proof of a member's list of positions. It has four parts: the finality proof of a
-// block whose state hash covers the positions; rest, which is the hash of all else in that state; the member's leaf
+// block whose state hash covers the positions; what that hash is made of; the member's leaf
 // without the list's hash, which the verifier computes; and that leaf's Merkle path.
-func AppendStatementProof(out, finality []byte, rest genesis.Hash, leaf portfolio.Leaf, index, count int, path []genesis.Hash) []byte {
-	out = append(append(wire.AppendBytes(out, finality), rest[:]...), leaf.Salt[:]...)
+func AppendStatementProof(out, finality []byte, state history.State, leaf portfolio.Leaf, index, count int, path []genesis.Hash) []byte {
+	out = append(state.Append(wire.AppendBytes(out, finality)), leaf.Salt[:]...)
 	out, _ = binary.Append(out, binary.BigEndian, []uint64{leaf.Height, leaf.Time, leaf.Member}) // Can't fail.
-	return appendPath(out, index, count, path)
+	return merkle.NewPath(index, count, path).Append(out)
 }
 
 // OpenStatement verifies a statement's two parts, as the API gives them.
@@ -78,10 +79,10 @@ func (v *Verifier) ListedMember(proof []byte, listHash genesis.Hash) (uint64, er
 // openProof returns a statement that has yet to be given its positions.
 func (v *Verifier) openProof(proof []byte, listHash genesis.Hash) (*Statement, error) {
 	r := wire.NewReader(proof)
-	finality, rest, leaf := r.Bytes(MaxSize), chain.ReadHash(r), portfolio.Leaf{List: listHash}
+	finality, state, leaf := r.Bytes(MaxSize), history.ReadState(r), portfolio.Leaf{List: listHash}
 	r.Fill(leaf.Salt[:])
 	leaf.Height, leaf.Time, leaf.Member = r.Uint64(), r.Uint64(), r.Uint64()
-	way := readPath(r)
+	path := merkle.ReadPath(r)
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("proof: %w", err)
 	}
@@ -89,7 +90,7 @@ func (v *Verifier) openProof(proof []byte, listHash genesis.Hash) (*Statement, e
 	if err != nil {
 		return nil, err
 	}
-	if root, ok := way.climb(leaf.Hash()); !ok || portfolio.State(rest, root) != witness.state {
+	if path.Climb(leaf.Hash()) != state.Holdings || state.Hash() != witness.state {
 		return nil, errors.New("positions: they are not exactly those that the chain has for this member")
 	}
 	// The leaf's height and time are only the word of those who signed the block. VerifyBlock has checked the block's

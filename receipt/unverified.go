@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
@@ -25,8 +26,24 @@ func Unverified(compact []byte) []Field {
 }
 
 // UnverifiedInclusion is Unverified for an inclusion.
-func UnverifiedInclusion(inclusion []byte) []Field {
-	in, outcome, progress, err := instruction.DecodeLeaf(wire.NewReader(inclusion).Bytes(instruction.MaxLeafSize))
+func UnverifiedInclusion(inclusion []byte) []Field { return UnverifiedLeaf(leafIn(inclusion)) }
+
+// leafIn returns the leaf that an inclusion of either form is about, or nil.
+func leafIn(inclusion []byte) []byte {
+	r := wire.NewReader(inclusion)
+	if leaf := r.Bytes(instruction.MaxLeafSize); len(leaf) > 0 {
+		return leaf
+	}
+	page := history.ReadPage(r)
+	if item, single := soleOutcome(page); single {
+		return page.Entries[0].Items[item].Leaf
+	}
+	return nil
+}
+
+// UnverifiedLeaf is Unverified for a leaf.
+func UnverifiedLeaf(leaf []byte) []Field {
+	in, outcome, progress, err := instruction.DecodeLeaf(leaf)
 	if err != nil {
 		return nil
 	}

@@ -141,7 +141,7 @@ func (s *Server) limitCalls(service http.Handler) http.Handler {
 		case tidewaterv1connect.DeskServiceSettleProcedure:
 			c.manyRequests = true
 			c.SetWriteDeadline(time.Time{})
-		case tidewaterv1connect.DeskServiceWatchBlocksProcedure, tidewaterv1connect.DeskServiceWatchOutcomesProcedure, tidewaterv1connect.FeedServiceFollowProcedure:
+		case tidewaterv1connect.DeskServiceWatchBlocksProcedure, tidewaterv1connect.DeskServiceWatchOutcomesProcedure, tidewaterv1connect.DeskServiceFeedProcedure, tidewaterv1connect.FeedServiceFollowProcedure:
 			c.SetWriteDeadline(time.Time{})
 		default:
 			inProgress, w = s.calls, meteredWriter{w, &from.account}

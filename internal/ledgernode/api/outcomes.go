@@ -9,7 +9,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -149,28 +148,6 @@ func (s *Server) await(ctx context.Context, waitMs uint32, stepsAfter *uint64, c
 	}
 }
 
-// WatchOutcomes implements the schema.
-func (s *Server) WatchOutcomes(ctx context.Context, request *v1.WatchOutcomesRequest, stream *connect.ServerStream[v1.WatchOutcomesResponse]) error {
-	token, err := s.caller(ctx)
-	if err != nil {
-		return err
-	}
-	height, skip := cmp.Or(request.FromHeight, s.backend.Ledger.Final().Height+1), request.Skip
-	for {
-		if err := cmp.Or(s.awaitHeight(ctx, height), s.authorise(token)); err != nil {
-			return err
-		}
-		page, err := s.outcomesPage(token.Member, height, int(skip), request.OnlySent)
-		if err != nil {
-			return err
-		}
-		if err := holdAndSend(ctx, stream.Send, page); err != nil {
-			return err
-		}
-		height, skip = page.NextHeight, page.NextSkip
-	}
-}
-
 func (s *Server) awaitHeight(ctx context.Context, height uint64) error {
 	for ctx.Err() == nil {
 		advanced := s.backend.Ledger.Advanced()
@@ -183,27 +160,6 @@ func (s *Server) awaitHeight(ctx context.Context, height uint64) error {
 		}
 	}
 	return ctx.Err()
-}
-
-// outcomesPage returns a page of a member's outcomes in one block. It asks for the block afresh at each
-// page, so that a caller who is slow to read keeps only that page in memory, and not the whole block.
-func (s *Server) outcomesPage(member, height uint64, skip int, onlySent bool) (*v1.WatchOutcomesResponse, error) {
-	outcomes, err := s.backend.Ledger.OutcomesFor(member, height)
-	if err != nil {
-		return nil, storeError(height, err)
-	}
-	leaves, final := outcomes.Concerning(member), outcomes.Final
-	page := &v1.WatchOutcomesResponse{Block: describe(v1.Stage_STAGE_FINAL, &final.Header), Finality: final.Finality.Append(nil), NextHeight: height + 1}
-	for ; skip < len(leaves) && len(page.Inclusions) < receiptsPerMessage; skip++ {
-		body, outcome := outcomes.Leaf(leaves[skip])
-		if sender, _ := instruction.NameOf(body); sender == member && outcome.Ended() || !onlySent {
-			page.Inclusions = append(page.Inclusions, inclusion(&outcomes.Excerpt, leaves[skip]))
-		}
-	}
-	if skip < len(leaves) {
-		page.NextHeight, page.NextSkip = height, uint32(skip)
-	}
-	return page, nil
 }
 
 func storeError(height uint64, err error) error {

@@ -133,7 +133,9 @@ type Server struct {
 	// However many desks call, voting keeps its share of the cores: one call at
 	// a time makes a page of a listing, and at most half of the cores check signatures.
 	listing *memberQueue
-	queues  [tasks]*queue
+	// recalling is likewise for the pages of histories and books.
+	recalling *memberQueue
+	queues    [tasks]*queue
 }
 
 // New returns a server that is not yet listening.
@@ -145,7 +147,7 @@ func New(backend Backend) *Server {
 		backend: backend,
 		waiting: waitingList{watches: newWatchIndex(), sessions: map[*session]bool{}, followers: newFollowers()},
 		streams: newLimiter(maxStreams), calls: newLimiter(maxCalls), bytes: newByteLimiter(),
-		awaited: waitingRoom{byAddress: map[netip.Prefix]int{}}, listing: newMemberQueue(),
+		awaited: waitingRoom{byAddress: map[netip.Prefix]int{}}, listing: newMemberQueue(), recalling: newMemberQueue(),
 		queues: newQueues(),
 		feeds:  feeds{admitting: newLimiter(maxAdmitting), byMember: map[uint64]*feedShare{}, reading: semaphore.NewWeighted(1)},
 	}

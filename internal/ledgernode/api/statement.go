@@ -57,7 +57,7 @@ func (s *Server) statementPage(member uint64, request *v1.GetStatementRequest) (
 	}
 	response.Positions = page.List
 	if request.Skip == 0 {
-		response.Proof = receipt.AppendStatementProof(nil, witness.Finality.Append(nil), witness.Rest, page.Leaf, page.Index, page.Count, page.Path)
+		response.Proof = receipt.AppendStatementProof(nil, witness.Finality.Append(nil), witness.State, page.Leaf, page.Index, page.Count, page.Path)
 	}
 	if page.More {
 		response.NextSkip = request.Skip + provenPositionsPerPage

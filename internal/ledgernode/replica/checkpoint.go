@@ -53,6 +53,7 @@ func (r *Replica) followCheckpoints(e *execution) error {
 	interval, c := e.checkpointInterval(), &e.commitment
 	switch age := e.block.Height % interval; {
 	case age == 0:
+		r.takeBooksIfDue(c, r.ledger, &e.block.Header)
 		c.next = &checkpoint{header: &e.block.Header, height: e.block.Height, commitment: *c, snapshot: r.ledger.Snapshot()}
 	case age == interval/2 && c.next != nil:
 		name, err := c.next.findName(e.summary)
@@ -60,6 +61,7 @@ func (r *Replica) followCheckpoints(e *execution) error {
 			return fmt.Errorf("checkpoint %d: %w", c.next.height, err)
 		}
 		c.vouched, c.next = name, nil
+		return c.vouchForBooks()
 	}
 	return nil
 }
@@ -109,10 +111,12 @@ func (r *Replica) StartUpkeep(jobs job.Runner) {
 		return
 	}
 	upkeep := job.Job{Lane: job.Upkeep, Cost: compactionCost, Work: r.nextIndexWork()}
-	if upkeep.Work != nil && r.indexTurns > 0 {
+	if books := r.dueBooks.next(); books != nil { // These go first, since no start replays what is before a saved checkpoint.
+		upkeep.Cost, upkeep.Work = checkpointCost, func() error { return books.save(r.shelves.books) }
+	} else if upkeep.Work != nil && r.indexTurns > 0 {
 		r.indexTurns--
 	} else if due := r.due.Swap(nil); due != nil {
-		upkeep.Cost, upkeep.Work = checkpointCost, func() error { return due.save(r.store) }
+		upkeep.Cost, upkeep.Work = checkpointCost, func() error { return errors.Join(due.save(r.store), r.shelves.prune(r.store)) }
 		r.indexTurns = indexTurnsPerCheckpoint
 	} else if upkeep.Work == nil {
 		return
@@ -131,9 +135,11 @@ func (r *Replica) StartUpkeep(jobs job.Runner) {
 // checkpoint interval brings.
 const indexTurnsPerCheckpoint = 16
 
-// nextIndexWork returns the next piece of work for the recent places or the archive's index, or nil if neither needs any.
+// nextIndexWork returns the next piece of work for the histories, the recent places or the archive's index, or nil.
 func (r *Replica) nextIndexWork() func() error {
 	switch archived := r.store.ArchivedRefs(); {
+	case r.shelves.entries.IsUpkeepDue():
+		return r.shelves.entries.Upkeep
 	case r.view.Load().places.unread.Load() > 0:
 		return r.recallSomeRefs
 	case archived != nil && archived.CompactionDue():

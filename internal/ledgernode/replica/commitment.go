@@ -7,17 +7,18 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/portfolio"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
 // Results.State must let a returning node check the whole ledger, yet hashing the whole ledger for every block would
-// cost more than executing the block. So Results.State is the hash of a Summary, which has three parts.
+// cost more than executing the block. So Results.State is the hash of a Summary, which has four parts.
 //
 // The first is a running hash of what each block did, which shows at once if two ledgers diverge. The second is the
 // root of a recent checkpoint. A checkpoint is taken every CheckpointInterval heights, and its root enters the summary
 // half an interval later, which leaves time to hash and write it in the background. The summary is then said to vouch
 // for that checkpoint. The third is a hash of the block's outcomes as the store keeps them: see record_parts.go.
+// The fourth is the roots over the members' histories and their books of every day: see history.go.
 
 const (
 	// pieceSize is the size of the parts that a checkpoint is fetched and checked in.
@@ -32,11 +33,13 @@ type Summary struct {
 	// record is the recordDigest of the block's record.
 	record  chain.Hash
 	vouched checkpointName
+	roots   pastRoots
 }
 
 // commitment is a summary, and what it takes to make those of later blocks.
 type commitment struct {
 	Summary
+	past past
 	// usedRefs is how many refs the network has ever used.
 	usedRefs uint64
 	// next is the checkpoint that has been taken but is not yet vouched for.
@@ -64,12 +67,15 @@ func (c *commitment) cover(more []byte) {
 	}
 }
 
-// state returns the block's Results.State. It hashes in two steps, first the whole summary and then that hash with the
-// root of the holdings. So the proof of a member's account statement can show the root of the holdings without
-// revealing the running hash, which is secret.
-func (s Summary) state() chain.Hash { return portfolio.State(s.rest(), s.vouched.holdings) }
+// state returns the block's Results.State.
+func (s Summary) state() chain.Hash { return s.parts().Hash() }
 
-func (s Summary) rest() chain.Hash { return sha256.Sum256(s.Append([]byte("tidewater/summary"))) }
+// parts returns what a member's proofs show of the state. The whole summary is in it only as a hash, since the running
+// hash is secret.
+func (s Summary) parts() history.State {
+	rest := sha256.Sum256(s.Append([]byte("tidewater/summary")))
+	return history.State{Rest: rest, Holdings: s.vouched.holdings, Days: s.roots.days, Heads: s.roots.heads, Clock: s.roots.clock}
+}
 
 // Describes reports whether this is a final block's summary.
 func (s Summary) Describes(final chain.FinalBlock) bool {
@@ -80,12 +86,15 @@ func (s Summary) Describes(final chain.FinalBlock) bool {
 func (s Summary) Append(out []byte) []byte {
 	out = append(append(out, s.running[:]...), s.record[:]...)
 	out = binary.BigEndian.AppendUint64(out, s.vouched.height)
-	return append(append(out, s.vouched.root[:]...), s.vouched.holdings[:]...)
+	out = append(append(out, s.vouched.root[:]...), s.vouched.holdings[:]...)
+	out = append(append(out, s.roots.heads[:]...), s.roots.days[:]...)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(out, s.roots.clockBefore), s.roots.clock)
 }
 
 // ReadSummary reads what Summary.Append wrote.
 func ReadSummary(r *wire.Reader) Summary {
-	return Summary{chain.ReadHash(r), chain.ReadHash(r), checkpointName{r.Uint64(), chain.ReadHash(r), chain.ReadHash(r)}}
+	return Summary{chain.ReadHash(r), chain.ReadHash(r), checkpointName{r.Uint64(), chain.ReadHash(r), chain.ReadHash(r)},
+		pastRoots{chain.ReadHash(r), chain.ReadHash(r), r.Uint64(), r.Uint64()}}
 }
 
 // takenAt returns the checkpoint that was taken at that height, if one was.
@@ -97,11 +106,11 @@ func (c *commitment) takenAt(height uint64) *checkpoint {
 }
 
 func (c *commitment) append(out []byte) []byte {
-	return binary.AppendUvarint(c.Summary.Append(out), c.usedRefs)
+	return binary.AppendUvarint(c.past.append(c.Summary.Append(out)), c.usedRefs)
 }
 
 func readCommitment(r *wire.Reader) (c commitment) {
-	c.Summary, c.usedRefs = ReadSummary(r), r.Uvarint()
+	c.Summary, c.past, c.usedRefs = ReadSummary(r), readPast(r), r.Uvarint()
 	return c
 }
 

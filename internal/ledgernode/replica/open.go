@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/histories"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
@@ -27,6 +28,8 @@ type base struct {
 	commitment commitment
 	// imported is set for a checkpoint that was fetched from other validators.
 	imported bool
+	// books are those that were taken at this height, if any.
+	books *dayBooks
 }
 
 // Config is what a replica is made from.
@@ -80,7 +83,11 @@ func Open(config Config) (*Replica, error) {
 	return r, nil
 }
 
-func (r *Replica) open(opening *io.SectionReader, replayAll bool) error {
+func (r *Replica) open(opening *io.SectionReader, replayAll bool) (err error) {
+	r.calendar = r.network.Genesis.Calendar()
+	if r.shelves, err = openShelves(r.store, histories.Founders(r.network.Genesis), r.network.Origin.Height, r.readForCutter); err != nil {
+		return err
+	}
 	checkpoints := r.store.Checkpoints()
 	start, err := r.newestBase(opening)
 	if err != nil {
@@ -169,15 +176,21 @@ func (r *Replica) loadOpening(opening *io.SectionReader) (*base, error) {
 	file := *r.network.Genesis
 	if opening == nil {
 		var nothing bytes.Buffer
+		file.Predecessor = nil
 		file.Opening, _ = ledger.WriteOpening(&nothing, nil) // A buffer takes everything.
 		opening = io.NewSectionReader(bytes.NewReader(nothing.Bytes()), 0, int64(nothing.Len()))
 	}
-	opened, err := ledger.Open(&file, io.NewSectionReader(opening, 0, opening.Size()), opening.Size())
+	inherited, opening, err := readOriginPast(&file, opening)
+	if err != nil {
+		return nil, err
+	}
+	opened, err := ledger.Open(&file, opening, opening.Size())
 	if err != nil {
 		return nil, err
 	}
 	hash := r.network.Genesis.Opening
-	return &base{r.network.Origin, chain.Results{State: hash}, opened, commitment{Summary: Summary{running: hash}}, false}, nil
+	start := &base{final: r.network.Origin, results: chain.Results{State: hash}, ledger: opened, commitment: commitment{Summary: Summary{running: hash}}}
+	return start, start.begin(inherited)
 }
 
 func (r *Replica) loadCheckpoint(height uint64) (*base, error) {
@@ -219,7 +232,8 @@ func (r *Replica) readState(final chain.FinalBlock, state io.Reader, size int64)
 		return nil, err
 	}
 	c.next = &checkpoint{height: final.Height, name: new(c.nameOf(&final.Header, hasher.pieces(), contents))}
-	return &base{final, final.Finality.Results(), restored, c, false}, nil
+	r.takeBooksIfDue(&c, restored, &final.Header)
+	return &base{final, final.Finality.Results(), restored, c, false, c.past.nextBooks}, nil
 }
 
 // levelStore raises the store's height to that of a checkpoint, if the checkpoint is ahead. An imported checkpoint is
@@ -250,6 +264,9 @@ func (r *Replica) adopt(start *base) error {
 	e := &execution{block: start.final.Block, hash: start.final.Hash(), results: start.results, commitment: start.commitment}
 	r.ledger, r.applied, r.executed = start.ledger, []*execution{e}, map[chain.Hash]*execution{e.hash: e}
 	r.places = newRecentRefs(start.final.Height)
+	r.cutter = histories.NewCutter(start.commitment.past.heads)
+	r.shelves.entries.Resume(start.final.Height, start.commitment.past.heads)
 	r.publish(start.final, e)
+	r.scheduleBooks(start.books)
 	return nil
 }

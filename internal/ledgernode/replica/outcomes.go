@@ -34,12 +34,7 @@ type group struct {
 }
 
 // Outcomes is an Excerpt that has every leaf of its block.
-type Outcomes struct {
-	Excerpt
-
-	indexing sync.Once
-	byMember map[uint64][]int
-}
+type Outcomes struct{ Excerpt }
 
 func newOutcomes(leaves []ledger.Leaf, seed saltSeed) *Outcomes {
 	o := &Outcomes{Excerpt: Excerpt{count: len(leaves), seed: seed}}
@@ -119,24 +114,6 @@ func (o *Outcomes) Tally() (tally Tally) {
 		}
 	}
 	return tally
-}
-
-// Concerning returns the indexes of the leaves that a member is a party to.
-func (o *Outcomes) Concerning(member uint64) []int {
-	o.indexing.Do(func() {
-		o.byMember = map[uint64][]int{}
-		var in instruction.Instruction
-		for index := range o.count {
-			body, _ := o.Leaf(index)
-			_ = in.ParseBody(body) // only a valid instruction gets a leaf
-			for _, party := range [...]uint64{in.By, in.From.Member, in.To.Member, in.Subject} {
-				if list := o.byMember[party]; in.Concerns(party) && (len(list) == 0 || list[len(list)-1] != index) {
-					o.byMember[party] = append(list, index)
-				}
-			}
-		}
-	})
-	return o.byMember[member]
 }
 
 // archive caches the outcomes of blocks that have been read back from the store. It has one lock for whole blocks and
@@ -234,12 +211,6 @@ func (r *Replica) AwaitTurn(member, height uint64) (release func()) {
 	turn := stored.(*sync.Mutex)
 	turn.Lock()
 	return turn.Unlock
-}
-
-// OutcomesFor calls Outcomes once it is the member's turn: see AwaitTurn.
-func (r *Replica) OutcomesFor(member, height uint64) (*Outcomes, error) {
-	defer r.AwaitTurn(member, height)()
-	return r.Outcomes(height)
 }
 
 // ExcerptFor calls Excerpt once it is the member's turn: see AwaitTurn.

@@ -19,7 +19,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/histories"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -52,12 +54,16 @@ type Replica struct {
 	archived       archiveProgress
 	offers         offers
 	withoutOpening bool
+	calendar       genesis.Calendar
+	shelves        shelves
+	dueBooks       booksQueue
 
 	// mutex is held by whatever changes the ledger.
 	mutex    sync.Mutex
 	failure  error
 	ledger   *ledger.Ledger
 	places   *recentRefs
+	cutter   *histories.Cutter
 	executed map[chain.Hash]*execution
 	// applied is the newest final block, then the fork that the ledger is on.
 	applied []*execution
@@ -93,6 +99,7 @@ type execution struct {
 	outcomes   *Outcomes
 	record     []byte // without its summary
 	refs       []ledger.Ref
+	cuts       []histories.Cut
 	commitment commitment
 }
 
@@ -165,8 +172,9 @@ func (r *Replica) undoTo(length int) {
 		if taken := top.commitment.takenAt(top.block.Height); taken != nil {
 			taken.release()
 		}
+		top.commitment.booksTakenAt(top.block.Height).release()
 		r.ledger.Undo()
-		top.outcomes, top.record, top.refs, top.commitment = nil, nil, nil, commitment{}
+		top.outcomes, top.record, top.refs, top.cuts, top.commitment = nil, nil, nil, nil, commitment{}
 		r.applied = slices.Delete(r.applied, len(r.applied)-1, len(r.applied))
 	}
 }
@@ -195,6 +203,7 @@ func (r *Replica) apply(e *execution) error {
 	if r.mistakes != nil {
 		e.commitment.cover(r.mistakes.AlsoCovers(e.block))
 	}
+	r.extendHistories(e, effects.Clock)
 	r.applied = append(r.applied, e)
 	err := r.followCheckpoints(e)
 	e.results.State = e.commitment.state()
@@ -313,9 +322,11 @@ func (r *Replica) commit(e *execution, final chain.FinalBlock, from provenance) 
 	r.places.Add(e.refs)
 	r.ledger.Commit()
 	e.outcomes.Final = final
+	r.shelves.entries.Append(e.commitment.past.heads, e.cuts)
 	r.publish(final, e)
+	r.scheduleBooks(e.commitment.booksTakenAt(final.Height))
 	r.scheduleCheckpoint(e, final, from != live)
-	e.batches, e.outcomes, e.record, e.refs = nil, nil, nil, nil
+	e.batches, e.outcomes, e.record, e.refs, e.cuts = nil, nil, nil, nil, nil
 	r.applied = slices.Delete(r.applied, 0, 1)
 	return nil
 }

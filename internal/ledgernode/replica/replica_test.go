@@ -98,7 +98,10 @@ func TestCheckpointsFallDueWhileNothingIsFinal(t *testing.T) {
 
 func TestEveryLeafProvesItselfAndCanBeFound(t *testing.T) {
 	v := newWorld(t).validator()
-	links := v.lead(20)
+	links, admitted := v.lead(20), map[uint64]bool{}
+	for _, founder := range v.world.Genesis.Members {
+		admitted[founder.ID] = true
+	}
 	for _, l := range links {
 		outcomes, parties := must.Get(v.Outcomes(l.Height)), map[uint64][]int{}
 		for i := range outcomes.Len() {
@@ -115,15 +118,16 @@ func TestEveryLeafProvesItselfAndCanBeFound(t *testing.T) {
 			if first != answer || first == (Place{}) {
 				t.Fatalf("the ref of leaf %d of height %d, %v, leads to %v", i, l.Height, outcome, first)
 			}
+			admitted[in.Subject] = admitted[in.Subject] || in.Kind == instruction.Admit && outcome == instruction.Settled
 			for _, member := range ledgertest.Members {
-				if in.Concerns(member) {
+				if in.Concerns(member) && admitted[member] {
 					parties[member] = append(parties[member], i)
 				}
 			}
 		}
 		for _, member := range ledgertest.Members {
-			if !slices.Equal(outcomes.Concerning(member), parties[member]) {
-				t.Fatalf("member %d is party to %v, not %v", member, parties[member], outcomes.Concerning(member))
+			if !slices.Equal(must.Get(v.Concerning(member, outcomes.Final.Height)), parties[member]) {
+				t.Fatalf("member %d is party to %v, not %v", member, parties[member], must.Get(v.Concerning(member, outcomes.Final.Height)))
 			}
 		}
 	}

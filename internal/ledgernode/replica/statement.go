@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/portfolio"
 )
@@ -44,8 +45,8 @@ type StatementPage struct {
 // A Witness is a final block whose state hash covers the holdings at a checkpoint.
 type Witness struct {
 	Finality *chain.Finality
-	// Rest is the hash that gives the block's state hash when it is hashed with the root of the holdings.
-	Rest chain.Hash
+	// State is what the block's state hash is made of.
+	State history.State
 	// Checkpoint is the height of those holdings, or 0 if no block covers any yet.
 	Checkpoint uint64
 }
@@ -53,7 +54,7 @@ type Witness struct {
 // Witness returns the newest final block as a witness.
 func (r *Replica) Witness() Witness {
 	view := r.view.Load()
-	return Witness{view.final.Finality, view.commitment.rest(), view.commitment.vouched.height}
+	return Witness{view.final.Finality, view.commitment.parts(), view.commitment.vouched.height}
 }
 
 // Statement reads at most limit of a member's positions from a checkpoint's file, after the first skip.

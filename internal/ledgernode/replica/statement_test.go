@@ -21,7 +21,7 @@ func (v *validator) proven(member uint64, pageSize int) *receipt.Statement {
 		page = must.Get(v.Statement(witness.Checkpoint, member, skip, pageSize))
 		list = append(list, page.List...)
 	}
-	proof := receipt.AppendStatementProof(nil, witness.Finality.Append(nil), witness.Rest, page.Leaf, page.Index, page.Count, page.Path)
+	proof := receipt.AppendStatementProof(nil, witness.Finality.Append(nil), witness.State, page.Leaf, page.Index, page.Count, page.Path)
 	return must.Get(must.Get(receipt.NewVerifier(v.world.Genesis)).OpenStatement(proof, list))
 }
 

@@ -43,19 +43,8 @@ func (s *Store) WriteCheckpoint(height uint64, write func(io.Writer) error) erro
 	if err := s.Err(); err != nil {
 		return err
 	}
-	var abandoned error
-	err := disk.Replace(s.fs, s.path(checkpointFolder, height), func(out io.Writer) error {
-		pages := &pageWriter{store: s, out: out, page: make([]byte, 0, storedPageSize)}
-		abandoned = write(pages)
-		if abandoned != nil {
-			return abandoned
-		}
-		return pages.finish()
-	})
-	if abandoned != nil {
-		return abandoned
-	} else if err != nil {
-		return s.fail(err)
+	if err := s.writePaged(s.path(checkpointFolder, height), write); err != nil {
+		return err
 	}
 	s.mutex.Lock()
 	if at, found := slices.BinarySearch(s.checkpoints, height); !found {
@@ -103,6 +92,23 @@ func (s *Store) removeCheckpoint(height uint64) error {
 	return s.remove(checkpointFolder, height)
 }
 
+// writePaged writes a file in pages, whole or not at all. An error of write's own leaves the store usable.
+func (s *Store) writePaged(path string, write func(io.Writer) error) error {
+	var abandoned error
+	err := disk.Replace(s.fs, path, func(out io.Writer) error {
+		pages := &pageWriter{store: s, out: out, page: make([]byte, 0, storedPageSize)}
+		abandoned = write(pages)
+		if abandoned != nil {
+			return abandoned
+		}
+		return pages.finish()
+	})
+	if abandoned != nil {
+		return abandoned
+	}
+	return s.fail(err)
+}
+
 type pageWriter struct {
 	store *Store
 	out   io.Writer
@@ -141,8 +147,8 @@ func (w *pageWriter) finish() error {
 	return err
 }
 
-// A Checkpoint is an open checkpoint file. It stays readable if it is removed meanwhile.
-type Checkpoint struct {
+// A PagedFile is an open checkpoint, or file of a Shelf. It stays readable if it is removed meanwhile.
+type PagedFile struct {
 	file disk.File
 	size int64
 
@@ -153,19 +159,26 @@ type Checkpoint struct {
 }
 
 // OpenCheckpoint opens the checkpoint of a height.
-func (s *Store) OpenCheckpoint(height uint64) (*Checkpoint, error) {
-	file, err := s.fs.Open(s.path(checkpointFolder, height))
-	if errors.Is(err, fs.ErrNotExist) {
-		err = ErrNotFound
-	}
+func (s *Store) OpenCheckpoint(height uint64) (*PagedFile, error) {
+	file, err := s.openPaged(s.path(checkpointFolder, height))
 	if err != nil {
 		return nil, fmt.Errorf("checkpoint %d: %w", height, err)
 	}
+	return file, nil
+}
+
+func (s *Store) openPaged(path string) (*PagedFile, error) {
+	file, err := s.fs.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, ErrNotFound
+	} else if err != nil {
+		return nil, err
+	}
 	size, err := readTrailer(file)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("checkpoint %d: %w", height, err), file.Close())
+		return nil, errors.Join(err, file.Close())
 	}
-	return &Checkpoint{file: file, size: size, buffer: make([]byte, storedPageSize)}, nil
+	return &PagedFile{file: file, size: size, buffer: make([]byte, storedPageSize)}, nil
 }
 
 func readTrailer(file disk.File) (size int64, err error) {
@@ -185,13 +198,13 @@ func readTrailer(file disk.File) (size int64, err error) {
 }
 
 // Size returns the number of bytes that were written.
-func (c *Checkpoint) Size() int64 { return c.size }
+func (c *PagedFile) Size() int64 { return c.size }
 
 // Close closes the file.
-func (c *Checkpoint) Close() error { return c.file.Close() }
+func (c *PagedFile) Close() error { return c.file.Close() }
 
 // ReadAt implements io.ReaderAt. A damaged page is ErrCorrupt.
-func (c *Checkpoint) ReadAt(into []byte, offset int64) (read int, err error) {
+func (c *PagedFile) ReadAt(into []byte, offset int64) (read int, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for read < len(into) {
@@ -207,7 +220,7 @@ func (c *Checkpoint) ReadAt(into []byte, offset int64) (read int, err error) {
 	return read, nil
 }
 
-func (c *Checkpoint) load(number int64) (err error) {
+func (c *PagedFile) load(number int64) (err error) {
 	if c.contents != nil && c.number == number {
 		return nil
 	}

@@ -6,9 +6,7 @@
 package portfolio
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -46,10 +44,4 @@ type Leaf struct {
 func (l Leaf) Hash() merkle.Hash {
 	contents, _ := binary.Append(nil, binary.BigEndian, l) // Can't fail: every field has a fixed size.
 	return merkle.Leaf(contents)
-}
-
-// State returns a block's state hash, from the root of the tree of members' positions and a hash of the rest of the
-// state. Only relays need that rest, and its hash reveals nothing about it.
-func State(rest, root merkle.Hash) merkle.Hash {
-	return sha256.Sum256(slices.Concat([]byte("tidewater/state"), rest[:], root[:]))
 }

@@ -3302,7 +3302,7 @@ var File_tidewater_v1_desk_proto protoreflect.FileDescriptor
 
 const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\n" +
-	"\x17tidewater/v1/desk.proto\x12\ftidewater.v1\x1a\x1dtidewater/v1/governance.proto\"\x95\x01\n" +
+	"\x17tidewater/v1/desk.proto\x12\ftidewater.v1\x1a\x1dtidewater/v1/governance.proto\x1a\x1atidewater/v1/history.proto\"\x95\x01\n" +
 	"\x05Block\x12)\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x13.tidewater.v1.StageR\x05stage\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1c\n" +
@@ -3594,14 +3594,15 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x15CONDITION_CATCHING_UP\x10\x04\x12\x17\n" +
 	"\x13CONDITION_REPAIRING\x10\x05\x12\x15\n" +
 	"\x11CONDITION_RETIRED\x10\x06\x12\x19\n" +
-	"\x15CONDITION_WRONG_CLOCK\x10\a2\x90\n" +
-	"\n" +
+	"\x15CONDITION_WRONG_CLOCK\x10\a2\x9c\v\n" +
 	"\vDeskService\x12C\n" +
 	"\x06Submit\x12\x1b.tidewater.v1.SubmitRequest\x1a\x1c.tidewater.v1.SubmitResponse\x12G\n" +
 	"\x06Settle\x12\x1b.tidewater.v1.SettleRequest\x1a\x1c.tidewater.v1.SettleResponse(\x010\x01\x12L\n" +
 	"\tGetStatus\x12\x1e.tidewater.v1.GetStatusRequest\x1a\x1f.tidewater.v1.GetStatusResponse\x12a\n" +
 	"\x10GetAuthorisation\x12%.tidewater.v1.GetAuthorisationRequest\x1a&.tidewater.v1.GetAuthorisationResponse\x12U\n" +
-	"\fGetAdmission\x12!.tidewater.v1.GetAdmissionRequest\x1a\".tidewater.v1.GetAdmissionResponse\x12Z\n" +
+	"\fGetAdmission\x12!.tidewater.v1.GetAdmissionRequest\x1a\".tidewater.v1.GetAdmissionResponse\x12?\n" +
+	"\x04Feed\x12\x19.tidewater.v1.FeedRequest\x1a\x1a.tidewater.v1.FeedResponse0\x01\x12I\n" +
+	"\bGetBooks\x12\x1d.tidewater.v1.GetBooksRequest\x1a\x1e.tidewater.v1.GetBooksResponse\x12Z\n" +
 	"\rWatchOutcomes\x12\".tidewater.v1.WatchOutcomesRequest\x1a#.tidewater.v1.WatchOutcomesResponse0\x01\x12X\n" +
 	"\rListPositions\x12\".tidewater.v1.ListPositionsRequest\x1a#.tidewater.v1.ListPositionsResponse\x12U\n" +
 	"\fGetStatement\x12!.tidewater.v1.GetStatementRequest\x1a\".tidewater.v1.GetStatementResponse\x12[\n" +
@@ -3686,8 +3687,12 @@ var file_tidewater_v1_desk_proto_goTypes = []any{
 	nil,                              // 53: tidewater.v1.GetAdmissionResponse.FieldsEntry
 	nil,                              // 54: tidewater.v1.Outcome.FieldsEntry
 	nil,                              // 55: tidewater.v1.OpenTrade.FieldsEntry
-	(*GetGovernanceRequest)(nil),     // 56: tidewater.v1.GetGovernanceRequest
-	(*GetGovernanceResponse)(nil),    // 57: tidewater.v1.GetGovernanceResponse
+	(*FeedRequest)(nil),              // 56: tidewater.v1.FeedRequest
+	(*GetBooksRequest)(nil),          // 57: tidewater.v1.GetBooksRequest
+	(*GetGovernanceRequest)(nil),     // 58: tidewater.v1.GetGovernanceRequest
+	(*FeedResponse)(nil),             // 59: tidewater.v1.FeedResponse
+	(*GetBooksResponse)(nil),         // 60: tidewater.v1.GetBooksResponse
+	(*GetGovernanceResponse)(nil),    // 61: tidewater.v1.GetGovernanceResponse
 }
 var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	0,  // 0: tidewater.v1.Block.stage:type_name -> tidewater.v1.Stage
@@ -3733,33 +3738,37 @@ var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	16, // 40: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
 	18, // 41: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
 	20, // 42: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
-	22, // 43: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
-	25, // 44: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
-	27, // 45: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
-	30, // 46: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
-	33, // 47: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
-	36, // 48: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
-	39, // 49: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
-	41, // 50: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
-	45, // 51: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
-	56, // 52: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
-	10, // 53: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
-	12, // 54: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
-	17, // 55: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
-	19, // 56: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
-	21, // 57: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
-	23, // 58: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
-	26, // 59: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
-	28, // 60: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
-	31, // 61: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
-	34, // 62: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
-	37, // 63: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
-	40, // 64: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
-	42, // 65: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
-	46, // 66: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
-	57, // 67: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
-	53, // [53:68] is the sub-list for method output_type
-	38, // [38:53] is the sub-list for method input_type
+	56, // 43: tidewater.v1.DeskService.Feed:input_type -> tidewater.v1.FeedRequest
+	57, // 44: tidewater.v1.DeskService.GetBooks:input_type -> tidewater.v1.GetBooksRequest
+	22, // 45: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
+	25, // 46: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
+	27, // 47: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
+	30, // 48: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
+	33, // 49: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
+	36, // 50: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
+	39, // 51: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
+	41, // 52: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
+	45, // 53: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
+	58, // 54: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
+	10, // 55: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
+	12, // 56: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
+	17, // 57: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
+	19, // 58: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
+	21, // 59: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
+	59, // 60: tidewater.v1.DeskService.Feed:output_type -> tidewater.v1.FeedResponse
+	60, // 61: tidewater.v1.DeskService.GetBooks:output_type -> tidewater.v1.GetBooksResponse
+	23, // 62: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
+	26, // 63: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
+	28, // 64: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
+	31, // 65: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
+	34, // 66: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
+	37, // 67: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
+	40, // 68: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
+	42, // 69: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
+	46, // 70: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
+	61, // 71: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
+	55, // [55:72] is the sub-list for method output_type
+	38, // [38:55] is the sub-list for method input_type
 	38, // [38:38] is the sub-list for extension type_name
 	38, // [38:38] is the sub-list for extension extendee
 	0,  // [0:38] is the sub-list for field type_name
@@ -3771,6 +3780,7 @@ func file_tidewater_v1_desk_proto_init() {
 		return
 	}
 	file_tidewater_v1_governance_proto_init()
+	file_tidewater_v1_history_proto_init()
 	file_tidewater_v1_desk_proto_msgTypes[5].OneofWrappers = []any{}
 	file_tidewater_v1_desk_proto_msgTypes[8].OneofWrappers = []any{
 		(*SettleResponse_Acknowledgement)(nil),

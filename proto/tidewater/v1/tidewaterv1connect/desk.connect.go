@@ -50,6 +50,10 @@ const (
 	// DeskServiceGetAdmissionProcedure is the fully-qualified name of the DeskService's GetAdmission
 	// RPC.
 	DeskServiceGetAdmissionProcedure = "/tidewater.v1.DeskService/GetAdmission"
+	// DeskServiceFeedProcedure is the fully-qualified name of the DeskService's Feed RPC.
+	DeskServiceFeedProcedure = "/tidewater.v1.DeskService/Feed"
+	// DeskServiceGetBooksProcedure is the fully-qualified name of the DeskService's GetBooks RPC.
+	DeskServiceGetBooksProcedure = "/tidewater.v1.DeskService/GetBooks"
 	// DeskServiceWatchOutcomesProcedure is the fully-qualified name of the DeskService's WatchOutcomes
 	// RPC.
 	DeskServiceWatchOutcomesProcedure = "/tidewater.v1.DeskService/WatchOutcomes"
@@ -96,7 +100,13 @@ type DeskServiceClient interface {
 	// GetAdmission gives the receipt of a member's admission, which proves its BIC.
 	// Only an archive is sure to have it. Founders are in the genesis file instead. Private.
 	GetAdmission(context.Context, *v1.GetAdmissionRequest) (*v1.GetAdmissionResponse, error)
-	// WatchOutcomes streams every final outcome that the member is a party to. Private.
+	// Feed streams the member's history from a cursor: every final outcome that it is a party to, with the proof
+	// that none is missing. A node that has pruned that far back answers not_found: ask an archive. Private.
+	Feed(context.Context, *v1.FeedRequest) (*connect.ServerStreamForClient[v1.FeedResponse], error)
+	// GetBooks gives the member's positions and open instructions as the chain took them early on some day, with
+	// their proof. With the feed they prove any moment's. Only an archive keeps old ones. Private.
+	GetBooks(context.Context, *v1.GetBooksRequest) (*v1.GetBooksResponse, error)
+	// WatchOutcomes is the feed block by block, as receipts, without the proof that none is missing. Private.
 	WatchOutcomes(context.Context, *v1.WatchOutcomesRequest) (*connect.ServerStreamForClient[v1.WatchOutcomesResponse], error)
 	// ListPositions lists the member's final positions. Private.
 	ListPositions(context.Context, *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error)
@@ -161,6 +171,18 @@ func NewDeskServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+DeskServiceGetAdmissionProcedure,
 			connect.WithSchema(deskServiceMethods.ByName("GetAdmission")),
+			connect.WithClientOptions(opts...),
+		),
+		feed: connect.NewClient[v1.FeedRequest, v1.FeedResponse](
+			httpClient,
+			baseURL+DeskServiceFeedProcedure,
+			connect.WithSchema(deskServiceMethods.ByName("Feed")),
+			connect.WithClientOptions(opts...),
+		),
+		getBooks: connect.NewClient[v1.GetBooksRequest, v1.GetBooksResponse](
+			httpClient,
+			baseURL+DeskServiceGetBooksProcedure,
+			connect.WithSchema(deskServiceMethods.ByName("GetBooks")),
 			connect.WithClientOptions(opts...),
 		),
 		watchOutcomes: connect.NewClient[v1.WatchOutcomesRequest, v1.WatchOutcomesResponse](
@@ -233,6 +255,8 @@ type deskServiceClient struct {
 	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	getAuthorisation *connect.Client[v1.GetAuthorisationRequest, v1.GetAuthorisationResponse]
 	getAdmission     *connect.Client[v1.GetAdmissionRequest, v1.GetAdmissionResponse]
+	feed             *connect.Client[v1.FeedRequest, v1.FeedResponse]
+	getBooks         *connect.Client[v1.GetBooksRequest, v1.GetBooksResponse]
 	watchOutcomes    *connect.Client[v1.WatchOutcomesRequest, v1.WatchOutcomesResponse]
 	listPositions    *connect.Client[v1.ListPositionsRequest, v1.ListPositionsResponse]
 	getStatement     *connect.Client[v1.GetStatementRequest, v1.GetStatementResponse]
@@ -280,6 +304,20 @@ func (c *deskServiceClient) GetAuthorisation(ctx context.Context, req *v1.GetAut
 // GetAdmission calls tidewater.v1.DeskService.GetAdmission.
 func (c *deskServiceClient) GetAdmission(ctx context.Context, req *v1.GetAdmissionRequest) (*v1.GetAdmissionResponse, error) {
 	response, err := c.getAdmission.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Feed calls tidewater.v1.DeskService.Feed.
+func (c *deskServiceClient) Feed(ctx context.Context, req *v1.FeedRequest) (*connect.ServerStreamForClient[v1.FeedResponse], error) {
+	return c.feed.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// GetBooks calls tidewater.v1.DeskService.GetBooks.
+func (c *deskServiceClient) GetBooks(ctx context.Context, req *v1.GetBooksRequest) (*v1.GetBooksResponse, error) {
+	response, err := c.getBooks.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -385,7 +423,13 @@ type DeskServiceHandler interface {
 	// GetAdmission gives the receipt of a member's admission, which proves its BIC.
 	// Only an archive is sure to have it. Founders are in the genesis file instead. Private.
 	GetAdmission(context.Context, *v1.GetAdmissionRequest) (*v1.GetAdmissionResponse, error)
-	// WatchOutcomes streams every final outcome that the member is a party to. Private.
+	// Feed streams the member's history from a cursor: every final outcome that it is a party to, with the proof
+	// that none is missing. A node that has pruned that far back answers not_found: ask an archive. Private.
+	Feed(context.Context, *v1.FeedRequest, *connect.ServerStream[v1.FeedResponse]) error
+	// GetBooks gives the member's positions and open instructions as the chain took them early on some day, with
+	// their proof. With the feed they prove any moment's. Only an archive keeps old ones. Private.
+	GetBooks(context.Context, *v1.GetBooksRequest) (*v1.GetBooksResponse, error)
+	// WatchOutcomes is the feed block by block, as receipts, without the proof that none is missing. Private.
 	WatchOutcomes(context.Context, *v1.WatchOutcomesRequest, *connect.ServerStream[v1.WatchOutcomesResponse]) error
 	// ListPositions lists the member's final positions. Private.
 	ListPositions(context.Context, *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error)
@@ -446,6 +490,18 @@ func NewDeskServiceHandler(svc DeskServiceHandler, opts ...connect.HandlerOption
 		DeskServiceGetAdmissionProcedure,
 		svc.GetAdmission,
 		connect.WithSchema(deskServiceMethods.ByName("GetAdmission")),
+		connect.WithHandlerOptions(opts...),
+	)
+	deskServiceFeedHandler := connect.NewServerStreamHandlerSimple(
+		DeskServiceFeedProcedure,
+		svc.Feed,
+		connect.WithSchema(deskServiceMethods.ByName("Feed")),
+		connect.WithHandlerOptions(opts...),
+	)
+	deskServiceGetBooksHandler := connect.NewUnaryHandlerSimple(
+		DeskServiceGetBooksProcedure,
+		svc.GetBooks,
+		connect.WithSchema(deskServiceMethods.ByName("GetBooks")),
 		connect.WithHandlerOptions(opts...),
 	)
 	deskServiceWatchOutcomesHandler := connect.NewServerStreamHandlerSimple(
@@ -520,6 +576,10 @@ func NewDeskServiceHandler(svc DeskServiceHandler, opts ...connect.HandlerOption
 			deskServiceGetAuthorisationHandler.ServeHTTP(w, r)
 		case DeskServiceGetAdmissionProcedure:
 			deskServiceGetAdmissionHandler.ServeHTTP(w, r)
+		case DeskServiceFeedProcedure:
+			deskServiceFeedHandler.ServeHTTP(w, r)
+		case DeskServiceGetBooksProcedure:
+			deskServiceGetBooksHandler.ServeHTTP(w, r)
 		case DeskServiceWatchOutcomesProcedure:
 			deskServiceWatchOutcomesHandler.ServeHTTP(w, r)
 		case DeskServiceListPositionsProcedure:
@@ -567,6 +627,14 @@ func (UnimplementedDeskServiceHandler) GetAuthorisation(context.Context, *v1.Get
 
 func (UnimplementedDeskServiceHandler) GetAdmission(context.Context, *v1.GetAdmissionRequest) (*v1.GetAdmissionResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.GetAdmission is not implemented"))
+}
+
+func (UnimplementedDeskServiceHandler) Feed(context.Context, *v1.FeedRequest, *connect.ServerStream[v1.FeedResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.Feed is not implemented"))
+}
+
+func (UnimplementedDeskServiceHandler) GetBooks(context.Context, *v1.GetBooksRequest) (*v1.GetBooksResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.GetBooks is not implemented"))
 }
 
 func (UnimplementedDeskServiceHandler) WatchOutcomes(context.Context, *v1.WatchOutcomesRequest, *connect.ServerStream[v1.WatchOutcomesResponse]) error {

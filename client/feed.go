@@ -1,0 +1,196 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+const (
+	// maxFeedLag is how many heights a followed node may be behind the others before it is left.
+	maxFeedLag = 4
+	// An honest page that does not reach the head has at least so many entries or bytes. A node that sends less is
+	// left, or it could drag a read out for ever.
+	leastPageEntries, leastPageBytes = 16, 128 << 10
+)
+
+// A FeedRequest says what to read of a member's history.
+type FeedRequest struct {
+	From receipt.Cursor
+	// Detail is receipt.Outcomes unless it is set.
+	Detail receipt.Detail
+	// Follow goes on as blocks become final, with a page for each, even if that has no outcomes.
+	Follow bool
+}
+
+// Feed calls each with the pages of the signer's history, in order. Each page is proven under the newest stake table that
+// the client knows, to be true and to leave nothing out. So no node is trusted: Feed leaves one that lies, lags or
+// stalls, and looks for an archive if it must. It fails with ErrPruned if no node in reach goes back far enough.
+//
+// Unless it follows, it returns nil at a head that is no older than any block which the client had verified. To stop
+// sooner, return an error from each.
+func (c *Client) Feed(ctx context.Context, signer instruction.Signer, request FeedRequest, each func(*receipt.FeedPage) error) (err error) {
+	request.Detail = cmp.Or(request.Detail, receipt.Outcomes)
+	f := &feedReader{FeedRequest: request, sources: sources{client: c}, signer: signer, each: each}
+	if !request.Follow {
+		if f.floor, err = c.freshFloor(ctx); err != nil {
+			return err
+		}
+	}
+	return f.read(ctx, func(n *Connection) (bool, error) { return f.readFrom(ctx, n) })
+}
+
+// freshFloor returns the highest height that the client can learn of. Unlike knownFinal it makes do with too few nodes
+// to be credible, since a proven answer says itself how new it is.
+func (c *Client) freshFloor(ctx context.Context) (uint64, error) {
+	if _, err := c.knownFinal(ctx); err != nil && !errors.Is(err, ErrUnconfirmed) {
+		return 0, err
+	}
+	return c.floorNow(), nil
+}
+
+type feedReader struct {
+	FeedRequest
+	sources
+	signer instruction.Signer
+	each   func(*receipt.FeedPage) error
+	// floor is the least height of a head at which the feed may end.
+	floor uint64
+	// complete is that of the last page, so that a node which is behind can't take it back.
+	complete receipt.Completeness
+}
+
+// readFrom passes on one node's pages, until the feed is over or the node has to be left.
+func (f *feedReader) readFrom(ctx context.Context, n *Connection) (over bool, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	receive, atHead := f.open(ctx, n), false
+	for {
+		var response *v1.FeedResponse
+		if err := f.inTime(f.waitFor(atHead), cancel, func() (err error) { response, err = receive(); return err }); err != nil {
+			return false, err
+		}
+		floor := f.client.floorNow()
+		page, err := f.verify(ctx, n, response)
+		if err != nil {
+			return false, err
+		}
+		if err := f.deliver(page); err != nil {
+			return true, err
+		}
+		switch atHead = page.AtHead; {
+		case atHead && !f.Follow && page.Head.Height >= min(f.floor, floor): // A handover can lower the client's floor.
+			return true, nil
+		case atHead && (!f.Follow || page.Head.Height+maxFeedLag < floor):
+			return false, errBehind(n, page.Head.Height, floor)
+		case !atHead && len(page.Entries) < leastPageEntries && len(response.Page) < leastPageBytes:
+			return false, fmt.Errorf("%s sends too little at a time", n.name())
+		}
+	}
+}
+
+// waitFor returns how long a node may have nothing to send.
+func (f *feedReader) waitFor(atHead bool) time.Duration {
+	if !atHead {
+		return 0
+	}
+	return f.client.receipts.History().Latest().Parameters.BlockInterval.Duration()
+}
+
+// open returns a function that receives a node's next page. The stream ends with ctx.
+func (f *feedReader) open(ctx context.Context, n *Connection) func() (*v1.FeedResponse, error) {
+	request := &v1.FeedRequest{FromNumber: f.From.Number, FromHeight: f.From.Height, FromTimeMs: f.From.Time, Detail: v1.Detail(f.Detail), Follow: f.Follow}
+	opened := sync.OnceValues(func() (*connect.ServerStreamForClient[v1.FeedResponse], error) {
+		call, err := n.as(ctx, f.signer)
+		if err != nil {
+			return nil, err
+		}
+		return n.service.Feed(call, request)
+	})
+	return func() (*v1.FeedResponse, error) {
+		stream, err := opened()
+		if err != nil {
+			return nil, err
+		} else if !stream.Receive() {
+			return nil, ended(stream.Err())
+		}
+		return stream.Msg(), nil
+	}
+}
+
+func (f *feedReader) verify(ctx context.Context, n *Connection, response *v1.FeedResponse) (*receipt.FeedPage, error) {
+	page, err := proven(ctx, n, func(finality []byte) (*receipt.FeedPage, error) {
+		return f.client.receipts.OpenFeed(finality, response.Page, f.From, f.Detail)
+	}, response.Finality)
+	switch {
+	case err != nil:
+		return nil, err
+	case page.Member != f.signer.Member:
+		return nil, fmt.Errorf("%w: the history is another member's", ErrForged)
+	case slices.ContainsFunc(page.Outcomes, func(o receipt.FeedOutcome) bool { return o.Receipt == nil }):
+		return nil, fmt.Errorf("%s withholds an outcome", n.name())
+	case page.Complete.Height < f.complete.Height:
+		return nil, errBehind(n, page.Head.Height, f.complete.Height)
+	}
+	f.client.noteProof(page.Head)
+	return page, f.client.checkHead(page.Head)
+}
+
+func (f *feedReader) deliver(page *receipt.FeedPage) error {
+	if page.Next.Number > f.From.Number || page.Complete.Height > f.complete.Height {
+		f.noteProgress()
+	}
+	f.From, f.complete = page.Next, page.Complete
+	return f.each(page)
+}
+
+// errEnough stops a feed that has given all that was wanted of it.
+var errEnough = errors.New("enough")
+
+// feedUntil follows a feed until each says that it has had enough.
+func (c *Client) feedUntil(ctx context.Context, signer instruction.Signer, from receipt.Cursor, detail receipt.Detail, each func(*receipt.FeedPage) (enough bool, _ error)) error {
+	var result error
+	err := c.Feed(ctx, signer, FeedRequest{from, detail, true}, func(page *receipt.FeedPage) error {
+		enough, err := each(page)
+		if result = err; enough || err != nil {
+			return errEnough
+		}
+		return nil
+	})
+	if errors.Is(err, errEnough) {
+		return result
+	}
+	return err
+}
+
+// Reprove returns a receipt of the same outcome under the newest stake table. The signer must be a party to it. A
+// receipt that a retired table signed needs this, since that table's keys may have been stolen since: it fails with
+// ErrForged if the signer's history does not have the outcome. Any other receipt is returned as it is.
+func (c *Client) Reprove(ctx context.Context, signer instruction.Signer, old *receipt.Receipt) (found *receipt.Receipt, _ error) {
+	if c.checkHead(old.Block) == nil {
+		return old, nil
+	}
+	wanted := old.LeafHash()
+	err := c.feedUntil(ctx, signer, receipt.Cursor{Height: old.Height}, receipt.Outcomes, func(page *receipt.FeedPage) (bool, error) {
+		for _, outcome := range page.Outcomes {
+			if outcome.Height == old.Height && outcome.Hash == wanted {
+				found = outcome.Receipt
+			}
+		}
+		return found != nil || page.Complete.Height >= old.Height, nil
+	})
+	if err == nil && found == nil {
+		err = fmt.Errorf("%w: the member's history has no such outcome at height %d", ErrForged, old.Height)
+	}
+	return found, err
+}

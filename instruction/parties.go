@@ -1,0 +1,33 @@
+package instruction
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// ParseParties reads just enough of a valid body for Kind, Ref, Subject, Sender and Concerns, which is several times as
+// fast as ParseBody. Other fields keep whatever they held. The strings point into body.
+func (in *Instruction) ParseParties(body []byte) {
+	if in.readParties(wire.NewReader(body)); in.Kind.HasSubject() {
+		in.readBody(wire.NewReader(body))
+	}
+}
+
+// AppendParties appends the members that the instruction Concerns, each once. There are at most four.
+func (in *Instruction) AppendParties(parties []uint64) []uint64 {
+	if in.Kind.IsProceeds() {
+		return append(parties, in.To.Member)
+	}
+	start, uses := len(parties), in.Kind.fields()
+	parties = append(parties, in.Sender())
+	add := func(field fields, member uint64) {
+		if uses&field != 0 && !slices.Contains(parties[start:], member) {
+			parties = append(parties, member)
+		}
+	}
+	add(hasFrom, in.From.Member)
+	add(hasTo, in.To.Member)
+	add(hasSubject, in.Subject)
+	return parties
+}

@@ -1,0 +1,173 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"connectrpc.com/connect"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// booksPerPage is in bytes. Pages are large because each takes a round trip.
+const booksPerPage = 1 << 20
+
+// Feed implements the schema.
+func (s *Server) Feed(ctx context.Context, request *v1.FeedRequest, stream *connect.ServerStream[v1.FeedResponse]) error {
+	token, err := s.caller(ctx)
+	if err != nil {
+		return err
+	}
+	if _, known := v1.Detail_name[int32(request.Detail)]; !known {
+		return invalid("detail", "%d is not known", request.Detail)
+	}
+	from := history.Cursor{Number: request.FromNumber, Height: request.FromHeight, Time: request.FromTimeMs}
+	for wanted := s.backend.Network.Origin.Height + 1; ; {
+		if err := s.awaitHeight(ctx, wanted); err != nil {
+			return err
+		}
+		page, atHead, err := s.feedPage(ctx, token, from, cmp.Or(history.Detail(request.Detail), history.Outcomes))
+		if err != nil {
+			return err
+		}
+		if err := holdAndSend(ctx, stream.Send, page); err != nil || atHead && !request.Follow {
+			return err
+		}
+		if from.Number = page.NextNumber; atHead {
+			wanted = page.CompleteHeight + 1
+		}
+	}
+}
+
+func (s *Server) feedPage(ctx context.Context, token access.Token, from history.Cursor, detail history.Detail) (_ *v1.FeedResponse, atHead bool, _ error) {
+	release, err := s.recalling.take(ctx, token.Member)
+	if err != nil {
+		return nil, false, err
+	}
+	defer release()
+	page, final, err := s.backend.Ledger.Feed(token.Member, from, detail)
+	if err := cmp.Or(s.authorise(token), s.checkNotHalted(), historyError(err)); err != nil { // The key may have been replaced by now.
+		return nil, false, err
+	}
+	response := &v1.FeedResponse{Finality: final.Finality.Append(nil), Page: page.Append(nil)}
+	response.NextNumber, response.CompleteHeight = max(from.Number, page.Mark.Outcomes), final.Height
+	if atHead = page.End() == page.Size; !atHead {
+		last := page.Entries[len(page.Entries)-1].To
+		response.NextNumber, response.CompleteHeight = last.Outcomes, last.Height-1
+	}
+	if !callOf(ctx).bytesOnly {
+		response.Outcomes = describeOutcomes(page, from.Number)
+	}
+	return response, atHead, nil
+}
+
+func describeOutcomes(page *history.Page, from uint64) (outcomes []*v1.FeedOutcome) {
+	for _, entry := range page.Entries {
+		for i, item := range entry.Items {
+			if number := entry.From.Outcomes + uint64(i); number >= from {
+				outcomes = append(outcomes, &v1.FeedOutcome{Number: number, Height: entry.To.Height, TimeMs: entry.To.Time, Fields: asMap(receipt.UnverifiedLeaf(item.Leaf))})
+			}
+		}
+	}
+	return outcomes
+}
+
+// checkNotHalted is enough for an answer whose proof says how new it is.
+func (s *Server) checkNotHalted() error {
+	if s.status().Halted {
+		return s.checkServing()
+	}
+	return nil
+}
+
+func historyError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, store.ErrPruned) || errors.Is(err, store.ErrNotFound):
+		return connect.NewError(connect.CodeNotFound, errors.New("this node's history does not reach back so far; ask one that keeps the archive"))
+	case store.IsGap(err):
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("%w; ask another node meanwhile", err))
+	}
+	return connect.NewError(connect.CodeInternal, err)
+}
+
+// GetBooks implements the schema.
+func (s *Server) GetBooks(ctx context.Context, request *v1.GetBooksRequest) (*v1.GetBooksResponse, error) {
+	token, err := s.caller(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if s.backend.Ledger.Final().Finality == nil {
+		return nil, retryError(connect.CodeUnavailable, "no block is final yet", catchUpPause)
+	}
+	release, err := s.recalling.take(ctx, token.Member)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	unbounded := new(uint64(math.MaxUint64))
+	page, err := s.backend.Ledger.Books(token.Member, *cmp.Or(request.MaxHeight, unbounded), *cmp.Or(request.BeforeMs, unbounded), request.Offset, booksPerPage)
+	if err := cmp.Or(s.authorise(token), s.checkNotHalted(), historyError(err), hold(ctx, len(page.Contents))); err != nil {
+		return nil, err
+	}
+	response := &v1.GetBooksResponse{Height: page.Proof.Leaf.Height, Contents: page.Contents, Size: page.Proof.Leaf.Size}
+	if request.Offset == 0 {
+		response.Finality, response.Proof = page.Finality.Append(nil), page.Proof.Append(nil)
+	}
+	return response, nil
+}
+
+// WatchOutcomes implements the schema.
+func (s *Server) WatchOutcomes(ctx context.Context, request *v1.WatchOutcomesRequest, stream *connect.ServerStream[v1.WatchOutcomesResponse]) error {
+	token, err := s.caller(ctx)
+	if err != nil {
+		return err
+	}
+	height, skip := cmp.Or(request.FromHeight, s.backend.Ledger.Final().Height+1), request.Skip
+	for {
+		if err := cmp.Or(s.awaitHeight(ctx, height), s.authorise(token)); err != nil {
+			return err
+		}
+		page, err := s.outcomesPage(token.Member, height, int(skip), request.OnlySent)
+		if err != nil {
+			return storeError(height, err)
+		}
+		if err := holdAndSend(ctx, stream.Send, page); err != nil {
+			return err
+		}
+		height, skip = page.NextHeight, page.NextSkip
+	}
+}
+
+// outcomesPage returns a page of a member's outcomes in one block. It asks for the block afresh at each
+// page, so that a caller who is slow to read keeps only that page in memory, and not the whole block.
+func (s *Server) outcomesPage(member, height uint64, skip int, onlySent bool) (*v1.WatchOutcomesResponse, error) {
+	places, err := s.backend.Ledger.Concerning(member, height)
+	if err != nil {
+		return nil, err
+	}
+	page := &v1.WatchOutcomesResponse{NextHeight: height + 1}
+	if places = places[min(skip, len(places)):]; len(places) > receiptsPerMessage {
+		places, page.NextHeight, page.NextSkip = places[:receiptsPerMessage], height, uint32(skip+receiptsPerMessage)
+	}
+	outcomes, err := s.backend.Ledger.ExcerptFor(member, height, places...)
+	if err != nil {
+		return nil, err
+	}
+	page.Block, page.Finality = describe(v1.Stage_STAGE_FINAL, &outcomes.Final.Header), outcomes.Final.Finality.Append(nil)
+	for _, place := range places {
+		if body, outcome := outcomes.Leaf(place); !onlySent || instruction.SenderOf(body) == member && outcome.Ended() {
+			page.Inclusions = append(page.Inclusions, inclusion(outcomes, place))
+		}
+	}
+	return page, nil
+}

@@ -1,0 +1,163 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/histories"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
+)
+
+// dayBooks are the members' books at the chain's origin, or at the first checkpoint of a day. They go the way of a
+// checkpoint: taken as their block is executed, saved once it is final, and in the state half an interval later. Unlike
+// a checkpoint they are never skipped for a newer one.
+type dayBooks struct {
+	histories.Books
+
+	mutex    sync.Mutex
+	snapshot *ledger.Snapshot // nil once they are saved or given up
+	day      *history.Day     // nil until it is known
+}
+
+// takeBooks holds the books as the ledger has them now, which is after the block with this header.
+func (c *commitment) takeBooks(of *ledger.Ledger, at *chain.Header) {
+	snapshot := of.Snapshot()
+	books := histories.Books{Height: at.Height, Time: at.Time, Secret: c.running, Heads: c.past.heads, Append: snapshot.AppendBooks}
+	c.past.nextBooks = &dayBooks{Books: books, snapshot: snapshot}
+}
+
+// takeBooksIfDue is called at a checkpoint. It takes the books unless the checkpoint's date has had its own.
+func (r *Replica) takeBooksIfDue(c *commitment, of *ledger.Ledger, at *chain.Header) {
+	c.past.nextBooks = nil
+	if last := c.past.days[len(c.past.days)-1]; r.calendar.DateAt(int64(at.Time)) > r.calendar.DateAt(int64(last.Time)) {
+		c.takeBooks(of, at)
+	}
+}
+
+// vouchForBooks adds the books that were taken, if any, to the days.
+func (c *commitment) vouchForBooks() error {
+	if c.past.nextBooks == nil {
+		return nil
+	}
+	day, err := c.past.nextBooks.findDay()
+	c.past.days, c.past.nextBooks = append(slices.Clip(c.past.days), day), nil
+	c.past.daysTree = c.past.days.Tree()
+	c.roots.days = c.past.daysTree.Root()
+	return err
+}
+
+// booksTakenAt returns the books that were taken at that height, if any were.
+func (c *commitment) booksTakenAt(height uint64) *dayBooks {
+	if next := c.past.nextBooks; next != nil && next.Height == height {
+		return next
+	}
+	return nil
+}
+
+// findDay hashes the books now, unless saving them has done so.
+func (b *dayBooks) findDay() (history.Day, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.day == nil {
+		if err := b.write(io.Discard); err != nil {
+			return history.Day{}, err
+		}
+	}
+	return *b.day, nil
+}
+
+// write is called with the mutex held.
+func (b *dayBooks) write(out io.Writer) error {
+	if b.snapshot == nil {
+		return fmt.Errorf("saving the books of height %d has failed", b.Height)
+	}
+	day, err := b.Write(out)
+	if err == nil {
+		b.day = &day
+	}
+	return err
+}
+
+// save doesn't hold the mutex while the file is synced, so that a block which needs the root never waits for a sync.
+func (b *dayBooks) save(to *histories.BooksShelf) error {
+	defer b.release()
+	return to.Save(b.Height, func(out io.Writer) error {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		return b.write(out)
+	})
+}
+
+// release does nothing for nil.
+func (b *dayBooks) release() {
+	if b == nil {
+		return
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.snapshot.Release()
+	b.snapshot, b.Append = nil, nil
+}
+
+// A booksQueue has the books of final blocks that wait to be saved, oldest first.
+type booksQueue struct {
+	mutex   sync.Mutex
+	waiting []*dayBooks
+}
+
+// next returns nil if none wait.
+func (q *booksQueue) next() (books *dayBooks) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.waiting) > 0 {
+		books, q.waiting = q.waiting[0], q.waiting[1:]
+	}
+	return books
+}
+
+// scheduleBooks has books saved, unless they are nil or were saved before a restart.
+func (r *Replica) scheduleBooks(books *dayBooks) {
+	if books == nil {
+		return
+	} else if r.IsBlank() || r.shelves.books.Has(books.Height) {
+		books.findDay() // A later block needs the root, and finds out itself if this has failed.
+		books.release()
+		return
+	}
+	r.dueBooks.mutex.Lock()
+	defer r.dueBooks.mutex.Unlock()
+	r.dueBooks.waiting = append(r.dueBooks.waiting, books)
+}
+
+// A BooksPage is some of a member's books of one day, with their proof.
+type BooksPage struct {
+	Finality *chain.Finality
+	Proof    history.BooksProof
+	Contents []byte
+}
+
+// Books reads at most limit bytes, from an offset, of a member's newest books that are from no later height than
+// maxHeight and are dated before a time. The opening books are before any time. It fails with store.ErrNotFound if this
+// node has none such.
+func (r *Replica) Books(member, maxHeight, before, offset, limit uint64) (BooksPage, error) {
+	view := r.view.Load()
+	past, index := &view.commitment.past, view.headOf(member)
+	for i, day := range slices.Backward(past.days) {
+		if index < 0 || day.Height > maxHeight || day.Height > 0 && day.Time >= before || !r.shelves.books.Has(day.Height) {
+			continue
+		}
+		page, err := r.shelves.books.Read(day, index, offset, limit)
+		if errors.Is(err, store.ErrNotFound) {
+			continue
+		}
+		proof := history.BooksProof{State: view.commitment.parts(), Leaf: page.Leaf, InDay: page.Path, AmongDays: past.daysTree.PathOf(i)}
+		return BooksPage{view.final.Finality, proof, page.Contents}, err
+	}
+	return BooksPage{}, fmt.Errorf("books of member %d from so far back: %w", member, store.ErrNotFound)
+}

@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"cmp"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/histories"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// past is the part of a commitment that proves the members' histories and their books of every day. Its parts are
+// replaced and never changed, so undoing a block only takes dropping its copy.
+type past struct {
+	heads history.Heads
+	// secret salts the heads. It is the running hash of the last block that had outcomes.
+	secret    chain.Hash
+	headsTree *merkle.Tree
+	days      history.Days
+	daysTree  *merkle.Tree
+	// nextBooks have been taken with the checkpoint that is not yet vouched for, and join the days when it is.
+	nextBooks *dayBooks
+}
+
+// pastRoots is what a Summary says of the past.
+type pastRoots struct {
+	heads, days chain.Hash
+	// clockBefore and clock are the settlement clock's time before and after the block.
+	clockBefore, clock uint64
+}
+
+func newPast(heads history.Heads, secret chain.Hash, days history.Days) past {
+	return past{heads: heads, secret: secret, headsTree: heads.Tree(secret), days: days, daysTree: days.Tree()}
+}
+
+func (p *past) append(out []byte) []byte {
+	return p.days.Append(append(p.heads.Append(out), p.secret[:]...))
+}
+
+func readPast(r *wire.Reader) past {
+	return newPast(history.ReadHeads(r), chain.ReadHash(r), history.ReadDays(r))
+}
+
+// extendHistories adds the outcomes of the block just applied to the members' histories. A block that has none leaves
+// the tree of heads as it is. That shows nothing, since its root of outcomes is public.
+func (r *Replica) extendHistories(e *execution, clock int64) {
+	c := &e.commitment
+	c.roots.clockBefore, c.roots.clock = c.roots.clock, uint64(clock)
+	if e.outcomes.Len() > 0 {
+		c.past.heads, e.cuts = r.cutter.Extend(c.past.heads, e.outcomes.forCutter(&e.block.Header, c.roots.clockBefore))
+		c.past.secret, c.past.headsTree = c.running, c.past.heads.Tree(c.running)
+		c.roots.heads = c.past.headsTree.Root()
+	}
+}
+
+func (o *Outcomes) forCutter(header *chain.Header, clockBefore uint64) histories.Block {
+	return histories.Block{Height: header.Height, Time: header.Time, Clock: clockBefore, Count: o.Len(), Leaf: func(index int) histories.Leaf {
+		g := &o.groups[index/groupSize]
+		leaf := &g.leaves[index%groupSize]
+		return histories.Leaf{Body: leaf.Body, Outcome: leaf.Outcome, UsesRef: leaf.UsedRef(), Hash: g.tree.Leaf(index % groupSize)}
+	}}
+}
+
+// shelves are where the past is kept.
+type shelves struct {
+	entries   *histories.Log
+	books     *histories.BooksShelf
+	inherited *histories.Inherited
+}
+
+// openShelves takes a function that reads a block of this chain from the store.
+func openShelves(in *store.Store, founders history.Heads, origin uint64, stored func(height uint64) (histories.Block, error)) (s shelves, err error) {
+	if s.inherited, err = histories.OpenInherited(in); err != nil {
+		return s, err
+	}
+	if s.books, err = histories.OpenBooksShelf(in); err != nil {
+		return s, err
+	}
+	config := histories.Config{Store: in, Founders: founders}
+	config.Block = func(height uint64) (histories.Block, error) {
+		if height > origin {
+			return stored(height)
+		}
+		block, err := s.inherited.Block(height)
+		return block.ForCutter(), err
+	}
+	config.Oldest = func() uint64 {
+		if oldest := in.Oldest(); oldest > origin+1 || s.inherited.IsEmpty() {
+			return oldest
+		}
+		return 1
+	}
+	s.entries, err = histories.Open(config)
+	return s, err
+}
+
+// prune drops what the store has pruned the blocks of.
+func (s shelves) prune(in *store.Store) error {
+	if in.KeptHeights() == 0 {
+		return nil
+	}
+	return cmp.Or(s.entries.Prune(), s.books.Prune(in.Oldest()))
+}
+
+// readForCutter reads a stored block, to make its entries again. A repaired block that could yet prove false counts as
+// missing, since no entry can be taken back.
+func (r *Replica) readForCutter(height uint64) (histories.Block, error) {
+	inDoubt := r.store.MayReplace(height) // Asked first, since a false block may be replaced just after it is read.
+	listing, batches, err := r.readBlock(height)
+	if err != nil || inDoubt {
+		return histories.Block{}, cmp.Or(err, store.ErrMissing)
+	}
+	outcomes, err := decodeOutcomes(listing.Final, batches, listing.Outcomes)
+	if err != nil {
+		return histories.Block{}, err
+	}
+	return outcomes.forCutter(&listing.Final.Header, pastBlockOf(listing).Summary.roots.clockBefore), nil
+}

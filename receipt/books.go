@@ -1,0 +1,88 @@
+package receipt
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// Books are all of a member's positions and open instructions after one block. The chain takes them once a day, and a
+// statement goes on from there through the feed. Only a Verifier makes them.
+type Books struct {
+	Member, Height uint64
+	// Time is the block's own, in Unix milliseconds.
+	Time uint64
+	// Outcomes is how many the member had had, and so the number of the next.
+	Outcomes  uint64
+	Positions []Position
+	// Open has the member's own side of a matched trade, and not the other.
+	Open []OpenInstruction
+	// Head is the later block that proves them.
+	Head *Block
+
+	proof, contents []byte
+}
+
+// An OpenInstruction has had a step, and no ending.
+type OpenInstruction struct {
+	Instruction instruction.Instruction
+	// Step is why it is open.
+	Step     instruction.Outcome
+	Progress instruction.Progress
+}
+
+// Parts returns what the books were verified from.
+func (b *Books) Parts() (finality, proof, contents []byte) {
+	return b.Head.finality, b.proof, b.contents
+}
+
+// A BooksProof is the verified proof of books whose contents have yet to be read.
+type BooksProof struct {
+	// Size is the length of the contents. So a caller never keeps more of a node's answer than can be true.
+	Size uint64
+	// Head is the block that proves them.
+	Head *Block
+
+	leaf    history.BooksLeaf
+	encoded []byte
+}
+
+// VerifyBooks checks the proof of a member's books.
+func (v *Verifier) VerifyBooks(finality, proof []byte) (*BooksProof, error) {
+	r := wire.NewReader(proof)
+	read := history.ReadBooksProof(r)
+	if err := r.Finish(); err != nil {
+		return nil, fmt.Errorf("books: %w", err)
+	}
+	head, err := v.VerifyBlock(finality)
+	if err != nil {
+		return nil, err
+	}
+	if !read.LeadsTo(head.state) {
+		return nil, errors.New("books: the chain has no such books")
+	}
+	return &BooksProof{read.Leaf.Size, head, read.Leaf, proof}, nil
+}
+
+// Open checks the contents, and returns the books. The caller must check their Member.
+func (p *BooksProof) Open(contents []byte) (*Books, error) {
+	if sha256.Sum256(contents) != p.leaf.Contents {
+		return nil, errors.New("books: they are not exactly those that the chain has for this member")
+	}
+	r := wire.NewReader(contents)
+	positions, err := decodeList(r.Bytes(len(contents)))
+	books := &Books{p.leaf.Member, p.leaf.Height, p.leaf.Time, p.leaf.Outcomes, positions, nil, p.Head, p.encoded, contents}
+	for err == nil && r.Remaining() > 0 {
+		var open OpenInstruction
+		open.Instruction, open.Step, open.Progress, err = instruction.DecodeLeaf(r.Bytes(instruction.MaxLeafSize))
+		books.Open = append(books.Open, open)
+	}
+	if err := errors.Join(err, r.Finish()); err != nil {
+		return nil, fmt.Errorf("books: %w", err)
+	}
+	return books, nil
+}
