@@ -47,7 +47,7 @@ type request struct {
 }
 
 func requestFor(terms epoch.Terms) request {
-	return request{name: governance.Name(terms), serial: governance.New(terms).Serial, terms: func(uint64) (epoch.Terms, error) { return terms, nil }}
+	return request{name: governance.Name(terms), serial: uint64(time.Now().UnixMilli()), terms: func(uint64) (epoch.Terms, error) { return terms, nil }}
 }
 
 // command returns a command that signs and proposes an amendment. It calls read, after the flags have been parsed, to

@@ -413,7 +413,7 @@ func TestAnErrandIsNotHeldUpByALastTryThatIsOfNoUse(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			chain, expect := openDesk(t)
 			chainID, sender := must.Get((&desk{genesis: "genesis.json"}).loadHistory()).Latest().Chain, governance.Anyone()
-			try := governance.Carry(governance.New(&epoch.RotateKeys{}), sender, time.Now().Add(c.life))
+			try := governance.Carry(&epoch.Amendment{Terms: &epoch.RotateKeys{}}, sender, time.Now().Add(c.life))
 			try.Stamp = try.Expiry - time.Hour.Milliseconds()
 			try.Sign(chainID, sender)
 			must.Succeed(t, saveJSON("conviction-1.json", lastTry{genesis.Hash(chainID).String(), try.Encode()}))

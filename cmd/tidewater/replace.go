@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -95,8 +96,8 @@ func replaceInTable(ctx context.Context, command *cobra.Command, c *client.Clien
 	case operator.Key != publicKeyOf(old):
 		return fmt.Errorf("the table has another key for operator %d, %x: give that one's file as --key", old.Member, operator.Key[:])
 	}
-	amendment := governance.New(&epoch.ReplaceOperatorKey{Member: old.Member, Key: publicKeyOf(next)})
-	amendment.Serial = max(amendment.Serial, operator.Serial+1) // The last may be ahead of this clock.
+	amendment := &epoch.Amendment{Terms: &epoch.ReplaceOperatorKey{Member: old.Member, Key: publicKeyOf(next)}}
+	amendment.Serial = max(uint64(time.Now().UnixMilli()), operator.Serial+1) // The last may be ahead of this clock.
 	amendment.Approve(c.ChainID(), old.Member, old.Secret)
 	failure := followUp(ctx, command, c, amendment, next)
 	if failure != nil { // An earlier run's amendment may have got in first.

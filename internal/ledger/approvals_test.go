@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/amendments"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
@@ -36,7 +37,7 @@ func (c *council) copied(in instruction.Instruction, approvers ...uint64) instru
 // operatorKey has an operator name a version of its key, and approve that with the key that the epoch has for it.
 func (c *council) operatorKey(member, version, serial uint64) instruction.Instruction {
 	amendment := &epoch.Amendment{Terms: &epoch.ReplaceOperatorKey{Member: member, Key: genesis.Key(ledgertest.Key(member, version))}, Serial: serial}
-	operator, _ := c.Membership().Succession().base().Operator(member)
+	operator, _ := c.Membership().Succession().Base().Operator(member)
 	for earlier := range version + 1 {
 		if operator.Key == genesis.Key(ledgertest.Key(member, earlier)) {
 			amendment.Approve(c.Membership().Succession().Epoch.Chain, member, ledgertest.Signer(member, earlier).Secret)
@@ -63,8 +64,8 @@ func TestOneOperatorCannotUndoWhatEnoughOthersApproved(t *testing.T) {
 		"by getting its new key in force first": func(c *council) {
 			c.changeKey(instruction.ReplaceKey, rogue)
 			c.expect(instruction.Settled, c.operatorKey(rogue, 1, 1))
-			c.now += fullTurnIntervals * int64(genesis.DefaultParameters().BlockInterval)
-			c.idle(fullTurn)
+			c.now += amendments.FullTurnIntervals * int64(genesis.DefaultParameters().BlockInterval)
+			c.idle(amendments.FullTurn)
 			c.complete()
 		},
 	} {
@@ -103,7 +104,7 @@ func TestOneOperatorCannotUndoWhatWaitsBehindANewThreshold(t *testing.T) {
 		c.expect(instruction.Settled, c.approved(c.operators(test.present, 0, 1, 2, rogue), 0, 1))
 		c.complete()
 		threshold := c.approved(c.operators(test.next, 0, 1, 2, rogue), 0, 1, 2)
-		removal := c.approved(c.operators(2, 0, 1, 2), test.honest...)
+		removal := c.copied(c.carry(&epoch.Amendment{Terms: c.operators(2, 0, 1, 2), Serial: c.serial + 1, After: c.serial}, 0), test.honest...)
 		c.expectLeaves(Block{}, append(only(threshold), c.copied(removal, test.copied...)), instruction.Settled, instruction.Settled)
 		if test.next < test.present {
 			c.expect(instruction.Settled, removal)
@@ -133,7 +134,7 @@ func TestCopiesOfAnAmendmentUseUpNoChecksAndDelayNothing(t *testing.T) {
 	copied := c.setStake(0, 99)
 	c.expect(instruction.Settled, copied)
 	copied.By = 77
-	got := c.run(Block{}, append(slices.Repeat(only(copied), 2*checksPerBlock), c.rotate(1))...)
+	got := c.run(Block{}, append(slices.Repeat(only(copied), 2*amendments.ChecksPerBlock), c.rotate(1))...)
 	if now := c.Membership().Governance(); got[len(got)-1] != instruction.Settled || len(now.Waiting) != 2 || now.Change.Number != 1 {
 		t.Errorf("%v; %d wait, and change %d is proposed", got, len(now.Waiting), now.Change.Number)
 	}
@@ -189,13 +190,13 @@ func TestAListOfOperatorsNeverBringsInAReplacedKey(t *testing.T) {
 			c.run(Block{Retires: true})
 			c.expectUsableKeys()
 		})
-		for first, wait := range map[string]uint64{"the list": 0, "the key": fullTurn} {
+		for first, wait := range map[string]uint64{"the list": 0, "the key": amendments.FullTurn} {
 			t.Run(kind.String()+" by an operator, and "+first+" starts first", func(t *testing.T) {
 				c := newCouncil(t, 4)
 				c.expect(instruction.Settled, c.approved(c.operators(2, 0, rogue), 0, 1))
 				c.changeKey(kind, rogue)
 				c.expect(instruction.Settled, c.operatorKey(rogue, 1, c.serial+1))
-				c.now += fullTurnIntervals * int64(genesis.DefaultParameters().BlockInterval)
+				c.now += amendments.FullTurnIntervals * int64(genesis.DefaultParameters().BlockInterval)
 				c.idle(wait)
 				c.expectUsableKeys()
 			})
@@ -205,7 +206,7 @@ func TestAListOfOperatorsNeverBringsInAReplacedKey(t *testing.T) {
 
 func TestAThiefsSerialKeepsNoOperatorFromReplacingItsKey(t *testing.T) {
 	c := newCouncil(t, 4)
-	weekAhead := uint64(c.now + serialReach.Milliseconds())
+	weekAhead := uint64(c.now + amendments.SerialReach.Milliseconds())
 	c.expect(instruction.AmendmentRefused, c.operatorKey(1, 0, weekAhead))
 	c.changeKey(instruction.ReplaceKey, 1)
 	c.expect(instruction.Settled, c.operatorKey(1, 1, weekAhead))
@@ -216,10 +217,10 @@ func TestAThiefsSerialKeepsNoOperatorFromReplacingItsKey(t *testing.T) {
 
 // meddle draws a step of operators who copy each other's amendments, change their keys, and suspend each other.
 func (c *council) meddle(random *rand.Rand, earlier []instruction.Instruction) instruction.Instruction {
-	members := c.Membership().Succession().base().OperatorMembers()
+	members := c.Membership().Succession().Base().OperatorMembers()
 	random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	member, approvers := members[0], members[:max(2+random.IntN(2), int(c.Membership().Succession().base().Threshold))]
-	for _, operator := range c.Membership().Succession().base().Operators {
+	member, approvers := members[0], members[:max(2+random.IntN(2), int(c.Membership().Succession().Base().Threshold))]
+	for _, operator := range c.Membership().Succession().Base().Operators {
 		if key := ledgertest.Key(operator.Member, c.versions[operator.Member]); operator.Key != genesis.Key(key) && random.IntN(3) == 0 {
 			return c.operatorKey(operator.Member, c.versions[operator.Member], c.serial+1)
 		}
@@ -254,7 +255,7 @@ func TestApprovalsAgreeWithTheNaiveLedger(t *testing.T) {
 				block = map[bool]Block{true: {Retires: true}, false: {Starts: now.Change.Number}}[now.Started]
 			}
 			in := c.meddle(random, accepted)
-			if slices.Contains(c.run(block, in), instruction.Settled) && in.Kind == instruction.Amend && trackOf(must.Get(epoch.DecodeAmendment([]byte(in.Amendment)))) != ownTrack {
+			if slices.Contains(c.run(block, in), instruction.Settled) && in.Kind == instruction.Amend && len(must.Get(epoch.DecodeAmendment([]byte(in.Amendment))).Approvals) > 1 {
 				accepted = append(accepted, in)
 			}
 			for id, member := range c.naive.Members {

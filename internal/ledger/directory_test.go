@@ -104,10 +104,10 @@ func TestOthersCannotUseUpAMembersRoom(t *testing.T) {
 
 // If an account that takes nothing unsolicited took more of what it holds, a gift of one unit would show what that is.
 func TestARefusalDoesNotSayWhatAnAccountHolds(t *testing.T) {
-	d := newDepository(t)
-	d.expect("holds settled, empty settled", instruction.Instruction{Kind: instruction.Open, Ref: "holds", To: accountOf(2)},
-		instruction.Instruction{Kind: instruction.Open, Ref: "empty", To: instruction.Account{Member: 2, ID: "B"}})
 	for _, account := range []string{"A", "B"} {
+		d := newDepository(t)
+		d.expect("holds settled, empty settled", instruction.Instruction{Kind: instruction.Open, Ref: "holds", To: accountOf(2)},
+			instruction.Instruction{Kind: instruction.Open, Ref: "empty", To: instruction.Account{Member: 2, ID: "B"}})
 		probes := []instruction.Instruction{gift("gift", 1, 2, 1), sale(instruction.FOP, "dated", 1, 2, 1, 0, instruction.Schedule{Due: d.now + 1500}),
 			{Kind: instruction.Issue, Ref: "issue", By: 1, ISIN: bond, Quantity: 1}}
 		for i := range probes {

@@ -6,6 +6,7 @@ import (
 	"hash"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/amendments"
 )
 
 // stride is how many instructions are prepared together. Execution mostly waits
@@ -45,9 +46,7 @@ type execution struct {
 	source       int32
 	positions    hash.Hash
 	ownsSupplies bool
-	// checks counts the amendments that this block has checked in full, against checksPerBlock. anyonesChecks does the
-	// same for petitions from instruction.Anyone, against anyonesChecksPerBlock.
-	checks, anyonesChecks int
+	amending     amendments.Block
 	// onClock says that the settlement clock is at work, and not an instruction. now is the time of whichever it is.
 	// overtaking says that it is an instruction, and that the clock is behind.
 	onClock, overtaking bool

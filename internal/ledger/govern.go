@@ -43,7 +43,7 @@ func (x *execution) suspend(subject uint64) instruction.Outcome {
 	if suspended := x.ownMembers().find(subject); !suspended.suspended {
 		suspended.suspended, suspended.suspendedAt = true, x.height
 	}
-	x.withdraw(listsAny(func(operator epoch.Operator) bool { return operator.Member == subject }))
+	x.amending.RetractListsWith(subject)
 	return instruction.Settled
 }
 
@@ -78,26 +78,6 @@ func (x *execution) addKey(id uint64, p *prepared) instruction.Outcome {
 		return instruction.NotPermitted
 	}
 	holder.keys, holder.notice = append(slices.Clip(holder.keys), memberKey{p.Key, p.key, x.height}), nil
-	x.retractOutdatedLists()
+	x.amending.RetractOutdatedLists()
 	return instruction.Settled
-}
-
-// retractOutdatedLists retracts every pending list of operators that would bring in a key which its member has replaced,
-// and so may have destroyed. With that key in the table the member could approve nothing, and the others may be too few
-// to mend that. A list that leaves an operator the key that it has in the table stays: the operator has yet to replace
-// it there, and still holds it for that.
-func (x *execution) retractOutdatedLists() {
-	isOutdated := func(named epoch.Operator) bool {
-		sitting, _ := x.amendments.base().Operator(named.Member)
-		return named.Key != sitting.Key && !x.members.isPresentKey(named.Member, named.Key)
-	}
-	x.withdraw(listsAny(isOutdated))
-}
-
-// listsAny returns a test for a list of operators that has such an operator.
-func listsAny(such func(epoch.Operator) bool) func(*epoch.Amendment) bool {
-	return func(amendment *epoch.Amendment) bool {
-		terms, appoints := amendment.Terms.(*epoch.SetOperators)
-		return appoints && slices.ContainsFunc(terms.Operators, such)
-	}
 }

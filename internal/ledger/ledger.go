@@ -20,6 +20,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/amendments"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
@@ -69,7 +70,7 @@ type registry struct {
 	register   *register
 	payouts    *payouts
 	agenda     agenda
-	amendments *pendingAmendments
+	amendments *amendments.Pending
 	refs       *refs.Memory
 }
 

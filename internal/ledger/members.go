@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/amendments"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -152,16 +152,11 @@ func checkThreshold(in *instruction.Instruction, threshold int) error {
 // is safe for concurrent use.
 type Membership struct {
 	members    *members
-	amendments *pendingAmendments
+	amendments *amendments.Pending
 	height     uint64
 	time       int64
 	scheme     *chain.Scheme
-
-	// The remaining fields serve ration. verdicts has the check of each amendment that a relay was asked to admit since
-	// that block, and asked counts those amendments by sender.
-	mutex    sync.Mutex
-	verdicts map[chain.Hash]func() error
-	asked    map[uint64]int
+	admission  amendments.Admission
 }
 
 // Membership returns the membership as of the last committed block.
@@ -170,7 +165,6 @@ func (l *Ledger) Membership() *Membership { return l.membership.Load() }
 func (l *Ledger) publishMembership(final *layer) {
 	l.membership.Store(&Membership{
 		members: final.members, amendments: final.amendments, height: final.height, time: final.time, scheme: &l.Scheme,
-		verdicts: map[chain.Hash]func() error{}, asked: map[uint64]int{},
 	})
 }
 

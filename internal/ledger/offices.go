@@ -14,9 +14,9 @@ func (x *execution) govern(p *prepared) instruction.Outcome {
 	}
 	switch p.Kind {
 	case instruction.Amend, instruction.Petition:
-		return x.amend(p)
+		return x.amending.Amend(&p.Instruction)
 	case instruction.Retract:
-		return x.retract(p.Serial)
+		return x.amending.Retract(p.Serial)
 	case instruction.Appoint, instruction.Dismiss:
 		return x.setRole(p.Subject, p.Role, p.Kind == instruction.Appoint)
 	case instruction.Assign:

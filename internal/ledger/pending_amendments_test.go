@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -14,6 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/standin"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/amendments"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/naive"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -73,7 +75,7 @@ func (c *council) newKey() epoch.Newcomer {
 }
 
 func (c *council) signerOf(validator int) chain.Signer {
-	signer, _ := c.made[c.Membership().Succession().base().Validators[validator].NetworkKey].public()
+	signer, _ := c.made[c.Membership().Succession().Base().Validators[validator].NetworkKey].public()
 	return signer
 }
 
@@ -83,7 +85,7 @@ func (c *council) carry(amendment *epoch.Amendment, by uint64) instruction.Instr
 	case by == instruction.Anyone:
 		in.Kind, in.Key = instruction.Petition, ledgertest.Key(0, 0)
 	case instruction.IsPetitioner(by):
-		in.Kind, in.Key = instruction.Petition, instruction.Key(c.Membership().Succession().base().Validators[by-instruction.ValidatorSender(0)].NetworkKey)
+		in.Kind, in.Key = instruction.Petition, instruction.Key(c.Membership().Succession().Base().Validators[by-instruction.ValidatorSender(0)].NetworkKey)
 	}
 	return in
 }
@@ -94,7 +96,7 @@ func (c *council) secretOf(member uint64) ed25519.PrivateKey {
 
 func (c *council) approved(terms epoch.Terms, operators ...uint64) instruction.Instruction {
 	c.serial++
-	amendment := &epoch.Amendment{Terms: terms, Serial: c.serial}
+	amendment := &epoch.Amendment{Terms: terms, Serial: c.serial, After: c.Membership().Governance().Last.Before(terms)}
 	for _, operator := range operators {
 		amendment.Approve(c.Membership().Succession().Epoch.Chain, operator, c.secretOf(operator))
 	}
@@ -112,7 +114,7 @@ func (c *council) upgrade() instruction.Instruction {
 func (c *council) rotateTo(validator int, key epoch.Newcomer) instruction.Instruction {
 	c.serial++
 	terms := &epoch.RotateKeys{Validator: stake.Index(validator), VoteKey: key.VoteKey, Proof: key.Proof, NetworkKey: key.NetworkKey}
-	amendment := &epoch.Amendment{Terms: terms, Serial: c.serial}
+	amendment := &epoch.Amendment{Terms: terms, Serial: c.serial, After: c.Membership().Governance().Last.Before(terms)}
 	vote, _, _ := standin.NewKey([32]byte(key.VoteKey[:32]))
 	network := ledgertest.Signer(uint64(c.made[key.NetworkKey]), 9).Secret
 	amendment.SignAsValidator(c.Membership().Succession().Epoch.Chain, c.Scheme, c.signerOf(validator), vote, network)
@@ -280,34 +282,25 @@ func TestAChangeCanBeRetractedUntilItStartsAndNeverComesBack(t *testing.T) {
 	}
 }
 
-func TestARetractionTakesBackEveryEarlierDraftOfTheSameTermsAndNoOther(t *testing.T) {
-	const start, retractedAt = 1000, 61_000
-	for _, kind := range []struct{ same, other epoch.Terms }{
-		{&epoch.SetStakes{Stakes: []epoch.Stake{{Amount: 99}}}, &epoch.SetStakes{Stakes: []epoch.Stake{{Amount: 98}}}},
-		{&epoch.Upgrade{Version: 3, Parameters: genesis.DefaultParameters()}, &epoch.Upgrade{Version: 4, Parameters: genesis.DefaultParameters()}},
+func TestAnAmendmentOvertakesEveryDraftThatFollowsTheSameOne(t *testing.T) {
+	for name, draft := range map[string]func(*council) instruction.Instruction{
+		"stakes":   func(c *council) instruction.Instruction { return c.setStake(0, 99) },
+		"upgrade":  (*council).upgrade,
+		"new keys": func(c *council) instruction.Instruction { return c.rotate(1) },
 	} {
-		for _, draft := range []struct {
-			terms  epoch.Terms
-			serial uint64
-			want   instruction.Outcome
-		}{
-			{kind.same, retractedAt - 1, instruction.AmendmentRefused},
-			{kind.same, retractedAt, instruction.Settled}, // An upgrade's serial is the time of the newest block.
-			{kind.other, retractedAt - 1, instruction.Settled},
-		} {
-			c := newCouncil(t, 4)
-			madeAt := func(serial uint64, terms epoch.Terms) instruction.Instruction {
-				c.serial = serial - 1
-				return c.approved(terms, 0, 1)
+		c := newCouncil(t, 4)
+		first, second := draft(c), draft(c)
+		c.expect(instruction.Settled, first)
+		for _, when := range []string{"while the first waits", "once it is retracted"} {
+			rejection, _ := errors.AsType[*instruction.FieldError](c.Membership().checkAmendment(&second))
+			if rejection == nil || rejection.Reason != instruction.AmendmentOvertaken {
+				t.Errorf("%s, %s: %v", name, when, rejection)
 			}
-			c.expect(instruction.Settled, madeAt(start, kind.same))
-			c.now = retractedAt
-			c.expect(instruction.Settled, retraction(start))
-			c.now = lapseOf(retractedAt-1) - 1
-			c.serial = uint64(c.now)
-			c.expect(instruction.Settled, c.rotate(1)) // That clears out what has lapsed.
-			c.expect(draft.want, madeAt(draft.serial, draft.terms))
+			c.expect(instruction.AmendmentRefused, second)
+			c.run(Block{}, retraction(1), retraction(0))
 		}
+		c.expect(instruction.AmendmentRefused, first)
+		c.expect(instruction.Settled, draft(c))
 	}
 }
 
@@ -325,11 +318,11 @@ func TestAListThatASuspensionRetractedDoesNotComeBackByAnotherDraft(t *testing.T
 func TestAChangeThatIsNotReadyHoldsUpNoOther(t *testing.T) {
 	c := newCouncil(t, 4)
 	c.expect(instruction.Settled, c.upgrade())
-	c.idle(shortTurn)
+	c.idle(amendments.ShortTurn)
 	c.expect(instruction.Settled, c.setStake(0, 1000))
 	c.expect(instruction.Settled, c.rotate(1))
-	c.now += fullTurnIntervals * int64(genesis.DefaultParameters().BlockInterval)
-	c.idle(fullTurn - 1)
+	c.now += amendments.FullTurnIntervals * int64(genesis.DefaultParameters().BlockInterval)
+	c.idle(amendments.FullTurn - 1)
 	c.complete()
 	if now := c.Membership().Succession(); now.Epoch.Validators[1].KeySince == 0 || now.Epoch.Validators[0].Stake != 10 || now.Next.Version != 3 {
 		t.Errorf("%+v, then %+v", now.Epoch, now.Next)
@@ -337,19 +330,19 @@ func TestAChangeThatIsNotReadyHoldsUpNoOther(t *testing.T) {
 }
 
 func TestManyValidatorsRotateAtOnceInBoundedSteps(t *testing.T) {
-	const validators = 3 * checksPerBlock
+	const validators = 3 * amendments.ChecksPerBlock
 	c := newCouncil(t, validators)
 	var left []instruction.Instruction
 	for validator := range validators {
 		left = append(left, c.rotate(validator))
 	}
-	for ; len(left) > 0; left = left[checksPerBlock:] {
+	for ; len(left) > 0; left = left[amendments.ChecksPerBlock:] {
 		outcomes := c.run(Block{}, append(slices.Clone(left), c.setStake(0, uint64(len(left))))...)
-		if slices.Index(outcomes, instruction.TooManyChanges) != checksPerBlock && len(left) > checksPerBlock || outcomes[len(left)] != instruction.Settled {
+		if slices.Index(outcomes, instruction.TooManyChanges) != amendments.ChecksPerBlock && len(left) > amendments.ChecksPerBlock || outcomes[len(left)] != instruction.Settled {
 			t.Fatal(outcomes)
 		}
 	}
-	for range 1 + validators/maxOwnAmendments { // The operators' amendments make one change too.
+	for range 1 + validators/amendments.MaxOwnAmendments { // The operators' amendments make one change too.
 		if size := len(c.Membership().Succession().Change.Amendments); size > 16 {
 			t.Errorf("every leaf must check %d amendments at once", size)
 		}
@@ -380,23 +373,23 @@ func TestOperatorsAddValidatorsInBoundedSteps(t *testing.T) {
 
 func TestNobodyCanFloodThePendingAmendments(t *testing.T) {
 	c := newCouncil(t, 4)
-	for range maxTries {
+	for range amendments.MaxTries {
 		c.expect(instruction.Settled, c.rotate(0))
 		c.complete()
 		c.expect(instruction.AmendmentRefused, c.accuse(1, c.signerOf(2), 77))
 	}
 	c.expect(instruction.LimitReached, c.rotate(0))
 	c.expect(instruction.LimitReached, c.accuse(1, c.signerOf(1), 77))
-	junk := slices.Repeat([]instruction.Instruction{c.accuse(1, c.signerOf(2), instruction.Anyone)}, 2*checksPerBlock)
-	if got := c.run(Block{}, append(junk, c.rotate(2))...); got[anyonesChecksPerBlock] != instruction.TooManyChanges || got[len(junk)] != instruction.Settled {
+	junk := slices.Repeat([]instruction.Instruction{c.accuse(1, c.signerOf(2), instruction.Anyone)}, 2*amendments.ChecksPerBlock)
+	if got := c.run(Block{}, append(junk, c.rotate(2))...); got[amendments.AnyonesChecksPerBlock] != instruction.TooManyChanges || got[len(junk)] != instruction.Settled {
 		t.Error(got)
 	}
-	for asked := range admissionsPerBlock + 1 {
-		if got := c.rejection(junk[0]); strings.Contains(got, "after the next block") != (asked == admissionsPerBlock) {
+	for asked := range amendments.AdmissionsPerBlock + 1 {
+		if got := c.rejection(junk[0]); strings.Contains(got, "after the next block") != (asked == amendments.AdmissionsPerBlock) {
 			t.Errorf("admission %d: %s", asked, got)
 		}
 	}
-	c.wait(tryInterval)
+	c.wait(amendments.TryInterval)
 	c.expect(instruction.Settled, c.rotate(0))
 }
 
@@ -408,7 +401,7 @@ func TestReplacingAKeyIsNoEscapeFromEvidenceForADay(t *testing.T) {
 	c.expect(instruction.Settled, c.accuse(0, old[0], instruction.Anyone))
 	c.expect(instruction.NothingToRetract, retraction(0))
 	c.complete()
-	c.wait(formerKeyLife)
+	c.wait(amendments.FormerKeyLife)
 	c.expect(instruction.AmendmentRefused, c.accuse(1, old[1], instruction.Anyone))
 	if table := c.Membership().Succession().Epoch.Validators; table[0].Stake != 0 || table[1].Stake == 0 {
 		t.Errorf("%+v", table)
@@ -465,7 +458,7 @@ func TestAmendmentsAgreeWithTheNaiveLedger(t *testing.T) {
 	for seed := range uint64(6) {
 		c, random := newCouncil(t, 4), rand.New(rand.NewPCG(seed, 0))
 		for range 100 {
-			c.now += []int64{0, 2000, 2000, 15_000, tryInterval.Milliseconds() / 3}[random.IntN(5)]
+			c.now += []int64{0, 2000, 2000, 15_000, amendments.TryInterval.Milliseconds() / 3}[random.IntN(5)]
 			var block Block
 			if now := c.Membership().Succession(); now.Change != nil && random.IntN(3) == 0 {
 				block = map[bool]Block{true: {Retires: true}, false: {Starts: now.Change.Number}}[now.Started]
@@ -476,7 +469,7 @@ func TestAmendmentsAgreeWithTheNaiveLedger(t *testing.T) {
 			}
 			c.run(block, instructions...)
 			if random.IntN(25) == 0 {
-				c.idle(map[bool]uint64{true: shortTurn, false: fullTurn}[c.tip().amendments.track == upgradeTrack])
+				c.idle(map[bool]uint64{true: amendments.ShortTurn, false: amendments.FullTurn}[c.tip().amendments.Next != nil && c.tip().amendments.Next.Upgrade])
 			}
 		}
 		if c.Membership().Succession().Epoch.Number == 0 {
@@ -490,8 +483,8 @@ func TestReplacingAKeyAgainAndAgainIsNoEscapeEither(t *testing.T) {
 	old := []chain.Signer{c.signerOf(0), c.signerOf(1)}
 	c.expect(instruction.Settled, c.rotate(1))
 	c.complete()
-	c.wait(formerKeyLife)
-	for range maxTries {
+	c.wait(amendments.FormerKeyLife)
+	for range amendments.MaxTries {
 		c.run(Block{}, c.rotate(0), c.rotate(1))
 		c.complete()
 	}
@@ -502,7 +495,7 @@ func TestReplacingAKeyAgainAndAgainIsNoEscapeEither(t *testing.T) {
 // The thief has only the validator's network key, which signs its petitions, and a relay that puts them in blocks.
 func TestAThiefOfANetworkKeyCannotKeepItsValidatorFromReplacingIt(t *testing.T) {
 	c := newCouncil(t, 4)
-	for range maxTries {
+	for range amendments.MaxTries {
 		c.run(Block{}, c.accuse(1, c.signerOf(2), instruction.ValidatorSender(0)))
 	}
 	c.expect(instruction.Settled, c.rotate(0))
@@ -512,7 +505,7 @@ func TestAThiefOfANetworkKeyCannotKeepItsValidatorFromReplacingIt(t *testing.T) 
 func TestAnOperatorCanHandInTheKeysThatAThiefCrowdsOut(t *testing.T) {
 	c := newCouncil(t, 4)
 	forgeries := func() (forged []instruction.Instruction) {
-		for range maxTries + anyonesChecksPerBlock {
+		for range amendments.MaxTries + amendments.AnyonesChecksPerBlock {
 			amendment := must.Get(epoch.DecodeAmendment([]byte(c.rotate(0).Amendment)))
 			amendment.Serial++
 			forged = append(forged, c.carry(amendment, instruction.ValidatorSender(0)))
@@ -520,7 +513,7 @@ func TestAnOperatorCanHandInTheKeysThatAThiefCrowdsOut(t *testing.T) {
 		return forged
 	}
 	c.run(Block{}, forgeries()...)
-	if got := c.run(Block{}, append(forgeries(), c.rotate(1))...); got[anyonesChecksPerBlock] != instruction.TooManyChanges || got[len(got)-1] != instruction.Settled {
+	if got := c.run(Block{}, append(forgeries(), c.rotate(1))...); got[amendments.AnyonesChecksPerBlock] != instruction.TooManyChanges || got[len(got)-1] != instruction.Settled {
 		t.Errorf("the thief's checks have no bound, or keep another validator out: %v", got)
 	}
 	for _, forged := range forgeries() {
@@ -550,7 +543,7 @@ func TestAThiefOfANetworkKeyCannotBringBackKeysThatWereRetracted(t *testing.T) {
 	c.expect(instruction.Settled, rotation)
 	c.expect(instruction.Settled, retraction(0))
 	c.expect(instruction.AmendmentRefused, rotation)
-	c.serial = uint64(c.now + tryInterval.Milliseconds())
+	c.serial = uint64(c.now + amendments.TryInterval.Milliseconds())
 	c.expect(instruction.Settled, c.rotate(0)) // As a thief of the vote key would sign it.
 	c.expect(instruction.Settled, retraction(0))
 	c.serial = uint64(c.now)
@@ -582,13 +575,11 @@ func TestRetractedKeysDoNotComeBackBelowASerialThatHasYetToCome(t *testing.T) {
 }
 
 // The second upgrade has the parameters of before the first, and a later serial.
-func TestAnUpgradeThatWasMadeBeforeAnotherStartedCannotUndoIt(t *testing.T) {
+func TestAnUpgradeThatWasMadeWithoutKnowingOfAnotherCannotUndoIt(t *testing.T) {
 	c, changed := newCouncil(t, 4), genesis.DefaultParameters()
 	changed.Uplinks--
-	c.expect(instruction.Settled, c.approved(&epoch.Upgrade{Version: 2, Parameters: changed}, 0, 3))
-	c.wait(time.Minute)
-	drafted := c.upgrade()
-	c.wait(time.Minute)
+	first, drafted := c.approved(&epoch.Upgrade{Version: 2, Parameters: changed}, 0, 3), c.upgrade()
+	c.expect(instruction.Settled, first)
 	c.run(Block{Starts: c.Membership().Succession().Change.Number})
 	c.expect(instruction.AmendmentRefused, drafted)
 	c.expect(instruction.Settled, c.approved(&epoch.Upgrade{Version: 3, Parameters: changed}, 0, 3))

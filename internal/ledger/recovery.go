@@ -55,7 +55,7 @@ func (x *execution) revokeKey(p *prepared) instruction.Outcome {
 	if outcome == instruction.Settled {
 		x.cancelPayoutsSignedBy(p.By)
 		x.disownAllOf(p.By)
-		x.disownAmendmentsOf(p.By)
+		x.amending.Disown(p.By)
 	}
 	return outcome
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/amendments"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -30,7 +31,7 @@ func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 	sum := sha256.New()
 	d := newDecoder(io.TeeReader(opening, sum), size)
 	state := registry{members: founders, register: newRegister(), payouts: newPayouts(), assets: d.assets(), refs: new(refs.Memory)}
-	state.amendments = &pendingAmendments{Succession: &Succession{Epoch: epoch.First(file)}}
+	state.amendments = amendments.New(epoch.First(file))
 	state.assets.assignOpeningOwners(file.Roles)
 	books := d.books(&state)
 	if err := d.finish(); err != nil {
@@ -46,7 +47,7 @@ func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 func Restore(file *genesis.File, height uint64, snapshot io.Reader, size int64) (*Ledger, Contents, error) {
 	d := newDecoder(snapshot, size)
 	time := int64(d.number())
-	state := registry{amendments: d.pendingAmendments(), members: d.members(), refs: d.refs(), assets: d.assets()}
+	state := registry{amendments: d.amendments(), members: d.members(), refs: d.refs(), assets: d.assets()}
 	state.assets.owners = make([]uint64, len(state.assets.codes))
 	for i := range state.assets.owners {
 		state.assets.owners[i] = d.number()

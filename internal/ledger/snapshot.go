@@ -47,7 +47,7 @@ func (s *Snapshot) Write(w io.Writer) error {
 	e := encoder{bufio.NewWriterSize(out, bufferSize)}
 	offset := func() uint64 { return out.count + uint64(e.Buffered()) }
 	e.numbers(uint64(s.at.time))
-	e.pendingAmendments(s.at.amendments)
+	e.sized(s.at.amendments.Append(nil))
 	e.members(s.at.members)
 	e.refs(s.at.refs)
 	s.Contents = Contents{assets: offset()}

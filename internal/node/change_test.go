@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/governance"
 	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/lab/next"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
@@ -34,9 +35,16 @@ func (n *network) amend(terms epoch.Terms) {
 	for dated := (time.Time{}); time.Since(dated) > time.Hour; {
 		dated = time.UnixMilli(int64(n.transfer(fmt.Sprint("at ", time.Now().UnixNano())).Time))
 	}
-	amendment := &epoch.Amendment{Terms: terms, Serial: uint64(time.Now().UnixMilli())}
+	amendment := n.draft(terms)
 	amendment.Approve(n.client.ChainID(), n.member.Member, n.member.Secret)
 	n.settleAt(n.client, carrying(instruction.Amend, n.member.Member, amendment), n.member)
+}
+
+func (n *network) draft(terms epoch.Terms) *epoch.Amendment {
+	n.Helper()
+	now, err := governance.Glance(n.Context(), n.client)
+	n.check(err)
+	return now.New(terms)
 }
 
 func carrying(kind instruction.Kind, by uint64, amendment *epoch.Amendment) *instruction.Instruction {
@@ -233,7 +241,7 @@ func (n *network) askAsValidator(validator stake.Index, present, next config.Val
 	n.Helper()
 	public := founding.Validator("", 0, next)
 	terms := &epoch.RotateKeys{Validator: validator, VoteKey: public.VoteKey, Proof: public.Proof, NetworkKey: public.NetworkKey, Addresses: to}
-	amendment := &epoch.Amendment{Terms: terms, Serial: uint64(time.Now().UnixMilli())}
+	amendment := n.draft(terms)
 	amendment.SignAsValidator(n.client.ChainID(), chain.BLS(), bls.NewSecretKey(present.Vote), bls.NewSecretKey(next.Vote), next.Network.Ed25519())
 	petition := carrying(instruction.Petition, instruction.ValidatorSender(uint32(validator)), amendment)
 	petition.Key = instruction.Key(founding.Validator("", 0, present).NetworkKey)

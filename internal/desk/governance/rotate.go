@@ -42,7 +42,7 @@ func Rotate(s *State, keyring string, newKeys bool, to epoch.Addresses) (*Rotati
 		}
 	}
 	public, from := founding.Validator("", 0, next), s.Base().Validators[validator].Addresses
-	rotation.Amendment = New(&epoch.RotateKeys{
+	rotation.Amendment = s.New(&epoch.RotateKeys{
 		Validator: validator, VoteKey: public.VoteKey, Proof: public.Proof, NetworkKey: public.NetworkKey,
 		Addresses: epoch.Addresses{
 			Peer: cmp.Or(to.Peer, from.Peer), API: cmp.Or(to.API, from.API), Region: cmp.Or(to.Region, from.Region), Ledger: cmp.Or(to.Ledger, from.Ledger),

@@ -42,6 +42,7 @@ type State struct {
 	Started bool
 	// Waiting are the pending amendments. Those of a proposed change stay in it until that change starts.
 	Waiting             []*epoch.Amendment
+	Last                epoch.Serials
 	Issuers, CashAgents []uint64
 	Notices             []*v1.KeyNotice
 
@@ -50,6 +51,11 @@ type State struct {
 
 // Read returns the state as credible nodes give it.
 func Read(ctx context.Context, c *client.Client) (*State, error) { return read(ctx, c, c.Governance) }
+
+// Glance returns the state on one node's word. That will do to make an amendment: if it is wrong, the ledger refuses that.
+func Glance(ctx context.Context, c *client.Client) (*State, error) {
+	return read(ctx, c, c.GlanceAtGovernance)
+}
 
 func read(ctx context.Context, c *client.Client, ask func(context.Context) (*v1.GetGovernanceResponse, error)) (*State, error) {
 	said, err := ask(ctx)
@@ -64,6 +70,7 @@ func read(ctx context.Context, c *client.Client, ask func(context.Context) (*v1.
 		return nil, fmt.Errorf("a relay says that epoch %d is in force, and none has its handover", said.Epoch)
 	}
 	s := &State{Height: said.FinalHeight, Epoch: inForce, Issuers: said.Issuers, CashAgents: said.CashAgents, Notices: said.Notices}
+	s.Last = epoch.Serials{Table: said.LastTableSerial, Upgrade: said.LastUpgradeSerial, Rotations: said.LastRotationSerials}
 	s.history = c.Verifier().History()
 	if err := s.decode(said); err != nil {
 		return nil, fmt.Errorf("what a relay says is under way: %w", err)
@@ -140,7 +147,7 @@ func Contains(amendments []*epoch.Amendment, wanted *epoch.Amendment) bool {
 // node, and asks credible nodes only to confirm that the wanted state has come.
 func ReadUntil(ctx context.Context, c *client.Client, wanted func(*State) bool) (*State, error) {
 	for {
-		s, err := read(ctx, c, c.GlanceAtGovernance)
+		s, err := Glance(ctx, c)
 		if err == nil && wanted(s) {
 			s, err = Read(ctx, c)
 		}

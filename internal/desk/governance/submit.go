@@ -14,9 +14,16 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// New returns an amendment that has yet to be signed. Its serial is the present time, in Unix milliseconds.
-func New(terms epoch.Terms) *epoch.Amendment {
-	return &epoch.Amendment{Terms: terms, Serial: uint64(time.Now().UnixMilli())}
+// New returns an unsigned amendment that follows the last of its authority's. Its serial is the present time in Unix
+// milliseconds, unless it must be higher because an earlier one was made by a fast clock.
+func (s *State) New(terms epoch.Terms) *epoch.Amendment {
+	amendment := &epoch.Amendment{Terms: terms, After: s.Last.Before(terms)}
+	passed := amendment.After
+	if keys, rotates := terms.(*epoch.RotateKeys); rotates { // The one before may be a thief's, a week ahead, that was retracted.
+		passed = s.Base().Validators[keys.Validator].Serial
+	}
+	amendment.Serial = max(uint64(time.Now().UnixMilli()), passed+1)
+	return amendment
 }
 
 // IsOperators reports whether an amendment needs a threshold of operators.

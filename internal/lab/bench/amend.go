@@ -70,7 +70,12 @@ func (d *desk) operate(ctx context.Context, index int) {
 		}
 		terms = stakes
 	}
-	amendment := governance.New(terms)
+	now, err := governance.Glance(ctx, d.client)
+	if err != nil {
+		d.noteAmended(record.Event{Fault: index}, err)
+		return
+	}
+	amendment := now.New(terms)
 	amendment.Approve(d.chain.ID, operator.Member, operator.Secret)
 	d.amend(ctx, record.Event{Fault: index}, amendment, operator)
 }

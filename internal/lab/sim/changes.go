@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/lab/next"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/standin"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
@@ -43,6 +44,8 @@ type operators struct {
 	*world
 	open   bool
 	serial uint64
+	// seen is the newest state that they have read.
+	seen ledger.Governance
 	// anchor is an archive that stays a relay, at one address. Someone has to keep the history, and be found.
 	anchor *machine
 	// stakesUntil is when the last amendment of stakes expires.
@@ -254,7 +257,7 @@ func (o *operators) rotate(validator stake.Index) {
 		m.addresses = append(m.addresses, terms.Addresses.Peer)
 	}
 	o.note("CHANGE %v is to have new keys, and the address %q", m, terms.Addresses.Peer)
-	amendment := &epoch.Amendment{Terms: terms, Serial: o.nextSerial()}
+	amendment := o.draft(terms)
 	amendment.SignAsValidator(o.network.ID, epoch.HistoryOf(o.network).Scheme(), present.Signer, key.Signer, key.Network)
 	o.petition(instruction.ValidatorSender(uint32(validator)), present.Network, amendment)
 }
@@ -322,8 +325,18 @@ func (o *operators) nextSerial() uint64 {
 	return o.serial
 }
 
+// draft returns an unsigned amendment, which follows the last that the most advanced relay has accepted.
+func (o *operators) draft(terms epoch.Terms) *epoch.Amendment {
+	for _, m := range o.machines {
+		if p := m.desksNode(); p != nil && p.ledger.Replica().Final().Height > o.seen.Height {
+			o.seen = p.ledger.Replica().Governance()
+		}
+	}
+	return &epoch.Amendment{Terms: terms, Serial: o.nextSerial(), After: o.seen.Last.Before(terms)}
+}
+
 func (o *operators) approve(terms epoch.Terms) *epoch.Amendment {
-	amendment := &epoch.Amendment{Terms: terms, Serial: o.nextSerial()}
+	amendment := o.draft(terms)
 	for _, member := range operatorMembers {
 		amendment.Approve(o.network.ID, member, spareSecret)
 	}

@@ -23,7 +23,7 @@ func setStakes(w *world, fault workload.Fault) {
 	for place, validator := range fault.Validators {
 		terms.Stakes = append(terms.Stakes, epoch.Stake{Validator: stake.Index(validator), Amount: fault.Stakes[place]})
 	}
-	amendment := &epoch.Amendment{Terms: terms, Serial: w.operators.nextSerial()}
+	amendment := w.operators.draft(terms)
 	amendment.Approve(w.network.ID, operator.Member, operator.Secret)
 	w.play.amend(amendment, operator)
 }
@@ -39,7 +39,7 @@ func (m *machine) rotateKeys(workload.Fault) {
 	key, public := w.operators.newKey()
 	m.keys = append(m.keys, key)
 	terms := &epoch.RotateKeys{Validator: m.index, VoteKey: public.VoteKey, Proof: public.Proof, NetworkKey: public.NetworkKey, Addresses: row.Addresses}
-	amendment := &epoch.Amendment{Terms: terms, Serial: w.operators.nextSerial()}
+	amendment := w.operators.draft(terms)
 	amendment.SignAsValidator(w.network.ID, epoch.HistoryOf(w.network).Scheme(), present.Signer, key.Signer, key.Network)
 	w.play.amend(amendment, instruction.Signer{Member: instruction.ValidatorSender(uint32(m.index)), Secret: present.Network})
 }

@@ -28,11 +28,6 @@ type PendingAmendments struct {
 	track   int
 	// serials are those that have been accepted in each track.
 	serials [3][]uint64
-	// upgradedAt is when the last upgrade started.
-	upgradedAt uint64
-	// retracted has the terms of all that was retracted, each with the time of that for a serial. now is the block's time.
-	retracted []*epoch.Amendment
-	now       int64
 	// everAccepted has all of validators' new keys, retracted or not.
 	everAccepted []*epoch.Amendment
 	// proposedAt is when the last change was proposed, and age is the number of blocks since.
@@ -102,7 +97,6 @@ func (n *Ledger) Before(starts uint32, retires bool) *Ledger {
 func (n *Ledger) followHeader(now int64) {
 	a := &n.Amendments
 	a.fullAt, a.keysFullAt, a.replacedAt, a.checks = maps.Clone(a.fullAt), maps.Clone(a.keysFullAt), maps.Clone(a.replacedAt), map[bool]int{}
-	a.now = now
 	if a.retires && a.started {
 		a.replacedAt[uint64(a.Next.Number)] = now
 		a.Epoch, a.Next, a.change, a.started = a.Next, nil, nil, false
@@ -113,9 +107,6 @@ func (n *Ledger) followHeader(now int64) {
 	}
 	if a.Next != nil && a.starts == a.Next.Number {
 		a.Waiting, a.started = without(a.Waiting, a.change), true
-		if a.track == upgrade {
-			a.upgradedAt = uint64(now)
-		}
 		n.retractReplacedKeys()
 		a.strike(a.isReplaced)
 	}
@@ -155,8 +146,7 @@ func (n *Ledger) amend(in instruction.Instruction, now int64) instruction.Outcom
 		return instruction.AmendmentRefused
 	case rekeys && a.keysFullAt[validator]-now > 7*day:
 		return instruction.LimitReached
-	case rekeys && slices.Contains(a.serialsOfKeys(validator), amendment.Serial),
-		rekeys && a.hasAccepted(validator, amendment.Serial) && (validator != in.By || !a.hasAccepted(validator, uint64(now)+1)):
+	case rekeys && (amendment.After != a.lastKeys(validator) || amendment.Serial == amendment.After), !rekeys && track(amendment) == own && amendment.After != 0:
 		return instruction.AmendmentRefused
 	}
 	if refusal := n.screen(in.By, amendment); refusal != 0 {
@@ -187,18 +177,13 @@ func (n *Ledger) amend(in instruction.Instruction, now int64) instruction.Outcom
 	return instruction.Settled
 }
 
-// hasAccepted reports whether a validator has had new keys with this serial or a higher one.
-func (a *PendingAmendments) hasAccepted(validator, serial uint64) bool {
-	return slices.ContainsFunc(a.serialsOfKeys(validator), func(old uint64) bool { return old >= serial })
-}
-
-func (a *PendingAmendments) serialsOfKeys(validator uint64) (serials []uint64) {
+func (a *PendingAmendments) lastKeys(validator uint64) (serial uint64) {
 	for _, old := range a.everAccepted {
 		if of, _ := rekeyed(old); of == validator {
-			serials = append(serials, old.Serial)
+			serial = old.Serial
 		}
 	}
-	return serials
+	return serial
 }
 
 func (a *PendingAmendments) accept(amendment, original *epoch.Amendment) {
@@ -233,10 +218,7 @@ func (n *Ledger) screen(sender uint64, amendment *epoch.Amendment) instruction.O
 		}
 	default:
 		isNew, last := n.Amendments.originalOf(amendment) == nil, slices.Max(append([]uint64{0}, n.Amendments.serials[track(amendment)]...))
-		if track(amendment) == upgrade {
-			last = max(last, n.Amendments.upgradedAt)
-		}
-		refused = instruction.IsPetitioner(sender) || isNew && (amendment.Serial <= last || n.Amendments.wasRetractedAfter(amendment)) || newcomers(amendment) > 32
+		refused = instruction.IsPetitioner(sender) || isNew && (amendment.Serial <= last || amendment.After != last) || newcomers(amendment) > 32
 		noRoom = isNew && (len(n.Amendments.inTrack(track(amendment))) == map[int]int{table: 16, upgrade: 1}[track(amendment)] ||
 			track(amendment) == table && newcomers(n.Amendments.Waiting...)+newcomers(amendment) > 32)
 		keyTaken = !n.inGoodStanding(amendment)
@@ -296,16 +278,7 @@ func (a *PendingAmendments) retract(serial uint64) instruction.Outcome {
 }
 
 func (a *PendingAmendments) takeBack(named ...*epoch.Amendment) {
-	for _, amendment := range named {
-		a.retracted = append(slices.Clip(a.retracted), &epoch.Amendment{Terms: amendment.Terms, Serial: uint64(a.now)})
-	}
 	a.withdraw(named)
-}
-
-func (a *PendingAmendments) wasRetractedAfter(amendment *epoch.Amendment) bool {
-	return slices.ContainsFunc(a.retracted, func(old *epoch.Amendment) bool {
-		return old.Serial > amendment.Serial && old.SameAs(&epoch.Amendment{Terms: amendment.Terms, Serial: old.Serial})
-	})
 }
 
 func (a *PendingAmendments) withdraw(named []*epoch.Amendment) {

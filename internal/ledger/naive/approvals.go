@@ -22,7 +22,7 @@ func (a *PendingAmendments) ofOperators() []*epoch.Amendment {
 // originalOf returns the waiting amendment of which this is a copy, or nil.
 func (a *PendingAmendments) originalOf(amendment *epoch.Amendment) *epoch.Amendment {
 	bare := func(amendment *epoch.Amendment) []byte {
-		return (&epoch.Amendment{Terms: amendment.Terms, Serial: amendment.Serial}).Append(nil)
+		return (&epoch.Amendment{Terms: amendment.Terms, Serial: amendment.Serial, After: amendment.After}).Append(nil)
 	}
 	for _, waiting := range a.ofOperators() {
 		if bytes.Equal(bare(waiting), bare(amendment)) {
@@ -41,7 +41,7 @@ func further(copied, original *epoch.Amendment) []epoch.Approval {
 func (a *PendingAmendments) setApprovals(old *epoch.Amendment, approvals []epoch.Approval) {
 	slices.SortFunc(approvals, func(a, b epoch.Approval) int { return cmp.Compare(a.Member, b.Member) })
 	a.Waiting = slices.Clone(a.Waiting)
-	a.Waiting[slices.Index(a.Waiting, old)] = &epoch.Amendment{Terms: old.Terms, Serial: old.Serial, Approvals: approvals}
+	a.Waiting[slices.Index(a.Waiting, old)] = &epoch.Amendment{Terms: old.Terms, Serial: old.Serial, After: old.After, Approvals: approvals}
 	a.withdraw([]*epoch.Amendment{old})
 }
 

@@ -1,7 +1,6 @@
 package refs
 
 import (
-	"encoding/binary"
 	"fmt"
 	"iter"
 	"maps"
@@ -20,13 +19,13 @@ func (m *Memory) Parts() iter.Seq[[]byte] {
 		var buffer []byte
 		more := true
 		emit := func(part []byte) { buffer, more = part[:0], more && yield(part) }
-		emit(appendNumbers(buffer, m.used, m.reservations.made, uint64(len(m.senders)), uint64(m.reservations.all.Len())))
+		emit(wire.AppendUvarints(buffer, m.used, m.reservations.made, uint64(len(m.senders)), uint64(m.reservations.all.Len())))
 		for _, id := range slices.Sorted(maps.Keys(m.senders)) {
 			s := m.senders[id]
-			emit(s.floors.append(s.stems.append(appendNumbers(buffer, id, s.horizon, uint64(len(s.full))))))
+			emit(s.floors.append(s.stems.append(wire.AppendUvarints(buffer, id, s.horizon, uint64(len(s.full))))))
 			number := s.keys.first
 			for _, p := range append(slices.Clip(s.full), s.newest) {
-				part := appendNumbers(p.tops.append(buffer), p.height, p.used, uint64(p.count))
+				part := wire.AppendUvarints(p.tops.append(buffer), p.height, p.used, uint64(p.count))
 				for end := number + uint64(p.count); number < end; number++ {
 					part = append(part, s.keys.at(number)[:]...)
 				}
@@ -34,17 +33,10 @@ func (m *Memory) Parts() iter.Seq[[]byte] {
 			}
 		}
 		for _, r := range m.reservations.all.All() {
-			part := appendNumbers(buffer, r.number, r.reserver, r.sender, r.bar, uint64(r.until))
+			part := wire.AppendUvarints(buffer, r.number, r.reserver, r.sender, r.bar, uint64(r.until))
 			emit(wire.AppendBool(append(part, r.key[:]...), m.reservations.isLive(r)))
 		}
 	}
-}
-
-func appendNumbers(out []byte, numbers ...uint64) []byte {
-	for _, number := range numbers {
-		out = binary.AppendUvarint(out, number)
-	}
-	return out
 }
 
 // append lists each stem after the length of its refs, and ends with a length of 0.
@@ -58,7 +50,7 @@ func (s *stems) append(out []byte) []byte {
 }
 
 func (t tops) append(out []byte) []byte {
-	out = appendNumbers(out, uint64(len(t)))
+	out = wire.AppendUvarints(out, uint64(len(t)))
 	for i := range t {
 		out = wire.AppendBytes(append(out, byte(t[i].series.place())), t[i].ref())
 	}

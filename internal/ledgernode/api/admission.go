@@ -95,9 +95,8 @@ func (s *Server) admit(ctx context.Context, sent submission) ([]*arrival, error)
 // however full that relay is.
 func (s *Server) hasNoRoomForNew(ctx context.Context, encoded [][]byte) bool {
 	var in instruction.Instruction
-	final := s.backend.Ledger.FinalRefs()
 	fresh := slices.DeleteFunc(slices.Clone(encoded), func(one []byte) bool {
-		return in.Parse(one) == nil && final.Check(nameOf(&in).keyed(), in.Checked) != nil
+		return in.Parse(one) == nil && s.backend.Ledger.FinalRefs().Check(nameOf(&in).keyed(), in.Checked) != nil
 	})
 	return len(fresh) == len(encoded) || s.isFlooding(ctx, fresh)
 }

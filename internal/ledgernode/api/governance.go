@@ -27,6 +27,7 @@ func (s *Server) GetGovernance(ctx context.Context, _ *v1.GetGovernanceRequest) 
 	now := s.backend.Ledger.Governance()
 	response := &v1.GetGovernanceResponse{
 		FinalHeight: now.Height, Epoch: now.Epoch.Number, Started: now.Started, Issuers: now.Roles.Issuers, CashAgents: now.Roles.CashAgents,
+		LastTableSerial: now.Last.Table, LastUpgradeSerial: now.Last.Upgrade, LastRotationSerials: now.Last.Rotations,
 	}
 	if now.Change != nil {
 		response.Change = now.Change.Append(nil)

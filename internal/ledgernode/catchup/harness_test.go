@@ -66,10 +66,10 @@ func newCluster(t testing.TB, count int, options store.Options) *cluster {
 
 // newClusterOfPieces has so many accounts that a checkpoint takes a number of pieces.
 func newClusterOfPieces(t testing.TB, count int, options store.Options, pieces int) *cluster {
-	const pieceSize, accountSize = 1 << 20, 47
+	const pieceSize, accountSize = 1 << 20, 43
 	var holdings []ledger.Holding
 	for number := range (pieces*pieceSize - pieceSize/2) / accountSize {
-		holdings = append(holdings, ledger.Holding{Account: instruction.Account{Member: 77, ID: fmt.Sprintf("%035d", number)}, Asset: "USD", Quantity: 1 << 60})
+		holdings = append(holdings, ledger.Holding{Account: instruction.Account{Member: 77, ID: fmt.Sprintf("%07d%028d", number, 0)}, Asset: "USD", Quantity: 1 << 60})
 	}
 	return foundCluster(t, count, options, 8, holdings...)
 }

@@ -65,7 +65,7 @@ var growingWithPadding = map[string]func(c *cluster, padding int) int{
 		return len(record) - len(replica.Summary{}.Append(nil))
 	},
 	"a checkpoint's state": func(c *cluster, padding int) (size int) {
-		c.extend(scheduled(11_000, padding, int64(c.network.Origin.Time)+86_400_000))
+		c.extend(scheduled(10_000, padding, int64(c.network.Origin.Time)+86_400_000))
 		c.extendTo(6)
 		for index := 0; ; index++ {
 			piece, err := c.author.Replica.StatePiece(4, index)

@@ -140,7 +140,7 @@ func (r *Replica) nextIndexWork() func() error {
 	switch archived := r.store.ArchivedRefs(); {
 	case r.shelves.entries.IsUpkeepDue():
 		return r.shelves.entries.Upkeep
-	case r.view.Load().places.unread.Load() > 0:
+	case r.recallingDue():
 		return r.recallSomeRefs
 	case archived != nil && archived.CompactionDue():
 		return archived.Compact

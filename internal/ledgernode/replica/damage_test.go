@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -16,9 +17,9 @@ func TestDamageAnywhereCostsOnlyHeight(t *testing.T) {
 	w := newWorld(t)
 	leader := w.validator()
 	links := append([]link{w.origin()}, leader.lead(2*testInterval+3)...)
-	for _, directory := range []string{"data/checkpoints", "data/refs", "data/chain"} {
+	for _, directory := range []string{"data/checkpoints", "data/archived-refs", "data/chain"} {
 		for tenth := range int64(10) {
-			v := w.validator()
+			v := w.validatorWith(store.Options{Archive: directory == "data/archived-refs"})
 			v.follow(links)
 			v.saveCheckpoints()
 			v.stop()

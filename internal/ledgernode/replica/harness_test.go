@@ -240,7 +240,11 @@ func (v *validator) admit(in *instruction.Instruction) error {
 // agreeOn checks the answer to an instruction. Only a validator that lacks the outcome's block may lack the outcome.
 func (v *validator) agreeOn(in *instruction.Instruction, leader *validator) {
 	got, want := v.CheckRef(in), leader.CheckRef(in)
-	if got != want && (got.Rejection == nil || got.Place != Place{} || want.Place == Place{} || v.store.Check(want.Place.Height) == nil) {
+	if got == want {
+		return
+	}
+	_, lacks := v.readOutcomes(want.Place.Height)
+	if (got.Rejection == nil || got.Place != Place{} || want.Place == Place{} || lacks == nil) {
 		v.world.Fatalf("%q gets %+v, not %+v", in.Ref, got, want)
 	}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/places"
@@ -26,21 +27,28 @@ func newRecentRefs(start uint64) *recentRefs {
 	return recent
 }
 
+// recallingDue reports whether a stored block is yet to be added. One that is being repaired is waited for.
+func (r *Replica) recallingDue() bool {
+	height := r.view.Load().places.unread.Load()
+	return height > 0 && !slices.ContainsFunc(r.store.Gaps(), func(gap store.Gap) bool { return gap.First <= height && height <= gap.Last })
+}
+
 // recallSomeRefs adds a few more stored blocks to the places of recent outcomes. It is a job of the Upkeep lane.
 func (r *Replica) recallSomeRefs() error {
 	recent := r.view.Load().places
 	for blocks, added := 0, 0; recent.unread.Load() > 0 && blocks < blocksPerStep && added < entriesPerStep; blocks++ {
 		height := recent.unread.Load()
-		outcomes, err := r.readOutcomes(height)
-		if err != nil && !isAbsent(err) {
+		switch outcomes, err := r.readOutcomes(height); {
+		case err != nil && !isAbsent(err):
 			return err
-		}
-		if err != nil || !recent.AddEarlier(refsIn(outcomes)) {
+		case err != nil && !r.recallingDue(): // The read has just found it damaged.
+			return nil
+		case err == nil && recent.AddEarlier(refsIn(outcomes)):
+			recent.unread.Store(height - 1)
+			added += outcomes.Len()
+		default:
 			recent.unread.Store(0)
-			break
 		}
-		recent.unread.Store(height - 1)
-		added += outcomes.Len()
 	}
 	return nil
 }

@@ -140,7 +140,7 @@ func transfer(ref string) instruction.Instruction {
 
 func TestNothingIsVisibleBeforeItIsFinal(t *testing.T) {
 	w := newWorld(t)
-	v, in := w.validator(), transfer("a")
+	v, in := w.validator(), must.Get(instruction.DecodeBody(ledgertest.Body(transfer("a"), nil)))
 	_, before := v.Positions(1)
 	advanced := v.Advanced()
 	l := v.grow(w.origin(), [][]byte{ledgertest.Body(in, nil)})

@@ -50,6 +50,11 @@ type Amendment struct {
 	// replayed, and yet an amendment stays valid while other authorities' amendments take effect before it. The time in
 	// milliseconds makes a good serial. Evidence has no serial.
 	Serial uint64
+	// After is the serial of the authority's amendment before this one, or 0 for its first. The ledger accepts the
+	// amendment only if that is the last which it has accepted, so it refuses a repeat, and one that was made without
+	// knowing of another. Only the ledger can check that, since the one before may have been retracted. It is 0 in
+	// evidence, and in an operator's new key, which the old key's approval ties to the one before.
+	After uint64
 	// Approvals are operators' signatures, in order of member id. A RotateKeys that changes the network key has one
 	// approval instead, by the new network key, with the validator's index in place of a member id.
 	Approvals []Approval
@@ -153,7 +158,8 @@ func checkEd25519(key genesis.Key, whose string) error {
 }
 
 func (a *Amendment) appendTerms(out []byte) []byte {
-	return wire.AppendBytes(binary.BigEndian.AppendUint64(append(out, a.Terms.kind()), a.Serial), a.Terms.append(nil))
+	out = binary.BigEndian.AppendUint64(append(out, a.Terms.kind()), a.Serial)
+	return wire.AppendBytes(binary.BigEndian.AppendUint64(out, a.After), a.Terms.append(nil))
 }
 
 // Append appends the amendment's encoding.
@@ -173,7 +179,7 @@ func DecodeAmendment(data []byte) (*Amendment, error) {
 		return nil, fmt.Errorf("%w: it has %d bytes, over the limit of %d", ErrInvalid, len(data), MaxAmendmentSize)
 	}
 	r := wire.NewReader(data)
-	kind, amendment := r.Byte(), &Amendment{Serial: r.Uint64()}
+	kind, amendment := r.Byte(), &Amendment{Serial: r.Uint64(), After: r.Uint64()}
 	terms, readTerms := wire.NewReader(r.Bytes(MaxAmendmentSize)), termsReaders[kind]
 	if r.Err() != nil {
 		return nil, r.Err()

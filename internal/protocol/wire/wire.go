@@ -149,3 +149,11 @@ func FromHex(into, text []byte) error {
 	_, err := hex.Decode(into, text)
 	return err
 }
+
+// AppendUvarints appends each number as a varint.
+func AppendUvarints(out []byte, numbers ...uint64) []byte {
+	for _, number := range numbers {
+		out = binary.AppendUvarint(out, number)
+	}
+	return out
+}

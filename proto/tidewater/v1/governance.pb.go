@@ -74,6 +74,11 @@ type GetGovernanceResponse struct {
 	Issuers    []uint64     `protobuf:"varint,6,rep,packed,name=issuers,proto3" json:"issuers,omitempty"`
 	CashAgents []uint64     `protobuf:"varint,7,rep,packed,name=cash_agents,json=cashAgents,proto3" json:"cash_agents,omitempty"`
 	Notices    []*KeyNotice `protobuf:"bytes,8,rep,name=notices,proto3" json:"notices,omitempty"`
+	// The serials that new amendments must name as the ones before them (docs/governance.md): for the operators'
+	// amendments of the table, for their upgrades, and by validator for new keys.
+	LastTableSerial     uint64            `protobuf:"varint,9,opt,name=last_table_serial,json=lastTableSerial,proto3" json:"last_table_serial,omitempty"`
+	LastUpgradeSerial   uint64            `protobuf:"varint,10,opt,name=last_upgrade_serial,json=lastUpgradeSerial,proto3" json:"last_upgrade_serial,omitempty"`
+	LastRotationSerials map[uint32]uint64 `protobuf:"bytes,11,rep,name=last_rotation_serials,json=lastRotationSerials,proto3" json:"last_rotation_serials,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// What the change and the waiting amendments would do, in a sentence for each thing.
 	ChangeInWords  []string `protobuf:"bytes,16,rep,name=change_in_words,json=changeInWords,proto3" json:"change_in_words,omitempty"`
 	WaitingInWords []string `protobuf:"bytes,17,rep,name=waiting_in_words,json=waitingInWords,proto3" json:"waiting_in_words,omitempty"`
@@ -163,6 +168,27 @@ func (x *GetGovernanceResponse) GetCashAgents() []uint64 {
 func (x *GetGovernanceResponse) GetNotices() []*KeyNotice {
 	if x != nil {
 		return x.Notices
+	}
+	return nil
+}
+
+func (x *GetGovernanceResponse) GetLastTableSerial() uint64 {
+	if x != nil {
+		return x.LastTableSerial
+	}
+	return 0
+}
+
+func (x *GetGovernanceResponse) GetLastUpgradeSerial() uint64 {
+	if x != nil {
+		return x.LastUpgradeSerial
+	}
+	return 0
+}
+
+func (x *GetGovernanceResponse) GetLastRotationSerials() map[uint32]uint64 {
+	if x != nil {
+		return x.LastRotationSerials
 	}
 	return nil
 }
@@ -257,7 +283,7 @@ var File_tidewater_v1_governance_proto protoreflect.FileDescriptor
 const file_tidewater_v1_governance_proto_rawDesc = "" +
 	"\n" +
 	"\x1dtidewater/v1/governance.proto\x12\ftidewater.v1\"\x16\n" +
-	"\x14GetGovernanceRequest\"\xdc\x02\n" +
+	"\x14GetGovernanceRequest\"\xf2\x04\n" +
 	"\x15GetGovernanceResponse\x12!\n" +
 	"\ffinal_height\x18\x01 \x01(\x04R\vfinalHeight\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x16\n" +
@@ -267,9 +293,16 @@ const file_tidewater_v1_governance_proto_rawDesc = "" +
 	"\aissuers\x18\x06 \x03(\x04R\aissuers\x12\x1f\n" +
 	"\vcash_agents\x18\a \x03(\x04R\n" +
 	"cashAgents\x121\n" +
-	"\anotices\x18\b \x03(\v2\x17.tidewater.v1.KeyNoticeR\anotices\x12&\n" +
+	"\anotices\x18\b \x03(\v2\x17.tidewater.v1.KeyNoticeR\anotices\x12*\n" +
+	"\x11last_table_serial\x18\t \x01(\x04R\x0flastTableSerial\x12.\n" +
+	"\x13last_upgrade_serial\x18\n" +
+	" \x01(\x04R\x11lastUpgradeSerial\x12p\n" +
+	"\x15last_rotation_serials\x18\v \x03(\v2<.tidewater.v1.GetGovernanceResponse.LastRotationSerialsEntryR\x13lastRotationSerials\x12&\n" +
 	"\x0fchange_in_words\x18\x10 \x03(\tR\rchangeInWords\x12(\n" +
-	"\x10waiting_in_words\x18\x11 \x03(\tR\x0ewaitingInWords\"j\n" +
+	"\x10waiting_in_words\x18\x11 \x03(\tR\x0ewaitingInWords\x1aF\n" +
+	"\x18LastRotationSerialsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"j\n" +
 	"\tKeyNotice\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -288,19 +321,21 @@ func file_tidewater_v1_governance_proto_rawDescGZIP() []byte {
 	return file_tidewater_v1_governance_proto_rawDescData
 }
 
-var file_tidewater_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_tidewater_v1_governance_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_tidewater_v1_governance_proto_goTypes = []any{
 	(*GetGovernanceRequest)(nil),  // 0: tidewater.v1.GetGovernanceRequest
 	(*GetGovernanceResponse)(nil), // 1: tidewater.v1.GetGovernanceResponse
 	(*KeyNotice)(nil),             // 2: tidewater.v1.KeyNotice
+	nil,                           // 3: tidewater.v1.GetGovernanceResponse.LastRotationSerialsEntry
 }
 var file_tidewater_v1_governance_proto_depIdxs = []int32{
 	2, // 0: tidewater.v1.GetGovernanceResponse.notices:type_name -> tidewater.v1.KeyNotice
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: tidewater.v1.GetGovernanceResponse.last_rotation_serials:type_name -> tidewater.v1.GetGovernanceResponse.LastRotationSerialsEntry
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_governance_proto_init() }
@@ -314,7 +349,7 @@ func file_tidewater_v1_governance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_governance_proto_rawDesc), len(file_tidewater_v1_governance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,4 +1,4 @@
-package ledger
+package amendments
 
 import (
 	"cmp"
@@ -13,7 +13,7 @@ import (
 // revoker's approval away, and an amendment that is left with too few can be handed in again.
 
 // original returns the pending amendment of which an operators' amendment is a copy, or nil.
-func (a *pendingAmendments) original(amendment *epoch.Amendment) *epoch.Amendment {
+func (a *Pending) original(amendment *epoch.Amendment) *epoch.Amendment {
 	if index := slices.IndexFunc(a.waiting, amendment.SameAs); index >= 0 {
 		return a.waiting[index]
 	}
@@ -29,7 +29,7 @@ func jointApprovals(original, copied *epoch.Amendment) []epoch.Approval {
 
 // setApprovals gives a pending amendment other approvals, or removes it if they are too few. A change's hash covers
 // the approvals, so a proposed change that has this amendment is dropped.
-func (a *pendingAmendments) setApprovals(amendment *epoch.Amendment, approvals []epoch.Approval) {
+func (a *Pending) setApprovals(amendment *epoch.Amendment, approvals []epoch.Approval) {
 	a.dropProposalWith(itself(amendment))
 	index := slices.Index(a.waiting, amendment)
 	if len(approvals) < a.thresholdAt(index) {
@@ -42,8 +42,8 @@ func (a *pendingAmendments) setApprovals(amendment *epoch.Amendment, approvals [
 
 // thresholdAt returns how many approvals the amendment at an index of waiting needs. In the table track, a list of
 // operators that waits before it will have set the threshold.
-func (a *pendingAmendments) thresholdAt(index int) int {
-	threshold := a.base().Threshold
+func (a *Pending) thresholdAt(index int) int {
+	threshold := a.Base().Threshold
 	for _, earlier := range a.waiting[:index] {
 		if terms, appoints := earlier.Terms.(*epoch.SetOperators); appoints && trackOf(a.waiting[index]) == tableTrack {
 			threshold = terms.Threshold
@@ -53,20 +53,45 @@ func (a *pendingAmendments) thresholdAt(index int) int {
 }
 
 // strikeApprovals takes some members' approvals off the operators' pending amendments.
-func (x *execution) strikeApprovals(struck func(member uint64) bool) {
+func (b *Block) strikeApprovals(struck func(member uint64) bool) {
 	isStruck := func(approval epoch.Approval) bool { return struck(approval.Member) }
-	for _, amendment := range slices.Clone(x.amendments.waiting) {
+	for _, amendment := range slices.Clone(b.Pending.waiting) {
 		if trackOf(amendment) != ownTrack && slices.ContainsFunc(amendment.Approvals, isStruck) {
-			x.ownPendingAmendments().setApprovals(amendment, slices.DeleteFunc(slices.Clone(amendment.Approvals), isStruck))
+			b.own().setApprovals(amendment, slices.DeleteFunc(slices.Clone(amendment.Approvals), isStruck))
 		}
 	}
 }
 
-// disownAmendmentsOf keeps any pending amendment from taking effect on the word of a member whose key was stolen.
-func (x *execution) disownAmendmentsOf(id uint64) {
-	x.strikeApprovals(func(member uint64) bool { return member == id })
-	x.withdraw(func(amendment *epoch.Amendment) bool {
+// Disown keeps any pending amendment from taking effect on the word of a member whose key was stolen.
+func (b *Block) Disown(id uint64) {
+	b.strikeApprovals(func(member uint64) bool { return member == id })
+	b.withdraw(func(amendment *epoch.Amendment) bool {
 		terms, replaces := amendment.Terms.(*epoch.ReplaceOperatorKey)
 		return replaces && terms.Member == id
 	})
+}
+
+// RetractListsWith retracts every pending list of operators that names a member.
+func (b *Block) RetractListsWith(member uint64) {
+	b.withdraw(listsAny(func(operator epoch.Operator) bool { return operator.Member == member }))
+}
+
+// RetractOutdatedLists retracts every pending list of operators that would bring in a key which its member has replaced,
+// and so may have destroyed. With that key in the table the member could approve nothing, and the others may be too few
+// to mend that. A list that leaves an operator the key that it has in the table stays: the operator has yet to replace
+// it there, and still holds it for that.
+func (b *Block) RetractOutdatedLists() {
+	isOutdated := func(named epoch.Operator) bool {
+		sitting, _ := b.Pending.Base().Operator(named.Member)
+		return named.Key != sitting.Key && !b.Members.IsPresentKey(named.Member, named.Key)
+	}
+	b.withdraw(listsAny(isOutdated))
+}
+
+// listsAny returns a test for a list of operators that has such an operator.
+func listsAny(such func(epoch.Operator) bool) func(*epoch.Amendment) bool {
+	return func(amendment *epoch.Amendment) bool {
+		terms, appoints := amendment.Terms.(*epoch.SetOperators)
+		return appoints && slices.ContainsFunc(terms.Operators, such)
+	}
 }

@@ -1,0 +1,97 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/amendments"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+)
+
+// Succession is the epoch in force, and the change to it that is proposed or running.
+type Succession = amendments.Succession
+
+// Governance is who governs as of a final block, and what is under way. Nothing in it may be changed.
+type Governance struct {
+	Height uint64
+	*Succession
+	// Waiting are the amendments that have been accepted and have not started, in the order in which they wait.
+	Waiting []*epoch.Amendment
+	Last    epoch.Serials
+	Roles   genesis.Roles
+	Notices []Notice
+}
+
+// Succession returns the epoch, and the change to it that is proposed or running.
+func (m *Membership) Succession() *Succession { return m.amendments.Succession }
+
+// Governance returns who governs.
+func (m *Membership) Governance() Governance {
+	return Governance{m.height, m.amendments.Succession, m.amendments.Waiting(), m.amendments.Serials(), m.members.roles, m.members.notices()}
+}
+
+// presentMembers shows package amendments the members. It follows a pointer to them, since a block that changes them
+// replaces them with a copy.
+type presentMembers struct{ at **members }
+
+func (p presentMembers) IsOperator(id uint64) bool {
+	return slices.Contains((*p.at).roles.Operators, id)
+}
+func (p presentMembers) IsSuspended(id uint64) bool { return (*p.at).find(id).suspended }
+
+func (p presentMembers) IsPresentKey(id uint64, key genesis.Key) bool {
+	return (*p.at).isPresentKey(id, key)
+}
+
+// authorise checks that an instruction's signers may speak for it. For a validator's petition, that
+// means that it is signed with the validator's network key.
+func (r *registry) authorise(in *instruction.Instruction) error {
+	if in.Kind != instruction.Petition {
+		return r.members.authorise(in)
+	}
+	return r.amendments.Authorise(in)
+}
+
+// followHeader starts the proposed change, or retires the old table and its operators, if the block's header says so.
+func (x *execution) followHeader() {
+	x.amending = amendments.Block{Pending: x.amendments, Members: presentMembers{&x.members}, Scheme: x.ledger.Scheme, Height: x.height, Time: x.block.Time}
+	retired := x.amending.FollowHeader(x.block.Starts, x.block.Retires)
+	x.amendments = x.amending.Pending
+	if retired {
+		roles := &x.ownMembers().roles
+		roles.Operators, roles.OperatorThreshold = x.amendments.Epoch.OperatorMembers(), x.amendments.Epoch.Threshold
+		x.endPayoutsOutOfOffice()
+	}
+}
+
+func (x *execution) proposeChange() {
+	x.amending.ProposeChange()
+	x.amendments = x.amending.Pending
+}
+
+// checkAmendment is the admission check of an instruction that carries one.
+func (m *Membership) checkAmendment(in *instruction.Instruction) error {
+	return m.admission.Check(amendments.Block{Pending: m.amendments, Members: presentMembers{&m.members}, Scheme: *m.scheme, Time: m.time}, in)
+}
+
+func (d *decoder) amendments() *amendments.Pending {
+	pending, err := amendments.Decode(d.sized())
+	if err != nil {
+		d.fail("the amendments: %v", err)
+	}
+	return pending
+}
+
+func (e encoder) sized(data []byte) {
+	e.number(len(data))
+	e.Write(data)
+}
+
+// sized reads a length, and then that many bytes, which may be more than the decoder buffers at once.
+func (d *decoder) sized() (data []byte) {
+	for size := d.count(unlimited); len(data) < size && d.err == nil; {
+		data = append(data, d.borrow(min(size-len(data), bufferSize))...)
+	}
+	return data
+}
