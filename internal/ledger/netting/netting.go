@@ -87,20 +87,22 @@ func (l Leg) moves() bool { return l.Quantity != 0 && l.From != l.To }
 
 // moving yields the legs that move something.
 func (t *Trade) moving(yield func(Leg) bool) {
-	for _, leg := range t.legs() {
-		if leg.moves() && !yield(leg) {
-			return
-		}
-	}
+	_ = (!t.Securities.moves() || yield(t.Securities)) && t.Cash.moves() && yield(t.Cash)
 }
 
-// book adds a trade to some balances if it is taken, and otherwise takes it off them.
+// book adds a trade to some balances if it is taken, and otherwise takes it off them. Most of a search's time goes here,
+// so it has no branch: a leg that moves nothing adds and subtracts the same.
 func (t *Trade) book(balances []int64, taken bool) {
-	for leg := range t.moving {
-		if !taken {
-			leg.Quantity = -leg.Quantity
-		}
-		balances[leg.From] -= leg.Quantity
-		balances[leg.To] += leg.Quantity
+	securities, cash := signed(t.Securities.Quantity, taken), signed(t.Cash.Quantity, taken)
+	balances[t.Securities.From] -= securities
+	balances[t.Securities.To] += securities
+	balances[t.Cash.From] -= cash
+	balances[t.Cash.To] += cash
+}
+
+func signed(quantity int64, positive bool) int64 {
+	if !positive {
+		quantity = -quantity
 	}
+	return quantity
 }

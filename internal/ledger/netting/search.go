@@ -90,11 +90,8 @@ func (s *search) undo(mark int) {
 
 func (s *search) flip(number int32) {
 	s.steps--
-	s.taken[number] = !s.taken[number]
-	trade, sign := &s.trades[number], int64(-1)
-	if s.taken[number] {
-		sign = 1
-	}
-	s.value += sign * trade.value()
-	trade.book(s.net, s.taken[number])
+	trade, taken := &s.trades[number], !s.taken[number]
+	s.taken[number] = taken
+	s.value += signed(trade.value(), taken)
+	trade.book(s.net, taken)
 }
