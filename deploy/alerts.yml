@@ -61,7 +61,7 @@ groups:
         expr: tidewater_no_archive == 1
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} hears of no archive, so the blocks that it prunes may be gone for good."}
+        annotations: {summary: "{{ $labels.instance }} finds that no more than a third of stake keeps the whole history, so old blocks may be lost for good."}
 
       - alert: TidewaterEmergencies
         expr: >

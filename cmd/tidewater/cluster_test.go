@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -10,7 +11,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
-	"github.com/tidewater-clearing/tidewater/internal/node/founding"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -83,22 +83,45 @@ func TestAnObserversHomeNeedsAPermitForItsKeyAndChain(t *testing.T) {
 	}
 }
 
-func TestTheLargestFoundersAreArchivesUnlessTheySayOtherwise(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
+// foundWithStakes writes a network's files in a new directory, and each validator's key as NUMBER.key.
+func foundWithStakes(t *testing.T, flags string, stakes ...int) (dir string) {
+	dir = t.TempDir()
 	validators, addresses := "name,stake,public_key\n", "validator,peer,api\n"
-	for number, stake := range []int{1, 5, 5, 9} {
+	for number, stake := range stakes {
 		key := clitest.Self.Succeed(t, dir, fmt.Sprintf("keygen validator --out %d.key", number))
 		validators, addresses = validators+fmt.Sprintf("v%d,%d,%s\n", number, stake, key), addresses+fmt.Sprintf("%d,v%[1]d:7400,\n", number)
 	}
 	clitest.WriteText(t, dir, "validators.csv", validators)
 	clitest.WriteText(t, dir, "addresses.csv", addresses)
 	clitest.WriteText(t, dir, "members.csv", "member,name,public_key,roles\n7,Alice,"+clitest.Self.Succeed(t, dir, "keygen member --member 7 --out desk.key")+",operator\n")
-	clitest.Self.Succeed(t, dir, "genesis --name test --validators validators.csv --members members.csv --out .")
+	clitest.Self.Succeed(t, dir, "genesis --name test --validators validators.csv --members members.csv --out . "+flags)
+	return dir
+}
+
+func TestOnlyFoundersThatKeepALedgerGetTheOpeningPositions(t *testing.T) {
+	t.Parallel()
+	dir := foundWithStakes(t, "--parameter minimum_relays=1", 99, 1, 1)
+	if mode := must.Get(os.Stat(filepath.Join(dir, "opening.state"))).Mode().Perm(); mode != 0o600 {
+		t.Errorf("the opening positions have the mode %o", mode)
+	}
+	const initialize = "init --home %d --key %[1]d.key --genesis genesis.json --addresses addresses.csv %s"
+	clitest.Self.Fail(t, dir, fmt.Sprintf(initialize, 0, ""), "give --opening")
+	for number, flags := range []string{"--opening opening.state", "", "--opening opening.state"} {
+		output := clitest.Self.Succeed(t, dir, fmt.Sprintf(initialize, number, flags))
+		opening := must.Get(config.Load(filepath.Join(dir, fmt.Sprint(number)))).Paths.Opening
+		if (opening != "") != (number == 0) || strings.Contains(output, "Delete") != (number == 2) {
+			t.Errorf("validator %d has the opening %q, and init says: %s", number, opening, output)
+		}
+	}
+}
+
+func TestTheLargestFoundersAreArchivesUnlessTheySayOtherwise(t *testing.T) {
+	t.Parallel()
+	dir := foundWithStakes(t, "", 4, 5, 5, 5, 5, 5, 5, 5, 5, 5) // Four of 5 are over a third.
 	for number, c := range []struct {
 		flags string
 		want  bool
-	}{{"", false}, {"", true}, {" --archive=false", false}, {"", true}} {
+	}{{"", false}, {"", true}, {" --archive=false", false}, {"", true}, {"", true}, {"", false}} {
 		output := clitest.Self.Succeed(t, dir, fmt.Sprintf("init --home %d --key %[1]d.key --genesis genesis.json --opening opening.state --addresses addresses.csv%s", number, c.flags))
 		if got := must.Get(config.Load(filepath.Join(dir, fmt.Sprint(number)))).History.Archive; got != c.want || strings.Contains(output, "archive") != c.want {
 			t.Errorf("validator %d is an archive: %t, and init says: %s", number, got, output)
@@ -117,11 +140,6 @@ func TestNoValidatorIsSetUpBeforeTheTimeOfTheGenesis(t *testing.T) {
 
 	clitest.Self.Succeed(t, dir, found+"--out future --start 2200-01-01T00:00:00Z")
 	clitest.Self.Fail(t, dir, initialize+"--genesis future/genesis.json --opening future/opening.state", "starts at 2200-01-01T00:00:00Z")
-	// The start could come between this decision and the check, so the decision must not depend on it.
-	early := config.Home{Paths: config.Paths{Key: filepath.Join(dir, "one.key"), Genesis: filepath.Join(dir, "future/genesis.json")}}
-	if !founding.ShouldArchive(early) {
-		t.Error("before the start, the largest founder is not to be an archive")
-	}
 
 	clitest.Self.Succeed(t, dir, found+"--out past --start 2020-01-01T00:00:00Z")
 	clitest.Self.Succeed(t, dir, initialize+"--genesis past/genesis.json --opening past/opening.state")

@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/node/founding"
@@ -36,7 +38,8 @@ member runs ` + "`tidewater keygen`" + ` and sends the public key that it prints
                                                unsolicited: true or false, as in ` + "`tidewater open`" + `; without it,
                                                an account takes no other member's plain transfer
 
-Every validator needs both files. Of the two, a desk needs only genesis.json.`,
+Everyone needs genesis.json. opening.state shows every member's positions, so send it only to the
+relays that this command names.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			charter.Parameters, err = parameters.Parameters()
@@ -80,17 +83,36 @@ func found(output io.Writer, charter founding.Charter, directory string, asJSON 
 	if err != nil {
 		return err
 	}
+	relays, archives, err := nameRoles(file)
+	if err != nil {
+		return err
+	}
 	held := totals.Totals{}
 	for _, holding := range opening.Holdings {
 		held.Add(holding.Asset, holding.Quantity)
 	}
 	if asJSON {
-		return cli.PrintJSON(output, map[string]any{"chain_id": file.ChainID(), "genesis": genesisPath, "opening": openingPath, "holdings": len(opening.Holdings), "totals": held})
+		return cli.PrintJSON(output, map[string]any{
+			"chain_id": file.ChainID(), "genesis": genesisPath, "opening": openingPath, "holdings": len(opening.Holdings), "totals": held,
+			"relays": relays, "archives": archives,
+		})
 	}
 	fmt.Fprintf(output, "Wrote %s and %s: %d validators and %d members.\nChain id %v\n",
 		genesisPath, openingPath, len(file.Validators), len(file.Members), file.ChainID())
 	if len(held) > 0 {
 		fmt.Fprintf(output, "The totals of %d holdings:\n%v", len(opening.Holdings), held)
 	}
+	fmt.Fprintf(output, "Send %s only to the relays: %s.\nThese will keep the whole history: %s.\n", openingPath, strings.Join(relays, ", "), strings.Join(archives, ", "))
 	return nil
+}
+
+func nameRoles(file *genesis.File) (relayNames, archiveNames []string, _ error) {
+	relays, archives, err := founding.Roles(file)
+	for _, relay := range relays {
+		relayNames = append(relayNames, file.Validators[relay].Name)
+	}
+	for _, archive := range archives {
+		archiveNames = append(archiveNames, file.Validators[archive].Name)
+	}
+	return relayNames, archiveNames, err
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/node"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/node/founding"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 )
@@ -234,6 +235,9 @@ func (c *Cluster) newHome(site site, options Options) config.Home {
 // is written even for a resumed network, since ports may have changed.
 func (c *Cluster) writeHome(v *Validator, site site, secrets secrets, options Options) error {
 	home := c.newHome(site, options)
+	if !c.everRelays.Has(stake.Index(v.Number)) {
+		home.Paths.Opening = ""
+	}
 	v.Admin, v.LedgerAdmin = home.Listen.Admin, home.Ledger.Admin
 	if err := home.Write(v.home); err != nil || c.Resumed {
 		return err

@@ -35,6 +35,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/catchup"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/custody"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
@@ -91,6 +92,8 @@ type Config struct {
 	Opening string
 	// Store says how much history to keep.
 	Store store.Options
+	// ArchiveByStake makes the node an archive whatever Store says, if package custody asks that of its validator.
+	ArchiveByStake bool
 
 	// Remote says that the validator is on another machine. Whoever has the link's key can then pose as the validator,
 	// so the node checks the certificates and handovers that it is given.
@@ -161,7 +164,14 @@ func Open(config Config, clock func() time.Time) (_ *Node, err error) {
 	if err := n.openMembership(); err != nil {
 		return nil, err
 	}
-	options := config.Store
+	if config.ArchiveByStake && !config.Observer {
+		archive, err := custody.Assume(config.Files, config.Data, config.History.Current().Table, n.self)
+		if err != nil {
+			return nil, err
+		}
+		n.config.Store.Archive = archive || config.Store.Archive
+	}
+	options := n.config.Store
 	options.Seed, options.Origin = n.seedFor("store"), n.network.Origin.Height
 	if n.store, err = store.Open(config.Files, config.Data, options); err != nil {
 		return nil, err

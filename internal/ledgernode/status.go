@@ -23,8 +23,9 @@ type Status struct {
 	Unsure bool
 	// Fetched means that the node has every final block that its validator knows of.
 	Fetched bool
-	// LacksArchive means that the node prunes, and has long heard of no relay that doesn't.
-	LacksArchive bool
+	// ArchivedStake is the stake that is known to keep the whole history. LacksArchive means that it has long been too little.
+	ArchivedStake uint64
+	LacksArchive  bool
 	// Final is the newest block on its disk.
 	Final chain.FinalBlock
 	// Alarm says why it has halted. Fork is the proof, if it has halted for a fork.
@@ -106,12 +107,14 @@ func (n *Node) assess() Status {
 	status := Status{
 		Condition: n.standing.Condition, Relay: n.relay, Observer: n.config.Observer, Unsure: !n.isSure() || n.halted(), Fetched: fetched && n.standing.Connected,
 		Final: n.final, Alarm: n.alarm, Fork: n.fork, Validator: n.standing, Roster: n.roster, Electorate: n.electorate(), lacking: n.lackingInStall(), seated: seated,
-		LacksArchive: n.catchUp.LacksArchive(), unreached: n.unreachedInStall(),
+		ArchivedStake: n.catchUp.ArchivedStake(), LacksArchive: n.catchUp.LacksArchive(), unreached: n.unreachedInStall(),
 	}
 	status.gap, status.unsigned = n.firstRepairs()
 	switch {
 	case n.halted():
 		status.Condition = condition.Halted
+	case !n.relay && !n.config.Observer:
+		status.Condition = condition.Retired
 	case !n.caughtUp:
 		status.Condition = condition.CatchingUp
 	case cmp.Or(status.gap, status.unsigned) != store.Gap{} && (status.Condition == condition.Healthy || status.Condition == condition.Emergency):
@@ -175,6 +178,8 @@ func (s Status) Reason() string {
 		return "ALARM: this node has halted, because " + s.Alarm
 	case s.Alarm != "":
 		return "ALARM: this ledger node has halted, because the chain and its own ledger disagree: " + s.Alarm
+	case !s.Relay && !s.Observer && s.Condition == condition.Retired:
+		return "its validator is no relay, so this ledger node follows the chain no further, and only serves its old blocks"
 	case s.lacking != store.Gap{}:
 		return fmt.Sprintf("%s; this ledger node lacks blocks %d to %d, and if no other has them, one must be given a copy: see \"Lost blocks\" in the operator's guide",
 			theirs, s.lacking.First, s.lacking.Last)
@@ -184,7 +189,7 @@ func (s Status) Reason() string {
 	case s.Condition == condition.Repairing:
 		return strings.TrimSuffix(s.repairs()+"; "+theirs, "; ")
 	case s.LacksArchive && s.Condition == condition.Healthy && theirs == "":
-		return "no relay in reach is an archive, so old blocks and their receipts may be pruned for good"
+		return "no more than a third of stake has shown that it keeps the whole history, so old blocks and their receipts may be lost for good"
 	case s.Condition != condition.CatchingUp || s.Observer && theirs != "":
 		return theirs
 	case s.Validator.Final > s.Final.Height:

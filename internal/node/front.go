@@ -185,7 +185,7 @@ func (f *front) finalized(final ledgernode.Final) {
 	if !final.Fetched {
 		f.console.Finalized(final.FinalBlock, console.Measures{
 			Settled: final.Outcomes.Settled, Refused: final.Outcomes.Refused, Present: final.Present,
-			StakePresent: f.status().StakePresent, LongestWait: final.LongestWait, MeanWait: final.MeanWait,
+			LongestWait: final.LongestWait, MeanWait: final.MeanWait,
 		})
 	}
 }

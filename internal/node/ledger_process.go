@@ -26,8 +26,8 @@ type ledgerProcess struct {
 func (l *ledgerProcess) settings(listener ledgernode.Listener) ledgernode.Config {
 	settings := ledgernode.Config{
 		History: l.history, Versions: l.Versions, Files: l.FS, Data: l.data, Opening: l.Home.Paths.Opening,
-		Store: store.Options{Archive: l.Home.History.Archive, KeepHeights: l.Home.History.KeepBlocks},
-		Jobs:  &l.loop.lanes, Listener: listener, Log: l.log, Mistakes: l.Mistakes,
+		Store:          store.Options{Archive: l.Home.History.Archive, KeepHeights: l.Home.History.KeepBlocks},
+		ArchiveByStake: l.Home.History.ArchiveByStake, Jobs: &l.loop.lanes, Listener: listener, Log: l.log, Mistakes: l.Mistakes,
 	}
 	rand.Read(settings.Seed[:])
 	return settings

@@ -42,14 +42,14 @@ func (v *validator) describe() api.Status {
 // doubtArchive says why the validator may have an archive that is not whole, or is empty. An operator may delete other copies
 // of the history once there is no doubt, and only a ledger node that follows the chain can remove it.
 func (v *validator) doubtArchive(status engine.Status) string {
-	archive := v.Home.History.Archive
+	archive := v.archive.Load()
 	switch {
 	case status.Repairing || status.Relay && !status.Followed && archive:
 		return "its archive may lack blocks or signatures: its ledger node's status says which"
 	case status.Relay && !status.Followed && v.Home.Ledger.IsRemote():
 		return "its ledger node, which may be an archive, has yet to say that it lacks nothing"
 	case !status.Relay && archive && v.hasBeenRelay(status.Self):
-		return "its archive may lack blocks, and gets none while it is no relay: keep every copy of its ledger/ until some relay is a healthy archive, and then set archive = false"
+		return "its archive may lack blocks, and gets none while it is no relay: keep every copy of its ledger/ until some relay is a healthy archive, and then set archive = false and remove ledger/archive"
 	}
 	return ""
 }
@@ -106,21 +106,28 @@ func (v *validator) consoleStatus(context.Context) (console.Status, error) {
 }
 
 func (l *ledgerProcess) consoleStatus(context.Context) (console.Status, error) {
-	presence := console.Presence{RollCall: !l.node.Status().Observer}
+	status := l.node.Status()
+	if !status.Relay && !status.Observer { // A leaf's archive hears no roll calls.
+		return l.showStatus(console.Presence{}, false), nil
+	}
+	presence := console.Presence{RollCall: status.Relay}
 	if !l.loop.inTurn(func(time.Time) {
 		presence.Validators, presence.Height = l.node.RollCall().Present, l.node.RollCall().Height
 	}) {
 		return console.Status{}, errStopped
 	}
-	return l.showStatus(presence, l.node.Status().Validator.LowOnStake), nil
+	return l.showStatus(presence, status.Validator.LowOnStake), nil
 }
 
 // showStatus is the node's status in the console's terms.
 func (f *front) showStatus(presence console.Presence, lowOnStake bool) console.Status {
 	status := f.status()
+	if status.Condition == api.Retired { // Nobody talks to it, so its last roll call would stand for ever.
+		presence, lowOnStake = console.Presence{}, false
+	}
 	return console.Status{
 		Condition: conditions[status.Condition], Reason: status.Reason, Voting: status.Voting,
-		Current:      status.Condition != api.CatchingUp && !status.Unsure,
-		StakePresent: status.Electorate.Table.Sum(presence.Validators), Presence: presence, LowOnStake: lowOnStake, Proposal: status.Proposal,
+		Current:  status.Condition != api.CatchingUp && !status.Unsure,
+		Presence: presence, LowOnStake: lowOnStake, Proposal: status.Proposal,
 	}
 }

@@ -23,8 +23,9 @@ import (
 // linkDescriptor is the file descriptor at which a child finds its end of the link: the first after the standard three.
 const linkDescriptor = 3
 
-// errRoleChanged ends whatever was started for the validator's old role, when a leaf becomes a relay or a relay a leaf.
-var errRoleChanged = errors.New("the validator has become a relay or a leaf")
+// errRoleChanged ends whatever was started for the validator's old role, when a leaf becomes a relay or a relay a leaf or
+// an archive.
+var errRoleChanged = errors.New("the validator has become a relay, a leaf or an archive")
 
 // A supervisor keeps a ledger node running for as long as its validator needs one, and replaces a ledger node that
 // hangs. Nothing that happens to the ledger node ends the validator, or holds up a vote.
@@ -57,6 +58,9 @@ func (s *supervisor) run(ctx context.Context) error {
 	for {
 		relay, remote := s.engine.Status().Relay, s.Home.Ledger.IsRemote()
 		parts, running := errgroup.WithContext(ctx)
+		if s.reviewArchive(); relay && s.Home.History.ArchiveByStake && !s.archive.Load() {
+			parts.Go(func() error { return s.awaitArchiveDuty(running) })
+		}
 		if relay || s.keepsHistory() {
 			parts.Go(func() error { s.keepLedgerNode(running, relay); return nil })
 		}
@@ -74,7 +78,7 @@ func (s *supervisor) run(ctx context.Context) error {
 // blocks that nobody else has.
 func (s *supervisor) keepsHistory() bool {
 	home := &s.Home
-	return home.History.Archive && s.engine.Status().Stopped == nil && (home.Ledger.IsRemote() || store.Exists(cmp.Or(s.LedgerFS, s.FS), home.Ledger.Data))
+	return s.archive.Load() && s.engine.Status().Stopped == nil && (home.Ledger.IsRemote() || store.Exists(cmp.Or(s.LedgerFS, s.FS), home.Ledger.Data))
 }
 
 func (s *supervisor) awaitChange(ctx context.Context, relay bool) error {

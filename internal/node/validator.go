@@ -37,6 +37,8 @@ type validator struct {
 	slewed atomic.Int64
 	// leafThrough is an epoch up to which the validator is known never to have been a relay.
 	leafThrough atomic.Uint32
+	// archive is set once its ledger node is known to keep every block.
+	archive atomic.Bool
 }
 
 func runValidator(ctx context.Context, options Options, self stake.Index) error {
@@ -105,6 +107,7 @@ func (v *validator) openEngine() error {
 
 func (v *validator) assemble() {
 	v.transport.HandleIntroductions(v)
+	v.reviewArchive()
 	v.supervisor = supervisor{validator: v, changed: make(chan struct{}, 1)}
 	v.api = api.New(api.Backend{Network: v.network, Self: v.self, Status: v.describe, Evidence: v.engine.Evidence})
 	v.status = v.qualified(v.describe)

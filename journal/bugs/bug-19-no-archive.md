@@ -11,4 +11,4 @@ A relay that prunes, and hears of none for five minutes, logs a warning, gives t
 
 **Cost.** Those three validators' disks fill for ever unless they give `--archive=false`, and `init` prints one more line for them. A relay that falsely claims to be an archive silences the warning.
 
-**Test.** `TestTheLargestFoundersAreArchivesUnlessTheySayOtherwise`, `TestARelaySaysWhenItHearsOfNoArchive`
+**Test.** `TestTheLargestFoundersAreArchivesUnlessTheySayOtherwise`, `TestARelaySaysWhenArchivesHoldNoMoreThanAThirdOfStake`

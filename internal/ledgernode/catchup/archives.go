@@ -12,16 +12,14 @@ import (
 
 // archives is what a relay knows of the archives among its peers. A block that every relay has pruned before an archive has
 // fetched it is gone for good. So an archive makes itself known whenever it asks a peer what it holds, and asks them all
-// now and then. A relay puts off pruning what an archive still needs, and complains if it hears of no archive at all.
+// now and then. A relay puts off pruning what an archive still needs.
 //
-// A peer's word is all that there is to go by. Store.Spare bounds what a liar can make us keep.
+// A peer's word is enough for that. Store.Spare bounds what a liar can make us keep.
 type archives struct {
 	*Service
 	claims map[stake.Index]claim
-	// reviewAt and announceAt are when those are next due. heardAt is when an archive was last known of, or else when this
-	// node started.
-	reviewAt, announceAt, heardAt time.Time
-	absent                        bool
+	// reviewAt and announceAt are when those are next due.
+	reviewAt, announceAt time.Time
 }
 
 // A claim is an archive's word that it needs our blocks from a height on.
@@ -29,9 +27,6 @@ type claim struct {
 	from uint64
 	at   time.Time
 }
-
-// LacksArchive reports whether this node prunes, and has long heard of no relay that doesn't.
-func (s *Service) LacksArchive() bool { return s.archives.absent }
 
 // inquiry makes the message that asks a peer what it holds.
 func (s *Service) inquiry(theirs holdings) message {
@@ -55,7 +50,7 @@ func (a *archives) hear(now time.Time, from stake.Index, request message) {
 	if request.kind != askHoldings || !request.patient || !a.MayRead(from) {
 		return
 	}
-	a.heardAt = now
+	a.challenger.audit.Claimed(now, from)
 	if request.height > 0 {
 		a.claims[from] = claim{request.height, now}
 		a.spare(now)
@@ -84,12 +79,5 @@ func (a *archives) advance(now time.Time) {
 			a.fetcher.inquire(each)
 		}
 	}
-	if a.Archive || a.heardAt.IsZero() || !a.MayRead(a.Self) { // An observer has no peers to hear from.
-		a.heardAt = now
-	}
-	absent := now.Sub(a.heardAt) > archivePatience
-	if absent && !a.absent {
-		a.Logger.Warn("no relay in reach is an archive, so the blocks that this one prunes may be gone for good")
-	}
-	a.absent = absent
+	a.challenger.advance(now)
 }

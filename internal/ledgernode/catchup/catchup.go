@@ -18,7 +18,8 @@
 //	snapshot_sync     fetching a checkpoint in place of the blocks before it
 //	staging           passing a checkpoint's pieces on to others who are fetching it
 //	repair, stretch   filling the gaps in the history, once caught up
-//	archives          knowing that someone keeps the history, and sparing what it has yet to fetch
+//	archives          making archives known, and sparing what they have yet to fetch
+//	challenge         checking that archives have the history
 //	server, answers   serving others fairly, within a budget
 package catchup
 
@@ -28,6 +29,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/custody"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
@@ -79,10 +81,11 @@ type Config struct {
 // Service does a ledger node's catching up, and serves that of its peers. Only the node's loop may call it.
 type Service struct {
 	Config
-	fetcher  *fetcher
-	server   *server
-	repairs  repairs
-	archives archives
+	fetcher    *fetcher
+	server     *server
+	repairs    repairs
+	archives   archives
+	challenger challenger
 	// stored is the height up to which the store may have blocks that the replica has yet to replay, after damage.
 	stored uint64
 	// interval is the number of heights between checkpoints.
@@ -123,6 +126,7 @@ func New(config Config) *Service {
 	s.fetcher.inquiry = s.inquiry
 	s.server = newServer(&s.Config)
 	s.archives = archives{Service: s, claims: map[stake.Index]claim{}}
+	s.challenger = challenger{Service: s, audit: custody.NewAudit()}
 	s.repairs = repairs{Service: s, wakeAt: time.Unix(0, 0), slowdown: 1}
 	return s
 }
@@ -187,6 +191,7 @@ func (s *Service) Receive(now time.Time, from stake.Index, payload []byte) {
 		s.server.receive(now, from, m)
 	default:
 		s.fetcher.receive(now, from, m)
+		s.challenger.receive(now, from, m)
 		s.Tick(now)
 	}
 }

@@ -403,19 +403,6 @@ func TestRelaysSpareWhatAnArchiveIsFetchingAndOnlyThat(t *testing.T) {
 	}
 }
 
-func TestARelaySaysWhenItHearsOfNoArchive(t *testing.T) {
-	c := newCluster(t, 4, store.Options{KeepHeights: 80})
-	relay, other := c.nodes[0], c.nodes[3]
-	for _, keepsAll := range []bool{false, true, false} {
-		other.options.Archive = keepsAll
-		other.restart()
-		c.run(2 * archivePatience)
-		if relay.LacksArchive() == keepsAll || keepsAll && other.LacksArchive() {
-			t.Fatalf("there is an archive: %t; a relay says that there is none: %t", keepsAll, relay.LacksArchive())
-		}
-	}
-}
-
 // Its checkpoints are damaged, and no peer is there to give it one.
 func TestANodeThatStartsFarBelowItsOwnBlocksReplaysThem(t *testing.T) {
 	c := newCluster(t, 4, archive)

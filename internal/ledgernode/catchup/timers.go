@@ -63,8 +63,10 @@ const (
 	announceInterval = time.Minute
 	// claimLifetime is how long blocks are spared after an archive last said that it needs them. It outlasts a restart.
 	claimLifetime = 2 * announceInterval
-	// archivePatience is how long a relay hears of no archive before it says so.
+	// archivePatience is how long a relay counts too few archives before it says so.
 	archivePatience = 5 * announceInterval
+	// challengePause lies between one challenge and the next. A relay that starts has counted 20 archives in a minute.
+	challengePause = time.Second
 )
 
 // The timers of a validator that serves.

@@ -106,12 +106,13 @@ type TLS struct {
 
 // History says how many final blocks stay on disk.
 type History struct {
-	// Archive keeps every block, so that a receipt or a ref of any age can be looked up. It is off by default, because
-	// the disk then fills for ever: the index of refs alone takes 15 GB a day (docs/storage.md). But init turns it on
-	// for the three largest founders. Turn it on at another relay if fewer archives than that are left, or its own
-	// desks need old receipts. See journal/bugs/bug-19-no-archive.md.
-	Archive    bool   `toml:"archive"`
-	KeepBlocks uint64 `toml:"keep_blocks"`
+	// Archive keeps every block, whatever the node's stake, so that it can give a receipt of any age. It is off by
+	// default, because the disk then fills for ever. Turn it on at a relay if too few archives are left, or if its own
+	// desks need old receipts. See journal/archives-by-stake.md.
+	Archive bool `toml:"archive"`
+	// ArchiveByStake does the same once the validator has been among the largest: see package custody.
+	ArchiveByStake bool   `toml:"archive_by_stake"`
+	KeepBlocks     uint64 `toml:"keep_blocks"`
 	// ForksResolvedTo is as in epoch.History.ResolveForks.
 	// It lets a node that a fork has halted run again, which is no gain to measure. It is off, at 0, because proofs of
 	// a fork up to that height are then ignored. Set it only once the operators have agreed on one chain. See
@@ -137,7 +138,7 @@ func Default() Home {
 		},
 		Listen:  Listen{Peer: "0.0.0.0:7400", API: "127.0.0.1:7401", Admin: "127.0.0.1:7402"},
 		Ledger:  Ledger{Data: "ledger", Peer: "0.0.0.0:7403", Admin: "127.0.0.1:7404"},
-		History: History{KeepBlocks: 86400},
+		History: History{ArchiveByStake: true, KeepBlocks: 86400},
 		Log:     Log{Level: slog.LevelInfo, Format: "text"},
 	}
 }
@@ -189,7 +190,7 @@ func (h Home) validate() error {
 	return errors.Join(
 		required("paths.key", h.Paths.Key),
 		required("paths.genesis", h.Paths.Genesis),
-		demand(h.Paths.Opening != "" || h.joins(), "paths.opening: must not be empty, unless a validator has peers.join"),
+		demand(h.Paths.Opening != "" || !h.IsObserver(), "paths.opening: must not be empty for an observer"),
 		demand(h.Paths.Addresses != "" || h.joins(), "paths.addresses: must not be empty, unless a validator has peers.join"),
 		checkAddresses("peers.join", h.Peers.Join),
 		required("paths.data", h.Paths.Data),

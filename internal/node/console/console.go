@@ -41,10 +41,9 @@ type Status struct {
 	Voting    bool   `json:"voting"`
 	// Current is false while the node may know less than it once reported, as after a restart. The console then shows
 	// no block, so that its final height never seems to fall.
-	Current      bool     `json:"current"`
-	StakePresent uint64   `json:"stake_present,string"`
-	Presence     Presence `json:"presence"`
-	LowOnStake   bool     `json:"low_on_stake"`
+	Current    bool     `json:"current"`
+	Presence   Presence `json:"presence"`
+	LowOnStake bool     `json:"low_on_stake"`
 	// Proposal is nil unless a change is waiting for stake to be ready.
 	Proposal *v1.Proposal `json:"proposal,omitempty"`
 }
@@ -126,17 +125,20 @@ func (c *Console) serveGenesis(response http.ResponseWriter, _ *http.Request) {
 }
 
 type overview struct {
-	Release    string      `json:"release"`
-	ChainID    chain.Hash  `json:"chain_id"`
-	Validator  stake.Index `json:"validator"`
-	Relay      bool        `json:"relay"`
-	Epoch      uint32      `json:"epoch"`
-	ObserverOf *uint64     `json:"observer_of,omitempty,string"`
+	Release     string      `json:"release"`
+	ChainID     chain.Hash  `json:"chain_id"`
+	Validator   stake.Index `json:"validator"`
+	Relay       bool        `json:"relay"`
+	KeepsLedger bool        `json:"keeps_ledger"`
+	Epoch       uint32      `json:"epoch"`
+	ObserverOf  *uint64     `json:"observer_of,omitempty,string"`
 	// Now is the node's clock, by which all of the overview's times are taken.
 	Now int64 `json:"now_ms"`
 	Status
-	Attested []attestedBlock `json:"attested"`
-	Final    []finalBlock    `json:"final"`
+	// StakePresent is the stake of those in Presence, by the table of Epoch.
+	StakePresent uint64          `json:"stake_present,string"`
+	Attested     []attestedBlock `json:"attested"`
+	Final        []finalBlock    `json:"final"`
 }
 
 // serveOverview leaves out the final blocks up to the height in ?after=.
@@ -146,9 +148,12 @@ func (c *Console) serveOverview(response http.ResponseWriter, request *http.Requ
 		answer(response, nil, err)
 		return
 	}
+	network := c.epochs.Current()
 	view := overview{
-		ChainID: c.node.Network.ID, Validator: c.node.Self, Relay: c.node.KeepsLedger && c.node.ObserverOf == nil, ObserverOf: c.node.ObserverOf,
-		Release: release.Version(), Epoch: c.epochs.Latest().Number, Now: time.Now().UnixMilli(), Status: status,
+		ChainID: c.node.Network.ID, Validator: c.node.Self, ObserverOf: c.node.ObserverOf,
+		Relay: c.node.ObserverOf == nil && network.IsRelay(c.node.Self), KeepsLedger: c.node.KeepsLedger,
+		Release: release.Version(), Epoch: network.Electorate.Epoch(), Now: time.Now().UnixMilli(), Status: status,
+		StakePresent: network.Table.Sum(status.Presence.Validators),
 	}
 	if status.Current {
 		after, _ := strconv.ParseUint(request.URL.Query().Get("after"), 10, 64)

@@ -180,3 +180,15 @@ func TestAValidatorsPageHasItsRollCalls(t *testing.T) {
 		t.Errorf("a fourth validator of three: %d", code)
 	}
 }
+
+func TestStakePresentGoesByTheTableThatThePageIsGiven(t *testing.T) {
+	f := newFixture(t)
+	present := stake.SetOf(1, 2)
+	f.node.Status = func(context.Context) (Status, error) {
+		return Status{Current: true, Presence: Presence{Validators: present}}, nil
+	}
+	f.Finalized(finalAt(1, 0), Measures{Present: present})
+	if view := f.overview(""); view.StakePresent != 5 || view.Final[0].SharePresent != 5.0/6 {
+		t.Errorf("it shows %+v", view)
+	}
+}

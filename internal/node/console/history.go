@@ -25,9 +25,8 @@ const (
 // Measures are what a node sees of a block as it becomes final. A leaf has none.
 type Measures struct {
 	Settled, Refused int
-	// Present is who answered the last roll call, and StakePresent their stake.
-	Present      stake.Set
-	StakePresent uint64
+	// Present is who answered the last roll call.
+	Present stake.Set
 	// LongestWait and MeanWait measure the time from when the block's batches reached this node until the block became
 	// final. They are zero for a block without instructions.
 	LongestWait, MeanWait time.Duration
@@ -83,10 +82,11 @@ func (h *history) Attested(statement chain.Statement) {
 
 // Finalized records that a block has just become final on disk.
 func (c *Console) Finalized(final chain.FinalBlock, measures Measures) {
+	table := c.epochs.Current().Table
 	block := finalBlock{
 		attestedBlock: attestedBlock{final.Height, final.Iteration, final.Hash()}, Proposer: proposerOf(c.node.Network, final.Block),
 		FinalAt: time.Now().UnixMilli(), Settled: measures.Settled, Refused: measures.Refused,
-		SharePresent: float64(measures.StakePresent) / float64(c.epochs.Current().Table.Total()), present: measures.Present,
+		SharePresent: float64(table.Sum(measures.Present)) / float64(table.Total()), present: measures.Present,
 		LongestWait: measures.LongestWait.Milliseconds(), MeanWait: measures.MeanWait.Milliseconds(),
 	}
 	findable := maxProven

@@ -10,9 +10,13 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/custody"
 	"github.com/tidewater-clearing/tidewater/internal/node"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
 // Init makes a home for a validator that has never voted, and returns its entry in the genesis file. For a newcomer,
@@ -28,7 +32,11 @@ func Init(dir string, home config.Home) (validator genesis.Validator, err error)
 	if validator, err = identify(home.Paths, len(home.Peers.Join) > 0); err != nil {
 		return validator, err
 	}
-	if err := checkStarted(home.Paths.Genesis); err != nil {
+	file, err := genesis.LoadCurrent(home.Paths.Genesis)
+	if err != nil {
+		return validator, err
+	}
+	if err := cmp.Or(checkStarted(file, home.Paths.Genesis), fitToRole(&home, file, validator)); err != nil {
 		return validator, err
 	}
 	if err := home.Write(dir); err != nil {
@@ -46,32 +54,39 @@ func Init(dir string, home config.Home) (validator genesis.Validator, err error)
 
 // checkStarted fails before the time of the genesis. No block is dated before that, so validators that ran sooner would
 // put the chain's time ahead.
-func checkStarted(genesisPath string) error {
-	file, err := genesis.LoadCurrent(genesisPath)
-	if err != nil {
-		return err
-	}
+func checkStarted(file *genesis.File, genesisPath string) error {
 	if start := time.UnixMilli(int64(file.Time)); time.Now().Before(start) {
 		return fmt.Errorf("%s: the chain starts at %s, which by this machine's clock has not come; run this again then", genesisPath, start.UTC().Format(time.RFC3339))
 	}
 	return nil
 }
 
-// defaultArchives is how many of the largest founders keep the whole history, unless their operators say otherwise.
-const defaultArchives = 3
-
-// ShouldArchive reports whether a new home is of one of the founders that are archives by default. Each can tell that from
-// the genesis, so a network has archives without anyone arranging it. If the files can't be read, Init will say why.
-func ShouldArchive(home config.Home) bool {
-	file, err := genesis.LoadCurrent(home.Paths.Genesis)
-	if err != nil || home.IsObserver() {
-		return false
+// Roles returns the founding validators that are relays, and so need the opening positions, and those of them whose
+// stake makes them archives.
+func Roles(file *genesis.File) (relays, archives []stake.Index, _ error) {
+	history, err := epoch.NewHistory(file, chain.BLS())
+	if err != nil {
+		return nil, nil, err
 	}
-	validator, err := identify(home.Paths, len(home.Peers.Join) > 0)
-	largest := slices.SortedStableFunc(slices.Values(file.Validators), func(a, b genesis.Validator) int { return cmp.Compare(b.Stake, a.Stake) })
-	return err == nil && slices.ContainsFunc(largest[:min(len(largest), defaultArchives)], func(other genesis.Validator) bool {
-		return other.NetworkKey == validator.NetworkKey
-	})
+	return history.First().Relays(), custody.Keepers(history.First().Table), nil
+}
+
+// fitToRole sees that a founding relay has the opening positions, that a leaf has not, and that a keeper's
+// configuration says that it is an archive.
+func fitToRole(home *config.Home, file *genesis.File, validator genesis.Validator) error {
+	relays, archives, err := Roles(file)
+	index := slices.Index(file.Validators, validator)
+	switch {
+	case err != nil || index < 0:
+		return err
+	case !slices.Contains(relays, stake.Index(index)):
+		home.Paths.Opening = ""
+	case home.Paths.Opening == "" && len(home.Peers.Join) == 0:
+		return fmt.Errorf("%s is a relay, and keeps the ledger: get opening.state from the founders, and give --opening", validator.Name)
+	case home.History.ArchiveByStake && slices.Contains(archives, stake.Index(index)):
+		home.History.Archive = true
+	}
+	return nil
 }
 
 // InitObserver makes a home for an observer, and returns its permit.

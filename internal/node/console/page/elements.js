@@ -10,8 +10,8 @@ export const html = (tag, attributes = {}, ...children) => fill(document.createE
 export const svg = (tag, attributes = {}, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
-/** keepsLedger is false on a leaf, which never sees an instruction. */
-export const keepsLedger = (overview) => overview.relay || Boolean(overview.observer_of);
+/** keepsLedger is false at a validator's own port, which never sees an instruction. */
+export const keepsLedger = (overview) => overview.keeps_ledger;
 
 export const byId = (id) => document.getElementById(id);
 

@@ -1,0 +1,66 @@
+package custody
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+func tableOf(stakes ...uint64) *stake.Table { return must.Get(stake.NewTable(stakes)) }
+
+func TestTheKeepersAreTheFewestWithOverAThirdOfStake(t *testing.T) {
+	for table, want := range map[*stake.Table][]stake.Index{
+		tableOf(1): {0}, tableOf(1, 1, 1): {0, 1}, tableOf(1, 5, 5, 9): {3}, tableOf(0, 2, 2, 2, 3, 2, 2, 2): {4, 1, 2},
+	} {
+		if got := Keepers(table); !slices.Equal(got, want) {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	}
+}
+
+func TestAFormerKeeperStaysAnArchive(t *testing.T) {
+	files := disk.NewMemory()
+	for step, table := range []*stake.Table{tableOf(1, 9), tableOf(9, 1), tableOf(1, 9)} {
+		if archive := must.Get(Assume(files, "ledger", table, 0)); archive != (step > 0) {
+			t.Errorf("under table %d it is an archive: %t", step, archive)
+		}
+		files.CutPower()
+	}
+}
+
+// playAudit has 100 equal relays claim to be archives for an hour, and returns the least stake that counted after the
+// first 10 minutes, and how many blocks were asked for.
+func playAudit(answers func(stake.Index) bool) (least uint64, asked int) {
+	table, audit, began := tableOf(slices.Repeat([]uint64{1}, 100)...), NewAudit(), time.Unix(1_800_000_000, 0)
+	least = table.Total()
+	for now := began; now.Sub(began) < time.Hour; now = now.Add(5 * time.Second) {
+		for _, peer := range table.Largest() {
+			audit.Claimed(now, peer)
+		}
+		if peer, height := audit.Next(now, table, Needed(table), func() uint64 { return 1 }); height > 0 {
+			if asked++; answers(peer) {
+				audit.Proved(now, peer)
+			}
+		}
+		if now.Sub(began) > renewal {
+			least = min(least, audit.Stake(now, table))
+		}
+	}
+	return least, asked
+}
+
+func TestNoMoreArchivesAreAskedThanAreNeeded(t *testing.T) {
+	if least, asked := playAudit(func(stake.Index) bool { return true }); least != 34 || asked != 34*6 {
+		t.Errorf("a stake of %d counted, for %d blocks", least, asked)
+	}
+}
+
+func TestSilentClaimantsKeepNoArchiveFromBeingCounted(t *testing.T) {
+	if least, _ := playAudit(func(peer stake.Index) bool { return peer >= 33 }); least < 34 {
+		t.Errorf("a stake of %d counted", least)
+	}
+}

@@ -1,0 +1,46 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/custody"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+)
+
+// archiveTurn is how many block intervals lie between the restarts of two ledger nodes that become archives. Together
+// they may hold a third of stake, so they must not all be away at once.
+const archiveTurn = 5
+
+// placeAmongKeepers returns the validator's place among those whose stake makes them archives, or -1.
+func (v *validator) placeAmongKeepers() int {
+	return slices.Index(custody.Keepers(v.engine.Status().Roster.Latest.Table()), v.self)
+}
+
+// reviewArchive notes whether the validator's next ledger node will be an archive.
+func (v *validator) reviewArchive() {
+	settings, files := v.Home.History, cmp.Or(v.LedgerFS, v.FS)
+	if settings.Archive || settings.ArchiveByStake && (custody.IsMarked(files, v.Home.Ledger.Data) || v.placeAmongKeepers() >= 0) {
+		v.archive.Store(true)
+	}
+}
+
+// awaitArchiveDuty returns errRoleChanged once a new table has made a relay an archive, and its turn has come. A ledger
+// node learns what to keep only as it starts.
+func (v *validator) awaitArchiveDuty(ctx context.Context) error {
+	for seen := (*epoch.Epoch)(nil); ; {
+		latest := v.engine.Status().Roster.Latest
+		turn := archiveTurn * latest.Parameters.BlockInterval.Duration()
+		if latest != seen {
+			if place := v.placeAmongKeepers(); place >= 0 && sleep(ctx, time.Duration(place+1)*turn) {
+				v.log.Warn("this validator's stake now makes it an archive: it will fetch every block, and its disk fills for ever")
+				return errRoleChanged
+			}
+		}
+		if seen = latest; !sleep(ctx, turn) {
+			return nil
+		}
+	}
+}

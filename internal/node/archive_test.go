@@ -1,0 +1,46 @@
+package node_test
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/custody"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+)
+
+// It has no opening positions, so it starts from a checkpoint, and only an archive would go back for the first block.
+func TestALeafThatBecomesTheLargestFetchesTheLedgerAndThenTheWholeHistory(t *testing.T) {
+	testkit.Slow(t)
+	n := startNetworkOf(t, []uint64{100, 1}, func(p *genesis.Parameters) { p.MinimumRelays = 1 })
+	v := n.validators[1]
+	if v.home.Paths.Opening != "" {
+		t.Errorf("a leaf is given %s", v.home.Paths.Opening)
+	}
+	v.stop()
+	v.home.History.Archive = false
+	v.start()
+	hasFirstBlock := func(*v1.GetNetworkResponse) bool {
+		return health(v.home.Ledger.Admin) != 0 && json.Valid(n.fetch(v.home.Ledger.Admin, "/block.json?height=1"))
+	}
+
+	n.amend(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 1, Amount: 60}}})
+	v.await("a healthy relay", func(status *v1.GetNetworkResponse) bool {
+		return status.Relay && status.Epoch == 1 && status.Condition == v1.Condition_CONDITION_HEALTHY
+	})
+	if hasFirstBlock(nil) || custody.IsMarked(disk.OS{}, v.home.Ledger.Data) {
+		t.Error("the smaller relay is an archive")
+	}
+
+	n.amend(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 1, Amount: 160}}})
+	v.await("an archive", func(*v1.GetNetworkResponse) bool { return custody.IsMarked(disk.OS{}, v.home.Ledger.Data) })
+	v.await("holding the first block", hasFirstBlock)
+	select {
+	case err := <-v.ledgerEnded:
+		t.Errorf("the restart is reported as a failure: %v", err)
+	default:
+	}
+}
