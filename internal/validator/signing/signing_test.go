@@ -345,6 +345,17 @@ func TestAnOldLogIsNoticedThoughItIsTheSameFile(t *testing.T) {
 	}
 }
 
+// The copy is as new as the counter and the note, so only its identity shows that the log itself may be in use elsewhere.
+func TestACopyOfTheLogAloneIsNoticed(t *testing.T) {
+	h := newHome(t)
+	h.run(nothing)
+	log := h.directory + "/log"
+	must.Succeed(t, errors.Join(os.Rename(log, h.aside), writeOver(h.aside, log)))
+	if first, second := h.run(nothing), h.run(nothing); first != Copied || second != Intact {
+		t.Errorf("it is %v, and then %v", first, second)
+	}
+}
+
 func TestACurrentLogIsNotTakenForAnOldOne(t *testing.T) {
 	for name, disturb := range map[string]func(h *home) error{
 		"moved aside and back, with no run between": func(h *home) error { return errors.Join(os.Rename(h.data, h.aside), h.swapBack(h.data)) },
