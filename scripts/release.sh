@@ -22,7 +22,8 @@ archive() {
   # Static, so that it runs on any Linux. The portable BLS library chooses its instructions when it starts.
   GOOS=linux GOARCH=$architecture CGO_ENABLED=1 CC=$compiler CGO_CFLAGS='-O2 -D__BLST_PORTABLE__' \
     go build -trimpath -tags netgo,osusergo -ldflags '-s -buildid= -linkmode external -extldflags -static' -o "$work/$name/" ./cmd/...
-  cp -r README.md CHANGELOG.md SECURITY.md LICENSE deploy docs "$work/$name"
+  # The documents link to the schema, the clients, the examples and the journal, so the whole tree goes with them.
+  git archive HEAD | tar --extract --directory "$work/$name"
   tar --create --directory "$work" --sort=name --mtime="@$(git log -1 --format=%ct)" --owner=0 --group=0 --numeric-owner --mode=u+w,go=rX "$name" |
     gzip --no-name >"$out/$name.tar.gz"
 }
