@@ -70,6 +70,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [overload](overload.md) | Turning work away before it is checked, and timeouts that made a slow network slower |
 | [hardware](hardware.md) | The measurements behind the rule for a relay's cores and bandwidth, and when a node says that it is short |
 | [clocks](clocks.md) | Why slow clocks in an outage hold dated trades back, and why we let them |
+| [signing-time](signing-time.md) | Why a signature says when it was made, and what that costs |
 | [backdating](backdating.md) | Why a block may not be dated yesterday, and why that is its only lower bound |
 | [floods](floods.md) | Sharing blocks among members, and censors that stuff them |
 | [rationing](rationing.md) | Lanes and claims: sharing relays' work out by who sent a batch, and work that slowness makes |
@@ -88,6 +89,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 |---|---|
 | [observers](observers.md) | Following final blocks over the API, and what that can cost a relay |
 | [governance](governance.md) | How amendments get into blocks, take turns, and are rationed |
+| [files](files.md) | Which forms of CSV are read, and which are refused |
 | [desk-commands](desk-commands.md) | Files, and who owns a bond |
 | [matching](matching.md) | Matching on terms that either side may leave out, and a new ref for a corrected trade |
 | [iso20022](iso20022.md) | Which fields to honour, accept or refuse; BICs; and a gateway that can be killed at any point |
@@ -350,6 +352,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [243](bugs/bug-243-typescript-stays-with-an-old-third.md) | the TypeScript client stayed with relays that had had a third of stake | mended |
 | [244](bugs/bug-244-slow-anchors-at-full-size.md) | on 2,000 simulated validators, the chain collapsed when the largest 100 were lost | **open** |
 | [245](bugs/bug-245-seals-kept-from-captured-leaves.md) | nothing becomes final while attackers carry some leaves' votes, and keep back the seals | **open** |
+| [265](bugs/bug-265-multipath-tcp.md) | a listener's sockets ignored their options | fixed |
 | [246](bugs/bug-246-lapsed-between-two-turns.md) | a postponed trade lapses though its cash came in time | **open** |
 
 | What no design can mend | |

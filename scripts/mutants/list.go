@@ -40,6 +40,12 @@ const (
 // mutants each break something that the documents promise. If a change to the code leaves one of them
 // without its text, make the same fault in the new code. Remove one only with the mechanism that it breaks.
 var mutants = []mutant{
+	// Signing times.
+	{"a block carries out what was signed long after its time", ledger + "/once.go",
+		`p.IsAheadOf(x.block.Time,`, `false && p.IsAheadOf(x.block.Time,`, []string{sim}},
+	{"a proposer ignores when its block's instructions were signed", consensus + "/dating.go",
+		`min(int64(selection.NeededTime), reach)`, `min(0, reach)`, []string{sim}},
+
 	// Governance.
 	{"a retired validator can read the history through an archive that asks it", catchup + "/server.go",
 		`!s.MayRead(from)`, `false`, []string{catchup}},

@@ -66,26 +66,27 @@ func TestTheChainsTimeKeepsUpThoughAnOutageNeedsClocksThatWereSlowBeforeIt(t *te
 
 func TestAnInstructionThatIsFirstSentAfterItsExpiryGetsThatOutcomeThoughTheChainsTimeLags(t *testing.T) {
 	w := twenty(t)
-	sendAfterItsExpiry(t, w, w.machines[8:15])
+	sendAfterItsExpiry(t, w, w.machines[8:15], false)
 }
 
 func TestAnInstructionThatIsFirstSentAfterItsExpiryGetsThatOutcomeFromARelayWithASlowClock(t *testing.T) {
-	if openbug.Fails(t, 37, `its outcome is "settled"`) {
-		return
-	}
 	w := twenty(t)
-	sendAfterItsExpiry(t, w, w.machines[:3])
+	sendAfterItsExpiry(t, w, w.machines[:3], true)
 }
 
 // sendAfterItsExpiry has every quorum need the first three relays, whose clocks are slow, so that the chain's time lags.
-// The desk then sends to some relays what expired 20 s ago.
-func sendAfterItsExpiry(t *testing.T, w *world, relays []*machine) {
+// The desk then sends to some relays what expired 20 s ago. Its signature says when, or else only the relay's clock can.
+func sendAfterItsExpiry(t *testing.T, w *world, relays []*machine, saysWhen bool) {
+	w.desks.clockless = true
 	resetClocks(w, w.machines[:3], -2*time.Minute)
 	comeBack := w.drop(stake.SetOf(3, 4, 5, 6, 7), true) // At once, so that no poll can correct those clocks.
 	expect(t, w, 5*time.Minute, "the chain's time lags", func() bool { return chainLag(w) > 35*time.Second })
 	copy(w.load.entries[:], slices.Concat(relays, relays))
 	late := w.load.newTransfer()
 	late.Expiry, late.encoded = dawn.Add(w.now-20*time.Second).UnixMilli(), nil
+	if saysWhen {
+		late.Signatures[0].SignedAt = dawn.Add(w.now).UnixMilli()
+	}
 	w.desks.sign(&late.order)
 	w.load.submit(late)
 	expectTransfer(t, w, promisedWait)

@@ -35,6 +35,8 @@ type desks struct {
 	source *ledgertest.Source
 	// opening counts the times that the desks have opened or closed. They issue new instructions while it is odd.
 	opening int
+	// clockless has the desks put no time in their signatures, so that a block of any date carries them out.
+	clockless bool
 	// signed has the body of everything that was properly signed.
 	signed map[string]bool
 

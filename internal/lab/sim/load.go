@@ -172,9 +172,19 @@ func (l *load) keepConfirming() {
 	l.waiting = slices.DeleteFunc(l.waiting, func(t *transfer) bool {
 		if place, final := median.ledger.Replica().Recall(&t.Instruction); final && place.Height <= l.confirmed {
 			t.height, t.confirmedAt = place.Height, l.now+loadTrip
+			l.checkDate(t)
 		}
 		return t.confirmedAt != 0
 	})
+}
+
+// checkDate requires that a transfer whose desk has a clock doesn't count as of a time before it was sent.
+func (l *load) checkDate(t *transfer) {
+	block, known := l.judge.final[t.height]
+	early := dawn.Add(t.submittedAt).Sub(time.UnixMilli(int64(block.Time))).Truncate(time.Millisecond)
+	if known && t.SignedAt() > 0 && early > l.network.Parameters.ClockTolerance.Duration() {
+		l.fail("block %d is dated %v before %v was sent", t.height, early, &t.order)
+	}
 }
 
 // submittedBetween returns the transfers of a stretch of time.

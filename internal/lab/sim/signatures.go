@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha512"
 	"slices"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
@@ -31,6 +32,9 @@ func (d *desks) sign(o *order) {
 	}
 	for index, signature := range o.Signatures {
 		o.Signatures[index].KeyVersion = members[signature.Member].KeyVersion
+		if signature.SignedAt == 0 && !d.clockless {
+			o.Signatures[index].SignedAt = dawn.Add(d.now).UnixMilli()
+		}
 	}
 	body := o.AppendBody(nil)
 	for index, signature := range slices.Clone(o.Signatures) {
@@ -44,7 +48,7 @@ func (d *desks) sign(o *order) {
 			secret = o.ownKey
 		}
 		if d.realSignatures {
-			o.Sign(d.network.ID, instruction.Signer{Member: signature.Member, KeyVersion: signature.KeyVersion, Secret: secret})
+			o.Sign(d.network.ID, instruction.Signer{Member: signature.Member, KeyVersion: signature.KeyVersion, Secret: secret}.At(time.UnixMilli(signature.SignedAt)))
 		} else {
 			o.Signatures[index].Bytes = standInSignature(instruction.Key(secret.Public().(ed25519.PublicKey)), body)
 		}

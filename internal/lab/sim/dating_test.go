@@ -1,0 +1,126 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
+)
+
+// In all of these, the load fails the run if a transfer's block is dated over the tolerance before the transfer was sent.
+
+func expectAllSoFar(t *testing.T, w *world, within time.Duration) {
+	t.Helper()
+	sent := slices.Clone(w.load.all)
+	expect(t, w, within, "all are confirmed", func() bool { return allConfirmed(sent) && w.failure == nil })
+}
+
+// No height lasts long enough to count as a stall, so nothing but the signatures' times makes the next block's time jump.
+func TestABlockAfterEmergencyBlocksIsNotDatedBeforeItsTransfersWereSent(t *testing.T) {
+	w := unstarted(t, withRelays(15), slices.Repeat([]uint64{100}, 20)...)
+	watch := w.spy()
+	before := w.warmUp().judge.highest
+	watch.lets = func(_, _ stake.Index, channel peer.Channel, payload []byte) bool {
+		if channel != peer.Consensus {
+			return true
+		}
+		_, isCandidate := must.Get(overlay.Decode(payload)).(*overlay.Candidate)
+		return !isCandidate
+	}
+	expect(t, w, time.Minute, "two emergency blocks are final", func() bool {
+		isOrdinary := func(b *chain.Block) bool { return chain.IsClosing(b.Height) || !w.network.IsEmergency(b.Iteration) }
+		return len(slices.DeleteFunc(w.finalBlocks(before), isOrdinary)) == 2
+	})
+	if chainLag(w) < 8*time.Second {
+		t.Fatalf("the chain's time is only %v behind", chainLag(w))
+	}
+	watch.lets = nil
+	expectAllSoFar(t, w, 4*time.Second)
+}
+
+// 70% of stake has clocks that are a minute slow, and its poll outvotes the rest. Only the desks know the time.
+func TestNothingIsBackdatedThoughSlowClocksOutvoteTheRightOnes(t *testing.T) {
+	w := twenty(t)
+	resetClocks(w, w.machines[:14], -time.Minute)
+	w.run(2 * promisedWait)
+	resume := w.drop(stake.SetOf(0, 1, 2, 3, 4, 5, 6), true)
+	w.run(2 * promisedWait)
+	resume()
+	if w.run(3 * promisedWait); chainLag(w) < promisedWait || w.failure != nil {
+		t.Fatalf("the chain's time is %v behind (%v)", chainLag(w), w.failure)
+	}
+	resetClocks(w, w.machines[:14], 0)
+	expectAllSoFar(t, w, 2*promisedWait)
+}
+
+func TestADeskWithAFastClockDelaysOnlyItself(t *testing.T) {
+	const fast = 30 * time.Second
+	w := twenty(t)
+	hasty := w.load.newTransfer()
+	hasty.Signatures[0].SignedAt, hasty.encoded = dawn.Add(w.now+fast).UnixMilli(), nil
+	w.desks.sign(&hasty.order)
+	w.load.submit(hasty)
+	for range 5 {
+		expectTransfer(t, w, 4*time.Second)
+	}
+	expect(t, w, fast+promisedWait, "it is confirmed", func() bool { return hasty.confirmedAt != 0 })
+	if hasty.IsAheadOf(int64(w.judge.final[hasty.height].Time), w.network.Parameters.ClockTolerance.Duration()) || chainLag(w) < 0 {
+		t.Errorf("it waited %v, and the chain's time is %v behind", hasty.confirmedAt-hasty.submittedAt, chainLag(w))
+	}
+}
+
+// warmUpWithoutDesksClocks is for tests of how soon a block is made, whatever its date.
+func (w *world) warmUpWithoutDesksClocks() *world {
+	w.desks.clockless = true
+	return w.warmUp()
+}
+
+// needSlowClocks has three relays start two minutes slow just as 25% of stake goes, so that no poll can correct them.
+func needSlowClocks(w *world) (endOutage func()) {
+	resetClocks(w, w.machines[:3], -2*time.Minute)
+	return w.drop(stake.SetOf(3, 4, 5, 6, 7), true)
+}
+
+func TestTransfersStayOnTimeWhileEveryQuorumNeedsASlowClock(t *testing.T) {
+	w := twenty(t)
+	needSlowClocks(w)
+	for range 6 {
+		w.run(promisedWait)
+		expectAllSoFar(t, w, promisedWait)
+	}
+}
+
+// lagging ends a stall of 20 s with a quorum that needs slow clocks, which let the chain's time make no jump.
+func lagging(t *testing.T) (w *world, endOutage func()) {
+	w = twenty(t)
+	endStall := w.drop(stake.SetOf(8, 9, 10, 11, 12, 13, 14), true)
+	w.run(2 * promisedWait)
+	endOutage = needSlowClocks(w)
+	endStall()
+	return w, endOutage
+}
+
+func TestTransfersAreOnTimeAfterALongStallThoughEveryQuorumNeedsASlowClock(t *testing.T) {
+	if openbug.Fails(t, 272, "not within 10s: a transfer is confirmed") {
+		return
+	}
+	w, _ := lagging(t)
+	w.run(promisedWait)
+	expectTransfer(t, w, promisedWait)
+}
+
+func TestWhatALaggingChainSkippedSettlesOnceItHasCaughtUp(t *testing.T) {
+	w, endOutage := lagging(t)
+	before := w.judge.highest
+	if w.run(3 * promisedWait); w.judge.highest < before+4 || chainLag(w) < promisedWait {
+		t.Fatalf("after %d heights the chain's time is %v behind (%v)", w.judge.highest-before, chainLag(w), w.failure)
+	}
+	endOutage()
+	expectAllSoFar(t, w, promisedWait)
+}
