@@ -32,7 +32,7 @@ func (n *Connection) Authorisation(ctx context.Context, signer instruction.Signe
 	if err != nil {
 		return nil, err
 	}
-	if !usedRef(a.Receipt, sender, ref) {
+	if !n.client.isOfRef(a.Receipt, sender, ref) {
 		return nil, fmt.Errorf("%w: the authorisation is of another instruction", ErrForged)
 	}
 	return a, nil

@@ -154,7 +154,9 @@ func (c *Client) submitAfresh(s *submission, it *item) {
 	it.answered.Store(true)
 	s.awaitingSettlement--
 	c.forgetIfDone(s)
-	c.add(&item{ctx: it.ctx, encoded: it.encoded, done: it.done, steps: it.steps, stepped: it.stepped, releasedSlot: true}, route{})
+	next := it.successor()
+	next.releasedSlot = true
+	c.add(next, route{})
 }
 
 // isFollowed reports whether a working relay owes the endings of a submission that waits for nothing else. Any further

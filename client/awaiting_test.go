@@ -167,7 +167,7 @@ var prunedSteps = lie{response: func(response *v1.SettleResponse) {
 		})
 	}
 	if acknowledgement := response.GetAcknowledgement(); acknowledgement.GetSubmission() > 0 {
-		acknowledgement.Pruned, acknowledgement.Open = []uint32{0}, []uint32{0}
+		acknowledgement.Open = []uint32{0}
 	}
 }}
 

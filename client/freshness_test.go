@@ -12,7 +12,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -38,7 +37,7 @@ func startStale(t *testing.T, falsely lie) (*apitest.Chain, *Client) {
 func TestASettledRefIsNotUnknownOnTheWordOfARelayThatIsCutOff(t *testing.T) {
 	t.Parallel()
 	chain, c := startStale(t, lie{status: func(status *v1.InstructionStatus) {
-		status.Stage, status.Receipt, status.Unused = v1.Stage_STAGE_UNKNOWN, nil, &v1.Span{UntilMs: time.Now().UnixMilli()}
+		status.Stage, status.Receipt = v1.Stage_STAGE_UNKNOWN, nil
 	}})
 	must.Get(c.Transfer(testContext(t), chain.Transfer("payment", 1)))
 	if status, err := c.Status(testContext(t), payer, "payment"); err != nil || status.Stage != v1.Stage_STAGE_FINAL {
@@ -84,7 +83,7 @@ func TestAKeyIsNotRefusedOnTheWordOfANodeThatHasYetToHearOfIt(t *testing.T) {
 	chain.Nodes[1].Fail(apitest.CutOff)
 	c := warmClient(t, chain, []Node{own(nodesOf(chain)[1])})
 	admit := &instruction.Instruction{Kind: instruction.Admit, Ref: "admit", Expiry: 1 << 50, Subject: 5, Key: ledgertest.Key(5, 0), BIC: "ALDRGB2LXXX"}
-	chain.Offer(c.signed(admit, []instruction.Signer{ledgertest.Signer(0, 0), ledgertest.Signer(3, 0)}).Encode())
+	chain.Offer(signedBy(chain, admit, ledgertest.Signer(0, 0), ledgertest.Signer(3, 0)).Encode())
 	chain.Step()
 	chain.Step()
 	newcomer := ledgertest.Signer(5, 0)
@@ -104,10 +103,10 @@ func TestAKeyIsNotRefusedOnTheWordOfANodeThatHasYetToHearOfIt(t *testing.T) {
 	}
 }
 
-// rejectAt has the desk's own node reject a submission's first item at a height, and returns the verdict.
+// rejectAt has the only node in reach reject a submission's first item at a height, and returns the verdict.
 func (c *Client) rejectAt(s *submission, height uint64) error {
-	c.own, c.links = stake.SetOf(0), nil
-	must.Get(c.onRejections(new(link), s, map[uint32]error{0: &RejectedError{Field: "signatures"}}, height))
+	c.links = nil
+	must.Get(c.onRejections(new(link), s, &v1.Acknowledgement{Rejections: map[uint32]*v1.FieldError{0: unknownKey}, FinalHeight: height}))
 	return c.verdict(s, s.items[0], time.Now())
 }
 
@@ -124,17 +123,8 @@ func TestNoRejectionIsBelievedFromBelowWhatTheClientHadVerified(t *testing.T) {
 	if err := c.rejectAt(s, 30); err != nil {
 		t.Errorf("from height 30: %v", err)
 	}
-	if err := c.rejectAt(s, 31); !errors.As(err, new(*RejectedError)) {
+	if err := c.rejectAt(s, 31); !errors.As(err, new(*UndecidedError)) {
 		t.Errorf("from height 31: %v", err)
-	}
-}
-
-func TestAClientThatFindsItselfBehindForgetsWhatItWasTold(t *testing.T) {
-	c, s := startOffline(t, 2)
-	c.rejectAt(s, 2)
-	c.advance(&receipt.Block{Height: 31}, time.Now())
-	if err := errors.Join(c.verdict(s, s.items[0], time.Now()), c.rejectAt(s, 2)); err != nil {
-		t.Error(err)
 	}
 }
 
@@ -154,7 +144,7 @@ func TestARelayThatWasBehindIsAskedAgain(t *testing.T) {
 		t.Fatalf("a node that may have an old disk has said %q", <-answer)
 	}
 	chain.Nodes[0].Fail(apitest.None)
-	if err := <-answer; !errors.As(err, new(*RejectedError)) {
+	if err := <-answer; !errors.As(err, new(*UndecidedError)) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -253,8 +253,8 @@ func statusOf(ref string) question {
 
 func useOf(ref string) question {
 	return func(ctx context.Context, c *Client) (any, error) {
-		uses, err := c.Uses(ctx, payer, []string{ref}, time.Time{})
-		return fmt.Sprint(uses[ref].By, uses[ref].Known(), uses[ref].NewUntil.After(time.Now().Add(time.Hour))), err
+		use, err := c.LookUp(ctx, payer, ref)
+		return fmt.Sprint(gistOf(use.Receipt), use.Checked), err
 	}
 }
 
@@ -271,8 +271,8 @@ func admissionOf(member uint64) question {
 func answerTo(in *instruction.Instruction) question {
 	return func(ctx context.Context, c *Client) (any, error) {
 		r, err := c.Instruct(ctx, in)
-		if errors.As(err, new(*RejectedError)) {
-			return err.Error(), nil
+		if undecided, is := errors.AsType[*UndecidedError](err); is {
+			return fmt.Sprint(undecided.Reason, undecided.Field), nil
 		}
 		return gistOf(r), err
 	}

@@ -38,6 +38,10 @@ type lie struct {
 	positions func(*v1.ListPositionsRequest) *v1.ListPositionsResponse
 	// any is given every response of every kind, after the others.
 	any func(proto.Message)
+	// feed may refuse a call for the feed.
+	feed func(*v1.FeedRequest) error
+	// perStream completes a copy of the lie for each Settle stream.
+	perStream func(*lie)
 	// instead replaces a response by any number.
 	instead func(*v1.SettleResponse) []*v1.SettleResponse
 }
@@ -69,6 +73,10 @@ func startLiar(t *testing.T, chain *apitest.Chain, validator int, l lie) Node {
 }
 
 func (l *liar) Settle(ctx context.Context, desk *connect.BidiStream[v1.SettleRequest, v1.SettleResponse]) error {
+	if l.perStream != nil {
+		l = new(*l)
+		l.perStream(&l.lie)
+	}
 	node, err := l.honest.Settle(ctx)
 	if err != nil {
 		return err
@@ -145,6 +153,25 @@ func (l *liar) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*v1
 	return response, err
 }
 
+func (l *liar) Feed(ctx context.Context, request *v1.FeedRequest, desk *connect.ServerStream[v1.FeedResponse]) error {
+	if l.feed != nil {
+		if err := l.feed(request); err != nil {
+			return err
+		}
+	}
+	call, cancel := context.WithCancel(asCaller(ctx))
+	defer cancel()
+	context.AfterFunc(ctx, cancel)
+	node, err := l.honest.Feed(call, request)
+	for err == nil {
+		if !node.Receive() {
+			return node.Err()
+		}
+		err = desk.Send(node.Msg())
+	}
+	return err
+}
+
 func onReceipts(change func(*v1.FinalReceipts, *v1.SubmissionReceipt)) func(*v1.SettleResponse) {
 	return func(response *v1.SettleResponse) {
 		for _, r := range response.GetFinal().GetReceipts() {
@@ -177,12 +204,6 @@ var forgeries = map[string]func(*apitest.Chain) lie{
 		}}
 	},
 	"a true receipt of another ref": func(chain *apitest.Chain) lie { return substitute(chain.Transfer("other", 1)) },
-	"a true receipt of an expired copy": func(chain *apitest.Chain) lie {
-		old := chain.Transfer("mine", 1)
-		old.Expiry, old.Signatures = 1, nil
-		old.Sign(chain.ID, ledgertest.Signer(old.Sender(), 0))
-		return substitute(old)
-	},
 	"a true receipt of other terms": func(chain *apitest.Chain) lie { return substitute(chain.Transfer("mine", 2)) },
 }
 
@@ -217,7 +238,7 @@ var falseRejections = lie{
 	request: func(request *v1.SettleRequest) { request.Instructions = nil },
 	response: func(response *v1.SettleResponse) {
 		if acknowledgement := response.GetAcknowledgement(); acknowledgement != nil {
-			acknowledgement.Rejections = map[uint32]*v1.FieldError{0: {Field: "signatures", Problem: "wrong signature"}}
+			acknowledgement.Rejections = map[uint32]*v1.FieldError{0: {Field: "signatures", Problem: "wrong signature", Reason: v1.Reason_REASON_BAD_SIGNATURE}}
 		}
 	},
 }
@@ -294,8 +315,8 @@ func TestTermsWhoseHashesBeginAlikeAreNotTakenForARetry(t *testing.T) {
 		hash := sha256.Sum256(in.AppendTerms(nil))
 		beginnings[[8]byte(hash[:])] = true
 		r, err := c.Transfer(testContext(t), in, ledgertest.Signer(1, 0))
-		if want := []instruction.Outcome{instruction.UnknownAccount, instruction.RefUsed}[i]; err != nil || r.Outcome != want {
-			t.Fatalf("got %+v, %v, not %v", r, err, want)
+		if i == 0 && (err != nil || r.Outcome != instruction.UnknownAccount) || i == 1 && !errors.As(err, new(*RefUsedError)) {
+			t.Fatalf("got %+v, %v", r, err)
 		}
 	}
 	if len(beginnings) != 1 {
@@ -309,23 +330,24 @@ func TestRejections(t *testing.T) {
 	chain.Run(testInterval)
 	c := warmClient(t, chain, nodesOf(chain))
 	for _, test := range []struct {
-		name, field string
-		change      func(*instruction.Instruction)
-		leastNodes  int
+		name, field  string
+		change       func(*instruction.Instruction)
+		seenByClient bool
 	}{
-		{"bad check digit", "isin", func(in *instruction.Instruction) { in.ISIN = "US0378331006" }, 0},
-		{"wrong signature", "signatures", func(in *instruction.Instruction) { in.Quantity++ }, 0},
+		{"bad check digit", "isin", func(in *instruction.Instruction) { in.ISIN = "US0378331006" }, true},
+		{"wrong signature", "signatures", func(in *instruction.Instruction) { in.Quantity++ }, true},
 		{"unknown member", "to", func(in *instruction.Instruction) {
 			in.To.Member = 999
 			in.Sign(chain.ID, ledgertest.Signer(1, 0))
-		}, 3},
+		}, false},
 	} {
 		in := chain.Transfer("bad", 1)
 		test.change(in)
 		wait := submitMany(t, c, chain, test.name, 1)
 		_, err := c.Transfer(testContext(t), in)
 		rejection, ok := errors.AsType[*RejectedError](err)
-		if !ok || !strings.HasPrefix(rejection.Field, test.field) || rejection.Nodes < test.leastNodes || test.leastNodes == 0 && rejection.Nodes > 0 {
+		undecided, said := errors.AsType[*UndecidedError](err)
+		if ok != test.seenByClient || said == ok || ok && !strings.HasPrefix(rejection.Field, test.field) || said && !strings.HasPrefix(undecided.Field, test.field) {
 			t.Errorf("%s: got %#v", test.name, err)
 		}
 		wait()
@@ -338,7 +360,7 @@ func TestStatusIsFinalOnlyWithItsOwnReceipt(t *testing.T) {
 	chain.Run(testInterval)
 	honest := warmClient(t, chain, nodesOf(chain))
 	var receipts [][]byte
-	for _, in := range []*instruction.Instruction{chain.Transfer("mine", 1), chain.Transfer("mine", 2), chain.Transfer("other", 1)} {
+	for _, in := range []*instruction.Instruction{chain.Transfer("mine", 1), chain.Transfer("other", 1)} {
 		r, err := honest.Transfer(testContext(t), in)
 		if err != nil {
 			t.Fatal(err)
@@ -375,11 +397,8 @@ func TestAPrunedReceiptIsSoughtElsewhereAndNeverCalledRejected(t *testing.T) {
 	chain := apitest.Start(t, 7)
 	chain.Run(testInterval)
 	nodes := []Node{startLiar(t, chain, 1, falsePruning), startLiar(t, chain, 2, falsePruning)}
-	if _, err := warmClient(t, chain, nodes).Transfer(testContext(t), chain.Transfer("old", 1)); !errors.Is(err, ErrUnconfirmed) {
+	if _, err := warmClient(t, chain, nodes).Transfer(testContext(t), chain.Transfer("old", 1)); !isUndecidedFor(err, instruction.Used) {
 		t.Errorf("from two of seven: %v", err)
-	}
-	if _, err := warmClient(t, chain, append(nodes, startLiar(t, chain, 3, falsePruning))).Transfer(testContext(t), chain.Transfer("old", 1)); !errors.Is(err, ErrPruned) {
-		t.Errorf("with no archive: %v", err)
 	}
 	submitMany(t, warmClient(t, chain, append(nodes, nodesOf(chain)[0])), chain, "", 10)()
 }

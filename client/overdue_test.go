@@ -19,7 +19,7 @@ func submitOverdue(ctx context.Context, t *testing.T) (*apitest.Chain, *Client, 
 	chain.Lag = time.Minute
 	c, late, answers := warmClient(t, chain, nodesOf(chain)), chain.Transfer("late", 1), make(chan reply[*receipt.Ending], 1)
 	late.Expiry, late.Signatures = time.Now().Add(-20*time.Second).UnixMilli(), nil
-	must.Do(c.Submit(ctx, c.signed(late, []instruction.Signer{payer}), func(r *receipt.Ending, err error) { answers <- reply[*receipt.Ending]{r, err} }))
+	must.Do(c.Submit(ctx, signedBy(chain, late, payer), func(r *receipt.Ending, err error) { answers <- reply[*receipt.Ending]{r, err} }))
 	return chain, c, answers
 }
 

@@ -24,8 +24,9 @@ func TestRetriesAndQueries(t *testing.T) {
 		}
 		return r.AsReceipt()
 	}
-	first, retry, reuse := transfer(5), transfer(5), transfer(6)
-	if first.Outcome != instruction.Settled || retry.BlockHash != first.BlockHash || reuse.Outcome != instruction.RefUsed {
+	first, retry := transfer(5), transfer(5)
+	_, reuse := c.Transfer(ctx, chain.Transfer("ref", 6), sender)
+	if first.Outcome != instruction.Settled || retry.BlockHash != first.BlockHash || !errors.As(reuse, new(*RefUsedError)) {
 		t.Errorf("first %+v, retry %+v, reuse %+v", first, retry, reuse)
 	}
 

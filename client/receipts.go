@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -51,7 +52,17 @@ func (c *Client) onFinal(ctx context.Context, l *link, final *v1.FinalReceipts) 
 	now := c.now()
 	l.heardAt = now
 	for _, claim := range claims {
-		answers = c.accept(answers, claim, now)
+		switch it := claim.item; {
+		case claim.receipt == nil || it.answered.Load():
+		case !c.doubts(claim.receipt, it):
+			answers = c.accept(answers, claim, now)
+		case !it.awaitingSettlement:
+			it.saidOpen = it.saidOpen || !claim.receipt.Outcome.Ended()
+			claim.submission.noteRejection(l, it, saidUsed, c.frontier.blocks)
+			c.refer(claim.submission, it, instruction.Used, claim.receipt)
+		case claim.receipt.Outcome.Ended():
+			c.submitAfresh(claim.submission, it)
+		}
 	}
 	if slices.ContainsFunc(answers, func(a answer) bool { return a.freesSlot }) {
 		l.behindSince = now
@@ -98,18 +109,23 @@ func (c *Client) accept(answers []answer, claim claim, now time.Time) []answer {
 	}
 	c.lastInLedger = claim.item.encoded
 	for _, l := range c.links {
-		if l.serving && claim.item.wasRejectedBy(l.validator) {
+		if l.serving && claim.item.wasFaultedBy(l.validator, claim.receipt) {
 			l.node.suspect(now)
 		}
 	}
 	if l := claim.submission.soleHolder(); l != nil && !claim.item.awaitingSettlement {
 		l.delivered = max(l.delivered, claim.receipt.Height)
 	}
-	if !claim.receipt.Outcome.Ended() {
-		claim.item.stepped = true
-		return append(c.noteOpen(answers, claim.submission, claim.item), answer{steps: claim.item.steps, receipt: claim.receipt})
+	return c.pass(answers, claim.submission, claim.item, claim.receipt)
+}
+
+// pass gives an item's caller a step or its ending.
+func (c *Client) pass(answers []answer, s *submission, it *item, r *receipt.Receipt) []answer {
+	if !r.Outcome.Ended() {
+		it.stepped = true
+		return append(c.noteOpen(answers, s, it), answer{steps: it.steps, receipt: r})
 	}
-	return c.conclude(answers, claim.submission, claim.item, claim.receipt, nil)
+	return c.conclude(answers, s, it, r, nil)
 }
 
 // claimedHeader reads which block a proof is for, without checking it.

@@ -3,49 +3,46 @@ package client
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
-	"strings"
 	"time"
-	"unicode"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// A node can decline to answer an instruction in three ways: by saying that the instruction fails the admission check,
-// that its receipt has been pruned, or that it is too old. Here all three are called rejections. None comes with a
-// proof, and a desk that is told "it was never carried out" may send it afresh, and so pay twice.
-//
-// So the client believes a rejection only if credible nodes (see trust.go) give the same reason. If one relay with 2%
-// of stake says "unknown account", the instruction goes to other relays, the largest first. That ends when some relay
-// gets the instruction into a block, or when the relays that give the same reason hold a third of stake.
+// A relay's rejection has no proof, so the client never takes one for an answer. The instruction goes to the other relays of
+// the pool, and one that is honest is enough to get it into a block. All that is left to decide is when to stop trying, and
+// tell the desk "undecided". To stop too soon costs the desk another try, and never a wrong answer.
 
-// enoughRejecters is how many nodes must have rejected an instruction before the client may give up on finding credible
-// nodes, and answer ErrUnconfirmed.
-const enoughRejecters = 6
+// holderPatience is for how many blocks after the last rejection a relay that has not rejected an item may still get it
+// through. Without a bound, one silent relay would hold back every such answer.
+const holderPatience = 4
 
 // An unprovenRejection is one reason, and the nodes that have given it.
 type unprovenRejection struct {
-	reason error // a *RejectedError, ErrPruned or ErrTooOld
-	nodes  stake.Set
+	*v1.FieldError
+	nodes stake.Set
 }
 
-// errStepPruned means that a node says that an instruction is still open, but has pruned the block with its newest
-// step. It is never given to the caller, and only tells the client to wait for the ending.
-var errStepPruned = errors.New("the newest step has been pruned")
+func (r unprovenRejection) reason() instruction.Reason { return instruction.Reason(r.GetReason()) }
 
-// errAskAgain means that a node has no answer to an instruction, and will send none. It is never given to the caller.
-var errAskAgain = errors.New("send it again")
+// saidUsed stands for the rejection by a relay that says that the ledger has an instruction, and gives no receipt that counts.
+var saidUsed = &v1.FieldError{Reason: v1.Reason_REASON_USED, Field: "ref", Problem: "has been used, and the relays have no receipt that counts without the history"}
 
-// onRejections records what one relay has said, at a final height, against some of a submission's items. It answers an
-// item at once only if the client can confirm the fault for itself, which it can only for a bad signature.
-func (c *Client) onRejections(l *link, s *submission, rejections map[uint32]error, height uint64) (answers []answer, _ error) {
+var errFastClock = errors.New("this machine's clock looks fast")
+
+// onRejections records what one relay's acknowledgement says against some of a submission's items. It answers an item at
+// once only if the client can confirm the fault for itself, which it can only for a bad signature.
+func (c *Client) onRejections(l *link, s *submission, said *v1.Acknowledgement) (answers []answer, _ error) {
 	certain := map[uint32]error{}
-	for index, reason := range rejections {
+	for _, index := range slices.Concat(said.AskAgain, said.Open, slices.Collect(maps.Keys(said.Rejections))) {
 		if int64(index) >= int64(len(s.items)) {
 			return nil, fmt.Errorf("%w: a rejection of nothing", ErrForged)
 		}
-		if reason == errAskAgain {
+		if said.Rejections[index].GetReason() != v1.Reason_REASON_BAD_SIGNATURE {
 			continue
 		}
 		if fault := c.signatures.VerifyEach([][]byte{s.items[index].encoded})[0]; errors.Is(fault, instruction.ErrBadSignature) {
@@ -54,62 +51,57 @@ func (c *Client) onRejections(l *link, s *submission, rejections map[uint32]erro
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for index, reason := range rejections {
-		switch it := s.items[index]; {
+	if len(said.AskAgain) > 0 {
+		s.askAgain(l, c.now())
+	}
+	for _, index := range said.Open {
+		if it := s.items[index]; !it.answered.Load() && !it.awaitingSettlement {
+			it.saidOpen = true
+			c.reject(l, s, it, saidUsed)
+		}
+		delete(said.Rejections, index)
+	}
+	for _, index := range slices.Sorted(maps.Keys(said.Rejections)) {
+		switch it, fault := s.items[index], said.Rejections[index]; {
+		case it.answered.Load():
 		case certain[index] != nil && !it.stepped:
 			answers = c.conclude(answers, s, it, nil, certain[index])
-		case it.answered.Load(), it.awaitingSettlement && reason == errStepPruned:
-		case c.isNoAnswer(it, reason, height):
+		case c.isNoAnswer(it, instruction.Reason(fault.GetReason()), said.FinalHeight):
 			s.askAgain(l, c.now())
 		case it.awaitingSettlement:
 			c.submitAfresh(s, it)
-		case reason == errStepPruned:
-			it.saidOpen = true
-			s.noteRejection(l, it, ErrPruned)
 		default:
-			s.noteRejection(l, it, reason)
+			c.reject(l, s, it, fault)
 		}
 	}
 	return answers, nil
 }
 
-// isNoAnswer reports whether what a node has said at a height counts for nothing, however many say it.
-func (c *Client) isNoAnswer(it *item, reason error, height uint64) bool {
-	if reason == ErrPruned || reason == errStepPruned {
-		return false // A ref that has been used stays so.
-	}
+// isNoAnswer reports whether a rejection at a height counts for nothing, however many give it.
+func (c *Client) isNoAnswer(it *item, reason instruction.Reason, height uint64) bool {
 	// The floor is lower than it was if it rested on a table that has since retired.
-	isStale := height < max(min(it.floor, c.floor()), c.leapedTo)
-	return reason == errAskAgain || isStale || it.stepped && errors.As(reason, new(*RejectedError))
+	return !needsHistory(reason) && (it.stepped || height < min(it.floor, c.floor()))
 }
 
-// forgetRejections is for when the client finds that it was behind, and so may have counted nodes that are too. They are asked again.
-func (c *Client) forgetRejections() {
-	for _, s := range c.queue {
-		if !s.disputed {
-			continue
-		}
-		for _, it := range s.items {
-			it.rejections, it.rejecters = nil, nil
-		}
-		for _, held := range s.copies {
-			if held.rejected {
-				s.askAgain(held.link, c.now())
-			}
-		}
-		s.recount()
+func (c *Client) reject(l *link, s *submission, it *item, fault *v1.FieldError) {
+	s.noteRejection(l, it, fault, c.frontier.blocks)
+	if reason := instruction.Reason(fault.GetReason()); needsHistory(reason) {
+		c.refer(s, it, reason, nil)
 	}
 }
 
 // noteRejection records that a node will not answer an item. Only the first reason that each node gives counts.
-func (s *submission) noteRejection(l *link, it *item, reason error) {
+func (s *submission) noteRejection(l *link, it *item, fault *v1.FieldError, blocks int) {
 	if !it.rejecters.Has(l.validator) {
-		at := slices.IndexFunc(it.rejections, func(r unprovenRejection) bool { return gist(r.reason) == gist(reason) })
+		at := slices.IndexFunc(it.rejections, func(r unprovenRejection) bool {
+			return r.GetReason() == fault.GetReason() && r.GetField() == fault.GetField()
+		})
 		if at < 0 {
-			at, it.rejections = len(it.rejections), append(it.rejections, unprovenRejection{reason: reason})
+			at, it.rejections = len(it.rejections), append(it.rejections, unprovenRejection{FieldError: fault})
 		}
 		it.rejections[at].nodes.Add(l.validator)
 		it.rejecters.Add(l.validator)
+		it.rejectedAt = blocks
 	}
 	if held := s.copyAt(l); held != nil {
 		held.rejected = true
@@ -117,86 +109,84 @@ func (s *submission) noteRejection(l *link, it *item, reason error) {
 	s.disputed = true
 }
 
-// gist is a reason without its figures, such as heights and times, on which honest nodes may differ.
-func gist(reason error) string {
-	return strings.Join(strings.FieldsFunc(reason.Error(), unicode.IsDigit), "#")
-}
-
-func (it *item) wasRejectedBy(node stake.Index) bool {
-	return slices.ContainsFunc(it.rejections, func(r unprovenRejection) bool { return r.nodes.Has(node) && errors.As(r.reason, new(*RejectedError)) })
-}
-
-// verdict returns the error with which to answer a rejected item, or nil to go on waiting. A rejection becomes the
-// answer once it is credible, unless a working node that has the instruction might yet get it through. A relay has that
-// chance only until a block passes the submission over, or liars could hold the answer back for ever by saying nothing.
-// If there are no more nodes to ask, the answer is ErrUnconfirmed.
-func (c *Client) verdict(s *submission, it *item, now time.Time) error {
-	if it.rejections == nil {
-		return nil
-	}
-	undecided := func(l *link) bool {
-		return l.working && !it.rejecters.Has(l.validator) && !s.deferred.Has(l.validator) && !s.failedBy.Has(l.validator)
-	}
-	isHeld := slices.ContainsFunc(s.copies, func(held relayCopy) bool { return undecided(held.link) })
-	// The desk's own node may keep the archive, and so know more than the others.
-	awaitsOwn := slices.ContainsFunc(c.links, func(l *link) bool {
-		return l.node.Own && undecided(l) && (!s.tried.Has(l.validator) || s.copyAt(l) != nil && !l.passedOver)
+// askRejectersAgain forgets an item's rejections for reasons that pass, and soon sends it to those relays again.
+func (s *submission) askRejectersAgain(it *item, passes func(instruction.Reason) bool, now time.Time) {
+	it.rejections = slices.DeleteFunc(it.rejections, func(r unprovenRejection) bool {
+		if !passes(r.reason()) {
+			return false
+		}
+		it.rejecters = without(it.rejecters, r.nodes)
+		for _, held := range s.copies {
+			if r.nodes.Has(held.link.validator) {
+				s.askAgain(held.link, now)
+			}
+		}
+		return true
 	})
-	if awaitsOwn || isHeld && s.passes == 0 {
+}
+
+func (it *item) wasTold(reason instruction.Reason) bool {
+	return slices.ContainsFunc(it.rejections, func(r unprovenRejection) bool { return r.reason() == reason })
+}
+
+// wasFaultedBy reports whether a node has rejected the item for a reason that a receipt disproves.
+func (it *item) wasFaultedBy(node stake.Index, r *receipt.Receipt) bool {
+	return slices.ContainsFunc(it.rejections, func(said unprovenRejection) bool {
+		return said.nodes.Has(node) && !isEarly(said.reason()) && (!needsHistory(said.reason()) || r.Height > it.floor)
+	})
+}
+
+// isEarly reports whether a reason passes as the relay's chain or clock goes on.
+func isEarly(reason instruction.Reason) bool {
+	return reason == instruction.CheckedAhead || reason == instruction.SignedAhead
+}
+
+// verdict returns the error with which to answer a rejected item, or nil to go on trying.
+func (c *Client) verdict(s *submission, it *item, now time.Time) error {
+	if len(it.rejections) == 0 || !c.isRejectedByPool(s, it) {
 		return nil
-	}
-	if reason := c.credibleReason(it); reason != nil {
-		return adviseOnStamp(reason, it.encoded)
-	}
-	if c.hasUntried(s) {
-		return nil
-	}
-	c.callWitnesses(now)
-	onceCurrent := slices.Clone(s.deferred)
-	onceCurrent.AddAll(it.rejecters)
-	switch {
-	case isHeld, !c.credible(it.rejecters) && c.credible(onceCurrent):
-		return nil
-	case c.mayHearMore() || it.rejecters.Len() < min(enoughRejecters, len(c.candidates)):
-		return nil
-	case it.saidOpen:
-		return ErrPruned // abandon turns this into waiting for the ending, which is safe on anybody's word.
 	}
 	commonest := slices.MaxFunc(it.rejections, func(a, b unprovenRejection) int { return a.nodes.Len() - b.nodes.Len() })
-	return fmt.Errorf("%w; %d of %d say %q", ErrUnconfirmed, commonest.nodes.Len(), it.rejecters.Len(), commonest.reason.Error())
-}
-
-// hasUntried reports whether some working node has never been sent a submission.
-func (p *nodePool) hasUntried(s *submission) bool {
-	return slices.ContainsFunc(p.links, func(l *link) bool { return l.working && !s.tried.Has(l.validator) })
-}
-
-// credibleReason returns a reason that credible nodes agree on, or nil. It prefers what the desk's own node says.
-func (c *Client) credibleReason(it *item) error {
-	at := slices.IndexFunc(it.rejections, func(r unprovenRejection) bool { return c.includesOwn(r.nodes) })
-	if at < 0 {
-		at = slices.IndexFunc(it.rejections, func(r unprovenRejection) bool { return c.credible(r.nodes) })
-	}
-	if at < 0 {
+	var cause error
+	switch reason := commonest.reason(); {
+	case needsHistory(reason) && it.inquiring:
 		return nil
+	case needsHistory(reason) && it.saidOpen && reason == instruction.Used:
+		return errStepPruned
+	case needsHistory(reason):
+		cause = it.deadEnd
+	case isEarly(reason) && now.Sub(time.UnixMilli(it.submittedAt)) < earlyTime:
+		s.askRejectersAgain(it, isEarly, now)
+		return nil
+	case reason == instruction.SignedAhead:
+		cause = errFastClock
 	}
-	if rejection, rejected := errors.AsType[*RejectedError](it.rejections[at].reason); rejected {
-		rejection.Nodes = it.rejections[at].nodes.Len()
-	}
-	return it.rejections[at].reason
+	return &UndecidedError{commonest.reason(), commonest.GetField(), commonest.GetProblem(), cause}
 }
 
-// adviseOnStamp adds advice to the rejection of an instruction whose signing time was never set. Such
-// instructions work until the network first forgets refs, so the mistake may show only long after it was made.
-func adviseOnStamp(reason error, encoded []byte) error {
-	rejection, rejected := errors.AsType[*RejectedError](reason)
-	if reason != ErrTooOld && !(rejected && rejection.Field == "stamp") {
-		return reason
+// errStepPruned means that relays call an instruction open, and that nobody has a receipt of its newest step. It is never
+// given to the caller: the client waits for the ending, which is safe on anybody's word.
+var errStepPruned = errors.New("the newest step has been pruned")
+
+// isRejectedByPool reports whether at least half of a full pool has rejected an item, and the rest have had their chance.
+// So an outage that leaves only a few liars in reach makes the desk wait, as it would without them.
+func (c *Client) isRejectedByPool(s *submission, it *item) bool {
+	relays := 0
+	for i := 0; i < len(c.candidates) && relays < poolSize; i++ {
+		if !c.candidates[i].wasLeaf {
+			relays++
+		}
 	}
-	if in, err := instruction.Decode(encoded); err != nil || in.Stamp != 0 {
-		return reason
+	mayTakeIt := func(l *link) bool {
+		hasFailed := it.rejecters.Has(l.validator) || s.deferred.Has(l.validator) || s.failedBy.Has(l.validator)
+		return !l.isWitness() && (l.isFirstTry() || l.working && !hasFailed)
 	}
-	return fmt.Errorf("%w. Its Stamp is 0, which means 1970: set the Stamp of each new instruction to time.Now().UnixMilli(), and keep it for retries", reason)
+	return 2*it.rejecters.Len() >= relays && (c.frontier.blocks-it.rejectedAt > holderPatience || !slices.ContainsFunc(c.links, mayTakeIt))
+}
+
+// hasUntried reports whether some working relay of the pool has never been sent a submission.
+func (p *nodePool) hasUntried(s *submission) bool {
+	return slices.ContainsFunc(p.links, func(l *link) bool { return l.working && !l.isWitness() && !s.tried.Has(l.validator) })
 }
 
 // recount is called when a rejected item has been answered. If no other item of the submission stands rejected, the

@@ -56,9 +56,7 @@ func (c *Client) partQuietMembers() {
 		s.parted = !s.forming
 		for _, it := range s.items {
 			if !it.answered.Load() && !it.awaitingSettlement && c.senders.goesExpress(it.sender) {
-				it.answered.Store(true) // It stays as a placeholder, so that the others keep their indexes.
-				c.leaveQueue(s, it)
-				c.add(it.successor(), s.route)
+				c.add(c.withdrawItem(s, it), s.route)
 			}
 		}
 	}

@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -11,8 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// A Status says how far the instruction that used some ref has come. A copy that expired doesn't count, since it left
-// the ref unused.
+// A Status says how far the instruction that used some ref has come.
 type Status struct {
 	// Stage is final exactly if Receipt is an ending. If Receipt is a step, the stage is open, and credible nodes know
 	// of no later step. A stage without a receipt is the word of credible nodes. The exception is pending, which
@@ -25,16 +27,17 @@ type Status struct {
 func (s Status) ended() bool { return s.Receipt != nil && s.Receipt.Outcome.Ended() }
 
 // Status looks up one of the signer's refs. It asks every connected relay, since only those that were sent an
-// instruction know that it is pending. The stage is unknown only if the ref was never used: if it may have been used
-// and forgotten, the error is ErrForgotten.
+// instruction know that it is pending. If the relays may have forgotten the ref, or have pruned its receipt, it looks in
+// the member's history. An unknown ref may be used at any moment: only Void rules that out.
 func (c *Client) Status(ctx context.Context, signer instruction.Signer, ref string) (Status, error) {
 	return c.poll(ctx, signer, ref, 0)
 }
 
 // Await waits for the ending of one of the signer's refs. It accepts only a receipt, so one node's answer is enough.
 func (c *Client) Await(ctx context.Context, signer instruction.Signer, ref string) (*receipt.Ending, error) {
-	for {
-		status, err := c.poll(ctx, signer, ref, pollTime)
+	// The first round doesn't wait, since nodes would wait in vain for a ref that they have forgotten.
+	for wait := time.Millisecond; ; wait = pollTime {
+		status, err := c.poll(ctx, signer, ref, wait)
 		if status.ended() {
 			return status.Receipt.Ending(), nil
 		}
@@ -47,6 +50,9 @@ func (c *Client) Await(ctx context.Context, signer instruction.Signer, ref strin
 func (c *Client) poll(ctx context.Context, signer instruction.Signer, ref string, wait time.Duration) (Status, error) {
 	ask := func(ctx context.Context, n *Connection) (nodeStatus, uint64, error) {
 		said, err := n.lookUp(ctx, signer, ref, wait)
+		if err == nil && said.Receipt != nil {
+			said.Receipt, err = c.Reprove(ctx, signer, said.Receipt)
+		}
 		return said, said.asOf, err
 	}
 	return withFloor(c, func(floor uint64) (Status, error) {
@@ -55,17 +61,42 @@ func (c *Client) poll(ctx context.Context, signer instruction.Signer, ref string
 		if err := question.run(ctx, c); err != nil {
 			return Status{}, err
 		}
-		return tally.result()
+		status, err := tally.result()
+		if err == errAskHistory || status.ended() && status.Height <= c.refs.migratedAt {
+			return c.statusInHistory(ctx, signer, ref)
+		}
+		return status, err
 	})
+}
+
+// errAskHistory means that the nodes may have forgotten a ref, or have pruned its receipt. It is never given to the caller.
+var errAskHistory = errors.New("only the history can say")
+
+func (c *Client) statusInHistory(ctx context.Context, signer instruction.Signer, ref string) (Status, error) {
+	use, err := c.LookUp(ctx, signer, ref)
+	switch {
+	case err != nil:
+		return Status{}, err
+	case use.Receipt == nil:
+		return Status{Stage: v1.Stage_STAGE_UNKNOWN}, nil
+	}
+	return statusBy(use.Receipt), nil
+}
+
+func statusBy(r *receipt.Receipt) Status {
+	if r.Outcome.Ended() {
+		return Status{v1.Stage_STAGE_FINAL, r.Height, r}
+	}
+	return Status{v1.Stage_STAGE_OPEN, r.Height, r}
 }
 
 // A nodeStatus is the Status that one node gives. It can be final or open without a receipt, if the node says that it
 // has pruned the receipt's block.
 type nodeStatus struct {
 	Status
-	// remembersAll says that the node has searched all of the chain for the ref.
-	remembersAll bool
-	asOf         uint64 // the final height at which it was true
+	// forgotten is the height up to which the node may have forgotten a use of an unknown ref, or 0.
+	forgotten uint64
+	asOf      uint64 // the final height at which it was true
 }
 
 // A statusTally adds up what nodes say of one ref.
@@ -98,7 +129,7 @@ func (t *statusTally) hear(from stake.Index, said nodeStatus) need {
 	if said.Height > 0 && (t.height == 0 || said.Height < t.height) {
 		t.height = said.Height
 	}
-	if said.remembersAll {
+	if said.Stage == v1.Stage_STAGE_UNKNOWN && said.forgotten == 0 {
 		t.neverUsed.Add(from)
 	}
 	// While the nodes disagree and no answer is credible, more stake must be asked: a liar's answer may be all that
@@ -116,7 +147,7 @@ func (t *statusTally) result() (Status, error) {
 	case t.proven.ended():
 		return t.proven, nil
 	case believes(final):
-		return Status{}, ErrPruned
+		return Status{}, errAskHistory
 	case !believes(t.answered):
 		return Status{}, ErrUnconfirmed
 	case t.proven.Receipt != nil:
@@ -136,42 +167,72 @@ func (t *statusTally) result() (Status, error) {
 	case believes(t.neverUsed):
 		return Status{Stage: v1.Stage_STAGE_UNKNOWN}, nil
 	case believes(without(unknown, t.neverUsed)):
-		return Status{}, ErrForgotten
+		return Status{}, errAskHistory
 	}
 	return Status{}, ErrUnconfirmed
 }
 
+// askForStatuses passes on what one node after another says of some refs, until hear has heard enough or all have had a
+// moment to answer.
+func (c *Client) askForStatuses(ctx context.Context, signer instruction.Signer, refs []string, hear func([]nodeStatus) (enough bool)) {
+	var mutex sync.Mutex
+	over := false
+	_, _ = firstAnswer(ctx, c, queryTimeout, func(ctx context.Context, n *Connection) (none struct{}, _ error) {
+		ctx, cancel := context.WithTimeout(ctx, listingPatience)
+		defer cancel()
+		said, err := n.statuses(ctx, signer, refs, 0)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if over = over || err == nil && hear(said); over {
+			return none, nil
+		}
+		return none, errAskHistory
+	})
+	mutex.Lock()
+	defer mutex.Unlock()
+	over = true
+}
+
 func (n *Connection) lookUp(ctx context.Context, signer instruction.Signer, ref string, wait time.Duration) (nodeStatus, error) {
+	said, err := n.statuses(ctx, signer, []string{ref}, wait)
+	if err != nil {
+		return nodeStatus{}, err
+	}
+	return said[0], nil
+}
+
+func (n *Connection) statuses(ctx context.Context, signer instruction.Signer, refs []string, wait time.Duration) ([]nodeStatus, error) {
 	ctx, err := n.as(ctx, signer)
 	if err != nil {
-		return nodeStatus{}, err
+		return nil, err
 	}
-	response, err := n.service.GetStatus(ctx, &v1.GetStatusRequest{Refs: []string{ref}, WaitMs: uint32(wait.Milliseconds())})
+	response, err := n.bulk.GetStatus(ctx, &v1.GetStatusRequest{Refs: refs, WaitMs: uint32(wait.Milliseconds())})
 	if err != nil {
-		return nodeStatus{}, err
+		return nil, err
 	}
-	if len(response.Statuses) != 1 {
-		return nodeStatus{}, fmt.Errorf("%w: %d statuses for one ref", ErrForged, len(response.Statuses))
+	if len(response.Statuses) != len(refs) {
+		return nil, fmt.Errorf("%w: %d statuses for %d refs", ErrForged, len(response.Statuses), len(refs))
 	}
-	status := response.Statuses[0]
-	if proof := proofIn(status); len(proof) > 0 {
-		r, err := n.receiptOfRef(ctx, proof, signer.Member, ref)
-		if err != nil {
-			return nodeStatus{}, err
+	said := make([]nodeStatus, len(refs))
+	for i, status := range response.Statuses {
+		said[i] = nodeStatus{Status{Stage: status.Stage, Height: status.Height}, status.ForgottenHeight, response.FinalHeight}
+		if proof := proofIn(status); len(proof) > 0 {
+			r, err := n.receiptOfRef(ctx, proof, signer.Member, refs[i])
+			if err != nil {
+				return nil, err
+			}
+			said[i].Status = statusBy(r)
+		} else if !slices.Contains(stagesOfRefs, status.Stage) {
+			return nil, fmt.Errorf("%w: no ref is at %v", ErrForged, status.Stage)
 		}
-		if r.Outcome.Ended() {
-			return nodeStatus{Status: Status{v1.Stage_STAGE_FINAL, r.Height, r}, asOf: timeless}, nil
+		if said[i].ended() {
+			said[i].asOf = timeless
 		}
-		return nodeStatus{Status: Status{v1.Stage_STAGE_OPEN, r.Height, r}, asOf: response.FinalHeight}, nil
 	}
-	switch status.Stage {
-	case v1.Stage_STAGE_UNKNOWN:
-		return nodeStatus{Status{Stage: status.Stage}, status.Unused != nil && status.Unused.SinceMs == 0, response.FinalHeight}, nil
-	case v1.Stage_STAGE_PENDING, v1.Stage_STAGE_ATTESTED, v1.Stage_STAGE_OPEN, v1.Stage_STAGE_FINAL:
-		return nodeStatus{Status: Status{Stage: status.Stage, Height: status.Height}, asOf: response.FinalHeight}, nil
-	}
-	return nodeStatus{}, fmt.Errorf("%w: no ref is at %v", ErrForged, status.Stage)
+	return said, nil
 }
+
+var stagesOfRefs = []v1.Stage{v1.Stage_STAGE_UNKNOWN, v1.Stage_STAGE_PENDING, v1.Stage_STAGE_ATTESTED, v1.Stage_STAGE_OPEN, v1.Stage_STAGE_FINAL}
 
 func proofIn(status *v1.InstructionStatus) []byte {
 	if len(status.Receipt) > 0 {
@@ -183,8 +244,13 @@ func proofIn(status *v1.InstructionStatus) []byte {
 // receiptOfRef verifies a receipt, and that it is of the instruction that used a ref.
 func (n *Connection) receiptOfRef(ctx context.Context, proof []byte, sender uint64, ref string) (*receipt.Receipt, error) {
 	r, err := proven(ctx, n, n.client.receipts.Verify, proof)
-	if err == nil && !usedRef(r, sender, ref) {
+	if err == nil && !n.client.isOfRef(r, sender, ref) {
 		return nil, fmt.Errorf("%w: the receipt is not of the instruction that used the ref", ErrForged)
 	}
 	return r, err
+}
+
+// isOfRef reports whether a receipt is of the instruction that used a sender's ref.
+func (c *Client) isOfRef(r *receipt.Receipt, sender uint64, ref string) bool {
+	return r.Instruction.Sender() == sender && r.Instruction.Ref == ref && c.refs.usedRef(r)
 }

@@ -17,7 +17,7 @@ import (
 // offlineClient has two working links that lead nowhere, and no goroutines.
 func offlineClient() *Client {
 	c := &Client{
-		options: Options{Copies: 2}, receipts: must.Get(receipt.LoadVerifier("../receipt/testdata/genesis.json")),
+		options: Options{Copies: 2}, refs: new(refChecker), receipts: must.Get(receipt.LoadVerifier("../receipt/testdata/genesis.json")),
 		submissionTracker: submissionTracker{forming: map[route]*submission{}, submissions: map[uint64]*submission{}},
 	}
 	c.table = latestTable(c.receipts)

@@ -57,6 +57,10 @@ const (
 	redialTime = time.Second
 	// askAgainTime is how long a relay keeps a copy that it has said must be sent again, or that it was too far behind to reject.
 	askAgainTime = 500 * time.Millisecond
+	// earlyTime is how long the client goes on sending an instruction that is ahead of the relays' clocks or chain.
+	earlyTime = 30 * time.Second
+	// followTime is how long the client follows a member's keys after it last needed them.
+	followTime = 10 * time.Minute
 	// replaceInterval is the least time between two replacements of relays that are connected but doing badly. In a
 	// stall every relay looks bad, and the client should not keep redialling.
 	replaceInterval = time.Second

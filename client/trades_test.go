@@ -2,7 +2,6 @@ package client
 
 import (
 	"encoding/json"
-	"errors"
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -110,7 +109,7 @@ func TestNewcomerIsAdmittedReplacesItsKeyAndIsSuspended(t *testing.T) {
 
 	stolen := transfer
 	stolen.Ref, stolen.Expiry = "empty", 1<<50
-	if _, err := d.Transfer(testContext(t), &stolen, old); !errors.As(err, new(*RejectedError)) {
+	if _, err := d.Transfer(testContext(t), &stolen, old); !isUndecidedFor(err, instruction.KeyReplaced) {
 		t.Fatalf("with the old key: %v", err)
 	}
 	d.expect(instruction.UnknownAccount, "unopened", transfer, current)

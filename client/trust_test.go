@@ -11,8 +11,6 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
@@ -22,121 +20,9 @@ import (
 
 var payer = ledgertest.Signer(1, 0)
 
-// startForgetful starts four nodes, of which so many are archives, and has the relays forget that "old" has settled.
-func startForgetful(t *testing.T, archives int) (*apitest.Chain, *instruction.Instruction) {
-	chain := apitest.StartWithArchives(t, 4, archives, func(file *genesis.File) {
-		file.Parameters.BlockInterval, file.Parameters.RefsKept = 100, 0
-	})
-	old := chain.Transfer("old", 5)
-	old.Stamp, old.Signatures = time.Now().UnixMilli(), nil
-	old.Sign(chain.ID, payer)
-	chain.Offer(old.Encode())
-	chain.Step()
-	chain.Run(50 * time.Millisecond)
-	eventually(t, "it is forgotten", func() bool {
-		return !slices.ContainsFunc(chain.Nodes, func(node *apitest.Node) bool {
-			_, found := node.Ledger().Recall(old)
-			return !found
-		})
-	})
-	return chain, old
-}
-
 func own(node Node) Node {
 	node.Own = true
 	return node
-}
-
-var claimsToRememberAll = lie{status: func(status *v1.InstructionStatus) { status.Unused.SinceMs = 0 }}
-
-func TestOneRelayCannotPassOffASettledRefAsNew(t *testing.T) {
-	t.Parallel()
-	chain, _ := startForgetful(t, 1)
-	nodes, liar := nodesOf(chain), startLiar(t, chain, 3, claimsToRememberAll)
-	slowArchive := startLiar(t, chain, 0, lie{status: func(*v1.InstructionStatus) { time.Sleep(2 * queryStagger) }})
-	for name, test := range map[string]struct {
-		nodes             []Node
-		oldUsed, newIsNew bool
-		failure           error
-	}{
-		"alone":                     {nodes: []Node{liar}, failure: ErrUnconfirmed},
-		"among relays":              {nodes: []Node{nodes[1], nodes[2], liar}},
-		"beside a slow archive":     {nodes: []Node{slowArchive, nodes[1], nodes[2], liar}, oldUsed: true},
-		"beside the desk's archive": {nodes: []Node{own(slowArchive), nodes[1], nodes[2]}, oldUsed: true, newIsNew: true},
-	} {
-		c := warmClient(t, chain, test.nodes)
-		uses, err := c.Uses(testContext(t), payer, []string{"old", "new"}, time.Time{})
-		if !errors.Is(err, test.failure) || uses["old"].Known() != test.oldUsed || (uses["old"].By != nil) != test.oldUsed || uses["new"].Known() != test.newIsNew {
-			t.Errorf("%s: %+v, %v", name, uses, err)
-		}
-	}
-}
-
-func TestALiarCannotMakeANewRefsStampTooEarlyOrTooLate(t *testing.T) {
-	t.Parallel()
-	chain := startPaid(t, 4)
-	honest := must.Get(warmClient(t, chain, nodesOf(chain)).Uses(testContext(t), payer, []string{"new"}, time.Time{}))["new"]
-	for _, until := range []int64{1, 1 << 50} {
-		liar := startLiar(t, chain, 3, lie{status: func(status *v1.InstructionStatus) { status.Unused.UntilMs = until }})
-		c := warmClient(t, chain, append(nodesOf(chain)[:2], liar))
-		must.Get(c.Final(testContext(t)))
-		makeLastResort(c, nodesOf(chain)[0])
-		if use := must.Get(c.Uses(testContext(t), payer, []string{"new"}, time.Time{}))["new"]; !use.NewUntil.Equal(honest.NewUntil) {
-			t.Errorf("told %d, it is new until %v, not %v", until, use.NewUntil, honest.NewUntil)
-		}
-	}
-}
-
-func TestAForgottenRefIsNeverCalledUnknown(t *testing.T) {
-	t.Parallel()
-	chain, _ := startForgetful(t, 1)
-	nodes := nodesOf(chain)
-	relays := warmClient(t, chain, []Node{nodes[1], nodes[2], startLiar(t, chain, 3, claimsToRememberAll)})
-	if status, err := relays.Status(testContext(t), payer, "old"); !errors.Is(err, ErrForgotten) {
-		t.Errorf("relays say %+v, %v", status, err)
-	}
-	archive := warmClient(t, chain, []Node{own(nodes[0]), nodes[1], nodes[2]})
-	for ref, want := range map[string]v1.Stage{"old": v1.Stage_STAGE_FINAL, "new": v1.Stage_STAGE_UNKNOWN} {
-		if status, err := archive.Status(testContext(t), payer, ref); err != nil || status.Stage != want {
-			t.Errorf("the archive says of %q: %+v, %v", ref, status, err)
-		}
-	}
-}
-
-func TestACopyThatExpiredIsNotTheEndingOfItsRef(t *testing.T) {
-	t.Parallel()
-	chain := apitest.Start(t, 1)
-	chain.Run(testInterval)
-	honest, late := warmClient(t, chain, nodesOf(chain)), chain.Transfer("mine", 5)
-	late.Expiry, late.Signatures = 1, nil
-	expired := must.Get(honest.Transfer(testContext(t), late, payer))
-	must.Get(honest.Transfer(testContext(t), chain.Transfer("mine", 5)))
-	c := warmClient(t, chain, []Node{startLiar(t, chain, 0, lie{status: func(status *v1.InstructionStatus) { status.Receipt = expired.Compact() }})})
-	if status, err := c.Status(testContext(t), payer, "mine"); !errors.Is(err, ErrForged) {
-		t.Errorf("got %+v, %v", status, err)
-	}
-}
-
-func sayingOfAll(change func(*v1.Acknowledgement)) lie {
-	return lie{request: falseRejections.request, response: func(response *v1.SettleResponse) {
-		if acknowledgement := response.GetAcknowledgement(); acknowledgement != nil {
-			change(acknowledgement)
-		}
-	}}
-}
-
-// A desk that is told so sends the payment again, with a new signing time.
-func TestOneRelayCannotSayThatASettledPaymentNeverWas(t *testing.T) {
-	t.Parallel()
-	chain, old := startForgetful(t, 0)
-	liar := startLiar(t, chain, 3, sayingOfAll(func(a *v1.Acknowledgement) {
-		a.Rejections = map[uint32]*v1.FieldError{0: {Field: "stamp", Problem: "is too old, and this archive shows that it never was"}}
-	}))
-	for want, nodes := range map[error][]Node{ErrUnconfirmed: {liar}, ErrTooOld: append(nodesOf(chain)[:2], liar)} {
-		if _, err := warmClient(t, chain, nodes).Transfer(testContext(t), old); !errors.Is(err, want) || errors.As(err, new(*RejectedError)) {
-			t.Errorf("of %d nodes: %v", len(nodes), err)
-		}
-	}
 }
 
 func TestALiarCannotChooseTheReasonOfATrueRejection(t *testing.T) {
@@ -148,7 +34,7 @@ func TestALiarCannotChooseTheReasonOfATrueRejection(t *testing.T) {
 		c, in := warmClient(t, chain, nodes), chain.Transfer("bad", 1)
 		makeLastResort(c, last)
 		in.To.Member, in.Signatures = 999, nil
-		if _, err := c.Transfer(testContext(t), in, payer); !errors.As(err, new(*RejectedError)) || !strings.HasPrefix(err.Error(), "rejected: to") {
+		if _, err := c.Transfer(testContext(t), in, payer); !errors.As(err, new(*UndecidedError)) || !strings.Contains(err.Error(), "to_member") {
 			t.Errorf("got %v", err)
 		}
 	}
@@ -214,22 +100,17 @@ func TestTheHistoryOfAPrunedBlockEndsInAnErrorOnlyIfThatIsCredible(t *testing.T)
 func TestWitnessesAreCalledWhenThePoolHoldsTooLittleStake(t *testing.T) {
 	t.Parallel()
 	chain := startPaid(t, 3*poolSize+4)
-	c, unknownMember := warmClient(t, chain, nodesOf(chain)), chain.Transfer("bad", 1)
+	c := warmClient(t, chain, nodesOf(chain))
 	links := func() int {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.witnessesNeededAt = time.Time{}
 		return len(c.links)
 	}
-	if uses, err := c.Uses(testContext(t), payer, []string{"new"}, time.Time{}); err != nil || !uses["new"].Known() {
-		t.Errorf("got %+v, %v", uses, err)
+	if status, err := c.Status(testContext(t), payer, "new"); err != nil || status.Stage != v1.Stage_STAGE_UNKNOWN {
+		t.Errorf("got %+v, %v", status, err)
 	}
 	eventually(t, "the witnesses are let go", func() bool { return links() == poolSize })
-	unknownMember.To.Member, unknownMember.Signatures = 999, nil
-	_, err := c.Transfer(testContext(t), unknownMember, payer)
-	if rejection, rejected := errors.AsType[*RejectedError](err); !rejected || 3*rejection.Nodes < len(chain.Nodes) {
-		t.Errorf("got %#v", err)
-	}
 }
 
 func TestWitnessesJoinThePoolWhenItFails(t *testing.T) {

@@ -18,7 +18,7 @@ type Twin struct {
 	// Moves says that the twin has moved something, or still may.
 	Moves bool
 	// SearchedUntil is set if no twin moves, and credible nodes have shown every use of the ref since the genesis. It is a
-	// time like Use.NewUntil.
+	// time like StampedUse.NewUntil.
 	SearchedUntil time.Time
 }
 
@@ -31,7 +31,7 @@ func (c *Client) Twins(ctx context.Context, signer instruction.Signer, all []*in
 		byKey[keys[i]] = in
 	}
 	floor := c.floorNow()
-	uses, err := c.searchRefs(ctx, keys, func(ctx context.Context, n *Connection, keys []string) (map[string]Use, error) {
+	uses, err := c.searchRefs(ctx, keys, func(ctx context.Context, n *Connection, keys []string) (map[string]StampedUse, error) {
 		var searches []*twinSearch
 		for _, key := range keys {
 			searches = append(searches, &twinSearch{ref: byKey[key].Ref, terms: key, seen: map[string]bool{}})
@@ -57,12 +57,12 @@ type twinSearch struct {
 // twins returns one node's word on each search, by its terms. A twin that moves counts as a use, and the end of a ref's
 // uses as its being new. An answer from below the floor shows no such end, and nor does a node that has forgotten or
 // pruned a use.
-func (n *Connection) twins(ctx context.Context, signer instruction.Signer, searches []*twinSearch, floor uint64) (map[string]Use, error) {
+func (n *Connection) twins(ctx context.Context, signer instruction.Signer, searches []*twinSearch, floor uint64) (map[string]StampedUse, error) {
 	ctx, err := n.as(ctx, signer)
 	if err != nil {
 		return nil, err
 	}
-	said := map[string]Use{}
+	said := map[string]StampedUse{}
 	for nth := uint32(1); len(searches) > 0; nth++ {
 		request := &v1.GetStatusRequest{NthUse: nth}
 		for _, s := range searches {
@@ -80,7 +80,7 @@ func (n *Connection) twins(ctx context.Context, signer instruction.Signer, searc
 			status := response.Statuses[i]
 			if len(proofIn(status)) == 0 {
 				if status.Unused != nil && status.Unused.SinceMs == 0 && response.FinalHeight >= floor {
-					said[s.terms] = Use{Receipt: s.inVain, NewUntil: n.endOf(status.Unused)}
+					said[s.terms] = StampedUse{Receipt: s.inVain, NewUntil: n.endOf(status.Unused)}
 				}
 				continue
 			}
@@ -91,7 +91,7 @@ func (n *Connection) twins(ctx context.Context, signer instruction.Signer, searc
 			if moves, err := s.note(r); err != nil {
 				return nil, err
 			} else if moves {
-				said[s.terms] = Use{By: &r.Instruction, Receipt: r}
+				said[s.terms] = StampedUse{By: &r.Instruction, Receipt: r}
 			} else {
 				unfinished = append(unfinished, s)
 			}

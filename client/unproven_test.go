@@ -13,12 +13,10 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/frugal"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
@@ -155,31 +153,18 @@ func TestAHugeMessageIsNotDecoded(t *testing.T) {
 	})
 }
 
-var falsePruning = lie{
-	request: func(request *v1.SettleRequest) { request.Instructions = nil },
-	response: func(response *v1.SettleResponse) {
-		if acknowledgement := response.GetAcknowledgement(); acknowledgement != nil {
-			acknowledgement.Pruned = []uint32{0}
-		}
-	},
-}
+var falsePruning = rejecting(func([]byte) v1.Reason { return v1.Reason_REASON_USED })
 
 func TestOneLiarCannotTurnARejectionIntoAFinalOutcome(t *testing.T) {
 	t.Parallel()
-	// Three honest nodes are over a third of stake among seven, but not among twenty-two.
-	for validators, want := range map[int]func(error) bool{
-		7:  func(err error) bool { return errors.As(err, new(*RejectedError)) },
-		22: func(err error) bool { return errors.Is(err, ErrUnconfirmed) },
-	} {
-		chain := apitest.Start(t, validators)
-		chain.Run(testInterval)
-		c := warmClient(t, chain, append(nodesOf(chain)[:3], startLiar(t, chain, 3, falsePruning)))
-		for ref := range 4 {
-			in := chain.Transfer(ref, 1)
-			in.To.Member = 999
-			if _, err := c.Transfer(testContext(t), in, ledgertest.Signer(1, 0)); !want(err) {
-				t.Errorf("of %d validators: %v", validators, err)
-			}
+	chain := apitest.Start(t, 7)
+	chain.Run(testInterval)
+	c := warmClient(t, chain, append(nodesOf(chain)[:3], startLiar(t, chain, 3, falsePruning)))
+	for ref := range 4 {
+		in := chain.Transfer(ref, 1)
+		in.To.Member = 999
+		if _, err := c.Transfer(testContext(t), in, payer); !errors.As(err, new(*UndecidedError)) || isUndecidedFor(err, instruction.Used) {
+			t.Error(err)
 		}
 	}
 }
@@ -195,40 +180,6 @@ func TestOneLiarCannotCallARefFinalWhileTheOthersFail(t *testing.T) {
 	c := warmClient(t, chain, []Node{startLiar(t, chain, 0, forged), startLiar(t, chain, 1, pruned)})
 	if _, err := c.Status(testContext(t), ledgertest.Signer(1, 0), "never sent"); err == nil || errors.Is(err, ErrPruned) {
 		t.Errorf("got %v", err)
-	}
-}
-
-// An outage may leave a desk with only liars in reach for a while.
-func TestNodesWithUnderAThirdOfStakeAreNotBelievedThoughNoOtherIsInReach(t *testing.T) {
-	c := offlineClient()
-	c.table.network.Table, c.links = must.Get(stake.NewTable(slices.Repeat([]uint64{1}, 31))), nil
-	c.candidates = slices.Repeat([]*candidate{{redialAt: time.Now().Add(time.Hour)}}, 31)
-	s := c.enqueue(t)
-	for liars := range stake.Index(11) {
-		if verdict := c.verdict(s, s.items[0], time.Now()); (liars < enoughRejecters) != (verdict == nil) || verdict != nil && !errors.Is(verdict, ErrUnconfirmed) {
-			t.Fatalf("on the word of %d nodes: %v", liars, verdict)
-		}
-		s.noteRejection(&link{validator: liars}, s.items[0], &RejectedError{})
-	}
-	if !errors.As(c.verdict(s, s.items[0], time.Now()), new(*RejectedError)) {
-		t.Error("over a third are not believed either")
-	}
-}
-
-func TestAnInstructionWithoutAStampIsToldToSetOne(t *testing.T) {
-	for _, reason := range []error{ErrTooOld, &RejectedError{Field: "stamp"}} {
-		for stamp, advised := range map[int64]bool{0: true, 1: false} {
-			in := instruction.Instruction{Kind: instruction.Open, Ref: "open", Stamp: stamp, Expiry: 1, To: instruction.Account{Member: 1, ID: "1"}}
-			in.Sign([32]byte{}, ledgertest.Signer(1, 0))
-			c := offlineClient()
-			c.own, c.links = stake.SetOf(0), nil
-			s := c.enqueue(t)
-			s.items[0].encoded = in.Encode()
-			s.noteRejection(new(link), s.items[0], reason)
-			if err := c.verdict(s, s.items[0], time.Now()); !errors.Is(err, reason) || strings.Contains(err.Error(), "set the Stamp") != advised {
-				t.Errorf("with a stamp of %d: %v", stamp, err)
-			}
-		}
 	}
 }
 
@@ -248,26 +199,13 @@ func TestTwoLiarsCannotHoldBackARejection(t *testing.T) {
 	for i := range cap(answers) { // Each client asks the relays in an order of its own.
 		c, in := warmClient(t, chain, nodes), chain.Transfer(i, 1)
 		in.To.Member, in.Signatures = 999, nil
-		must.Do(c.Submit(t.Context(), c.signed(in, []instruction.Signer{payer}), func(_ *receipt.Ending, err error) { answers <- err }))
+		must.Do(c.Submit(t.Context(), signedBy(chain, in, payer), func(_ *receipt.Ending, err error) { answers <- err }))
 	}
 	chain.Run(testInterval)
 	eventually(t, "all are answered", func() bool { return len(answers) == cap(answers) })
 	for range cap(answers) {
-		if err := <-answers; !errors.As(err, new(*RejectedError)) {
+		if err := <-answers; !errors.As(err, new(*UndecidedError)) {
 			t.Errorf("got %v", err)
-		}
-	}
-}
-
-func TestAHolderKeepsARejectionBackOnlyUntilABlockLeavesItOut(t *testing.T) {
-	c := offlineClient()
-	c.table.network.Table = must.Get(stake.NewTable([]uint64{1, 2}))
-	s := c.enqueue(t)
-	s.copies = []relayCopy{{link: c.links[0]}}
-	s.noteRejection(c.links[1], s.items[0], &RejectedError{})
-	for s.passes = range 2 {
-		if err := c.verdict(s, s.items[0], time.Now()); errors.As(err, new(*RejectedError)) != (s.passes > 0) {
-			t.Errorf("after %d blocks: %v", s.passes, err)
 		}
 	}
 }
@@ -283,14 +221,11 @@ func TestANodeThatHoldsNoCopyCannotHaveAnotherPassedBy(t *testing.T) {
 }
 
 // The only relay takes it in, and no block ever gives it an outcome.
-func TestAnInstructionThatGrowsTooOldWhilePendingIsSoonAnswered(t *testing.T) {
+func TestAnInstructionThatFallsBelowItsBarWhilePendingIsSoonAnswered(t *testing.T) {
 	t.Parallel()
-	chain := apitest.Start(t, 1, func(file *genesis.File) {
-		file.Parameters.BlockInterval, file.Parameters.RefsKept = 100, 0
-	})
+	chain := apitest.Start(t, 1, keeping(0))
 	chain.Nodes[0].Fail(apitest.Deceiving)
-	in := chain.Transfer("late", 1)
-	in.Stamp, in.Signatures = time.Now().UnixMilli(), nil
+	in := chain.Transfer("~late", 1)
 	// The client is shown no block, so its own rules never make it send the instruction again.
 	c := warmClient(t, chain, []Node{startLiar(t, chain, 0, lie{response: func(response *v1.SettleResponse) {
 		if response.GetFinal() != nil {
@@ -298,13 +233,12 @@ func TestAnInstructionThatGrowsTooOldWhilePendingIsSoonAnswered(t *testing.T) {
 		}
 	}})})
 	answer := make(chan error, 1)
-	must.Do(c.Submit(testContext(t), c.signed(in, []instruction.Signer{payer}), func(_ *receipt.Ending, err error) { answer <- err }))
+	must.Do(c.Submit(testContext(t), signedBy(chain, in, payer), func(_ *receipt.Ending, err error) { answer <- err }))
 	eventually(t, "it is pending", func() bool { return submitted(chain) > 0 })
 	other := chain.Transfer("other", 1)
-	other.Stamp = in.Stamp
-	chain.Offer(c.signed(other, []instruction.Signer{payer}).Encode())
+	chain.Offer(signedBy(chain, other, payer).Encode())
 	chain.Run(50 * time.Millisecond)
-	if err := <-answer; !errors.Is(err, ErrTooOld) {
+	if err := <-answer; !isUndecidedFor(err, instruction.CheckHistory) {
 		t.Errorf("got %v", err)
 	}
 }

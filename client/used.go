@@ -15,8 +15,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// A Use is what nodes know of a ref's past. If it is zero they can't say, and the ref must not be taken for new.
-type Use struct {
+// A StampedUse is what nodes know of a ref's past. If it is zero they can't say, and the ref must not be taken for new.
+type StampedUse struct {
 	// By is the instruction that has used the ref, and Receipt the verified receipt that shows it.
 	By      *instruction.Instruction
 	Receipt *receipt.Receipt
@@ -28,7 +28,7 @@ type Use struct {
 }
 
 // Known reports whether the ref has been shown to be used, or to be new.
-func (u Use) Known() bool { return u.By != nil || !u.NewUntil.IsZero() }
+func (u StampedUse) Known() bool { return u.By != nil || !u.NewUntil.IsZero() }
 
 // Uses looks up the signer's refs. It is for a desk that may have sent them before, but has no note of their signing
 // times.
@@ -36,25 +36,25 @@ func (u Use) Known() bool { return u.By != nil || !u.NewUntil.IsZero() }
 // The argument since is the desk's promise that none of the refs was sent before that time. Give the zero time if the
 // desk can't say. A ref counts as new only if a node of the desk's own, or nodes with a third of stake, remember that
 // far back and know of no use. On a network that has ever forgotten a ref, only an archive remembers everything.
-func (c *Client) Uses(ctx context.Context, signer instruction.Signer, refs []string, since time.Time) (map[string]Use, error) {
-	return c.searchRefs(ctx, refs, func(ctx context.Context, n *Connection, refs []string) (map[string]Use, error) {
+func (c *Client) Uses(ctx context.Context, signer instruction.Signer, refs []string, since time.Time) (map[string]StampedUse, error) {
+	return c.searchRefs(ctx, refs, func(ctx context.Context, n *Connection, refs []string) (map[string]StampedUse, error) {
 		return n.uses(ctx, signer, refs, since)
 	})
 }
 
 // A refQuestion asks one node about some refs.
-type refQuestion func(ctx context.Context, n *Connection, refs []string) (map[string]Use, error)
+type refQuestion func(ctx context.Context, n *Connection, refs []string) (map[string]StampedUse, error)
 
 // searchRefs puts a question about any number of refs to credible nodes. If it fails, it still returns what is known.
-func (c *Client) searchRefs(ctx context.Context, refs []string, question refQuestion) (map[string]Use, error) {
+func (c *Client) searchRefs(ctx context.Context, refs []string, question refQuestion) (map[string]StampedUse, error) {
 	const refsPerCall, callsAtOnce = 1024, 4
 	var mutex sync.Mutex
-	uses := map[string]Use{}
+	uses := map[string]StampedUse{}
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(callsAtOnce)
 	for some := range slices.Chunk(refs, refsPerCall) {
 		calls.Go(func() error {
-			found, err := untilAnswered(ctx, func() (map[string]Use, error) { return c.askForUses(ctx, some, question) })
+			found, err := untilAnswered(ctx, func() (map[string]StampedUse, error) { return c.askForUses(ctx, some, question) })
 			mutex.Lock()
 			defer mutex.Unlock()
 			maps.Copy(uses, found)
@@ -64,10 +64,10 @@ func (c *Client) searchRefs(ctx context.Context, refs []string, question refQues
 	return uses, calls.Wait()
 }
 
-func (c *Client) askForUses(ctx context.Context, refs []string, question refQuestion) (map[string]Use, error) {
-	search := &refSearch{client: c, refs: refs, said: map[stake.Index]map[string]Use{}, uses: map[string]Use{}}
-	ask := func(ctx context.Context, n *Connection) (map[string]Use, error) { return question(ctx, n, refs) }
-	err := (&canvass[map[string]Use]{timeout: queryTimeout, ask: ask, hear: search.hear}).run(ctx, c)
+func (c *Client) askForUses(ctx context.Context, refs []string, question refQuestion) (map[string]StampedUse, error) {
+	search := &refSearch{client: c, refs: refs, said: map[stake.Index]map[string]StampedUse{}, uses: map[string]StampedUse{}}
+	ask := func(ctx context.Context, n *Connection) (map[string]StampedUse, error) { return question(ctx, n, refs) }
+	err := (&canvass[map[string]StampedUse]{timeout: queryTimeout, ask: ask, hear: search.hear}).run(ctx, c)
 	return search.uses, err
 }
 
@@ -75,11 +75,11 @@ func (c *Client) askForUses(ctx context.Context, refs []string, question refQues
 type refSearch struct {
 	client *Client
 	refs   []string
-	said   map[stake.Index]map[string]Use
-	uses   map[string]Use
+	said   map[stake.Index]map[string]StampedUse
+	uses   map[string]StampedUse
 }
 
-func (s *refSearch) hear(from stake.Index, said map[string]Use) need {
+func (s *refSearch) hear(from stake.Index, said map[string]StampedUse) need {
 	s.said[from] = said
 	s.client.mutex.Lock()
 	defer s.client.mutex.Unlock()
@@ -121,7 +121,7 @@ func (s *refSearch) judge(ref string) need {
 	return needWitnesses
 }
 
-func (n *Connection) uses(ctx context.Context, signer instruction.Signer, refs []string, since time.Time) (map[string]Use, error) {
+func (n *Connection) uses(ctx context.Context, signer instruction.Signer, refs []string, since time.Time) (map[string]StampedUse, error) {
 	ctx, err := n.as(ctx, signer)
 	if err != nil {
 		return nil, err
@@ -130,17 +130,17 @@ func (n *Connection) uses(ctx context.Context, signer instruction.Signer, refs [
 	if err != nil {
 		return nil, err
 	}
-	uses := map[string]Use{}
+	uses := map[string]StampedUse{}
 	for _, status := range response.Statuses {
 		if searched := status.Unused; searched != nil && searched.SinceMs <= max(since.UnixMilli(), 0) {
-			uses[status.Ref] = Use{NewUntil: n.endOf(searched)}
+			uses[status.Ref] = StampedUse{NewUntil: n.endOf(searched)}
 		}
 		if proof := proofIn(status); len(proof) > 0 {
 			r, err := n.receiptOfRef(ctx, proof, signer.Member, status.Ref)
 			if err != nil {
 				return nil, err
 			}
-			uses[status.Ref] = Use{By: &r.Instruction, Receipt: r}
+			uses[status.Ref] = StampedUse{By: &r.Instruction, Receipt: r}
 		}
 	}
 	return uses, nil
@@ -149,12 +149,4 @@ func (n *Connection) uses(ctx context.Context, signer instruction.Signer, refs [
 // endOf returns the last moment of a span that a node has searched.
 func (n *Connection) endOf(searched *v1.Span) time.Time {
 	return time.UnixMilli(max(searched.UntilMs-1, int64(n.client.options.Genesis.Time), 1))
-}
-
-// usedRef reports whether a receipt is of the instruction that used a sender's ref. Other things have true receipts
-// under the same sender and ref: a copy that expired, an instruction with other terms that came second, and each
-// holder's share of a payout.
-func usedRef(r *receipt.Receipt, sender uint64, ref string) bool {
-	in := &r.Instruction
-	return in.Sender() == sender && in.Ref == ref && !in.Kind.IsProceeds() && r.Outcome != instruction.RefUsed && r.Outcome != instruction.Expired
 }

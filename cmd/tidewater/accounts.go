@@ -23,6 +23,6 @@ your mind, open the account again under a new ref: it keeps what it holds.`,
 	command.Flags().Var((*accountFlag)(&in.To), "account", "the account to open")
 	command.Flags().BoolVar(&in.Unsolicited, "unsolicited", false, "accept bonds that you have not signed for")
 	cli.Require(command, "account")
-	s.addFlags(command, settlesAtOnce)
+	s.addFlags(command)
 	return command
 }

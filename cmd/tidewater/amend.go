@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -82,7 +83,7 @@ func (p *proposal) propose(command *cobra.Command, asked request) error {
 	if err != nil {
 		return err
 	}
-	book := bookOf(p.stampsDirectory, p.keys[0], history.Latest().Chain)
+	book := stamps.In(cmp.Or(p.stampsDirectory, filepath.Dir(p.keys[0])), history.Latest().Chain)
 	serial, err := p.serialOf(asked, book, signers)
 	if err != nil {
 		return err
@@ -126,7 +127,7 @@ func (p *proposal) sign(asked request, serial uint64, signers []instruction.Sign
 		return nil, err
 	}
 	amendment := &epoch.Amendment{Terms: terms, Serial: serial}
-	in, signed := governance.Carry(amendment, signers[0], time.UnixMilli(int64(serial)).Add(waitsForOthers)), int64(serial)
+	in, signed := governance.Carry(amendment, signers[0], time.UnixMilli(int64(serial)).Add(client.DefaultLife)), int64(serial)
 	if p.draft != "" {
 		signed = notSignedBefore
 	}

@@ -96,7 +96,7 @@ func (d *delivery) sendAmendment(command *cobra.Command, in *instruction.Instruc
 		r, err := c.Instruct(ctx, in)
 		switch {
 		case err != nil && ctx.Err() != nil:
-			return noEndingYet(ctx)
+			return fmt.Errorf("no ending yet, and it may still settle: run the same command again to find out (%w)", ctx.Err())
 		case err != nil:
 			return d.explainFailure(ctx, c, meant, err, func() error { return err })
 		case r.Outcome.Refused():
@@ -158,7 +158,7 @@ func (d *delivery) explainFailure(ctx context.Context, c *client.Client, meant i
 		return fmt.Errorf("the amendment has been accepted already, but a later one has set other values. %s", howToRepeat(meant.Amendment))
 	}
 	// A rejection leaves no trace, so the same command may pass later, unless its serial has been passed or is too old.
-	rejection, rejected := errors.AsType[*client.RejectedError](reason)
+	rejection, rejected := errors.AsType[*client.UndecidedError](reason)
 	if rejected && rejection.Field != "stamp" && !strings.Contains(rejection.Problem, "its serial") {
 		return report()
 	}
@@ -249,7 +249,7 @@ func (d *delivery) resume(ctx context.Context, command *cobra.Command, c *client
 		defer cancel()
 	}
 	r, failure := c.Instruct(trying, in)
-	if failure != nil && !takesOver && !errors.As(failure, new(*client.RejectedError)) && !errors.Is(failure, client.ErrTooOld) && !errors.Is(failure, client.ErrPruned) {
+	if failure != nil && !takesOver && !errors.As(failure, new(*client.RejectedError)) && !errors.As(failure, new(*client.UndecidedError)) {
 		return nil, failure
 	}
 	if left, err := e.isLeftToFinish(ctx, c, in, amendment); !left {

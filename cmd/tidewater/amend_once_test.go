@@ -427,3 +427,12 @@ func TestAnErrandIsNotHeldUpByALastTryThatIsOfNoUse(t *testing.T) {
 		})
 	}
 }
+
+func newBook(t *testing.T) string { return " --stamps " + t.TempDir() }
+
+// untilDone runs a command until it succeeds.
+func untilDone(t *testing.T, line func() string) {
+	t.Helper()
+	var err error
+	waitFor(t, func() bool { _, err = runLine(t.Context(), line()); return err == nil }, func() string { return err.Error() })
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -55,7 +56,7 @@ func (d *desk) run(command *cobra.Command, act func(context.Context, *client.Cli
 		return err
 	}
 	warn := func(err error) { fmt.Fprintln(command.ErrOrStderr(), "warning:", err) }
-	c, err := client.New(client.Options{Genesis: file, Nodes: nodes, OnlyNodes: !d.usesAddresses(), Handovers: d.handoversPath(), Warn: warn})
+	c, err := client.New(client.Options{Genesis: file, Nodes: nodes, OnlyNodes: !d.usesAddresses(), Handovers: d.handoversPath(), Warn: warn, Cache: cacheDirectory()})
 	if err != nil {
 		return err
 	}
@@ -66,6 +67,15 @@ func (d *desk) run(command *cobra.Command, act func(context.Context, *client.Cli
 		return fmt.Errorf("%w. Give more nodes, or if one is yours, give it with --own-node", err)
 	}
 	return err
+}
+
+// cacheDirectory is where the commands keep members' used refs, or is empty if the user has no cache directory.
+func cacheDirectory() string {
+	directory, err := os.UserCacheDir()
+	if err != nil {
+		return ""
+	}
+	return filepath.Join(directory, "tidewater")
 }
 
 const handoversUsage = "`FILE` that proves the changes of the validators' table (default: handovers.json beside the genesis file)"

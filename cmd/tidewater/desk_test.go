@@ -199,12 +199,12 @@ func TestAFileCanBeSentAgain(t *testing.T) {
 		chain.Offer(chain.Transfer(fmt.Sprint("r", i), 1).Encode())
 	}
 	clitest.WriteText(t, ".", "good.csv", file+"short,FOP,1,5,2,7,"+apitest.Bond+",1\nstranger,FOP,1,0,44,7,"+apitest.Bond+",1\n")
-	expect("submit good.csv --key 1.key --receipts kept", "line 302 (short): short of securities line 303 (stranger): rejected: to_member", "2 of 302")
-	expect("submit good.csv --key 1.key --json", `"settled": 300, "open": 0, "refused": 1, "rejected": 1, "unknown": 0`, "2 of 302")
+	expect("submit good.csv --key 1.key --receipts kept", "line 302 (short): short of securities line 303 (stranger): unknown: undecided (UNKNOWN_KEY): to_member", "1 of 302 lines did not settle\n1 of 302 lines are undecided")
+	expect("submit good.csv --key 1.key --json", `"settled": 300, "open": 0, "refused": 1, "rejected": 0, "unknown": 1`, "1 of 302")
 	expect("positions --key 2.key --account 7", apitest.Bond+" 300", "")
 	expect("verify kept/line-3.json", "ref r1 ", "")
 	for range 2 {
-		expect("submit good.csv --key 1.key --receipts all.jsonl", "300 settled", "2 of 302")
+		expect("submit good.csv --key 1.key --receipts all.jsonl", "300 settled", "1 of 302")
 		expect("verify --quiet all.jsonl", "301 verified", "")
 	}
 	clitest.WriteText(t, ".", "edited.jsonl", strings.Replace(string(must.Get(os.ReadFile("all.jsonl"))), `"ref":"r7"`, `"ref":"r8"`, 1))
@@ -215,7 +215,7 @@ func TestAFileCanBeSentAgain(t *testing.T) {
 	expect("submit chain.csv --key 1.key --in-order", "2 settled", "")
 }
 
-// One small node's rejection is not believed, so for all that the desk knows the first line may yet settle.
+// A rejection has no proof, so for all that the desk knows the first line may yet settle.
 func TestLinesInOrderStopAtOneWhoseFateIsUnknown(t *testing.T) {
 	chain := apitest.Start(t, 4)
 	expect, rest := openDeskOn(t, chain), ","+apitest.Bond+",5,"+time.Now().UTC().Format(time.RFC3339)+"\n"
@@ -223,7 +223,8 @@ func TestLinesInOrderStopAtOneWhoseFateIsUnknown(t *testing.T) {
 	const submit = "submit two.csv --key 1.key --in-order"
 	expect(submit+" --node "+chain.Nodes[0].Address, "0 settled, 0 open, 0 refused, 0 rejected, 2 unknown", "nothing after line 2 was sent")
 	expect("status B --key 1.key"+ownNode(chain, 0), "status unknown", "")
-	expect(submit+ownNode(chain, 0), "1 settled, 0 open, 0 refused, 1 rejected", "1 of 2")
+	clitest.WriteText(t, ".", "two.csv", "ref,kind,from_member,from_account,to_member,to_account,isin,quantity,stamp\nA,FOP,1,5,2,7"+rest+"B,FOP,1,0,2,7"+rest)
+	expect(submit, "1 settled, 0 open, 1 refused", "1 of 2")
 }
 
 func TestASecondFileKeepsTheReceiptsOfTheFirst(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/spf13/pflag"
 
@@ -20,9 +19,8 @@ func TestANumberWithALeadingZeroIsDecimal(t *testing.T) {
 		expect(transfer+" --quantity="+quantity, "", "--quantity")
 	}
 	expect(transfer+" --quantity 0500", "quantity 500 ", "")
-	stamp := " --stamp " + time.Now().UTC().Format(time.RFC3339)
-	expect("coupon --key 1.key --ref C --from 1/0 --currency USD --amount 21.25 --per 01000 --draft C --isin "+apitest.Bond+stamp, "quantity 1000 ", "")
-	expect("suspend --key 1.key --ref S --member 010 --draft S"+stamp, "subject 10 ", "")
+	expect("coupon --key 1.key --ref C --from 1/0 --currency USD --amount 21.25 --per 01000 --draft C --isin "+apitest.Bond, "quantity 1000 ", "")
+	expect("suspend --key 1.key --ref S --member 010 --draft S", "subject 10 ", "")
 }
 
 // A script's variable that is not set would otherwise turn a sale into a gift, or send what was to be a draft.
@@ -76,7 +74,7 @@ func TestAFlagIsNotTakenForTheValueOfAnother(t *testing.T) {
 	_, expect := openDesk(t)
 	expect("transfer --ref --sign-only "+fiveOfTheBond, "", "is another flag")
 	expect("transfer --ref A --receipt --hold "+fiveOfTheBond, "", "is another flag")
-	expect("transfer --ref A --stamps --draft=A.draft "+fiveOfTheBond, "", "is another flag")
+	expect("transfer --ref A --handovers --draft=A.draft "+fiveOfTheBond, "", "is another flag")
 	expect("transfer --ref A --node --sign-only "+fiveOfTheBond, "", "is another flag")
 	expect("transfer --ref --A-- "+fiveOfTheBond, "outcome settled", "")
 }

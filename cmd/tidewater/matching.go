@@ -50,7 +50,7 @@ Running the command again is always safe. The exit status is 0 only if the trade
 	s.addText(command, "common-ref", "common_ref", "the `REF` for the trade that both firms have agreed on")
 	s.addText(command, "from-client", "from_client", "the seller's `CLIENT`, such as its BIC")
 	s.addText(command, "to-client", "to_client", "the buyer's `CLIENT`, such as its BIC")
-	s.addFlags(command, waitsForOthers)
+	s.addFlags(command)
 	command.MarkFlagsRequiredTogether("currency", "amount")
 	command.MarkFlagsOneRequired("amount", "free")
 	command.MarkFlagsMutuallyExclusive("amount", "free")
@@ -59,7 +59,7 @@ Running the command again is always safe. The exit status is 0 only if the trade
 
 func newCancelCommand() *cobra.Command {
 	return newRequestCommand(instruction.Cancel, cobra.Command{
-		Use:   "cancel --key FILE --ref REF --target REF",
+		Use:   "cancel --key FILE --target REF [--ref REF]",
 		Short: "Cancel an open instruction of yours",
 		Long: `Cancel an open instruction of yours. A trade that both sides have agreed to is cancelled only once
 both have asked, and can settle until then: hold it too if it must not.
@@ -68,31 +68,31 @@ The cancellation has a ref and a receipt of its own. "settled" means that the ta
 If the target ended in another way first, there is "nothing to cancel". While the other side has
 yet to ask, the command waits, unless --no-wait is given. If you revoke your key meanwhile, the
 cancellation is itself "cancelled", and the target is put on hold.`,
-		Example: "  tidewater cancel --key desk.key --ref T-7-cancel --target T-7",
+		Example: "  tidewater cancel --key desk.key --target T-7",
 	})
 }
 
 func newHoldCommand() *cobra.Command {
 	return newRequestCommand(instruction.Hold, cobra.Command{
-		Use:   "hold --key FILE --ref REF --target REF",
+		Use:   "hold --key FILE --target REF [--ref REF]",
 		Short: "Keep an open instruction of yours from settling",
 		Long: `Keep an open instruction of yours from settling, until you release it. It can still be matched,
 be cancelled, and lapse. "settled" means that the hold is in place; if it came too late, the target is "not open".`,
-		Example: "  tidewater hold --key desk.key --ref T-7-hold --target T-7",
+		Example: "  tidewater hold --key desk.key --target T-7",
 	})
 }
 
 func newReleaseCommand() *cobra.Command {
 	return newRequestCommand(instruction.Release, cobra.Command{
-		Use:     "release --key FILE --ref REF --target REF",
+		Use:     "release --key FILE --target REF [--ref REF]",
 		Short:   "Release your hold on an instruction",
 		Long:    `Release your hold on an instruction. If it is due, and the other side has no hold on it, it is tried at once.`,
-		Example: "  tidewater release --key desk.key --ref T-7-release --target T-7",
+		Example: "  tidewater release --key desk.key --target T-7",
 	})
 }
 
 func newRequestCommand(kind instruction.Kind, help cobra.Command) *cobra.Command {
-	var s submission
+	s := submission{makesUpRef: true}
 	in := instruction.Instruction{Kind: kind}
 	command := s.command(&in, help)
 	command.Flags().StringVar(&in.Target, "target", "", "the `REF` of the instruction")
@@ -105,6 +105,6 @@ func newRequestCommand(kind instruction.Kind, help cobra.Command) *cobra.Command
 	if kind == instruction.Cancel {
 		s.addNoWait(command)
 	}
-	s.addFlags(command, settlesAtOnce)
+	s.addFlags(command)
 	return command
 }

@@ -67,6 +67,6 @@ func newOperatorsCommand(in *instruction.Instruction, help cobra.Command) *cobra
 	command := s.command(in, help)
 	command.Flags().Uint64Var(&in.Subject, "member", 0, "the member's `NUMBER`")
 	cli.Require(command, "member")
-	s.addFlags(command, settlesAtOnce)
+	s.addFlags(command)
 	return command
 }

@@ -85,6 +85,6 @@ func newObjectCommand() *cobra.Command {
 		Long:    `Take down the notice of a new key for your membership, by showing that you hold the present one.`,
 		Example: "  tidewater object --key desk.key --ref O-1",
 	})
-	s.addFlags(command, settlesAtOnce)
+	s.addFlags(command)
 	return command
 }

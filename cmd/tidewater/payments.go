@@ -19,6 +19,6 @@ func newPayCommand() *cobra.Command {
 	requireTo(command, &in, "the account that is paid")
 	requireCash(command, &in)
 	s.addSchedule(command)
-	s.addFlags(command, settlesAtOnce)
+	s.addFlags(command)
 	return command
 }

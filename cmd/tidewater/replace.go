@@ -51,7 +51,7 @@ A waiting set-operators that would appoint the old key is retracted, and must be
 	command.Flags().BoolVar(&r.cancelWaiting, "cancel-waiting", false, "also cancel what waits on your signature, but only hold a trade that the other side has agreed to")
 	command.Flags().BoolVar(&r.operatorOnly, "operator-only", false, "the member's key has been replaced already")
 	cli.Require(command, "new-key")
-	r.addFlags(command, settlesAtOnce)
+	r.addFlags(command)
 	command.MarkFlagsMutuallyExclusive("operator-only", "draft", "sign-only") // An operator's new key is always sent at once.
 	return command
 }

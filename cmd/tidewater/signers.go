@@ -1,18 +1,11 @@
 package main
 
 import (
-	"cmp"
-	"context"
 	"math"
 	"slices"
-	"time"
 
-	"github.com/spf13/cobra"
-
-	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
-	"github.com/tidewater-clearing/tidewater/internal/desk/stamps"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
 
@@ -53,34 +46,5 @@ func firstSigned(in *instruction.Instruction) int64 {
 	if amendment, err := epoch.DecodeAmendment([]byte(in.Amendment)); err == nil {
 		return int64(amendment.Serial)
 	}
-	if in.Stamp == in.Expiry || in.Stamp > time.Now().UnixMilli() { // It is postdated, so its signing time tells nothing.
-		return 0
-	}
-	return in.Stamp
-}
-
-// signedBefore returns the time to give judgeSince for a command's instruction. That is the signing time which --stamp
-// or the book has for it. But a standby machine has neither. So if only earlier operators would take these signers,
-// the nodes are asked, and unless they show that the ref is new, any epoch will do.
-func (s *submission) signedBefore(command *cobra.Command, in instruction.Instruction, signers []instruction.Signer) (int64, error) {
-	history, err := s.loadHistory()
-	if err != nil || s.draft != "" || areEnough(history.Latest(), in, signers) || judgeSince(history, 0, in, signers...) == history.Latest() {
-		return notSignedBefore, err
-	}
-	noted, err := bookOf(s.stampsDirectory, s.keys[0], history.Latest().Chain).Stamp(stamps.Name{Sender: in.Sender(), Ref: in.Ref})
-	signed := cmp.Or(in.Stamp, noted, notSignedBefore)
-	if err != nil || judgeSince(history, signed, in, signers...) != history.Latest() {
-		return signed, err
-	}
-	sender := max(0, slices.IndexFunc(signers, func(signer instruction.Signer) bool { return signer.Member == in.Sender() }))
-	err = s.desk.run(command, func(ctx context.Context, c *client.Client) error {
-		ctx, cancel := s.briefly(ctx)
-		defer cancel()
-		began := time.Now()
-		if uses, _ := c.Uses(ctx, signers[sender], []string{in.Ref}, s.newSince); uses[in.Ref].NewUntil.Before(began) {
-			signed = 0
-		}
-		return nil
-	})
-	return signed, err
+	return 0
 }

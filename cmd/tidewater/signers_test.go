@@ -42,7 +42,7 @@ func TestACommandGetsItsFirstReceiptThoughTheOperatorsHaveChanged(t *testing.T) 
 	}
 }
 
-func TestAMachineWithoutTheBookGetsTheFirstReceiptThoughTheOperatorsHaveChanged(t *testing.T) {
+func TestASuspensionGetsItsFirstReceiptThoughTheOperatorsHaveChanged(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
@@ -51,7 +51,7 @@ func TestAMachineWithoutTheBookGetsTheFirstReceiptThoughTheOperatorsHaveChanged(
 	succeed(suspend)
 	succeed("set-operators --threshold 1 --key members/1.key" + operatorIn(dir, 2))
 	succeed("governance --wait")
-	succeed(suspend + " --stamps .")
+	succeed(suspend)
 }
 
 func TestARepaymentGetsItsFirstReceiptWhicheverKeyComesFirst(t *testing.T) {
@@ -67,15 +67,15 @@ func TestARepaymentGetsItsFirstReceiptWhicheverKeyComesFirst(t *testing.T) {
 	succeed(repay)
 	succeed("set-operators --threshold 1" + operator + operatorIn(dir, 3))
 	succeed("governance --wait")
-	succeed(repay + " --stamps .")
+	succeed(repay)
 }
 
-func TestADraftThatIsPostdatedToBeforeItsExpiryGetsItsFirstReceipt(t *testing.T) {
+func TestADraftWithALongLifeGetsItsFirstReceipt(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
 	succeed := func(line string) { clitest.Self.Succeed(t, dir, line) }
-	succeed("suspend --ref S --member 4 --key members/1.key --draft S.draft --postdate --expires-in 960h")
+	succeed("suspend --ref S --member 4 --key members/1.key --draft S.draft --expires-in 960h")
 	succeed("cosign S.draft --submit")
 	succeed("set-operators --threshold 1 --key members/1.key" + operatorIn(dir, 2))
 	succeed("governance --wait")
@@ -83,9 +83,7 @@ func TestADraftThatIsPostdatedToBeforeItsExpiryGetsItsFirstReceipt(t *testing.T)
 }
 
 func TestAFreshCopyOfADraftGetsItsFirstReceiptThoughTheOperatorsHaveChanged(t *testing.T) {
-	if openbug.Fails(t, 238, "member 2 is not an operator") {
-		return
-	}
+	t.Parallel()
 	dir := t.TempDir()
 	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
 	succeed := func(line string) { clitest.Self.Succeed(t, dir, line) }

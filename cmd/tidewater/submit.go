@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/bulk"
 	"github.com/tidewater-clearing/tidewater/internal/desk/receiptfile"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 func newSubmitCommand() *cobra.Command {
@@ -26,15 +27,15 @@ func newSubmitCommand() *cobra.Command {
 verify each receipt.
 
 The first line names the columns, in any order; leave out or leave empty those that a kind lacks:
-  ref,kind,from_member,from_account,to_member,to_account,isin,quantity,currency,amount,target,stamp
-The kinds are FOP, DVP, DELIVER, RECEIVE, DELIVER_FREE, RECEIVE_FREE, HOLD, RELEASE, CANCEL,
+  ref,kind,from_member,from_account,to_member,to_account,isin,quantity,currency,amount,target
+The kinds are FOP, DVP, DELIVER, RECEIVE, DELIVER_FREE, RECEIVE_FREE, HOLD, RELEASE, CANCEL, VOID,
 PAY, ISSUE, REDEEM, FUND and WITHDRAW.
 A trade may also have these, which mean what deliver's flags do:
   trade_date,settlement_date,due,give_up,wait,hold,partial,priority,common_ref,from_client,to_client
 An amount is in its currency's decimals, such as 497.50.
 
 Lines settle independently and in any order, unless --in-order is given. That goes on after a line
-that is refused or rejected, and stops at one whose fate is unknown.
+that is refused, and stops at one that is undecided.
 
 After an interruption, run the same command again: no line can settle twice, and each gets its
 first receipt. That is also how to learn what became of those that stayed open. The exit status
@@ -47,8 +48,7 @@ is 0 only if every line settled or is open.`,
 	flags.StringArrayVar(&f.keys, "key", nil, "your key `FILE`; repeat it for each other member that signs")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "check the file and print its totals, but send nothing")
 	flags.BoolVar(&f.options.InOrder, "in-order", false, "wait for each line's receipt before sending the next, which takes seconds a line")
-	flags.DurationVar(&f.options.Life, "expires-in", waitsForOthers, "no block that is dated later takes this run's lines, and those without dates or waiting lapse then")
-	f.addBookFlags(command)
+	flags.DurationVar(&f.options.Life, "expires-in", client.DefaultLife, "lines that reach no block by then are expired, and those without dates or waiting lapse then")
 	flags.StringVar(&f.receipts, "receipts", "", "add the receipts to this `PATH`: one file if it ends in .jsonl, or else a directory of line-N.json; none is ever replaced")
 	f.addFlags(command)
 	cli.Require(command, "key")
@@ -57,9 +57,7 @@ is 0 only if every line settled or is open.`,
 
 type fileSubmission struct {
 	desk
-	stampBook
 	keys     []string
-	signers  []instruction.Signer
 	receipts string
 	dryRun   bool
 	options  bulk.Options
@@ -78,6 +76,8 @@ type tally struct {
 	Rejected int           `json:"rejected"`
 	Unknown  int           `json:"unknown"`
 	Lines    []lineOutcome `json:"lines"`
+	// reused counts those of the refused whose ref other terms have used.
+	reused int
 }
 
 type lineOutcome struct {
@@ -86,7 +86,11 @@ type lineOutcome struct {
 	Outcome string `json:"outcome"`
 	Step    string `json:"step,omitempty"`
 	Height  uint64 `json:"height,omitempty"`
-	Error   string `json:"error,omitempty"`
+	// Reason is the code for why relays would not take a line whose outcome is unknown.
+	Reason string `json:"reason,omitempty"`
+	// FirstOutcome is that of the other instruction that has used the line's ref.
+	FirstOutcome string `json:"first_outcome,omitempty"`
+	Error        string `json:"error,omitempty"`
 }
 
 func (f *fileSubmission) submit(command *cobra.Command, path string) (err error) {
@@ -117,20 +121,31 @@ func (f *fileSubmission) submit(command *cobra.Command, path string) (err error)
 		if err := c.Ready(ctx); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
-		f.options.Stamper = f.stamper(f.keys[0], c.ChainID(), c, f.signers...)
 		err := bulk.Send(command.Context(), c, lines, f.options, f.note)
 		if errors.Is(err, context.Canceled) {
 			err = errors.New("interrupted")
 		}
-		if isNotShownNew(err) {
-			err = adviseOnRef(err)
-		} else if err != nil {
-			err = fmt.Errorf("%w: run the same command again to finish", err)
-		} else if failed := len(lines) - f.tally.Settled - f.tally.Open; failed > 0 {
-			err = fmt.Errorf("%d of %d lines did not settle", failed, len(lines))
-		}
-		return errors.Join(f.print(command), err)
+		return errors.Join(f.print(command), err, f.tally.shortfall())
 	})
+}
+
+// shortfall returns an error unless every line has settled or is open. Only a line's own receipt shows that it did not settle.
+func (t *tally) shortfall() error {
+	var kinds []error
+	for _, kind := range []struct {
+		count int
+		fate  string
+	}{
+		{t.Refused - t.reused, "did not settle"},
+		{t.reused, "have a ref that other terms have used: see what became of those before you instruct anew"},
+		{t.Rejected, "were rejected"},
+		{t.Unknown, "are undecided, and may have settled: run the same command again to finish"},
+	} {
+		if kind.count > 0 {
+			kinds = append(kinds, fmt.Errorf("%d of %d lines %s", kind.count, len(t.Lines), kind.fate))
+		}
+	}
+	return errors.Join(kinds...)
 }
 
 func (f *fileSubmission) read(path string) ([]bulk.Line, error) {
@@ -147,7 +162,6 @@ func (f *fileSubmission) read(path string) ([]bulk.Line, error) {
 		return nil, err
 	}
 	defer file.Close()
-	f.signers = signers
 	lines, err := bulk.Read(file, signers, network.Calendar())
 	if err != nil {
 		return nil, fmt.Errorf("nothing was sent, since %s has faults:\n%w", path, err)
@@ -165,15 +179,21 @@ func (f *fileSubmission) openReceipts() (err error) {
 }
 
 func (f *fileSubmission) note(answer bulk.Answer) error {
-	t, line, r := &f.tally, &f.tally.Lines[answer.Index], answer.Receipt
-	if rejection, rejected := errors.AsType[*client.RejectedError](answer.Err); rejected {
-		line.Outcome, line.Error = "rejected", rejection.Field+": "+rejection.Problem
-		t.Rejected, t.Unknown = t.Rejected+1, t.Unknown-1
-		return nil
-	} else if answer.Err != nil {
-		line.Error = answer.Err.Error()
-		return nil
+	line, r := &f.tally.Lines[answer.Index], answer.Receipt
+	if answer.Err != nil {
+		r = f.tally.noteError(line, answer.Err)
+	} else {
+		f.tally.noteReceipt(line, r)
 	}
+	if r != nil && f.allReceipts != nil {
+		return f.allReceipts.Add(r)
+	} else if r != nil && f.folder != nil {
+		return f.folder.Add(fmt.Sprint("line-", line.Line), r)
+	}
+	return nil
+}
+
+func (t *tally) noteReceipt(line *lineOutcome, r *receipt.Receipt) {
 	line.Outcome, line.Height = r.Outcome.String(), r.Height
 	t.Unknown--
 	switch {
@@ -185,10 +205,21 @@ func (f *fileSubmission) note(answer bulk.Answer) error {
 	default:
 		t.Refused++
 	}
-	if f.allReceipts != nil {
-		return f.allReceipts.Add(r)
-	} else if f.folder != nil {
-		return f.folder.Add(fmt.Sprint("line-", line.Line), r)
+}
+
+// noteError returns the receipt that proves the error, if there is one.
+func (t *tally) noteError(line *lineOutcome, err error) *receipt.Receipt {
+	line.Error = err.Error()
+	if used, is := errors.AsType[*client.RefUsedError](err); is {
+		line.Outcome, line.FirstOutcome, line.Height, line.Error = "ref already used", used.First.Outcome.String(), used.First.Height, used.Detail()
+		t.Refused, t.reused, t.Unknown = t.Refused+1, t.reused+1, t.Unknown-1
+		return used.First
+	}
+	if rejection, is := errors.AsType[*client.RejectedError](err); is {
+		line.Outcome, line.Error = "rejected", rejection.Field+": "+rejection.Problem
+		t.Rejected, t.Unknown = t.Rejected+1, t.Unknown-1
+	} else if undecided, is := errors.AsType[*client.UndecidedError](err); is {
+		line.Reason = undecided.Reason.String()
 	}
 	return nil
 }

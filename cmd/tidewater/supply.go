@@ -18,7 +18,7 @@ A bond belongs to the issuer that first issued it, and no other can issue or red
 	})
 	requireTo(command, &in, "the account that gets them")
 	requireSecurities(command, &in)
-	s.addFlags(command, settlesAtOnce)
+	s.addFlags(command)
 	return command
 }
 
@@ -36,7 +36,7 @@ No cash moves. To pay off all of a bond's holders at maturity, use repay.`,
 	})
 	requireFrom(command, &in, "the account that holds them")
 	requireSecurities(command, &in)
-	s.addFlags(command, settlesAtOnce)
+	s.addFlags(command)
 	return command
 }
 
@@ -52,7 +52,7 @@ A currency belongs to the agent that first funded it, and no other can fund or w
 	})
 	requireTo(command, &in, "the account that gets it")
 	requireCash(command, &in)
-	s.addFlags(command, settlesAtOnce)
+	s.addFlags(command)
 	return command
 }
 
@@ -68,6 +68,6 @@ member's cash needs its signature too, so write a --draft for it to cosign.`,
 	})
 	requireFrom(command, &in, "the account that holds it")
 	requireCash(command, &in)
-	s.addFlags(command, settlesAtOnce)
+	s.addFlags(command)
 	return command
 }

@@ -216,6 +216,6 @@ back every replacement of a key that has not started. Evidence can't be taken ba
 	})
 	command.Flags().Uint64Var(&in.Serial, "serial", 0, "the amendment's `SERIAL`")
 	cli.Require(command, "serial")
-	s.addFlags(command, settlesAtOnce)
+	s.addFlags(command)
 	return command
 }

@@ -18,9 +18,8 @@ Without --amount it is free of payment. With --amount and --currency it is deliv
 payment: the receiving account pays, both legs move or neither, and both members' keys sign.
 Two firms that share no keys use deliver and receive instead.
 
-Running the same command again is safe: it prints the first outcome and moves nothing. For that it
-notes each ref in a file beside the key, which must go wherever the key does. The exit status is 0
-only if the transfer settled.`,
+Running the same command again is safe, at any time and on any machine: it prints the first outcome
+and moves nothing. The exit status is 0 only if the transfer settled.`,
 		Example: `  tidewater transfer --key alice.key --ref T-1001 --from 1/10 --to 2/20 --isin US0378331005 --quantity 500 --receipt T-1001.json
   tidewater transfer --key alice.key --key bob.key --ref T-1002 --from 1/10 --to 2/20 --isin US0378331005 --quantity 500 --currency USD --amount 497.50`,
 		Args: cobra.NoArgs,
@@ -36,7 +35,7 @@ only if the transfer settled.`,
 	requireSecurities(command, &in)
 	addCash(command, &in)
 	s.addSchedule(command)
-	s.addFlags(command, settlesAtOnce)
+	s.addFlags(command)
 	command.MarkFlagsRequiredTogether("currency", "amount")
 	return command
 }

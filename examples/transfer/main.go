@@ -53,11 +53,10 @@ func run() error {
 	}
 	defer c.Close()
 
-	// Save the ref and the signing time before you send. If you send again with the same ref and signing time, the
-	// transfer can never settle twice.
-	now := time.Now()
+	// Save the ref before you send. If you are unsure what became of the transfer, send it again under the same ref: it
+	// can never settle twice.
 	transfer := &instruction.Instruction{
-		Kind: instruction.FOP, Ref: fmt.Sprint("example-", now.UnixNano()), Stamp: now.UnixMilli(), Expiry: now.Add(10 * time.Minute).UnixMilli(),
+		Kind: instruction.FOP, Ref: fmt.Sprint("example-", time.Now().UnixNano()),
 		From: instruction.Account{Member: signer.Member, ID: *account}, To: instruction.Account{Member: 2, ID: *account},
 		ISIN: *isin, Quantity: 500,
 	}

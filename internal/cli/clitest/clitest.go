@@ -26,7 +26,12 @@ func Main(m *testing.M, main func()) {
 	os.Setenv(asProgram, "1")
 	// A race inside a validator then ends it, which the tests notice.
 	os.Setenv("GORACE", "halt_on_error=1 atexit_sleep_ms=0")
-	os.Exit(m.Run())
+	cache := must.Get(os.MkdirTemp("", "cache")) // The commands must leave nothing in the user's own.
+	os.Setenv("GOCACHE", strings.TrimSpace(string(must.Get(exec.Command("go", "env", "GOCACHE").Output()))))
+	os.Setenv("XDG_CACHE_HOME", cache)
+	status := m.Run()
+	os.RemoveAll(cache)
+	os.Exit(status)
 }
 
 // A Program is the path of an executable.

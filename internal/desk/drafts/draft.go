@@ -26,6 +26,7 @@ type Draft struct {
 type draftFile struct {
 	ChainID    genesis.Hash      `json:"chain_id"`
 	Terms      map[string]string `json:"terms"`
+	Checked    uint64            `json:"checked,string"`
 	Expiry     time.Time         `json:"expiry"`
 	Signatures []draftSignature  `json:"signatures"`
 }
@@ -33,7 +34,9 @@ type draftFile struct {
 type draftSignature struct {
 	Member     uint64 `json:"member,string"`
 	KeyVersion uint64 `json:"key_version,string"`
-	Signature  string `json:"signature"`
+	// SignedAt is in Unix milliseconds.
+	SignedAt  int64  `json:"signed_at,string"`
+	Signature string `json:"signature"`
 }
 
 // ParseDraft reads a draft's file, which must be for this network.
@@ -49,8 +52,9 @@ func ParseDraft(data []byte, latest *epoch.Epoch) (*Draft, error) {
 	if err != nil {
 		return nil, err
 	}
+	in.Checked = file.Checked
 	for _, listed := range file.Signatures {
-		signature := instruction.Signature{Member: listed.Member, KeyVersion: listed.KeyVersion}
+		signature := instruction.Signature{Member: listed.Member, KeyVersion: listed.KeyVersion, SignedAt: listed.SignedAt}
 		if wire.FromHex(signature.Bytes[:], []byte(listed.Signature)) != nil {
 			return nil, fmt.Errorf("signatures: that of member %d is malformed", listed.Member)
 		}
@@ -61,12 +65,12 @@ func ParseDraft(data []byte, latest *epoch.Epoch) (*Draft, error) {
 
 // MarshalJSON returns the draft's file.
 func (d *Draft) MarshalJSON() ([]byte, error) {
-	file := draftFile{ChainID: d.Epoch.Chain, Terms: map[string]string{}, Expiry: time.UnixMilli(d.Expiry).UTC()}
+	file := draftFile{ChainID: d.Epoch.Chain, Terms: map[string]string{}, Checked: d.Checked, Expiry: time.UnixMilli(d.Expiry).UTC()}
 	for _, field := range receipt.Describe(&d.Instruction) {
 		file.Terms[field.Name] = field.Value
 	}
 	for _, signature := range d.Signatures {
-		file.Signatures = append(file.Signatures, draftSignature{signature.Member, signature.KeyVersion, hex.EncodeToString(signature.Bytes[:])})
+		file.Signatures = append(file.Signatures, draftSignature{signature.Member, signature.KeyVersion, signature.SignedAt, hex.EncodeToString(signature.Bytes[:])})
 	}
 	return json.Marshal(file)
 }
@@ -85,8 +89,20 @@ func (d *Draft) Sign(signer instruction.Signer) error {
 	case !d.isOperators() && signer.Member != d.Sender() && !slices.Contains(d.Cosigners(), signer.Member):
 		return fmt.Errorf("the key is member %d's, and this %v is for member %d to send", signer.Member, d.Kind, d.Sender())
 	}
-	d.Instruction.Sign(d.Epoch.Chain, signer)
+	if !d.HasSignatureOf(signer) {
+		d.Instruction.Sign(d.Epoch.Chain, signer.At(time.Now()))
+	}
 	return nil
+}
+
+// HasSignatureOf reports whether this very key has signed the draft as it stands. Ed25519 signs the same way each time.
+func (d *Draft) HasSignatureOf(signer instruction.Signer) bool {
+	return slices.ContainsFunc(d.Signatures, func(listed instruction.Signature) bool {
+		again := d.Instruction
+		again.Signatures = nil
+		again.Sign(d.Epoch.Chain, signer.At(time.UnixMilli(listed.SignedAt)))
+		return again.Signatures[0] == listed
+	})
 }
 
 // Lacks says who has yet to sign, and is empty if the draft has all its signatures.

@@ -18,7 +18,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// Names lists the fields that an instruction's terms can have.
+// Names lists the fields that an instruction's terms can have. A stamp is ignored: files that were written for format 1
+// may have that column.
 var Names = append([]string{"ref", "stamp", "kind", "sender", "from_member", "from_account", "to_member", "to_account",
 	"isin", "quantity", "currency", "amount", "target", "subject", "key", "bic", "version", "serial", "role", "asset", "amendment", "unsolicited", "record", "target_sender",
 	"other_operators"}, scheduleNames...)
@@ -33,7 +34,7 @@ func Parse(fields map[string]string, sender uint64, expiry int64) (instruction.I
 	}
 	r := reader{fields: fields}
 	in := instruction.Instruction{
-		Kind: kind, Ref: fields["ref"], Stamp: r.time("stamp"), Expiry: expiry, Target: fields["target"], TargetSender: r.targetSender(), Schedule: r.schedule(),
+		Kind: kind, Ref: fields["ref"], Expiry: expiry, Target: fields["target"], TargetSender: r.targetSender(), Schedule: r.schedule(),
 		From: instruction.Account{Member: r.number("from_member"), ID: fields["from_account"]},
 		To:   instruction.Account{Member: r.number("to_member"), ID: fields["to_account"]},
 		ISIN: fields["isin"], Quantity: r.number("quantity"), Currency: fields["currency"], Amount: r.number("amount"),
@@ -142,6 +143,7 @@ func (r *reader) role() instruction.Role {
 // number, so a missing field must not be read as member 0.
 func (r *reader) compare(in *instruction.Instruction) {
 	unused := maps.Clone(r.fields)
+	delete(unused, "stamp")
 	for _, field := range receipt.Describe(in) {
 		if r.fields[field.Name] == "" && field.Name != "sender" && field.Name != "unsolicited" {
 			r.fail(field.Name, "missing")

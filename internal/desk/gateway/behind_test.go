@@ -20,10 +20,10 @@ type staleArchive struct {
 	stopped time.Time
 }
 
-func (n staleArchive) Uses(_ context.Context, _ instruction.Signer, refs []string, _ time.Time) (map[string]client.Use, error) {
-	uses := map[string]client.Use{}
+func (n staleArchive) Uses(_ context.Context, _ instruction.Signer, refs []string, _ time.Time) (map[string]client.StampedUse, error) {
+	uses := map[string]client.StampedUse{}
 	for _, ref := range refs {
-		uses[ref] = client.Use{NewUntil: n.stopped}
+		uses[ref] = client.StampedUse{NewUntil: n.stopped}
 	}
 	return uses, nil
 }

@@ -66,7 +66,7 @@ type Network interface {
 	History(ctx context.Context, signer instruction.Signer, from client.Cursor, last uint64, each func(*receipt.Receipt, client.Cursor) error) error
 	SentHistory(ctx context.Context, signer instruction.Signer, from client.Cursor, last uint64, each func(*receipt.Receipt, client.Cursor) error) error
 	SubmitForFirst(context.Context, *instruction.Instruction, func(*receipt.Receipt, error), ...client.SubmitOption) error
-	Uses(ctx context.Context, signer instruction.Signer, refs []string, since time.Time) (map[string]client.Use, error)
+	Uses(ctx context.Context, signer instruction.Signer, refs []string, since time.Time) (map[string]client.StampedUse, error)
 	Statement(ctx context.Context, signer instruction.Signer, atLeast uint64) (*receipt.Statement, error)
 	OpenTrades(ctx context.Context, signer instruction.Signer, counterparty *uint64) (client.OpenTrades, error)
 	Admission(ctx context.Context, signer instruction.Signer, member uint64) (*receipt.Receipt, error)

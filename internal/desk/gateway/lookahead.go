@@ -67,14 +67,14 @@ func (g *Gateway) startLook(ctx context.Context) {
 }
 
 // usesBeyondEntries returns what is known of some refs in the blocks that the entries don't show.
-func (g *Gateway) usesBeyondEntries(ctx context.Context, refs []string, since int64) (_ map[string]client.Use, trouble error) {
+func (g *Gateway) usesBeyondEntries(ctx context.Context, refs []string, since int64) (_ map[string]client.StampedUse, trouble error) {
 	uses, trouble := g.Network.Uses(ctx, g.Signer, refs, time.UnixMilli(max(since, g.reading.until, g.ahead.until)))
 	if trouble != nil || g.ahead.next <= g.Progress.Cursor.Height {
 		return uses, trouble
 	}
 	for _, ref := range refs {
 		if by := g.ahead.used[ref]; by != nil && uses[ref].By == nil {
-			uses[ref] = client.Use{By: by}
+			uses[ref] = client.StampedUse{By: by}
 		}
 	}
 	return uses, nil

@@ -66,7 +66,7 @@ func (g *Gateway) parse(name string) arrival {
 // askAboutThePast asks the network whether the arrivals' refs have been used in some way that the entries don't show:
 // in a block that the gateway has yet to read, or before its first start, perhaps by a gateway whose state is lost.
 // asking ends with the turn, and ctx only with the gateway.
-func (g *Gateway) askAboutThePast(ctx, asking context.Context, arrivals []arrival) (_ map[string]client.Use, trouble error) {
+func (g *Gateway) askAboutThePast(ctx, asking context.Context, arrivals []arrival) (_ map[string]client.StampedUse, trouble error) {
 	var refs []string
 	for _, a := range arrivals {
 		if a.faults == nil && a.Kind == iso20022.SettlementInstruction && a.TransactionID() != "" {
@@ -105,7 +105,7 @@ func faultOf(code, sentence string) iso20022.Faults {
 }
 
 // take acts on one message. If it returns trouble, it has changed nothing, so a later turn can take the message again.
-func (g *Gateway) take(a arrival, past map[string]client.Use) (trouble error) {
+func (g *Gateway) take(a arrival, past map[string]client.StampedUse) (trouble error) {
 	switch {
 	case a.faults != nil:
 		g.reject(a, 0, a.faults)
@@ -126,7 +126,7 @@ func (g *Gateway) reject(a arrival, request int, faults iso20022.Faults) {
 
 const repeatsTxID = "This message repeats the TxId of an earlier instruction. That one is unaffected, and "
 
-func (g *Gateway) takeInstruction(a arrival, past map[string]client.Use) (trouble error) {
+func (g *Gateway) takeInstruction(a arrival, past map[string]client.StampedUse) (trouble error) {
 	in, faults, trouble := g.desk.ReadInstruction(a.Message)
 	if trouble != nil {
 		return trouble
@@ -154,19 +154,19 @@ func (g *Gateway) takeInstruction(a arrival, past map[string]client.Use) (troubl
 }
 
 // useOf returns what is known of the ref that a TxId's next try will have, given what nodes say of its last.
-func (g *Gateway) useOf(earlier *entry, said client.Use) client.Use {
+func (g *Gateway) useOf(earlier *entry, said client.StampedUse) client.StampedUse {
 	switch forgotten := g.now().Add(-remembered).UnixMilli(); {
 	case earlier != nil && earlier.Correctable:
 		return stamps.MadeUp(g.now())
 	case said.By != nil && said.By.Stamp < forgotten && forgotten >= g.Progress.Began:
 		// That use is too old to count, and the entries would show any that has followed it.
-		return client.Use{NewUntil: time.UnixMilli(g.reading.until)}
+		return client.StampedUse{NewUntil: time.UnixMilli(g.reading.until)}
 	}
 	return said
 }
 
 // stamp returns the signing time for a message, from what is known of its ref.
-func (g *Gateway) stamp(a arrival, use client.Use, newSince time.Time) (int64, error) {
+func (g *Gateway) stamp(a arrival, use client.StampedUse, newSince time.Time) (int64, error) {
 	request := stamps.Request{Began: g.firstSeen[a.number], Now: g.now(), NewSince: newSince}
 	if request.Began.After(request.Now) { // The clock has been put back.
 		request.Began = request.Now

@@ -154,14 +154,14 @@ func (n *network) SubmitForFirst(_ context.Context, in *instruction.Instruction,
 	return nil
 }
 
-func (n *network) Uses(_ context.Context, signer instruction.Signer, refs []string, since time.Time) (map[string]client.Use, error) {
-	uses := map[string]client.Use{}
+func (n *network) Uses(_ context.Context, signer instruction.Signer, refs []string, since time.Time) (map[string]client.StampedUse, error) {
+	uses := map[string]client.StampedUse{}
 	for _, ref := range refs {
 		r := n.newest(func(in *instruction.Instruction) bool { return in.Sender() == signer.Member && in.Ref == ref })
 		if r != nil && (int64(r.Time) >= n.horizon.UnixMilli() || !r.Outcome.Ended()) {
-			uses[ref] = client.Use{By: &r.Instruction}
+			uses[ref] = client.StampedUse{By: &r.Instruction}
 		} else if !n.horizon.After(since) {
-			uses[ref] = client.Use{NewUntil: n.now}
+			uses[ref] = client.StampedUse{NewUntil: n.now}
 		}
 	}
 	return uses, nil

@@ -91,7 +91,7 @@ func TestTwoRunsThatRenewARefAtOnceAgreeOnItsStamp(t *testing.T) {
 			s := Stamper{Book: book, Signers: []instruction.Signer{{Member: name.Sender}}, Renew: true, Exclusive: stamp != 0}
 			entries, questions, err := s.fromBook(stamp, in)
 			must.Succeed(t, err)
-			_, err = s.decide(questions, map[Name]client.Use{name: {NewUntil: time.Now().Add(time.Minute)}})
+			_, err = s.decide(questions, map[Name]client.StampedUse{name: {NewUntil: time.Now().Add(time.Minute)}})
 			must.Succeed(t, err)
 			runs = append(runs, entries...)
 		}

@@ -50,7 +50,7 @@ type Request struct {
 // itself. That is for the sake of a later run, which may say that nothing was signed before some time, and then ask
 // only nodes that remember back to that time. If the chain's time were an hour behind the desk's clock, what is signed
 // at 10:00 would get into a block of 9:00, and a node that remembers everything since 9:30 would not know of it.
-func Decide(use client.Use, r Request) (stamp int64, _ error) {
+func Decide(use client.StampedUse, r Request) (stamp int64, _ error) {
 	until, now := use.NewUntil.UnixMilli(), r.Now.UnixMilli()
 	switch {
 	case use.By != nil:
@@ -68,4 +68,4 @@ func Decide(use client.Use, r Request) (stamp int64, _ error) {
 }
 
 // MadeUp is what is known of a ref that its sender has just made up, and that nobody else can guess.
-func MadeUp(now time.Time) client.Use { return client.Use{NewUntil: now} }
+func MadeUp(now time.Time) client.StampedUse { return client.StampedUse{NewUntil: now} }

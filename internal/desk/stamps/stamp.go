@@ -177,7 +177,7 @@ func (s Stamper) askUntilShown(ctx context.Context, questions []question) error 
 }
 
 // decide fills in the questions' entries. It returns those for which the nodes are behind, with that error.
-func (s Stamper) decide(questions []question, uses map[Name]client.Use) (left []question, behind error) {
+func (s Stamper) decide(questions []question, uses map[Name]client.StampedUse) (left []question, behind error) {
 	for _, q := range questions {
 		use := uses[q.Name]
 		q.Now = time.Now()
@@ -200,8 +200,8 @@ func (s Stamper) signsFor(member uint64) bool {
 	return slices.ContainsFunc(s.Signers, func(signer instruction.Signer) bool { return signer.Member == member })
 }
 
-func (s Stamper) usesOf(ctx context.Context, names []Name, since time.Time) (map[Name]client.Use, error) {
-	uses := map[Name]client.Use{}
+func (s Stamper) usesOf(ctx context.Context, names []Name, since time.Time) (map[Name]client.StampedUse, error) {
+	uses := map[Name]client.StampedUse{}
 	for _, signer := range s.Signers {
 		var refs []string
 		for _, name := range names {

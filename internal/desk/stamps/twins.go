@@ -35,7 +35,7 @@ func MayHaveTwin(r *receipt.Receipt, err error) bool {
 			return rejection.Field == field && strings.Contains(rejection.Problem, words)
 		}
 		byState := says("stamp", "too many others") || says("signatures", "operator") || says("signatures", "has been replaced")
-		return says("stamp", "never was") || byState && rejection.Nodes > 0
+		return says("stamp", "never was") || byState
 	}
 	return err == nil && (r.Outcome == instruction.RefUsed || r.Outcome == instruction.Expired)
 }

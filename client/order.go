@@ -1,0 +1,90 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// DefaultLife is the time to an instruction's expiry, unless it has one. An instruction that expires has used its ref, so
+// this outlasts an outage.
+const DefaultLife = 24 * time.Hour
+
+// An order is what all the copies of one submitted instruction share.
+type order struct {
+	// signers are the keys that the caller gave.
+	signers []instruction.Signer
+	// fixed says that the instruction bears a signature whose key the client lacks, so that it can't be signed again.
+	fixed bool
+	// submittedAt, in Unix milliseconds, is what each copy's signatures give as their time. A later one would keep a desk
+	// with a fast clock waiting afresh for each copy.
+	submittedAt int64
+	// checked is the height up to which an inquiry has found the ref unused.
+	checked uint64
+}
+
+func (o *order) signerOf(member uint64) (instruction.Signer, bool) {
+	if at := slices.IndexFunc(o.signers, func(s instruction.Signer) bool { return s.Member == member }); at >= 0 {
+		return o.signers[at], true
+	}
+	return instruction.Signer{}, false
+}
+
+// reader returns a key whose member's history has the instruction's outcomes: the sender's, if the client has that.
+func (o *order) reader(in *instruction.Instruction) (instruction.Signer, bool) {
+	if sender, has := o.signerOf(in.Sender()); has {
+		return sender, !instruction.IsPetitioner(sender.Member)
+	}
+	for _, signer := range o.signers {
+		if in.Concerns(signer.Member) {
+			return signer, true
+		}
+	}
+	return instruction.Signer{}, false
+}
+
+// prepare readies a copy of the caller's instruction for signing, and returns those who have yet to sign it.
+func (c *Client) prepare(ctx context.Context, o *order, in *instruction.Instruction) (unsigned []instruction.Signer, _ error) {
+	o.fixed = len(o.signers) == 0 || slices.ContainsFunc(in.Signatures, func(s instruction.Signature) bool {
+		_, has := o.signerOf(s.Member)
+		return !has
+	})
+	if !o.fixed {
+		if in.Expiry == 0 {
+			in.Expiry = o.submittedAt + DefaultLife.Milliseconds()
+		}
+		// The ledger gives a trade one try however late it enters, so only its expiry can keep it out.
+		in.Expiry, in.Signatures = in.Deadline(), nil
+	}
+	if fault := in.ValidateUnsigned(); fault != nil {
+		return nil, rejected(fault)
+	}
+	if !o.fixed {
+		return o.signers, nil
+	}
+	if in.Deadline() < o.submittedAt && o.submittedAt <= in.Expiry {
+		return nil, &RejectedError{"expiry", "is after the give-up time, which has passed, so this copy could still settle: sign it again with no later expiry, or ask for the ref's status"}
+	}
+	for _, signer := range o.signers {
+		isTheirs := func(s instruction.Signature) bool {
+			return s.Member == signer.Member && s.KeyVersion == signer.KeyVersion
+		}
+		if slices.ContainsFunc(in.Signatures, isTheirs) {
+			continue
+		}
+		if err := c.VerifyChecked(ctx, signer, in); err != nil {
+			return nil, err
+		}
+		unsigned = append(unsigned, signer)
+	}
+	return unsigned, nil
+}
+
+// setChecked gives an instruction the highest Checked that the client can vouch for, just before it is signed.
+func (c *Client) setChecked(o *order, in *instruction.Instruction) {
+	if !o.fixed {
+		in.Checked = max(o.checked, c.refs.checked(in))
+	}
+}

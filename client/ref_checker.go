@@ -1,0 +1,156 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// The ledger forgets old refs, and yet must never use one twice. So it takes a ref that it may have forgotten only if the
+// signers vouch, in the field Checked, that the ref is not in their history. A refChecker is what lets the client vouch for
+// that, and what finds the first answer for a ref that has been used. It believes nothing but proofs.
+//
+// It knows nothing of how instructions travel. Whoever sends them asks it two things: what Checked to sign, which it
+// answers from memory, and what has become of a ref that some relay would not take, which is an inquiry.
+
+const (
+	// maxInquiries is how many inquiries are searched for together. GetStatus takes no more refs.
+	maxInquiries = 1024
+	// maxSearches bounds the searches that fetch receipts at once.
+	maxSearches = 8
+)
+
+// A historySource is the part of a Client that a refChecker uses.
+type historySource interface {
+	Feed(context.Context, instruction.Signer, FeedRequest, func(*receipt.FeedPage) error) error
+	askForStatuses(_ context.Context, _ instruction.Signer, refs []string, hear func([]nodeStatus) (enough bool))
+	checkHead(*receipt.Block) error
+	floorNow() uint64
+	lifetime() context.Context
+}
+
+func (c *Client) lifetime() context.Context { return c.ctx }
+
+type refChecker struct {
+	network historySource
+	// directory is this chain's part of Options.Cache, or empty.
+	directory string
+	// migratedAt is the last height of the chain that this one continues, or 0.
+	migratedAt uint64
+	searches   *semaphore.Weighted
+
+	mutex sync.Mutex
+	keys  map[uint64]*usedKeys
+	// gathered has the inquiries that are about to be searched for, by the key that reads for them.
+	gathered map[keyName][]*inquiry
+}
+
+type keyName struct{ member, version uint64 }
+
+func newRefChecker(c *Client) *refChecker {
+	migratedAt, _ := c.options.Genesis.Origin()
+	r := &refChecker{
+		network: c, migratedAt: migratedAt, searches: semaphore.NewWeighted(maxSearches),
+		keys: map[uint64]*usedKeys{}, gathered: map[keyName][]*inquiry{},
+	}
+	if c.options.Cache != "" {
+		r.directory = filepath.Join(c.options.Cache, c.ChainID().String())
+	}
+	return r
+}
+
+// checked returns the highest height up to which the instruction's ref is known to be unused. It asks no node.
+func (r *refChecker) checked(in *instruction.Instruction) uint64 {
+	r.mutex.Lock()
+	keys := r.keys[in.Sender()]
+	r.mutex.Unlock()
+	if keys != nil {
+		if uses, complete := keys.find(in.RefKey()); len(uses) == 0 {
+			return max(complete, MadeUpAt(in.Ref))
+		}
+	}
+	return MadeUpAt(in.Ref)
+}
+
+func (r *refChecker) keysOf(member uint64) *usedKeys {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.keys[member] == nil {
+		r.keys[member] = &usedKeys{network: r.network}
+		if r.directory != "" {
+			r.keys[member].path = filepath.Join(r.directory, fmt.Sprintf("member-%d.refs", member))
+		}
+	}
+	return r.keys[member]
+}
+
+// needsEntry reports whether a receipt counts only once the member's history bears it out. The keys of a retired table may
+// have been stolen since. And the chain before a migration could use a ref twice, so one use there hides no other.
+func (r *refChecker) needsEntry(of *receipt.Receipt) bool {
+	return r.network.checkHead(of.Block) != nil || of.Height <= r.migratedAt
+}
+
+// inquire starts an inquiry, and returns at once. Inquiries that come within a moment share their calls.
+func (r *refChecker) inquire(reader instruction.Signer, q *inquiry) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	name := keyName{reader.Member, reader.KeyVersion}
+	if r.gathered[name] = append(r.gathered[name], q); len(r.gathered[name]) > 1 {
+		return
+	}
+	time.AfterFunc(linger, func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		for some := range slices.Chunk(r.gathered[name], maxInquiries) {
+			go r.pursue(reader, some)
+		}
+		delete(r.gathered, name)
+	})
+}
+
+// pursue searches until it has findings, or until nobody needs them any more.
+func (r *refChecker) pursue(reader instruction.Signer, all []*inquiry) {
+	ctx, cancel := context.WithCancel(r.network.lifetime())
+	defer cancel()
+	go func() {
+		for ctx.Err() == nil && slices.ContainsFunc(all, func(q *inquiry) bool { return !q.isMoot() }) {
+			time.Sleep(sweepInterval)
+		}
+		cancel()
+	}()
+	search{r, reader}.run(ctx, all)
+}
+
+// lookUp returns what a member's history says of its ref, up to at least a height.
+func (r *refChecker) lookUp(ctx context.Context, signer instruction.Signer, ref string, height uint64) (Use, error) {
+	q := &inquiry{in: instruction.Instruction{Kind: instruction.Void, By: signer.Member, Ref: ref}}
+	if err := (search{r, signer}).inKeys(ctx, []*inquiry{q}, height); err != nil {
+		return Use{}, err
+	}
+	return Use{q.found, q.checked}, nil
+}
+
+// needsHistory reports whether most relays say that they may have forgotten a use of the ref after its Checked.
+func (r *refChecker) needsHistory(ctx context.Context, signer instruction.Signer, in *instruction.Instruction) bool {
+	votes := 0
+	r.network.askForStatuses(ctx, signer, []string{in.Ref}, func(said []nodeStatus) bool {
+		votes += vote(said[0].forgotten > in.Checked)
+		return false
+	})
+	return votes >= 0
+}
+
+func vote(inFavour bool) int {
+	if inFavour {
+		return 1
+	}
+	return -1
+}

@@ -1,0 +1,137 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// randomBytes is how much of a made-up ref is random.
+const randomBytes = 16
+
+// NewRef makes up a ref: ~, a final height, a dot and 22 random characters. No block up to that height can have used it,
+// and any client can tell that from the ref. So it goes through without the member's history, and never needs an archive.
+// Keep the ref until you have its answer, to send it again.
+func (c *Client) NewRef(ctx context.Context) (string, error) {
+	height, err := c.recentHeight(ctx)
+	if err != nil {
+		return "", err
+	}
+	random := make([]byte, randomBytes)
+	rand.Read(random)
+	return fmt.Sprintf("~%d.%s", height, base64.RawURLEncoding.EncodeToString(random)), nil
+}
+
+// recentHeight returns the highest height that the client has verified, once the relays have had a moment to show theirs.
+func (c *Client) recentHeight(ctx context.Context) (uint64, error) {
+	for {
+		if err := c.Ready(ctx); err != nil {
+			return 0, err
+		}
+		c.mutex.Lock()
+		awaited := slices.ContainsFunc(c.links, func(l *link) bool {
+			return l.working && l.height == 0 && l.node.redialAt.IsZero() && time.Since(l.dialled) < 2*queryStagger
+		})
+		height := c.floor()
+		c.mutex.Unlock()
+		if !awaited {
+			return height, nil
+		}
+		c.wait(linger)
+	}
+}
+
+// MadeUpAt returns the height in a ref from NewRef, or 0 for any other ref. It is the Checked to sign if the history has not
+// been read. Signing no less is what makes it true: no block up to a copy's Checked carries that copy out.
+func MadeUpAt(ref string) uint64 {
+	rest, madeUp := strings.CutPrefix(ref, "~")
+	digits, random, _ := strings.Cut(rest, ".")
+	if !madeUp || len(random) != base64.RawURLEncoding.EncodedLen(randomBytes) {
+		return 0
+	}
+	height, err := strconv.ParseUint(digits, 10, 64)
+	if err != nil {
+		return 0
+	}
+	return height
+}
+
+// Void forces an answer for one of the signer's refs. It returns the receipt of whatever used the ref first. If that is
+// of the kind Void, nothing has settled under the ref, and nothing ever will. A trade that is open stays open: cancel it.
+func (c *Client) Void(ctx context.Context, signer instruction.Signer, ref string) (*receipt.Receipt, error) {
+	r, err := c.Instruct(ctx, &instruction.Instruction{Kind: instruction.Void, By: signer.Member, Ref: ref}, signer)
+	if used, is := errors.AsType[*RefUsedError](err); is {
+		return used.First, nil
+	}
+	return r, err
+}
+
+// Reserve prepares an instruction that is to be signed now and submitted later, such as one that goes round several
+// signers. It sets the instruction's Checked, and has the ledger go on taking that until the Expiry, or for 32 days if
+// that is sooner. The signer may be any member, but only the sender can check a ref that needs its history.
+func (c *Client) Reserve(ctx context.Context, signer instruction.Signer, in *instruction.Instruction) error {
+	ref, err := c.NewRef(ctx)
+	if err != nil {
+		return err
+	}
+	reserve := instruction.Instruction{Kind: instruction.Reserve, By: signer.Member, Ref: ref, Target: in.Ref, Until: in.Expiry}
+	if sender := in.Sender(); sender != signer.Member {
+		reserve.TargetSender = &sender
+	}
+	if r, err := c.Transfer(ctx, &reserve, signer); err != nil {
+		return err
+	} else if r.Outcome != instruction.Settled {
+		return fmt.Errorf("the reservation was refused: %v", r.Outcome)
+	}
+	if in.Checked = MadeUpAt(in.Ref); reserve.TargetSender != nil || !c.refs.needsHistory(ctx, signer, in) {
+		return nil
+	}
+	use, err := c.LookUp(ctx, signer, in.Ref)
+	in.Checked = max(in.Checked, use.Checked)
+	return err
+}
+
+// A Use is what a member's proven history says of a ref.
+type Use struct {
+	// Receipt is the newest that was found of the instruction that used the ref, or nil if none has.
+	Receipt *receipt.Receipt
+	// Checked is a height up to which no block has used the ref.
+	Checked uint64
+}
+
+// LookUp looks for one of the signer's refs in its history, up to the newest block that the client has verified. The
+// first call reads the member's keys, from Options.Cache and then from the nodes. Later calls need no node for an
+// unused ref.
+func (c *Client) LookUp(ctx context.Context, signer instruction.Signer, ref string) (Use, error) {
+	height, err := c.recentHeight(ctx)
+	if err != nil {
+		return Use{}, err
+	}
+	return c.refs.lookUp(ctx, signer, ref, height)
+}
+
+// VerifyChecked returns an error unless the signer can safely sign the Checked of an instruction that someone else has
+// drafted. A false one could have the sender's ref used twice. Submit calls it where it must.
+func (c *Client) VerifyChecked(ctx context.Context, signer instruction.Signer, in *instruction.Instruction) error {
+	least := MadeUpAt(in.Ref)
+	if signer.Member != in.Sender() || in.Checked == least {
+		return nil
+	}
+	if in.Checked < least {
+		return &RejectedError{"checked", fmt.Sprintf("must be at least %d, the height in the ref", least)}
+	}
+	use, err := c.LookUp(ctx, signer, in.Ref)
+	if err == nil && in.Checked > use.Checked {
+		return &RejectedError{"checked", fmt.Sprintf("claims that the ref was unused up to height %d, and your history shows that only up to %d", in.Checked, use.Checked)}
+	}
+	return err
+}

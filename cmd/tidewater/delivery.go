@@ -1,0 +1,124 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// delivery is the flags of every command that submits one instruction.
+type delivery struct {
+	desk
+	receipt string
+	noWait  bool
+	// reached is whether credible nodes have answered while an amendment is sent.
+	reached bool
+}
+
+func (d *delivery) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&d.receipt, "receipt", "", "save the receipt in this `FILE`")
+	d.desk.addFlags(command)
+}
+
+func (d *delivery) addNoWait(command *cobra.Command) {
+	// --no-wait saves waiting for a trade's ending, which may be days away; we have not measured it. It is off by
+	// default, because a command that has ended well would then not mean that the trade has settled. Give it in a
+	// script that asks for the ending later. See journal/lifecycle.md.
+	command.Flags().BoolVar(&d.noWait, "no-wait", false, "if it stays open, print the receipt that says so and stop")
+}
+
+// send submits an instruction with the keys at hand, and prints its receipt. It makes up a ref if there is none.
+func (d *delivery) send(command *cobra.Command, in instruction.Instruction, signers ...instruction.Signer) error {
+	return d.run(command, func(ctx context.Context, c *client.Client) error {
+		again, err := "run the same command again", c.Ready(ctx)
+		if err == nil && in.Ref == "" {
+			in.Ref, err = c.NewRef(ctx)
+			again += fmt.Sprintf(" with --ref '%s'", in.Ref)
+		}
+		if err != nil {
+			return fmt.Errorf("nothing was sent: %w", err)
+		}
+		r, err := c.Instruct(ctx, &in, signers...)
+		if err == nil && !r.Outcome.Ended() && !d.noWait {
+			if !command.Flags().Changed("timeout") {
+				ctx = command.Context()
+			}
+			r, err = d.follow(ctx, command, c, &in, r, signers)
+		}
+		used, isUsed := errors.AsType[*client.RefUsedError](err)
+		switch {
+		case err == nil:
+			return d.conclude(command, c, r)
+		case isUsed:
+			return errors.Join(d.showFirstUse(command, used), fmt.Errorf("refused: %w", used))
+		case ctx.Err() != nil:
+			return fmt.Errorf("no ending yet, and it may still settle: %s to find out (%w)", again, ctx.Err())
+		case client.IsUndecided(err):
+			return fmt.Errorf("%s. That has no proof, so keep the ref: %s once that is mended, or void it", printable(err.Error()), again)
+		}
+		return err
+	})
+}
+
+// conclude prints and saves a receipt, and fails if it is of a refusal.
+func (d *delivery) conclude(command *cobra.Command, c *client.Client, r *receipt.Receipt) error {
+	if err := d.show(command, c, r); err != nil || !r.Outcome.Refused() {
+		return err
+	}
+	return fmt.Errorf("refused: %v", r.Outcome)
+}
+
+func (d *delivery) show(command *cobra.Command, c *client.Client, r *receipt.Receipt) error {
+	var unprinted error
+	if d.json {
+		unprinted = cli.PrintJSON(command.OutOrStdout(), r)
+	} else {
+		unprinted = printFields(command.OutOrStdout(), inPlainWords(r.Fields(), &r.Instruction, baseOf(c.Verifier().History(), &r.Instruction)))
+	}
+	return errors.Join(unprinted, saveJSON(d.receipt, r))
+}
+
+// showFirstUse prints and saves the receipt of the other instruction that has used a ref. Its fields are set apart, so that
+// no script takes its "settled" for that of the instruction that was sent.
+func (d *delivery) showFirstUse(command *cobra.Command, used *client.RefUsedError) error {
+	const outcome = "ref already used"
+	ref, unsaved := used.First.Instruction.Ref, saveJSON(d.receipt, used.First)
+	if d.json {
+		answer := map[string]any{"status": "final", "outcome": outcome, "ref": ref, "differs_in": used.Fields, "first": used.First}
+		return errors.Join(cli.PrintJSON(command.OutOrStdout(), answer), unsaved)
+	}
+	fields := []receipt.Field{{Name: "status", Value: "final"}, {Name: "outcome", Value: outcome}, {Name: "ref", Value: ref},
+		{Name: "differs_in", Value: strings.Join(used.Fields, " ")}}
+	for _, field := range used.First.Fields() {
+		fields = append(fields, receipt.Field{Name: "first_" + field.Name, Value: field.Value})
+	}
+	return errors.Join(printFields(command.OutOrStdout(), fields), unsaved)
+}
+
+// follow shows the steps of an open instruction, from a first one, and returns its ending.
+func (d *delivery) follow(ctx context.Context, command *cobra.Command, c *client.Client, in *instruction.Instruction, first *receipt.Receipt, signers []instruction.Signer) (*receipt.Receipt, error) {
+	if err := saveJSON(d.receipt, first); err != nil {
+		return nil, err
+	}
+	command.PrintErrf("Waiting for its ending; interrupting does not cancel it.\nheight %d: %v\n", first.Height, first.Outcome)
+	var ending *receipt.Receipt
+	failure := make(chan error, 1)
+	done := func(r *receipt.Ending, err error) { ending = r.AsReceipt(); failure <- err }
+	err := c.Submit(ctx, in, done, client.SignAlone(signers...), client.OnStep(func(step receipt.Step) {
+		if step.Height > first.Height || step.Height == first.Height && step.Order > first.Order {
+			command.PrintErrf("height %d: %v\n", step.Height, step.Outcome)
+		}
+	}))
+	if err == nil {
+		err = <-failure
+	}
+	return ending, err
+}
