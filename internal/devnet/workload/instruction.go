@@ -12,9 +12,9 @@ var kinds = map[Kind]instruction.Kind{FOP: instruction.FOP, DVP: instruction.DVP
 
 // Instruction returns the unsigned instruction for a row, whose ending is the row's answer. For a matched row it is the
 // seller's side. zero is the moment at which the workload's clock starts.
-func (t *Transfer) Instruction(zero time.Time, stamp, expiry int64) instruction.Instruction {
+func (t *Transfer) Instruction(zero time.Time, expiry int64) instruction.Instruction {
 	in := instruction.Instruction{
-		Kind: kinds[t.Kind], Ref: t.Ref, Stamp: stamp, Expiry: expiry,
+		Kind: kinds[t.Kind], Ref: t.Ref, Expiry: expiry,
 		From: t.From.OnLedger(), To: t.To.OnLedger(),
 		ISIN: t.ISIN, Quantity: t.Quantity, Currency: t.Currency, Amount: t.Amount,
 	}
@@ -26,8 +26,8 @@ func (t *Transfer) Instruction(zero time.Time, stamp, expiry int64) instruction.
 	}
 	in.Schedule.Priority = t.Priority
 	if t.Kind == Matched {
-		// Without a common ref, a side could be matched with that of another row with the same terms.
-		in.Schedule.Matching.CommonRef = letters([]byte(t.Ref))
+		// Without a common ref, a side could be matched with that of a like row.
+		in.Schedule.Matching.CommonRef = letters(in.AppendTerms(nil))
 	}
 	return in
 }

@@ -93,8 +93,19 @@ var doctorings = []struct {
 	}},
 	{"a ref is used twice", "refs positions", func(s *soundRun) {
 		s.Answers[rowOfRefReuse].Outcome, s.Answers[rowOfRefReuse].Reason = record.Settled, ""
+		s.Answers[rowOfRefReuse].Place = record.Place{Height: 4, Order: 1, BlockHash: s.hashes[4]}
 	}},
 	{"a fresh ref is called used", "refs", func(s *soundRun) { s.Answers[rowUnpaid].Reason = "ref already used" }},
+	{"a ref is called used on another ref's receipt", "refs", func(s *soundRun) { s.Answers[rowOfRefReuse].Place = s.Answers[4].Place }},
+	{"a ref is shown used by a step", "", func(s *soundRun) { s.showFirstUse(rowLapsed, rowDated, s.Steps[0].Place); s.Steps = s.Steps[:4] }},
+	{"a row has a step, and is then told that its ref is used", "refs steps", func(s *soundRun) { s.showFirstUse(rowLapsed, rowDated, s.Steps[0].Place) }},
+	{"a ref is shown used by the first use's whole receipt", "", func(s *soundRun) {
+		s.showFirstUse(rowOfRefReuse, rowWithReceipt, s.Answers[rowWithReceipt].Place)
+		s.Receipts[0].Row = rowOfRefReuse
+	}},
+	{"a ref is shown used during a stall", "", func(s *soundRun) {
+		s.workload.Transfers[rowOfRefReuse].At, s.Answers[rowOfRefReuse].Answered = 55_000, 55_100
+	}},
 	{"a valid row is rejected", "door ten-seconds", func(s *soundRun) { s.workload.Transfers[rowMalformed].ISIN = bond }},
 	{"a malformed row gets in", "door", func(s *soundRun) { s.workload.Transfers[rowOverdrawn].Quantity = 1e18 }},
 
@@ -105,13 +116,9 @@ var doctorings = []struct {
 	{"an expired copy and a retry with the same expiry disagree", "retries", func(s *soundRun) {
 		s.Answers[rowOfRetry].Outcome, s.Answers[rowOfRetry].Reason, s.Runs[0].Expiry = record.Refused, "expired", 1
 	}},
-	{"a copy expires first, though nothing was signed again", "retries", func(s *soundRun) { s.expireACopy(2, 0); s.Runs = s.Runs[:1] }},
-	{"an expired copy, and a fresh one that settles", "", func(s *soundRun) { s.expireACopy(2, 0) }},
-	{"a copy expires later in the block that settled its terms", "retries", func(s *soundRun) { s.expireACopy(2, 9) }},
-	{"a copy expires in a later block", "retries", func(s *soundRun) { s.expireACopy(3, 0) }},
-	{"a copy expires before any run's expiry", "retries", func(s *soundRun) { s.expireACopy(2, 0); s.Runs[0].Expiry = 1 << 41 }},
-	{"an expired instruction leaves its ref to other terms", "", func(s *soundRun) { s.expireAndReuse() }},
-	{"an expired instruction is said to have used its ref", "refs", func(s *soundRun) { s.expireAndReuse().Reason = "ref already used" }},
+	{"an expired copy, and a fresh one that settles", "retries", func(s *soundRun) { s.expireACopy(2, 0) }},
+	{"an expired instruction leaves its ref to other terms", "refs", func(s *soundRun) { s.expireAndReuse() }},
+	{"an expired instruction has used its ref", "", func(s *soundRun) { s.showFirstUse(s.expireAndReuse().Row, rowOverdrawn, s.Answers[rowOverdrawn].Place) }},
 	{"two instructions in one place", "outcomes", func(s *soundRun) { s.Answers[21].Order = 0 }},
 	{"an overdraft", "outcomes no-overdraft", func(s *soundRun) {
 		s.workload.Transfers[rowCount-1].Quantity = 1000
@@ -136,16 +143,28 @@ var doctorings = []struct {
 
 	{"settled before it was due", "due", func(s *soundRun) { s.Answers[rowDated].BlockTime -= 501 }},
 	{"lapsed too soon", "due", func(s *soundRun) { s.Answers[rowLapsed].BlockTime -= 500 }},
-	// The block with the receipt is dated 4 s, on a day that ends at 6 s. Its last row is due 3 s after the start.
-	{"sent just before its block's day ended", "", func(s *soundRun) { s.Runs[0].Start = 2999 }},
-	{"sent as its block's day ended", "backdating", func(s *soundRun) { s.Runs[0].Start = 3000 }},
-	{"sent within the tolerance after that", "", func(s *soundRun) { s.Runs[0].Start, s.Runs[0].Parameters.ClockTolerance = 4999, 2000 }},
-	{"sent beyond the tolerance", "backdating", func(s *soundRun) { s.Runs[0].Start, s.Runs[0].Parameters.ClockTolerance = 5000, 2000 }},
-	{"a trade that waits enters in a block of an earlier day", "backdating", func(s *soundRun) { s.Steps[0].Height, s.Steps[0].BlockHash = 2, s.hashes[2] }},
+	{"settled after its give-up time", "due", func(s *soundRun) { s.workload.Transfers[rowNetted].GiveUp = 74_999 }},
+	{"settled in a later block, but in time by the clock", "", func(s *soundRun) { s.workload.Transfers[rowNetted].GiveUp, s.Answers[rowNetted].Clock = 74_999, 74_999 }},
+	{"lapsed too soon by the clock", "due", func(s *soundRun) { s.Answers[rowLapsed].Clock = 78_500 }},
+	{"a clock that is ahead of its block", "due", func(s *soundRun) { s.Answers[rowNetted].Clock = 75_001 }},
+	{"a clock that goes back", "due", func(s *soundRun) {
+		s.Answers[rowDated].BlockTime, s.Answers[rowDated].Clock, s.Answers[rowNetted].Clock = 74_600, 74_600, 74_500
+	}},
+	// The block with the receipt is dated 4 s. Its last row is due 3 s after the start.
+	{"sent just as its block is dated", "", func(s *soundRun) { s.Runs[0].Start = 1000 }},
+	{"sent after its block's time", "backdating", func(s *soundRun) { s.Runs[0].Start = 1001 }},
+	{"sent within the tolerance after that", "", func(s *soundRun) { s.Runs[0].Start, s.Runs[0].Parameters.ClockTolerance = 3000, 2000 }},
+	{"sent beyond the tolerance", "backdating", func(s *soundRun) { s.Runs[0].Start, s.Runs[0].Parameters.ClockTolerance = 3001, 2000 }},
+	{"a trade that waits enters as of before it was sent", "backdating", func(s *soundRun) { s.Steps[0].BlockTime-- }},
+	{"the clock settles a trade as of before it was sent", "backdating", func(s *soundRun) { s.Answers[rowNetted].Clock = 73_999 }},
 	{"a step after the ending", "steps", func(s *soundRun) { s.Steps[1].Height, s.Steps[1].BlockHash = 50, s.hashes[50] }},
 	{"a step that the terms don't allow", "steps", func(s *soundRun) { s.Steps[1].Step = "awaiting cash" }},
 	{"refused, though it was to wait", "outcomes waiting", func(s *soundRun) { s.Answers[rowLapsed].Reason = "short of securities" }},
-	{"lapsed, though long covered", "waiting", func(s *soundRun) { s.workload.Transfers[rowLapsed].Quantity = 1 }},
+	{"lapsed, though long covered", "waiting", func(s *soundRun) {
+		s.workload.Transfers[rowLapsed].Quantity, s.workload.Transfers[rowLapsed].At, s.Steps[4].BlockTime = 1, 68_200, 68_200
+	}},
+	{"short by the clock, though covered since", "", func(s *soundRun) { s.refuseByTheClock(109_500) }},
+	{"short by the clock, though covered before", "outcomes", func(s *soundRun) { s.refuseByTheClock(120_500) }},
 	{"lapsed, though it was to be tried once", "outcomes due", func(s *soundRun) {
 		s.workload.Transfers[rowLapsed].Due, s.Steps = 90_000, s.Steps[:4]
 		s.workload.Transfers[rowLapsed].GiveUp = 90_000
@@ -276,6 +295,21 @@ func (s *soundRun) expireAndReuse() *record.Answer {
 	s.Answers[rowOverdrawn].Reason, s.Runs[0].Expiry = "expired", 1
 	s.workload.Transfers[rowUnpaid].Ref = s.workload.Transfers[rowOverdrawn].Ref
 	return &s.Answers[rowUnpaid]
+}
+
+// showFirstUse gives a row the ref of another, and answers it with a receipt at a place.
+func (s *soundRun) showFirstUse(row, first int, place record.Place) {
+	s.workload.Transfers[row].Ref = s.workload.Transfers[first].Ref
+	s.Answers[row].Reason, s.Answers[row].Place = "ref already used", place
+}
+
+// refuseByTheClock has the buyer pass on a bond, of which it gets one a second, and be refused while the clock is behind.
+func (s *soundRun) refuseByTheClock(clock millis) {
+	s.workload.Transfers[rowOverdrawn].At = 109_000
+	s.workload.Transfers[rowOverdrawn].Terms = workload.Terms{Kind: workload.FOP, From: buyer, To: seller, ISIN: bond, Quantity: 1, Due: 109_000}
+	answer := &s.Answers[rowOverdrawn]
+	answer.Answered, answer.Place = s.Answers[112].Answered, s.Answers[112].Place
+	answer.Order, answer.BlockTime, answer.Clock = 9, 121_000, clock
 }
 
 // missEnding has a row that settled wait for a day, and takes its answer out of the record.

@@ -26,8 +26,8 @@ type position struct {
 	// listed is the position's quantity in holdings.csv. A recorded statement leaves out the positions that still have
 	// that quantity.
 	listed uint64
-	// credited is the last height at which the position grew.
-	credited uint64
+	// credited is the latest time as of which the position grew.
+	credited millis
 }
 
 // leg is one of a transfer's movements.
@@ -104,8 +104,8 @@ func (p *position) String() string {
 	return p.least.String() + " to " + p.most.String()
 }
 
-func (l leg) move(height uint64) {
-	l.to.credited = height
+func (l leg) move(at millis) {
+	l.to.credited = max(l.to.credited, at)
 	l.mayMove()
 	l.from.most, l.to.least = l.from.most.minus(l.units), l.to.least.plus(l.units)
 }

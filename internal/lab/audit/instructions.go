@@ -2,7 +2,6 @@ package audit
 
 import (
 	"regexp"
-	"slices"
 	"strconv"
 	"unicode/utf8"
 
@@ -15,56 +14,55 @@ const (
 	shortOfSecurities = "short of securities"
 	shortOfCash       = "short of cash"
 	wouldOverflow     = "position would overflow"
-	refUsed           = "ref already used"
+	refUsed           = record.RefUsed
 	expired           = "expired"
 	lapsed            = "lapsed"
 )
 
 func (r *run) checkRetries(t *Tally) {
 	for row, o := range r.orders {
-		if answer := r.confirmation(row); answer != nil && answer != o.answer && t.fails(!agree(answer, o.answer) && !r.mayBeAnOlderCopy(answer, o.answer)) {
+		if answer := r.confirmation(row); answer != nil && answer != o.answer && t.fails(!agree(answer, o.answer)) {
 			t.example("%s, but with the same ref and terms %s", describeAnswer(o.answer), describeAnswer(answer))
 		}
 	}
 }
 
-// mayBeAnOlderCopy reports whether an answer of "expired" may belong to an older copy of the instruction, which expired
-// before the copy with the later answer was executed. A desk signs everything in one run with the same expiry, so that
-// is possible only if the record has runs with different expiries.
-func (r *run) mayBeAnOlderCopy(answer, later *record.Answer) bool {
-	signedAgain := slices.ContainsFunc(r.record.Runs, func(machine record.Run) bool { return machine.Expiry != r.record.Runs[0].Expiry })
-	before := answer.Height < later.Height || answer.Height == later.Height && answer.Order < later.Order
-	return signedAgain && r.mayHaveExpired(answer) && (later.Reason == expired || before)
-}
-
+// checkRefs checks that only one of the orders with a ref has outcomes, and that the others were shown one of those.
 func (r *run) checkRefs(t *Tally) {
-	for _, o := range r.executed {
-		refused := o.answer.Reason == refUsed
-		if o.rival == o && !refused {
-			continue
-		}
-		var earlier *order
-		// If the chain ran before this workload, an instruction that the record doesn't know may have used the ref.
-		doubt := r.past > 0
-		for rival := o.rival; rival != o; rival = rival.rival {
-			if rival.answer == nil {
-				doubt = doubt || wellFormed(rival.Transfer)
-			} else if rival.answer.Reason == expired || rival.answer.Reason == refUsed {
-				continue // Neither outcome uses up the ref.
-			} else if inChainOrder(rival, o) < 0 {
-				earlier = rival
-			} else {
-				// It ended later, but may have taken the ref earlier, when it entered the ledger.
-				doubt = doubt || rival.MayStayOpen()
+	for row, o := range r.orders {
+		switch {
+		case o.row != row:
+		case o.lostRef():
+			// If the chain ran before this workload, an instruction that the record doesn't know may have used the ref.
+			if t.fails(r.past == 0 && o.findRival(func(rival *order) bool { return rival.mayHaveOutcomeAt(&o.answer.Place) }) == nil) {
+				t.example("%s, but nothing with its ref has an outcome there", describeAnswer(o.answer))
+			}
+		case o.rival != o && o.usedRef():
+			if other := o.findRival((*order).usedRef); t.fails(other != nil) {
+				t.example("rows %d and %d have one ref and other terms, and each has an outcome", row, other.row)
 			}
 		}
-		switch {
-		case earlier != nil && t.fails(!refused):
-			t.example("%s, but with the same ref %s", describeAnswer(earlier.answer), describeAnswer(o.answer))
-		case earlier == nil && t.fails(refused && !doubt):
-			t.example("%s, but nothing before it had its ref", describeAnswer(o.answer))
+	}
+}
+
+func (o *order) usedRef() bool { return len(o.steps) > 0 || o.answer != nil && !o.lostRef() }
+
+func (o *order) findRival(fits func(*order) bool) *order {
+	for rival := o.rival; rival != o; rival = rival.rival {
+		if fits(rival) {
+			return rival
 		}
 	}
+	return nil
+}
+
+// mayHaveOutcomeAt allows for the outcomes that a desk may have missed: any step, and an unanswered order's ending.
+func (o *order) mayHaveOutcomeAt(place *record.Place) bool {
+	if o.answer == nil {
+		return wellFormed(o.Transfer)
+	}
+	order := comparePlaces(place, &o.answer.Place)
+	return !o.lostRef() && (order == 0 || order < 0 && o.MayStayOpen())
 }
 
 func (r *run) checkAdmission(t *Tally) {

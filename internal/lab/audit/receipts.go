@@ -71,12 +71,41 @@ func (r *run) faultOf(kept keptReceipt) error {
 	if kept.err != nil {
 		return kept.err
 	}
-	in, row := kept.Instruction, r.workload.Transfers[kept.row]
+	in, row := &kept.Instruction, &r.workload.Transfers[kept.row]
+	if in.Sender() != row.From.Member || in.Ref != row.Ref {
+		return fmt.Errorf("is for the ref %q of member %d, not %q of member %d", in.Ref, in.Sender(), row.Ref, row.From.Member)
+	}
+	proven := r.provenBy(kept, row)
+	for _, answer := range r.answers[kept.row] {
+		if !agree(answer, proven) {
+			return fmt.Errorf("proves that %s, but the desk noted that %s", describeAnswer(proven), describeAnswer(answer))
+		}
+	}
+	return nil
+}
+
+// provenBy returns the answer that a receipt of a row's ref gives to that row.
+func (r *run) provenBy(kept keptReceipt, row *workload.Transfer) *record.Answer {
+	proven := &record.Answer{
+		Row: kept.row, Outcome: record.Refused, Reason: kept.Outcome.String(),
+		Place: record.Place{Height: kept.Height, Order: kept.Order, BlockHash: kept.BlockHash},
+	}
+	if !r.hasTermsOf(&kept.Instruction, row) {
+		proven.Reason = refUsed
+		return proven
+	}
+	if row.MayStayOpen() {
+		proven.BlockTime, proven.Clock, proven.Netted = r.onWorkloadsClock(int64(kept.Time)), r.onWorkloadsClock(kept.Progress.Clock), kept.Progress.Netted
+	}
+	if kept.Outcome == instruction.Settled {
+		proven.Outcome, proven.Reason = record.Settled, ""
+	}
+	return proven
+}
+
+func (r *run) hasTermsOf(in *instruction.Instruction, row *workload.Transfer) bool {
 	from, fromNamed := workload.AccountOf(in.From)
 	to, toNamed := workload.AccountOf(in.To)
-	if !fromNamed || !toNamed {
-		return fmt.Errorf("is for the accounts %v and %v, which are not the workload's", in.From, in.To)
-	}
 	terms := workload.Terms{
 		Kind: workload.Kind(in.Kind.String()), From: from, To: to,
 		ISIN: in.ISIN, Quantity: in.Quantity, Currency: in.Currency, Amount: in.Amount,
@@ -88,29 +117,13 @@ func (r *run) faultOf(kept keptReceipt) error {
 	if !row.Waits() && !in.Schedule.Wait {
 		terms.GiveUp = row.GiveUp
 	}
-	if in.Ref != row.Ref || terms != row.Terms {
-		return fmt.Errorf("is for %q %v, not %q %v", in.Ref, terms, row.Ref, row.Terms)
-	}
-	proven := &record.Answer{
-		Row: kept.row, Outcome: record.Settled,
-		Place: record.Place{Height: kept.Height, Order: kept.Order, BlockHash: kept.BlockHash},
-	}
-	if row.MayStayOpen() {
-		proven.BlockTime, proven.Netted = r.onWorkloadsClock(int64(kept.Time)), kept.Progress.Netted
-	}
-	if kept.Outcome != instruction.Settled {
-		proven.Outcome, proven.Reason = record.Refused, kept.Outcome.String()
-	}
-	for _, answer := range r.answers[kept.row] {
-		if !agree(answer, proven) {
-			return fmt.Errorf("proves that %s, but the desk noted that %s", describeAnswer(proven), describeAnswer(answer))
-		}
-	}
-	return nil
+	return fromNamed && toNamed && terms == row.Terms
 }
 
+// agree reports whether two answers to one order are the same. A ref's first use may have several receipts, and any
+// of them shows that the ref is used.
 func agree(a, b *record.Answer) bool {
-	return a.Outcome == b.Outcome && a.Place == b.Place && (a.Reason == b.Reason || a.Outcome == record.Rejected)
+	return a.Outcome == b.Outcome && (a.Place == b.Place || a.Reason == refUsed) && (a.Reason == b.Reason || a.Outcome == record.Rejected)
 }
 
 // parent reads the hash of the block's parent, which the proof makes final too.

@@ -15,6 +15,8 @@ import (
 // even wrong ones, so that one wrong outcome counts as one failure and doesn't make later ones look wrong.
 type replay struct {
 	books books
+	// now is the time as of which the outcome that is being booked counts, or failing that a later one.
+	now millis
 	// doubts are the valid orders that never got a receipt, sorted by when they were first due. From that time on, each
 	// may or may not have settled.
 	doubts []*order
@@ -45,7 +47,12 @@ func (r *run) replay() *replay {
 		if index > 0 && inChainOrder(r.executed[index-1], o) == 0 && p.outcomes.fails(true) {
 			p.outcomes.example("%s, and so was row %d", describeAnswer(o.answer), r.executed[index-1].row)
 		}
-		p.execute(o, r.mayHaveExpired(o.answer))
+		if at, known := r.asOf(&o.answer.Place); known {
+			p.now = at
+		} else {
+			p.now = o.answer.Answered
+		}
+		p.execute(o, r.mayHaveExpired(o))
 	}
 	p.closeSet()
 	p.admitDoubts(never)
@@ -70,8 +77,14 @@ func (r *run) closingStatements() []record.AccountStatement {
 	return statements
 }
 
-func (r *run) mayHaveExpired(answer *record.Answer) bool {
-	return answer.Reason == expired && slices.ContainsFunc(r.record.Runs, func(machine record.Run) bool {
+// mayHaveExpired reports whether an order has ended as expired, and rightly so. A client lets an instruction expire at
+// its give-up time at the latest.
+func (r *run) mayHaveExpired(o *order) bool {
+	answer := o.answer
+	if answer.Reason != expired {
+		return false
+	}
+	return o.Waits() && answer.BlockTime > o.GiveUp || slices.ContainsFunc(r.record.Runs, func(machine record.Run) bool {
 		return machine.Expiry != 0 && machine.Expiry < machine.Start+int64(answer.Answered)+int64(machine.Parameters.ClockTolerance)
 	})
 }
@@ -85,8 +98,8 @@ func (p *replay) admitDoubts(dueBy millis) {
 }
 
 func (p *replay) execute(o *order, expired bool) {
-	if o.answer.Reason == refUsed || expired {
-		return // Neither depends on positions.
+	if expired {
+		return // That doesn't depend on positions.
 	}
 	legs := p.books.legs(o.Terms)
 	if o.answer.Netted {
@@ -94,6 +107,7 @@ func (p *replay) execute(o *order, expired bool) {
 		return
 	}
 	given, allowed := cmp.Or(o.answer.Reason, string(o.answer.Outcome)), possibleOutcomes(legs)
+	allowed = append(allowed, shortagesByTheClock(&o.answer.Place, legs)...)
 	if o.Waits() {
 		p.checkWaited(o, legs)
 		allowed = append(slices.DeleteFunc(allowed, isShortage), lapsed)
@@ -108,7 +122,7 @@ func (p *replay) execute(o *order, expired bool) {
 		if p.overdrafts.fails(leg.mustBeShort()) {
 			p.overdrafts.example("%s, taking %v from a position of %v", describeAnswer(o.answer), leg.units, leg.from)
 		}
-		leg.move(o.answer.Height)
+		leg.move(p.now)
 	}
 }
 

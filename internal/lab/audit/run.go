@@ -37,25 +37,27 @@ type run struct {
 	buyers  record.BuyersTimes
 	// orders holds each row's order. Rows that are retries of each other share one order.
 	orders []*order
-	// executed holds the orders that have a receipt, in the chain's order.
+	// executed holds the orders that have an ending of their own, in the chain's order.
 	executed []*order
 	// reports holds each validator's reports of blocks, in order of time.
 	reports [][]*record.Observation
 	// finals holds, for each height, the earliest report of its final block.
 	finals   map[uint64]*record.Observation
 	receipts []keptReceipt
-	timeline *timeline
-	replayed func() *replay
+	// blockTimes has the time of each block, by height.
+	blockTimes map[uint64]millis
+	timeline   *timeline
+	replayed   func() *replay
 }
 
 // order is one instruction, however often it was sent.
 type order struct {
 	*workload.Transfer
 	row int
-	// first is when it was first to be sent. For a matched row, that is the seller's side.
-	first millis
-	// answer is the order's earliest answer that came with a receipt, or nil. An expired copy leaves the ref unused, so
-	// any other outcome is preferred to "expired", even if it came later.
+	// first is when it was first to be sent. For a matched row, that is the seller's side, and firstWhole
+	// is when both sides had been.
+	first, firstWhole millis
+	// answer is the order's earliest answer that came with a receipt, or nil.
 	answer *record.Answer
 	// openUntil is a height up to which the chain was found to hold no ending for the order, or 0.
 	openUntil uint64
@@ -91,6 +93,7 @@ func newRun(played *workload.Workload, recorded *record.Record, outside []worklo
 		o.steps = append(o.steps, &recorded.Steps[index])
 	}
 	r.arrangeReports()
+	r.arrangeBlockTimes()
 	r.timeline = newTimeline(played, r.faults, recorded.Events, r.finals, r.handovers())
 	r.replayed = sync.OnceValue(r.replay)
 	return r, nil
@@ -158,27 +161,23 @@ func (r *run) arrangeOrders() {
 	for row, firstUse := range r.workload.FirstUses() {
 		transfer := &r.workload.Transfers[row]
 		sent, _ := transfer.SentAt(r.record.Runs[0].SidesApart)
-		o := join(r.orders[firstUse], &order{Transfer: transfer, row: row, first: sent})
-		r.orders[row], o.first = o, min(o.first, sent)
-		if answer := r.confirmation(row); answer != nil && (o.answer == nil || outranks(answer, o.answer)) {
+		o := join(r.orders[firstUse], &order{Transfer: transfer, row: row, first: sent, firstWhole: transfer.At})
+		r.orders[row], o.first, o.firstWhole = o, min(o.first, sent), min(o.firstWhole, transfer.At)
+		if answer := r.confirmation(row); answer != nil && (o.answer == nil || answer.Answered < o.answer.Answered) {
 			o.answer = answer
 		}
 	}
 	r.addEndingsReadBack()
 	for row, o := range r.orders {
-		if o.row == row && o.answer != nil {
+		if o.row == row && o.answer != nil && !o.lostRef() {
 			r.executed = append(r.executed, o)
 		}
 	}
 	slices.SortFunc(r.executed, inChainOrder)
 }
 
-func outranks(a, b *record.Answer) bool {
-	if (a.Reason == expired) != (b.Reason == expired) {
-		return b.Reason == expired
-	}
-	return a.Answered < b.Answered
-}
+// lostRef reports whether the order was answered with the receipt of another, which had used its ref.
+func (o *order) lostRef() bool { return o.answer != nil && o.answer.Reason == refUsed }
 
 // join returns the order in a ring of rivals that has the newcomer's terms. If there is none, it adds the newcomer to
 // the ring, and returns that.
@@ -198,8 +197,10 @@ func join(ring, newcomer *order) *order {
 	}
 }
 
-func inChainOrder(a, b *order) int {
-	return cmp.Or(cmp.Compare(a.answer.Height, b.answer.Height), cmp.Compare(a.answer.Order, b.answer.Order))
+func inChainOrder(a, b *order) int { return comparePlaces(&a.answer.Place, &b.answer.Place) }
+
+func comparePlaces(a, b *record.Place) int {
+	return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Order, b.Order))
 }
 
 // confirmation is the row's first answer with a receipt, or nil.

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
@@ -28,22 +29,50 @@ func (r *run) onWorkloadsClock(unixMilli int64) millis {
 	return millis(unixMilli - r.record.Runs[0].Start)
 }
 
-// checkDue checks that no row ended before its due time, or lapsed before its time to give up. It goes by the time of
-// the block, and also by when the desk got the receipt, since a false block time would excuse anything.
+// checkDue checks that each ending counts as of a time that its row allows. It goes by the settlement clock, and also
+// by when the desk got the receipt, since a false time would excuse anything. That clock may be behind the blocks'
+// time, but never ahead of it, and never goes back.
 func (r *run) checkDue(t *Tally) {
-	tolerance := millis(r.record.Runs[0].Parameters.ClockTolerance)
+	tolerance, clock := millis(r.record.Runs[0].Parameters.ClockTolerance), -never
 	for _, o := range r.executed {
-		if !o.Scheduled() || o.answer.Reason == refUsed || o.answer.Reason == expired {
+		if !o.Scheduled() || o.answer.Reason == expired {
 			continue
 		}
-		earliest := o.Due
-		if o.answer.Reason == lapsed {
-			earliest = o.GiveUp + 1
+		at, allowed := o.answer.AsOf(), o.timeAllowed()
+		if t.fails(!allowed.holds(at) || o.answer.Answered+tolerance < allowed.from) {
+			t.example("%s as of %s, but is due at %s and gives up at %s", describeAnswer(o.answer), seconds(min(at, o.answer.Answered)), seconds(o.Due), seconds(o.GiveUp))
 		}
-		if earliest != 0 && t.fails(o.answer.BlockTime < earliest || o.answer.Answered+tolerance < earliest) {
-			t.example("%s at %s, but was to wait until %s", describeAnswer(o.answer), seconds(min(o.answer.BlockTime, o.answer.Answered)), seconds(earliest))
+		if o.answer.Clock == 0 {
+			continue
+		}
+		if t.fails(at < clock || at > o.answer.BlockTime) {
+			t.example("%s, dated %s, with the clock at %s after %s", describeAnswer(o.answer), seconds(o.answer.BlockTime), seconds(at), seconds(max(0, clock)))
+		}
+		clock = at
+	}
+}
+
+// timeAllowed returns the times as of which the order may end as it did.
+func (o *order) timeAllowed() span {
+	switch due := cmp.Or(o.Due, -never); {
+	case o.answer.Reason == lapsed:
+		return span{o.GiveUp + 1, never}
+	case o.Waits() && o.answer.Outcome == record.Settled:
+		return span{due, o.GiveUp + 1}
+	default:
+		return span{due, never}
+	}
+}
+
+// shortagesByTheClock returns the shortages that the settlement clock may see while it is behind, although the books
+// show none. It leaves out what a position has been credited since its time.
+func shortagesByTheClock(place *record.Place, legs []leg) (shortages []string) {
+	for _, leg := range legs {
+		if place.AsOf() < place.BlockTime && leg.from.credited > place.Clock {
+			shortages = append(shortages, leg.shortage)
 		}
 	}
+	return shortages
 }
 
 func (r *run) checkSteps(t *Tally) {
@@ -60,18 +89,20 @@ func (r *run) checkSteps(t *Tally) {
 }
 
 func (r *run) faultOfStep(o *order, step *record.Step) string {
+	// A dated trade that doesn't wait is short for a while too, if it is left to the settlement clock.
+	mayBeShort := o.Scheduled() && (o.Due == 0 || step.AsOf() >= o.Due) && (o.Waits() || step.Clock == 0)
 	fits := map[string]bool{
 		"unmatched":           o.Kind == workload.Matched,
-		"awaiting date":       step.BlockTime < o.Due,
-		"awaiting securities": o.Waits() && (o.Due == 0 || step.BlockTime >= o.Due) && o.Kind != workload.Pay,
-		"awaiting cash":       o.Waits() && (o.Due == 0 || step.BlockTime >= o.Due) && o.Kind != workload.FOP,
+		"awaiting date":       step.AsOf() < o.Due,
+		"awaiting securities": mayBeShort && o.Kind != workload.Pay,
+		"awaiting cash":       mayBeShort && o.Kind != workload.FOP,
 	}
 	switch ending, final := o.answer, r.finals[step.Height]; {
 	case !fits[step.Step]:
-		return "which its terms don't allow at " + seconds(step.BlockTime)
+		return "which its terms don't allow at " + seconds(step.AsOf())
 	case final != nil && final.BlockHash != step.BlockHash:
 		return "but " + describeReport(final)
-	case ending == nil || ending.Reason == expired:
+	case ending == nil:
 		return ""
 	case ending.Reason == refUsed || ending.Height < step.Height || ending.Height == step.Height && ending.Order <= step.Order:
 		return "but " + describeAnswer(ending)
@@ -81,12 +112,12 @@ func (r *run) faultOfStep(o *order, step *record.Step) string {
 
 func isShortage(outcome string) bool { return outcome == shortOfSecurities || outcome == shortOfCash }
 
-// checkWaited finds a trade that lapsed although it had long been due, matched and covered.
+// checkWaited finds a trade that lapsed although it was due, matched and covered long before its give-up time.
 func (p *replay) checkWaited(o *order, legs []leg) {
 	overlooked := o.answer.Reason == lapsed && !slices.ContainsFunc(legs, func(l leg) bool {
-		return l.mayBeShort() || l.from.credited+retryHeights >= o.answer.Height
+		return l.mayBeShort() || l.from.credited+promisedWait >= o.GiveUp
 	}) && slices.ContainsFunc(o.steps, func(step *record.Step) bool {
-		return (step.Step == "awaiting securities" || step.Step == "awaiting cash") && step.Height+retryHeights < o.answer.Height
+		return (step.Step == "awaiting securities" || step.Step == "awaiting cash") && step.AsOf()+promisedWait < o.GiveUp
 	})
 	if p.waiting.fails(overlooked || isShortage(o.answer.Reason)) {
 		p.waiting.example("%s, though it was to wait until %s, or until it was covered", describeAnswer(o.answer), seconds(o.GiveUp))
@@ -101,7 +132,7 @@ func (p *replay) bookInSet(o *order, legs []leg) {
 		return
 	}
 	for _, leg := range legs {
-		leg.move(o.answer.Height)
+		leg.move(p.now)
 	}
 	p.set = append(p.set, o)
 }

@@ -198,7 +198,7 @@ func (s *soundRun) report(at millis, status record.Status, height uint64) {
 }
 
 func (s *soundRun) answerUntil(due, now millis, height uint64) {
-	refusals := map[int]string{rowOfRefReuse: "ref already used", rowOverdrawn: "short of securities", rowUnpaid: "short of cash"}
+	refusals := map[int]string{rowOverdrawn: "short of securities", rowUnpaid: "short of cash"}
 	for place := uint32(0); len(s.Answers) < rowCount && s.workload.Transfers[len(s.Answers)].At < due; place++ {
 		row := len(s.Answers)
 		answer := record.Answer{Row: row, Sent: s.workload.Transfers[row].At, Answered: now, Outcome: record.Settled}
@@ -206,6 +206,8 @@ func (s *soundRun) answerUntil(due, now millis, height uint64) {
 		switch {
 		case row == rowOfRetry:
 			answer.Place = s.Answers[3].Place
+		case row == rowOfRefReuse:
+			answer.Outcome, answer.Reason, answer.Place = record.Refused, "ref already used", s.Answers[3].Place
 		case row == rowMalformed:
 			answer.Outcome, answer.Place = record.Rejected, record.Place{}
 		case refusals[row] != "":

@@ -225,7 +225,7 @@ func (t *timeline) stalls() []span {
 func (r *run) checkStallsSafely(t *Tally) {
 	for _, stall := range r.timeline.stalls() {
 		for row, o := range r.orders {
-			if o.row != row || !stall.holds(o.first) || o.answer != nil && o.answer.Height <= r.past {
+			if o.row != row || !stall.holds(o.first) || o.lostRef() || o.answer != nil && o.answer.Height <= r.past {
 				continue
 			}
 			if t.fails(o.answer != nil && stall.holds(o.answer.Answered)) {

@@ -22,9 +22,16 @@ func (d *desk) noteStep(row sentRow, verified *receipt.Receipt) {
 func (d *desk) placeOf(row sentRow, verified *receipt.Receipt) record.Place {
 	place := record.Place{Height: verified.Height, Order: verified.Order, BlockHash: verified.BlockHash}
 	if row.mayStayOpen {
-		place.BlockTime, place.Netted = workload.Millis(int64(verified.Time)-d.start.UnixMilli()), verified.Progress.Netted
+		place.BlockTime, place.Netted = d.onClock(int64(verified.Time)), verified.Progress.Netted
+		if clock := verified.Progress.Clock; clock != 0 {
+			place.Clock = d.onClock(clock)
+		}
 	}
 	return place
+}
+
+func (d *desk) onClock(unixMilli int64) workload.Millis {
+	return workload.Millis(unixMilli - d.start.UnixMilli())
 }
 
 // answerOf puts what a client has just said of an instruction in the record's terms.
@@ -53,24 +60,24 @@ func (d *desk) note(row sentRow, verified *receipt.Receipt, err error) {
 	answer := d.answerOf(row, verified, err)
 	if err == nil {
 		newest := d.newest.Load()
-		firstOfBlock := verified.Height > newest && d.newest.CompareAndSwap(newest, verified.Height)
-		if wait := int64(answer.Answered - row.waitsUntil); firstOfBlock || wait > d.longest.Load() {
+		isNewest := verified.Height > newest && d.newest.CompareAndSwap(newest, verified.Height)
+		if wait := int64(answer.Answered - row.waitsUntil); isNewest || wait > d.longest.Load() {
 			d.longest.Store(wait)
 		}
-		d.keepSome(answer.Row, verified, firstOfBlock)
+		d.keepSome(answer.Row, verified)
 	}
 	if answer.Outcome != record.Unknown {
 		d.answered.Add(1)
 	}
 	d.record.Answers.Add(answer)
-	d.awaited.endSeller(row.number, !answer.EndsBothSides())
+	d.awaited.endSeller(&answer)
 }
 
 // keepSome saves some receipts whole: the first receiptsKept/2, so that even a short run has enough, then an even
 // sample, and the first of each block.
-func (d *desk) keepSome(row int, verified *receipt.Receipt, firstOfBlock bool) {
+func (d *desk) keepSome(row int, verified *receipt.Receipt) {
 	count := int(d.receipts.Add(1))
-	if firstOfBlock || count <= receiptsKept/2 || count%(d.rows/receiptsKept+1) == 0 {
+	if _, seen := d.heights.LoadOrStore(verified.Height, true); !seen || count <= receiptsKept/2 || count%(d.rows/receiptsKept+1) == 0 {
 		if text, err := json.Marshal(verified); err == nil {
 			d.record.Receipts.Add(record.Receipt{Row: row, Receipt: text})
 		}

@@ -5,13 +5,14 @@ import (
 	"sync/atomic"
 
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 )
 
 // The flags of a row.
 const (
 	sellerAwaited = 1 << iota
 	buyerAwaited
-	sellerEnded
+	answered
 )
 
 // awaited knows which instructions a desk still waits for, so that a run can end as soon as there are none. A row that
@@ -32,12 +33,14 @@ func (a *awaited) expect(sending workload.Sending) {
 	}
 }
 
-// endSeller notes a row's answer. If that is the seller's alone, no ending is coming for the buyer's side.
-func (a *awaited) endSeller(row int, alone bool) {
-	a.rows[row].Or(sellerEnded)
-	a.release(row, sellerAwaited)
-	if alone {
-		a.endBuyer(row)
+// endSeller notes how a row has ended. If that is for the seller alone, no ending is coming for the buyer's side.
+func (a *awaited) endSeller(answer *record.Answer) {
+	if answer.Outcome != record.Unknown {
+		a.rows[answer.Row].Or(answered)
+	}
+	a.release(answer.Row, sellerAwaited)
+	if !answer.EndsBothSides() {
+		a.endBuyer(answer.Row)
 	}
 }
 
@@ -47,7 +50,7 @@ func (a *awaited) release(row int, side uint32) {
 	a.count.Add(-int64(bits.OnesCount32(a.rows[row].And(^side) & side)))
 }
 
-// hasEnded reports whether a row is known to have its answer. It never is if another machine sends the seller's side.
-func (a *awaited) hasEnded(row int) bool { return a.rows[row].Load()&sellerEnded != 0 }
+// hasAnswer reports whether a row is known to have its answer. It never is if another machine sends the seller's side.
+func (a *awaited) hasAnswer(row int) bool { return a.rows[row].Load()&answered != 0 }
 
 func (a *awaited) any() bool { return a.count.Load() > 0 }

@@ -24,21 +24,25 @@ type desk struct {
 	randomRefs map[uint64]bool
 	expiry     int64
 
-	stamps []int64
+	// firstHeight is below that of any row's outcome in this run.
+	firstHeight uint64
 
 	orders  orderFile
 	senders []*sender
 	// senderOf has each member's place in senders.
 	senderOf map[uint64]int
 	awaited  *awaited
+	ownRows  int64
 
 	sent, answered, receipts atomic.Int64
 	// newest is the highest height of any receipt, and longest is roughly the longest wait for a receipt in that block.
 	newest  atomic.Uint64
 	longest atomic.Int64
+	// heights are those of which a whole receipt has been kept.
+	heights sync.Map
 }
 
-// play sends every row, waits for the answers, and then reads the positions.
+// play sends every row, waits for the answers, and then reads the positions and any endings that it has missed.
 func (d *desk) play(ctx context.Context) {
 	d.sendAll(ctx)
 	statements, err := d.readPositions(ctx, false)
@@ -47,6 +51,12 @@ func (d *desk) play(ctx context.Context) {
 	}
 	for _, statement := range statements {
 		d.record.Statements.Add(statement)
+	}
+	if d.answered.Load() == d.ownRows {
+		return
+	}
+	if err := d.readBack(ctx); err != nil && ctx.Err() == nil {
+		d.display.say("not all rows without an answer could be looked up: %v", err)
 	}
 }
 
@@ -83,10 +93,13 @@ type sentRow struct {
 	mayStayOpen      bool
 }
 
-func (d *desk) send(ctx context.Context, sender *client.Client, order *order) {
-	in := order.Transfer.Instruction(d.start, d.stamps[order.Row], d.expiry)
+func (o *order) sentAt(at workload.Millis) sentRow {
+	return sentRow{o.Row, at, o.Transfer.WaitsUntil(), o.Transfer.MayStayOpen()}
+}
 
-	row := sentRow{order.Row, d.now(), order.Transfer.WaitsUntil(), order.Transfer.MayStayOpen()}
+func (d *desk) send(ctx context.Context, sender *client.Client, order *order) {
+	in := order.Transfer.Instruction(d.start, d.expiry)
+	row := order.sentAt(d.now())
 	if order.Buyer {
 		d.buy(ctx, sender, order.Sending, in, func(ending *receipt.Ending, err error) { d.noteBuyer(row, ending.AsReceipt(), err) })
 		return
@@ -118,7 +131,7 @@ func (d *desk) submit(ctx context.Context, sender *client.Client, in *instructio
 func (d *desk) buy(ctx context.Context, sender *client.Client, sending workload.Sending, other instruction.Instruction, done func(*receipt.Ending, error)) {
 	in := sending.BuyersSide(other)
 	d.submit(ctx, sender, &in, func(ending *receipt.Ending, err error) {
-		if err == nil && ending.Outcome == instruction.TooManyOpen && !d.awaited.hasEnded(sending.Row) {
+		if err == nil && ending.Outcome == instruction.TooManyOpen && !d.awaited.hasAnswer(sending.Row) {
 			go d.buy(ctx, sender, sending, in, done)
 		} else {
 			done(ending, err)

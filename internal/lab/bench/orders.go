@@ -45,17 +45,17 @@ func (f orderFile) add(rows []workload.Transfer, sendings []workload.Sending) (o
 		}
 	}
 	end, unknown := f.Seek(0, io.SeekCurrent)
-	return orderStream{gob.NewDecoder(io.NewSectionReader(f, start, end-start))}, errors.Join(err, unknown)
+	return orderStream{*io.NewSectionReader(f, start, end-start)}, errors.Join(err, unknown)
 }
 
 // An orderStream is one sender's orders, by when they are due.
-type orderStream struct{ decoder *gob.Decoder }
+type orderStream struct{ section io.SectionReader }
 
-// each visits the orders until visit returns false.
+// each visits the orders from the first, until visit returns false.
 func (s orderStream) each(visit func(*order) bool) error {
-	for {
+	for decoder := gob.NewDecoder(&s.section); ; {
 		var orders []order
-		if err := s.decoder.Decode(&orders); err == io.EOF {
+		if err := decoder.Decode(&orders); err == io.EOF {
 			return nil
 		} else if err != nil {
 			return err

@@ -47,15 +47,19 @@ func (d *desk) warmUp(ctx context.Context) ([]record.AccountStatement, error) {
 	return d.readPositions(ctx, true)
 }
 
-// readPositions reads the positions of this desk's members. It asks only nodes that are never told to misbehave, since
-// the answer comes with no proof, and so it can believe any one of them.
-func (d *desk) readPositions(ctx context.Context, before bool) (statements []record.AccountStatement, err error) {
-	defer SpareMemory()()
+// newReader returns a client that asks only nodes that are never told to misbehave, and so can believe any one of them.
+func (d *desk) newReader() (*client.Client, error) {
 	honest := d.network.Nodes(d.neverByzantine())
 	for i := range honest {
 		honest[i].Own = true
 	}
-	reader, err := client.New(client.Options{Genesis: d.network.Genesis, Nodes: honest, OnlyNodes: true})
+	return client.New(client.Options{Genesis: d.network.Genesis, Nodes: honest, OnlyNodes: true})
+}
+
+// readPositions reads the positions of this desk's members, which come with no proof.
+func (d *desk) readPositions(ctx context.Context, before bool) (statements []record.AccountStatement, err error) {
+	defer SpareMemory()()
+	reader, err := d.newReader()
 	if err != nil {
 		return nil, err
 	}

@@ -91,6 +91,7 @@ func (r *run) newClient() (*client.Client, error) {
 func (r *run) disconnect() {
 	if r.desk != nil {
 		r.desk.disconnectSenders()
+		r.desk.orders.Close()
 	}
 	if r.client != nil {
 		r.client.Close()
@@ -167,6 +168,7 @@ func (r *run) prepare(ctx context.Context) (err error) {
 		if err := r.desk.spendRefs(ctx); err != nil {
 			return err
 		}
+		r.desk.noteFirstHeight(ctx)
 	}
 	if err := r.begin(); err != nil {
 		return err

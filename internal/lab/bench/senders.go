@@ -44,7 +44,7 @@ func (d *desk) prepareOrders() (err error) {
 		}
 		d.senders = append(d.senders, &sender{orders: orders})
 	}
-	return d.stamp()
+	return nil
 }
 
 // deal returns what each sender is to send, and fills senderOf. A member that sends nothing gets no sender.
@@ -66,6 +66,9 @@ func (d *desk) deal() (hands [][]workload.Sending) {
 		}
 		hands[number] = append(hands[number], sending)
 		d.awaited.expect(sending)
+		if !sending.Buyer {
+			d.ownRows++
+		}
 	}
 	return hands
 }
@@ -87,10 +90,9 @@ func (d *desk) disconnectSenders() {
 	for _, sender := range d.senders {
 		if sender.Client != nil {
 			sender.Close()
+			sender.Client = nil
 		}
 	}
-	d.senders = nil
-	d.orders.Close()
 }
 
 // signersOf has the client sign for the sender and any cosigner, whose key every desk of the bench holds too.

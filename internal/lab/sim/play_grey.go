@@ -69,7 +69,7 @@ func playFlood(w *world, fault workload.Fault) {
 				row := workload.Transfer{At: at, Ref: fmt.Sprintf("flood-%d-%09d", fault.At, made), Terms: workload.Terms{
 					Kind: workload.FOP, From: workload.Account{Member: member}, To: workload.Account{Member: member, Number: 1}, ISIN: "US0378331005", Quantity: 1,
 				}}
-				_ = rows.submit(rows.clients[member], rows.instruction(&row, &row), func(*receipt.Ending, error) {}, nil) // Nobody awaits it.
+				_ = rows.submit(rows.clients[member], rows.instruction(&row), func(*receipt.Ending, error) {}, nil) // Nobody awaits it.
 			}
 		})
 	}

@@ -43,7 +43,6 @@ type rows struct {
 	// fates has each row's fate. byRef has that of the latest row that was sent with a given sender and ref.
 	fates          []fate
 	byRef          map[refName]*fate
-	firstUses      []int
 	sent, answered int
 	// longest is the longest wait that has ended since the last report of progress.
 	longest time.Duration
@@ -156,7 +155,6 @@ func (r *rows) open(p *playing) (err error) {
 			return err
 		}
 	}
-	r.firstUses = p.Workload.FirstUses()
 	r.keepSending(p.Workload.Sendings(workload.SidesApart))
 	return nil
 }
@@ -174,7 +172,7 @@ func (r *rows) keepSending(sendings []workload.Sending) {
 func (r *rows) send(sending workload.Sending) {
 	row := sending.Row
 	transfer := r.fold(r.Workload.Transfers[row])
-	in := r.instruction(&transfer, &r.Workload.Transfers[r.firstUses[row]])
+	in := r.instruction(&transfer)
 	if sending.Buyer {
 		in = sending.BuyersSide(in)
 	} else {
@@ -191,11 +189,9 @@ func (r *rows) send(sending workload.Sending) {
 	}
 }
 
-// instruction gives a row the signing time of the first with its ref.
-func (r *rows) instruction(transfer, firstUse *workload.Transfer) instruction.Instruction {
+func (r *rows) instruction(transfer *workload.Transfer) instruction.Instruction {
 	zero := dawn.Add(r.zero)
-	seller, buyer := firstUse.SentAt(workload.SidesApart)
-	return transfer.Instruction(zero, zero.UnixMilli()+int64(min(seller, buyer)), zero.Add(24*time.Hour).UnixMilli())
+	return transfer.Instruction(zero, zero.Add(24*time.Hour).UnixMilli())
 }
 
 // submit has the client sign in groups, as the bench does.

@@ -7,6 +7,7 @@
 package record
 
 import (
+	"cmp"
 	"encoding/json"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -72,6 +73,9 @@ const (
 	Unknown  Outcome = "unknown"
 )
 
+// RefUsed is the Reason of a row whose ref was used with other terms. Its Place is that of a receipt of the first use.
+const RefUsed = "ref already used"
+
 // Answer is what came back for one row.
 type Answer struct {
 	Row      int             `json:"row"`
@@ -89,11 +93,16 @@ type Place struct {
 	// Order sorts the block's outcomes as they were executed. It has gaps.
 	Order     uint32       `json:"order,omitempty"`
 	BlockHash genesis.Hash `json:"block_hash,omitzero"`
-	// BlockTime and Netted are set only for a row that may stay open. BlockTime is on the workload's clock.
+	// The rest is set only for a row that may stay open. Both times are on the workload's clock.
 	BlockTime workload.Millis `json:"block_ms,omitempty"`
+	// Clock is the settlement clock's time, if that clock brought the outcome about.
+	Clock workload.Millis `json:"clock_ms,omitempty"`
 	// Netted says that the row settled in a set, of which only the net changes were covered.
 	Netted bool `json:"netted,omitempty"`
 }
+
+// AsOf returns the time as of which the outcome counts, or 0 if the place has no times.
+func (p *Place) AsOf() workload.Millis { return cmp.Or(p.Clock, p.BlockTime) }
 
 // Step is a verified receipt that was not a row's ending.
 type Step struct {
