@@ -63,6 +63,8 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [changing-roles](changing-roles.md) | Newcomers, new keys and new roles in a node that keeps running |
 | [faults](faults.md) | Trials on real processes, and what they broke |
 | [bad-upgrade](bad-upgrade.md) | Builds that compute wrong results, a deadlock between two of them, and the ways back |
+| [archives-by-stake](archives-by-stake.md) | Keeping the history on over a third of stake, what that costs, and checking the claims |
+| [running-a-node](running-a-node.md) | Half-closed streams, stuck logs, signals, and defaults that leaked |
 | [busy-relays](busy-relays.md) | Why slow relays made each other slower, and what still limits a backlog |
 | [many-relays](many-relays.md) | Mass returns and power cuts on small machines: fewer relays, paced calls, priorities, and starved ledger nodes |
 | [starts](starts.md) | Cheaper starts that yield to their neighbours, links that outlast a slow peer, and fetching nothing twice |
