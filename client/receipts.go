@@ -94,7 +94,7 @@ func (c *claim) verify(block *receipt.Block) (err error) {
 	if c.receipt, err = block.Open(c.inclusion); err != nil {
 		return err
 	}
-	if !c.receipt.Instruction.Answers(c.item.encoded, c.receipt.Outcome) {
+	if !c.receipt.Instruction.Answers(c.item.encoded) {
 		return errors.New("the receipt is of another instruction")
 	}
 	return nil

@@ -49,7 +49,7 @@ func (d desks) expectWaiting(want int, signer instruction.Signer, counterparty *
 	}
 }
 
-func TestAnExpiredCopyDoesNotUseUpTheRef(t *testing.T) {
+func TestAnExpiredCopyUsesItsRef(t *testing.T) {
 	d := openDesks(t)
 	sender := ledgertest.Signer(1, 0)
 	in := instruction.Instruction{Kind: instruction.FOP, Ref: "late", From: instruction.Account{Member: 1, ID: "0"}, To: instruction.Account{ID: "0"},
@@ -64,12 +64,8 @@ func TestAnExpiredCopyDoesNotUseUpTheRef(t *testing.T) {
 		}
 		return r.Height
 	}
-	if first := send(1, instruction.Expired); send(2, instruction.Expired) == first || send(1, instruction.Expired) != first {
-		t.Error("each expired copy should have one receipt, of its own")
-	}
-	settled := send(1<<50, instruction.Settled)
-	if send(1<<51, instruction.Settled) != settled || send(1, instruction.Settled) != settled {
-		t.Error("every copy should now get the receipt of the one that settled")
+	if first := send(1, instruction.Expired); send(2, instruction.Expired) != first || send(1<<50, instruction.Expired) != first {
+		t.Error("every copy should get the receipt of the first")
 	}
 }
 

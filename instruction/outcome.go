@@ -2,7 +2,6 @@ package instruction
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -135,16 +134,11 @@ func (o Outcome) String() string {
 	return outcomeNames[o]
 }
 
-// Answers reports whether a receipt for in, with this outcome, answers the encoded instruction that a desk sent. The
-// two instructions must have the same terms. For Expired they must have the same expiry too, since another copy may
-// still settle.
-func (in *Instruction) Answers(encoded []byte, outcome Outcome) bool {
+// Answers reports whether a receipt for in answers the encoded instruction that a desk sent. It does if the two have the same
+// terms, whatever its outcome.
+func (in *Instruction) Answers(encoded []byte) bool {
 	var buffer [128]byte
-	prefix := in.AppendTerms(buffer[:0])
-	if outcome == Expired {
-		prefix = binary.AppendUvarint(prefix, uint64(in.Expiry))
-	}
-	return bytes.HasPrefix(encoded, prefix)
+	return bytes.HasPrefix(encoded, in.AppendTerms(buffer[:0]))
 }
 
 // A Salt is a secret that is hashed into a leaf of a block's outcome tree, and that only relays, observers and the

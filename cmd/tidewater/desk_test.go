@@ -224,7 +224,7 @@ func TestLinesInOrderStopAtOneWhoseFateIsUnknown(t *testing.T) {
 	expect(submit+" --node "+chain.Nodes[0].Address, "0 settled, 0 open, 0 refused, 0 rejected, 2 unknown", "nothing after line 2 was sent")
 	expect("status B --key 1.key"+ownNode(chain, 0), "status unknown", "")
 	clitest.WriteText(t, ".", "two.csv", "ref,kind,from_member,from_account,to_member,to_account,isin,quantity,stamp\nA,FOP,1,5,2,7"+rest+"B,FOP,1,0,2,7"+rest)
-	expect(submit, "1 settled, 0 open, 1 refused", "1 of 2")
+	expect(submit+ownNode(chain, 0), "1 settled, 0 open, 1 refused", "1 of 2")
 }
 
 func TestASecondFileKeepsTheReceiptsOfTheFirst(t *testing.T) {

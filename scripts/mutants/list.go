@@ -628,7 +628,7 @@ var mutants = []mutant{
 
 	// The client.
 	{"the client takes another instruction's receipt", client + "/receipts.go",
-		`!c.receipt.Instruction.Answers(c.item.encoded, c.receipt.Outcome)`, `false`, []string{client}},
+		`!c.receipt.Instruction.Answers(c.item.encoded)`, `false`, []string{client}},
 	{"the client's copies have no bound", client + "/submission.go",
 		`missing > 0 && `, ``, []string{client}},
 	{"a full block makes the client send everything again", client + "/frontier.go",

@@ -225,10 +225,10 @@ func (d *desks) verify(p *process, o *order, place replica.Place) error {
 	}
 	d.judge.checkProof(p, excerpt.Final.Finality)
 	d.judge.recordFinal(p, *excerpt.Final.Finality.Header())
-	body, outcome := excerpt.Leaf(place.Index)
+	body, _ := excerpt.Leaf(place.Index)
 	executed, err := instruction.DecodeBody(body)
 	hash, root := merkle.Leaf(excerpt.AppendLeaf(nil, place.Index)), excerpt.Final.Finality.Results().Outcomes
-	if err != nil || !executed.Answers(o.encoded, outcome) || !merkle.Verify(root, hash, place.Index, excerpt.Len(), excerpt.Path(place.Index)) {
+	if err != nil || !executed.Answers(o.encoded) || !merkle.Verify(root, hash, place.Index, excerpt.Len(), excerpt.Path(place.Index)) {
 		d.fail("%v gives a false receipt for %v", p, o)
 	}
 	given := answer{place, leafOf(excerpt, place.Index)}
