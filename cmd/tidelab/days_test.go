@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/report"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -27,6 +28,7 @@ func hasten(dir string) {
 }
 
 func TestBenchPlaysANightThroughGreyFaults(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	dir := t.TempDir()
 	clitest.Self.Succeed(t, dir, smallWorkload+"--validators 4 --scenario night --dated 400 --rate 2 --duration 105s")

@@ -38,7 +38,10 @@ func (d *desk) onClock(unixMilli int64) workload.Millis {
 func (d *desk) answerOf(row sentRow, verified *receipt.Receipt, err error) record.Answer {
 	answer := record.Answer{Row: row.number, Sent: row.sent, Answered: d.now()}
 	rejection, rejected := errors.AsType[*client.RejectedError](err)
+	used, isUsed := errors.AsType[*client.RefUsedError](err)
 	switch {
+	case isUsed:
+		answer.Outcome, answer.Reason, answer.Place = record.Refused, record.RefUsed, d.placeOf(sentRow{}, used.First)
 	case rejected:
 		answer.Outcome, answer.Reason = record.Rejected, rejection.Field+": "+rejection.Problem
 	case err != nil:
@@ -65,6 +68,8 @@ func (d *desk) note(row sentRow, verified *receipt.Receipt, err error) {
 			d.longest.Store(wait)
 		}
 		d.keepSome(answer.Row, verified)
+	} else if used, isUsed := errors.AsType[*client.RefUsedError](err); isUsed {
+		d.keepSome(answer.Row, used.First)
 	}
 	if answer.Outcome != record.Unknown {
 		d.answered.Add(1)

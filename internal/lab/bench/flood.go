@@ -111,6 +111,6 @@ func (f *flooder) sign(fault workload.Fault, in instruction.Instruction) []byte 
 
 // named completes an instruction that is no row's.
 func (d *desk) named(in instruction.Instruction, ref string) instruction.Instruction {
-	in.Ref, in.Stamp, in.Expiry = ref, time.Now().UnixMilli(), d.expiry
+	in.Ref, in.Expiry = ref, d.expiry
 	return in
 }

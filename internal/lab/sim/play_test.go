@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/scenario"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
@@ -267,6 +268,7 @@ func TestRelaysThatAreCutOffInTurnKeepThePromisedWait(t *testing.T) {
 }
 
 func TestTheGreyDayIsAnsweredInTime(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	play, recipe := playOf(10, time.Second), scenario.RecipeFor("grey-day", 0.002)
 	recipe.Stakes, recipe.Members = play.Workload.Stakes(), 4

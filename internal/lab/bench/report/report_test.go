@@ -43,7 +43,7 @@ func soundRun() *run {
 		Holdings:   []workload.Holding{{Account: seller, Asset: bond, Quantity: 10}, {Account: buyer, Asset: "USD", Quantity: 100}},
 		Transfers: []workload.Transfer{
 			{At: 0, Ref: "a", Terms: gift}, {At: 0, Ref: "b", Terms: sale},
-			{At: 1000, Ref: "b", Terms: sale}, {At: 2000, Ref: "b", Terms: gift},
+			{At: 1000, Ref: "b", Terms: sale}, {At: 2000, Ref: "c", Terms: gift},
 		},
 	}, record.Record{
 		Runs: []record.Run{{Rows: 4, Parameters: genesis.DefaultParameters()}},
@@ -51,7 +51,7 @@ func soundRun() *run {
 			{Row: 0, Answered: 3000, Outcome: record.Refused, Reason: "short of securities", Place: place(2, 1)},
 			{Row: 1, Answered: 3000, Outcome: record.Settled, Place: place(2, 0)},
 			{Row: 2, Answered: 3000, Outcome: record.Settled, Place: place(2, 0)},
-			{Row: 3, Answered: 6000, Outcome: record.Refused, Reason: "ref already used", Place: place(3, 0)},
+			{Row: 3, Answered: 6000, Outcome: record.Refused, Reason: "short of securities", Place: place(3, 0)},
 		},
 		Statements: []record.AccountStatement{
 			{Member: 1, Height: 3, Changed: []record.Position{{Asset: bond, Quantity: 3}, {Asset: "USD", Quantity: 30}}},
