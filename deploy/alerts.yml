@@ -45,6 +45,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Only {{ $value | humanizePercentage }} of stake is present. The chain stalls at two-thirds."}
 
+      # Two million trades that fall due together keep the clock behind for about three minutes.
+      - alert: TidewaterSettlementBehind
+        expr: tidewater_settlement_lag_seconds > 300
+        labels: {severity: warning}
+        annotations: {summary: "Dated and waiting trades are {{ $value | humanizeDuration }} late."}
+
       - alert: TidewaterNotVoting
         expr: tidewater_voting == 0
         for: 5m

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -132,6 +133,9 @@ func describeNetwork(network *v1.GetNetworkResponse) (fields []receipt.Field) {
 			add(inWords(block.Stage, "STAGE_"), "height %d, iteration %d, %s", block.Height, block.Iteration, block.Hash)
 		}
 	}
+	if clock := network.SettlementClock; clock != nil {
+		add("settlement clock", "%s", describeClock(clock))
+	}
 	add("epoch", "%d", network.Epoch)
 	add("version", "%d; this node supports %v", network.Version, network.SupportedVersions)
 	if change := network.Proposal; change != nil {
@@ -147,6 +151,14 @@ func describeNetwork(network *v1.GetNetworkResponse) (fields []receipt.Field) {
 	}
 	add("chain", "%s", network.ChainId)
 	return fields
+}
+
+func describeClock(clock *v1.SettlementClock) string {
+	at := time.UnixMilli(int64(clock.Time)).UTC().Format(time.RFC3339)
+	if !clock.Behind {
+		return at + ", up to date"
+	}
+	return fmt.Sprintf("%s, %v behind: dated and waiting trades are delayed", at, time.Duration(clock.LagMs)*time.Millisecond)
 }
 
 // inWords turns CONDITION_CATCHING_UP into "catching up".

@@ -58,6 +58,21 @@ func (l *Ledger) IsLongCycleDue() bool {
 	return (tip.isBehind() || tip.time-tip.register.lastCycle >= minCycleGap) && tip.register.byNumber.size >= l.Limits.Work/16
 }
 
+// A Clock is where the settlement clock stands after a block.
+type Clock struct {
+	// Time is as Effects.Clock, and Lag is how many milliseconds that is before the block's time.
+	Time, Lag uint64
+	// Behind says that the block has left the clock work to do.
+	Behind bool
+}
+
+// Clock returns where the settlement clock stands.
+func (m *Membership) Clock() Clock { return m.clock }
+
+func (at *layer) describeClock() Clock {
+	return Clock{uint64(at.register.clock), uint64(max(at.time-at.register.clock, 0)), at.isBehind()}
+}
+
 // endBlock is what a block does after its instructions.
 func (x *execution) endBlock() {
 	x.passOnRevocations()

@@ -153,6 +153,7 @@ func checkThreshold(in *instruction.Instruction, threshold int) error {
 type Membership struct {
 	members    *members
 	amendments *amendments.Pending
+	clock      Clock
 	height     uint64
 	time       int64
 	scheme     *chain.Scheme
@@ -164,7 +165,7 @@ func (l *Ledger) Membership() *Membership { return l.membership.Load() }
 
 func (l *Ledger) publishMembership(final *layer) {
 	l.membership.Store(&Membership{
-		members: final.members, amendments: final.amendments, height: final.height, time: final.time, scheme: &l.Scheme,
+		members: final.members, amendments: final.amendments, clock: final.describeClock(), height: final.height, time: final.time, scheme: &l.Scheme,
 	})
 }
 

@@ -120,6 +120,8 @@ func (m *metrics) watchLedgerNode(l *ledgerNode) {
 		return stats
 	}
 	m.gauge("stake_present", "The stake that answered the last roll call.", nil, func() uint64 { return l.status().StakePresent })
+	m.gauge("settlement_clock_seconds", "The settlement clock's time, since 1970.", nil, func() uint64 { return l.api.SettlementClock().Time / 1000 })
+	m.gauge("settlement_lag_seconds", "How far the settlement clock is behind the final block.", nil, func() uint64 { return l.api.SettlementClock().LagMs / 1000 })
 	m.gauge("observer_streams", "Streams to observers that are open now.", nil, func() uint64 { return uint64(l.api.FeedStats().Streams) })
 	m.counter("observer_sent_bytes_total", "Bytes sent to observers.", nil, func() uint64 { return l.api.FeedStats().SentBytes })
 	m.gauge("archived_stake", "Stake that has shown this relay that it keeps the whole history. No more is asked than is needed.", nil, func() uint64 { return l.node.Status().ArchivedStake })

@@ -128,6 +128,6 @@ func (f *front) showStatus(presence console.Presence, lowOnStake bool) console.S
 	return console.Status{
 		Condition: conditions[status.Condition], Reason: status.Reason, Voting: status.Voting,
 		Current:  status.Condition != api.CatchingUp && !status.Unsure,
-		Presence: presence, LowOnStake: lowOnStake, Proposal: status.Proposal,
+		Presence: presence, LowOnStake: lowOnStake, Proposal: status.Proposal, SettlementClock: f.api.SettlementClock(),
 	}
 }

@@ -235,9 +235,19 @@ func (s *Server) GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.GetNetw
 	if status.Condition == CatchingUp || status.Unsure {
 		return response, nil
 	}
+	response.SettlementClock = s.SettlementClock()
 	response.Final = describe(v1.Stage_STAGE_FINAL, &s.final().Header)
 	if header, found := s.reports.highestAttested(); found && header.Height > response.Final.Height {
 		response.Attested = describe(v1.Stage_STAGE_ATTESTED, &header)
 	}
 	return response, nil
+}
+
+// SettlementClock describes the clock as of the ledger's last final block. It returns nil on a node without a ledger.
+func (s *Server) SettlementClock() *v1.SettlementClock {
+	if s.backend.Ledger == nil {
+		return nil
+	}
+	clock := s.backend.Ledger.SettlementClock()
+	return &v1.SettlementClock{Time: clock.Time, LagMs: clock.Lag, Behind: clock.Behind}
 }

@@ -106,6 +106,9 @@ func (r *Replica) Succession() *ledger.Succession { return r.view.Load().members
 // Governance returns who governs the final ledger, and what is under way.
 func (r *Replica) Governance() ledger.Governance { return r.view.Load().members.Governance() }
 
+// SettlementClock returns where the clock stands after the final block.
+func (r *Replica) SettlementClock() ledger.Clock { return r.view.Load().members.Clock() }
+
 // Positions returns a member's final positions, by account and then asset, and their height.
 func (r *Replica) Positions(member uint64) (uint64, []ledger.Holding) {
 	return r.view.Load().ledger.Positions(member)

@@ -46,6 +46,8 @@ type Status struct {
 	LowOnStake bool     `json:"low_on_stake"`
 	// Proposal is nil unless a change is waiting for stake to be ready.
 	Proposal *v1.Proposal `json:"proposal,omitempty"`
+	// SettlementClock is nil on a node that keeps no ledger.
+	SettlementClock *v1.SettlementClock `json:"settlement_clock,omitempty"`
 }
 
 // Presence is the validators that the node knows to have voted at a height.

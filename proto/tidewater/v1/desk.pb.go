@@ -2832,9 +2832,11 @@ type GetNetworkResponse struct {
 	Version           uint32   `protobuf:"varint,23,opt,name=version,proto3" json:"version,omitempty"`
 	SupportedVersions []uint32 `protobuf:"varint,24,rep,packed,name=supported_versions,json=supportedVersions,proto3" json:"supported_versions,omitempty"`
 	// Only from a validator, while a change is proposed.
-	Proposal      *Proposal `protobuf:"bytes,25,opt,name=proposal,proto3" json:"proposal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Proposal *Proposal `protobuf:"bytes,25,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	// Only from a node that keeps a ledger, and only with final.
+	SettlementClock *SettlementClock `protobuf:"bytes,30,opt,name=settlement_clock,json=settlementClock,proto3" json:"settlement_clock,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetNetworkResponse) Reset() {
@@ -2986,6 +2988,77 @@ func (x *GetNetworkResponse) GetProposal() *Proposal {
 	return nil
 }
 
+func (x *GetNetworkResponse) GetSettlementClock() *SettlementClock {
+	if x != nil {
+		return x.SettlementClock
+	}
+	return nil
+}
+
+// SettlementClock is how far the ledger has come with open trades and payouts, as of its last final block.
+type SettlementClock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In Unix milliseconds. All that was due before this time has been done.
+	Time uint64 `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	// The block's time less the clock's.
+	LagMs uint64 `protobuf:"varint,2,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// The block has left the clock work to do. In the block in which a backlog begins, the lag is still 0.
+	Behind        bool `protobuf:"varint,3,opt,name=behind,proto3" json:"behind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettlementClock) Reset() {
+	*x = SettlementClock{}
+	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettlementClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettlementClock) ProtoMessage() {}
+
+func (x *SettlementClock) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettlementClock.ProtoReflect.Descriptor instead.
+func (*SettlementClock) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *SettlementClock) GetTime() uint64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *SettlementClock) GetLagMs() uint64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+func (x *SettlementClock) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
+}
+
 // Proposal is a change of the stake table, the parameters or the version. It starts once enough stake is ready.
 type Proposal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3004,7 +3077,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3016,7 +3089,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3029,7 +3102,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{39}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Proposal) GetEpoch() uint32 {
@@ -3086,7 +3159,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3171,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3184,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{40}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CatchUp) GetFetchedHeight() uint64 {
@@ -3138,7 +3211,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3150,7 +3223,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3163,7 +3236,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{41}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListEvidenceRequest) GetSkip() uint32 {
@@ -3185,7 +3258,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3197,7 +3270,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3210,7 +3283,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{42}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -3242,7 +3315,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3254,7 +3327,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3267,7 +3340,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{43}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Evidence) GetValidator() uint32 {
@@ -3509,7 +3582,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x12WatchBlocksRequest\"B\n" +
 	"\x13WatchBlocksResponse\x12+\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x13.tidewater.v1.BlockR\x06blocks\"\x13\n" +
-	"\x11GetNetworkRequest\"\xfd\x04\n" +
+	"\x11GetNetworkRequest\"\xc7\x05\n" +
 	"\x12GetNetworkResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x125\n" +
@@ -3530,8 +3603,13 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x05relay\x18\x16 \x01(\bR\x05relay\x12\x18\n" +
 	"\aversion\x18\x17 \x01(\rR\aversion\x12-\n" +
 	"\x12supported_versions\x18\x18 \x03(\rR\x11supportedVersions\x122\n" +
-	"\bproposal\x18\x19 \x01(\v2\x16.tidewater.v1.ProposalR\bproposalB\x0e\n" +
-	"\f_observer_of\"\xc8\x01\n" +
+	"\bproposal\x18\x19 \x01(\v2\x16.tidewater.v1.ProposalR\bproposal\x12H\n" +
+	"\x10settlement_clock\x18\x1e \x01(\v2\x1d.tidewater.v1.SettlementClockR\x0fsettlementClockB\x0e\n" +
+	"\f_observer_of\"T\n" +
+	"\x0fSettlementClock\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x04R\x04time\x12\x15\n" +
+	"\x06lag_ms\x18\x02 \x01(\x04R\x05lagMs\x12\x16\n" +
+	"\x06behind\x18\x03 \x01(\bR\x06behind\"\xc8\x01\n" +
 	"\bProposal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x1f\n" +
@@ -3629,7 +3707,7 @@ func file_tidewater_v1_desk_proto_rawDescGZIP() []byte {
 }
 
 var file_tidewater_v1_desk_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_tidewater_v1_desk_proto_goTypes = []any{
 	(Stage)(0),                       // 0: tidewater.v1.Stage
 	(Reason)(0),                      // 1: tidewater.v1.Reason
@@ -3674,54 +3752,55 @@ var file_tidewater_v1_desk_proto_goTypes = []any{
 	(*WatchBlocksResponse)(nil),      // 40: tidewater.v1.WatchBlocksResponse
 	(*GetNetworkRequest)(nil),        // 41: tidewater.v1.GetNetworkRequest
 	(*GetNetworkResponse)(nil),       // 42: tidewater.v1.GetNetworkResponse
-	(*Proposal)(nil),                 // 43: tidewater.v1.Proposal
-	(*CatchUp)(nil),                  // 44: tidewater.v1.CatchUp
-	(*ListEvidenceRequest)(nil),      // 45: tidewater.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),     // 46: tidewater.v1.ListEvidenceResponse
-	(*Evidence)(nil),                 // 47: tidewater.v1.Evidence
-	nil,                              // 48: tidewater.v1.InstructionStatus.FieldsEntry
-	nil,                              // 49: tidewater.v1.Acknowledgement.RejectionsEntry
-	nil,                              // 50: tidewater.v1.Acknowledgement.FirstUsesEntry
-	nil,                              // 51: tidewater.v1.SubmissionReceipt.FieldsEntry
-	nil,                              // 52: tidewater.v1.GetAuthorisationResponse.FieldsEntry
-	nil,                              // 53: tidewater.v1.GetAdmissionResponse.FieldsEntry
-	nil,                              // 54: tidewater.v1.Outcome.FieldsEntry
-	nil,                              // 55: tidewater.v1.OpenTrade.FieldsEntry
-	(*FeedRequest)(nil),              // 56: tidewater.v1.FeedRequest
-	(*GetBooksRequest)(nil),          // 57: tidewater.v1.GetBooksRequest
-	(*GetGovernanceRequest)(nil),     // 58: tidewater.v1.GetGovernanceRequest
-	(*FeedResponse)(nil),             // 59: tidewater.v1.FeedResponse
-	(*GetBooksResponse)(nil),         // 60: tidewater.v1.GetBooksResponse
-	(*GetGovernanceResponse)(nil),    // 61: tidewater.v1.GetGovernanceResponse
+	(*SettlementClock)(nil),          // 43: tidewater.v1.SettlementClock
+	(*Proposal)(nil),                 // 44: tidewater.v1.Proposal
+	(*CatchUp)(nil),                  // 45: tidewater.v1.CatchUp
+	(*ListEvidenceRequest)(nil),      // 46: tidewater.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),     // 47: tidewater.v1.ListEvidenceResponse
+	(*Evidence)(nil),                 // 48: tidewater.v1.Evidence
+	nil,                              // 49: tidewater.v1.InstructionStatus.FieldsEntry
+	nil,                              // 50: tidewater.v1.Acknowledgement.RejectionsEntry
+	nil,                              // 51: tidewater.v1.Acknowledgement.FirstUsesEntry
+	nil,                              // 52: tidewater.v1.SubmissionReceipt.FieldsEntry
+	nil,                              // 53: tidewater.v1.GetAuthorisationResponse.FieldsEntry
+	nil,                              // 54: tidewater.v1.GetAdmissionResponse.FieldsEntry
+	nil,                              // 55: tidewater.v1.Outcome.FieldsEntry
+	nil,                              // 56: tidewater.v1.OpenTrade.FieldsEntry
+	(*FeedRequest)(nil),              // 57: tidewater.v1.FeedRequest
+	(*GetBooksRequest)(nil),          // 58: tidewater.v1.GetBooksRequest
+	(*GetGovernanceRequest)(nil),     // 59: tidewater.v1.GetGovernanceRequest
+	(*FeedResponse)(nil),             // 60: tidewater.v1.FeedResponse
+	(*GetBooksResponse)(nil),         // 61: tidewater.v1.GetBooksResponse
+	(*GetGovernanceResponse)(nil),    // 62: tidewater.v1.GetGovernanceResponse
 }
 var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	0,  // 0: tidewater.v1.Block.stage:type_name -> tidewater.v1.Stage
 	0,  // 1: tidewater.v1.InstructionStatus.stage:type_name -> tidewater.v1.Stage
 	7,  // 2: tidewater.v1.InstructionStatus.rejection:type_name -> tidewater.v1.FieldError
 	5,  // 3: tidewater.v1.InstructionStatus.unused:type_name -> tidewater.v1.Span
-	48, // 4: tidewater.v1.InstructionStatus.fields:type_name -> tidewater.v1.InstructionStatus.FieldsEntry
+	49, // 4: tidewater.v1.InstructionStatus.fields:type_name -> tidewater.v1.InstructionStatus.FieldsEntry
 	1,  // 5: tidewater.v1.FieldError.reason:type_name -> tidewater.v1.Reason
 	6,  // 6: tidewater.v1.SubmitResponse.statuses:type_name -> tidewater.v1.InstructionStatus
 	13, // 7: tidewater.v1.SettleResponse.acknowledgement:type_name -> tidewater.v1.Acknowledgement
 	14, // 8: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
 	8,  // 9: tidewater.v1.Acknowledgement.retry:type_name -> tidewater.v1.RetryLater
-	49, // 10: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
-	50, // 11: tidewater.v1.Acknowledgement.first_uses:type_name -> tidewater.v1.Acknowledgement.FirstUsesEntry
+	50, // 10: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
+	51, // 11: tidewater.v1.Acknowledgement.first_uses:type_name -> tidewater.v1.Acknowledgement.FirstUsesEntry
 	15, // 12: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.SubmissionReceipt
-	51, // 13: tidewater.v1.SubmissionReceipt.fields:type_name -> tidewater.v1.SubmissionReceipt.FieldsEntry
+	52, // 13: tidewater.v1.SubmissionReceipt.fields:type_name -> tidewater.v1.SubmissionReceipt.FieldsEntry
 	6,  // 14: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
-	52, // 15: tidewater.v1.GetAuthorisationResponse.fields:type_name -> tidewater.v1.GetAuthorisationResponse.FieldsEntry
-	53, // 16: tidewater.v1.GetAdmissionResponse.fields:type_name -> tidewater.v1.GetAdmissionResponse.FieldsEntry
+	53, // 15: tidewater.v1.GetAuthorisationResponse.fields:type_name -> tidewater.v1.GetAuthorisationResponse.FieldsEntry
+	54, // 16: tidewater.v1.GetAdmissionResponse.fields:type_name -> tidewater.v1.GetAdmissionResponse.FieldsEntry
 	4,  // 17: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
 	24, // 18: tidewater.v1.WatchOutcomesResponse.outcomes:type_name -> tidewater.v1.Outcome
-	54, // 19: tidewater.v1.Outcome.fields:type_name -> tidewater.v1.Outcome.FieldsEntry
+	55, // 19: tidewater.v1.Outcome.fields:type_name -> tidewater.v1.Outcome.FieldsEntry
 	0,  // 20: tidewater.v1.ListPositionsResponse.stage:type_name -> tidewater.v1.Stage
 	29, // 21: tidewater.v1.ListPositionsResponse.positions:type_name -> tidewater.v1.Position
 	0,  // 22: tidewater.v1.ListOpenTradesResponse.stage:type_name -> tidewater.v1.Stage
 	32, // 23: tidewater.v1.ListOpenTradesResponse.trades:type_name -> tidewater.v1.OpenTrade
 	2,  // 24: tidewater.v1.OpenTrade.held_by:type_name -> tidewater.v1.Sides
 	2,  // 25: tidewater.v1.OpenTrade.cancellation_requested_by:type_name -> tidewater.v1.Sides
-	55, // 26: tidewater.v1.OpenTrade.fields:type_name -> tidewater.v1.OpenTrade.FieldsEntry
+	56, // 26: tidewater.v1.OpenTrade.fields:type_name -> tidewater.v1.OpenTrade.FieldsEntry
 	35, // 27: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
 	4,  // 28: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
 	38, // 29: tidewater.v1.ListHandoversResponse.handovers:type_name -> tidewater.v1.Handover
@@ -3729,49 +3808,50 @@ var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	3,  // 31: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
 	4,  // 32: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
 	4,  // 33: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
-	44, // 34: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
-	43, // 35: tidewater.v1.GetNetworkResponse.proposal:type_name -> tidewater.v1.Proposal
-	47, // 36: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
-	7,  // 37: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
-	9,  // 38: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
-	11, // 39: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
-	16, // 40: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
-	18, // 41: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
-	20, // 42: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
-	56, // 43: tidewater.v1.DeskService.Feed:input_type -> tidewater.v1.FeedRequest
-	57, // 44: tidewater.v1.DeskService.GetBooks:input_type -> tidewater.v1.GetBooksRequest
-	22, // 45: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
-	25, // 46: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
-	27, // 47: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
-	30, // 48: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
-	33, // 49: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
-	36, // 50: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
-	39, // 51: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
-	41, // 52: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
-	45, // 53: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
-	58, // 54: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
-	10, // 55: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
-	12, // 56: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
-	17, // 57: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
-	19, // 58: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
-	21, // 59: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
-	59, // 60: tidewater.v1.DeskService.Feed:output_type -> tidewater.v1.FeedResponse
-	60, // 61: tidewater.v1.DeskService.GetBooks:output_type -> tidewater.v1.GetBooksResponse
-	23, // 62: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
-	26, // 63: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
-	28, // 64: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
-	31, // 65: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
-	34, // 66: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
-	37, // 67: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
-	40, // 68: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
-	42, // 69: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
-	46, // 70: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
-	61, // 71: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
-	55, // [55:72] is the sub-list for method output_type
-	38, // [38:55] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	45, // 34: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
+	44, // 35: tidewater.v1.GetNetworkResponse.proposal:type_name -> tidewater.v1.Proposal
+	43, // 36: tidewater.v1.GetNetworkResponse.settlement_clock:type_name -> tidewater.v1.SettlementClock
+	48, // 37: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
+	7,  // 38: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
+	9,  // 39: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
+	11, // 40: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
+	16, // 41: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
+	18, // 42: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
+	20, // 43: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
+	57, // 44: tidewater.v1.DeskService.Feed:input_type -> tidewater.v1.FeedRequest
+	58, // 45: tidewater.v1.DeskService.GetBooks:input_type -> tidewater.v1.GetBooksRequest
+	22, // 46: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
+	25, // 47: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
+	27, // 48: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
+	30, // 49: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
+	33, // 50: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
+	36, // 51: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
+	39, // 52: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
+	41, // 53: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
+	46, // 54: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
+	59, // 55: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
+	10, // 56: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
+	12, // 57: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
+	17, // 58: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
+	19, // 59: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
+	21, // 60: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
+	60, // 61: tidewater.v1.DeskService.Feed:output_type -> tidewater.v1.FeedResponse
+	61, // 62: tidewater.v1.DeskService.GetBooks:output_type -> tidewater.v1.GetBooksResponse
+	23, // 63: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
+	26, // 64: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
+	28, // 65: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
+	31, // 66: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
+	34, // 67: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
+	37, // 68: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
+	40, // 69: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
+	42, // 70: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
+	47, // 71: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
+	62, // 72: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
+	56, // [56:73] is the sub-list for method output_type
+	39, // [39:56] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_desk_proto_init() }
@@ -3797,7 +3877,7 @@ func file_tidewater_v1_desk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_desk_proto_rawDesc), len(file_tidewater_v1_desk_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
