@@ -39,6 +39,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 |---|---|
 | [bare-batches](bare-batches.md) | Batches without desks' signatures, from when leaves were sent them |
 | [execution](execution.md) | Positions and open trades in memory, a few microseconds a transfer |
+| [sending-again](sending-again.md) | How a desk uses each ref once, and believes no node |
 | [credible-nodes](credible-nodes.md) | Whose word the client takes when there is no proof |
 | [refusals](refusals.md) | Slowing a flood of refused calls, but not a desk at the same address |
 | [cost](cost.md) | What grows with age, packed positions, and why the ref log had no bound |
@@ -346,7 +347,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [235](bugs/bug-235-no-archive-at-the-start.md) | a founder that was set up just at the chain's start was no archive | mended |
 | [236](bugs/bug-236-a-rotation-sent-without-its-keys.md) | a rotation was sent again though its new keys were gone | mended |
 | [237](bugs/bug-237-told-to-keep-a-retired-key.md) | a home from a backup had `rotate-keys` name a retired key as the one to keep | mended |
-| [238](bugs/bug-238-more-repeats-judged-by-later-operators.md) | some repeats are still judged by later operators | **open** |
+| [238](bugs/bug-238-more-repeats-judged-by-later-operators.md) | some repeats are still judged by later operators | mended |
 | [239](bugs/bug-239-the-trials-missed-bans.md) | the fault trials didn't see the bans that ledger nodes made | mended |
 | [240](bugs/bug-240-typescript-stays-with-small-relays.md) | after large relays restarted, the TypeScript client stayed with the small ones | mended |
 | [241](bugs/bug-241-a-draft-was-added-to.md) | a draft that was given as `/dev/fd/3` was added to, and so spoilt | mended |

@@ -13,3 +13,5 @@
 **Rerun.** All five forms of the tester got `expired`.
 
 **Test.** `TestATradeThatIsFirstSentAfterItsGiveUpDoesNotSettle`
+
+**Later.** Documenting the trap was not enough: a program still fell into it. The Go client now lowers the expiry of whatever it signs, and won't send a copy that was signed elsewhere and could still settle after its give-up time (`TestNoClientLetsATradeSettleAfterItsGiveUpTime`).

@@ -1,6 +1,6 @@
 # Bug 238: some repeats are still judged by later operators
 
-**Known issue.** Once the operators have changed, `cosign --submit` may say that a draft which has settled lacks signers, and send nothing. That happens to a fresh copy that `--key` has yet to sign, and to a postdated draft once its stamp has passed, unless that stamp is its expiry. Nothing is carried out twice. Keep the first receipt.
+**Mended.** The commands now send whatever the operators of any epoch would have taken, and leave it to the ledger. `cosign --submit` then leaves the file as it is, so a former operator spoils no draft. What follows is the first, partial fix.
 
 **Found by.** A tester of the fix for [bug 226](bug-226-a-repeat-judged-by-later-operators.md), on real processes. It is what that fix left.
 
@@ -14,4 +14,4 @@
 
 **Rerun.** The repayment and the postdated drafts got their first receipts. The fresh copy did not. A repayment that names more operators is another instruction, so its ref is still refused as used.
 
-**Test.** `TestARepaymentGetsItsFirstReceiptWhicheverKeyComesFirst`, `TestADraftThatIsPostdatedToBeforeItsExpiryGetsItsFirstReceipt`, and `TestAFreshCopyOfADraftGetsItsFirstReceiptThoughTheOperatorsHaveChanged`, which is expected to fail.
+**Test.** `TestARepaymentGetsItsFirstReceiptWhicheverKeyComesFirst`, `TestADraftWithALongLifeGetsItsFirstReceipt`, and `TestAFreshCopyOfADraftGetsItsFirstReceiptThoughTheOperatorsHaveChanged`.
