@@ -27,6 +27,7 @@ var layers = [][]string{
 	{"internal/cli"},
 	{"internal/desk"},
 	{"internal/lab/bench", "internal/lab/adversary/live"},
+	{"internal/migration"},
 	{"internal/devnet", "internal/desk/governance"},
 	{"internal/lab/sim"},
 	{"internal/lab/audit"},
@@ -162,7 +163,7 @@ func TestThePureCoresImportNoInputOrRandomness(t *testing.T) {
 // stateMachines must do the same thing twice from one seed, or the simulator could not replay a failure.
 var stateMachines = []string{
 	"validator/engine", "validator/overlay", "validator/overlay/votes", "validator/overlay/entitlement", "validator/overlay/quota", "validator/consensus",
-	"ledgernode/mempool", "ledgernode/catchup", "ledgernode/replica", "ledger", "p2p/health", "machine/timer", "machine/job",
+	"ledgernode/mempool", "ledgernode/custody", "ledgernode/catchup", "ledgernode/replica", "ledger", "p2p/health", "machine/timer", "machine/job",
 }
 
 var (

@@ -2,13 +2,13 @@ package receipt
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
@@ -49,7 +49,7 @@ func (a *Authorisation) Compact() []byte { return a.compact }
 // IsAuthorisation tells an authorisation from a receipt, in either form. It verifies nothing.
 func IsAuthorisation(data []byte) bool {
 	claims, _ := readClaims(data)
-	return claims["format"] == authorisationFormat || bytes.HasPrefix(data, []byte(authorisationMagic))
+	return isLabel(claims["format"], authorisationFormat) || isLabel(data, authorisationMagic)
 }
 
 // VerifyAuthorisation checks an authorisation, given as a JSON file or in its compact form.
@@ -57,7 +57,7 @@ func (v *Verifier) VerifyAuthorisation(data []byte) (*Authorisation, error) {
 	if len(data) > MaxSize {
 		return nil, fmt.Errorf("not an authorisation: larger than %d bytes", MaxSize)
 	}
-	if bytes.HasPrefix(data, []byte(authorisationMagic)) {
+	if isLabel(data, authorisationMagic) {
 		return v.verifyAuthorisation(bytes.Clone(data))
 	}
 	claims, err := v.readFile(data, authorisationFormat)
@@ -79,36 +79,47 @@ func (v *Verifier) VerifyAuthorisation(data []byte) (*Authorisation, error) {
 }
 
 func (v *Verifier) verifyAuthorisation(compact []byte) (*Authorisation, error) {
-	parts, found := bytes.CutPrefix(compact, []byte(authorisationMagic))
+	parts, found := bytes.CutPrefix(compact, []byte(v.label(authorisationMagic)))
 	r := wire.NewReader(parts)
 	receipt, signatures, keyReceipts := r.Bytes(MaxSize), r.Bytes(MaxSize), make([][]byte, r.Count(instruction.MaxSignatures))
 	for i := range keyReceipts {
 		keyReceipts[i] = r.Bytes(MaxSize)
 	}
 	if !found || r.Finish() != nil {
-		return nil, errors.New("not an authorisation")
+		return nil, cmp.Or(v.checkFormat(string(compact), authorisationMagic), errors.New("not an authorisation"))
 	}
 	a := &Authorisation{compact: compact}
 	var err error
 	if a.Receipt, err = v.verifyCompact(receipt); err != nil {
 		return nil, err
 	}
-	a.Signed, err = instruction.Decode(append(a.Receipt.Instruction.AppendBody(nil), signatures...))
-	if err != nil || len(keyReceipts) != len(a.Signed.Signatures) {
-		return nil, errors.New("signatures: there must be one, and one key, for each of the receipt's signers")
+	if len(keyReceipts) != len(a.Receipt.Instruction.Signatures) {
+		return nil, errSignersDiffer
 	}
-	keys := map[uint64]instruction.Key{}
-	for i, signer := range a.Signed.Signatures {
-		if keys[signer.Member], err = v.proveKey(signer, keyReceipts[i], a.Receipt.Height); err != nil {
+	for i, signer := range a.Receipt.Instruction.Signatures {
+		key, err := v.proveKey(signer, keyReceipts[i], a.Receipt.Height)
+		if err != nil {
 			return nil, fmt.Errorf("version %d of member %d's key: %w", signer.KeyVersion, signer.Member, err)
 		}
-		a.Keys = append(a.Keys, keys[signer.Member])
+		a.Keys = append(a.Keys, key)
 	}
-	proven := func(member, _ uint64) (instruction.Key, bool) { return keys[member], true }
-	if err := instruction.NewVerifier(v.network.ID, proven).Verify(&a.Signed); err != nil {
+	if a.Signed, err = v.verifySigned(a.Receipt, signatures, a.Keys); err != nil {
 		return nil, err
 	}
 	return a, nil
+}
+
+var errSignersDiffer = errors.New("signatures: there must be one, and one key, for each of the receipt's signers")
+
+func (v *Verifier) verifySignatures(r *Receipt, signatures []byte, keys []instruction.Key) (instruction.Instruction, error) {
+	signed, err := instruction.Decode(append(r.Instruction.AppendBody(nil), signatures...))
+	if err != nil {
+		return signed, errSignersDiffer
+	}
+	proven := func(member, _ uint64) (instruction.Key, bool) {
+		return keys[slices.IndexFunc(signed.Signatures, func(s instruction.Signature) bool { return s.Member == member })], true
+	}
+	return signed, instruction.NewVerifier(v.network.ID, proven).Verify(&signed)
 }
 
 // proveKey returns the key of exactly the version that a signer names, and checks that the ledger gave the member that
@@ -116,11 +127,9 @@ func (v *Verifier) verifyAuthorisation(compact []byte) (*Authorisation, error) {
 // key, sign in that key's place. A founder's first key is always taken from the genesis file, and never from a receipt,
 // since the validators of a retired stake table could sign a false admission for that member.
 func (v *Verifier) proveKey(signer instruction.Signature, keyReceipt []byte, height uint64) (instruction.Key, error) {
-	founders := v.network.Genesis.Members
-	at := slices.IndexFunc(founders, func(founder genesis.Member) bool { return founder.ID == signer.Member })
-	switch inGenesis := at >= 0 && signer.KeyVersion == 0; {
+	switch key, inGenesis := v.network.Genesis.MemberKey(signer.Member, signer.KeyVersion); {
 	case inGenesis && len(keyReceipt) == 0:
-		return instruction.Key(founders[at].Key), nil
+		return instruction.Key(key), nil
 	case inGenesis:
 		return instruction.Key{}, errors.New("it is the one in the genesis file, and no receipt may stand in for that")
 	case len(keyReceipt) == 0:
@@ -167,7 +176,7 @@ func (a *Authorisation) Fields() []Field {
 }
 
 func (a *Authorisation) fileFields() []Field {
-	return slices.Concat([]Field{{"format", authorisationFormat}}, a.Fields(), []Field{{"proof", hex.EncodeToString(a.compact)}})
+	return slices.Concat([]Field{{"format", label(authorisationFormat, a.Receipt.isFormat1)}}, a.Fields(), []Field{{"proof", hex.EncodeToString(a.compact)}})
 }
 
 // MarshalJSON returns the authorisation's file: one flat object of strings.

@@ -2,6 +2,7 @@ package receipt
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -28,6 +29,7 @@ type Field struct{ Name, Value string }
 // JSON readers would round them.
 func (r *Receipt) Fields() []Field {
 	fields := fieldList(append(describeLeaf(&r.Instruction, r.Outcome, r.Progress), Field{"height", decimal(r.Height)}))
+	fields.add(r.stamp != 0, "stamp", formatTime(r.stamp))
 	fields.add(!r.IsByHistory(), "iteration", decimal(uint64(r.Iteration)))
 	fields.add(!r.IsByHistory(), "block_hash", r.BlockHash.String())
 	return append(fields, Field{"block_time", formatTime(int64(r.Time))}, Field{"chain_id", r.ChainID.String()})
@@ -70,7 +72,7 @@ func decimal(number uint64) string { return strconv.FormatUint(number, 10) }
 
 func (r *Receipt) fileFields() []Field {
 	finality, inclusion := r.Parts()
-	return slices.Concat([]Field{{"format", fileFormat}}, r.Fields(),
+	return slices.Concat([]Field{{"format", label(fileFormat, r.isFormat1)}}, r.Fields(),
 		[]Field{{"inclusion", hex.EncodeToString(inclusion)}, {"finality", hex.EncodeToString(finality)}})
 }
 
@@ -121,8 +123,8 @@ func (v *Verifier) readFile(data []byte, format string) (map[string]string, erro
 	if err != nil {
 		return nil, fmt.Errorf("not a receipt: %w", err)
 	}
-	if claims["format"] != format {
-		return nil, fmt.Errorf("format: must be %q", format)
+	if claims["format"] != v.label(format) {
+		return nil, cmp.Or(v.checkFormat(claims["format"], format), fmt.Errorf("format: must be %q", v.label(format)))
 	}
 	if claims["chain_id"] != v.network.ID.String() {
 		return nil, fmt.Errorf("chain_id: the receipt is from another chain than %v", v.network.ID)

@@ -2,7 +2,6 @@ package receipt
 
 import (
 	"bytes"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -36,7 +35,12 @@ func (e *MissingHandoverError) Error() string {
 }
 
 // Epoch returns the number of the latest stake table that the verifier has a handover to, or 0.
-func (v *Verifier) Epoch() uint32 { return v.history.Latest().Number }
+func (v *Verifier) Epoch() uint32 {
+	if v.format1 != nil {
+		return v.format1.Latest().Number
+	}
+	return v.history.Latest().Number
+}
 
 // History gives the stake tables that the verifier knows.
 func (v *Verifier) History() *epoch.History { return v.history }
@@ -45,6 +49,9 @@ func (v *Verifier) History() *epoch.History { return v.history }
 // blocks that are signed only by the stake table which this handover retires. A handover that is known already is
 // ignored.
 func (v *Verifier) Extend(encoded []byte) error {
+	if v.format1 != nil {
+		return v.format1.Extend(encoded)
+	}
 	handover, err := epoch.DecodeHandover(encoded)
 	if err != nil {
 		return err
@@ -57,19 +64,9 @@ func (v *Verifier) Extend(encoded []byte) error {
 
 // handoversFile is the JSON of a file of handovers.
 type handoversFile struct {
-	Format    string       `json:"format"`
-	ChainID   genesis.Hash `json:"chain_id"`
-	Handovers []hexBytes   `json:"handovers"`
-}
-
-// hexBytes are hexadecimal in JSON.
-type hexBytes []byte
-
-func (h hexBytes) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h), nil }
-
-func (h *hexBytes) UnmarshalText(text []byte) (err error) {
-	*h, err = hex.AppendDecode(nil, text)
-	return err
+	Format    string          `json:"format"`
+	ChainID   genesis.Hash    `json:"chain_id"`
+	Handovers []genesis.Bytes `json:"handovers"`
 }
 
 // ReadHandovers extends the verifier with a file's text. The file needs no trust, since all of it is checked.
@@ -80,6 +77,9 @@ func (v *Verifier) ReadHandovers(text []byte) error {
 	}
 	if file.Format != handoversFormat || file.Handovers == nil {
 		return errors.New("not a file of handovers")
+	}
+	if old := v.network.Genesis.Predecessor; old != nil && file.ChainID == old.ChainID {
+		return errors.New("the handovers are from before the migration: move them away, and keep them with the old genesis file")
 	}
 	if file.ChainID != v.network.ID {
 		return fmt.Errorf("the handovers are of another chain than %v", v.network.ID)
@@ -94,9 +94,14 @@ func (v *Verifier) ReadHandovers(text []byte) error {
 
 // MarshalHandovers returns the text of a file of all the verifier's handovers.
 func (v *Verifier) MarshalHandovers() []byte {
-	file := handoversFile{handoversFormat, v.network.ID, []hexBytes{}}
+	file := handoversFile{handoversFormat, v.network.ID, []genesis.Bytes{}}
 	for _, handover := range v.history.Handovers(0, math.MaxInt) {
 		file.Handovers = append(file.Handovers, handover.Append(nil))
+	}
+	if v.format1 != nil {
+		for _, handover := range v.format1.Handovers() {
+			file.Handovers = append(file.Handovers, handover)
+		}
 	}
 	text, _ := json.MarshalIndent(file, "", "  ") // Can't fail: it is all text.
 	return append(text, '\n')

@@ -41,6 +41,7 @@ type Block struct {
 
 	outcomes, state merkle.Hash
 	finality        []byte
+	isFormat1       bool
 }
 
 // A Receipt is the verified, final outcome of an instruction.
@@ -60,6 +61,8 @@ type Receipt struct {
 	// A receipt has either of these.
 	inclusion []byte
 	inHistory placeInPage
+	// stamp is the time that format 1 had among an instruction's terms.
+	stamp int64
 }
 
 // Open verifies that an inclusion belongs to this block, and returns its receipt. The receipt refers to the inclusion's
@@ -85,6 +88,9 @@ func (b *Block) Open(inclusion []byte) (*Receipt, error) {
 
 // receiptOf decodes a leaf that has been proven. The caller adds the proof.
 func (b *Block) receiptOf(leaf []byte) (*Receipt, error) {
+	if b.isFormat1 {
+		return b.format1Receipt(leaf)
+	}
 	in, outcome, progress, err := instruction.DecodeLeaf(leaf)
 	if err != nil {
 		return nil, fmt.Errorf("inclusion: %w", err)
@@ -106,12 +112,17 @@ func AppendInclusion(out, leaf []byte, index, count int, siblings []genesis.Hash
 }
 
 // Join makes the compact form of a receipt from its two parts.
-func Join(finality, inclusion []byte) []byte {
+func Join(finality, inclusion []byte) []byte { return join(magic, finality, inclusion) }
+
+func join(magic string, finality, inclusion []byte) []byte {
 	return wire.AppendBytes(wire.AppendBytes([]byte(magic), finality), inclusion)
 }
 
 // Compact returns the receipt's compact form.
-func (r *Receipt) Compact() []byte { return Join(r.Parts()) }
+func (r *Receipt) Compact() []byte {
+	finality, inclusion := r.Parts()
+	return join(label(magic, r.isFormat1), finality, inclusion)
+}
 
 // LeafHash returns the hash that the outcome has in its block's tree, and in its parties' histories.
 func (r *Receipt) LeafHash() genesis.Hash {

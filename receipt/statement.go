@@ -2,6 +2,7 @@ package receipt
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -42,7 +43,8 @@ type Statement struct {
 	// Positions are in the order in which their accounts were opened, and then their assets created. None is zero.
 	Positions []Position
 
-	proof []byte
+	proof     []byte
+	isFormat1 bool
 }
 
 // AppendStatementProof appends the proof of a member's list of positions. It has four parts: the finality proof of a
@@ -79,7 +81,7 @@ func (v *Verifier) ListedMember(proof []byte, listHash genesis.Hash) (uint64, er
 // openProof returns a statement that has yet to be given its positions.
 func (v *Verifier) openProof(proof []byte, listHash genesis.Hash) (*Statement, error) {
 	r := wire.NewReader(proof)
-	finality, state, leaf := r.Bytes(MaxSize), history.ReadState(r), portfolio.Leaf{List: listHash}
+	finality, stateWith, leaf := r.Bytes(MaxSize), v.readState(r), portfolio.Leaf{List: listHash}
 	r.Fill(leaf.Salt[:])
 	leaf.Height, leaf.Time, leaf.Member = r.Uint64(), r.Uint64(), r.Uint64()
 	path := merkle.ReadPath(r)
@@ -90,7 +92,7 @@ func (v *Verifier) openProof(proof []byte, listHash genesis.Hash) (*Statement, e
 	if err != nil {
 		return nil, err
 	}
-	if path.Climb(leaf.Hash()) != state.Holdings || state.Hash() != witness.state {
+	if stateWith(path.Climb(leaf.Hash())) != witness.state {
 		return nil, errors.New("positions: they are not exactly those that the chain has for this member")
 	}
 	// The leaf's height and time are only the word of those who signed the block. VerifyBlock has checked the block's
@@ -98,7 +100,7 @@ func (v *Verifier) openProof(proof []byte, listHash genesis.Hash) (*Statement, e
 	if leaf.Height > witness.Height || leaf.Time > witness.Time {
 		return nil, errors.New("proof: the positions are dated after the block that proves them")
 	}
-	return &Statement{witness.ChainID, leaf.Member, leaf.Height, leaf.Time, nil, bytes.Clone(proof)}, nil
+	return &Statement{witness.ChainID, leaf.Member, leaf.Height, leaf.Time, nil, bytes.Clone(proof), witness.isFormat1}, nil
 }
 
 func decodeList(list []byte) ([]Position, error) {
@@ -145,14 +147,14 @@ type statementFile struct {
 
 // MarshalJSON returns the statement's file. Verifier.VerifyStatement reads it back.
 func (s *Statement) MarshalJSON() ([]byte, error) {
-	return json.Marshal(statementFile{statementFormat, decimal(s.Member), decimal(s.Height), formatTime(int64(s.Time)),
+	return json.Marshal(statementFile{label(statementFormat, s.isFormat1), decimal(s.Member), decimal(s.Height), formatTime(int64(s.Time)),
 		s.ChainID.String(), s.Positions, hex.EncodeToString(s.proof)})
 }
 
 // IsStatement tells a statement's file from other proofs. It verifies nothing.
 func IsStatement(data []byte) bool {
 	var file struct{ Format string }
-	return json.Unmarshal(data, &file) == nil && file.Format == statementFormat
+	return json.Unmarshal(data, &file) == nil && isLabel(file.Format, statementFormat)
 }
 
 // VerifyStatement checks a statement's file, and that it says exactly what its proof does.
@@ -162,7 +164,7 @@ func (v *Verifier) VerifyStatement(data []byte) (*Statement, error) {
 		return nil, fmt.Errorf("not a statement: %w", err)
 	}
 	if file.ChainID != v.network.ID.String() {
-		return nil, fmt.Errorf("chain_id: the statement is from another chain than %v", v.network.ID)
+		return nil, cmp.Or(v.checkFormat(file.Format, statementFormat), fmt.Errorf("chain_id: the statement is from another chain than %v", v.network.ID))
 	}
 	proof, err := hex.DecodeString(file.Proof)
 	if err != nil {

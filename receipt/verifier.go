@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/format1"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -24,6 +25,8 @@ type Verifier struct {
 	history  *epoch.History
 	scheme   *preparingScheme
 	verdicts memo[proofName, *Block]
+	// format1 takes the place of history if the genesis file is of that format, and is otherwise nil.
+	format1 *format1.Tables
 }
 
 // A proofName is the key under which a verdict is remembered. It has the hash of the whole proof, never that of its block: a forged
@@ -44,7 +47,12 @@ func NewVerifierOf(file *genesis.File, votes chain.Scheme) (*Verifier, error) {
 	if err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
-	return &Verifier{network: history.First(), history: history, scheme: scheme}, nil
+	v := &Verifier{network: history.First(), history: history, scheme: scheme}
+	if file.IsFormat1() {
+		v.format1 = format1.NewTables(history)
+		v.network = v.format1.First()
+	}
+	return v, nil
 }
 
 // LoadVerifier is NewVerifier for the genesis file at a path, with the handovers that are beside it.
@@ -65,16 +73,16 @@ func (v *Verifier) Verify(data []byte) (*Receipt, error) {
 	if len(data) > MaxSize {
 		return nil, fmt.Errorf("not a receipt: larger than %d bytes", MaxSize)
 	}
-	if !bytes.HasPrefix(data, []byte(magic)) {
+	if !isLabel(data, magic) {
 		return v.verifyFile(data)
 	}
 	return v.verifyCompact(data)
 }
 
 func (v *Verifier) verifyCompact(data []byte) (*Receipt, error) {
-	parts, compact := bytes.CutPrefix(data, []byte(magic))
+	parts, compact := bytes.CutPrefix(data, []byte(v.label(magic)))
 	if !compact {
-		return nil, errors.New("not a receipt in its compact form")
+		return nil, cmp.Or(v.checkFormat(string(data), magic), errors.New("not a receipt in its compact form"))
 	}
 	r := wire.NewReader(parts)
 	finality, inclusion := r.Bytes(MaxSize), r.Bytes(MaxSize)
@@ -120,5 +128,6 @@ func (v *Verifier) check(encoded []byte, known uint32) (*Block, error) {
 	return &Block{
 		ChainID: v.network.ID, Height: header.Height, Iteration: header.Iteration, BlockHash: header.Hash(), Time: header.Time,
 		Electorate: header.Electorate, outcomes: finality.Results().Outcomes, state: finality.Results().State, finality: encoded,
+		isFormat1: v.format1 != nil,
 	}, nil
 }

@@ -23,7 +23,7 @@ To try it, run "tidewater devnet", or follow docs/tutorial.md.`,
 	cli.AddGroup(root, "Keys and membership:", newKeygenCommand(), newReplaceKeyCommand(), newPermitCommand(), newCosignCommand(), newAdmitCommand(), newSuspendCommand(), newReinstateCommand(), newAnnounceKeyCommand(), newObjectCommand(), newRestoreKeyCommand())
 	cli.AddGroup(root, "Govern the network:", newGovernanceCommand(), newAddValidatorCommand(), newSetStakeCommand(), newRotateKeysCommand(), newConvictCommand(),
 		newUpgradeCommand(), newRetractCommand(), newSetOperatorsCommand(), newAppointCommand(), newDismissCommand(), newAssignCommand())
-	cli.AddGroup(root, "Found a network and run a node:", newGenesisCommand(), newInitCommand(), newNodeCommand(), newLedgerNodeCommand(), newOverrideRecordCommand())
+	cli.AddGroup(root, "Found a network and run a node:", newGenesisCommand(), newInitCommand(), newNodeCommand(), newLedgerNodeCommand(), newOverrideRecordCommand(), newMigrateCommand())
 	cli.AddGroup(root, "Try it:", newDevnetCommand(), newVersionCommand())
 	cli.ReadExactly(root)
 	return root

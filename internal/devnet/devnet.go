@@ -101,6 +101,9 @@ func Found(options Options) (_ *Cluster, err error) {
 }
 
 func (c *Cluster) found(options Options) error {
+	if err := c.checkFormat(); err != nil {
+		return err
+	}
 	if err := c.lock(); err != nil {
 		return err
 	}
@@ -234,8 +237,8 @@ func Open(dir string) (Network, error) {
 	if network.Addresses, err = config.ReadAddresses(network.AddressesPath()); err != nil {
 		return network, err
 	}
-	if len(network.Addresses) != len(network.Genesis.Validators) {
-		return network, fmt.Errorf("%s: does not list the %d validators of genesis", network.AddressesPath(), len(network.Genesis.Validators))
+	if len(network.Addresses) != network.Genesis.Founders() {
+		return network, fmt.Errorf("%s: does not list the %d validators of genesis", network.AddressesPath(), network.Genesis.Founders())
 	}
 	return network, nil
 }

@@ -22,7 +22,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/node/founding"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 )
 
@@ -93,6 +92,7 @@ func (c *Cluster) writeNetwork(options Options, secrets secrets, sites []site) (
 	founded, err := os.ReadFile(filepath.Join(c.Dir, foundedFile))
 	resumed = err == nil
 	switch {
+	case resumed && c.adoptMigrated():
 	case resumed:
 		err = c.checkSame(options, string(founded))
 	case errors.Is(err, fs.ErrNotExist):
@@ -256,5 +256,5 @@ func (c *Cluster) markFounded(options Options) error {
 	if options.Hosts != nil {
 		syscall.Sync() // These machines may really lose power.
 	}
-	return disk.WriteFile(disk.OS{}, filepath.Join(c.Dir, foundedFile), []byte(c.Genesis.ChainID().String()))
+	return MarkFounded(c.Dir, c.Genesis.ChainID())
 }

@@ -159,3 +159,11 @@ func ParseLeaf(data []byte) (Leaf, error) {
 func State(rest, holdings merkle.Hash) merkle.Hash {
 	return sha256.Sum256(slices.Concat([]byte("tidewater/state"), rest[:], holdings[:]))
 }
+
+// BodyIn returns the instruction's body in a leaf that ParseLeaf has passed.
+func BodyIn(leaf []byte) []byte {
+	rest := leaf[1+len(instruction.Salt{}):]
+	r := wire.NewReader(rest)
+	new(Instruction).read(r)
+	return rest[:len(rest)-r.Remaining()]
+}

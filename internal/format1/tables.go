@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
@@ -29,15 +28,11 @@ type Tables struct {
 	networks  map[chain.Electorate]*chain.Network
 }
 
-// NewTables starts from a genesis file of format 1.
-func NewTables(file *genesis.File, scheme chain.Scheme) (*Tables, error) {
-	history, err := epoch.NewHistory(file, scheme)
-	if err != nil {
-		return nil, err
-	}
-	t := &Tables{scheme: scheme, tables: []*Table{firstTable(file)}, networks: map[chain.Electorate]*chain.Network{}}
+// NewTables starts from the history that has just a genesis file of format 1.
+func NewTables(history *epoch.History) *Tables {
+	t := &Tables{scheme: history.Scheme(), tables: []*Table{firstTable(history.First().Genesis)}, networks: map[chain.Electorate]*chain.Network{}}
 	t.first = history.First().Within(t)
-	return t, nil
+	return t
 }
 
 // First returns the network of the genesis, which can check a proof by any of the tables.

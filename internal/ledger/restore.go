@@ -21,6 +21,9 @@ import (
 // Open returns the ledger at height 0. opening is the opening positions as WriteOpening wrote them, and size is their
 // length.
 func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
+	if file.Predecessor != nil {
+		return openImported(file, opening, size)
+	}
 	if len(file.Members) > standardLimits.Members {
 		return nil, fmt.Errorf("the genesis file has more than %d members", standardLimits.Members)
 	}

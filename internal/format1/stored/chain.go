@@ -5,12 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/format1"
@@ -18,7 +19,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/storage/record"
-	"golang.org/x/sync/errgroup"
 )
 
 // A Chain is what some nodes had stored between them. Each may have stopped at another height, and have other gaps.
@@ -33,11 +33,11 @@ type Chain struct {
 
 // OpenChain takes the data directories of validators, ledger nodes and observers alike.
 func OpenChain(file *genesis.File, paths []string) (*Chain, error) {
-	tables, err := format1.NewTables(file, chain.BLS())
+	history, err := epoch.NewHistory(file, chain.BLS())
 	if err != nil {
 		return nil, err
 	}
-	c, heights := &Chain{Genesis: file, Tables: tables}, map[*Directory]uint64{}
+	c, heights := &Chain{Genesis: file, Tables: format1.NewTables(history)}, map[*Directory]uint64{}
 	for _, path := range paths {
 		directory, openErr := OpenDirectory(path)
 		height, err := directory.Height()
@@ -98,15 +98,12 @@ func (c *Chain) Block(height uint64) (found *RawBlock, err error) {
 	return found, nil
 }
 
-// LastEvent returns the last height above floor whose block had an outcome or brought in a table, or else floor.
+// LastEvent returns the last height above floor whose block had an outcome or was sealed by two tables, or else floor.
 func (c *Chain) LastEvent(floor uint64) (uint64, error) {
 	for height := c.Height; height > floor; height-- {
 		block, err := c.Block(height)
-		if err != nil || HadOutcomes(block.Finality.Results()) {
+		if err != nil || HadOutcomes(block.Finality.Results()) || block.Electorate.IsJoint() {
 			return height, err
-		}
-		if block.Starts() != 0 && height+2 <= c.Height { // Two heights on, both tables have sealed a block.
-			return height + 2, nil
 		}
 	}
 	return floor, nil
@@ -210,30 +207,4 @@ func (c *Chain) visitInOrder(decoded <-chan func() (*Block, error), visit func(*
 		return nil
 	}
 	return c.verify(parent.FinalBlock)
-}
-
-// LastOutcomesVoted returns the last height that a validator's signing record shows to have had outcomes, or 0. A desk can
-// hold a receipt of a block only if a quorum has ratified its child, whose header has its results.
-func LastOutcomesVoted(data string) (last uint64, err error) {
-	const heightSize, blockTag, finalTag = 8, 3, 6
-	err = scan(filepath.Join(data, "signing", "log"), func(offset int64, _ byte, payload []byte) {
-		var headers []chain.Header
-		r := wire.NewReader(payload)
-		r.Take(heightSize)
-		switch tag := r.Byte(); {
-		case offset > 0 && tag == blockTag:
-			headers = append(headers, chain.ReadHeader(r))
-		case offset > 0 && tag == finalTag:
-			headers = chain.ReadFinality(r).Headers
-		}
-		for _, header := range headers {
-			if header.Height > 1 && HadOutcomes(header.Results) {
-				last = max(last, header.Height-1)
-			}
-		}
-	})
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
-	}
-	return last, err
 }

@@ -165,3 +165,14 @@ func (s *State) record(p *Payout, now int64) {
 		p.Unpaid = maps.Clone(s.assets[p.ISIN].Positions)
 	}
 }
+
+// Asset returns the bond or currency with a name, or nil.
+func (s *State) Asset(name string) *Asset { return s.assets[name] }
+
+// Positions counts those of all members.
+func (s *State) Positions() (count int) {
+	for _, member := range s.Members {
+		count += member.positions
+	}
+	return count
+}

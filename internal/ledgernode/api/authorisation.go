@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -44,13 +45,16 @@ func (s *Server) authorisationFor(caller uint64, of name) ([]byte, error) {
 	ledger := s.backend.Ledger
 	use := ledger.FindUse(of.keyed())
 	if use.Height == 0 {
-		return nil, errNotShown
+		return s.inheritedAuthorisation(caller, of, nil)
 	}
 	latest, in, err := s.receiptAt(use.Place)
 	if err != nil || !in.Concerns(caller) {
 		return nil, errNotShown
 	}
 	signatures, err := ledger.Signatures(&in)
+	if errors.Is(err, store.ErrNotFound) && s.backend.Network.Genesis.Predecessor != nil {
+		return s.inheritedAuthorisation(caller, of, latest)
+	}
 	if err != nil {
 		return nil, errors.New("this node doesn't have the instruction's signatures; ask one that keeps the archive")
 	}
@@ -76,4 +80,21 @@ func (s *Server) receiptAt(place replica.Place) ([]byte, instruction.Instruction
 	body, _ := outcomes.Leaf(place.Index)
 	in, err := instruction.DecodeBody(body)
 	return receipt.Join(outcomes.Final.Finality.Append(nil), inclusion(outcomes, place.Index)), in, err
+}
+
+// inheritedAuthorisation is for an instruction that was signed before a migration. latest is its newest receipt if it has
+// had an outcome since, and otherwise nil.
+func (s *Server) inheritedAuthorisation(caller uint64, of name, latest []byte) ([]byte, error) {
+	use, err := s.backend.Ledger.FindInherited(of.keyed())
+	if err != nil || !use.Concerns(caller) {
+		return nil, errNotShown
+	}
+	if latest == nil {
+		page, head, err := s.backend.Ledger.ProveInherited(caller, use)
+		if err != nil || head.Finality == nil {
+			return nil, errNotShown
+		}
+		latest = receipt.JoinByHistory(head.Finality.Append(nil), page)
+	}
+	return receipt.JoinInheritedAuthorisation(latest, use.Signed, len(use.Signatures)), nil
 }

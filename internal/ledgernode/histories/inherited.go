@@ -45,8 +45,10 @@ type Inherited struct {
 }
 
 // OpenInherited lists the files. It reads none of them.
-func OpenInherited(in *store.Store) (*Inherited, error) {
-	shelf, names, err := in.OpenShelf("inherited")
+func OpenInherited(in *store.Store) (*Inherited, error) { return openInherited(in, "inherited") }
+
+func openInherited(in *store.Store, name string) (*Inherited, error) {
+	shelf, names, err := in.OpenShelf(name)
 	inherited := &Inherited{shelf: shelf}
 	for _, name := range names {
 		if file, valid := parseName(name); valid {

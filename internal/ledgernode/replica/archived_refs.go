@@ -44,7 +44,7 @@ func (r *Replica) resumeArchiving() error {
 		return err
 	}
 	r.archived.last = placeOf(refOf(last[0]))
-	r.archived.height.Store(last[0].Height - 1)
+	r.archived.height.Store(max(last[0].Height-1, r.network.Origin.Height))
 	return nil
 }
 

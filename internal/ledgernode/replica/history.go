@@ -65,14 +65,18 @@ func (o *Outcomes) forCutter(header *chain.Header, clockBefore uint64) histories
 
 // shelves are where the past is kept.
 type shelves struct {
-	entries   *histories.Log
-	books     *histories.BooksShelf
-	inherited *histories.Inherited
+	entries    *histories.Log
+	books      *histories.BooksShelf
+	inherited  *histories.Inherited
+	oldBatches histories.OldBatches
 }
 
 // openShelves takes a function that reads a block of this chain from the store.
 func openShelves(in *store.Store, founders history.Heads, origin uint64, stored func(height uint64) (histories.Block, error)) (s shelves, err error) {
 	if s.inherited, err = histories.OpenInherited(in); err != nil {
+		return s, err
+	}
+	if s.oldBatches, err = histories.OpenOldBatches(in); err != nil {
 		return s, err
 	}
 	if s.books, err = histories.OpenBooksShelf(in); err != nil {

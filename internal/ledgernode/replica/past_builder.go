@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/internal/storage/refindex"
 )
 
 // A PastOutcome is an outcome of the chain that this one continues.
@@ -21,13 +22,14 @@ type PastOutcome = histories.InheritedOutcome
 // that an archive needs to serve them.
 type PastBuilder struct {
 	shelves      shelves
+	index        *refindex.Index
 	cutter       *histories.Cutter
 	heads        history.Heads
 	days         history.Days
 	height, time uint64
 }
 
-// NewPastBuilder starts before the first block of the chain that has these founders. The store must be new.
+// NewPastBuilder starts before the first block of the chain that has these founders. The store must be a new archive's.
 func NewPastBuilder(into *store.Store, file *genesis.File) (*PastBuilder, error) {
 	heads := histories.Founders(file)
 	shelves, err := openShelves(into, heads, store.EndOfTime, nil)
@@ -35,11 +37,11 @@ func NewPastBuilder(into *store.Store, file *genesis.File) (*PastBuilder, error)
 		return nil, err
 	}
 	shelves.entries.Resume(0, heads)
-	return &PastBuilder{shelves: shelves, cutter: histories.NewCutter(heads), heads: heads, time: file.Time}, nil
+	return &PastBuilder{shelves: shelves, index: into.ArchivedRefs(), cutter: histories.NewCutter(heads), heads: heads, time: file.Time}, nil
 }
 
-// Block adds the outcomes of a later block. Heights that are skipped have none.
-func (b *PastBuilder) Block(height, time uint64, outcomes []PastOutcome) error {
+// Block adds the outcomes of a later block, and its batches as that chain stored them. Heights that are skipped have none.
+func (b *PastBuilder) Block(height, time uint64, outcomes []PastOutcome, batches ...[]byte) error {
 	if height <= b.height || time < b.time {
 		return fmt.Errorf("height %d does not follow %d", height, b.height)
 	}
@@ -48,14 +50,14 @@ func (b *PastBuilder) Block(height, time uint64, outcomes []PastOutcome) error {
 			return err
 		}
 	}
-	return b.add(histories.InheritedBlock{Height: height, Time: time, Outcomes: outcomes})
+	return b.add(histories.InheritedBlock{Height: height, Time: time, Outcomes: outcomes}, batches...)
 }
 
-func (b *PastBuilder) add(block histories.InheritedBlock) error {
+func (b *PastBuilder) add(block histories.InheritedBlock, batches ...[]byte) error {
 	heads, cuts := b.cutter.Extend(b.heads, block.ForCutter())
 	b.shelves.entries.Append(heads, cuts)
 	b.heads, b.height, b.time = heads, block.Height, block.Time
-	return errors.Join(b.shelves.inherited.Add(block), b.shelves.entries.Upkeep())
+	return errors.Join(b.shelves.inherited.Add(block), b.shelves.oldBatches.Add(block.Height, batches), indexInherited(b.index, block), b.shelves.entries.Upkeep())
 }
 
 // Books adds the members' books as the last block left them, or their opening books if there has been no block.
@@ -82,7 +84,7 @@ func (b *PastBuilder) Finish(height, time uint64) ([]byte, error) {
 		return nil, fmt.Errorf("the books of height %d are the new chain's to take", height)
 	}
 	b.shelves.entries.Resume(height, b.heads)
-	return b.days.Append(b.heads.Append(nil)), errors.Join(b.shelves.inherited.Flush(), b.shelves.entries.Upkeep())
+	return b.days.Append(b.heads.Append(nil)), errors.Join(b.shelves.inherited.Flush(), b.shelves.oldBatches.Flush(), b.index.Sync(), b.shelves.entries.Upkeep())
 }
 
 // readOriginPast returns the past that a chain begins with, and the rest of its opening state.

@@ -65,7 +65,8 @@ func (r *Replica) newestLeaves(view *view, name refs.Name) iter.Seq2[Place, []by
 		if view.refs.Check(name, 0) == nil { // Nearly every ref is new, and this spares it the search.
 			return
 		}
-		if body, step := view.refs.Open(name.Key); body != nil && !yield(Place{step.Height, int(step.Leaf), true}, body) {
+		// A step from before a migration is in no block of this chain.
+		if body, step := view.refs.Open(name.Key); step.Height > r.network.Origin.Height && !yield(Place{step.Height, int(step.Leaf), true}, body) {
 			return
 		}
 		for place, leaf := range r.indexedLeaves(view, name) {

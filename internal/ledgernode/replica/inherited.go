@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"io"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/format1"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/histories"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
+	"github.com/tidewater-clearing/tidewater/internal/storage/refindex"
+)
+
+// WriteInheritedOpening writes the opening state of a chain that continues another, and puts its hashes in the genesis.
+// past is what PastBuilder.Finish returned.
+func WriteInheritedOpening(out io.Writer, file *genesis.File, past []byte, state *ledger.Snapshot) error {
+	sum := sha256.New()
+	if err := cmp.Or(writeSection(out, past), state.Write(io.MultiWriter(out, sum))); err != nil {
+		return err
+	}
+	file.Predecessor.History, file.Opening = sha256.Sum256(past), genesis.Hash(sum.Sum(nil))
+	return nil
+}
+
+// CheckInheritedOpening returns an error unless a node could start from such an opening state.
+func CheckInheritedOpening(file *genesis.File, opening *io.SectionReader) error {
+	_, state, err := readOriginPast(file, opening)
+	if err == nil {
+		_, err = ledger.Open(file, state, state.Size())
+	}
+	return err
+}
+
+// indexInherited adds the first and the last outcome of each of a block's instructions to an archive's index of refs.
+func indexInherited(index *refindex.Index, block histories.InheritedBlock) error {
+	var entries []refindex.Entry
+	for i, outcome := range block.Outcomes {
+		body := outcome.Leaf[1+len(instruction.Salt{}):]
+		if outcome.UsesRef || instruction.Outcome(outcome.Leaf[0]).Ended() && !instruction.Kind(body[0]).IsProceeds() {
+			entries = append(entries, refindex.Entry{Key: instruction.KeyOfRef(instruction.NameOf(body)), Height: block.Height, Leaf: uint32(i)})
+		}
+	}
+	err := index.Append(entries)
+	for err == nil && index.CompactionDue() {
+		err = index.Compact()
+	}
+	return err
+}
+
+// An InheritedUse is an instruction that was signed for the chain which this one continues.
+type InheritedUse struct {
+	instruction.Instruction
+	// Signed is the instruction as its desk sent it, in format 1.
+	Signed []byte
+	// Leaf is its ending on that chain, or else its first outcome. Height is that outcome's.
+	Leaf   []byte
+	Height uint64
+}
+
+// FindInherited returns the last such use of a ref. Only an archive that was given the old history can find one.
+func (r *Replica) FindInherited(name refs.Name) (use InheritedUse, err error) {
+	for _, place := range r.indexedPlaces(r.view.Load(), name.Key) {
+		if place.Height > r.network.Origin.Height {
+			continue
+		}
+		block, err := r.shelves.inherited.Block(place.Height)
+		if err != nil || place.Index >= len(block.Outcomes) {
+			return use, cmp.Or(err, store.ErrUnusable)
+		}
+		if use.Leaf == nil {
+			use.Leaf, use.Height = block.Outcomes[place.Index].Leaf, place.Height
+		}
+		if block.Outcomes[place.Index].UsesRef {
+			err := r.findOldSignatures(&use, place.Height)
+			return use, err
+		}
+	}
+	return use, store.ErrNotFound
+}
+
+func (r *Replica) findOldSignatures(use *InheritedUse, height uint64) (err error) {
+	if use.Instruction, _, _, err = instruction.DecodeLeaf(use.Leaf); err != nil {
+		return err
+	}
+	batches, err := r.shelves.oldBatches.Block(height)
+	for _, data := range batches {
+		if batch, err := format1.ParseBatch(data); err == nil && use.Signed == nil {
+			use.Signed = batch.FindSigned(use.AppendBody(nil))
+		}
+	}
+	if use.Signed == nil {
+		return cmp.Or(err, ErrUnsigned)
+	}
+	return nil
+}
+
+// ProveInherited returns the page that shows just that use's outcome in a member's history, and the block that proves it.
+func (r *Replica) ProveInherited(member uint64, use InheritedUse) (*history.Page, chain.FinalBlock, error) {
+	for from := (history.Cursor{Height: use.Height}); ; {
+		page, final, err := r.Feed(member, from, history.Outcomes)
+		if err != nil || len(page.Entries) == 0 || page.Entries[0].To.Height > use.Height {
+			return nil, final, cmp.Or(err, store.ErrNotFound)
+		}
+		for i, entry := range page.Entries {
+			if item := slices.IndexFunc(entry.Items, func(item history.Item) bool { return bytes.Equal(item.Leaf, use.Leaf) }); item >= 0 {
+				return page.Narrowing()(i, item), final, nil
+			}
+			from.Number = entry.To.Outcomes
+		}
+	}
+}

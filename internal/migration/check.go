@@ -1,0 +1,48 @@
+package migration
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/format1/stored"
+)
+
+// check finds any reason not to convert the site from a bundle, before anything is changed.
+//
+// A receipt is given only by a ledger node that has its block on disk. So a bundle that was made from the homes of all
+// validators has everything that was confirmed. Otherwise validators' signing records must bear the bundle out as well.
+func (s *site) check(b *bundle, whole bool) error {
+	for path, file := range s.genesisFiles {
+		if id := file.ChainID(); id != b.network.ID && id != b.genesis.Predecessor.ChainID {
+			return fmt.Errorf("%s is of chain %v, but the bundle leads from chain %v to %v", path, id, b.genesis.Predecessor.ChainID, b.network.ID)
+		}
+	}
+	if slices.ContainsFunc(s.homes, b.givesLedger) {
+		if err := b.checkOpening(); err != nil {
+			return err
+		}
+	}
+	return sideBySide(s.homes, func(h *home) error {
+		if b.givesLedger(h) && h.History.Archive && !exists(b.path(archiveDirectory)) {
+			return fmt.Errorf("%s is an archive, and needs %s: copy the whole bundle", h.dir, b.path(archiveDirectory))
+		}
+		if whole {
+			return nil
+		}
+		return cmp.Or(h.data.checkNothingAfter(b.genesis.Predecessor), h.ledger.checkNothingAfter(b.genesis.Predecessor))
+	})
+}
+
+func (d dataDirectory) checkNothingAfter(old *genesis.Predecessor) error {
+	if !d.isOld() || d.hasBegun() {
+		return nil
+	}
+	last, err := stored.LastEventIn(string(d), old.Height)
+	if err == nil && last > old.Height {
+		return fmt.Errorf("%s shows that something happened at height %d, and the bundle ends at height %d. Nothing has been changed here. "+
+			"Convert no further home. Run the old build again, without desks, until the archives have passed that height, and make a new bundle", d, last, old.Height)
+	}
+	return err
+}

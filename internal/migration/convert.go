@@ -1,0 +1,152 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/devnet"
+	"github.com/tidewater-clearing/tidewater/internal/node/config"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
+	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// A refill is a data directory that has yet to be converted, and what goes into it.
+type refill struct {
+	directory dataDirectory
+	write     func(into string) error
+}
+
+// convert shuts the old build out of every directory before it moves the files of any. So until it has moved a file the
+// bundle can be made again, and from then on the old chain can't have grown here. The genesis file is replaced last.
+func (s *site) convert(ctx context.Context, b *bundle) (*Report, error) {
+	report := &Report{Genesis: b.genesis, Bundle: b.dir}
+	var refills []refill
+	for _, h := range s.homes {
+		own := s.refillsOf(h, b)
+		refills, report.Homes = append(refills, own...), report.Homes+min(len(own), 1)
+		if h.IsObserver() && !s.isDevnet {
+			report.Permits = append(report.Permits, h.Paths.Permit)
+		}
+	}
+	for _, path := range slices.Sorted(maps.Keys(s.genesisFiles)) {
+		report.OldGenesis = append(report.OldGenesis, keptPath(path))
+	}
+	return report, inOrder(ctx,
+		func() error {
+			return sideBySide(refills, func(r refill) error { return inOrder(ctx, r.directory.fence) })
+		},
+		func() error { return s.markDevnet(b) },
+		func() error {
+			return sideBySide(refills, func(r refill) error { return r.directory.keepOldFiles(ctx) })
+		},
+		func() error { return s.replaceOpenings(ctx, b) },
+		func() error {
+			return sideBySide(refills, func(r refill) error { return r.directory.fill(ctx, r.write) })
+		},
+		func() error { return s.replaceGenesisFiles(ctx, b) })
+}
+
+func (s *site) markDevnet(b *bundle) error {
+	if !s.isDevnet {
+		return nil
+	}
+	return devnet.MarkFounded(s.dir, b.network.ID)
+}
+
+func (s *site) refillsOf(h *home, b *bundle) (refills []refill) {
+	ledger, isArchive := h.ledger, h.History.Archive && b.givesLedger(h)
+	if h.IsObserver() {
+		ledger = h.data
+	} else if h.data.isOld() || h.data.isUnused() && len(h.keys) > 0 && s.hasOldGenesis(h) {
+		// A fresh signing record says that the validator has never voted on the new chain, so it must not have been able to.
+		refills = append(refills, refill{h.data, h.beginSigningRecord})
+	}
+	switch {
+	case isArchive && (ledger.isOld() || ledger.isUnused()): // This is also how an archive that has lost its disk gets the old history back.
+		refills = append(refills, refill{ledger, func(into string) error { return copyTree(b.path(archiveDirectory), into) }})
+	case ledger.isOld():
+		refills = append(refills, refill{ledger, func(string) error { return nil }})
+	}
+	return refills
+}
+
+func (s *site) hasOldGenesis(h *home) bool {
+	path, _ := filepath.Abs(h.Paths.Genesis) // It has succeeded before.
+	return s.genesisFiles[path].IsFormat1()
+}
+
+// beginSigningRecord first moves the old record's note away, beside which the new record would look like a stale copy.
+func (h *home) beginSigningRecord(into string) error {
+	if err := keep(filepath.Clean(h.Paths.Data) + ".signing-note"); err != nil {
+		return err
+	}
+	return engine.Found(disk.OS{}, into)
+}
+
+// replaceOpenings gives the new state only to the homes that keep a ledger. A leaf must never see members' positions.
+func (s *site) replaceOpenings(ctx context.Context, b *bundle) error {
+	written := map[string]bool{}
+	for _, h := range s.homes {
+		if err := inOrder(ctx, func() error { return keep(h.Paths.Opening) }); err != nil {
+			return err
+		}
+		path := cmp.Or(h.Paths.Opening, filepath.Join(h.dir, openingFile))
+		if !b.givesLedger(h) || written[path] {
+			continue
+		}
+		written[path] = true
+		if err := inOrder(ctx, func() error { return copyFile(b.path(openingFile), path) }, func() error { return giveToOwnerOf(h.dir, path) }, h.nameOpening); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var noOpening = regexp.MustCompile(`(?m)^(\s*opening\s*=\s*)(""|'')`)
+
+// nameOpening is for a relay that had joined without the opening positions. All relays may be such, and one must have them.
+func (h *home) nameOpening() error {
+	path := filepath.Join(h.dir, config.FileName)
+	text, err := os.ReadFile(path)
+	if err != nil || h.Paths.Opening != "" {
+		return err
+	}
+	return durable.WriteFile(path, noOpening.ReplaceAll(text, []byte(`${1}"`+openingFile+`"`)))
+}
+
+// replaceGenesisFiles keeps each old genesis file with the old chain's handovers beside it, which is all that its receipts need.
+func (s *site) replaceGenesisFiles(ctx context.Context, b *bundle) error {
+	for path, file := range s.genesisFiles {
+		if !file.IsFormat1() {
+			continue
+		}
+		handovers := receipt.HandoversBeside(path)
+		if err := inOrder(ctx,
+			func() error { return cmp.Or(makeKeptDirectory(path), publishCopy(path, keptPath(path))) },
+			func() error { return b.keepHandovers(handovers) },
+			func() error { return publishCopy(b.path(genesisFile), path) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// keepHandovers moves a file of the old chain's handovers away. The bundle's takes its place, if it has one, since that is complete.
+func (b *bundle) keepHandovers(path string) error {
+	if exists(path) {
+		if err := move(path, keptPath(path)); err != nil {
+			return err
+		}
+	}
+	if all := receipt.HandoversBeside(keptPath(b.path(genesisFile))); exists(all) {
+		return publishCopy(all, keptPath(path))
+	}
+	return nil
+}
