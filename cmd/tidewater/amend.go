@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,7 +15,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/drafts"
 	"github.com/tidewater-clearing/tidewater/internal/desk/governance"
-	"github.com/tidewater-clearing/tidewater/internal/desk/stamps"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -25,41 +24,31 @@ const amendmentHelp = operatorsHelp + `
 The receipt says that the amendment was accepted. It takes effect once enough stake is ready for it,
 and until it starts the operators can retract it. "tidewater governance" shows how far it has come.
 
-Running the same command again makes no second amendment, but gets the first receipt. To make the same
-amendment a second time, as after it was retracted, add --again with the serial that it had.`
+While the amendment is under way or in force, the same command makes no second one, but gets the first
+receipt. Each amendment names the one before it, so a draft is refused if another gets in first.`
 
 // proposal is the flags of every command by which the operators amend the network.
 type proposal struct {
 	delivery
-	keys                   []string
-	draft, stampsDirectory string
-	again                  uint64
-}
-
-// A request is the amendment that a command line asks for.
-type request struct {
-	// name is the same whenever the same is asked for.
-	name string
-	// serial is the one that it gets if it is new.
-	serial uint64
-	terms  func(serial uint64) (epoch.Terms, error)
-	// keptBy is for an upgrade: see intent.
-	keptBy func(later *epoch.Upgrade) bool
-}
-
-func requestFor(terms epoch.Terms) request {
-	return request{name: governance.Name(terms), serial: uint64(time.Now().UnixMilli()), terms: func(uint64) (epoch.Terms, error) { return terms, nil }}
+	keys  []string
+	draft string
+	after uint64
 }
 
 // command returns a command that signs and proposes an amendment. It calls read, after the flags have been parsed, to
 // get what the amendment says.
-func (p *proposal) command(help cobra.Command, read func(command *cobra.Command, arguments []string) (request, error)) *cobra.Command {
+func (p *proposal) command(help cobra.Command, read func(arguments []string) (epoch.Terms, error)) *cobra.Command {
 	help.RunE = func(command *cobra.Command, arguments []string) error {
-		asked, err := read(command, arguments)
-		if err != nil {
+		terms, err := read(arguments)
+		switch {
+		case err != nil:
 			return err
+		case p.draft != "" && command.Flags().Changed("after"):
+			return p.draftOffline(command, terms)
 		}
-		return p.propose(command, asked)
+		return p.propose(command, func(ctx context.Context, c *client.Client) (*governance.Proposal, error) {
+			return governance.ProposeTable(ctx, c, terms)
+		})
 	}
 	return &help
 }
@@ -67,80 +56,92 @@ func (p *proposal) command(help cobra.Command, read func(command *cobra.Command,
 func (p *proposal) addFlags(command *cobra.Command) {
 	command.Flags().StringArrayVar(&p.keys, "key", nil, "your key `FILE`; repeat it for each other operator that signs here")
 	command.Flags().StringVar(&p.draft, "draft", "", "send nothing, but write this `FILE` for the others to cosign within a day")
-	command.Flags().Uint64Var(&p.again, "again", 0, "make anew the amendment that was made with this `SERIAL`")
-	command.Flags().StringVar(&p.stampsDirectory, "stamps", "", "`DIR` of the file that notes each amendment's serial, so that a command can be run again (default: that of your key)")
+	command.Flags().Uint64Var(&p.after, "after", 0, "make it only if the last amendment has this `SERIAL`, which \"tidewater governance\" shows (default: ask the network)")
 	p.delivery.addFlags(command)
 	cli.Require(command, "key")
 	command.MarkFlagsMutuallyExclusive("draft", "receipt")
 }
 
-func (p *proposal) propose(command *cobra.Command, asked request) error {
-	signers, err := readSigners(p.keys)
-	if err != nil {
+// propose signs the amendment that ask returns, and sends it or writes its draft.
+func (p *proposal) propose(command *cobra.Command, ask func(context.Context, *client.Client) (*governance.Proposal, error)) error {
+	var proposed *governance.Proposal
+	err := p.run(command, func(ctx context.Context, c *client.Client) (err error) {
+		proposed, err = ask(ctx, c)
 		return err
+	})
+	switch {
+	case err != nil:
+		return fmt.Errorf("nothing was sent: %w", err)
+	case proposed.Stands:
+		command.PrintErrf("This makes nothing new: the amendment is under way or in force, with the serial %d.\n", proposed.Serial)
+	case command.Flags().Changed("after") && p.after != proposed.After:
+		return fmt.Errorf("--after: nothing was sent, since the last amendment has the serial %d", proposed.After)
 	}
+	return p.signAndDeliver(command, proposed)
+}
+
+func (p *proposal) draftOffline(command *cobra.Command, terms epoch.Terms) error {
 	history, err := p.loadHistory()
 	if err != nil {
 		return err
 	}
-	book := stamps.In(cmp.Or(p.stampsDirectory, filepath.Dir(p.keys[0])), history.Latest().Chain)
-	serial, err := p.serialOf(asked, book, signers)
+	assumed := governance.State{Epoch: history.Latest(), Last: epoch.Serials{Table: p.after}}
+	return p.signAndDeliver(command, &governance.Proposal{Amendment: assumed.New(terms), Judge: assumed.Epoch})
+}
+
+func (p *proposal) signAndDeliver(command *cobra.Command, proposed *governance.Proposal) error {
+	signers, err := readSigners(p.keys)
 	if err != nil {
 		return err
 	}
-	if serial != asked.serial {
-		command.PrintErrf("This repeats the command of %s. It makes the amendment only if that one has not.\n", formatTime(int64(serial)))
+	if _, err := epoch.DecodeAmendment(proposed.Append(nil)); err != nil {
+		return err
 	}
-	draft, err := p.sign(asked, serial, signers)
-	switch {
+	draft := &drafts.Draft{Instruction: governance.Carry(proposed.Amendment, signers[0], time.Now().Add(client.DefaultLife)), Epoch: proposed.Judge}
+	switch err := p.signAll(draft, signers); {
 	case err != nil:
 		return err
-	case p.draft == "":
-		err = p.sendAmendment(command, &draft.Instruction, intent{draft.Amendment(), asked.keptBy})
-		if other, underWay := errors.AsType[underWayError](err); underWay { // From now on the request means that one.
-			_, unnoted := book.Serial(asked.name, other.serial, serial)
-			return errors.Join(err, unnoted)
+	case p.draft != "":
+		return errors.Join(saveJSON(p.draft, draft), printDraft(command.OutOrStdout(), draft, p.json))
+	case draft.Lacks() != "":
+		return p.explainSigners(draft, fmt.Errorf("%s must sign too: write a --draft for them to cosign, or give another --key", draft.Lacks()))
+	}
+	return p.sendAmendment(command, draft, signers)
+}
+
+// sendAmendment submits the draft of an amendment of the operators', and prints its receipt. keys are those at hand.
+func (d *delivery) sendAmendment(command *cobra.Command, draft *drafts.Draft, keys []instruction.Signer) error {
+	sender := slices.DeleteFunc(slices.Clone(keys), func(key instruction.Signer) bool { return key.Member != draft.Sender() })
+	return d.run(command, func(ctx context.Context, c *client.Client) error {
+		r, err := c.Instruct(ctx, &draft.Instruction, sender...)
+		if err == nil {
+			return d.conclude(command, c, r)
+		}
+		if rejection, is := errors.AsType[*client.UndecidedError](err); !is {
+			return fmt.Errorf("it may still be accepted: run the same command again to find out (%w)", err)
+		} else if rejection.Reason != instruction.AmendmentOvertaken {
+			return errors.New(printable(err.Error()))
+		}
+		if now, _ := governance.Glance(ctx, c); now != nil && governance.Contains(now.Accepted(), draft.Amendment()) {
+			return errors.New("the amendment has been accepted already, with other signatures, so this copy has no receipt")
+		}
+		return fmt.Errorf("%s. If it is still wanted, make it anew: see `tidewater governance`", printable(err.Error()))
+	})
+}
+
+// askWhoSigns has a draft of an amendment judged by the operators whom the ledger will ask for. The handovers don't show
+// a list of operators that waits. If no node answers, the draft stays as it is.
+func (d *desk) askWhoSigns(command *cobra.Command, draft *drafts.Draft) {
+	const patience = 5 * time.Second
+	_ = d.run(command, func(ctx context.Context, c *client.Client) error {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		now, err := governance.Glance(ctx, c)
+		if err == nil {
+			draft.Epoch = now.JudgeOf(draft.Amendment())
 		}
 		return err
-	case draft.Expiry < time.Now().UnixMilli():
-		return fmt.Errorf("its draft has expired. %s", howToRepeat(draft.Amendment()))
-	}
-	return errors.Join(saveJSON(p.draft, draft), printDraft(command.OutOrStdout(), draft, p.json))
-}
-
-// serialOf returns the serial of a request. A new one is signed first, to find its faults before it is noted in the book.
-func (p *proposal) serialOf(asked request, book stamps.Book, signers []instruction.Signer) (uint64, error) {
-	noted, err := book.HasSerial(asked.name, p.again)
-	if err == nil && !noted {
-		_, err = p.sign(asked, asked.serial, signers)
-	}
-	if err != nil {
-		return 0, err
-	}
-	return book.Serial(asked.name, asked.serial, p.again)
-}
-
-// sign returns the draft of a request, which is the same each time for one serial.
-func (p *proposal) sign(asked request, serial uint64, signers []instruction.Signer) (*drafts.Draft, error) {
-	terms, err := asked.terms(serial)
-	if err != nil {
-		return nil, err
-	}
-	amendment := &epoch.Amendment{Terms: terms, Serial: serial}
-	in, signed := governance.Carry(amendment, signers[0], time.UnixMilli(int64(serial)).Add(client.DefaultLife)), int64(serial)
-	if p.draft != "" {
-		signed = notSignedBefore
-	}
-	draft, err := p.signDraft(in, signed, signers)
-	switch {
-	case err != nil:
-		return nil, err
-	case draft.Amendment() == nil:
-		_, err = epoch.DecodeAmendment([]byte(draft.Instruction.Amendment))
-	case p.draft == "" && draft.Lacks() != "":
-		err = p.explainSigners(draft, fmt.Errorf("%s must sign too: write a --draft for them to cosign, or give another --key", draft.Lacks()))
-	}
-	return draft, err
+	})
 }
 
 // loadHistory returns the epochs that the file of handovers proves.
@@ -169,15 +170,7 @@ func amendedBy(history *epoch.History, in *instruction.Instruction) *epoch.Epoch
 	if err != nil {
 		return nil
 	}
-	var previous uint32 // A change that is withdrawn uses up a number.
-	for _, handover := range history.Handovers(0, int(history.Latest().Number)) {
-		if governance.Contains(handover.Change.Amendments, amendment) {
-			amended, _ := history.Epoch(previous)
-			return amended
-		}
-		previous = handover.Change.Number
-	}
-	return nil
+	return governance.AmendedBy(history, amendment)
 }
 
 // explainSigners returns a fault in who has signed a draft, unless its amendment is in a handover. That one is judged
@@ -187,7 +180,7 @@ func (d *desk) explainSigners(draft *drafts.Draft, fault error) error {
 	if err != nil || draft.Amendment() == nil || amendedBy(history, &draft.Instruction) == nil {
 		return fault
 	}
-	return fmt.Errorf("nothing was sent: the amendment has been made already, and only the keys that made it get its receipt. %s", howToRepeat(draft.Amendment()))
+	return errors.New("nothing was sent: the amendment has been made already, and only the keys that made it get its receipt")
 }
 
 // signDraft signs an instruction. signed is as for judgeSince.
@@ -197,12 +190,16 @@ func (d *desk) signDraft(in instruction.Instruction, signed int64, signers []ins
 		return nil, err
 	}
 	draft := &drafts.Draft{Instruction: in, Epoch: judgeSince(history, signed, in, signers...)}
+	return draft, d.signAll(draft, signers)
+}
+
+func (d *desk) signAll(draft *drafts.Draft, signers []instruction.Signer) error {
 	for _, signer := range signers {
 		if err := draft.Sign(signer); err != nil {
-			return nil, d.explainSigners(draft, fmt.Errorf("--key: %w", err))
+			return d.explainSigners(draft, fmt.Errorf("--key: %w", err))
 		}
 	}
-	return draft, draft.ValidateUnsigned()
+	return draft.ValidateUnsigned()
 }
 
 // inPlainWords returns a receipt's fields, with the bytes of any amendment replaced by its serial and a description of

@@ -19,8 +19,6 @@ type delivery struct {
 	desk
 	receipt string
 	noWait  bool
-	// reached is whether credible nodes have answered while an amendment is sent.
-	reached bool
 }
 
 func (d *delivery) addFlags(command *cobra.Command) {

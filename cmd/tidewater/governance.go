@@ -55,6 +55,7 @@ func printGovernance(output io.Writer, s governance.Summary) error {
 	fmt.Fprintf(table, "\nepoch\t%d, at height %d\nversion\t%d\n", s.Epoch, s.Height, s.Version)
 	fmt.Fprintf(table, "operators\t%s; %d must sign\n", listMembers(s.Operators), s.Threshold)
 	fmt.Fprintf(table, "issuers\t%s\ncash agents\t%s\n", listMembers(s.Issuers), listMembers(s.CashAgents))
+	fmt.Fprintf(table, "last serials\t%d of the table, %d of upgrades\n", s.LastTableSerial, s.LastUpgradeSerial)
 	switch change := s.Change; {
 	case change == nil:
 		fmt.Fprintln(table, "change\tnone")

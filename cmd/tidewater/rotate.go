@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -35,7 +34,7 @@ func newRotateKeysCommand() *cobra.Command {
 Run it on the validator's machine, as its user or as root. The node finds the new file by itself, and keeps voting.
 
 Back up the new file at once. Destroy the old one only when this has said that the new keys are in force.
-If it was interrupted before that, run it again: it finishes that rotation, and makes no new keys.
+If it was interrupted, run it again: while that rotation is under way, it waits for it and makes no new keys.
 A validator can do this eight times in a row, and then once a day. If a thief has its network key, and
 sends so much in its name that this is refused, have an operator send it with --key.`,
 		Example: "  tidewater rotate-keys --home /var/lib/tidewater\n  tidewater rotate-keys --home /var/lib/tidewater --keep-keys --peer north2.example:7400",
@@ -56,10 +55,7 @@ sends so much in its name that this is refused, have an operator send it with --
 			}
 			d.findFrom(command, dir, home)
 			return d.run(command, func(ctx context.Context, c *client.Client) error {
-				e := errand{filepath.Join(dir, "rotation.json"), fmt.Sprintf("%t %q", keepKeys, addresses), operator, func() (*epoch.Amendment, instruction.Signer, error) {
-					return rotate(ctx, command, c, home.Paths.Key, operator, !keepKeys, addresses)
-				}, unfinishedRotation(command, home.Paths.Key), abandonedRotation(home.Paths.Key)}
-				return d.amendAndForget(ctx, command, c, e)
+				return d.rotate(ctx, command, c, home.Paths.Key, operator, !keepKeys, addresses)
 			})
 		},
 	}
@@ -102,66 +98,57 @@ func (d *desk) copyHandovers(data string) error {
 	return verifier.SaveHandovers(d.handoversPath())
 }
 
-// rotate returns a validator's amendment, and who sends it.
-func rotate(ctx context.Context, command *cobra.Command, c *client.Client, keyring string, operator instruction.Signer, newKeys bool, to epoch.Addresses) (*epoch.Amendment, instruction.Signer, error) {
+// rotate replaces a validator's keys or addresses, unless an earlier run's rotation to the same end is under way, and
+// waits until that is in force. operator sends it, if it has a key.
+func (d *delivery) rotate(ctx context.Context, command *cobra.Command, c *client.Client, keyring string, operator instruction.Signer, newKeys bool, to epoch.Addresses) error {
 	now, err := governance.Read(ctx, c)
 	if err != nil {
-		return nil, operator, err
+		return err
 	}
 	rotation, err := governance.Rotate(now, keyring, newKeys, to)
 	if err != nil {
-		return nil, operator, err
-	}
-	if operator.Secret != nil {
-		rotation.Sender = operator
+		return err
 	}
 	if newKeys {
 		command.PrintErrf("The new keys of validator %d are in %s.\n", rotation.Validator, rotation.KeyFile)
 	}
-	return rotation.Amendment, rotation.Sender, nil
+	if rotation.UnderWay {
+		command.PrintErrf("This makes nothing new, but waits for the rotation of %s.\n", formatTime(int64(rotation.Amendment.Serial)))
+		return awaitInForce(ctx, command, c, rotation.Amendment)
+	}
+	if operator.Secret != nil {
+		rotation.Sender = operator
+	}
+	return d.amendAndWait(ctx, command, c, rotation.Amendment, rotation.Sender)
 }
 
-// unfinishedRotation returns the test of whether an earlier run's rotation has yet to be finished. Destroying the old
-// keys is its last step, so once they are gone the command is meant to make new ones. To finish that rotation again
-// would have the operator destroy the only keys that are left. So it would after a later rotation, if the home has come
-// from a backup.
-func unfinishedRotation(command *cobra.Command, keyring string) func(*governance.State, *epoch.Amendment, *epoch.Epoch) (bool, error) {
-	return func(now *governance.State, amendment *epoch.Amendment, amended *epoch.Epoch) (bool, error) {
-		keys, rotates := amendment.Terms.(*epoch.RotateKeys)
-		files, err := config.KeyFiles(keyring)
-		if err != nil || !rotates || areReplaced(keys, now) {
-			return false, err
-		}
-		file, found := files[keys.VoteKey]
-		if !found {
-			return false, fmt.Errorf("an earlier run's rotation has been accepted, but its keys are missing from %s and the files beside it. Restore them from a backup, and until then don't stop the node: it may have the only copy", keyring)
-		}
-		if amended != nil && files[amended.Validators[keys.Validator].VoteKey] == "" {
-			return false, nil
-		}
-		command.PrintErrf("Keep %s: it has the keys that an earlier run put forward.\n", file)
-		return true, nil
+// convict has a validator lose its stake, unless evidence against it has been accepted already, and waits until it has.
+func (d *delivery) convict(ctx context.Context, command *cobra.Command, c *client.Client, validator uint32, votes string, sender instruction.Signer) error {
+	now, err := governance.Glance(ctx, c)
+	if err != nil {
+		return err
 	}
+	if accepted := now.ConvictionOf(validator); accepted != nil {
+		command.PrintErrf("Evidence against validator %d has been accepted already.\n", validator)
+		return awaitInForce(ctx, command, c, accepted)
+	}
+	amendment, err := governance.Accuse(ctx, c, validator, votes)
+	if err != nil {
+		return fmt.Errorf("validator %d: %w", validator, err)
+	}
+	return d.amendAndWait(ctx, command, c, amendment, sender)
 }
 
-// areReplaced reports whether the validator's last accepted rotation is to other keys or addresses than these.
-func areReplaced(keys *epoch.RotateKeys, now *governance.State) bool {
-	for _, amendment := range slices.Backward(now.Accepted()) {
-		if last, rotates := amendment.Terms.(*epoch.RotateKeys); rotates && last.Validator == keys.Validator {
-			return last.VoteKey != keys.VoteKey || last.Addresses != keys.Addresses
-		}
+// amendAndWait submits an amendment that needs no operators, prints its receipt, and waits until it is in force.
+func (d *delivery) amendAndWait(ctx context.Context, command *cobra.Command, c *client.Client, amendment *epoch.Amendment, sender instruction.Signer) error {
+	r, err := governance.Submit(ctx, c, amendment, sender)
+	if err == nil {
+		err = d.conclude(command, c, r.Receipt)
 	}
-	return false
-}
-
-// abandonedRotation returns the test of whether the new keys of an earlier run's rotation have left the keyring. To send
-// it then would cost the validator its seat.
-func abandonedRotation(keyring string) func(*epoch.Amendment) bool {
-	return func(amendment *epoch.Amendment) bool {
-		keys, rotates := amendment.Terms.(*epoch.RotateKeys)
-		files, err := config.KeyFiles(keyring)
-		return err != nil || rotates && files[keys.VoteKey] == ""
+	if err != nil {
+		return err
 	}
+	return awaitInForce(ctx, command, c, amendment)
 }
 
 func newConvictCommand() *cobra.Command {
@@ -184,14 +171,7 @@ without one share a few places in each block, so a member does better to give it
 				}
 			}
 			return d.run(command, func(ctx context.Context, c *client.Client) error {
-				path := filepath.Join(filepath.Dir(d.handoversPath()), fmt.Sprintf("conviction-%d.json", validator))
-				return d.amendAndWait(ctx, command, c, errand{path, c.ChainID().String(), sender, func() (*epoch.Amendment, instruction.Signer, error) {
-					amendment, err := governance.Accuse(ctx, c, validator, votes)
-					if err != nil {
-						err = fmt.Errorf("validator %d: %w", validator, err)
-					}
-					return amendment, sender, err
-				}, nil, nil})
+				return d.convict(ctx, command, c, validator, votes, sender)
 			})
 		},
 	}

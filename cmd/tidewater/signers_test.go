@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 func TestACommandGetsItsFirstReceiptThoughTheOperatorsHaveChanged(t *testing.T) {
@@ -99,10 +98,10 @@ func TestAFreshCopyOfADraftGetsItsFirstReceiptThoughTheOperatorsHaveChanged(t *t
 
 // This chain has no consensus, so the list waits.
 func TestTheOperatorsOfAWaitingListCanAmendTheTable(t *testing.T) {
-	if openbug.Fails(t, 230, "member 2 is not an operator") {
-		return
-	}
 	_, expect := openDesk(t)
 	expect(fmt.Sprintf("set-operators --key 0.key --key 1.key --threshold 1 2=%x", must.Get(readSigner("2.key")).Secret.Public()), "outcome settled", "")
 	expect("set-stake 1=400 --key 2.key", "outcome settled", "")
+	expect("set-stake 1=500 --key 0.key --key 1.key", "", "member 0 is not an operator")
+	expect("set-stake 1=500 --key 2.key --draft raise", "", "")
+	expect("cosign raise --key 2.key --submit", "outcome settled", "")
 }

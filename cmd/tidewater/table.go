@@ -33,8 +33,8 @@ func newAddValidatorCommand() *cobra.Command {
 		Example: "  tidewater add-validator --key operator-a.key --name west --stake 2500 --public-key 8f3a...c410 \\\n" +
 			"    --peer west.example:7400 --api https://west.example:7401 --draft west.draft",
 		Args: cobra.NoArgs,
-	}, func(*cobra.Command, []string) (request, error) {
-		return requestFor(&epoch.SetStakes{Newcomers: []epoch.Newcomer{newcomer}}), nil
+	}, func([]string) (epoch.Terms, error) {
+		return &epoch.SetStakes{Newcomers: []epoch.Newcomer{newcomer}}, nil
 	})
 	command.Flags().StringVar(&newcomer.Name, "name", "", "the validator's name")
 	command.Flags().Uint64Var(&newcomer.Stake, "stake", 0, "its stake")
@@ -73,9 +73,9 @@ func newSetStakeCommand() *cobra.Command {
 		Long: "Set the stakes of the validators with these numbers, all at once. A stake of 0 retires a validator.\n" +
 			"It keeps its number, and can be given stake again." + amendmentHelp,
 		Example: "  tidewater set-stake --key operator-a.key 3=0 4=2500 --draft stakes.draft",
-	}, func(_ *cobra.Command, settings []string) (request, error) {
+	}, func(settings []string) (epoch.Terms, error) {
 		stakes, err := readStakes(file, settings)
-		return requestFor(&epoch.SetStakes{Stakes: stakes}), err
+		return &epoch.SetStakes{Stakes: stakes}, err
 	})
 	command.Flags().StringVar(&file, "stakes", "", "CSV `FILE` with the columns validator,stake")
 	p.addFlags(command)
@@ -116,17 +116,17 @@ func newSetOperatorsCommand() *cobra.Command {
 			"Keep the threshold below their number, so that one can lose its key." + amendmentHelp,
 		Example: "  tidewater set-operators --key operator-a.key --threshold 2 1=1ba8...aa71 2=77d0...03be 9=c51f...9a20 --draft operators.draft",
 		Args:    cobra.RangeArgs(1, epoch.MaxOperators),
-	}, func(_ *cobra.Command, settings []string) (request, error) {
+	}, func(settings []string) (epoch.Terms, error) {
 		for _, setting := range settings {
 			number, text, _ := strings.Cut(setting, "=")
 			member, err := strconv.ParseUint(number, 10, 64)
 			key, ok := drafts.ParseKey(text)
 			if err != nil || !ok {
-				return request{}, fmt.Errorf("%q is not a member's number, =, and its public key", setting)
+				return nil, fmt.Errorf("%q is not a member's number, =, and its public key", setting)
 			}
 			terms.Operators = append(terms.Operators, epoch.Operator{Member: member, Key: genesis.Key(key)})
 		}
-		return requestFor(&terms), nil
+		return &terms, nil
 	})
 	command.Flags().Uint32Var(&terms.Threshold, "threshold", 0, "how many of them must sign together")
 	cli.Require(command, "threshold")
@@ -137,7 +137,7 @@ func newSetOperatorsCommand() *cobra.Command {
 func newUpgradeCommand() *cobra.Command {
 	var p proposal
 	var u upgrade
-	command := p.command(cobra.Command{
+	command := &cobra.Command{
 		Use:   "upgrade --key FILE [--version NUMBER] [--parameter NAME=VALUE]... [--height HEIGHT]",
 		Short: "Ask for a protocol version or for other parameters",
 		Long: "Ask for a protocol version, for parameters, or for both. They take effect at the height, or later once enough stake\n" +
@@ -145,13 +145,12 @@ func newUpgradeCommand() *cobra.Command {
 			"network even for a draft." + amendmentHelp,
 		Example: "  tidewater upgrade --key operator-a.key --version 2 --height 1200000 --draft version-2.draft",
 		Args:    cobra.NoArgs,
-	}, func(command *cobra.Command, _ []string) (asked request, _ error) {
-		err := p.run(command, func(ctx context.Context, c *client.Client) (err error) {
-			asked, err = u.request(ctx, c)
-			return err
-		})
-		return asked, err
-	})
+		RunE: func(command *cobra.Command, _ []string) error {
+			return p.propose(command, func(ctx context.Context, c *client.Client) (*governance.Proposal, error) {
+				return governance.ProposeUpgrade(ctx, c, u.onTopOf)
+			})
+		},
+	}
 	command.Flags().Uint32Var(&u.version, "version", 0, "the protocol version")
 	command.Flags().StringArrayVar(&u.settings, "parameter", nil, "a parameter, by its name in genesis.json, such as max_block_bytes=8388608; repeatable")
 	command.Flags().Uint64Var(&u.height, "height", 0, "the earliest height")
@@ -165,38 +164,6 @@ type upgrade struct {
 	version  uint32
 	height   uint64
 	settings []string
-}
-
-// request fills in from the network what the flags leave out. The serial is the time of a block that is no later than
-// the state that was read. The ledger refuses the upgrade if another has started since that time, and so could be undone.
-func (u upgrade) request(ctx context.Context, c *client.Client) (request, error) {
-	block, now, err := governance.ReadSince(ctx, c, 0)
-	for err == nil && now.Upgrading() { // It may have started in that very block, whose time would not do.
-		block, now, err = governance.ReadSince(ctx, c, block.Time+1)
-	}
-	if err != nil {
-		return request{}, err
-	}
-	fresh, err := u.onTopOf(now.Base().Version, now.Base().Parameters)
-	return request{fmt.Sprint("upgrade ", u), block.Time, func(serial uint64) (epoch.Terms, error) {
-		if serial > block.Time { // The ledger would take these values for newer than they are.
-			return nil, errors.New("the nodes are behind those that an earlier run of this command asked: ask others, or wait")
-		}
-		for _, accepted := range now.Accepted() { // An earlier run may have filled in other values.
-			if first, upgrades := accepted.Terms.(*epoch.Upgrade); upgrades && accepted.Serial == serial {
-				if again, _ := u.onTopOf(first.Version, first.Parameters); *again == *first {
-					return first, nil
-				}
-			}
-		}
-		return fresh, nil
-	}, u.keptBy}, err
-}
-
-// keptBy reports whether an upgrade has the values that the flags ask for.
-func (u upgrade) keptBy(other *epoch.Upgrade) bool {
-	same, _ := u.onTopOf(other.Version, other.Parameters)
-	return same.Version == other.Version && same.Parameters == other.Parameters
 }
 
 func (u upgrade) onTopOf(version uint32, parameters genesis.Parameters) (*epoch.Upgrade, error) {

@@ -2,7 +2,7 @@ package drafts
 
 import (
 	"crypto/sha256"
-	"encoding/hex"
+	"fmt"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -27,10 +27,9 @@ func (d *Draft) Amendment() *epoch.Amendment {
 func (d *Draft) approve(amendment *epoch.Amendment, signer instruction.Signer) {
 	amendment.Approve(d.Epoch.Chain, signer.Member, signer.Secret)
 	d.Instruction = governance.Carry(amendment, signer, time.UnixMilli(d.Expiry))
-	// The signing time is such that it can't become too old before it expires. That needs nobody's word, since it is the
-	// serial that keeps an amendment from being made twice.
+	// The ref rises with the serial, so that it needs no history. Its hash is shorter than that, or could become its stem.
 	hash := sha256.Sum256([]byte(d.Instruction.Amendment))
-	d.Stamp, d.Ref = d.Expiry, hex.EncodeToString(hash[:16])
+	d.Ref = fmt.Sprintf("AMEND-%013d-%x", amendment.Serial, hash[:6])
 }
 
 // Signers lists the members who have signed.

@@ -9,30 +9,23 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // ReadPresent is Read once the client has seen a final block that is dated now or later. That state, and any that the
 // client reads after it, has all that has happened so far, however far behind its own node was.
 func ReadPresent(ctx context.Context, c *client.Client) (*State, error) {
-	_, s, err := ReadSince(ctx, c, uint64(time.Now().UnixMilli()))
-	return s, err
-}
-
-// ReadSince waits for a final block that is dated at a time or later, and returns it with a state that is no older.
-func ReadSince(ctx context.Context, c *client.Client, since uint64) (*receipt.Block, *State, error) {
+	since := uint64(time.Now().UnixMilli())
 	const askAgain = 100 * time.Millisecond
 	for {
 		newest, err := c.Final(ctx)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		if newest.Time >= since {
-			s, err := Read(ctx, c)
-			return newest, s, err
+			return Read(ctx, c)
 		}
 		if err := pause(ctx, askAgain); err != nil {
-			return nil, nil, fmt.Errorf("the nodes are behind, or the chain has stalled, or this machine's clock is fast: %w", err)
+			return nil, fmt.Errorf("the nodes are behind, or the chain has stalled, or this machine's clock is fast: %w", err)
 		}
 	}
 }
@@ -106,10 +99,10 @@ func undoes(later, earlier epoch.Terms, stakes map[stake.Index]uint64) bool {
 	return false
 }
 
-// Standing returns the last of some amendments that has these terms and stands, whatever its serial, or nil.
-func (s *State) Standing(among []*epoch.Amendment, terms epoch.Terms) *epoch.Amendment {
+// Standing returns the last amendment that has these terms and stands, whatever its serial, or nil.
+func (s *State) Standing(terms epoch.Terms) *epoch.Amendment {
 	name := Name(terms)
-	for _, amendment := range slices.Backward(among) {
+	for _, amendment := range slices.Backward(s.Accepted()) {
 		if Name(amendment.Terms) == name && s.Stands(amendment) {
 			return amendment
 		}

@@ -46,3 +46,13 @@ func convict(network *chain.Network, validator uint32, encoded []byte) (*epoch.A
 	}
 	return epoch.NewConvict(network, evidence)
 }
+
+// ConvictionOf returns the evidence that has been accepted against a validator, or nil.
+func (s *State) ConvictionOf(validator uint32) *epoch.Amendment {
+	for _, amendment := range s.Accepted() {
+		if terms, convicts := amendment.Terms.(*epoch.Convict); convicts && uint32(terms.Evidence.First.Signer) == validator {
+			return amendment
+		}
+	}
+	return nil
+}

@@ -20,8 +20,10 @@ type Rotation struct {
 	Validator stake.Index
 	Amendment *epoch.Amendment
 	Sender    instruction.Signer
-	// KeyFile has the new keys. It is empty if they stay as they are.
+	// KeyFile has the new keys, if there are any.
 	KeyFile string
+	// UnderWay says that the ledger has accepted it already, so that it has no Sender.
+	UnderWay bool
 }
 
 // Rotate signs a rotation for the validator whose keyring is at a path. Addresses that are left empty stay as they are.
@@ -31,8 +33,10 @@ func Rotate(s *State, keyring string, newKeys bool, to epoch.Addresses) (*Rotati
 	if err != nil {
 		return nil, err
 	}
-	if s.Rotating(validator) {
-		return nil, fmt.Errorf("an earlier rotation of validator %d is still under way", validator)
+	from := s.Base().Validators[validator].Addresses
+	to = epoch.Addresses{Peer: cmp.Or(to.Peer, from.Peer), API: cmp.Or(to.API, from.API), Region: cmp.Or(to.Region, from.Region), Ledger: cmp.Or(to.Ledger, from.Ledger)}
+	if earlier := s.rotationOf(validator); earlier != nil {
+		return s.resume(earlier, keyring, newKeys, to)
 	}
 	rotation := &Rotation{Validator: validator, Sender: instruction.Signer{Member: instruction.ValidatorSender(uint32(validator)), Secret: present.Network.Ed25519()}}
 	next := present
@@ -41,15 +45,26 @@ func Rotate(s *State, keyring string, newKeys bool, to epoch.Addresses) (*Rotati
 			return nil, err
 		}
 	}
-	public, from := founding.Validator("", 0, next), s.Base().Validators[validator].Addresses
-	rotation.Amendment = s.New(&epoch.RotateKeys{
-		Validator: validator, VoteKey: public.VoteKey, Proof: public.Proof, NetworkKey: public.NetworkKey,
-		Addresses: epoch.Addresses{
-			Peer: cmp.Or(to.Peer, from.Peer), API: cmp.Or(to.API, from.API), Region: cmp.Or(to.Region, from.Region), Ledger: cmp.Or(to.Ledger, from.Ledger),
-		},
-	})
+	public := founding.Validator("", 0, next)
+	rotation.Amendment = s.New(&epoch.RotateKeys{Validator: validator, VoteKey: public.VoteKey, Proof: public.Proof, NetworkKey: public.NetworkKey, Addresses: to})
 	rotation.Amendment.SignAsValidator(s.Epoch.Chain, chain.BLS(), bls.NewSecretKey(present.Vote), bls.NewSecretKey(next.Vote), next.Network.Ed25519())
 	return rotation, nil
+}
+
+// resume returns a rotation that is under way, if it does what is asked for now.
+func (s *State) resume(earlier *epoch.Amendment, keyring string, newKeys bool, to epoch.Addresses) (*Rotation, error) {
+	keys := earlier.Terms.(*epoch.RotateKeys)
+	isInForce := slices.ContainsFunc(s.Epoch.Validators, func(v epoch.Validator) bool { return v.VoteKey == keys.VoteKey })
+	switch files, err := config.KeyFiles(keyring); {
+	case err != nil:
+		return nil, err
+	case files[keys.VoteKey] == "":
+		return nil, fmt.Errorf("a rotation of validator %d has been accepted, but its keys are missing from %s and the files beside it. Restore them from a backup, or have the operators retract it", keys.Validator, keyring)
+	case keys.Addresses != to || newKeys == isInForce:
+		return nil, fmt.Errorf("another rotation of validator %d is still under way", keys.Validator)
+	default:
+		return &Rotation{Validator: keys.Validator, Amendment: earlier, KeyFile: files[keys.VoteKey], UnderWay: true}, nil
+	}
 }
 
 // identify finds the key in a keyring that is in its own row of an epoch's table, and the validator that it belongs to.
@@ -66,9 +81,13 @@ func identify(table *epoch.Epoch, keyring string) (stake.Index, config.Validator
 }
 
 // Rotating reports whether a rotation of the validator is under way.
-func (s *State) Rotating(validator stake.Index) bool {
-	return slices.ContainsFunc(s.UnderWay(), func(amendment *epoch.Amendment) bool {
-		keys, rotates := amendment.Terms.(*epoch.RotateKeys)
-		return rotates && keys.Validator == validator
-	})
+func (s *State) Rotating(validator stake.Index) bool { return s.rotationOf(validator) != nil }
+
+func (s *State) rotationOf(validator stake.Index) *epoch.Amendment {
+	for _, amendment := range s.UnderWay() {
+		if keys, rotates := amendment.Terms.(*epoch.RotateKeys); rotates && keys.Validator == validator {
+			return amendment
+		}
+	}
+	return nil
 }

@@ -52,9 +52,14 @@ type State struct {
 // Read returns the state as credible nodes give it.
 func Read(ctx context.Context, c *client.Client) (*State, error) { return read(ctx, c, c.Governance) }
 
-// Glance returns the state on one node's word. That will do to make an amendment: if it is wrong, the ledger refuses that.
+// Glance returns the state on one node's word, once any gives it. That will do to make an amendment: if it is wrong, the
+// ledger refuses that.
 func Glance(ctx context.Context, c *client.Client) (*State, error) {
-	return read(ctx, c, c.GlanceAtGovernance)
+	for {
+		if s, err := read(ctx, c, c.GlanceAtGovernance); err == nil || pause(ctx, pollInterval) != nil {
+			return s, err
+		}
+	}
 }
 
 func read(ctx context.Context, c *client.Client, ask func(context.Context) (*v1.GetGovernanceResponse, error)) (*State, error) {
@@ -130,14 +135,6 @@ func (s *State) Rekeying(member uint64) bool {
 	})
 }
 
-// Upgrading reports whether an upgrade has started, and is not yet in force.
-func (s *State) Upgrading() bool {
-	return s.Started && slices.ContainsFunc(s.Change.Amendments, func(amendment *epoch.Amendment) bool {
-		_, upgrades := amendment.Terms.(*epoch.Upgrade)
-		return upgrades
-	})
-}
-
 // Contains reports whether an amendment is among some. It may have gained or lost approvals there.
 func Contains(amendments []*epoch.Amendment, wanted *epoch.Amendment) bool {
 	return slices.ContainsFunc(amendments, wanted.SameAs)
@@ -147,7 +144,7 @@ func Contains(amendments []*epoch.Amendment, wanted *epoch.Amendment) bool {
 // node, and asks credible nodes only to confirm that the wanted state has come.
 func ReadUntil(ctx context.Context, c *client.Client, wanted func(*State) bool) (*State, error) {
 	for {
-		s, err := Glance(ctx, c)
+		s, err := read(ctx, c, c.GlanceAtGovernance)
 		if err == nil && wanted(s) {
 			s, err = Read(ctx, c)
 		}

@@ -3,8 +3,7 @@ package governance
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
-	mathrand "math/rand/v2"
+	"math/rand/v2"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
@@ -40,11 +39,9 @@ func Anyone() instruction.Signer {
 	return instruction.Signer{Member: instruction.Anyone, Secret: config.NewSeed().Ed25519()}
 }
 
-// Carry returns the unsigned instruction by which a sender hands in an amendment. Its ref is random, since someone else
-// could use up a ref that could be guessed. No fixed ref is needed: the serial is what keeps an amendment from being
-// made twice.
+// Carry returns the instruction by which a sender hands in an amendment, without a ref or a signature.
 func Carry(amendment *epoch.Amendment, sender instruction.Signer, expiry time.Time) instruction.Instruction {
-	in := instruction.Instruction{Kind: instruction.Amend, By: sender.Member, Ref: rand.Text(), Stamp: time.Now().UnixMilli(), Expiry: expiry.UnixMilli()}
+	in := instruction.Instruction{Kind: instruction.Amend, By: sender.Member, Expiry: expiry.UnixMilli()}
 	in.Amendment = string(amendment.Append(nil))
 	if instruction.IsPetitioner(sender.Member) {
 		in.Kind, in.Key = instruction.Petition, instruction.Key(sender.Secret.Public().(ed25519.PublicKey))
@@ -58,22 +55,20 @@ const tryLife = 10 * time.Minute
 
 // Submit hands in an amendment, as often as it takes to find room. Its receipt says whether it was accepted, not that it is in force.
 func Submit(ctx context.Context, c *client.Client, amendment *epoch.Amendment, sender instruction.Signer) (*receipt.Ending, error) {
-	return SubmitNoting(ctx, c, amendment, sender, func(*instruction.Instruction) {})
-}
-
-// SubmitNoting is like Submit, but first gives each try to note, signed.
-func SubmitNoting(ctx context.Context, c *client.Client, amendment *epoch.Amendment, sender instruction.Signer, note func(*instruction.Instruction)) (*receipt.Ending, error) {
 	for interval := pollInterval; ; interval = min(2*interval, longestRetry) {
+		ref, err := c.NewRef(ctx) // Another petitioner could use up a ref that can be guessed.
+		if err != nil {
+			return nil, err
+		}
 		in := Carry(amendment, sender, time.Now().Add(tryLife))
-		in.Sign(c.ChainID(), sender)
-		note(&in)
+		in.Ref = ref
 		r, err := c.Transfer(ctx, &in, sender)
 		if err != nil || r.Outcome != instruction.TooManyChanges && r.Outcome != instruction.Expired {
 			return r, err
 		}
 		// Wait for a random time. All the senders who found no room learnt that from the same block, and must not all
 		// come back in the same block again.
-		if err := pause(ctx, interval/2+mathrand.N(interval)); err != nil {
+		if err := pause(ctx, interval/2+rand.N(interval)); err != nil {
 			return r, nil
 		}
 	}

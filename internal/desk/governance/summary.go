@@ -24,6 +24,9 @@ type Summary struct {
 	Change     *Progress          `json:"change"`
 	Amendments []Pending          `json:"amendments"`
 	Notices    []Notice           `json:"notices"`
+	// The operators' next amendments must name these as the ones before them.
+	LastTableSerial   uint64 `json:"last_table_serial"`
+	LastUpgradeSerial uint64 `json:"last_upgrade_serial"`
 }
 
 // A Row is one validator of the table in force.
@@ -69,6 +72,7 @@ func Summarize(ctx context.Context, c *client.Client, s *State) Summary {
 	summary := Summary{
 		Height: s.Height, Epoch: s.Epoch.Number, Version: s.Epoch.Version, Parameters: s.Epoch.Parameters, Threshold: s.Epoch.Threshold,
 		Issuers: inWords(s.Issuers), CashAgents: inWords(s.CashAgents), Change: s.progress(ctx, c), Amendments: s.pending(), Notices: []Notice{},
+		LastTableSerial: s.Last.Table, LastUpgradeSerial: s.Last.Upgrade,
 	}
 	network, _ := c.Verifier().History().Network(chain.Alone(s.Epoch.Number)) // Can't fail: Read has found the epoch.
 	for index, v := range s.Epoch.Validators {

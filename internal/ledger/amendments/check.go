@@ -249,8 +249,9 @@ func (c *check) screenOperators() error {
 		return fmt.Errorf("%w: wait for the operators' earlier amendment to start, or retract it", errNoRoom)
 	}
 	var named []epoch.Operator
+	judge := c.amendments.Base().JudgeOf(c.amendment, earlier)
 	for _, approval := range c.amendment.Approvals {
-		operator, _ := c.amendments.Base().Operator(approval.Member)
+		operator, _ := judge.Operator(approval.Member)
 		named = append(named, epoch.Operator{Member: approval.Member, Key: operator.Key})
 	}
 	if terms, appoints := c.amendment.Terms.(*epoch.SetOperators); appoints {

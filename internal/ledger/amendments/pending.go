@@ -150,9 +150,9 @@ func (b *Block) FollowHeader(starts uint32, retires bool) (retired bool) {
 		own.discard(own.isProposed)
 		b.RetractOutdatedLists()
 		b.strikeApprovals(func(member uint64) bool {
-			before, _ := now.Epoch.Operator(member)
+			before, sat := now.Epoch.Operator(member)
 			after, _ := now.Next.Operator(member)
-			return before.Key != after.Key
+			return sat && before.Key != after.Key
 		})
 	case retires && now.Started:
 		own := b.own()

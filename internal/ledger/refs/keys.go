@@ -34,15 +34,23 @@ type keyTable struct {
 	numberMask uint32
 	// room is how many more slots may be filled. Only the writer uses it.
 	room int
+	// fetched keeps the compiler from dropping the loads that warm the cache.
+	fetched uint32
 }
 
 // Senders choose their keys, so they must not know which ones collide. The order of slots reaches no result.
 var tableSeed = maphash.MakeSeed()
 
-func (t *keyTable) home(key instruction.RefKey) (at int, tag uint32) {
-	hash := maphash.Comparable(tableSeed, key)
-	home, _ := bits.Mul64(hash, uint64(len(t.slots)))
-	return int(home), uint32(hash) &^ t.numberMask
+// A home is the slot at which the search for a key begins, and the bits of its hash that its slot has.
+type home struct {
+	at  int
+	tag uint32
+}
+
+func (t *keyTable) homeOf(key *instruction.RefKey) home {
+	hash := maphash.Bytes(tableSeed, key[:])
+	at, _ := bits.Mul64(hash, uint64(len(t.slots)))
+	return home{int(at), uint32(hash) &^ t.numberMask}
 }
 
 func (t *keyTable) after(at int) int {
@@ -53,13 +61,13 @@ func (t *keyTable) after(at int) int {
 }
 
 // take returns a free slot for a key, and what to store in it.
-func (t *keyTable) take(key instruction.RefKey, number uint64) (*uint32, uint32) {
-	at, tag := t.home(key)
+func (t *keyTable) take(h home, number uint64) (*uint32, uint32) {
+	at := h.at
 	for t.slots[at] != 0 {
 		at = t.after(at)
 	}
 	t.room--
-	return &t.slots[at], tag | uint32(number-t.base+1)
+	return &t.slots[at], h.tag | uint32(number-t.base+1)
 }
 
 func (l *keyList) len() int { return int(l.end - l.first) }
@@ -76,13 +84,14 @@ func (l *keyList) has(key instruction.RefKey) bool {
 	if t == nil {
 		return false
 	}
-	for at, tag := t.home(key); ; at = t.after(at) {
+	h := t.homeOf(&key)
+	for at := h.at; ; at = t.after(at) {
 		slot := atomic.LoadUint32(&t.slots[at])
 		if slot == 0 {
 			return false
 		}
 		number := t.base + uint64(slot&t.numberMask) - 1
-		if slot&^t.numberMask == tag && number >= l.first && number < l.end && *l.at(number) == key {
+		if slot&^t.numberMask == h.tag && number >= l.first && number < l.end && *l.at(number) == key {
 			return true
 		}
 	}
@@ -92,15 +101,14 @@ func (l *keyList) prefetch(key instruction.RefKey) byte {
 	if l.table == nil {
 		return 0
 	}
-	at, _ := l.table.home(key)
-	return byte(atomic.LoadUint32(&l.table.slots[at]))
+	return byte(atomic.LoadUint32(&l.table.slots[l.table.homeOf(&key).at]))
 }
 
 func (l *keyList) add(key instruction.RefKey) {
 	if l.table == nil || l.table.room == 0 {
 		l.index()
 	}
-	atomic.StoreUint32(l.table.take(key, l.end))
+	atomic.StoreUint32(l.table.take(l.table.homeOf(&key), l.end))
 	l.addUnindexed(key)
 }
 
@@ -117,9 +125,22 @@ func (l *keyList) addUnindexed(key instruction.RefKey) {
 func (l *keyList) index() {
 	size := 3*l.len() + 48
 	t := &keyTable{slots: make([]uint32, size), base: l.first, numberMask: 1<<bits.Len(uint(size)) - 1, room: size * 2 / 3}
-	for number := l.first; number < l.end; number++ {
-		slot, value := t.take(*l.at(number), number)
-		*slot = value
+	// Each key's slot is a cache miss. So the slots of a batch are loaded first, and the misses overlap.
+	var homes [128]home
+	for first := l.first; first < l.end; first += uint64(len(homes)) {
+		batch := homes[:min(uint64(len(homes)), l.end-first)]
+		for i := range batch {
+			batch[i] = t.homeOf(l.at(first + uint64(i)))
+		}
+		var fetched uint32
+		for _, h := range batch {
+			fetched += t.slots[h.at]
+		}
+		t.fetched = fetched
+		for i, h := range batch {
+			slot, value := t.take(h, first+uint64(i))
+			*slot = value
+		}
 	}
 	l.table = t
 }

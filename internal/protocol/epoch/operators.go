@@ -140,3 +140,19 @@ func (u *Upgrade) append(out []byte) []byte {
 func readUpgrade(r *wire.Reader) Terms {
 	return &Upgrade{Version: r.Uint32(), Height: r.Uint64(), Parameters: readParameters(r)}
 }
+
+// JudgeOf returns the epoch with the operators who must approve an amendment that joins a queue, or is in it. They are
+// those of the last list before it. An upgrade never shares a change with a list, so for that they are this epoch's.
+func (e *Epoch) JudgeOf(amendment *Amendment, queue []*Amendment) *Epoch {
+	judge := *e
+	_, upgrades := amendment.Terms.(*Upgrade)
+	for _, earlier := range queue {
+		if upgrades || earlier.SameAs(amendment) {
+			break
+		}
+		if list, appoints := earlier.Terms.(*SetOperators); appoints {
+			judge.Operators, judge.Threshold = list.Operators, list.Threshold
+		}
+	}
+	return &judge
+}

@@ -1,0 +1,271 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/desk/governance"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+func serialIn(printed string) string {
+	return regexp.MustCompile(`serial +(\d+)`).FindStringSubmatch(printed)[1]
+}
+
+// This chain has no consensus, so the amendments wait.
+func TestAnAmendmentThatIsRunAgainIsMadeOnceWhileItStands(t *testing.T) {
+	_, expect := openDesk(t)
+	const both, raise = " --key 0.key --key 1.key", "set-stake 1=400 --key 0.key --key 1.key"
+	twice := func(line string) (serial string) {
+		t.Helper()
+		first := expect(line, "outcome settled", "")
+		if again := expect(line, "", ""); again != first {
+			t.Errorf("%s got\n%s\nand then\n%s", line, first, again)
+		}
+		return serialIn(first)
+	}
+	twice("upgrade --parameter uplinks=3" + both)
+	added := twice("add-validator --name west --stake 5 --peer west:7400 --public-key " + expect("keygen validator --out west.key", "", "") + both)
+	first := twice(raise)
+	expect("upgrade --parameter uplinks=2"+both, "", "has yet to start")
+	expect("retract --ref R --serial "+first+both, "outcome settled", "")
+	expect(raise+" --after "+added, "", "the last amendment has the serial "+first)
+	if waiting := expect("governance", "", ""); strings.Contains(waiting, "to 400") {
+		t.Errorf("it has survived its retraction:\n%s", waiting)
+	}
+	second := twice(raise + " --after " + first)
+	expect("set-stake 1=100"+both, "outcome settled", "")
+	expect(raise+" --after "+first, "", "nothing was sent")
+	if third := twice(raise); third == second || second == first {
+		t.Errorf("the serials are %s, %s and %s", first, second, third)
+	}
+	expect("set-stake 0=7 --key 0.key --draft one", "", "")
+	twice("cosign one --key 1.key --submit")
+}
+
+func TestAnAmendmentIsNotCalledDoneOnTheWordOfANodeThatIsBehind(t *testing.T) {
+	chain := apitest.Start(t, 4)
+	expect := openDeskOn(t, chain)
+	const both = " --key 0.key --key 1.key"
+	expect("set-stake 1=90"+both+ownNode(chain, 3), "outcome settled", "")
+	chain.Nodes[3].Fail(apitest.CutOff)
+	expect("set-stake 1=110"+both+ownNode(chain, 0), "outcome settled", "")
+	expect("set-stake 1=90 --timeout 2s"+both+ownNode(chain, 3), "", "it is not known whether")
+}
+
+func TestAddingAValidatorAgainIsNotCalledDoneOnceItHasBeenRetired(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	succeed := func(line string) string { return clitest.Self.Succeed(t, dir, line) }
+	const key = " --key members/1.key"
+	add := "add-validator --name west --stake 1 --peer 127.0.0.1:1 --public-key " + succeed("keygen validator --out west.key") + key
+	succeed(add)
+	succeed("governance --wait")
+	succeed("set-stake 4=0" + key)
+	clitest.Self.Fail(t, dir, add, "a key is used twice")
+}
+
+func TestAmendmentsThatAreInForceGetTheirFirstReceipts(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	succeed := func(line string) string { return clitest.Self.Succeed(t, dir, line) }
+	receipt := func(name string) string { return string(must.Get(os.ReadFile(filepath.Join(dir, name)))) }
+	const key = " --key members/1.key"
+	succeed("set-stake 0=101 --draft stake.draft" + key)
+	lines := []string{"cosign stake.draft --submit", "upgrade --parameter uplinks=3"}
+	for i, line := range lines {
+		succeed(fmt.Sprint(line, key, " --receipt first", i))
+	}
+	succeed("governance --wait")
+	succeed(lines[0] + key + " --receipt again0")
+	succeed(lines[1] + key + " --receipt again1")
+	for i, line := range lines {
+		if heightIn(receipt(fmt.Sprint("first", i))) != heightIn(receipt(fmt.Sprint("again", i))) {
+			t.Errorf("%s has got another receipt", line)
+		}
+	}
+}
+
+// An absent newcomer's change has its turn, so the rotation waits behind it.
+func TestARotationThatIsRunAgainMakesNoKeysWhileTheFirstIsUnderWay(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 2s")
+	const rotate, key = "rotate-keys --home validators/2", " --key members/1.key"
+	succeed := func(line string) string { return clitest.Self.Succeed(t, dir, line) }
+	absent := serialIn(succeed("add-validator --name west --stake 1000000000000 --peer 127.0.0.1:1 --public-key " + succeed("keygen validator --out west.key") + key))
+	clitest.Self.Fail(t, dir, rotate+" --receipt absent/receipt", "absent") // That ends it before the keys are in force.
+	clitest.Self.Fail(t, dir, rotate+" --timeout 3s", "This makes nothing new")
+	clitest.Self.Fail(t, dir, rotate+" --region north", "another rotation")
+	keys := dir + "/validators/2/validator.key.2"
+	must.Succeed(t, os.Rename(keys, dir+"/backup"))
+	clitest.Self.Fail(t, dir, rotate, "its keys are missing")
+	must.Succeed(t, os.Rename(dir+"/backup", keys))
+	succeed("retract --ref R --serial " + absent + key)
+	succeed("governance --wait --timeout 2m")
+	if said := succeed(rotate + " --timeout 2m"); !strings.Contains(said, "validator.key.3") {
+		t.Error(said)
+	}
+}
+
+func heightIn(receipt string) string { return regexp.MustCompile(`"height": .*`).FindString(receipt) }
+
+// The first new key never reaches the table, since its instruction is sent as a draft.
+func TestAnOperatorThatReplacesItsKeyTwiceCanStillReplaceItInTheTable(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	succeed := func(line string) { clitest.Self.Succeed(t, dir, line) }
+	succeed("keygen member --member 1 --version 1 --out 1.key")
+	succeed("keygen member --member 1 --version 2 --out 2.key")
+	succeed("replace-key --key members/1.key --new-key 1.key --ref K1 --draft K1.draft")
+	succeed("cosign K1.draft --submit")
+	clitest.Self.Fail(t, dir, "replace-key --key 1.key --new-key 2.key --ref K2", fmt.Sprintf("the table has another key for operator 1, %x", must.Get(readSigner(dir+"/members/1.key")).Secret.Public()))
+	for range 2 {
+		succeed("replace-key --key members/1.key --new-key 2.key --ref K2 --operator-only")
+	}
+	succeed("set-stake 0=101 --key 2.key")
+}
+
+func TestAMemberIsNotTakenForNoOperatorOnTheWordOfANodeThatIsBehind(t *testing.T) {
+	chain := apitest.Start(t, 4)
+	expect := openDeskOn(t, chain)
+	const replace = "replace-key --key 2.key --new-key new.key --ref K"
+	expect("keygen member --member 2 --version 1 --out new.key", "", "")
+	expect("transfer --ref first "+fiveOfTheBond+ownNode(chain, 3), "outcome settled", "")
+	chain.Nodes[3].Fail(apitest.CutOff)
+	expect(replace+ownNode(chain, 0), "outcome settled", "")
+	expect(replace+" --operator-only --timeout 1s"+ownNode(chain, 3), "", "keep the old key")
+}
+
+// Of four equal validators the desk reaches one. It has the address of another, which is silent.
+func TestAnAmendmentGetsItsReceiptWithoutCredibleNodes(t *testing.T) {
+	chain := apitest.Start(t, 4)
+	expect := openDeskOn(t, chain)
+	chain.Nodes[1].Fail(apitest.Paused)
+	expect("set-stake 1=90 --key 0.key --key 1.key --timeout 9s --node "+chain.Nodes[0].Address+" --node "+chain.Nodes[1].Address, "outcome settled", "")
+}
+
+// Neither machine could see the other's draft.
+func TestOfTwoDraftsThatFollowOneAmendmentOnlyOneIsEverAccepted(t *testing.T) {
+	_, expect := openDesk(t)
+	const both = " --key 0.key --key 1.key"
+	first := serialIn(expect("set-stake 1=400 --draft first"+both, "", ""))
+	time.Sleep(time.Millisecond) // A serial is a time.
+	expect("set-stake 1=400 --draft second --after 0"+both, "", "")
+	expect("cosign first --submit", "outcome settled", "")
+	expect("cosign second --submit", "", "make it anew")
+	expect("retract --ref R --serial "+first+both, "outcome settled", "")
+	expect("cosign second --submit", "", "make it anew")
+	if waiting := expect("governance", "", ""); strings.Contains(waiting, "to 400") {
+		t.Errorf("it has survived its retraction:\n%s", waiting)
+	}
+}
+
+func TestAnAmendmentInForceIsJudgedByTheEpochThatItAmended(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	succeed := func(line string) string { return clitest.Self.Succeed(t, dir, line) }
+	appoint := "set-operators --key members/1.key --threshold 2"
+	for member := 2; member <= 3; member++ {
+		appoint += fmt.Sprintf(" %d=%x", member, must.Get(readSigner(fmt.Sprintf("%s/members/%d.key", dir, member))).Secret.Public())
+	}
+	succeed(appoint + " --draft list")
+	succeed("cosign list --submit")
+	succeed("governance --wait")
+	succeed(appoint)
+	succeed("cosign list --submit")
+}
+
+// The upgrade is proposed and withdrawn, so the list of operators doesn't make epoch 1.
+func TestTheEpochThatWasAmendedIsFoundThoughANumberWasSkipped(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	succeed := func(line string) string { return clitest.Self.Succeed(t, dir, line) }
+	const key = " --key members/1.key"
+	succeed("retract --ref R --serial " + serialIn(succeed("upgrade --version 2 --height 1000000"+key)) + key)
+	appoint := "set-operators --threshold 2" + key + operatorIn(dir, 2) + operatorIn(dir, 3)
+	succeed(appoint)
+	succeed("governance --wait")
+	succeed(appoint)
+}
+
+func operatorIn(dir string, member int) string {
+	return fmt.Sprintf(" %d=%x", member, must.Get(readSigner(fmt.Sprintf("%s/members/%d.key", dir, member))).Secret.Public())
+}
+
+func TestANewOperatorIsToldWhatTheOldOnesHaveMade(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	succeed := func(line string) string { return clitest.Self.Succeed(t, dir, line) }
+	const raise = "set-stake 0=101"
+	succeed(raise + " --key members/1.key --draft raise")
+	succeed("cosign raise --submit")
+	succeed("set-operators --key members/1.key --threshold 1" + operatorIn(dir, 2))
+	succeed("governance --wait")
+	clitest.Self.Fail(t, dir, raise+" --key members/2.key", "has been made already")
+	clitest.Self.Fail(t, dir, "cosign raise --key members/2.key --submit", "has been made already")
+}
+
+func TestAnUpgradeStandsUntilALaterOneChangesWhatItAskedFor(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
+	succeed := func(line string) string { return clitest.Self.Succeed(t, dir, line) }
+	const upgrade = "upgrade --key members/1.key --parameter "
+	for _, setting := range []string{"uplinks=3", "max_block_batches=2048"} {
+		succeed(upgrade + setting)
+		succeed("governance --wait")
+	}
+	if said := succeed(upgrade + "uplinks=3"); !strings.Contains(said, "change uplinks from 4 to 3") || strings.Contains(said, "change max_block_batches") {
+		t.Error(said)
+	}
+	succeed(upgrade + "uplinks=2")
+	succeed("governance --wait")
+	if said := succeed(upgrade + "uplinks=3"); !strings.Contains(said, "change uplinks from 2 to 3") {
+		t.Error(said)
+	}
+}
+
+func TestAnUpgradeThatIsMadeJustAsTheLastStartsIsAccepted(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startDevnet(t, dir, "--validators 4 --block-interval 1s")
+	p, command := proposal{keys: []string{dir + "/members/1.key"}}, new(cobra.Command)
+	p.genesis, p.timeout = dir+"/genesis.json", time.Minute
+	command.SetContext(t.Context())
+	command.SetOut(io.Discard)
+	clitest.Self.Succeed(t, dir, "upgrade --key members/1.key --parameter uplinks=3")
+	must.Succeed(t, p.run(command, func(ctx context.Context, c *client.Client) error {
+		for now := new(governance.State); !now.Started && (now.Epoch == nil || now.Epoch.Number == 0); time.Sleep(10 * time.Millisecond) {
+			now = must.Get(governance.Read(ctx, c))
+		}
+		return p.signAndDeliver(command, must.Get(governance.ProposeUpgrade(ctx, c, upgrade{settings: []string{"max_block_batches=2048"}}.onTopOf)))
+	}))
+}
+
+func newBook(t *testing.T) string { return " --stamps " + t.TempDir() }
+
+// untilDone runs a command until it succeeds.
+func untilDone(t *testing.T, line func() string) {
+	t.Helper()
+	var err error
+	waitFor(t, func() bool { _, err = runLine(t.Context(), line()); return err == nil }, func() string { return err.Error() })
+}
