@@ -189,7 +189,7 @@ func TestAnAmendmentInForceIsJudgedByTheEpochThatItAmended(t *testing.T) {
 	succeed("cosign list --submit")
 	succeed("governance --wait")
 	succeed(appoint)
-	succeed("cosign list --submit")
+	succeed("cosign list --submit --key members/1.key")
 }
 
 // The upgrade is proposed and withdrawn, so the list of operators doesn't make epoch 1.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 )
 
 // search finds the account and the page of one side of an instruction, ahead of its turn.
@@ -36,9 +37,9 @@ func (x *execution) prefetchRefs(window []prepared) (fetched byte) {
 	open := x.register.byRef
 	for i := range window {
 		at, _ := open.home(window[i].key)
-		fetched += byte(open.slots[at]) + x.refs.Prefetch(window[i].name())
+		fetched += byte(open.slots[at])
 	}
-	return fetched
+	return fetched + x.refs.Prefetch(len(window), func(i int) refs.Name { return window[i].name() })
 }
 
 // prefetchCredits loads what noteCredit will ask about the buyer's bonds and the seller's cash.

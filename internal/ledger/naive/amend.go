@@ -238,7 +238,7 @@ func (n *Ledger) inGoodStanding(amendment *epoch.Amendment) bool {
 		return known && !member.Suspended && member.Key == instruction.Key(key)
 	}
 	for _, approval := range amendment.Approvals {
-		if operator, _ := n.Amendments.base().Operator(approval.Member); !good(approval.Member, operator.Key) {
+		if operator, _ := n.Amendments.base().JudgeOf(amendment, n.Amendments.Waiting).Operator(approval.Member); !good(approval.Member, operator.Key) {
 			return false
 		}
 	}

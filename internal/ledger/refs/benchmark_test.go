@@ -45,9 +45,7 @@ func (t *traffic) execute() {
 		for i, name := range names {
 			names[i] = NameOf(name.Sender, name.Ref)
 		}
-		for _, name := range names {
-			t.fetched += t.Prefetch(name)
-		}
+		t.fetched += t.Prefetch(len(names), func(i int) Name { return names[i] })
 		for _, name := range names {
 			if t.Has(name) || t.Bar(name) > 0 {
 				panic("a new ref is refused")

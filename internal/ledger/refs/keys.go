@@ -97,13 +97,6 @@ func (l *keyList) has(key instruction.RefKey) bool {
 	}
 }
 
-func (l *keyList) prefetch(key instruction.RefKey) byte {
-	if l.table == nil {
-		return 0
-	}
-	return byte(atomic.LoadUint32(&l.table.slots[l.table.homeOf(&key).at]))
-}
-
 func (l *keyList) add(key instruction.RefKey) {
 	if l.table == nil || l.table.room == 0 {
 		l.index()

@@ -13,6 +13,7 @@ package refs
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
@@ -158,8 +159,24 @@ func (m *Memory) Horizon(sender uint64) uint64 { return m.find(sender).horizon }
 // Has reports whether a ref is in its sender's pages.
 func (m *Memory) Has(name Name) bool { return m.find(name.Sender).keys.has(name.Key) }
 
-// Prefetch loads what Has and Use will read first, and returns a byte of it so that the load isn't optimised away.
-func (m *Memory) Prefetch(name Name) byte { return m.find(name.Sender).keys.prefetch(name.Key) }
+// Prefetch loads what Has and Use will read first for each of some names, and returns a byte of it so that the loads
+// aren't optimised away. They are made in a tight loop of their own, so that their cache misses overlap.
+func (m *Memory) Prefetch(count int, nameAt func(int) Name) (fetched byte) {
+	var slots [64]*uint32
+	for first := 0; first < count; first += len(slots) {
+		batch := slots[:0]
+		for i := first; i < min(count, first+len(slots)); i++ {
+			name := nameAt(i)
+			if t := m.find(name.Sender).keys.table; t != nil {
+				batch = append(batch, &t.slots[t.homeOf(&name.Key).at])
+			}
+		}
+		for _, slot := range batch {
+			fetched += byte(atomic.LoadUint32(slot))
+		}
+	}
+	return fetched
+}
 
 // Bar returns the least Checked with which a ref that is in no page can be used.
 func (m *Memory) Bar(name Name) uint64 {
