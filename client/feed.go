@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -132,14 +131,13 @@ func (f *feedReader) verify(ctx context.Context, n *Connection, response *v1.Fee
 	page, err := proven(ctx, n, func(finality []byte) (*receipt.FeedPage, error) {
 		return f.client.receipts.OpenFeed(finality, response.Page, f.From, f.Detail)
 	}, response.Finality)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case page.Member != f.signer.Member:
-		return nil, fmt.Errorf("%w: the history is another member's", ErrForged)
-	case slices.ContainsFunc(page.Outcomes, func(o receipt.FeedOutcome) bool { return o.Receipt == nil }):
-		return nil, fmt.Errorf("%s withholds an outcome", n.name())
-	case page.Complete.Height < f.complete.Height:
+	}
+	if err := page.CheckWhole(f.signer.Member); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrForged, err)
+	}
+	if page.Complete.Height < f.complete.Height {
 		return nil, errBehind(n, page.Head.Height, f.complete.Height)
 	}
 	f.client.noteProof(page.Head)

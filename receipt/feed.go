@@ -3,6 +3,7 @@ package receipt
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -77,8 +78,18 @@ type FeedOutcome struct {
 // Parts returns what OpenFeed was given, so that the page can be saved and verified again.
 func (p *FeedPage) Parts() (finality, page []byte) { return p.Head.finality, p.encoded }
 
+// CheckWhole fails unless the page is of this member, and gives none of its outcomes only as a hash.
+func (p *FeedPage) CheckWhole(member uint64) error {
+	if p.Member != member {
+		return errors.New("page: the history is another member's")
+	} else if slices.ContainsFunc(p.Outcomes, func(o FeedOutcome) bool { return o.Receipt == nil }) {
+		return errors.New("page: an outcome is withheld")
+	}
+	return nil
+}
+
 // OpenFeed verifies a page of a feed: that it is true, leaves out nothing from the cursor on, and has the detail that
-// was asked for. The caller must check its Member. The result refers to page, which must not change.
+// was asked for. The caller must check its Member, as CheckWhole does. The result refers to page, which must not change.
 func (v *Verifier) OpenFeed(finality, page []byte, from Cursor, detail Detail) (*FeedPage, error) {
 	head, err := v.VerifyBlock(finality)
 	if err != nil {

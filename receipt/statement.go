@@ -10,13 +10,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"reflect"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/portfolio"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/strictjson"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
@@ -174,23 +174,8 @@ func (v *Verifier) VerifyStatement(data []byte) (*Statement, error) {
 	if err != nil {
 		return nil, err
 	}
-	if proven, err := s.MarshalJSON(); err != nil || !sameJSON(data, proven) {
+	if proven, err := s.MarshalJSON(); err != nil || !strictjson.Same(data, proven) {
 		return nil, fmt.Errorf("the file says other things than its proof, which is of member %d at height %d", s.Member, s.Height)
 	}
 	return s, nil
-}
-
-// sameJSON reports whether two JSON texts have the same contents, whatever their layout and order of names. It also
-// counts their tokens, to catch a repeated name, which could show one value to a person and another to the verifier.
-func sameJSON(a, b []byte) bool {
-	var first, second any
-	return json.Unmarshal(a, &first) == nil && json.Unmarshal(b, &second) == nil && reflect.DeepEqual(first, second) && countTokens(a) == countTokens(b)
-}
-
-func countTokens(data []byte) (count int) {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	for _, err := decoder.Token(); err == nil; _, err = decoder.Token() {
-		count++
-	}
-	return count
 }

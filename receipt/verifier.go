@@ -68,6 +68,9 @@ func LoadVerifier(genesisPath string) (*Verifier, error) {
 	return verifier, verifier.LoadHandovers(HandoversBeside(genesisPath))
 }
 
+// Genesis returns the file that the Verifier trusts.
+func (v *Verifier) Genesis() *genesis.File { return v.network.Genesis }
+
 // Verify checks a receipt, given as a JSON file or in its compact form.
 func (v *Verifier) Verify(data []byte) (*Receipt, error) {
 	if len(data) > MaxSize {

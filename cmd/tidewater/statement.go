@@ -2,8 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,28 +13,29 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/statement"
+	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-const statementHelp = `Print your opening positions, every movement of a period, and your closing positions. Then come the instructions
-that failed in that period, and the trades that still wait now, each with the reason.
+const statementHelp = `Print your opening positions, every movement of a period, and your closing positions. Then come what you created
+or destroyed in others' accounts as an issuer or a cash agent, the instructions that failed, and the trades that were
+open at the period's close, each with the reason.
 
 A date is one of the network's calendar, "today" or "yesterday". Without --to it runs to the newest final block.
 
-Each movement's and each failure's receipt is verified. The positions, what waits, and that nothing is missing are
-the word of the nodes: check the opening against your last closing. For positions with a proof, see "tidewater positions --proof".
-
-It reads every block from the start of the period to the newest. Only a node that keeps the archive has all of them.`
+All of it is proven, and so is that nothing is missing. --proof also saves it in a file for "tidewater verify".
+A day that relays have pruned takes a node that keeps the archive, which is looked for among the nodes that you list.`
 
 func newStatementCommand() *cobra.Command {
 	var r statementRequest
 	command := &cobra.Command{
 		Use:     "statement --key FILE [--from DATE] [--to DATE]",
-		Short:   "Export the movements of a period as CSV, with what failed and what waits",
+		Short:   "Print the proven statement of a period as CSV, with what failed and what was open",
 		Long:    statementHelp,
 		Example: "  tidewater statement --key desk.key --from 2027-01-05 --to 2027-01-05 > tuesday.csv",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return r.run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
+			return r.runUntimed(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
 				return r.export(ctx, command, c, signer)
 			})
 		},
@@ -44,6 +45,7 @@ func newStatementCommand() *cobra.Command {
 	flags.StringVar(&r.to, "to", "", "the last `DATE`")
 	flags.Uint64Var(&r.fromHeight, "from-height", 1, "instead of dates, the first block")
 	flags.Uint64Var(&r.toHeight, "to-height", 0, "and the last")
+	flags.StringVar(&r.proof, "proof", "", "also save the statement with its proof in this `FILE`")
 	r.addFlags(command)
 	for _, date := range []string{"from", "to"} {
 		command.MarkFlagsMutuallyExclusive(date, "from-height")
@@ -54,49 +56,79 @@ func newStatementCommand() *cobra.Command {
 
 type statementRequest struct {
 	memberDesk
-	from, to             string
+	from, to, proof      string
 	fromHeight, toHeight uint64
 }
 
+// runUntimed is like run, but the usual time limit is only for reaching the network: a long history may take minutes.
+func (d *memberDesk) runUntimed(command *cobra.Command, act func(context.Context, *client.Client, instruction.Signer) error) error {
+	return d.run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
+		if err := c.Ready(ctx); err != nil {
+			return err
+		}
+		if !command.Flags().Changed("timeout") {
+			ctx = command.Context()
+		}
+		return act(ctx, c, signer)
+	})
+}
+
 func (r *statementRequest) export(ctx context.Context, command *cobra.Command, c *client.Client, signer instruction.Signer) error {
-	if err := c.Ready(ctx); err != nil {
-		return err
-	}
-	if !command.Flags().Changed("timeout") {
-		ctx = command.Context() // No time limit: reading a day's blocks takes minutes.
-	}
 	drawn, err := r.draw(ctx, c, signer)
 	if err != nil {
 		return err
 	}
+	if err := r.saveProof(drawn); err != nil {
+		return fmt.Errorf("--proof: %w", err)
+	}
 	if r.json {
 		return cli.PrintJSON(command.OutOrStdout(), drawn)
 	}
-	command.PrintErrf("Member %d, heights %d to %d, according to %s\n", drawn.Member, drawn.FromHeight, drawn.ToHeight, drawn.Validator)
+	command.PrintErrf("Member %d, heights %d to %d, proven\n", drawn.Member, drawn.FromHeight, drawn.ToHeight)
+	if drawn.Provisional {
+		command.PrintErrln("The period has not ended, so more may come.")
+	}
 	return drawn.WriteCSV(command.OutOrStdout())
+}
+
+func (r *statementRequest) saveProof(drawn *statement.AccountStatement) error {
+	if r.proof == "" {
+		return nil
+	}
+	file, err := drawn.MarshalProven()
+	if err != nil {
+		return err
+	} else if len(file) >= receipt.MaxStatementSize {
+		return errors.New("the file would be too large to verify: choose a shorter period")
+	}
+	return durable.WriteFile(r.proof, append(file, '\n'))
 }
 
 func (r *statementRequest) draw(ctx context.Context, c *client.Client, signer instruction.Signer) (*statement.AccountStatement, error) {
 	if r.from == "" && r.to == "" {
 		return statement.Draw(ctx, c, signer, r.fromHeight, r.toHeight)
 	}
-	file, err := r.loadGenesis()
-	if err != nil {
-		return nil, err
-	}
-	from, until := int64(0), int64(math.MaxInt64)
+	var from, until time.Time
 	if r.from != "" {
-		if from, _, err = boundsOfDay(file.Calendar(), r.from); err != nil {
+		start, _, err := boundsOfDay(calendarOf(c), r.from)
+		if err != nil {
 			return nil, fmt.Errorf("--from: %w", err)
 		}
+		from = time.UnixMilli(start)
 	}
 	if r.to != "" {
-		if _, until, err = boundsOfDay(file.Calendar(), r.to); err != nil {
+		_, end, err := boundsOfDay(calendarOf(c), r.to)
+		if err != nil {
 			return nil, fmt.Errorf("--to: %w", err)
 		}
+		if until = time.UnixMilli(end); !until.After(from) {
+			return nil, errors.New("--to: is before --from")
+		}
 	}
-	return statement.DrawBetween(ctx, c, signer, time.UnixMilli(from), time.UnixMilli(until))
+	return statement.DrawBetween(ctx, c, signer, from, until)
 }
+
+func calendarOf(c *client.Client) genesis.Calendar { return c.Verifier().Genesis().Calendar() }
 
 // boundsOfDay returns when a date starts, and when the next does, in Unix milliseconds.
 func boundsOfDay(calendar genesis.Calendar, text string) (start, end int64, err error) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/desk/receiptfile"
+	"github.com/tidewater-clearing/tidewater/internal/desk/statement"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -35,8 +37,8 @@ table has changed, that also takes handovers.json, which is looked for beside th
 
 A receipt is a JSON file or the compact form that the API gives; - reads standard input.
 A file may hold many, one to a line, as "tidewater submit --receipts FILE.jsonl" writes them.
-What "tidewater authorisation" saves is verified likewise, with its signatures, and so is the
-statement that "tidewater positions --proof" saves: that each position is true, and that none is missing.
+What "tidewater authorisation" saves is verified likewise, with its signatures, and so is what
+"tidewater positions --proof" or "tidewater statement --proof" saves: that each row is true, and that none is missing.
 The exit status is 0 only if every receipt is genuine. A genuine receipt may be of a refusal: read its outcome.`,
 		Example: "  tidewater verify --genesis genesis.json T-1001.json",
 		Args:    cobra.MinimumNArgs(1),
@@ -150,6 +152,9 @@ func (v *verification) verify(data []byte) (_ []receipt.Field, err error) {
 	if receipt.IsStatement(data) {
 		return v.verifyStatement(data)
 	}
+	if statement.IsProven(data) {
+		return v.verifyPeriod(data)
+	}
 	var proof interface{ Fields() []receipt.Field }
 	if receipt.IsAuthorisation(data) {
 		proof, err = v.verifier.VerifyAuthorisation(data)
@@ -159,7 +164,40 @@ func (v *verification) verify(data []byte) (_ []receipt.Field, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if r, isReceipt := proof.(*receipt.Receipt); isReceipt && r.Electorate.Epoch() < v.verifier.Epoch() {
+		return append(r.Fields(), receipt.Field{Name: "warning", Value: retiredWarning}), nil
+	}
 	return proof.Fields(), nil
+}
+
+const retiredWarning = "the validators' table that signed it has retired, so it is only as good as those old keys are secret; " +
+	"a party to it can get a fresh proof from its history"
+
+// verifyPeriod checks what "tidewater statement --proof" saves. The file has the rows, so they are only counted here.
+func (v *verification) verifyPeriod(data []byte) ([]receipt.Field, error) {
+	s, err := statement.Verify(v.verifier, data)
+	if err != nil {
+		return nil, err
+	}
+	var fields []receipt.Field
+	add := func(used bool, name string, value any) {
+		if used {
+			fields = append(fields, receipt.Field{Name: name, Value: fmt.Sprint(value)})
+		}
+	}
+	add(true, "member", s.Member)
+	add(!s.Period.From.IsZero(), "from", s.Period.From.Format(time.RFC3339Nano))
+	add(!s.Period.Until.IsZero(), "until", s.Period.Until.Format(time.RFC3339Nano))
+	add(s.Period.FirstHeight != 0, "first_height", s.Period.FirstHeight)
+	add(s.Period.LastHeight != 0, "last_height", s.Period.LastHeight)
+	add(s.Provisional, "provisional", "it stops at last_height, and the period may have had more")
+	add(true, "opening_positions", len(s.Opening))
+	add(true, "movements", len(s.Movements))
+	add(true, "closing_positions", len(s.Closing))
+	add(true, "supply", len(s.Supply))
+	add(true, "failed", len(s.Failed))
+	add(true, "waiting", len(s.Waiting))
+	return fields, nil
 }
 
 func (v *verification) verifyStatement(data []byte) ([]receipt.Field, error) {

@@ -23,8 +23,8 @@ import (
 // Extension ends the name of such a file.
 const Extension = ".jsonl"
 
-// lineStart opens every line that a Writer writes.
-const lineStart = `{"format":"tidewater receipt 1",`
+// lineStart opens every line that a Writer writes, of any format.
+const lineStart = `{"format":"tidewater receipt `
 
 // A Writer adds receipts to a file. It never removes one, since a node may have pruned it since.
 type Writer struct {

@@ -3,41 +3,86 @@ package statement
 import (
 	"encoding/csv"
 	"io"
-	"slices"
 	"strconv"
+	"strings"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// WriteCSV writes the opening positions, the movements and the closing positions, and then what failed and what waits.
+var columns = []string{"entry", "height", "account", "asset", "quantity", "kind", "ref", "counterparty", "time", "sender", "reason",
+	"id", "date", "at_fault", "direction", "isin", "currency", "amount", "trade_date", "settlement_date",
+	"common_ref", "client", "counterparty_account", "counterparty_client"}
+
+// A Table writes the rows of a statement or an export as CSV. Both have the same columns.
+type Table struct {
+	lines *csv.Writer
+	row   []string
+}
+
+// NewTable writes the header.
+func NewTable(output io.Writer) *Table {
+	t := &Table{lines: csv.NewWriter(output), row: make([]string, len(columns))}
+	t.write(columns, nil)
+	return t
+}
+
+// write writes a row that starts with some fields, and ends with terms unless they are nil.
+func (t *Table) write(first []string, terms *Terms) {
+	clear(t.row)
+	if rest := t.row[copy(t.row, first):]; terms != nil {
+		amount := ""
+		if terms.Currency != "" {
+			amount = instruction.FormatAmount(terms.Currency, terms.Amount)
+		}
+		copy(rest, []string{terms.Direction, terms.ISIN, terms.Currency, amount, formatDate(terms.TradeDate), formatDate(terms.SettlementDate),
+			harmless(terms.CommonRef), harmless(terms.Client), harmless(terms.CounterpartyAccount), harmless(terms.CounterpartyClient)})
+	}
+	_ = t.lines.Write(t.row) // Flush reports any failure.
+}
+
+// Flush writes out the rows so far, and reports any failure.
+func (t *Table) Flush() error {
+	t.lines.Flush()
+	return t.lines.Error()
+}
+
+// AddMovement adds a row whose entry is "movement" or "supply".
+func (t *Table) AddMovement(entry string, m *Movement) {
+	t.write([]string{entry, decimal(m.Height), m.Account, m.Asset, m.signedAmount(), m.Kind, harmless(m.Ref), decimal(m.Counterparty),
+		formatTime(m.Time), decimal(m.Sender), "", m.ID.String(), formatDate(m.Date), ""}, &m.Terms)
+}
+
+func (t *Table) addMovements(entry string, all []Movement) {
+	for i := range all {
+		t.AddMovement(entry, &all[i])
+	}
+}
+
+func (t *Table) addPositions(entry string, height uint64, all []receipt.Position) {
+	for _, p := range all {
+		t.write([]string{entry, decimal(height), p.Account, p.Asset, instruction.FormatAmount(p.Asset, p.Quantity)}, nil)
+	}
+}
+
+func (t *Table) addUnsettled(entry string, all []Unsettled) {
+	for _, u := range all {
+		t.write([]string{entry, decimal(u.Height), harmless(u.Account), u.Asset, instruction.FormatAmount(u.Asset, u.Quantity), u.Kind, harmless(u.Ref),
+			decimal(u.Counterparty), formatTime(u.Time), decimal(u.Sender), u.Reason, "", "", u.AtFault}, &u.Terms)
+	}
+}
+
+// WriteCSV writes the opening positions, the movements and the closing positions, and then the rest.
 func (s *AccountStatement) WriteCSV(output io.Writer) error {
-	lines := csv.NewWriter(output)
-	write := func(fields ...string) { _ = lines.Write(fields) } // lines.Error reports any failure below.
-	decimal := func(number uint64) string { return strconv.FormatUint(number, 10) }
-	writePositions := func(entry string, height uint64, positions []client.Position) {
-		for _, p := range positions {
-			write(entry, decimal(height), p.Account, p.Asset, instruction.FormatAmount(p.Asset, p.Quantity), "", "", "", "", "", "")
-		}
-	}
-	write("entry", "height", "account", "asset", "quantity", "kind", "ref", "counterparty", "time", "sender", "reason")
-	writePositions("opening", s.FromHeight-1, s.Opening)
-	for _, m := range s.Movements {
-		write("movement", decimal(m.Height), m.Account, m.Asset, m.signedAmount(),
-			m.Kind, harmless(m.Ref), decimal(m.Counterparty), m.Time.Format(time.RFC3339), "", "")
-	}
-	writePositions("closing", s.ToHeight, s.Closing)
-	writeUnsettled := func(entry string, all []Unsettled) {
-		for _, u := range all {
-			write(entry, decimal(u.Height), u.Account, u.Asset, instruction.FormatAmount(u.Asset, u.Quantity),
-				u.Kind, harmless(u.Ref), decimal(u.Counterparty), u.Time.Format(time.RFC3339), decimal(u.Sender), u.Reason)
-		}
-	}
-	writeUnsettled("failed", s.Failed)
-	writeUnsettled("waiting", s.Waiting)
-	lines.Flush()
-	return lines.Error()
+	t := NewTable(output)
+	t.addPositions("opening", s.FromHeight-1, s.Opening)
+	t.addMovements("movement", s.Movements)
+	t.addPositions("closing", s.ToHeight, s.Closing)
+	t.addMovements("supply", s.Supply)
+	t.addUnsettled("failed", s.Failed)
+	t.addUnsettled("waiting", s.Waiting)
+	return t.Flush()
 }
 
 func (m *Movement) signedAmount() string {
@@ -47,11 +92,26 @@ func (m *Movement) signedAmount() string {
 	return instruction.FormatAmount(m.Asset, uint64(m.Quantity))
 }
 
-// harmless quotes a ref, which may be another member's text, if a spreadsheet
-// would run it as a formula or a terminal would obey it.
-func harmless(ref string) string {
-	if quoted := strconv.Quote(ref); quoted[1:len(quoted)-1] != ref || slices.Contains([]byte("=+-@"), ref[0]) {
-		return quoted
+func formatTime(moment time.Time) string {
+	if moment.IsZero() {
+		return ""
 	}
-	return ref
+	return moment.Format(time.RFC3339)
+}
+
+func formatDate(date instruction.Date) string {
+	if date == 0 {
+		return ""
+	}
+	return date.String()
+}
+
+// harmless quotes a text, which another member may have written, if a spreadsheet
+// would run it as a formula or a terminal would obey it.
+func harmless(text string) string {
+	isOdd := func(r rune) bool { return r == '"' || r == '\\' || !strconv.IsPrint(r) }
+	if strings.ContainsFunc(text, isOdd) || strings.IndexAny(text, "=+-@") == 0 {
+		return strconv.Quote(text)
+	}
+	return text
 }

@@ -1,20 +1,22 @@
 package statement
 
 import (
-	"context"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 // An Unsettled is an instruction that has failed or still waits. It may be another member's, with this one as a party.
 type Unsettled struct {
-	Kind   string `json:"kind"`
-	Sender uint64 `json:"sender,string"`
-	Ref    string `json:"ref"`
+	Kind string `json:"kind"`
+	Ref  string `json:"ref"`
 	// Reason is its ending, or the step that it waits at.
 	Reason string `json:"reason"`
+	// AtFault is "us", "counterparty" or "both", if the reason shows who lacks something, holds the trade, or has yet to
+	// send its side.
+	AtFault string `json:"at_fault,omitempty"`
 	// Account is the member's own, if the instruction names one.
 	Account string `json:"account,omitempty"`
 	// Quantity is how much of Asset has not moved. Asset is the bond, or the currency for a payout or an instruction
@@ -22,41 +24,61 @@ type Unsettled struct {
 	Asset        string `json:"asset,omitempty"`
 	Quantity     uint64 `json:"quantity,string"`
 	Counterparty uint64 `json:"counterparty,string"`
-	// Height and Time say when the instruction failed. For one that still waits, Time is when it will lapse.
+	// Height and Time say when the instruction failed. For one that still waits, Time is when it gives up, if it says.
 	Height uint64    `json:"height"`
-	Time   time.Time `json:"time"`
-
-	// terms are the instruction's encoded terms, without its signing time. They are kept only if it expired or found
-	// its ref taken, to recognise a later copy that got in.
-	terms string
+	Time   time.Time `json:"time,omitzero"`
+	Terms
 }
 
-func unsettled(in *instruction.Instruction, member uint64, reason instruction.Outcome, progress instruction.Progress) Unsettled {
-	u := Unsettled{Kind: in.Kind.String(), Sender: in.Sender(), Ref: in.Ref, Reason: reason.String(), Counterparty: in.Sender()}
-	u.Asset, u.Quantity = in.ISIN, in.Quantity-progress.Total.Quantity
+// unsettled takes an ending in place of the step too.
+func unsettled(open receipt.OpenInstruction, member uint64, calendar genesis.Calendar) Unsettled {
+	in, settled := &open.Instruction, open.Progress.Total
+	u := Unsettled{Kind: in.Kind.String(), Ref: in.Ref, Reason: open.Step.String(), Counterparty: in.Sender()}
+	u.Asset, u.Quantity = in.ISIN, in.Quantity-settled.Quantity
 	if in.ISIN == "" || in.Kind.IsPayout() {
-		u.Asset, u.Quantity = in.Currency, in.Amount
+		u.Asset, u.Quantity, settled = in.Currency, in.Amount, instruction.Movement{}
 	}
-	own, other := in.From, in.To
-	if !in.Kind.HasFrom() || in.Kind.HasTo() && in.From.Member != member {
-		own, other = other, own
+	side, other := sideOf(in, member), in.From
+	if side == instruction.FromSide {
+		u.Account, other = in.From.ID, in.To
+	} else if side == instruction.ToSide {
+		u.Account = in.To.ID
 	}
-	if own.Member == member {
-		u.Account = own.ID
-	}
-	if in.Kind.IsTrade() {
+	if in.Kind.HasFrom() && in.Kind.HasTo() {
 		u.Counterparty = other.Member
 	}
+	u.AtFault = map[instruction.Sides]string{side: "us", instruction.BothSides ^ side: "counterparty", instruction.BothSides: "both", 0: ""}[atFault(open)]
+	u.Terms = termsOf(in, side, in.Amount-min(settled.Amount, in.Amount)) // The seller's amount may be the larger.
+	u.setDate(in, calendar)
 	return u
 }
 
-func (s *AccountStatement) listWaiting(ctx context.Context, c *client.Client, signer instruction.Signer) error {
-	open, err := c.OpenTrades(ctx, signer, nil)
-	s.Waiting, s.WaitingHeight = []Unsettled{}, open.Height
-	for _, trade := range open.Trades {
-		waiting := unsettled(&trade.Instruction, s.Member, trade.Step, trade.Progress)
-		waiting.Height, waiting.Time = open.Height, time.UnixMilli(trade.Lapse).UTC()
-		s.Waiting = append(s.Waiting, waiting)
+// sideOf returns the side of an instruction that is the member's, if either is. If both are, it is the sender's side.
+func sideOf(in *instruction.Instruction, member uint64) instruction.Sides {
+	receives := in.Kind.HasTo() && in.To.Member == member
+	switch {
+	case receives && (in.Kind == instruction.Receive || in.Kind == instruction.ReceiveFree):
+	case in.Kind.HasFrom() && in.From.Member == member:
+		return instruction.FromSide
+	case !receives:
+		return 0
 	}
-	return err
+	return instruction.ToSide
+}
+
+func atFault(open receipt.OpenInstruction) instruction.Sides {
+	switch in := &open.Instruction; open.Step {
+	case instruction.Unmatched:
+		return instruction.BothSides ^ sideOf(in, in.Sender())
+	case instruction.OnHold:
+		return open.Progress.Held
+	case instruction.AwaitingSecurities, instruction.ShortOfSecurities:
+		return instruction.FromSide
+	case instruction.AwaitingCash, instruction.ShortOfCash:
+		if in.ISIN == "" || in.Kind.IsPayout() {
+			return instruction.FromSide
+		}
+		return instruction.ToSide
+	}
+	return 0
 }

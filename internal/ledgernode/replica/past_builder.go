@@ -109,7 +109,7 @@ func readOriginPast(file *genesis.File, opening *io.SectionReader) (past, *io.Se
 // begin gives the state at the chain's origin its past, and adds the opening books to that.
 func (b *base) begin(with past) error {
 	c := &b.commitment
-	c.past, c.roots = with, pastRoots{heads: with.headsTree.Root(), clock: b.final.Time}
+	c.past, c.roots = with, pastRoots{heads: with.headsTree.Root()}
 	c.takeBooks(b.ledger, &b.final.Header)
 	b.books = c.past.nextBooks
 	return c.vouchForBooks()

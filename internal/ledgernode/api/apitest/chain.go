@@ -38,6 +38,8 @@ type Chain struct {
 	ReplicationDelay time.Duration
 	// Lag is how far blocks are dated behind the clock.
 	Lag time.Duration
+	// ClockBudget, if not 0, replaces ledger.Limits.Budget, so that the settlement clock falls behind.
+	ClockBudget int
 
 	t       testing.TB
 	opening *io.SectionReader

@@ -85,7 +85,7 @@ func (c *Chain) startNode(self stake.Index, networkKey ed25519.PrivateKey, archi
 	counting := func(keys instruction.KeySource) replica.Verifier {
 		return countingVerifier{instruction.NewVerifier(c.ID, keys), &n.Checked}
 	}
-	n.ledger = must.Get(replica.Open(replica.Config{Store: storage, Network: c.Network.Network, Opening: c.opening, NewVerifier: counting}))
+	n.ledger = must.Get(replica.Open(replica.Config{Store: storage, Network: c.Network.Network, Opening: c.opening, NewVerifier: counting, Mistakes: slowClock{c}}))
 	n.fault.Store(None)
 	n.ctx, n.kill = context.WithCancel(context.Background())
 	n.server = api.New(api.Backend{

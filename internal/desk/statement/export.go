@@ -1,0 +1,60 @@
+package statement
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// An Export says which of a member's movements to pass on, in the ledger's order.
+type Export struct {
+	// After, unless it is nil, is the last movement that the caller already has.
+	After *ID
+	// Since leaves out the movements that count as of an earlier time, in Unix milliseconds.
+	Since uint64
+	// Follow goes on as blocks become final.
+	Follow bool
+}
+
+// A Sink takes exported movements. A Table is one.
+type Sink interface {
+	AddMovement(entry string, m *Movement)
+	// Flush is called after each page of the feed.
+	Flush() error
+}
+
+// Run passes on the movements, each of which is proven, as it is that none is missing.
+func (e Export) Run(ctx context.Context, c *client.Client, signer instruction.Signer, to Sink) error {
+	request, after := client.FeedRequest{From: receipt.Cursor{Time: e.Since}, Follow: e.Follow}, ID{Member: signer.Member}
+	if e.After != nil {
+		after, request.From.Number = *e.After, e.After.Outcome
+	}
+	if after.Member != signer.Member {
+		return fmt.Errorf("movement %v is member %d's, and the key is member %d's", after, after.Member, signer.Member)
+	}
+	calendar := c.Verifier().Genesis().Calendar()
+	add := func(entry string, movements []Movement) {
+		for i := range movements {
+			if m := &movements[i]; (m.ID.Outcome > after.Outcome || m.ID.Leg > after.Leg) && milliseconds(m.Time) >= e.Since {
+				to.AddMovement(entry, m)
+			}
+		}
+	}
+	found := e.After == nil
+	err := c.Feed(ctx, signer, request, func(page *receipt.FeedPage) error {
+		found = found || len(page.Outcomes) > 0
+		for _, outcome := range page.Outcomes {
+			moved, supplied := Describe(outcome, signer.Member, calendar)
+			add("movement", moved)
+			add("supply", supplied)
+		}
+		return to.Flush()
+	})
+	if err == nil && !found {
+		return fmt.Errorf("the history does not reach movement %v: is that of another network?", after)
+	}
+	return err
+}

@@ -1,0 +1,108 @@
+package statement
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/strictjson"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+const fileFormat = "tidewater account statement 2"
+
+// A proof is all that a statement was worked out from.
+type proof struct {
+	Books struct {
+		Finality genesis.Bytes `json:"finality"`
+		Proof    genesis.Bytes `json:"proof"`
+		Contents genesis.Bytes `json:"contents"`
+	} `json:"books"`
+	Pages []savedPage `json:"pages"`
+
+	chain genesis.Hash
+}
+
+type savedPage struct {
+	Finality genesis.Bytes `json:"finality"`
+	Page     genesis.Bytes `json:"page"`
+}
+
+func (p *proof) setBooks(books *receipt.Books) {
+	p.Books.Finality, p.Books.Proof, p.Books.Contents = books.Parts()
+	p.chain = books.Head.ChainID
+}
+
+func (p *proof) addPage(page *receipt.FeedPage) {
+	finality, encoded := page.Parts()
+	p.Pages = append(p.Pages, savedPage{finality, encoded})
+}
+
+// MarshalProven returns the statement's file: the statement as JSON, with its proof. Verify reads it back.
+func (s *AccountStatement) MarshalProven() ([]byte, error) {
+	return json.MarshalIndent(struct {
+		Format  string       `json:"format"`
+		ChainID genesis.Hash `json:"chain_id"`
+		*AccountStatement
+		Proof proof `json:"proof"`
+	}{fileFormat, s.proof.chain, s, s.proof}, "", " ")
+}
+
+// IsProven tells a statement's file from other proofs. It verifies nothing.
+func IsProven(data []byte) bool {
+	var file struct{ Format string }
+	return json.Unmarshal(data, &file) == nil && file.Format == fileFormat
+}
+
+// Verify draws a statement up again from the proof in its file, and checks that the file says exactly the same.
+func Verify(verifier *receipt.Verifier, data []byte) (*AccountStatement, error) {
+	var file struct {
+		ChainID genesis.Hash `json:"chain_id"`
+		Period  Period
+		Proof   proof
+	}
+	if err := json.Unmarshal(data, &file); err != nil {
+		return nil, fmt.Errorf("not a statement: %w", err)
+	}
+	if chain := verifier.History().First().ID; file.ChainID != chain {
+		return nil, fmt.Errorf("chain_id: the statement is from another chain than %v", chain)
+	}
+	s, err := file.Proof.draw(verifier, file.Period)
+	if err != nil {
+		return nil, err
+	}
+	if proven, err := s.MarshalProven(); err != nil || !strictjson.Same(data, proven) {
+		return nil, fmt.Errorf("the file says other things than its proof, which is of member %d", s.Member)
+	}
+	return s, nil
+}
+
+func (p *proof) draw(verifier *receipt.Verifier, period Period) (*AccountStatement, error) {
+	if b := period.bounds(); b.until < b.from || b.last+1 < b.first {
+		return nil, errors.New("period: it ends before it starts")
+	}
+	booksProof, err := verifier.VerifyBooks(p.Books.Finality, p.Books.Proof)
+	if err != nil {
+		return nil, err
+	}
+	books, err := booksProof.Open(p.Books.Contents)
+	if err != nil {
+		return nil, err
+	}
+	t := newTally(verifier.Genesis().Calendar(), period, books)
+	for _, saved := range p.Pages {
+		page, err := verifier.OpenFeed(saved.Finality, saved.Page, t.next, receipt.Outcomes)
+		if err != nil {
+			return nil, err
+		}
+		if err := page.CheckWhole(books.Member); err != nil {
+			return nil, err
+		}
+		t.add(page)
+	}
+	if !t.isDone() {
+		return nil, errors.New("pages: they end before the period does")
+	}
+	return t.finish()
+}

@@ -1,0 +1,196 @@
+package statement
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// A tally works a statement out from books and the pages of the feed. Drawing a statement and verifying one share it.
+//
+// The books may be from before the period or from within it. Positions go from there to the period's start, forwards or
+// backwards. Open instructions can only go forwards, to its close. So if the books are from after the period, the feed is
+// read from its very start, when nothing was open.
+type tally struct {
+	statement *AccountStatement
+	calendar  genesis.Calendar
+	bounds
+	books *receipt.Books
+
+	// next is where the next page must start, and complete how far the last one went.
+	next     receipt.Cursor
+	complete receipt.Completeness
+	opening  positions
+	open     map[instructionName]openSince
+	// heightBefore is that of the last outcome that came before any of the period's.
+	heightBefore uint64
+	hasStarted   bool
+}
+
+type instructionName struct {
+	sender uint64
+	ref    string
+}
+
+type openSince struct {
+	receipt.OpenInstruction
+	// order sorts the oldest first.
+	order uint64
+}
+
+func newTally(calendar genesis.Calendar, period Period, books *receipt.Books) *tally {
+	t := &tally{calendar: calendar, bounds: period.bounds(), books: books, opening: positions{}, open: map[instructionName]openSince{}}
+	t.statement = &AccountStatement{Member: books.Member, Period: period, Movements: []Movement{}, Supply: []Movement{}, Failed: []Unsettled{}, Waiting: []Unsettled{}}
+	t.statement.proof.setBooks(books)
+	for _, p := range books.Positions {
+		t.opening.add(p.Account, p.Asset, int64(p.Quantity))
+	}
+	if t.areBooksLater() {
+		return t
+	}
+	if t.next.Height, t.next.Time = t.first, t.from; books.Height == 0 || t.startAfter(books.Height, books.Time) {
+		t.next = receipt.Cursor{Number: books.Outcomes}
+	}
+	for i, open := range books.Open {
+		t.open[instructionName{open.Instruction.Sender(), open.Instruction.Ref}] = openSince{open, uint64(i)}
+	}
+	return t
+}
+
+func (t *tally) areBooksLater() bool {
+	return t.books.Height > 0 && t.endBefore(t.books.Height, t.books.Time)
+}
+
+// add takes the page that starts at next.
+func (t *tally) add(page *receipt.FeedPage) {
+	if len(t.statement.proof.Pages) == 0 {
+		t.heightBefore, t.statement.ToHeight = page.PreviousHeight, page.PreviousHeight
+	}
+	t.statement.proof.addPage(page)
+	t.next, t.complete = page.Next, page.Complete
+	for _, outcome := range page.Outcomes {
+		t.note(outcome)
+	}
+}
+
+func (t *tally) note(o receipt.FeedOutcome) {
+	s := t.statement
+	inBooks, early, late := o.Number < t.books.Outcomes, t.startAfter(o.Height, o.AsOf()), t.endBefore(o.Height, o.AsOf())
+	moved, supplied := Describe(o, s.Member, t.calendar)
+	if inBooks && !early {
+		t.opening.move(moved, -1)
+	} else if !inBooks && early {
+		t.opening.move(moved, +1)
+	}
+	if late {
+		return
+	}
+	if s.ToHeight = o.Height; !inBooks || t.areBooksLater() {
+		t.follow(o)
+	}
+	if t.hasStarted = t.hasStarted || !early; !t.hasStarted {
+		t.heightBefore = o.Height
+	}
+	if early {
+		return
+	}
+	s.Movements, s.Supply, t.heightBefore = append(s.Movements, moved...), append(s.Supply, supplied...), min(t.heightBefore, o.Height-1)
+	if in := &o.Instruction; o.Outcome.Refused() && !isOthersSide(in, s.Member) && in.Kind != instruction.Void {
+		failed := unsettled(receipt.OpenInstruction{Instruction: *in, Step: o.Outcome, Progress: o.Progress}, s.Member, t.calendar)
+		failed.Height, failed.Time = o.Height, timeAt(o.AsOf())
+		s.Failed = append(s.Failed, failed)
+	}
+}
+
+// isOthersSide reports whether an instruction is another member's side of a trade. Once that is matched, the member's own
+// side stands for the trade.
+func isOthersSide(in *instruction.Instruction, member uint64) bool {
+	return in.Kind.OneSided() && in.Sender() != member
+}
+
+// follow keeps the open instructions as the ledger would list them.
+func (t *tally) follow(o receipt.FeedOutcome) {
+	in := &o.Instruction
+	if in.Kind.IsProceeds() || in.Kind == instruction.Cancel { // Proceeds have the name of their payout.
+		return
+	}
+	name := instructionName{in.Sender(), in.Ref}
+	open, wasOpen := t.open[name]
+	if !wasOpen {
+		open.order = uint64(len(t.books.Open)) + o.Number
+	}
+	switch open.Instruction, open.Progress = *in, o.Progress; o.Outcome {
+	case instruction.CancellationRequested: // It waits for the same reason as before.
+	case instruction.PartlySettled:
+		open.Step = instruction.AwaitingSecurities
+	default:
+		open.Step = o.Outcome
+	}
+	if o.Outcome.Ended() || isOthersSide(in, t.statement.Member) && open.Step != instruction.Unmatched {
+		delete(t.open, name)
+	} else {
+		t.open[name] = open
+	}
+}
+
+// isDone reports whether the pages so far hold all of the period, and reach the books.
+func (t *tally) isDone() bool {
+	return (t.complete.Height >= t.last || t.complete.Clock >= t.until) && t.next.Number >= t.books.Outcomes
+}
+
+// endHere ends the period with the pages so far.
+func (t *tally) endHere() {
+	t.last, t.statement.Period.LastHeight = t.complete.Height, t.complete.Height
+}
+
+func (t *tally) finish() (_ *AccountStatement, err error) {
+	s := t.statement
+	s.FromHeight, s.ToHeight = cmp.Or(s.Period.FirstHeight, t.heightBefore+1), cmp.Or(s.Period.LastHeight, s.ToHeight)
+	s.WaitingHeight, s.Provisional = s.ToHeight, s.Period.LastHeight != 0 && (t.from != 0 || t.until != unbounded)
+	for _, open := range slices.SortedFunc(maps.Values(t.open), func(a, b openSince) int { return cmp.Compare(a.order, b.order) }) {
+		waiting := unsettled(open.OpenInstruction, s.Member, t.calendar)
+		if waiting.Height = s.ToHeight; open.Instruction.Schedule.GiveUp != 0 {
+			waiting.Time = timeAt(uint64(open.Instruction.Schedule.GiveUp))
+		}
+		s.Open, s.Waiting = append(s.Open, open.OpenInstruction), append(s.Waiting, waiting)
+	}
+	if s.Opening, err = t.opening.list(); err != nil {
+		return nil, err
+	}
+	t.opening.move(s.Movements, +1)
+	s.Closing, err = t.opening.list()
+	return s, err
+}
+
+// positions has quantities by account and asset.
+type positions map[receipt.Position]int64
+
+func (all positions) add(account, asset string, quantity int64) {
+	all[receipt.Position{Account: account, Asset: asset}] += quantity
+}
+
+func (all positions) move(moved []Movement, sign int64) {
+	for i := range moved {
+		all.add(moved[i].Account, moved[i].Asset, sign*moved[i].Quantity)
+	}
+}
+
+func (all positions) list() ([]receipt.Position, error) {
+	list := make([]receipt.Position, 0, len(all))
+	for p, quantity := range all {
+		if quantity < 0 {
+			return nil, fmt.Errorf("the proven books and movements of %s in account %s don't add up: this program may be too old for the chain", p.Asset, p.Account)
+		} else if p.Quantity = uint64(quantity); quantity > 0 {
+			list = append(list, p)
+		}
+	}
+	slices.SortFunc(list, func(a, b receipt.Position) int {
+		return cmp.Or(instruction.CompareAccountIDs(a.Account, b.Account), cmp.Compare(a.Asset, b.Asset))
+	})
+	return list, nil
+}

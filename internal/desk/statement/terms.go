@@ -1,0 +1,45 @@
+package statement
+
+import (
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// Terms are what a row says of its instruction, from one side of it.
+type Terms struct {
+	Sender uint64 `json:"sender,string"`
+	// Direction is "deliver" for the side of the account From, which for cash alone pays, and "receive" for the other.
+	Direction string `json:"direction,omitempty"`
+	// ISIN is the bond that the instruction is about, also on a row of cash.
+	ISIN string `json:"isin,omitempty"`
+	// Amount is the cash that a movement's outcome moved, or that an unsettled instruction has yet to.
+	Currency string `json:"currency,omitempty"`
+	Amount   uint64 `json:"amount,string,omitempty"`
+
+	TradeDate      instruction.Date `json:"trade_date,omitzero"`
+	SettlementDate instruction.Date `json:"settlement_date,omitzero"`
+	CommonRef      string           `json:"common_ref,omitempty"`
+	// Client is whom this side acts for.
+	Client              string `json:"client,omitempty"`
+	CounterpartyAccount string `json:"counterparty_account,omitempty"`
+	CounterpartyClient  string `json:"counterparty_client,omitempty"`
+}
+
+// termsOf leaves the settlement date to setDate, since that takes a calendar. side may be neither.
+func termsOf(in *instruction.Instruction, side instruction.Sides, amount uint64) Terms {
+	matching := in.Schedule.Matching
+	t := Terms{Sender: in.Sender(), ISIN: in.ISIN, Currency: in.Currency, Amount: amount, TradeDate: in.Schedule.Traded, CommonRef: matching.CommonRef}
+	switch side {
+	case instruction.FromSide:
+		t.Direction, t.Client, t.CounterpartyAccount, t.CounterpartyClient = "deliver", matching.FromClient, in.To.ID, matching.ToClient
+	case instruction.ToSide:
+		t.Direction, t.Client, t.CounterpartyAccount, t.CounterpartyClient = "receive", matching.ToClient, in.From.ID, matching.FromClient
+	}
+	return t
+}
+
+func (t *Terms) setDate(in *instruction.Instruction, calendar genesis.Calendar) {
+	if in.Schedule.Due != 0 {
+		t.SettlementDate = calendar.DateAt(in.Schedule.Due)
+	}
+}
