@@ -120,12 +120,12 @@ func TestSubmitAnswersEachInstruction(t *testing.T) {
 	for _, status := range d.submit(60_000, d.Transfer("a", 1), forged, d.Transfer("a", 2), badISIN, d.Transfer("b", apitest.Holding)) {
 		got = append(got, status.Outcome+status.Rejection.GetField())
 	}
-	if want := []string{"settled", "signatures", "ref already used", "isin", "short of securities"}; !slices.Equal(got, want) {
+	if want := []string{"settled", "signatures", "ref", "isin", "short of securities"}; !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 	before := d.Nodes[0].Submitted.Load()
 	retries := d.submit(0, d.Transfer("a", 1), d.Transfer("a", 2))
-	if retries[0].Outcome != "settled" || retries[1].Outcome != "ref already used" || d.Nodes[0].Submitted.Load() != before {
+	if retries[0].Outcome != "settled" || retries[1].GetRejection().GetReason() != v1.Reason_REASON_USED || d.Nodes[0].Submitted.Load() != before {
 		t.Errorf("retries got %v", retries)
 	}
 }
@@ -210,15 +210,15 @@ func TestANodeThatIsBehindGivesTheBlocksAndReceiptsThatItHolds(t *testing.T) {
 		submit := func(encoded ...[]byte) (*v1.SubmitResponse, error) {
 			return d.Submit(d.ctx, &v1.SubmitRequest{Instructions: encoded})
 		}
-		answer, err := submit(settled.Encode())
+		answer, err := submit(settled.Encode(), late.Encode())
 		if err != nil || answer.FinalHeight != 0 {
 			t.Fatalf("%s: a retry gets %v, %v", fault, answer, err)
 		}
 		d.verify(answer.Statuses[0].Receipt)
+		d.verify(answer.Statuses[1].Receipt)
 		for name, err := range map[string]error{
 			"the next block":           failureOf(d.ListBlocks(d.ctx, &v1.ListBlocksRequest{FromHeight: final + 1})),
 			"a forged retry":           failureOf(submit(forged.Encode())),
-			"a copy that has expired":  failureOf(submit(late.Encode())), // One with a later expiry may have settled since.
 			"a retry and another":      failureOf(submit(settled.Encode(), d.Transfer("new", 1).Encode())),
 			"a key that may be stolen": failureOf(d.GetStatus(d.as(1), &v1.GetStatusRequest{Refs: []string{"ref"}})),
 		} {

@@ -159,9 +159,9 @@ func TestAnArchiveThatHasBecomeALeafStillGivesTheBlocksThatOnlyItHas(t *testing.
 
 func TestARecordJustOverOneAnswerGetsNobodyBanned(t *testing.T) {
 	c := newCluster(t, 4, archive)
-	height, returning := c.dueTogether(14_350, 0), c.nodes[3]
+	height, returning := c.dueTogether(13_270, 0), c.nodes[3]
 	want := must.Get(c.author.Replica.StoredOutcomes(height))
-	if over := len(want) - fullAnswer; over <= 0 || over > 14_350 {
+	if over := len(want) - fullAnswer; over <= 0 || over > 13_270 {
 		t.Fatalf("the record is %d bytes over", over)
 	}
 	c.follow(70, c.nodes[0])

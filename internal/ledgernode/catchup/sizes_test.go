@@ -60,12 +60,12 @@ func (c *cluster) dueTogether(trades, padding int) uint64 {
 // of padding. A chain of six blocks has a checkpoint to fetch. Of a block's hundred batches, an answer is to be full with all but the last.
 var growingWithPadding = map[string]func(c *cluster, padding int) int{
 	"a record": func(c *cluster, padding int) int {
-		record := must.Get(c.author.Replica.StoredOutcomes(c.dueTogether(14_000, padding)))
+		record := must.Get(c.author.Replica.StoredOutcomes(c.dueTogether(12_500, padding)))
 		c.extendTo(6)
 		return len(record) - len(replica.Summary{}.Append(nil))
 	},
 	"a checkpoint's state": func(c *cluster, padding int) (size int) {
-		c.extend(scheduled(10_000, padding, int64(c.network.Origin.Time)+86_400_000))
+		c.extend(scheduled(9_500, padding, int64(c.network.Origin.Time)+86_400_000))
 		c.extendTo(6)
 		for index := 0; ; index++ {
 			piece, err := c.author.Replica.StatePiece(4, index)

@@ -152,7 +152,7 @@ func (w *world) until(limit time.Duration, what string, condition func() bool) {
 // makeUp makes an instruction of about the size of a real one.
 func (w *world) makeUp(member uint64, verdict byte) *transfer {
 	const digits = "0123456789abcdef"
-	ref, number := make([]byte, 8), len(w.transfers)
+	ref, number := make([]byte, 7), len(w.transfers)
 	for i := range ref {
 		ref[i] = digits[number>>(4*i)&15]
 	}

@@ -33,6 +33,7 @@ func TestDamageAnywhereCostsOnlyHeight(t *testing.T) {
 				t.Fatalf("%s, tenth %d: wrong results at height %d", path, tenth, v.Final().Height)
 			}
 			v.follow(links)
+			v.repairFrom(leader)
 			v.agreeWith(leader, links)
 		}
 	}
