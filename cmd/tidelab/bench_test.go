@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -87,7 +88,7 @@ func TestBenchChangesTheTable(t *testing.T) {
 	checkAudit(t, dir)
 	history := must.Get(receipt.LoadVerifier(filepath.Join(dir, "out/receipts/genesis.json"))).History()
 	now := history.Latest()
-	if v := now.Validators; now.Version != 2 || v[0].Stake != 0 || v[5].Stake != 10 || v[1].KeySince == 0 || v[4].KeySince == 0 {
+	if v := now.Validators; now.Version != devnet.NextVersion || v[0].Stake != 0 || v[5].Stake != 10 || v[1].KeySince == 0 || v[4].KeySince == 0 {
 		t.Errorf("the handovers lead to %+v", now)
 	}
 }

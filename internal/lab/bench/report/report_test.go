@@ -228,7 +228,7 @@ func TestASpanBetweenTwoSamplesHasCosts(t *testing.T) {
 func TestAMatchedRowWaitsForItsBuyersReceiptUnlessOnlyItsSellerIsRefused(t *testing.T) {
 	r := soundRun()
 	r.Buyers = []record.Answer{r.Answers[1], {Row: 2, Outcome: record.Unknown}, {Row: 3, Outcome: record.Unknown}}
-	r.Buyers[0].Answered = 4500
+	r.Buyers[0].Answered, r.Answers[3].Reason = 4500, record.RefUsed
 	if got := r.report(t); got.wait(1) != 4500 || got.wait(2) != Forever || got.wait(3) != 4000 || got.Summary.Settled != 1 {
 		t.Errorf("the waits are %v, %v and %v, and %d rows settled", got.wait(1), got.wait(2), got.wait(3), got.Summary.Settled)
 	}
