@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/storage/refindex"
 )
 
@@ -111,7 +112,8 @@ func (r *Replica) ProveInherited(member uint64, use InheritedUse) (*history.Page
 		}
 		for i, entry := range page.Entries {
 			if item := slices.IndexFunc(entry.Items, func(item history.Item) bool { return bytes.Equal(item.Leaf, use.Leaf) }); item >= 0 {
-				return page.Narrowing()(i, item), final, nil
+				asRead := history.ReadPage(wire.NewReader(page.Append(nil))) // Reading a page works out its hashes.
+				return asRead.Narrowing()(i, item), final, nil
 			}
 			from.Number = entry.To.Outcomes
 		}
