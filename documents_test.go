@@ -41,7 +41,7 @@ func TestTheDocumentsNameOnlyTestsThatExist(t *testing.T) {
 	}
 	for document, text := range readAll(t, ".md") {
 		for _, name := range regexp.MustCompile(`\b(Test|Fuzz)[A-Z]\w+`).FindAllString(text, -1) {
-			if !exists[name] {
+			if !exists[name] && !strings.HasPrefix(document, "journal/") { // The journal also tells of rules that have gone.
 				t.Errorf("%s names %s, which does not exist", document, name)
 			}
 		}

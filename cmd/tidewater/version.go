@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/versions"
 	"github.com/tidewater-clearing/tidewater/internal/release"
 )
 
@@ -18,7 +18,7 @@ func newVersionCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			_, err := fmt.Fprintf(command.OutOrStdout(), "tidewater %s\nprotocol version %d\n%s %s/%s\n",
-				release.Version(), slices.Max(replica.Released().List()), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+				release.Version(), slices.Max(versions.Released().List()), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 			return err
 		},
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/node"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/versions"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 )
 
@@ -39,7 +40,7 @@ type Corrupter func(ctx context.Context, wiring *node.Wiring, plot func() Plot)
 type Rig struct {
 	Corrupt Corrupter
 	// Upgraded are the versions that a validator supports after an upgrade.
-	Upgraded replica.Versions
+	Upgraded versions.Set
 	// Flawed returns the mistakes that a ledger node is to make. It calls current to learn the build's flaw, which a
 	// fault can change at any time.
 	Flawed func(current func() workload.Flaw) replica.Mistakes
@@ -80,7 +81,7 @@ func RunValidator(ctx context.Context, dir string, control io.Reader, news io.Wr
 		}
 	}
 	err = node.Run(ctx, options)
-	if _, lacksVersion := errors.AsType[*replica.UnsupportedError](err); lacksVersion && !first.Upgraded {
+	if _, lacksVersion := errors.AsType[*versions.UnsupportedError](err); lacksVersion && !first.Upgraded {
 		fmt.Fprintln(news, outdatedNews)
 	}
 	return err

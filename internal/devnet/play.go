@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
+	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
 )
 
 // Player plays faults on a cluster. Each validator takes its faults in order,
@@ -126,7 +126,7 @@ func (v *Validator) install(fault workload.Fault, zero time.Time) error {
 	if !explained {
 		return nil
 	}
-	return os.RemoveAll(filepath.Join(v.home, config.Default().Ledger.Data, store.AlarmFile))
+	return os.RemoveAll(filepath.Join(v.home, config.Default().Ledger.Data, datadir.AlarmFile))
 }
 
 func (v *Validator) isFlawed() bool {

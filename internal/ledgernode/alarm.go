@@ -6,10 +6,10 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
 )
 
 // A ledger node checks every ratified block as it executes it. If it finds a ratified block false, then either enough
@@ -36,12 +36,12 @@ func (n *Node) raiseAlarm(cause error) {
 	c, reason := &n.config, cause.Error()
 	fork, _ := errors.AsType[*chain.Fork](cause)
 	n.alarm, n.fork = reason, fork
-	c.Log.Error("ALARM: a ratified block is false, and this ledger node has halted", "reason", reason, "file", filepath.Join(c.Data, store.AlarmFile))
+	c.Log.Error("ALARM: a ratified block is false, and this ledger node has halted", "reason", reason, "file", filepath.Join(c.Data, datadir.AlarmFile))
 	c.Jobs.Start(job.Job{Lane: job.Record, Cost: alarmCost, Work: func() error {
 		if fork != nil {
-			return store.WriteFork(c.Files, c.Data, fork)
+			return datadir.WriteFork(c.Files, c.Data, fork)
 		}
-		return store.WriteAlarm(c.Files, c.Data, reason)
+		return datadir.WriteAlarm(c.Files, c.Data, reason)
 	}})
 	n.reportFork()
 }
@@ -50,10 +50,10 @@ func (n *Node) raiseAlarm(cause error) {
 // now known show that retired keys could have forged.
 func (n *Node) recallAlarm() error {
 	c := &n.config
-	reason, fork, err := store.ReadAlarm(c.Files, c.Data)
+	reason, fork, err := datadir.ReadAlarm(c.Files, c.Data)
 	if fork != nil && errors.Is(fork.Verify(n.network), chain.ErrRetiredKeys) {
 		c.Log.Warn("the alarm is withdrawn", "reason", chain.ErrRetiredKeys)
-		return store.SetAlarmAside(c.Files, c.Data)
+		return datadir.SetAlarmAside(c.Files, c.Data)
 	}
 	n.alarm, n.fork = reason, fork
 	return err

@@ -47,6 +47,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/versions"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 )
 
@@ -78,7 +79,7 @@ type Config struct {
 	// History need know only the genesis. The node extends it with what its validator tells it, starting with Table.
 	History  *epoch.History
 	Table    link.Table
-	Versions replica.Versions
+	Versions versions.Set
 	// Observer is set for an observer, which has no validator and gets its blocks from TakeProven.
 	Observer bool
 	// Seed must be secret, and new at every start.

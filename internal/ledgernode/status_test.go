@@ -9,13 +9,13 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/link/condition"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/versions"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
@@ -34,7 +34,7 @@ func newTestNode(t *testing.T) testNode {
 	must.Succeed(t, disk.WriteFile(files, "/opening", opening.Bytes()))
 	now := time.UnixMilli(int64(file.Time))
 	node, err := Open(Config{
-		History: must.Get(epoch.NewHistory(file, chain.BLS())), Versions: replica.Released(), Files: files, Data: "/ledger", Opening: "/opening",
+		History: must.Get(epoch.NewHistory(file, chain.BLS())), Versions: versions.Released(), Files: files, Data: "/ledger", Opening: "/opening",
 		Report: func(link.Report) {}, Transport: NoPeers{}, Jobs: idle{}, Log: slog.New(slog.DiscardHandler),
 	}, func() time.Time { return now })
 	must.Succeed(t, err)

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 )
@@ -34,7 +34,7 @@ type dataDirectory string
 func (d dataDirectory) path(name string) string { return filepath.Join(string(d), name) }
 func (d dataDirectory) has(name string) bool    { return exists(d.path(name)) }
 func (d dataDirectory) isOld() bool             { return d.has(oldFormatFile) }
-func (d dataDirectory) isUnused() bool          { return !d.isOld() && !d.has(store.FormatFile) }
+func (d dataDirectory) isUnused() bool          { return !d.isOld() && !d.has(datadir.FormatFile) }
 func (d dataDirectory) hasBegun() bool {
 	return d.has(KeptDirectory) || d.has(KeptDirectory+unfinished)
 }
@@ -55,7 +55,7 @@ func (d dataDirectory) fence() error {
 	if err := durable.MakeDirectory(string(d)); err != nil {
 		return err
 	}
-	for _, name := range []string{oldFormatFile, store.FormatFile} {
+	for _, name := range []string{oldFormatFile, datadir.FormatFile} {
 		if d.has(name) {
 			continue
 		}
@@ -82,7 +82,7 @@ func (d dataDirectory) keepOldFiles(ctx context.Context) error {
 func (d dataDirectory) eachEntry(ctx context.Context, visit func(name string) error) error {
 	entries, err := os.ReadDir(string(d))
 	for _, entry := range entries {
-		if !slices.Contains([]string{lockFile, oldFormatFile, store.FormatFile, KeptDirectory, KeptDirectory + unfinished, "lost+found"}, entry.Name()) {
+		if !slices.Contains([]string{lockFile, oldFormatFile, datadir.FormatFile, KeptDirectory, KeptDirectory + unfinished, "lost+found"}, entry.Name()) {
 			if err := cmp.Or(visit(entry.Name()), ctx.Err()); err != nil {
 				return err
 			}

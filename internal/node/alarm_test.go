@@ -8,13 +8,13 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/node"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
@@ -39,7 +39,7 @@ func TestAFalseRatifiedBlockHaltsALedgerNodeAcrossRestarts(t *testing.T) {
 	v.rewire = func(wiring *node.Wiring) {
 		wiring.WrapHost = func(host ledgernode.Host) ledgernode.Host { return lyingHost{host} }
 	}
-	alarm := filepath.Join(v.home.Ledger.Data, store.AlarmFile)
+	alarm := filepath.Join(v.home.Ledger.Data, datadir.AlarmFile)
 	for range 2 {
 		v.start()
 		v.await("halted", func(status *v1.GetNetworkResponse) bool {
@@ -59,7 +59,7 @@ func TestOnlyRemovingTheAlarmsFileLetsALedgerNodeGoOn(t *testing.T) {
 	n := startNetwork(t, 1)
 	v := n.validators[0]
 	v.stop()
-	alarm := filepath.Join(v.home.Ledger.Data, store.AlarmFile)
+	alarm := filepath.Join(v.home.Ledger.Data, datadir.AlarmFile)
 	n.check(os.WriteFile(alarm, []byte("an earlier finding"), 0o600))
 	v.start()
 	status := v.await("halted or voting", func(status *v1.GetNetworkResponse) bool {
@@ -93,7 +93,7 @@ func (n *network) forkBy(signers ...*validator) *chain.Fork {
 func (v *validator) awaitFork() {
 	v.Helper()
 	v.await("halted for a fork", func(status *v1.GetNetworkResponse) bool {
-		_, err := os.Stat(filepath.Join(v.home.Paths.Data, store.AlarmFile))
+		_, err := os.Stat(filepath.Join(v.home.Paths.Data, datadir.AlarmFile))
 		return err == nil && strings.Contains(status.Reason, "ALARM") && strings.Contains(status.Reason, "two final blocks conflict") && status.Final == nil
 	})
 }
@@ -111,7 +111,7 @@ func TestOneValidatorsProofOfAForkHaltsEveryValidatorAndObserver(t *testing.T) {
 	observer, _ := n.startObserver()
 	first := n.validators[0]
 	first.stop()
-	n.check(store.WriteFork(disk.OS{}, first.home.Paths.Data, n.forkBy(n.validators[1:]...)))
+	n.check(datadir.WriteFork(disk.OS{}, first.home.Paths.Data, n.forkBy(n.validators[1:]...)))
 	first.start()
 	all := append([]*validator{observer}, n.validators...)
 	for _, v := range all {
@@ -126,7 +126,7 @@ func TestAnObserversProofOfAForkHaltsEveryValidator(t *testing.T) {
 	n := startNetwork(t, 4)
 	observer, _ := n.startObserver()
 	observer.stop()
-	n.check(store.WriteFork(disk.OS{}, observer.home.Paths.Data, n.forkBy(n.validators[1:]...)))
+	n.check(datadir.WriteFork(disk.OS{}, observer.home.Paths.Data, n.forkBy(n.validators[1:]...)))
 	observer.start()
 	for _, v := range n.validators {
 		v.awaitFork()
@@ -145,7 +145,7 @@ func TestTheProofOfAForkThatOperatorsHaveResolvedHaltsNobodyAgain(t *testing.T) 
 	}
 	stubborn := n.validators[0]
 	stubborn.stop()
-	n.check(store.WriteFork(disk.OS{}, stubborn.home.Paths.Data, n.forkBy(n.validators...)))
+	n.check(datadir.WriteFork(disk.OS{}, stubborn.home.Paths.Data, n.forkBy(n.validators...)))
 	stubborn.start()
 	stubborn.awaitFork()
 	for _, ref := range []string{"first", "second", "third"} {
@@ -159,7 +159,7 @@ func TestAProofOfAForkThatLacksAQuorumHaltsNobodyElse(t *testing.T) {
 	n := startNetwork(t, 4)
 	liar := n.validators[0]
 	liar.stop()
-	n.check(store.WriteFork(disk.OS{}, liar.home.Paths.Data, n.forkBy(n.validators[:2]...)))
+	n.check(datadir.WriteFork(disk.OS{}, liar.home.Paths.Data, n.forkBy(n.validators[:2]...)))
 	liar.start()
 	liar.awaitFork()
 	_, desk := n.startObserver()
@@ -181,8 +181,8 @@ func TestAValidatorWithdrawsAnAlarmThatRetiredKeysHaveCaused(t *testing.T) {
 		n.askAsValidator(stake.Index(v.number), v.firstKey(), fresh, epoch.Addresses{})
 		v.awaitEpoch(uint32(v.number) + 1)
 	}
-	n.check(store.WriteFork(disk.OS{}, sleeper.home.Paths.Data, forged))
-	n.check(store.WriteFork(disk.OS{}, sleeper.home.Ledger.Data, forged))
+	n.check(datadir.WriteFork(disk.OS{}, sleeper.home.Paths.Data, forged))
+	n.check(datadir.WriteFork(disk.OS{}, sleeper.home.Ledger.Data, forged))
 	sleeper.start()
 	sleeper.awaitVoting(n.transfer("after its return").Height + 1)
 }
@@ -191,7 +191,7 @@ func TestAForkThatALedgerNodeHasSeenHaltsItsValidatorAcrossRestarts(t *testing.T
 	n := startNetwork(t, 1)
 	v := n.validators[0]
 	v.stop()
-	n.check(store.WriteFork(disk.OS{}, v.home.Ledger.Data, n.forkBy(v)))
+	n.check(datadir.WriteFork(disk.OS{}, v.home.Ledger.Data, n.forkBy(v)))
 	for _, alarmed := range []string{v.home.Ledger.Data, v.home.Paths.Data} {
 		v.start()
 		v.awaitFork()
@@ -202,7 +202,7 @@ func TestAForkThatALedgerNodeHasSeenHaltsItsValidatorAcrossRestarts(t *testing.T
 		if err := <-v.ended; err != nil && !errors.Is(err, engine.ErrAlarm) {
 			t.Error(err)
 		}
-		n.check(os.Remove(filepath.Join(alarmed, store.AlarmFile)))
+		n.check(os.Remove(filepath.Join(alarmed, datadir.AlarmFile)))
 	}
 	v.start()
 	n.transfer("after")

@@ -15,8 +15,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/desk/governance"
 	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/lab/next"
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/node/founding"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
@@ -24,6 +22,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/versions"
+	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
@@ -164,7 +164,7 @@ func TestAnObserverFollowsChangesAndChecksThemAgainFromAnEmptyDisk(t *testing.T)
 	n.settleAt(desk, n.instruction("from an empty disk"))
 }
 
-func (v *validator) restartWith(versions replica.Versions) {
+func (v *validator) restartWith(versions versions.Set) {
 	v.stop()
 	v.versions = versions
 	v.start()
@@ -172,10 +172,10 @@ func (v *validator) restartWith(versions replica.Versions) {
 
 func (v *validator) expectUnsupported() {
 	v.Helper()
-	if err := <-v.ended; !errors.As(err, new(*replica.UnsupportedError)) || !strings.Contains(err.Error(), "protocol version 3") {
+	if err := <-v.ended; !errors.As(err, new(*versions.UnsupportedError)) || !strings.Contains(err.Error(), "protocol version 3") {
 		v.Errorf("validator %d ended with %v", v.number, err)
 	}
-	if _, err := os.Stat(filepath.Join(v.home.Ledger.Data, store.AlarmFile)); err == nil {
+	if _, err := os.Stat(filepath.Join(v.home.Ledger.Data, datadir.AlarmFile)); err == nil {
 		v.Errorf("validator %d has raised an alarm", v.number)
 	}
 }

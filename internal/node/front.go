@@ -18,8 +18,6 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api"
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/node/console"
 	"github.com/tidewater-clearing/tidewater/internal/node/genesiscache"
@@ -27,6 +25,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/versions"
+	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
 )
 
 // front is all of a node that desks and operators see.
@@ -58,7 +58,7 @@ type front struct {
 
 func newFront(options Options, data, adminField, admin string) front {
 	if options.Versions == nil {
-		options.Versions = replica.Released()
+		options.Versions = versions.Released()
 	}
 	return front{
 		Options: options, data: data, admin: admin, adminField: adminField, slack: slackWithLedger, drought: new(drought), clock: steady.New(options.Now),
@@ -75,7 +75,7 @@ func (f *front) prepare() error {
 	}
 	history.ResolveForks(f.Home.History.ForksResolvedTo)
 	f.history, f.network = history, history.First()
-	lock, err := store.Lock(f.FS, f.data)
+	lock, err := datadir.Lock(f.FS, f.data)
 	if err != nil {
 		return fmt.Errorf("%s: %w", f.data, err)
 	}
@@ -165,7 +165,7 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 // soundAlarm waits for alarmTime, and then returns the error with which a node that has raised an alarm exits.
 func (f *front) soundAlarm(ctx context.Context) error {
 	linger(ctx)
-	return fmt.Errorf("%s; once that is explained, remove %s", f.status().Reason, filepath.Join(f.data, store.AlarmFile))
+	return fmt.Errorf("%s; once that is explained, remove %s", f.status().Reason, filepath.Join(f.data, datadir.AlarmFile))
 }
 
 // attested passes an attestation on to the API and the console.

@@ -19,11 +19,11 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/node"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/node/steady/steadytest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/versions"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -53,7 +53,7 @@ type validator struct {
 	disk, ledgerDisk *fallibleDisk
 	api              *client.Connection
 	rewire           func(*node.Wiring)
-	versions         replica.Versions
+	versions         versions.Set
 	cancel           context.CancelFunc
 	ended            chan error
 	// ledgerEnded has why its ledger nodes have ended by themselves, as far as there is room.

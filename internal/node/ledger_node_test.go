@@ -12,9 +12,9 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/node"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
+	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -49,7 +49,7 @@ func TestALedgerNodeWithAnAlarmHaltsAlone(t *testing.T) {
 	n := startNetworkThatNeedsAVote(t)
 	v := n.validators[0]
 	v.stop()
-	n.check(os.WriteFile(filepath.Join(v.home.Ledger.Data, store.AlarmFile), []byte("an earlier finding"), 0o600))
+	n.check(os.WriteFile(filepath.Join(v.home.Ledger.Data, datadir.AlarmFile), []byte("an earlier finding"), 0o600))
 	v.start()
 	v.await("halted", func(status *v1.GetNetworkResponse) bool { return strings.Contains(status.Reason, "ALARM") })
 	n.transfer("needs its vote")

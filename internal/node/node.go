@@ -23,6 +23,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/versions"
+	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 )
@@ -34,8 +36,8 @@ type Options struct {
 	FS, LedgerFS disk.FS
 	Now          func() time.Time
 	Log          io.Writer
-	// Versions are the protocol versions that the node supports. Nil means those of replica.Released.
-	Versions replica.Versions
+	// Versions are the protocol versions that the node supports. Nil means those of versions.Released.
+	Versions versions.Set
 	// Mistakes, if not nil, make the node's ledger node compute wrong results, to rehearse a bad upgrade.
 	Mistakes replica.Mistakes
 	// OwnsProcess says that the node has its process to itself, and so may tune the Go runtime and the process's
@@ -74,7 +76,7 @@ func Run(ctx context.Context, options Options) error {
 
 // Found gives a validator that has never run its first signing record.
 func Found(home config.Home) error {
-	lock, err := store.Lock(disk.OS{}, home.Paths.Data) // If the validator is running, say so before any other reason.
+	lock, err := datadir.Lock(disk.OS{}, home.Paths.Data) // If the validator is running, say so before any other reason.
 	if err != nil {
 		return err
 	}

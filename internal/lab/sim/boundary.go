@@ -6,12 +6,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/link/condition"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/versions"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
 )
 
@@ -135,7 +135,7 @@ func (p *process) stopped(cause error) {
 // isOutdated reports whether a validator has rightly stopped for want of a newer build.
 func (j *judge) isOutdated(p *process, err error) bool {
 	j.learn(p)
-	_, unsupported := errors.AsType[*replica.UnsupportedError](err)
+	_, unsupported := errors.AsType[*versions.UnsupportedError](err)
 	return unsupported && !p.upgraded && j.history.Latest().Version > chain.FirstVersion
 }
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
@@ -40,7 +40,7 @@ func (m *machine) replaceFlaw(flaw workload.Flaw) {
 }
 
 func removeAlarm(from *disk.Memory) {
-	if err := from.Remove(filepath.Join(ledgerDirectory, store.AlarmFile)); !errors.Is(err, fs.ErrNotExist) {
+	if err := from.Remove(filepath.Join(ledgerDirectory, datadir.AlarmFile)); !errors.Is(err, fs.ErrNotExist) {
 		must.Do(errors.Join(err, from.SyncDirectory(ledgerDirectory)))
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/engine"
@@ -79,7 +79,7 @@ func TestThoseWhoSeeAFinalBlockThatConflictsWithTheirOwnRaiseTheAlarmAndStop(t *
 			m.holdDown()()
 			w.runRegardless(5 * time.Second)
 		}
-		if reason, _, _ := store.ReadAlarm(m.disk, dataDirectory); reason == "" {
+		if reason, _, _ := datadir.ReadAlarm(m.disk, dataDirectory); reason == "" {
 			t.Errorf("%v has saved no alarm", m)
 		}
 	}

@@ -37,6 +37,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/versions"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
@@ -170,7 +171,7 @@ func (w *world) start(feeds ...tidewaterv1connect.FeedServiceHandler) *running {
 	r := &running{halt: cancel}
 	config := observer.Config{
 		Ledger: ledgernode.Config{
-			History: w.History.Fork(), Versions: replica.Released(), Files: w.files, Data: "data", Opening: "opening",
+			History: w.History.Fork(), Versions: versions.Released(), Files: w.files, Data: "data", Opening: "opening",
 			Jobs: &r.jobs, Listener: r, Log: slog.New(slog.NewTextHandler(w.t.Output(), nil)),
 		},
 		OnLoop: r.onLoop, Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Permit: func() (access.Permit, error) { return access.Permit{}, nil },

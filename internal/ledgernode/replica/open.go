@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/versions"
 )
 
 // maxOpeningIntervals is how many checkpoint intervals a node may be behind its own store in the usual course of things.
@@ -41,7 +42,7 @@ type Config struct {
 	Opening *io.SectionReader
 	Seed    [32]byte
 	// Versions are the protocol versions that the replica supports. Nil means those of Released.
-	Versions Versions
+	Versions versions.Set
 	// Limits, if not zero, replace the ledger's standard limits, which are too large for any test to reach.
 	Limits ledger.Limits
 	// Mistakes are nil in a sound build.
@@ -67,7 +68,7 @@ func Open(config Config) (*Replica, error) {
 	r := &Replica{store: config.Store, network: config.Network, limits: config.Limits, mistakes: config.Mistakes, withoutOpening: config.Opening == nil}
 	r.saveTurn, r.versions = rand.New(rand.NewChaCha8(config.Seed)).Float64(), config.Versions
 	if r.versions == nil {
-		r.versions = Released()
+		r.versions = versions.Released()
 	}
 	r.store.CheckOutcomesWith(CheckOutcomes)
 	r.store.TellUnsignedWith(isUnsigned)

@@ -26,6 +26,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/versions"
 )
 
 // maxSpeculativeBlocks bounds the blocks that are executed but not final.
@@ -45,7 +46,7 @@ type Replica struct {
 	store          *store.Store
 	network        *chain.Network
 	limits         ledger.Limits
-	versions       Versions
+	versions       versions.Set
 	mistakes       Mistakes
 	verifier       Verifier
 	view           atomic.Pointer[view]

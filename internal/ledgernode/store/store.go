@@ -27,6 +27,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/storage/record"
 	"github.com/tidewater-clearing/tidewater/internal/storage/refindex"
@@ -122,22 +123,6 @@ func Open(files disk.FS, directory string, options Options) (*Store, error) {
 	return s, nil
 }
 
-// Lock keeps other processes out of a directory, making it if need be. It refuses a directory whose data is in another
-// format.
-func Lock(files disk.FS, directory string) (io.Closer, error) {
-	if err := files.MakeDirectory(directory); err != nil {
-		return nil, err
-	}
-	lock, err := files.Lock(filepath.Join(directory, "lock"))
-	if err != nil {
-		return nil, err
-	}
-	if err := checkFormat(files, directory); err != nil {
-		return nil, errors.Join(err, lock.Close())
-	}
-	return lock, nil
-}
-
 // Exists reports whether a store has ever been opened in a directory.
 func Exists(files disk.FS, directory string) bool {
 	segments, _ := files.List(filepath.Join(directory, string(segmentFolder))) // A missing directory has none.
@@ -145,7 +130,7 @@ func Exists(files disk.FS, directory string) bool {
 }
 
 func (s *Store) open() (err error) {
-	if s.lock, err = Lock(s.fs, s.directory); err != nil {
+	if s.lock, err = datadir.Lock(s.fs, s.directory); err != nil {
 		return err
 	}
 	if s.checkpoints, err = s.prepare(checkpointFolder); err != nil {

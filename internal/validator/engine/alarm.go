@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
@@ -96,7 +96,7 @@ func (e *Engine) raiseAlarm(now time.Time, fork *chain.Fork) {
 	c := &e.config
 	e.haltFor(fork.Error(), fork)
 	c.Jobs.Start(job.Job{Lane: job.Record, Cost: alarmCost, Work: func() error {
-		return errors.Join(store.WriteFork(c.Files, c.Data, fork), e.handovers.Save())
+		return errors.Join(datadir.WriteFork(c.Files, c.Data, fork), e.handovers.Save())
 	}})
 	e.showFork(now, e.router.Neighbours()...)
 	e.tellFork()
@@ -104,7 +104,7 @@ func (e *Engine) raiseAlarm(now time.Time, fork *chain.Fork) {
 
 // recallAlarm halts a validator that raised the alarm in an earlier run.
 func (e *Engine) recallAlarm() error {
-	reason, fork, err := store.ReadAlarm(e.config.Files, e.config.Data)
+	reason, fork, err := datadir.ReadAlarm(e.config.Files, e.config.Data)
 	if reason != "" {
 		e.haltFor(reason, fork)
 	}
@@ -117,7 +117,7 @@ func (e *Engine) haltFor(reason string, fork *chain.Fork) {
 	e.alarm.fork, e.outbox.saving, e.outbox.next = fork, nil, nil
 }
 
-func (e *Engine) alarmPath() string { return filepath.Join(e.config.Data, store.AlarmFile) }
+func (e *Engine) alarmPath() string { return filepath.Join(e.config.Data, datadir.AlarmFile) }
 
 // showFork sends peers the proof, if the validator has halted for one.
 func (e *Engine) showFork(now time.Time, peers ...stake.Index) {
@@ -152,7 +152,7 @@ func (e *Engine) reviewFork() {
 		if err := e.handovers.Save(); err != nil {
 			return err
 		}
-		return store.SetAlarmAside(c.Files, c.Data)
+		return datadir.SetAlarmAside(c.Files, c.Data)
 	}, Done: func(time.Time) {
 		if withdrawn && e.alarm.fork != nil {
 			c.Log.Warn("the alarm is withdrawn", "reason", chain.ErrRetiredKeys)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/roster"
@@ -13,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/versions"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
@@ -38,7 +38,7 @@ func openAlone(n *chaintest.Network) (e *Engine, check func(stake.Index, *chain.
 	work, now := new(heldJobs), time.UnixMilli(int64(n.Genesis.Time))
 	e = must.Get(Open(Config{
 		History: n.History, Founders: make([]epoch.Addresses, n.Table.Len()), Files: disk.NewMemory(), Data: "data", Transport: noPeers{}, Jobs: work, Log: quiet,
-		Versions: replica.Versions{chain.FirstVersion: {}},
+		Versions: versions.Set{chain.FirstVersion: {}},
 		ReadKeys: func() ([]roster.Key, error) {
 			return []roster.Key{{Vote: vote.Public(), Signer: vote, Network: network}}, nil
 		},

@@ -22,8 +22,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
@@ -32,6 +30,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/versions"
+	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
@@ -54,7 +54,7 @@ type Config struct {
 	// Self is the validator's index, unless its keys are only in another row of the table. Give roster.Nobody, or the
 	// index from a MovedError.
 	Self     stake.Index
-	Versions replica.Versions
+	Versions versions.Set
 	// Seed must be secret, and new at every start.
 	Seed [32]byte
 	// Founders are the addresses of the validators in the genesis. If they are nil, the validator asks for them at the
@@ -133,7 +133,7 @@ func Open(config Config, clock func() time.Time) (*Engine, error) {
 
 func (e *Engine) open(clock func() time.Time) error {
 	c := &e.config
-	lock, err := store.Lock(c.Files, c.Data)
+	lock, err := datadir.Lock(c.Files, c.Data)
 	if err != nil {
 		return err
 	}

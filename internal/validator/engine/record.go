@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 	"github.com/tidewater-clearing/tidewater/internal/validator/signing"
@@ -67,7 +67,7 @@ func OverrideRecord(files disk.FS, data string) error {
 }
 
 func vouchForRecord(files disk.FS, data string, floor consensus.Record) error {
-	lock, err := store.Lock(files, data)
+	lock, err := datadir.Lock(files, data)
 	if err != nil {
 		return err
 	}

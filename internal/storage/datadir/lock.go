@@ -1,12 +1,17 @@
-package store
+// Package datadir is what the data directories of a validator and of a ledger node have in common: a lock, a mark of
+// their format, and perhaps an alarm.
+package datadir
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/storage/record"
 )
 
 // The name of an empty file says how a data directory is laid out. Having no contents,
@@ -15,6 +20,22 @@ const formatPrefix, formatVersion = "format-", "2"
 
 // FormatFile is that name in a directory of this build's.
 const FormatFile = formatPrefix + formatVersion
+
+// Lock keeps other processes out of a directory, making it if need be. It refuses a directory whose data is in another
+// format.
+func Lock(files disk.FS, directory string) (io.Closer, error) {
+	if err := files.MakeDirectory(directory); err != nil {
+		return nil, err
+	}
+	lock, err := files.Lock(filepath.Join(directory, "lock"))
+	if err != nil {
+		return nil, err
+	}
+	if err := checkFormat(files, directory); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
+}
 
 // checkFormat refuses a directory in another format, and marks a new directory with this build's format. It must run
 // before anything is read. Recovery treats whatever fails its checksum as damage, and replaces it, and would do just
@@ -25,11 +46,11 @@ func checkFormat(files disk.FS, directory string) error {
 		return err
 	}
 	if slices.Contains(names, formatPrefix+"1") {
-		return fmt.Errorf("%w: it is in format 1. Run `tidewater migrate` on the node's home; nothing has been changed", ErrUnusable)
+		return fmt.Errorf("%w: it is in format 1. Run `tidewater migrate` on the node's home; nothing has been changed", record.ErrUnusable)
 	}
 	for _, name := range names {
 		if version, isFormat := strings.CutPrefix(name, formatPrefix); isFormat && version != formatVersion {
-			return fmt.Errorf("%w: the data is in format %s, and this build reads only format %s; nothing has been changed", ErrUnusable, version, formatVersion)
+			return fmt.Errorf("%w: the data is in format %s, and this build reads only format %s; nothing has been changed", record.ErrUnusable, version, formatVersion)
 		}
 	}
 	if slices.Contains(names, FormatFile) {

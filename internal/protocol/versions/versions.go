@@ -1,11 +1,11 @@
-package replica
+// Package versions says which versions of the protocol a build can follow.
+package versions
 
 import (
 	"fmt"
 	"maps"
 	"slices"
 
-	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -15,36 +15,28 @@ type Rules struct {
 	AlsoCovers func(*chain.Header) []byte
 }
 
-// Versions are the protocol versions that a build supports. A block is executed under the
+// A Set is the protocol versions that a build supports. A block is executed under the
 // version of its epoch, so a build must keep the rules of every version whose blocks it may replay.
-type Versions map[uint32]Rules
+type Set map[uint32]Rules
 
 // Released returns the protocol versions that this source code supports.
-func Released() Versions { return Versions{chain.FirstVersion: {}} }
+func Released() Set { return Set{chain.FirstVersion: {}} }
 
 // Supports reports whether a version is in the set.
-func (v Versions) Supports(version uint32) bool {
+func (v Set) Supports(version uint32) bool {
 	_, found := v[version]
 	return found
 }
 
 // List returns the version numbers in order.
-func (v Versions) List() []uint32 { return slices.Sorted(maps.Keys(v)) }
+func (v Set) List() []uint32 { return slices.Sorted(maps.Keys(v)) }
 
 // Check returns an UnsupportedError unless a version is in the set.
-func (v Versions) Check(version uint32) error {
+func (v Set) Check(version uint32) error {
 	if v.Supports(version) {
 		return nil
 	}
 	return &UnsupportedError{version, v.List()}
-}
-
-// Mistakes make a replica compute wrong results, for rehearsing a bad upgrade. No released program has any.
-type Mistakes interface {
-	// Limits returns the limits under which the ledger is to execute a block, in place of the right ones.
-	Limits(block *chain.Block, right ledger.Limits) ledger.Limits
-	// AlsoCovers returns further bytes to mix into the running hash, or nil.
-	AlsoCovers(*chain.Block) []byte
 }
 
 // An UnsupportedError means that the chain has moved to a version that this build can't follow. Nothing is wrong with its data.
