@@ -143,15 +143,15 @@ func isEarly(reason instruction.Reason) bool {
 
 // verdict returns the error with which to answer a rejected item, or nil to go on trying.
 func (c *Client) verdict(s *submission, it *item, now time.Time) error {
-	if len(it.rejections) == 0 || !c.isRejectedByPool(s, it) {
+	if len(it.rejections) == 0 {
 		return nil
 	}
 	commonest := slices.MaxFunc(it.rejections, func(a, b unprovenRejection) int { return a.nodes.Len() - b.nodes.Len() })
 	var cause error
 	switch reason := commonest.reason(); {
-	case needsHistory(reason) && it.inquiring:
+	case !c.isRejectedByPool(s, it, reason), needsHistory(reason) && it.inquiring:
 		return nil
-	case needsHistory(reason) && it.saidOpen && reason == instruction.Used:
+	case it.saidOpen && reason == instruction.Used:
 		return errStepPruned
 	case needsHistory(reason):
 		cause = it.deadEnd
@@ -169,9 +169,15 @@ func (c *Client) verdict(s *submission, it *item, now time.Time) error {
 var errStepPruned = errors.New("the newest step has been pruned")
 
 // isRejectedByPool reports whether at least half of a full pool has rejected an item, and the rest have had their chance.
-// So an outage that leaves only a few liars in reach makes the desk wait, as it would without them.
-func (c *Client) isRejectedByPool(s *submission, it *item) bool {
-	relays := 0
+// So an outage that leaves only a few liars in reach makes the desk wait, as it would without them. A relay whose reason
+// the client can overcome doesn't count towards another's reason, which may be a lie.
+func (c *Client) isRejectedByPool(s *submission, it *item, reason instruction.Reason) bool {
+	relays, agreeing := 0, 0
+	for _, r := range it.rejections {
+		if needsHistory(r.reason()) == needsHistory(reason) && isEarly(r.reason()) == isEarly(reason) {
+			agreeing += r.nodes.Len()
+		}
+	}
 	for i := 0; i < len(c.candidates) && relays < poolSize; i++ {
 		if !c.candidates[i].wasLeaf {
 			relays++
@@ -181,7 +187,7 @@ func (c *Client) isRejectedByPool(s *submission, it *item) bool {
 		hasFailed := it.rejecters.Has(l.validator) || s.deferred.Has(l.validator) || s.failedBy.Has(l.validator)
 		return !l.isWitness() && (l.isFirstTry() || l.working && !hasFailed)
 	}
-	return 2*it.rejecters.Len() >= relays && (c.frontier.blocks-it.rejectedAt > holderPatience || !slices.ContainsFunc(c.links, mayTakeIt))
+	return 2*agreeing >= relays && (c.frontier.blocks-it.rejectedAt > holderPatience || !slices.ContainsFunc(c.links, mayTakeIt))
 }
 
 // hasUntried reports whether some working relay of the pool has never been sent a submission.

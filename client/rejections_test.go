@@ -51,3 +51,14 @@ func TestACopyFromAFastClockIsSentAgainForAWhile(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayThatAsksForTheHistoryLendsNoWeightToALiar(t *testing.T) {
+	c := offlineClient()
+	c.links, c.candidates = nil, slices.Repeat([]*candidate{{}}, 4)
+	s := c.enqueue(t)
+	s.noteRejection(&link{validator: 0}, s.items[0], unknownKey, 0)
+	s.noteRejection(&link{validator: 1}, s.items[0], &v1.FieldError{Reason: v1.Reason_REASON_CHECK_HISTORY}, 0)
+	if err := c.verdict(s, s.items[0], time.Now()); err != nil {
+		t.Error(err)
+	}
+}

@@ -31,7 +31,7 @@ var deskMutants = []mutant{
 	{"desk: a cache may have a gap, or be of another history", keycache + "/keycache.go",
 		`if s.before != c.root {`, `if false {`, []string{keycache, client}},
 	{"desk: one node's rejection ends the trying", "client/rejections.go",
-		` || !c.isRejectedByPool(s, it)`, ``, []string{client}},
+		`!c.isRejectedByPool(s, it, reason), `, ``, []string{client}},
 	{"desk: a rejection from below what is verified counts", "client/rejections.go",
 		`height < min(it.floor, c.floor())`, `false`, []string{client}},
 	{"desk: what has had a step is called undecided", "client/rejections.go",
