@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -51,15 +50,14 @@ func (c *Client) onFinal(ctx context.Context, l *link, final *v1.FinalReceipts) 
 	defer c.mutex.Unlock()
 	now := c.now()
 	l.heardAt = now
+	c.followTable(now)
 	for _, claim := range claims {
 		switch it := claim.item; {
 		case claim.receipt == nil || it.answered.Load():
 		case !c.doubts(claim.receipt, it):
 			answers = c.accept(answers, claim, now)
 		case !it.awaitingSettlement:
-			it.saidOpen = it.saidOpen || !claim.receipt.Outcome.Ended()
-			claim.submission.noteRejection(l, it, saidUsed, c.frontier.blocks)
-			c.refer(claim.submission, it, instruction.Used, claim.receipt)
+			answers = c.onDoubt(answers, l, claim)
 		case claim.receipt.Outcome.Ended():
 			c.submitAfresh(claim.submission, it)
 		}

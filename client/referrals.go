@@ -3,7 +3,9 @@ package client
 import (
 	"errors"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -12,7 +14,7 @@ import (
 
 // These are why an inquiry got no further.
 var (
-	errNeedsKey     = errors.New("to look in the history takes the sender's key")
+	errNeedsKey     = errors.New("to look in the history takes the key of the sender, or of another party")
 	errNeedsSigners = errors.New("the ref is unused, but every signer must sign a new copy")
 	errNeedsSender  = errors.New("your own history has no answer yet, and only the sender can look further")
 )
@@ -21,15 +23,42 @@ var (
 func (c *Client) doubts(r *receipt.Receipt, it *item) bool {
 	// A table signs no block that is dated after its retirement. So this one was in force when the item was submitted.
 	isNew := int64(r.Time)+int64(c.network.Parameters.ClockTolerance) >= it.submittedAt && r.Height > it.floor
-	if !isNew && c.refs.needsEntry(r) {
-		return true
-	}
+	return !isNew && c.refs.needsEntry(r) || it.mayBeAnotherCopys(r)
+}
+
+// mayBeAnotherCopys reports whether a receipt is a refusal that doesn't bind the caller, who may be only a cosigner.
+func (it *item) mayBeAnotherCopys(r *receipt.Receipt) bool {
 	if _, isSender := it.signerOf(it.sender); isSender || !r.Outcome.Refused() {
 		return false
 	}
 	sent, err := instruction.Decode(it.encoded)
 	return err == nil && len(sent.Signatures) > 1 && !bindsCosigner(r, &sent)
 }
+
+// onDoubt takes a receipt that the client doubts. A caller with no party's key has no history to look in, as when an old draft
+// is submitted again. For it alone, a retired table's receipt counts once credible nodes of the newest table have all sent it.
+func (c *Client) onDoubt(answers []answer, l *link, shown claim) []answer {
+	s, it, r := shown.submission, shown.item, shown.receipt
+	it.saidOpen = it.saidOpen || !r.Outcome.Ended()
+	isFirst := !it.rejecters.Has(l.validator)
+	s.noteRejection(l, it, saidUsed, c.frontier.blocks)
+	c.refer(s, it, instruction.Used, r)
+	if !isFirst || it.deadEnd != errNeedsKey || it.mayBeAnotherCopys(r) || r.Height <= c.refs.migratedAt || l.connection.hasOldKey() {
+		return answers
+	}
+	if it.shownBy == nil {
+		it.shownBy = map[outcomeName]stake.Set{}
+	}
+	name := outcomeName{r.BlockHash, r.LeafHash()}
+	nodes := it.shownBy[name]
+	nodes.Add(l.validator)
+	if it.shownBy[name] = nodes; !c.credible(nodes) {
+		return answers
+	}
+	return c.pass(answers, s, it, r)
+}
+
+type outcomeName struct{ block, leaf genesis.Hash }
 
 // refer starts an inquiry into an item's ref, unless one is under way. shown is a receipt that the client doubts, or nil.
 // The mutex is held.

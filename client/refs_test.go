@@ -326,6 +326,22 @@ func TestARetiredTablesReceiptCountsOnlyWithItsEntry(t *testing.T) {
 	}
 }
 
+func TestWithoutAKeyARetiredTablesReceiptTakesCredibleNodes(t *testing.T) {
+	t.Parallel()
+	chain := apitest.Start(t, 4)
+	old := chain.Transfer("old", 5)
+	settleDirectly(chain, old)
+	chain.Run(testInterval / 2)
+	chain.StartChange(chain.Ordered(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 3, Amount: 2}}}))
+	for count := 1; count <= 2; count++ {
+		c := warmClient(t, chain, nodesOf(chain)[:count])
+		settleUntil(t, c, chain, 1)
+		if _, err := c.Transfer(testContext(t), old); isUndecidedFor(err, instruction.Used) != (count == 1) || (err == nil) != (count == 2) {
+			t.Errorf("from %d of 5 units of stake: %v", count, err)
+		}
+	}
+}
+
 func TestOfARefsUsesBeforeAMigrationTheOneThatMovedTheseTermsIsTheAnswer(t *testing.T) {
 	ours, other := instruction.Instruction{Kind: instruction.Pay, Amount: 1}, instruction.Instruction{Kind: instruction.Pay, Amount: 2}
 	uses := []*receipt.Receipt{
