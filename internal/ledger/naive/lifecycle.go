@@ -2,49 +2,34 @@ package naive
 
 import (
 	"cmp"
-	"maps"
 	"math"
-	"math/big"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// This file and the next are docs/lifecycle.md, for ledgers so small that no block runs out of its allowances.
+// This file and requests.go are docs/lifecycle.md.
 
 // reported is the outcome of an instruction whose leaf has been written already.
 const reported instruction.Outcome = 0
 
 type lifecycle struct {
 	file *genesis.File
-	now  int64
-	// trades are oldest first.
-	trades []*trade
-	// Members take turns in the order of their admission, and accounts in that of their opening.
-	admitted          []uint64
-	opened            []instruction.Account
-	credited          map[position]bool
-	revokers          map[uint64]bool
-	changedSinceSweep bool
-	lastCycle         int64
-}
-
-type trade struct {
-	// sides has the deliverer's first.
-	sides    []instruction.Instruction
-	request  *instruction.Instruction
-	step     instruction.Outcome
-	progress instruction.Progress
-	day      instruction.Date
-	need     uint64
-	revoked  instruction.Sides
-	// wasPutOff and wasCovered say whether a cycle has left it due, and whether it could have settled alone at any such time.
-	wasPutOff, wasCovered bool
+	// now is the block's time, or that of a last call.
+	now int64
+	// trades are in the order of their numbers. entered is the last number.
+	trades  []*trade
+	entered int
+	// admitted and opened give the order of members and of accounts.
+	admitted []uint64
+	opened   []instruction.Account
+	revokers map[uint64]bool
+	cycles
 }
 
 func newLifecycle(file *genesis.File, accounts []instruction.Account) lifecycle {
-	l := lifecycle{file: file, opened: accounts, credited: map[position]bool{}}
+	l := lifecycle{file: file, opened: accounts, cycles: newCycles()}
 	for _, m := range file.Members {
 		l.admitted = append(l.admitted, m.ID)
 	}
@@ -54,7 +39,7 @@ func newLifecycle(file *genesis.File, accounts []instruction.Account) lifecycle 
 
 func (l lifecycle) clone(now int64) lifecycle {
 	l.now, l.trades, l.admitted, l.opened = now, slices.Clone(l.trades), slices.Clip(l.admitted), slices.Clip(l.opened)
-	l.credited, l.revokers = maps.Clone(l.credited), map[uint64]bool{}
+	l.cycles, l.revokers = l.cycles.clone(), map[uint64]bool{}
 	for i, t := range l.trades {
 		l.trades[i] = new(*t)
 	}
@@ -63,8 +48,7 @@ func (l lifecycle) clone(now int64) lifecycle {
 
 // carryOut gives an instruction its first leaf.
 func (n *Ledger) carryOut(in instruction.Instruction, now int64) {
-	var outcome instruction.Outcome
-	n.noting(func() { outcome = n.decide(in, now) })
+	outcome := n.decide(in, now)
 	if outcome != reported {
 		n.addLeaf(in, outcome)
 	}
@@ -76,41 +60,14 @@ func (n *Ledger) carryOut(in instruction.Instruction, now int64) {
 	}
 }
 
-func (t *trade) terms() instruction.Instruction { return t.sides[0] }
-
-func (t *trade) all(is func(instruction.Schedule) bool) bool {
-	return is(t.sides[0].Schedule) && is(t.sides[len(t.sides)-1].Schedule)
+func (n *Ledger) where(is func(*trade) bool) []*trade {
+	return slices.DeleteFunc(slices.Clone(n.trades), func(t *trade) bool { return !is(t) })
 }
 
-func (t *trade) waits() bool { return t.all(func(s instruction.Schedule) bool { return s.Wait }) }
-
-func (t *trade) priority() instruction.Priority {
-	return max(t.sides[0].Schedule.Priority, t.sides[len(t.sides)-1].Schedule.Priority)
+// sorted returns some of the trades in an order.
+func (n *Ledger) sorted(order func(a, b *trade) int, is func(*trade) bool) []*trade {
+	return slices.SortedFunc(slices.Values(n.where(is)), order)
 }
-
-// agreed returns the sides that have signed.
-func (t *trade) agreed() instruction.Sides {
-	switch {
-	case len(t.sides) == 2 || t.terms().Kind == instruction.DVP:
-		return instruction.BothSides
-	case t.terms().Kind.Receives():
-		return instruction.ToSide
-	}
-	return instruction.FromSide
-}
-
-func (t *trade) sidesOf(member uint64) (sides instruction.Sides) {
-	if t.terms().From.Member == member {
-		sides |= instruction.FromSide
-	}
-	if t.terms().To.Member == member {
-		sides |= instruction.ToSide
-	}
-	return sides & t.agreed()
-}
-
-// isOneMembers reports whether only one member has signed for a trade.
-func (t *trade) isOneMembers() bool { return t.sidesOf(t.sides[0].Sender()) == t.agreed() }
 
 func (n *Ledger) due(t *trade) int64 { return n.onBusinessDay(t.terms().Schedule.Due) }
 
@@ -137,15 +94,14 @@ func (n *Ledger) lapse(t *trade) int64 {
 	return lapse
 }
 
-func (n *Ledger) overdue(t *trade) bool {
-	return n.now > n.lapse(t) && (t.step != instruction.AwaitingDate || t.wasPutOff && !t.wasCovered)
-}
+func (n *Ledger) overdue(t *trade) bool { return n.now > n.lapse(t) }
 
 func (n *Ledger) enter(in instruction.Instruction) instruction.Outcome {
-	if in.Schedule.GiveUp != 0 && n.onBusinessDay(in.Schedule.Due) > in.Schedule.GiveUp {
+	if in.Schedule.GiveUp != 0 && max(n.now, n.onBusinessDay(in.Schedule.Due)) > in.Schedule.GiveUp {
 		return instruction.Lapsed
 	}
-	t, other := &trade{sides: []instruction.Instruction{in}}, n.matchFor(in)
+	n.entered++
+	t, other := &trade{number: n.entered, sides: []instruction.Instruction{in}}, n.matchFor(in)
 	if in.Schedule.Hold {
 		t.progress.Held = t.sidesOf(in.Sender())
 	}
@@ -157,23 +113,48 @@ func (n *Ledger) enter(in instruction.Instruction) instruction.Outcome {
 	case in.Kind.OneSided():
 		t.step = instruction.Unmatched
 	}
-	if other != nil {
-		t.progress.Held |= other.progress.Held
-		n.remove(other)
-	}
 	t.day = n.file.Calendar().DateAt(max(n.due(t), n.now))
-	quota := n.limits.Open
-	if len(n.trades) < n.limits.SpareOpen {
-		quota = max(quota, 131_072)
+	hasRoom := true
+	if other != nil {
+		t.progress.Held, t.inSpareRoom = t.progress.Held|other.progress.Held, other.inSpareRoom
+		n.remove(other)
+	} else {
+		t.inSpareRoom = n.fitsSpareRoom(t)
+		hasRoom = t.inSpareRoom || n.fits(t, false, n.limits.Open, n.limits.Unagreed)
 	}
-	full := other == nil && (n.openOf(in.Sender()) >= quota || n.buries(t))
-	outcome, moved := n.advance(t, !full)
-	if full && !outcome.Ended() {
+	outcome, moved := n.advance(t, hasRoom)
+	if !hasRoom && !outcome.Ended() {
 		return instruction.TooManyOpen
 	}
 	n.trades = append(n.trades, t)
-	n.report(t, outcome, moved, false)
+	n.report(t, outcome, moved)
 	return reported
+}
+
+func (n *Ledger) fitsSpareRoom(t *trade) bool {
+	there := n.where(func(other *trade) bool { return other.inSpareRoom })
+	return n.due(t) > n.now && n.file.Calendar().IsEndOfDay(n.due(t)) && len(there) < n.limits.SpareOpen && n.fits(t, true, n.limits.Borrowed, 1<<17)
+}
+
+// fits reports whether a new trade's sender is within its limits for one room.
+func (n *Ledger) fits(fresh *trade, spare bool, mostOpen, mostUnagreed int) bool {
+	sender, open, unagreed := fresh.terms().Sender(), 0, 0
+	for _, t := range n.where(func(t *trade) bool { return t.inSpareRoom == spare }) {
+		for _, in := range t.sides {
+			if in.Sender() == sender {
+				open++
+			}
+		}
+		if t.terms().Sender() == sender && slices.Equal(t.unasked(), fresh.unasked()) {
+			unagreed++
+		}
+	}
+	return open < mostOpen && (len(fresh.unasked()) == 0 || unagreed < mostUnagreed)
+}
+
+// unasked returns the member that a trade names and that has not signed for it, if any.
+func (t *trade) unasked() []uint64 {
+	return slices.DeleteFunc([]uint64{t.terms().From.Member, t.terms().To.Member}, func(member uint64) bool { return t.sidesOf(member) != 0 })
 }
 
 func (n *Ledger) openInstructions() (open []instruction.Instruction) {
@@ -187,31 +168,6 @@ func (n *Ledger) openInstructions() (open []instruction.Instruction) {
 		open = append(open, p.Instruction)
 	}
 	return open
-}
-
-// buries reports whether a new trade names a member that has not signed for it, and its sender has all such trades that it
-// may have with that member.
-func (n *Ledger) buries(fresh *trade) bool {
-	unasked := func(t *trade) (sender uint64, others []uint64) {
-		in := t.terms()
-		return in.Sender(), slices.DeleteFunc([]uint64{in.From.Member, in.To.Member}, func(member uint64) bool { return t.sidesOf(member) != 0 })
-	}
-	sender, others := unasked(fresh)
-	return len(others) > 0 && n.limits.Unagreed <= len(n.where(func(t *trade) bool {
-		by, of := unasked(t)
-		return by == sender && slices.Equal(of, others)
-	}))
-}
-
-func (n *Ledger) openOf(member uint64) (count int) {
-	for _, t := range n.trades {
-		for _, in := range t.sides {
-			if in.Sender() == member {
-				count++
-			}
-		}
-	}
-	return count
 }
 
 func (n *Ledger) matchFor(in instruction.Instruction) (best *trade) {
@@ -238,43 +194,39 @@ func compatible(a, b instruction.Matching) bool {
 	return agree(a.CommonRef, b.CommonRef) && agree(a.FromClient, b.FromClient) && agree(a.ToClient, b.ToClient)
 }
 
+// advance is what an instruction does to a trade that it has entered, matched, held or released.
 func (n *Ledger) advance(t *trade, mayPart bool) (instruction.Outcome, instruction.Movement) {
 	switch {
 	case t.step == instruction.Unmatched:
 	case t.progress.Held != 0:
-		t.step = instruction.OnHold
+		t.hold()
 	case n.due(t) > n.now:
 		t.step = instruction.AwaitingDate
 	default:
-		return n.try(t, mayPart && t.allowsParts())
+		outcome, moved := n.try(t, mayPart && t.allowsParts())
+		t.queued, t.fresh = true, true
+		return t.answer(outcome), moved
 	}
 	return t.step, instruction.Movement{}
 }
 
-func (t *trade) allowsParts() bool {
-	return t.terms().From != t.terms().To && t.all(func(s instruction.Schedule) bool { return s.Partial })
+func isShortage(outcome instruction.Outcome) bool {
+	return outcome == instruction.ShortOfSecurities || outcome == instruction.ShortOfCash
 }
 
-// least returns the fewest securities with which a trade can go on.
-func (t *trade) least(partial bool) uint64 {
-	whole := t.terms().Quantity
-	if partial {
-		return min(whole-t.progress.Total.Quantity, (whole+99)/100)
+// answer turns a try's shortage into a step, if the trade waits.
+func (t *trade) answer(tried instruction.Outcome) instruction.Outcome {
+	if isShortage(tried) && t.waits() {
+		t.step = t.lacking
+		return t.step
 	}
-	return whole
-}
-
-// price returns what the next part costs, if it has this quantity.
-func (t *trade) price(quantity uint64) uint64 {
-	whole, total := t.terms(), t.progress.Total
-	paid := new(big.Int).Mul(big.NewInt(int64(whole.Amount)), big.NewInt(int64(total.Quantity+quantity)))
-	return paid.Div(paid, big.NewInt(int64(whole.Quantity))).Uint64() - total.Amount
+	return tried
 }
 
 // nextPart returns the transfer that a try attempts.
 func (n *Ledger) nextPart(t *trade, partial bool) instruction.Instruction {
 	whole, total := t.terms(), t.progress.Total
-	part := whole
+	part := *whole
 	part.Quantity, part.Amount = whole.Quantity-total.Quantity, whole.Amount-total.Amount
 	if held := n.positions[position{whole.From, whole.ISIN}]; held >= t.least(partial) && held < part.Quantity {
 		part.Quantity, part.Amount = held, t.price(held)
@@ -282,24 +234,24 @@ func (n *Ledger) nextPart(t *trade, partial bool) instruction.Instruction {
 	return part
 }
 
-func (n *Ledger) try(t *trade, partial bool) (instruction.Outcome, instruction.Movement) {
-	whole, total, part := t.terms(), &t.progress.Total, n.nextPart(t, partial)
-	outcome := instruction.MemberSuspended
-	if !n.suspended(t) {
-		n.noting(func() { outcome = n.settle(part) })
+// try moves what it can, and notes what the trade then lacks.
+func (n *Ledger) try(t *trade, partial bool) (outcome instruction.Outcome, moved instruction.Movement) {
+	if n.suspended(t) {
+		return instruction.MemberSuspended, moved
 	}
-	var moved instruction.Movement
-	switch waits := t.waits(); {
-	case outcome == instruction.Settled:
+	total, part := &t.progress.Total, n.nextPart(t, partial)
+	switch outcome = n.settle(part); outcome {
+	case instruction.Settled:
 		moved = instruction.Movement{Quantity: part.Quantity, Amount: part.Amount}
 		total.Quantity, total.Amount = total.Quantity+part.Quantity, total.Amount+part.Amount
-		if total.Quantity < whole.Quantity {
-			outcome, t.step, t.need = instruction.PartlySettled, instruction.AwaitingSecurities, t.least(partial)
+		if total.Quantity < t.terms().Quantity {
+			outcome, t.step = instruction.PartlySettled, instruction.AwaitingSecurities
+			t.lacking, t.need = t.step, t.least(partial)
 		}
-	case outcome == instruction.ShortOfSecurities && waits:
-		outcome, t.step, t.need = instruction.AwaitingSecurities, instruction.AwaitingSecurities, t.least(partial)
-	case outcome == instruction.ShortOfCash && waits:
-		outcome, t.step, t.need = instruction.AwaitingCash, instruction.AwaitingCash, part.Amount
+	case instruction.ShortOfSecurities:
+		t.lacking, t.need = instruction.AwaitingSecurities, t.least(partial)
+	case instruction.ShortOfCash:
+		t.lacking, t.need = instruction.AwaitingCash, part.Amount
 	}
 	return outcome, moved
 }
@@ -309,112 +261,28 @@ func (n *Ledger) suspended(t *trade) bool {
 }
 
 func (n *Ledger) remove(t *trade) {
+	t.queued, t.fresh = false, false
 	n.trades = slices.DeleteFunc(n.trades, func(other *trade) bool { return other == t })
 }
 
-func (n *Ledger) report(t *trade, outcome instruction.Outcome, moved instruction.Movement, netted bool) {
+func (n *Ledger) addLeavesOf(t *trade, outcome instruction.Outcome, moved instruction.Movement, netted bool) {
 	progress := t.progress
 	progress.Moved, progress.Netted = moved, netted
 	for _, in := range t.sides {
 		n.Leaves = append(n.Leaves, Leaf{string(in.AppendBody(nil)), outcome, progress})
 	}
-	if !outcome.Ended() {
-		n.changedSinceSweep = n.changedSinceSweep || t.isShort()
-		return
-	}
-	n.remove(t)
-	if !netted {
+}
+
+func (n *Ledger) report(t *trade, outcome instruction.Outcome, moved instruction.Movement) {
+	n.addLeavesOf(t, outcome, moved, false)
+	if outcome.Ended() {
+		n.remove(t)
 		n.answerRequest(t, outcome)
 	}
 }
 
-func (n *Ledger) answerRequest(t *trade, ending instruction.Outcome) {
-	answer := instruction.NothingToCancel
-	if ending == instruction.Cancelled {
-		answer = instruction.Settled
-	}
-	if t.request != nil {
-		n.addLeaf(*t.request, answer)
-	}
-}
-
 func (n *Ledger) step(t *trade, outcome instruction.Outcome) {
-	n.report(t, outcome, instruction.Movement{}, false)
-}
-
-// request is CANCEL, HOLD and RELEASE.
-func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
-	sender, ref := in.TargetName()
-	isTarget := func(side instruction.Instruction) bool { return side.Sender() == sender && side.Ref == ref }
-	i := slices.IndexFunc(n.trades, func(t *trade) bool { return slices.ContainsFunc(t.sides, isTarget) && t.sidesOf(in.By) != 0 })
-	switch {
-	case in.Kind == instruction.Cancel && sender == in.By && n.endPayouts(instruction.Cancelled, func(p *payout) bool { return isTarget(p.Instruction) }):
-		return instruction.Settled
-	case i < 0 && in.Kind == instruction.Cancel:
-		return instruction.NothingToCancel
-	case i < 0:
-		return instruction.NotOpen
-	case n.catchUp(n.trades[i]):
-		return n.request(in)
-	case in.Kind == instruction.Cancel:
-		return n.cancel(n.trades[i], in)
-	}
-	t := n.trades[i]
-	sides := t.sidesOf(in.By)
-	if len(t.sides) == 2 && sides == instruction.BothSides {
-		sides = []instruction.Sides{instruction.FromSide, instruction.ToSide}[slices.IndexFunc(t.sides, isTarget)]
-	}
-	held := t.progress.Held &^ sides
-	if in.Kind == instruction.Hold {
-		held |= sides
-	}
-	if held != t.progress.Held {
-		t.progress.Held = held
-		outcome, moved := n.advance(t, true)
-		n.report(t, outcome, moved, false)
-	}
-	return instruction.Settled
-}
-
-func (n *Ledger) cancel(t *trade, in instruction.Instruction) instruction.Outcome {
-	switch {
-	case t.progress.Cancelling|t.sidesOf(in.By) == t.agreed():
-		n.step(t, instruction.Cancelled)
-		return instruction.Settled
-	case t.request != nil:
-		return instruction.AlreadyRequested
-	}
-	t.request, t.progress.Cancelling = &in, t.sidesOf(in.By)
-	n.addLeaf(in, instruction.CancellationRequested)
-	n.step(t, instruction.CancellationRequested)
-	return reported
-}
-
-func (n *Ledger) disownAllOf(member uint64) {
-	n.endPayouts(instruction.Cancelled, func(p *payout) bool { return p.IsSignedBy(member) })
-	n.revokers[member] = true
-	for _, t := range n.trades {
-		t.revoked |= t.sidesOf(member)
-	}
-}
-
-func (n *Ledger) catchUp(t *trade) bool {
-	switch {
-	case n.overdue(t):
-		n.step(t, instruction.Lapsed)
-	case t.revoked != 0 && t.isOneMembers():
-		n.step(t, instruction.Cancelled)
-	case t.revoked != 0:
-		if t.revoked&t.progress.Cancelling != 0 {
-			n.addLeaf(*t.request, instruction.Cancelled)
-			t.request, t.progress.Cancelling = nil, 0
-		}
-		t.progress.Held, t.revoked, t.step = t.progress.Held|t.revoked, 0, instruction.OnHold
-		n.step(t, instruction.OnHold)
-	default:
-		return false
-	}
-	return true
+	n.report(t, outcome, instruction.Movement{})
 }
 
 // An OpenTrade is an open instruction as the real ledger lists it.

@@ -1,5 +1,5 @@
 // Package naive is docs/ledger.md in the plainest code, with no thought of cost.
-// Tests and the simulator hold the real ledger to it, so it shares no code with that.
+// Tests and the simulator hold the real ledger to it, so it shares no code with that but the search for a set to net.
 package naive
 
 import (
@@ -96,8 +96,9 @@ func firstOrNobody(members []uint64) uint64 {
 func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 	n = &Ledger{maps.Clone(n.Members), nil, n.roles, n.limits, maps.Clone(n.accounts), maps.Clone(n.positions), maps.Clone(n.owners), maps.Clone(n.made),
 		maps.Clone(n.extraRoom), maps.Clone(n.pastKeys), n.refs.after(now, n.Amendments.Epoch.Parameters, len(n.Members)), n.lifecycle.clone(now), n.payouts, n.notices, n.Amendments}
+	n.copyPayouts()
+	n.lastCalls()
 	n.followHeader(now)
-	n.record()
 	n.checkOffices()
 	for _, body := range bodies {
 		in, err := instruction.DecodeBody(body)
@@ -105,8 +106,7 @@ func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 			n.take(in, now)
 		}
 	}
-	n.attendToPayouts(len(bodies) == 0)
-	n.attendToTrades(len(bodies) == 0)
+	n.endBlock(len(bodies) == 0)
 	n.Amendments.propose(n.now)
 	return n
 }

@@ -21,12 +21,17 @@ type payout struct {
 	reserved uint64
 }
 
-// record begins a block.
-func (n *Ledger) record() {
+func (n *Ledger) copyPayouts() {
 	n.payouts = slices.Clone(n.payouts)
 	for i, old := range n.payouts {
 		n.payouts[i] = new(*old)
-		n.recordIfTime(n.payouts[i])
+	}
+}
+
+// record follows each move of the time.
+func (n *Ledger) record() {
+	for _, p := range n.payouts {
+		n.recordIfTime(p)
 	}
 }
 
@@ -117,7 +122,7 @@ func (n *Ledger) announce(in instruction.Instruction) instruction.Outcome {
 		return instruction.RecordPassed
 	case in.Record != 0 && n.file.Calendar().DateAt(in.Record-1) == n.file.Calendar().DateAt(in.Record):
 		return instruction.RecordWithinDay
-	case in.Schedule.GiveUp != 0 && p.due > in.Schedule.GiveUp:
+	case in.Schedule.GiveUp != 0 && max(n.now, p.due) > in.Schedule.GiveUp:
 		return instruction.Lapsed
 	case in.Kind == instruction.Repay && count(func(p *payout) bool { return p.ISIN == in.ISIN && p.Kind == instruction.Repay }) > 0:
 		return instruction.BeingRepaid
@@ -193,20 +198,17 @@ func (n *Ledger) attendToPayouts(idle bool) {
 	paying := slices.DeleteFunc(slices.Clone(n.payouts), func(p *payout) bool { return p.step != instruction.Paying || !idle })
 	paid := make([]instruction.Movement, len(paying))
 	for i, p := range paying {
-		n.noting(func() { paid[i] = n.payHolders(p) })
+		paid[i] = n.payHolders(p)
 	}
 	for i, p := range paying {
 		left := p.reserved - paid[i].Amount
-		n.noting(func() { n.payOut(position{p.From, p.Currency}, left) })
+		n.payOut(position{p.From, p.Currency}, left)
 		n.reportPayout(p, instruction.Settled, instruction.Progress{Moved: instruction.Movement{Amount: left}, Total: paid[i]})
 	}
 }
 
 func (n *Ledger) payHolders(p *payout) (paid instruction.Movement) {
-	inOrder := func(a, b instruction.Account) int {
-		return cmp.Or(slices.Index(n.admitted, a.Member)-slices.Index(n.admitted, b.Member), slices.Index(n.opened, a)-slices.Index(n.opened, b))
-	}
-	for _, holder := range slices.SortedFunc(maps.Keys(p.holders), inOrder) {
+	for _, holder := range slices.SortedFunc(maps.Keys(p.holders), n.byAccount) {
 		part := instruction.Instruction{Kind: instruction.Interest, Ref: p.Ref, Expiry: p.Expiry, By: p.Sender(), To: holder,
 			ISIN: p.ISIN, Quantity: p.holders[holder], Currency: p.Currency, Amount: p.priceOf(new(big.Int).SetUint64(p.holders[holder])).Uint64()}
 		if p.Kind == instruction.Repay {

@@ -1,0 +1,171 @@
+package naive
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// This file, windows.go and netting.go are docs/settlement.md. There is no budget, so the clock is never behind.
+
+// cycles is what one cycle leaves to the next.
+type cycles struct {
+	lastRegular int64
+	// missed and placed count each member's misses and sure places since the last regular cycle began.
+	missed, placed map[uint64]int
+	nextSweep      int64
+	// swept is a copy of the last trade that a sweep of part of the queues offered, or nil.
+	swept *trade
+}
+
+func newCycles() cycles { return cycles{missed: map[uint64]int{}, placed: map[uint64]int{}} }
+
+func (c cycles) clone() cycles {
+	c.missed, c.placed = maps.Clone(c.missed), maps.Clone(c.placed)
+	return c
+}
+
+// An occasion says what a moment does.
+type occasion struct{ isCycle, isRegular, paysHolders bool }
+
+// lastCalls begins a block.
+func (n *Ledger) lastCalls() {
+	blockTime := n.now
+	for {
+		n.now = blockTime
+		for _, t := range n.where(func(t *trade) bool { return t.step == instruction.AwaitingDate }) {
+			n.now = min(n.now, n.lapse(t))
+		}
+		for _, p := range n.payouts {
+			if p.step == instruction.AwaitingDate {
+				n.now = min(n.now, p.lapse)
+			}
+		}
+		n.record()
+		if n.now == blockTime {
+			return
+		}
+		n.moment(occasion{isCycle: true})
+	}
+}
+
+// endBlock is the moment at the block's own time.
+func (n *Ledger) endBlock(isEmpty bool) {
+	isRegular := isEmpty && n.now-n.lastRegular >= 1000
+	if isRegular {
+		n.lastRegular = n.now
+		clear(n.missed)
+		clear(n.placed)
+	}
+	n.moment(occasion{isCycle: isRegular, isRegular: isRegular, paysHolders: isEmpty})
+}
+
+func (n *Ledger) moment(at occasion) {
+	before := len(n.Leaves)
+	n.attendToPayouts(at.paysHolders)
+	n.soundAlarms()
+	if at.isCycle {
+		n.admit()
+		n.netInPasses(at.isRegular)
+	}
+	n.drain(instruction.Normal)
+	for at.isCycle && n.answerFirst() {
+		n.drain(instruction.Normal)
+	}
+	for i := before; i < len(n.Leaves); i++ {
+		n.Leaves[i].Progress.Clock = n.now
+	}
+}
+
+func (n *Ledger) soundAlarms() {
+	alarm := func(t *trade) int64 { return cmp.Or(t.wakes, n.lapse(t)+1) }
+	for {
+		ringing := n.where(func(t *trade) bool { return t.step != instruction.AwaitingDate && alarm(t) <= n.now })
+		if len(ringing) == 0 {
+			return
+		}
+		if t := slices.MinFunc(ringing, func(a, b *trade) int { return cmp.Compare(alarm(a), alarm(b)) }); !n.catchUp(t) {
+			t.wakes, t.queued = 0, true
+		}
+	}
+}
+
+func (n *Ledger) admit() {
+	byDue := func(a, b *trade) int { return cmp.Or(cmp.Compare(n.due(a), n.due(b)), byBond(a, b)) }
+	for _, t := range n.sorted(byDue, func(t *trade) bool { return t.step == instruction.AwaitingDate && n.due(t) <= n.now }) {
+		if n.catchUp(t) {
+			continue
+		}
+		t.queued, t.fresh, t.lacking, t.need = true, true, instruction.AwaitingSecurities, t.least(t.allowsParts())
+		if t.terms().Quantity == 0 {
+			t.lacking, t.need = instruction.AwaitingCash, t.terms().Amount
+		}
+	}
+}
+
+// answerFirst reports whether any trade was fresh.
+func (n *Ledger) answerFirst() bool {
+	fresh := n.where((*trade).isFresh)
+	if len(fresh) == 0 {
+		return false
+	}
+	t := slices.MinFunc(fresh, byBond)
+	t.fresh = false
+	if t.step == instruction.AwaitingDate && !n.catchUp(t) {
+		outcome, moved := n.try(t, t.allowsParts())
+		n.report(t, t.answer(outcome), moved)
+	}
+	return true
+}
+
+// drain retries the covered trades that have at least a priority.
+func (n *Ledger) drain(least instruction.Priority) {
+	for {
+		offers := map[position]*trade{}
+		for _, t := range n.sorted(byPlaceInQueue, func(t *trade) bool { return t.queued && t.need <= n.positions[t.lacks()] }) {
+			offers[t.lacks()] = cmp.Or(offers[t.lacks()], t)
+		}
+		first := slices.SortedFunc(maps.Values(offers), byPrecedence)
+		if len(first) == 0 || first[0].priority() < least {
+			return
+		}
+		n.retry(first[0])
+	}
+}
+
+func (n *Ledger) retry(t *trade) {
+	if n.catchUp(t) {
+		return
+	}
+	outcome, moved := n.try(t, t.allowsParts())
+	if !isShortage(outcome) {
+		n.report(t, outcome, moved)
+	} else {
+		n.tellWhatItLacks(t)
+	}
+	if !outcome.Ended() || isShortage(outcome) {
+		n.miss(t)
+	}
+}
+
+func (n *Ledger) tellWhatItLacks(t *trade) {
+	if t.step != instruction.AwaitingDate && t.step != t.lacking {
+		t.step = t.lacking
+		n.step(t, t.step)
+	}
+}
+
+func (n *Ledger) miss(t *trade) {
+	const free, longestRest = 3, 16
+	member := t.lacks().account.Member
+	switch t.misses++; {
+	case t.misses <= free:
+	case n.missed[member] < n.limits.Misses:
+		n.missed[member]++
+	default:
+		rest := int64(2000) << (2 * min(t.rests, longestRest))
+		t.queued, t.rests, t.wakes = false, t.rests+1, n.now+max(1, min(rest, (n.lapse(t)-n.now)/2))
+	}
+}

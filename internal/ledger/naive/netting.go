@@ -1,0 +1,179 @@
+package naive
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/netting"
+)
+
+// net nets one window, and reports whether it put a trade off. It shares package netting with the real ledger, and takes
+// nothing on trust but the choice of trades.
+func (n *Ledger) net(candidates []*trade, thorough bool) (putOff bool) {
+	slices.SortFunc(candidates, byPrecedence)
+	for _, t := range candidates {
+		n.reprice(t)
+	}
+	candidates, trades, positions := n.nettingProblem(candidates)
+	var offered []netting.Candidate
+	var about []*trade // A claim is about no one trade.
+	for _, priority := range []instruction.Priority{instruction.Top, instruction.High, instruction.Normal} {
+		for i, t := range candidates {
+			if t.priority() == priority {
+				offered, about = append(offered, n.asCandidate(t, trades[i])), append(about, t)
+			}
+		}
+		if !slices.ContainsFunc(candidates, func(t *trade) bool { return t.priority() < priority }) {
+			break
+		}
+		for _, claim := range append(n.claimsForParts(candidates, trades, priority), n.claims(candidates, positions, priority)...) {
+			offered, about = append(offered, claim), append(about, nil)
+		}
+	}
+	var balances []int64
+	for _, at := range positions {
+		balances = append(balances, int64(n.positions[at]))
+	}
+	choice := netting.Choose(offered, balances, netting.EffortFor(len(trades), thorough))
+	var taken []*trade
+	for i, t := range about {
+		if choice.Taken[i] {
+			taken = append(taken, t)
+		}
+	}
+	n.settleTogether(taken)
+	return slices.Contains(choice.PutOff, true)
+}
+
+// reprice has a trade that waits for the price of a part wait for less, if a try would now cost less. If the seller
+// has too little for any part, it waits for securities.
+func (n *Ledger) reprice(t *trade) {
+	switch {
+	case t.lacking != instruction.AwaitingCash || !t.allowsParts():
+	case n.positions[t.legs()[0].from] < t.least(true):
+		t.lacking, t.need = instruction.AwaitingSecurities, t.least(true)
+		n.tellWhatItLacks(t)
+	default:
+		t.need = min(t.need, max(n.nextPart(t, true).Amount, 1))
+	}
+}
+
+func (n *Ledger) asCandidate(t *trade, legs netting.Trade) netting.Candidate {
+	offered := netting.Candidate{Trade: legs, Member: uint32(slices.Index(n.admitted, t.lacks().account.Member))}
+	if t.priority() != instruction.Normal {
+		offered.Standing = netting.Urgent
+	}
+	return offered
+}
+
+// claimsForParts returns the claims of one priority that are on two positions at once.
+func (n *Ledger) claimsForParts(candidates []*trade, trades []netting.Trade, priority instruction.Priority) (claims []netting.Candidate) {
+	for i, t := range candidates {
+		if t.priority() != priority || !t.allowsParts() || len(t.debits()) < 2 {
+			continue
+		}
+		claim := n.asCandidate(t, trades[i])
+		claim.Whole = netting.Size{Securities: int64(t.legs()[0].quantity), Cash: int64(t.legs()[1].quantity)}
+		claim.Standing, claim.Securities.Quantity, claim.Cash.Quantity = netting.Claim, int64(t.least(true)), int64(t.need)
+		if t.lacking == instruction.AwaitingSecurities {
+			claim.Cash.Quantity = int64(max(t.price(t.least(true)), 1))
+		}
+		claims = append(claims, claim)
+	}
+	return claims
+}
+
+// claims returns the claims of one priority on the positions that the candidates debit.
+func (n *Ledger) claims(candidates []*trade, positions []position, priority instruction.Priority) (claims []netting.Candidate) {
+	var debited []position
+	for _, t := range candidates {
+		debited = append(debited, t.debits()...)
+	}
+	for i, at := range debited {
+		claimants := n.where(func(t *trade) bool {
+			return t.queued && t.priority() == priority && t.lacks() == at && (t.allowsParts() || !slices.Contains(candidates, t))
+		})
+		if len(claimants) == 0 || slices.Index(debited, at) < i {
+			continue
+		}
+		least := slices.MinFunc(claimants, func(a, b *trade) int { return cmp.Compare(a.need, b.need) })
+		debit := netting.Leg{From: int32(slices.Index(positions, at)), Quantity: int64(least.need)}
+		claims = append(claims, netting.Candidate{Trade: netting.Trade{Cash: debit}, Standing: netting.Claim, Member: uint32(slices.Index(n.admitted, at.account.Member))})
+	}
+	return claims
+}
+
+func (n *Ledger) settleTogether(taken []*trade) {
+	var overdrawn bool
+	for _, t := range taken {
+		for _, leg := range t.legs() {
+			n.positions[leg.from] -= leg.quantity
+			n.positions[leg.to] += leg.quantity
+			overdrawn = overdrawn || int64(n.positions[leg.from]) < 0
+		}
+	}
+	if slices.ContainsFunc(slices.Collect(maps.Values(n.positions)), func(quantity uint64) bool { return int64(quantity) < 0 }) {
+		panic("naive: netting leaves a position negative")
+	}
+	for _, t := range taken {
+		moved := instruction.Movement{Quantity: t.legs()[0].quantity, Amount: t.legs()[1].quantity}
+		t.progress.Total = instruction.Movement{Quantity: t.terms().Quantity, Amount: t.terms().Amount}
+		n.addLeavesOf(t, instruction.Settled, moved, overdrawn)
+		n.remove(t)
+	}
+	for _, t := range taken {
+		n.answerRequest(t, instruction.Settled)
+	}
+}
+
+func (n *Ledger) nettingProblem(candidates []*trade) (admitted []*trade, trades []netting.Trade, positions []position) {
+	var started []position
+	number := func(at position) int32 {
+		if !slices.Contains(positions, at) {
+			positions = append(positions, at)
+		}
+		return int32(slices.Index(positions, at))
+	}
+	for _, t := range candidates {
+		var legs [2]netting.Leg
+		fits := n.mayNet(t)
+		for i, leg := range t.legs() {
+			if fits && leg.quantity > 0 {
+				legs[i] = netting.Leg{From: number(leg.from), To: number(leg.to), Quantity: int64(leg.quantity)}
+				fits = n.refuseDust(*t.terms()) == 0 && (n.positions[leg.to] > 0 || n.reserve(&started, leg.to, isUnsolicited(*t.terms())))
+			}
+		}
+		if fits {
+			admitted, trades = append(admitted, t), append(trades, netting.Trade{Securities: legs[0], Cash: legs[1]})
+		}
+	}
+	return admitted, trades, positions
+}
+
+func (n *Ledger) mayNet(t *trade) bool {
+	for _, leg := range t.legs() {
+		if _, exists := n.owners[leg.from.asset]; leg.quantity > 1<<47 || leg.quantity > 0 && !exists {
+			return false
+		}
+	}
+	return t.terms().From != t.terms().To && !n.suspended(t) && !n.overdue(t) && t.revoked == 0 && !n.isFrozen(t.terms().ISIN)
+}
+
+// reserve keeps room for a position that netting may start.
+func (n *Ledger) reserve(started *[]position, at position, unsolicited bool) bool {
+	member := at.account.Member
+	others := slices.DeleteFunc(slices.Clone(*started), func(other position) bool { return other.account.Member != member || other == at })
+	count := len(n.Holdings(member)) + len(others)
+	switch {
+	case unsolicited && count >= n.limits.Unsolicited:
+		return false
+	case slices.Contains(*started, at):
+		return true
+	case count >= n.quotaOf(member):
+		return false
+	}
+	*started = append(*started, at)
+	return true
+}

@@ -1,0 +1,112 @@
+package naive
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// request is CANCEL, HOLD and RELEASE.
+func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
+	sender, ref := in.TargetName()
+	isTarget := func(side instruction.Instruction) bool { return side.Sender() == sender && side.Ref == ref }
+	i := slices.IndexFunc(n.trades, func(t *trade) bool { return slices.ContainsFunc(t.sides, isTarget) && t.sidesOf(in.By) != 0 })
+	switch {
+	case in.Kind == instruction.Cancel && sender == in.By && n.endPayouts(instruction.Cancelled, func(p *payout) bool { return isTarget(p.Instruction) }):
+		return instruction.Settled
+	case i < 0 && in.Kind == instruction.Cancel:
+		return instruction.NothingToCancel
+	case i < 0:
+		return instruction.NotOpen
+	case n.catchUp(n.trades[i]):
+		return n.request(in)
+	case in.Kind == instruction.Cancel:
+		return n.cancel(n.trades[i], in)
+	}
+	t := n.trades[i]
+	sides := t.sidesOf(in.By)
+	if len(t.sides) == 2 && sides == instruction.BothSides {
+		sides = []instruction.Sides{instruction.FromSide, instruction.ToSide}[slices.IndexFunc(t.sides, isTarget)]
+	}
+	held := t.progress.Held &^ sides
+	if in.Kind == instruction.Hold {
+		held |= sides
+	}
+	if held != t.progress.Held {
+		t.progress.Held = held
+		outcome, moved := n.advance(t, true)
+		n.report(t, outcome, moved)
+	}
+	return instruction.Settled
+}
+
+func (n *Ledger) cancel(t *trade, in instruction.Instruction) instruction.Outcome {
+	switch {
+	case t.progress.Cancelling|t.sidesOf(in.By) == t.agreed():
+		n.step(t, instruction.Cancelled)
+		return instruction.Settled
+	case t.request != nil:
+		return instruction.AlreadyRequested
+	}
+	t.request, t.progress.Cancelling = &in, t.sidesOf(in.By)
+	n.addLeaf(in, instruction.CancellationRequested)
+	n.step(t, instruction.CancellationRequested)
+	return reported
+}
+
+func (n *Ledger) answerRequest(t *trade, ending instruction.Outcome) {
+	answer := instruction.NothingToCancel
+	if ending == instruction.Cancelled {
+		answer = instruction.Settled
+	}
+	if t.request != nil {
+		n.addLeaf(*t.request, answer)
+	}
+}
+
+func (n *Ledger) disownAllOf(member uint64) {
+	n.endPayouts(instruction.Cancelled, func(p *payout) bool { return p.IsSignedBy(member) })
+	n.revokers[member] = true
+	for _, t := range n.trades {
+		t.revoked |= t.sidesOf(member)
+	}
+}
+
+// passOnRevocations has each revoking member go through its trades, of which the others may end some.
+func (n *Ledger) passOnRevocations() {
+	queues := map[uint64][]*trade{}
+	for member := range n.revokers {
+		queues[member] = n.where(func(t *trade) bool { return t.sides[0].Concerns(member) })
+	}
+	for range len(n.trades) {
+		for _, member := range n.admitted {
+			queue := slices.DeleteFunc(queues[member], func(t *trade) bool { return !slices.Contains(n.trades, t) })
+			if len(queue) > 0 {
+				n.catchUp(queue[0])
+				queue = queue[1:]
+			}
+			queues[member] = queue
+		}
+	}
+}
+
+// catchUp lapses a trade that is overdue, and cancels or holds one that is revoked. It reports whether it did anything.
+func (n *Ledger) catchUp(t *trade) bool {
+	switch {
+	case n.overdue(t):
+		n.step(t, instruction.Lapsed)
+	case t.revoked != 0 && t.isOneMembers():
+		n.step(t, instruction.Cancelled)
+	case t.revoked != 0:
+		if t.revoked&t.progress.Cancelling != 0 {
+			n.addLeaf(*t.request, instruction.Cancelled)
+			t.request, t.progress.Cancelling = nil, 0
+		}
+		t.progress.Held, t.revoked = t.progress.Held|t.revoked, 0
+		t.hold()
+		n.step(t, instruction.OnHold)
+	default:
+		return false
+	}
+	return true
+}

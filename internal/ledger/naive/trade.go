@@ -1,0 +1,147 @@
+package naive
+
+import (
+	"cmp"
+	"math/big"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// A trade is one open instruction, or two that have been matched.
+type trade struct {
+	number int
+	// sides has the deliverer's first.
+	sides []instruction.Instruction
+	// request is a CANCEL that waits for the other side's.
+	request  *instruction.Instruction
+	step     instruction.Outcome
+	progress instruction.Progress
+	// day is the one on which it was first due.
+	day         instruction.Date
+	revoked     instruction.Sides
+	inSpareRoom bool
+
+	// lacking is AwaitingSecurities or AwaitingCash. Unless the trade is unanswered, that is its step too.
+	lacking       instruction.Outcome
+	need          uint64
+	queued, fresh bool
+	misses, rests int
+	// wakes is the end of its rest, or 0.
+	wakes int64
+}
+
+type leg struct {
+	from, to position
+	quantity uint64
+}
+
+func (t *trade) terms() *instruction.Instruction { return &t.sides[0] }
+
+func (t *trade) all(is func(instruction.Schedule) bool) bool {
+	return is(t.sides[0].Schedule) && is(t.sides[len(t.sides)-1].Schedule)
+}
+
+func (t *trade) waits() bool { return t.all(func(s instruction.Schedule) bool { return s.Wait }) }
+
+func (t *trade) priority() instruction.Priority {
+	return max(t.sides[0].Schedule.Priority, t.sides[len(t.sides)-1].Schedule.Priority)
+}
+
+// agreed returns the sides that have signed.
+func (t *trade) agreed() instruction.Sides {
+	switch {
+	case len(t.sides) == 2 || t.terms().Kind == instruction.DVP:
+		return instruction.BothSides
+	case t.terms().Kind.Receives():
+		return instruction.ToSide
+	}
+	return instruction.FromSide
+}
+
+func (t *trade) sidesOf(member uint64) (sides instruction.Sides) {
+	if t.terms().From.Member == member {
+		sides |= instruction.FromSide
+	}
+	if t.terms().To.Member == member {
+		sides |= instruction.ToSide
+	}
+	return sides & t.agreed()
+}
+
+// isOneMembers reports whether only one member has signed for a trade.
+func (t *trade) isOneMembers() bool { return t.sidesOf(t.sides[0].Sender()) == t.agreed() }
+
+func (t *trade) allowsParts() bool {
+	return t.terms().From != t.terms().To && t.all(func(s instruction.Schedule) bool { return s.Partial })
+}
+
+// least returns the fewest securities with which a trade can go on.
+func (t *trade) least(partial bool) uint64 {
+	whole := t.terms().Quantity
+	if partial {
+		return min(whole-t.progress.Total.Quantity, (whole+99)/100)
+	}
+	return whole
+}
+
+// price returns what the next part costs, if it has this quantity.
+func (t *trade) price(quantity uint64) uint64 {
+	whole, total := t.terms(), t.progress.Total
+	paid := new(big.Int).Mul(big.NewInt(int64(whole.Amount)), big.NewInt(int64(total.Quantity+quantity)))
+	return paid.Div(paid, big.NewInt(int64(whole.Quantity))).Uint64() - total.Amount
+}
+
+// legs returns what is left of the securities and of the cash.
+func (t *trade) legs() [2]leg {
+	in := t.terms()
+	payer, payee := in.To, in.From
+	if in.ISIN == "" {
+		payer, payee = payee, payer
+	}
+	return [2]leg{
+		{position{in.From, in.ISIN}, position{in.To, in.ISIN}, in.Quantity - t.progress.Total.Quantity},
+		{position{payer, in.Currency}, position{payee, in.Currency}, in.Amount - t.progress.Total.Amount},
+	}
+}
+
+// debits returns the positions that a trade would take from.
+func (t *trade) debits() (debited []position) {
+	for _, leg := range t.legs() {
+		if leg.quantity > 0 {
+			debited = append(debited, leg.from)
+		}
+	}
+	return debited
+}
+
+func (t *trade) lacks() position {
+	if t.lacking == instruction.AwaitingCash {
+		return t.legs()[1].from
+	}
+	return t.legs()[0].from
+}
+
+func (t *trade) isQueued() bool { return t.queued }
+func (t *trade) isFresh() bool  { return t.fresh }
+
+// hold takes a trade out of the clock's hands.
+func (t *trade) hold() { t.step, t.queued, t.fresh, t.wakes = instruction.OnHold, false, false, 0 }
+
+// byAsset sorts as numbers in base 36 do.
+func byAsset(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) }
+
+func byBond(a, b *trade) int {
+	return cmp.Or(byAsset(a.terms().ISIN, b.terms().ISIN), a.number-b.number)
+}
+
+func byUrgency(a, b *trade) int {
+	return cmp.Or(cmp.Compare(b.priority(), a.priority()), cmp.Compare(a.day, b.day))
+}
+
+func byPlaceInQueue(a, b *trade) int {
+	return cmp.Or(byUrgency(a, b), cmp.Compare(b.need, a.need), a.number-b.number)
+}
+
+func byPrecedence(a, b *trade) int {
+	return cmp.Or(byUrgency(a, b), cmp.Compare(b.terms().Amount, a.terms().Amount), cmp.Compare(b.terms().Quantity, a.terms().Quantity), a.number-b.number)
+}
