@@ -38,7 +38,7 @@ var layers = [][]string{
 	{"internal/validator/engine", "internal/ledgernode"},
 	{"internal/ledgernode/api", "internal/node/console"},
 	{"internal/ledgernode/catchup", "internal/ledgernode/replica", "internal/p2p/roster", "internal/node/genesiscache"},
-	{"internal/ledgernode/histories", "internal/ledgernode/mempool"},
+	{"internal/ledgernode/histories", "internal/ledgernode/mempool", "internal/ledgernode/custody"},
 	{"internal/p2p/peer", "internal/ledgernode/store"},
 	{"internal/validator/overlay"},
 	{"internal/validator/consensus"},
