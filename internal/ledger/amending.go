@@ -6,6 +6,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/amendments"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
 
@@ -28,40 +30,40 @@ func (m *Membership) Succession() *Succession { return m.amendments.Succession }
 
 // Governance returns who governs.
 func (m *Membership) Governance() Governance {
-	return Governance{m.height, m.amendments.Succession, m.amendments.Waiting(), m.amendments.Serials(), m.members.roles, m.members.notices()}
+	return Governance{m.height, m.amendments.Succession, m.amendments.Waiting(), m.amendments.Serials(), m.members.Roles, m.members.Notices()}
 }
 
 // presentMembers shows package amendments the members. It follows a pointer to them, since a block that changes them
 // replaces them with a copy.
-type presentMembers struct{ at **members }
+type presentMembers struct{ at **state.Members }
 
 func (p presentMembers) IsOperator(id uint64) bool {
-	return slices.Contains((*p.at).roles.Operators, id)
+	return slices.Contains((*p.at).Roles.Operators, id)
 }
-func (p presentMembers) IsSuspended(id uint64) bool { return (*p.at).find(id).suspended }
+func (p presentMembers) IsSuspended(id uint64) bool { return (*p.at).Find(id).Suspended }
 
 func (p presentMembers) IsPresentKey(id uint64, key genesis.Key) bool {
-	return (*p.at).isPresentKey(id, key)
+	return (*p.at).IsPresentKey(id, key)
 }
 
 // authorise checks that an instruction's signers may speak for it. For a validator's petition, that
 // means that it is signed with the validator's network key.
 func (r *registry) authorise(in *instruction.Instruction) error {
 	if in.Kind != instruction.Petition {
-		return r.members.authorise(in)
+		return r.Members.Authorise(in)
 	}
 	return r.amendments.Authorise(in)
 }
 
 // followHeader starts the proposed change, or retires the old table and its operators, if the block's header says so.
 func (x *execution) followHeader() {
-	x.amending = amendments.Block{Pending: x.amendments, Members: presentMembers{&x.members}, Scheme: x.ledger.Scheme, Height: x.height, Time: x.block.Time}
+	x.amending = amendments.Block{Pending: x.amendments, Members: presentMembers{&x.Members}, Scheme: x.ledger.Scheme, Height: x.Height, Time: x.block.Time}
 	retired := x.amending.FollowHeader(x.block.Starts, x.block.Retires)
 	x.amendments = x.amending.Pending
 	if retired {
-		roles := &x.ownMembers().roles
+		roles := &x.OwnMembers().Roles
 		roles.Operators, roles.OperatorThreshold = x.amendments.Epoch.OperatorMembers(), x.amendments.Epoch.Threshold
-		x.endPayoutsOutOfOffice()
+		x.paying.EndOutOfOffice()
 	}
 }
 
@@ -75,23 +77,10 @@ func (m *Membership) checkAmendment(in *instruction.Instruction) error {
 	return m.admission.Check(amendments.Block{Pending: m.amendments, Members: presentMembers{&m.members}, Scheme: *m.scheme, Time: m.time}, in)
 }
 
-func (d *decoder) amendments() *amendments.Pending {
-	pending, err := amendments.Decode(d.sized())
+func decodeAmendments(d *codec.Decoder) *amendments.Pending {
+	pending, err := amendments.Decode(d.Sized())
 	if err != nil {
-		d.fail("the amendments: %v", err)
+		d.Fail("the amendments: %v", err)
 	}
 	return pending
-}
-
-func (e encoder) sized(data []byte) {
-	e.number(len(data))
-	e.Write(data)
-}
-
-// sized reads a length, and then that many bytes, which may be more than the decoder buffers at once.
-func (d *decoder) sized() (data []byte) {
-	for size := d.count(unlimited); len(data) < size && d.err == nil; {
-		data = append(data, d.borrow(min(size-len(data), bufferSize))...)
-	}
-	return data
 }

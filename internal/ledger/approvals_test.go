@@ -153,7 +153,7 @@ func TestASuspensionLeavesEnoughOfTheNextOperators(t *testing.T) {
 			c.expectLeaves(Block{}, []instruction.Instruction{suspension(2), suspension(3)}, instruction.Settled, instruction.Settled)
 		}
 		now := c.Membership().Governance()
-		able := slices.DeleteFunc(slices.Clone(now.Roles.Operators), func(id uint64) bool { return c.tip().members.find(id).suspended })
+		able := slices.DeleteFunc(slices.Clone(now.Roles.Operators), func(id uint64) bool { return c.tip().Members.Find(id).Suspended })
 		if len(able) < int(now.Roles.OperatorThreshold) || now.Change != nil {
 			t.Errorf("the operators %v may sign, %d must, and the next change is %v", able, now.Roles.OperatorThreshold, now.Change)
 		}

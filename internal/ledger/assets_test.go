@@ -25,7 +25,7 @@ func TestOneIssuerCannotUseUpTheNetworksAssets(t *testing.T) {
 	}
 	s.block(t, flood...)
 	s.block(t, newBond("last", 1, quota-1))
-	s.Ledger = must.Get(restore(s.file, s.tip().height, encode(s.Snapshot())))
+	s.Ledger = must.Get(restore(s.file, s.tip().Height, encode(s.Snapshot())))
 	s.block(t, newBond("too many", 1, quota), newBond("more of one", 1, 0), newBond("another's", 3, quota))
 	s.expect(t, "last", instruction.Settled) // The opening's bond is its own too, and doesn't count.
 	s.expect(t, "too many", instruction.LimitReached)

@@ -29,7 +29,7 @@ func newCrowdedLedger() *crowdedLedger {
 	var accounts []Account
 	c.Holdings(func(account instruction.Account, asset string, quantity uint64) {
 		holdings = append(holdings, Holding{account, asset, quantity})
-		accounts = append(accounts, Account{account, true})
+		accounts = append(accounts, Account{Account: account, Unsolicited: true})
 	})
 	var opening bytes.Buffer
 	c.file.Opening = must.Get(WriteOpening(&opening, holdings, accounts...))
@@ -91,7 +91,7 @@ func BenchmarkBesideAMillion(b *testing.B) {
 }
 
 func (c *crowdedLedger) timeBlocks(b *testing.B) {
-	open := c.tip().register.byNumber.size
+	open := c.tip().register.Len()
 	var transfers, closing []time.Duration
 	for b.Loop() {
 		took := c.pair(c.Block(blockTransfers))
@@ -103,7 +103,7 @@ func (c *crowdedLedger) timeBlocks(b *testing.B) {
 		b.ReportMetric(times[len(times)-1].Seconds()*1000, name+"-worst-ms")
 	}
 	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(float64(open-c.tip().register.byNumber.size), "trades-ended")
+	b.ReportMetric(float64(open-c.tip().register.Len()), "trades-ended")
 }
 
 func (c *crowdedLedger) logState(b *testing.B) {
@@ -113,7 +113,7 @@ func (c *crowdedLedger) logState(b *testing.B) {
 	start := time.Now()
 	snapshot := encode(c.Snapshot())
 	written := time.Since(start)
-	must.Get(restore(c.file, c.tip().height, snapshot))
-	b.Logf("%d open; %d MB live; a snapshot of %d MB takes %v to write and %v to restore", c.tip().register.byNumber.size,
+	must.Get(restore(c.file, c.tip().Height, snapshot))
+	b.Logf("%d open; %d MB live; a snapshot of %d MB takes %v to write and %v to restore", c.tip().register.Len(),
 		memory.HeapAlloc/1e6, len(snapshot)/1e6, written.Round(time.Millisecond), (time.Since(start) - written).Round(time.Millisecond))
 }

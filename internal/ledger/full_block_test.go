@@ -142,5 +142,5 @@ func BenchmarkBacklog(b *testing.B) {
 	}
 	b.ReportMetric(transfers.Seconds()*1000/float64(b.N), "transfers-cpu-ms")
 	b.ReportMetric(closing.Seconds()*1000/float64(b.N), "closing-cpu-ms")
-	b.ReportMetric(float64(c.tip().register.byNumber.size), "open")
+	b.ReportMetric(float64(c.tip().register.Len()), "open")
 }

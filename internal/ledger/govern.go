@@ -5,28 +5,21 @@ import (
 	"strings"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
 
-// ownMembers returns this block's own copy of the members, to be changed.
-func (x *execution) ownMembers() *members {
-	if x.members == x.parent.members {
-		x.members = x.members.clone()
-	}
-	return x.members
-}
-
-func (x *execution) admit(p *prepared) instruction.Outcome {
+func (x *execution) admit(p *state.Prepared) instruction.Outcome {
 	switch {
-	case x.members.find(p.Subject) != nil, x.members.withBIC(p.BIC) != nil:
+	case x.Members.Find(p.Subject) != nil, x.Members.WithBIC(p.BIC) != nil:
 		return instruction.AlreadyMember
-	case len(x.members.list) >= x.ledger.Limits.Members:
+	case len(x.Members.List) >= x.ledger.Limits.Members:
 		return instruction.LimitReached
 	}
-	x.ownMembers().add(member{id: p.Subject, bic: strings.Clone(p.BIC), keys: []memberKey{{p.Key, p.key, x.height}}})
+	x.OwnMembers().Add(state.MemberRecord{ID: p.Subject, BIC: strings.Clone(p.BIC), Keys: []state.MemberKey{{Key: p.Key, Origin: p.OwnKey, Height: x.Height}}})
 	// If an earlier Admit was undone, its empty book is still there, and serves for this member.
-	if len(x.ledger.books) < len(x.members.list) {
-		x.ledger.books = append(x.ledger.books, newBook())
+	if len(x.ledger.store.Books) < len(x.Members.List) {
+		x.ledger.store.Books = append(x.ledger.store.Books, state.NewBook())
 	}
 	return instruction.Settled
 }
@@ -35,13 +28,13 @@ func (x *execution) admit(p *prepared) instruction.Outcome {
 // operators that names the subject is retracted if it still can be. If it has started, enough of it must be left.
 func (x *execution) suspend(subject uint64) instruction.Outcome {
 	switch {
-	case x.members.find(subject) == nil:
+	case x.Members.Find(subject) == nil:
 		return instruction.UnknownMember
 	case x.amendments.Started && !x.canSpare(x.amendments.Next, subject):
 		return instruction.NotPermitted
 	}
-	if suspended := x.ownMembers().find(subject); !suspended.suspended {
-		suspended.suspended, suspended.suspendedAt = true, x.height
+	if suspended := x.OwnMembers().Find(subject); !suspended.Suspended {
+		suspended.Suspended, suspended.SuspendedAt = true, x.Height
 	}
 	x.amending.RetractListsWith(subject)
 	return instruction.Settled
@@ -51,7 +44,7 @@ func (x *execution) suspend(subject uint64) instruction.Outcome {
 func (x *execution) canSpare(next *epoch.Epoch, subject uint64) bool {
 	var others uint32
 	for _, operator := range next.Operators {
-		if operator.Member != subject && !x.members.find(operator.Member).suspended {
+		if operator.Member != subject && !x.Members.Find(operator.Member).Suspended {
 			others++
 		}
 	}
@@ -59,25 +52,25 @@ func (x *execution) canSpare(next *epoch.Epoch, subject uint64) bool {
 }
 
 func (x *execution) reinstate(subject uint64) instruction.Outcome {
-	if x.members.find(subject) == nil {
+	if x.Members.Find(subject) == nil {
 		return instruction.UnknownMember
 	}
-	x.ownMembers().find(subject).suspended = false
+	x.OwnMembers().Find(subject).Suspended = false
 	return instruction.Settled
 }
 
 // addKey makes the key in an instruction the next version of a member's key. A suspended member may do this too, since
 // a leaked key is a likely reason for the suspension. An earlier key is refused, or what a revoked key has signed would
 // be good again.
-func (x *execution) addKey(id uint64, p *prepared) instruction.Outcome {
-	holder := x.ownMembers().find(id)
+func (x *execution) addKey(id uint64, p *state.Prepared) instruction.Outcome {
+	holder := x.OwnMembers().Find(id)
 	switch {
-	case len(holder.keys) >= x.ledger.Limits.KeyVersions:
+	case len(holder.Keys) >= x.ledger.Limits.KeyVersions:
 		return instruction.LimitReached
-	case slices.ContainsFunc(holder.keys, func(earlier memberKey) bool { return earlier.key == p.Key }):
+	case slices.ContainsFunc(holder.Keys, func(earlier state.MemberKey) bool { return earlier.Key == p.Key }):
 		return instruction.NotPermitted
 	}
-	holder.keys, holder.notice = append(slices.Clip(holder.keys), memberKey{p.Key, p.key, x.height}), nil
+	holder.Keys, holder.Notice = append(slices.Clip(holder.Keys), state.MemberKey{Key: p.Key, Origin: p.OwnKey, Height: x.Height}), nil
 	x.amending.RetractOutdatedLists()
 	return instruction.Settled
 }

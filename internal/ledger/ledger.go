@@ -19,9 +19,11 @@ import (
 	"sync/atomic"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/amendments"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/payouts"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/trades"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -33,29 +35,26 @@ type Ledger struct {
 	// Scheme checks the signatures in amendments. A simulator may replace it before the first block.
 	Scheme chain.Scheme
 
-	settlement genesis.Settlement
-	calendar   genesis.Calendar
 	// membership is the members and keys as of the last committed block. It is read without the mutex, so that
 	// signatures can be checked while a block is being executed.
 	membership atomic.Pointer[Membership]
 
 	mutex  sync.Mutex
-	books  []*book // by member index
-	queues queues
-	leads  leads
+	store  *state.Store
+	queues *trades.Queues
 	// layers[final] is the last committed block. Earlier ones stay only while a
 	// snapshot or a listing needs them.
-	layers  []*layer
-	final   int
-	scratch scratch
+	layers []*layer
+	final  int
+	// window is memory that each block uses for the instructions in hand.
+	window [state.Stride]state.Prepared
 }
 
 // layer is the state after one block, apart from the positions, with what it takes to undo that block.
 type layer struct {
-	height uint64
-	time   int64
 	registry
-	undo      undoLog
+	undo      state.UndoLog
+	tradeLog  trades.UndoLog
 	snapshots int
 	// listed says that a caller has read a page of a listing as of this block, and may come back for the next page.
 	listed bool
@@ -64,12 +63,9 @@ type layer struct {
 // registry is all the state but the positions. Its parts are never changed once
 // their block has been executed.
 type registry struct {
-	members    *members
-	assets     *assets
-	supplies   []supply // by asset
-	register   *register
-	payouts    *payouts
-	agenda     agenda
+	state.Version
+	register   *trades.Register
+	payouts    *payouts.Register
 	amendments *amendments.Pending
 	refs       *refs.Memory
 }
@@ -85,28 +81,6 @@ type Block struct {
 	Starts  uint32
 	Retires bool
 }
-
-// Leaf is one outcome of a block, with the body of the instruction that had that outcome. It is a leaf of the block's
-// Merkle tree of outcomes, and has nothing to do with the validators that are called leaves.
-type Leaf struct {
-	Body []byte
-	// Source is the instruction's index in the block, or Earlier.
-	Source  int32
-	Outcome instruction.Outcome
-	// Progress is what the leaf says of its trade beyond the outcome. It is nil if there is nothing to say.
-	Progress *instruction.Progress
-}
-
-// Said returns the leaf's Progress, or the zero value if that is nil.
-func (l *Leaf) Said() instruction.Progress {
-	if l.Progress == nil {
-		return instruction.Progress{}
-	}
-	return *l.Progress
-}
-
-// Earlier is the Source of a leaf whose instruction has had a leaf before, in this block or an earlier one.
-const Earlier = -1
 
 // Effects is what a block did.
 type Effects struct {
@@ -127,13 +101,9 @@ type Effects struct {
 	Behind bool
 }
 
-func newLedger(file *genesis.File, first *layer, books []*book) *Ledger {
-	l := &Ledger{Limits: limitsOf(file), Scheme: chain.BLS(), settlement: file.Settlement, calendar: file.Calendar(), books: books}
+func newLedger(file *genesis.File, first *layer, books []*state.Book) *Ledger {
+	l := &Ledger{Limits: state.LimitsOf(file), Scheme: chain.BLS(), store: state.NewStore(file, &first.Version, books), queues: trades.QueuesOf(first.register)}
 	l.layers = []*layer{first}
-	for _, t := range first.register.byNumber.all() {
-		l.queues.replace(filing{}, first.register.filingOf(t))
-	}
-	l.leads = leadsOf(first.agenda)
 	l.publishMembership(first)
 	return l
 }
@@ -147,8 +117,8 @@ func (l *Ledger) Apply(block Block) Effects {
 	defer l.mutex.Unlock()
 	x := l.begin(block)
 	x.run()
-	return Effects{Leaves: x.leaves, Refs: x.places, UsedRefs: x.refs.Used(), Positions: x.digest(), Succession: x.amendments.Succession,
-		Clock: x.register.clock, Behind: x.isBehind()}
+	return Effects{Leaves: x.Leaves, Refs: x.Places, UsedRefs: x.refs.Used(), Positions: x.Digest(), Succession: x.amendments.Succession,
+		Clock: x.Clock, Behind: x.isBehind()}
 }
 
 // Undo takes back the newest block, which must not be committed or have an
@@ -160,12 +130,9 @@ func (l *Ledger) Undo() {
 		panic("ledger: undoing a block that is committed or in a snapshot")
 	}
 	top := l.tip()
-	for member, book := range l.books {
-		top.undo.revert(uint32(member), book)
-	}
-	l.queues.revert(&top.undo)
 	l.layers = slices.Delete(l.layers, len(l.layers)-1, len(l.layers))
-	l.leads = leadsOf(l.tip().agenda)
+	l.store.Revert(&top.undo, &l.tip().Version)
+	l.queues.Revert(&top.tradeLog)
 }
 
 // Commit makes the oldest uncommitted block permanent.
@@ -173,7 +140,7 @@ func (l *Ledger) Commit() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.final++
-	l.layers[l.final].undo.replacements = nil
+	l.layers[l.final].tradeLog = trades.UndoLog{}
 	l.publishMembership(l.layers[l.final])
 	l.trim()
 }
@@ -186,15 +153,13 @@ func (l *Ledger) trim() {
 	}
 	l.layers = slices.Delete(l.layers, 0, drop)
 	l.final -= drop
-	if oldest := l.layers[0]; oldest.undo.changes != nil {
-		l.scratch.changes, oldest.undo = oldest.undo.changes[:0], undoLog{}
-	}
+	l.store.Recycle(&l.layers[0].undo)
 }
 
 // copyBook copies a member's book as it was after the given layer's block.
-func (l *Ledger) copyBook(into *book, at *layer, member uint32) {
-	l.books[member].copyTo(into)
+func (l *Ledger) copyBook(into *state.Book, at *layer, member uint32) {
+	l.store.Books[member].CopyTo(into)
 	for i := len(l.layers) - 1; l.layers[i] != at; i-- {
-		l.layers[i].undo.revert(member, into)
+		l.layers[i].undo.Revert(member, into)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/naive"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -38,7 +39,7 @@ func world() (file *genesis.File, holdings []Holding, opening []byte) {
 
 func accepting(holdings []Holding) (accounts []Account) {
 	for _, holding := range holdings {
-		accounts = append(accounts, Account{holding.Account, true})
+		accounts = append(accounts, Account{Account: holding.Account, Unsolicited: true})
 	}
 	return accounts
 }
@@ -82,7 +83,7 @@ type step struct {
 const netted, proceeds instruction.Outcome = 0, 2
 
 func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
-	seen := runTrials(t, standardLimits)
+	seen := runTrials(t, state.StandardLimits)
 	for _, outcome := range append(instruction.Outcomes(), netted, proceeds) {
 		if expected := outcome <= instruction.BeingRepaid || !outcome.Ended(); expected && seen[outcome] == 0 && outcome != instruction.RefUsed && outcome != instruction.TooManyOpen && outcome != instruction.LimitReached {
 			t.Errorf("the trials never produced %q", outcome)
@@ -91,8 +92,8 @@ func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
 }
 
 // Every founder starts with 15 positions, and there is room for one more member and one more asset.
-var tightLimits = Limits{Members: ledgertest.Founders + 1, Assets: 4, AssetsMade: 1, Accounts: 6, Positions: 16, Unsolicited: 15, KeyVersions: 3, Open: 2, Unagreed: 2, Payouts: 3, Work: standardLimits.Work,
-	Window: standardLimits.Window, Misses: 2, Places: 2, Budget: math.MaxInt}
+var tightLimits = Limits{Members: ledgertest.Founders + 1, Assets: 4, AssetsMade: 1, Accounts: 6, Positions: 16, Unsolicited: 15, KeyVersions: 3, Open: 2, Unagreed: 2, Payouts: 3, Work: state.StandardLimits.Work,
+	Window: state.StandardLimits.Window, Misses: 2, Places: 2, Budget: math.MaxInt}
 
 func TestEveryStateAtTheLimitsSurvivesACheckpoint(t *testing.T) {
 	if seen := runTrials(t, tightLimits); seen[instruction.LimitReached] == 0 || seen[instruction.TooManyOpen] == 0 {
@@ -102,7 +103,7 @@ func TestEveryStateAtTheLimitsSurvivesACheckpoint(t *testing.T) {
 
 // There is room for both of the assets that the opening lacks, but not for one member to make them both.
 func TestAgreesWithNaiveLedgerOnWhoMayMakeAssets(t *testing.T) {
-	limits := standardLimits
+	limits := state.StandardLimits
 	limits.AssetsMade, limits.SpareAssets = 1, 0
 	if seen := runTrials(t, limits); seen[instruction.LimitReached] == 0 {
 		t.Errorf("the trials never reached the limit: %v", seen)
@@ -111,7 +112,7 @@ func TestAgreesWithNaiveLedgerOnWhoMayMakeAssets(t *testing.T) {
 
 // Only the first of the assets that the opening lacks can be made, as a spare one.
 func TestAgreesWithNaiveLedgerOnWhatMembersLeaveOthers(t *testing.T) {
-	limits := standardLimits
+	limits := state.StandardLimits
 	limits.Unagreed, limits.AssetsMade, limits.SpareAssets = 2, 0, tightLimits.Assets
 	if seen := runTrials(t, limits); seen[instruction.TooManyOpen] == 0 || seen[instruction.LimitReached] == 0 {
 		t.Errorf("the trials never reached the limits: %v", seen)
@@ -119,7 +120,7 @@ func TestAgreesWithNaiveLedgerOnWhatMembersLeaveOthers(t *testing.T) {
 }
 
 func TestAgreesWithNaiveLedgerOnSpareRoomForOpenTrades(t *testing.T) {
-	limits := standardLimits
+	limits := state.StandardLimits
 	limits.Open, limits.SpareOpen = 1, 8
 	if seen := runTrials(t, limits); seen[instruction.TooManyOpen] == 0 {
 		t.Errorf("the trials never reached the limit: %v", seen)
@@ -127,7 +128,7 @@ func TestAgreesWithNaiveLedgerOnSpareRoomForOpenTrades(t *testing.T) {
 }
 
 func TestAgreesWithNaiveLedgerWhenTradesCompete(t *testing.T) {
-	limits := standardLimits
+	limits := state.StandardLimits
 	limits.Positions, limits.Unsolicited = 18, 16
 	if seen := runTrials(t, limits, func(s *ledgertest.Source) { s.Crowded = true }); seen[netted] == 0 || seen[instruction.LimitReached] == 0 {
 		t.Errorf("the trials never netted, or never reached a quota: %v", seen)
@@ -223,7 +224,7 @@ func (r *trial) apply() {
 	}
 	block := Block{Time: 1_000_000 + 2000*int64(parent.height)}
 	r.source.Height = parent.height + 1
-	block.Bodies = r.source.Block([]int{10, 40, 40, stride + 50}[r.source.IntN(4)], block.Time, versions)
+	block.Bodies = r.source.Block([]int{10, 40, 40, state.Stride + 50}[r.source.IntN(4)], block.Time, versions)
 	want, effects := parent.naive.After(block.Time, block.Bodies), r.ledger.Apply(block)
 	var got []naive.Leaf
 	for i, leaf := range effects.Leaves {
@@ -236,7 +237,7 @@ func (r *trial) apply() {
 		if in.Kind.IsProceeds() {
 			r.seen[proceeds]++
 		}
-		if leaf.IsFirstOrLast() && !slices.Contains(effects.Refs, Ref{in.RefKey(), parent.height + 1, uint32(i)}) {
+		if leaf.IsFirstOrLast() && !slices.Contains(effects.Refs, Ref{Key: in.RefKey(), Height: parent.height + 1, Leaf: uint32(i)}) {
 			r.Fatalf("leaf %d is not among the refs", i)
 		}
 	}
@@ -285,8 +286,8 @@ func TestATradeWithinOneMemberRespectsItsLimit(t *testing.T) {
 		From: issue.To, To: instruction.Account{Member: 1, ID: "0"}, ISIN: issue.ISIN, Quantity: 1, Currency: "USD", Amount: 1}
 	open := instruction.Instruction{Kind: instruction.Open, Ref: "open", Expiry: 10, To: issue.To}
 	got := tally(l, Block{Bodies: [][]byte{ledgertest.Body(open, nil), ledgertest.Body(issue, nil), ledgertest.Body(trade, nil)}})
-	if got[instruction.Settled] != 2 || got[instruction.LimitReached] != 1 || l.books[1].size != 16 {
-		t.Errorf("outcomes %v, and %d positions", got, l.books[1].size)
+	if got[instruction.Settled] != 2 || got[instruction.LimitReached] != 1 || l.store.Books[1].Size != 16 {
+		t.Errorf("outcomes %v, and %d positions", got, l.store.Books[1].Size)
 	}
 }
 
@@ -294,7 +295,7 @@ func TestAStateBeyondTheLimitsIsStillRestored(t *testing.T) {
 	l := opened()
 	l.Limits.KeyVersions *= 2
 	var block Block
-	for version := range uint64(standardLimits.KeyVersions) {
+	for version := range uint64(state.StandardLimits.KeyVersions) {
 		in := instruction.Instruction{Kind: instruction.ReplaceKey, Ref: fmt.Sprint(version), Expiry: 10, Key: ledgertest.Key(0, version+1)}
 		block.Bodies = append(block.Bodies, ledgertest.Body(in, map[uint64]uint64{0: version}))
 	}
@@ -302,7 +303,7 @@ func TestAStateBeyondTheLimitsIsStillRestored(t *testing.T) {
 	snapshot := encode(l.Snapshot())
 	restored, err := restore(founding(), 1, snapshot)
 	must.Succeed(t, err)
-	if member, _ := restored.Membership().Member(0); member.KeyVersion != uint64(standardLimits.KeyVersions) {
+	if member, _ := restored.Membership().Member(0); member.KeyVersion != uint64(state.StandardLimits.KeyVersions) {
 		t.Errorf("key version %d", member.KeyVersion)
 	}
 }
@@ -388,11 +389,11 @@ var founding = sync.OnceValue(func() *genesis.File {
 // A relay needs 2 GB with a million trades waiting.
 func TestTheDefaultQuotasLeaveRoomForEveryMember(t *testing.T) {
 	const members = 180
-	limits := limitsOf(&genesis.File{Members: make([]genesis.Member, members)})
+	limits := state.LimitsOf(&genesis.File{Members: make([]genesis.Member, members)})
 	if members*limits.AssetsMade+limits.SpareAssets > limits.Assets {
 		t.Errorf("%d issuers can use up all assets", (limits.Assets-limits.SpareAssets)/limits.AssetsMade+1)
 	}
-	if !limits.mayMakeAsset(32_767, 100_000) || limits.mayMakeAsset(32_768, 100_000) || limits.mayMakeAsset(limits.AssetsMade, limits.SpareAssets) {
+	if !limits.MayMakeAsset(32_767, 100_000) || limits.MayMakeAsset(32_768, 100_000) || limits.MayMakeAsset(limits.AssetsMade, limits.SpareAssets) {
 		t.Error("an issuer can't have 32,768 of the spare assets, or can have more")
 	}
 	if open := members*int64(limits.Open) + int64(limits.SpareOpen); open > 1<<22 {
@@ -412,7 +413,7 @@ func TestThePagesOfALongStatementAddUpWhereverTheyStart(t *testing.T) {
 	file, holdings, _ := world()
 	member, random := holdings[0].Account.Member, rand.New(rand.NewPCG(1, 1))
 	var accounts []Account
-	for number := range 2 * markEvery {
+	for number := range 2 * state.MarkEvery {
 		account := instruction.Account{Member: member, ID: fmt.Sprint("client ", number*number)}
 		accounts = append(accounts, Account{Account: account})
 		for _, asset := range []string{"CHF", "EUR", "GBP", "USD"}[:random.IntN(5)] {
@@ -424,7 +425,7 @@ func TestThePagesOfALongStatementAddUpWhereverTheyStart(t *testing.T) {
 	encoded := encode(must.Get(Open(file, &opening, int64(opening.Len()))).Snapshot())
 	stored := must.Get(OpenSnapshot(io.NewSectionReader(bytes.NewReader(encoded), 0, int64(len(encoded)))))
 	for _, book := range stored.Books {
-		for _, size := range []int{5000, markEvery, markEvery + 1, 5 * markEvery} {
+		for _, size := range []int{5000, state.MarkEvery, state.MarkEvery + 1, 5 * state.MarkEvery} {
 			sum := sha256.New()
 			for skip, more := 0, true; more; skip += size {
 				list, goesOn, err := stored.List(book, skip, size)

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -43,7 +44,7 @@ func newDepository(t *testing.T) *depository {
 func foundDepository(t *testing.T, holdings []Holding, accounts []Account, adjust func(*genesis.File)) *depository {
 	for _, member := range ledgertest.Members[:ledgertest.Founders] {
 		holdings = append(holdings, Holding{accountOf(member), bond, 100}, Holding{accountOf(member), "EUR", 1000_00})
-		accounts = append(accounts, Account{accountOf(member), true})
+		accounts = append(accounts, Account{Account: accountOf(member), Unsolicited: true})
 	}
 	var opening bytes.Buffer
 	file := &genesis.File{Opening: must.Get(WriteOpening(&opening, holdings, accounts...))}
@@ -88,7 +89,7 @@ func hasLeaf(leaves []string, prefix string) bool {
 	return slices.ContainsFunc(leaves, func(leaf string) bool { return strings.HasPrefix(leaf, prefix) })
 }
 
-func (d *depository) skipTo(date instruction.Date) { d.now = d.calendar.Start(date) - 1000 }
+func (d *depository) skipTo(date instruction.Date) { d.now = d.store.Calendar.Start(date) - 1000 }
 
 func sale(kind instruction.Kind, ref string, seller, buyer, quantity, amount uint64, schedule instruction.Schedule) instruction.Instruction {
 	in := instruction.Instruction{Kind: kind, Ref: ref, From: accountOf(seller), To: accountOf(buyer), Quantity: quantity, Amount: amount, Schedule: schedule}
@@ -152,7 +153,7 @@ func TestATradeIsFoundAmongManyForOtherClients(t *testing.T) {
 
 func TestATradeIsMatchedAheadWaitsAndSettlesAtTheSellersAmount(t *testing.T) {
 	d := newDepository(t)
-	saturday := instruction.Schedule{Traded: friday, Due: d.calendar.Start(friday + 1), Wait: true}
+	saturday := instruction.Schedule{Traded: friday, Due: d.store.Calendar.Start(friday + 1), Wait: true}
 	d.expect("sell unmatched", sale(instruction.Deliver, "sell", 0, 1, 150, 1200_00, saturday))
 	d.expect("far unmatched", sale(instruction.Receive, "far", 0, 1, 150, 1197_99, saturday))
 	d.expect("undated unmatched", sale(instruction.Receive, "undated", 0, 1, 150, 1200_00, waits))
@@ -181,9 +182,9 @@ func TestTradesLapseAfterTheirBusinessDays(t *testing.T) {
 func TestNothingSettlesWhoseDateMovesPastItsGiveUp(t *testing.T) {
 	const hour = 3_600_000
 	d := newDepository(t)
-	saturday := d.calendar.Start(friday + 1)
+	saturday := d.store.Calendar.Start(friday + 1)
 	brief := instruction.Schedule{Due: saturday, GiveUp: saturday + 16*hour, Wait: true}
-	patient := instruction.Schedule{Due: saturday, GiveUp: d.calendar.Start(monday), Wait: true}
+	patient := instruction.Schedule{Due: saturday, GiveUp: d.store.Calendar.Start(monday), Wait: true}
 	d.expect("T lapsed, C lapsed, R unmatched, D lapsed, P awaiting date",
 		sale(instruction.DVP, "T", 0, 1, 10, 100_00, brief),
 		instruction.Instruction{Kind: instruction.Coupon, Ref: "C", From: accountOf(1), ISIN: bond, Quantity: 100, Currency: "EUR", Amount: 1, Schedule: brief},
@@ -204,12 +205,14 @@ func TestInstructionsThatWaitForTheirEndingsHideNoMatch(t *testing.T) {
 	receipt := sale(instruction.Receive, "R", 0, 1, 1, 10_00, waits)
 	receipt.Expiry = math.MaxInt64
 
-	// They have expired in a block that is undone, and so can still match in its rival.
+	// They have expired in a block that is undone, and so can still match in its rival. The clock has no time to end them.
+	d.Limits.Budget = 1
 	d.Apply(Block{Time: d.now + 120_000, Bodies: [][]byte{ledgertest.Body(receipt, nil)}})
-	if left := d.queues.unmatched.size; left != 1 {
+	if left := d.queues.Keys() - d.tip().register.Len(); left != 1 {
 		t.Errorf("the next search would pass %d keys again", left-1)
 	}
 	d.Undo()
+	d.Limits.Budget = state.StandardLimits.Budget
 	d.expect("earlier 0 settled 1 for 1000, first settled 1 for 1000", sale(instruction.Receive, "first", 0, 1, 1, 10_00, waits))
 
 	d.now += 120_000
@@ -333,8 +336,8 @@ func TestWorkThatIsLeftOverSurvivesACheckpointAndGetsDone(t *testing.T) {
 			}
 			l.Commit()
 		}
-		if r, q := l.tip().register, &l.queues; r.byNumber.size+r.refs+q.unmatched.size+q.alarms.size+q.short.size+q.otherLegs.size+q.fresh.size+q.dated.size+q.urgent+r.stirred.size+r.offers.size > 0 {
-			t.Errorf("seed %d: %d trades never ended, or an index has kept some", seed, r.byNumber.size)
+		if r := l.tip().register; r.Len()+l.queues.Keys() > 0 {
+			t.Errorf("seed %d: %d trades never ended, or an index has kept some", seed, r.Len())
 		}
 	}
 }

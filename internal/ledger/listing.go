@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
@@ -52,7 +53,7 @@ type Page[Item any] struct {
 // A bookmark is what a token holds: where the next page starts. Positions use from,
 // and open trades use number.
 type bookmark struct {
-	from   position
+	from   state.Position
 	number uint64
 }
 
@@ -65,11 +66,11 @@ func (l *Ledger) resume(token []byte) (at *layer, start bookmark, err error) {
 	if len(token) > 0 {
 		r := wire.NewReader(token)
 		height := r.Uvarint()
-		start = bookmark{position{r.Uvarint(), r.Uint32()}, r.Uvarint()}
+		start = bookmark{state.Position{Account: r.Uvarint(), Asset: r.Uint32()}, r.Uvarint()}
 		if r.Finish() != nil {
 			return nil, start, errBadToken
 		}
-		index := slices.IndexFunc(l.layers, func(old *layer) bool { return old.height == height && l.isListed(old) })
+		index := slices.IndexFunc(l.layers, func(old *layer) bool { return old.Height == height && l.isListed(old) })
 		if index < 0 {
 			return nil, start, ErrListingExpired
 		}
@@ -85,8 +86,8 @@ func (l *Ledger) finish(at *layer, next *bookmark) (token []byte) {
 	defer l.mutex.Unlock()
 	if next != nil {
 		at.listed = true
-		token = binary.AppendUvarint(binary.AppendUvarint(nil, at.height), next.from.account)
-		token = binary.AppendUvarint(binary.BigEndian.AppendUint32(token, next.from.asset), next.number)
+		token = binary.AppendUvarint(binary.AppendUvarint(nil, at.Height), next.from.Account)
+		token = binary.AppendUvarint(binary.BigEndian.AppendUint32(token, next.from.Asset), next.number)
 	}
 	at.snapshots--
 	l.trim()
@@ -95,7 +96,7 @@ func (l *Ledger) finish(at *layer, next *bookmark) (token []byte) {
 
 // isListed reports whether a listing may still come back for a layer.
 func (l *Ledger) isListed(old *layer) bool {
-	return old.listed && old.height+listingLife >= l.layers[l.final].height
+	return old.listed && old.Height+listingLife >= l.layers[l.final].Height
 }
 
 // Holding is a quantity of one asset in one account.
@@ -112,96 +113,82 @@ func (l *Ledger) ListPositions(listing Listing) (Page[Holding], error) {
 	if err != nil {
 		return Page[Holding]{}, err
 	}
-	wanted := span{start.from, position{math.MaxUint64, unknownAsset}}
+	wanted := state.Span{From: start.from, End: state.Position{Account: math.MaxUint64, Asset: state.UnknownAsset}}
 	names, only, open := l.accountsAt(at, listing.Member, listing.Account)
 	if listing.Account != "" && !open {
-		return Page[Holding]{at.height, nil, l.finish(at, nil)}, nil
+		return Page[Holding]{at.Height, nil, l.finish(at, nil)}, nil
 	}
 	if open {
-		wanted.end.account = only
-		if start.from.account < only {
-			wanted.from = position{account: only}
+		wanted.End.Account = only
+		if start.from.Account < only {
+			wanted.From = state.Position{Account: only}
 		}
 	}
 	entries, read := l.entriesAt(at, listing.Member, wanted, listing.Limit)
 	var next *bookmark
 	if read != wanted {
-		next = &bookmark{from: read.end}
+		next = &bookmark{from: read.End}
 	}
-	return Page[Holding]{at.height, holdings(listing.Member, entries, &names, at.assets), l.finish(at, next)}, nil
+	return Page[Holding]{at.Height, holdings(listing.Member, entries, &names, at.Assets), l.finish(at, next)}, nil
 }
 
 // accountsAt returns a directory that can name the accounts which a member had after a committed layer's block. It also
 // looks up the account with the given id, in the current state. So it may find an account that was opened after that
 // block, which does no harm, since the account held nothing then.
-func (l *Ledger) accountsAt(at *layer, member uint64, id string) (names directory, account uint64, open bool) {
-	index, known := at.members.index(member)
+func (l *Ledger) accountsAt(at *layer, member uint64, id string) (names state.Directory, account uint64, open bool) {
+	index, known := at.Members.Index(member)
 	if !known {
 		return names, 0, false
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	accounts := &l.books[index].accounts
-	account, open = accounts.find(id)
-	return accounts.names(), account, open
-}
-
-// A span is the positions from one up to, but not including, another.
-type span struct{ from, end position }
-
-func (s span) contains(p position) bool { return p.precedes(s.from) == 0 && p.precedes(s.end) != 0 }
-
-// cut keeps at most limit of the entries. If there were more, it shortens the span to end at the first entry that it
-// drops.
-func (s *span) cut(entries []entry, limit int) []entry {
-	if len(entries) > limit {
-		s.end, entries = entries[limit].position, entries[:limit]
-	}
-	return entries
+	accounts := &l.store.Books[index].Accounts
+	account, open = accounts.Find(id)
+	return accounts.Names(), account, open
 }
 
 // entriesAt returns the first entries of a span as they were after a layer's block, and the part of the span that they
 // cover. It copies the current entries, and then takes back the later blocks' changes. Taking them back can be slow, so
 // it is done outside the lock, where it doesn't hold up execution.
-func (l *Ledger) entriesAt(at *layer, member uint64, within span, limit int) ([]entry, span) {
-	index, known := at.members.index(member)
+func (l *Ledger) entriesAt(at *layer, member uint64, within state.Span, limit int) ([]state.Entry, state.Span) {
+	index, known := at.Members.Index(member)
 	if !known {
 		return nil, within
 	}
 	l.mutex.Lock()
-	entries := within.cut(l.books[index].read(within, limit), limit)
-	var later []undoLog
+	entries := within.Cut(l.store.Books[index].Read(within, limit), limit)
+	var later []state.UndoLog
 	for i := len(l.layers) - 1; l.layers[i] != at; i-- {
 		later = append(later, l.layers[i].undo)
 	}
 	l.mutex.Unlock()
 
-	earlier := map[position]uint64{}
+	earlier := map[state.Position]uint64{}
 	for _, undo := range later {
-		for p, before := range undo.overwritten(index) {
-			if within.contains(p) {
+		for p, before := range undo.Overwritten(index) {
+			if within.Contains(p) {
 				earlier[p] = before
 			}
 		}
 	}
-	entries = slices.DeleteFunc(entries, func(e entry) bool { _, changed := earlier[e.position]; return changed })
-	maps.DeleteFunc(earlier, func(_ position, quantity uint64) bool { return quantity == 0 })
+	entries = slices.DeleteFunc(entries, func(e state.Entry) bool { _, changed := earlier[e.Position]; return changed })
+	maps.DeleteFunc(earlier, func(_ state.Position, quantity uint64) bool { return quantity == 0 })
 	for p, quantity := range earlier {
-		entries = append(entries, entry{p, quantity})
+		entries = append(entries, state.Entry{Position: p, Quantity: quantity})
 	}
-	slices.SortFunc(entries, func(a, b entry) int { return a.precedes(b.position) - b.precedes(a.position) })
-	entries = within.cut(entries, limit)
+	slices.SortFunc(entries, func(a, b state.Entry) int { return a.Precedes(b.Position) - b.Precedes(a.Position) })
+	entries = within.Cut(entries, limit)
 	return entries, within
 }
 
-func holdings(member uint64, entries []entry, accounts *directory, known *assets) []Holding {
+func holdings(member uint64, entries []state.Entry, accounts *state.Directory, known *state.Assets) []Holding {
 	holdings := make([]Holding, len(entries))
 	names := map[uint32]string{}
 	for i, e := range entries {
-		if names[e.asset] == "" {
-			names[e.asset] = assetName(known.codes[e.asset])
+		if names[e.Asset] == "" {
+			names[e.Asset] = state.AssetName(known.Codes[e.Asset])
 		}
-		holdings[i] = Holding{instruction.Account{Member: member, ID: accounts.id(e.account)}, names[e.asset], e.quantity}
+		holdings[i] = Holding{instruction.Account{Member: member, ID: accounts.ID(e.Account)}, names[e.Asset], e.Quantity}
 	}
 	slices.SortFunc(holdings, func(a, b Holding) int {
 		return cmp.Or(instruction.CompareAccountIDs(a.Account.ID, b.Account.ID), strings.Compare(a.Asset, b.Asset))

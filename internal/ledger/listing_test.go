@@ -23,7 +23,7 @@ type churn struct {
 func (c *churn) step() {
 	switch choice := c.source.IntN(5); {
 	case c.uncommitted == 0 || choice < 2:
-		now := 1_000_000 + 2000*int64(c.tip().height)
+		now := 1_000_000 + 2000*int64(c.tip().Height)
 		c.Apply(Block{Time: now, Bodies: c.source.Block(100, now, nil)})
 		c.uncommitted++
 	case choice == 2:
@@ -37,7 +37,7 @@ func (c *churn) step() {
 
 // readSlowly lets the ledger move on between pages.
 func readSlowly[Item any](t *testing.T, c *churn, listing Listing, list func(Listing) (Page[Item], error)) (items []Item) {
-	for height := c.layers[c.final].height; ; c.step() {
+	for height := c.layers[c.final].Height; ; c.step() {
 		page := must.Get(list(listing))
 		if page.Height != height || len(page.Items) > max(listing.Limit, 2) {
 			t.Fatalf("a listing of height %d has a page of %d at height %d", height, len(page.Items), page.Height)

@@ -5,11 +5,12 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
 // govern carries out the kinds by which the network is governed.
-func (x *execution) govern(p *prepared) instruction.Outcome {
-	if p.Kind.HasSubject() && x.members.find(p.Subject) == nil {
+func (x *execution) govern(p *state.Prepared) instruction.Outcome {
+	if p.Kind.HasSubject() && x.Members.Find(p.Subject) == nil {
 		return instruction.UnknownMember
 	}
 	switch p.Kind {
@@ -42,12 +43,12 @@ func holdersOf(roles *genesis.Roles, role instruction.Role) *[]uint64 {
 
 // setRole leaves a dismissed member's assets as they are. Nobody can change their supply until they are assigned.
 func (x *execution) setRole(subject uint64, role instruction.Role, held bool) instruction.Outcome {
-	holders := holdersOf(&x.ownMembers().roles, role)
+	holders := holdersOf(&x.OwnMembers().Roles, role)
 	*holders = slices.DeleteFunc(slices.Clone(*holders), func(holder uint64) bool { return holder == subject })
 	if held {
 		*holders = append(*holders, subject)
 	}
-	x.endPayoutsOutOfOffice()
+	x.paying.EndOutOfOffice()
 	return instruction.Settled
 }
 
@@ -56,31 +57,13 @@ func (x *execution) assign(asset string, subject uint64) instruction.Outcome {
 	if instruction.CheckCurrency(asset) == nil {
 		role = instruction.CashAgent
 	}
-	index := x.assets.index(assetCode(asset))
-	if index == unknownAsset || !slices.Contains(*holdersOf(&x.members.roles, role), subject) {
+	index := x.Assets.Index(state.AssetCode(asset))
+	if index == state.UnknownAsset || !slices.Contains(*holdersOf(&x.Members.Roles, role), subject) {
 		return instruction.NotPermitted
 	}
-	own := x.ownAssets()
-	own.owners = slices.Clone(own.owners)
-	own.owners[index] = subject
-	x.endPayoutsOutOfOffice()
+	own := x.OwnAssets()
+	own.Owners = slices.Clone(own.Owners)
+	own.Owners[index] = subject
+	x.paying.EndOutOfOffice()
 	return instruction.Settled
-}
-
-func (e encoder) roles(roles genesis.Roles) {
-	for _, holders := range [][]uint64{roles.Issuers, roles.CashAgents, roles.Operators} {
-		e.number(len(holders))
-		e.numbers(holders...)
-	}
-	e.numbers(uint64(roles.OperatorThreshold), uint64(roles.RecoveryDelay))
-}
-
-func (d *decoder) roles() (roles genesis.Roles) {
-	for _, holders := range []*[]uint64{&roles.Issuers, &roles.CashAgents, &roles.Operators} {
-		for count := d.count(unlimited); count > 0 && d.err == nil; count-- {
-			*holders = append(*holders, d.number())
-		}
-	}
-	roles.OperatorThreshold, roles.RecoveryDelay = uint32(d.number()), genesis.Milliseconds(d.number())
-	return roles
 }

@@ -9,7 +9,16 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
+
+// Account is an open account.
+type Account struct {
+	instruction.Account
+	// Unsolicited says that other members may deliver it bonds that its own member has not signed for.
+	Unsolicited bool
+}
 
 // WriteOpening encodes the accounts and positions that a chain starts from, and returns the
 // hash by which its genesis file names them. An account that only the holdings name is opened
@@ -36,13 +45,13 @@ func WriteOpening(w io.Writer, holdings []Holding, accounts ...Account) ([32]byt
 		f.holdings = append(f.holdings, &holdings[i])
 	}
 	sum := sha256.New()
-	e := encoder{bufio.NewWriterSize(io.MultiWriter(w, sum), bufferSize)}
-	e.assets(known)
-	e.number(len(founders))
+	e := codec.Encoder{Writer: bufio.NewWriterSize(io.MultiWriter(w, sum), codec.BufferSize)}
+	state.EncodeAssets(e, known)
+	e.Number(len(founders))
 	for _, member := range slices.Sorted(maps.Keys(founders)) {
 		b, err := founders[member].book(known)
 		if err == nil {
-			_, err = e.book(member, b)
+			_, err = state.EncodeBook(e, member, b)
 		}
 		if err != nil {
 			return [32]byte{}, fmt.Errorf("member %d: %w", member, err)
@@ -52,20 +61,20 @@ func WriteOpening(w io.Writer, holdings []Holding, accounts ...Account) ([32]byt
 	return [32]byte(sum.Sum(nil)), err
 }
 
-func assetsOf(holdings []Holding) (*assets, error) {
+func assetsOf(holdings []Holding) (*state.Assets, error) {
 	codes := map[uint64]bool{}
 	for i, holding := range holdings {
 		if err := instruction.CheckAsset(holding.Asset); err != nil {
 			return nil, fmt.Errorf("holding %d: %w", i, err)
 		}
-		codes[assetCode(holding.Asset)] = true
+		codes[state.AssetCode(holding.Asset)] = true
 	}
-	if len(codes) > standardLimits.Assets {
-		return nil, fmt.Errorf("holdings: more than %d assets", standardLimits.Assets)
+	if len(codes) > state.StandardLimits.Assets {
+		return nil, fmt.Errorf("holdings: more than %d assets", state.StandardLimits.Assets)
 	}
-	known := new(assets)
+	known := new(state.Assets)
 	for _, code := range slices.Sorted(maps.Keys(codes)) {
-		known.add(code)
+		known.Add(code)
 	}
 	return known, nil
 }
@@ -77,38 +86,38 @@ type founder struct {
 	holdings []*Holding
 }
 
-func (f *founder) book(known *assets) (*book, error) {
-	b := newBook()
-	if err := f.openAccounts(&b.accounts); err != nil {
+func (f *founder) book(known *state.Assets) (*state.Book, error) {
+	b := state.NewBook()
+	if err := f.openAccounts(&b.Accounts); err != nil {
 		return nil, err
 	}
-	entries := make([]entry, len(f.holdings))
+	entries := make([]state.Entry, len(f.holdings))
 	for i, holding := range f.holdings {
-		account, _ := b.accounts.find(holding.Account.ID)
-		entries[i] = entry{position{account, known.index(assetCode(holding.Asset))}, holding.Quantity}
+		account, _ := b.Accounts.Find(holding.Account.ID)
+		entries[i] = state.Entry{Position: state.Position{Account: account, Asset: known.Index(state.AssetCode(holding.Asset))}, Quantity: holding.Quantity}
 	}
-	slices.SortFunc(entries, func(a, b entry) int { return a.precedes(b.position) - b.precedes(a.position) })
+	slices.SortFunc(entries, func(a, b state.Entry) int { return a.Precedes(b.Position) - b.Precedes(a.Position) })
 	summed := entries[:0]
-	for _, e := range slices.DeleteFunc(entries, func(e entry) bool { return e.quantity == 0 }) {
-		if last := len(summed) - 1; last >= 0 && summed[last].position == e.position && e.quantity <= MaxPosition {
-			e.quantity, summed = e.quantity+summed[last].quantity, summed[:last]
+	for _, e := range slices.DeleteFunc(entries, func(e state.Entry) bool { return e.Quantity == 0 }) {
+		if last := len(summed) - 1; last >= 0 && summed[last].Position == e.Position && e.Quantity <= MaxPosition {
+			e.Quantity, summed = e.Quantity+summed[last].Quantity, summed[:last]
 		}
-		if e.quantity > MaxPosition {
-			return nil, fmt.Errorf("account %s: quantity: the position is over %d", b.accounts.id(e.account), uint64(MaxPosition))
+		if e.Quantity > MaxPosition {
+			return nil, fmt.Errorf("account %s: quantity: the position is over %d", b.Accounts.ID(e.Account), uint64(MaxPosition))
 		}
 		summed = append(summed, e)
 	}
-	if len(summed) > standardLimits.Positions {
-		return nil, fmt.Errorf("has more than %d positions", standardLimits.Positions)
+	if len(summed) > state.StandardLimits.Positions {
+		return nil, fmt.Errorf("has more than %d positions", state.StandardLimits.Positions)
 	}
-	for some := range slices.Chunk(summed, entriesAtOnce) {
-		b.extend(some)
+	for some := range slices.Chunk(summed, state.EntriesAtOnce) {
+		b.Extend(some)
 	}
 	return b, nil
 }
 
 // openAccounts opens a founder's accounts, and numbers them in the order of their identifiers.
-func (f *founder) openAccounts(into *directory) error {
+func (f *founder) openAccounts(into *state.Directory) error {
 	ids := make([]string, 0, len(f.accounts)+len(f.holdings))
 	for _, account := range f.accounts {
 		ids = append(ids, account.ID)
@@ -120,19 +129,19 @@ func (f *founder) openAccounts(into *directory) error {
 	}
 	slices.SortFunc(ids, instruction.CompareAccountIDs)
 	ids = slices.Compact(ids)
-	if len(ids) > standardLimits.Accounts {
-		return fmt.Errorf("has more than %d accounts", standardLimits.Accounts)
+	if len(ids) > state.StandardLimits.Accounts {
+		return fmt.Errorf("has more than %d accounts", state.StandardLimits.Accounts)
 	}
-	into.reserve(len(ids))
+	into.Reserve(len(ids))
 	for _, id := range ids {
 		if err := instruction.CheckAccountID(id); err != nil {
 			return err
 		}
-		into.add(id)
+		into.Add(id)
 	}
 	for _, account := range f.accounts {
-		number, _ := into.find(account.ID)
-		into.setUnsolicited(number, into.takesUnsolicited(number) || account.Unsolicited)
+		number, _ := into.Find(account.ID)
+		into.SetUnsolicited(number, into.TakesUnsolicited(number) || account.Unsolicited)
 	}
 	return nil
 }

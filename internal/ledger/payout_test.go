@@ -13,6 +13,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/payouts"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -40,7 +42,7 @@ type issue struct {
 func newIssue(holders int, cash uint64, more ...Holding) *issue {
 	holdings, accounts := append(more, Holding{treasury, "USD", cash}), []Account{}
 	for number := range holders {
-		holdings, accounts = append(holdings, Holding{holder(number), payingBond, uint64(number % 7)}), append(accounts, Account{holder(number), true})
+		holdings, accounts = append(holdings, Holding{holder(number), payingBond, uint64(number % 7)}), append(accounts, Account{Account: holder(number), Unsolicited: true})
 	}
 	var opening bytes.Buffer
 	file := &genesis.File{Opening: must.Get(WriteOpening(&opening, holdings, accounts...)), Parameters: genesis.DefaultParameters()}
@@ -119,7 +121,7 @@ func (s *issue) disturb(random *rand.Rand, trades []instruction.Instruction) {
 	s.Undo()
 	if random.IntN(4) == 0 {
 		snapshot, limits := encode(s.Snapshot()), s.Limits
-		s.Ledger = must.Get(restore(s.file, s.tip().height, snapshot))
+		s.Ledger = must.Get(restore(s.file, s.tip().Height, snapshot))
 		s.Limits = limits
 	}
 }
@@ -142,7 +144,7 @@ func TestHoldersOfRecordArePaidOnceWhileTheBondTrades(t *testing.T) {
 		records := map[string]int64{"first": s.now + 4500, "second": s.now + 8500}
 		s.block(t, coupon("first", records["first"]), coupon("second", records["second"]))
 		owed := map[string]map[instruction.Account]uint64{}
-		for len(s.payouts().byKey) > 0 {
+		for s.tip().payouts.Len() > 0 {
 			trades := make([]instruction.Instruction, 8)
 			for i := range trades {
 				trades[i] = instruction.Instruction{Kind: instruction.FOP, From: holder(random.IntN(holders)), To: holder(random.IntN(holders)), ISIN: payingBond, Quantity: 1 + random.Uint64N(4)}
@@ -154,7 +156,7 @@ func TestHoldersOfRecordArePaidOnceWhileTheBondTrades(t *testing.T) {
 					}
 				}
 				s.disturb(random, trades)
-				if leaves := s.block(t, instructions...); len(leaves) > len(instructions)+paidHolders+3 {
+				if leaves := s.block(t, instructions...); len(leaves) > len(instructions)+payouts.PaidHolders+3 {
 					t.Fatalf("one block has %d leaves", len(leaves))
 				}
 			}
@@ -207,7 +209,7 @@ func TestAUnitThatPassesThroughManyAccountsLeavesNothingBehind(t *testing.T) {
 	}
 	s.block(t, later)
 	s.block(t, route...)
-	if saved := s.payouts().byKey[instruction.KeyOfRef(1, "coupon")].saved.size; saved != 2 {
+	if saved := s.tip().payouts.Saved(); saved != 2 {
 		t.Errorf("%d quantities are saved, though only two positions differ from the record time's", saved)
 	}
 	s.block(t)
@@ -221,7 +223,7 @@ func TestAUnitThatPassesThroughManyAccountsLeavesNothingBehind(t *testing.T) {
 
 // A block has time for four of the five units, and before each they all move on to empty accounts ahead of the sweep.
 func TestUnitsThatRunAheadOfTheSweepLeaveNothingBehind(t *testing.T) {
-	const units, rounds = paidHolders + 1, 2
+	const units, rounds = payouts.PaidHolders + 1, 2
 	stop := func(number int) instruction.Account {
 		return instruction.Account{Member: 0, ID: fmt.Sprintf("stop %02d", number)}
 	}
@@ -237,15 +239,13 @@ func TestUnitsThatRunAheadOfTheSweepLeaveNothingBehind(t *testing.T) {
 			s.block(t, instruction.Instruction{Kind: instruction.Open, To: stop(number + units)},
 				instruction.Instruction{Kind: instruction.FOP, From: stop(number), To: stop(number + units), ISIN: payingBond, Quantity: 1})
 		}
-		if saved := s.payouts().byKey[instruction.KeyOfRef(1, "coupon")].saved.size; saved != 2*units {
+		if saved := s.tip().payouts.Saved(); saved != 2*units {
 			t.Errorf("%d quantities are saved, for %d holders of record and as many positions", saved, units)
 		}
 		s.block(t)
 	}
 	s.expect(t, "coupon", instruction.Paying, instruction.Settled)
 }
-
-func (s *issue) payouts() *payouts { return s.tip().payouts }
 
 // Holder 2 is suspended, holder 3 has all the cash that there can be, and no member has room for a position.
 func TestNoHolderCanBlockAPayout(t *testing.T) {
@@ -284,7 +284,7 @@ func TestARepaymentPaysAllOrNoneAndEndsTheBond(t *testing.T) {
 	s.block(t)
 	s.expect(t, "too late", instruction.NothingToCancel)
 	s.expect(t, "waits", instruction.AwaitingCash, instruction.Paying, instruction.Settled)
-	if left := s.holdersOf(payingBond); len(left) > 0 || len(s.paid["waits"]) != 6 || s.tip().supplyOf(s.tip().assets.index(assetCode(payingBond))) != (supply{}) {
+	if left := s.holdersOf(payingBond); len(left) > 0 || len(s.paid["waits"]) != 6 || s.tip().SupplyOf(s.tip().Assets.Index(state.AssetCode(payingBond))) != (state.Supply{}) {
 		t.Errorf("%v are left, and %v were paid", left, s.paid)
 	}
 }
@@ -307,7 +307,7 @@ func TestARepaymentNeedsTheOperatorsThreshold(t *testing.T) {
 		{nil, 0, nil, false},
 	} {
 		s := newIssue(7, 1)
-		s.tip().members.roles.Operators, s.tip().members.roles.OperatorThreshold = test.operators, test.threshold
+		s.tip().Members.Roles.Operators, s.tip().Members.Roles.OperatorThreshold = test.operators, test.threshold
 		seizure := coupon("seizure", 0)
 		seizure.Kind, seizure.Expiry, seizure.Quantity, seizure.Amount = instruction.Repay, 1, 1_000_000, 1
 		seizure.Subject = append(test.approvers, 1)[0]
@@ -362,7 +362,7 @@ func BenchmarkCoupon(b *testing.B) {
 	blocks := 0
 	for b.Loop() {
 		s.block(b, coupon("", 0))
-		for ; len(s.payouts().byKey) > 0; blocks++ {
+		for ; s.tip().payouts.Len() > 0; blocks++ {
 			began := time.Now()
 			s.Apply(Block{Time: s.now})
 			worst = max(worst, time.Since(began))

@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/amendments"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/naive"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -59,7 +60,7 @@ func newCouncil(t *testing.T, validators validatorKey) *council {
 	seat(file, validators)
 	c := &council{T: t, versions: map[uint64]uint64{}, made: map[genesis.Key]validatorKey{}, now: 1000}
 	c.Ledger = must.Get(Open(file, bytes.NewReader(opening), int64(len(opening))))
-	c.naive = naive.New(file, asNaive(holdings), naive.Limits(standardLimits))
+	c.naive = naive.New(file, asNaive(holdings), naive.Limits(state.StandardLimits))
 	c.Scheme, c.naive.Amendments.Scheme = standin.Scheme{}, standin.Scheme{}
 	for range validators {
 		c.newKey()
@@ -180,7 +181,7 @@ func (c *council) run(block Block, instructions ...instruction.Instruction) (out
 
 func (c *council) restart() {
 	snapshot := encode(c.Snapshot())
-	c.Ledger = must.Get(restore(founding(), c.tip().height, snapshot))
+	c.Ledger = must.Get(restore(founding(), c.tip().Height, snapshot))
 	c.Scheme = standin.Scheme{}
 }
 

@@ -128,7 +128,7 @@ func crowd(t *testing.T, accounts int, cash uint64) (*depository, func(ref strin
 	var holdings []Holding
 	var opened []Account
 	for number := range accounts {
-		holdings, opened = append(holdings, Holding{numbered(number), "EUR", cash}), append(opened, Account{numbered(number), true})
+		holdings, opened = append(holdings, Holding{numbered(number), "EUR", cash}), append(opened, Account{Account: numbered(number), Unsolicited: true})
 	}
 	return foundDepository(t, holdings, opened, func(*genesis.File) {}), func(ref string, from, to int, amount uint64, schedule instruction.Schedule) instruction.Instruction {
 		return instruction.Instruction{Kind: instruction.Pay, Ref: ref, From: numbered(from), To: numbered(to), Currency: "EUR", Amount: amount, Schedule: schedule}
@@ -384,18 +384,18 @@ func TestNoNormalTradeTakesALegThatAPartWithPriorityCouldHaveHad(t *testing.T) {
 // partRobbedBy names a short trade, if it could settle a part but for one normal trade that has settled. Bonds cost a
 // cent each. A part is all that the seller holds, so a trade doesn't count if its seller's other deliveries made it cheaper.
 func (d *depository) partRobbedBy(trades []instruction.Instruction, leaves []string) string {
-	x := d.begin(Block{})
-	defer d.Undo()
-	for _, short := range x.register.byNumber.all() {
-		part, legs := must.Get(instruction.DecodeBody(short.sides[0].body)), short.legs()
+	_, ofOne := d.OpenTrades(2)
+	_, ofOther := d.OpenTrades(3)
+	for _, short := range append(ofOne, ofOther...) {
+		part := must.Get(instruction.DecodeBody(short.Body))
 		tooDear := slices.Index(leaves, part.Ref+" awaiting cash")
-		if !short.partial || tooDear >= 0 && slices.ContainsFunc(trades, func(in instruction.Instruction) bool {
+		if !part.Schedule.Partial || tooDear >= 0 && slices.ContainsFunc(trades, func(in instruction.Instruction) bool {
 			return in.From == part.From && (hasLeaf(leaves[tooDear:], in.Ref+" settled") || hasLeaf(leaves[tooDear:], in.Ref+" partly"))
 		}) {
 			continue
 		}
 		for _, in := range trades {
-			bonds, cash := x.balance(legs[0].from), x.balance(legs[1].from)
+			bonds, cash := d.holding(part.From, bond), d.holding(part.To, "EUR")
 			switch {
 			case in.Schedule != waits || !hasLeaf(leaves, in.Ref+" settled"):
 			case in.From == part.From:
@@ -403,7 +403,7 @@ func (d *depository) partRobbedBy(trades []instruction.Instruction, leaves []str
 			case in.From == part.To:
 				cash += in.Amount
 			}
-			if bonds > 0 && min(bonds, legs[0].quantity) <= cash {
+			if bonds > 0 && min(bonds, part.Quantity-short.Progress.Total.Quantity) <= cash {
 				return part.Ref + " lost to " + in.Ref
 			}
 		}
@@ -489,4 +489,14 @@ func TestTheTradeWithPriorityGetsTheCashThoughManyFallDueAtOnce(t *testing.T) {
 			t.Errorf("%s: %q", name, slices.DeleteFunc(got, func(leaf string) bool { return strings.HasPrefix(leaf, "ahead") }))
 		}
 	}
+}
+
+func (d *depository) holding(account instruction.Account, asset string) uint64 {
+	_, holdings := d.Positions(account.Member)
+	for _, held := range holdings {
+		if held.Account == account && held.Asset == asset {
+			return held.Quantity
+		}
+	}
+	return 0
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -61,7 +62,7 @@ func TestCouponsLeaveAHolderHalfOfItsQuota(t *testing.T) {
 			instruction.Instruction{Kind: instruction.Coupon, Ref: "coupon " + currency, From: accountOf(issuer), ISIN: ledgertest.Bonds[2], Quantity: 1, Currency: currency, Amount: 1})
 		d.block()
 	}
-	d.Ledger = must.Get(restore(d.file, d.tip().height, encode(d.Snapshot())))
+	d.Ledger = must.Get(restore(d.file, d.tip().Height, encode(d.Snapshot())))
 	if room := d.roomLeft(accounts); room != quota/2 {
 		t.Errorf("coupons have left room for %d positions, of a quota of %d", room, quota)
 	}
@@ -90,7 +91,7 @@ func TestAMemberMayHaveOnlySoManyUnmatchedInstructionsWithAnother(t *testing.T) 
 // foundAmong180 returns a depository whose quotas are those of a network of 180 members.
 func foundAmong180(t *testing.T, settlement genesis.Settlement) *depository {
 	d := newDepository(t)
-	d.Limits = limitsOf(&genesis.File{Members: make([]genesis.Member, 180), Settlement: settlement})
+	d.Limits = state.LimitsOf(&genesis.File{Members: make([]genesis.Member, 180), Settlement: settlement})
 	return d
 }
 
@@ -111,7 +112,7 @@ func TestAQuotaThatTheGenesisSetsHasNoSpareRoom(t *testing.T) {
 
 // The naive ledger is given its limits, so only this test holds them to docs/ledger.md.
 func TestTheDefaultQuotasAreThoseOfTheDocuments(t *testing.T) {
-	got, want := foundAmong180(t, genesis.Settlement{}).Limits, standardLimits
+	got, want := foundAmong180(t, genesis.Settlement{}).Limits, state.StandardLimits
 	want.Accounts, want.Positions, want.Unsolicited = 186_413, 1_491_308, 745_654
 	want.Open, want.SpareOpen, want.Unagreed, want.AssetsMade, want.SpareAssets = 11_650, 1<<21, 1456, 4369, 1<<18-1
 	want.Borrowed, want.Misses, want.Places = 1<<20, 91, 22

@@ -1,19 +1,16 @@
 package ledger
 
 import (
+	"cmp"
+
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
 // RefKey stands for a sender's ref.
 type RefKey = instruction.RefKey
-
-// Ref says where a leaf is, and under which ref.
-type Ref struct {
-	Key    RefKey
-	Height uint64
-	Leaf   uint32 // its index in the block
-}
 
 // Why an instruction can't use its ref. It then gets no outcome.
 var (
@@ -50,7 +47,7 @@ func (l *Ledger) FinalRefs() FinalRefs {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	final := l.layers[l.final]
-	return FinalRefs{final.height, new(final.registry)}
+	return FinalRefs{final.Height, new(final.registry)}
 }
 
 // CheckedLead is how far above its final height a node admits a Checked. A desk may have seen a block or two at another
@@ -71,7 +68,7 @@ func (f FinalRefs) Bar(name refs.Name) uint64 { return f.state.refs.Bar(name) }
 // Open returns the body and the newest leaf of the open instruction under a ref. The body is nil if there is none.
 func (f FinalRefs) Open(key RefKey) (body []byte, newest Ref) {
 	if open := f.state.openUnder(key); open != nil {
-		return open.body, open.newest
+		return open.Body, open.Newest
 	}
 	return nil, Ref{}
 }
@@ -82,22 +79,27 @@ func (l *Ledger) PendingUse(name refs.Name) (height uint64, found bool) {
 	defer l.mutex.Unlock()
 	for i := l.final + 1; i < len(l.layers); i++ {
 		if l.layers[i].refs.Has(name) && !l.layers[i-1].refs.Has(name) {
-			return l.layers[i].height, true
+			return l.layers[i].Height, true
 		}
 	}
 	return 0, false
 }
 
-func (e encoder) refs(memory *refs.Memory) {
+func encodeRefs(e codec.Encoder, memory *refs.Memory) {
 	for part := range memory.Parts() {
-		e.sized(part)
+		e.Sized(part)
 	}
 }
 
-func (d *decoder) refs() *refs.Memory {
-	memory, err := refs.Read(d.sized)
+func decodeRefs(d *codec.Decoder) *refs.Memory {
+	memory, err := refs.Read(d.Sized)
 	if err != nil {
-		d.fail("%v", err)
+		d.Fail("%v", err)
 	}
 	return memory
+}
+
+// OpenUnder returns the open instruction that has a ref, or nil.
+func (r *registry) openUnder(key RefKey) *state.OpenInstruction {
+	return cmp.Or(r.payouts.OpenUnder(key), r.register.OpenUnder(key))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
@@ -24,8 +25,8 @@ func TestANoticeSurvivesACheckpointWhereverItLies(t *testing.T) {
 		d.expect("notice settled", instruction.Instruction{Kind: instruction.AnnounceKey, Ref: "notice", Subject: 2, Key: key, Governance: instruction.Governance{Version: 1}})
 		return d, encode(d.Snapshot())
 	}
-	_, first := announced(bufferSize / 2)
-	atTheEnd := bufferSize/2 + bufferSize - bytes.Index(first, key[:]) - len(key)
+	_, first := announced(codec.BufferSize / 2)
+	atTheEnd := codec.BufferSize/2 + codec.BufferSize - bytes.Index(first, key[:]) - len(key)
 	for padding := atTheEnd - 16; padding <= atTheEnd+4; padding++ {
 		d, snapshot := announced(padding)
 		if got := must.Get(restore(d.file, 1, snapshot)).Membership().Governance().Notices[0].Key; got != key {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -80,7 +81,7 @@ func (s *script) replayAtOtherBudgets() {
 	if s.play == nil || s.play.Limits.Budget != math.MaxInt {
 		return
 	}
-	for _, budget := range []int{1, 20_000, 300_000, standardLimits.Budget} {
+	for _, budget := range []int{1, 20_000, 300_000, state.StandardLimits.Budget} {
 		p := newPlay(s.found())
 		p.Limits.Budget = budget
 		for i, block := range s.blocks {
@@ -138,7 +139,7 @@ func (p *play) catchUp() (lines []string) {
 func (p *play) upset(restores bool) {
 	if limits := p.Limits; restores {
 		snapshot := encode(p.Snapshot())
-		p.Ledger = must.Get(restore(p.file, p.tip().height, snapshot))
+		p.Ledger = must.Get(restore(p.file, p.tip().Height, snapshot))
 		if p.Limits = limits; !bytes.Equal(encode(p.Snapshot()), snapshot) {
 			p.Fatal("a restored ledger writes another snapshot")
 		}

@@ -2,12 +2,12 @@ package ledger
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"io"
 
-	"github.com/tidewater-clearing/tidewater/internal/protocol/portfolio"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
@@ -27,88 +27,36 @@ type BookSummary struct {
 	Member uint64
 	List   [32]byte
 	offset uint64
-	marks  []mark
-}
-
-// markEvery is how many positions lie between two marks.
-const markEvery = 16384
-
-// A mark lets a reader start within a book. The nth is after n times markEvery positions.
-type mark struct {
-	// account is that of the position before the mark.
-	account uint64
-	// group is where that account's group starts among the book's identifiers, and position is where the next position
-	// starts among its positions. Both count bytes.
-	group, position uint64
+	marks  []state.Mark
 }
 
 const contentsOffsetSize = 8
 
-func (e encoder) contents(c Contents, offset uint64) {
-	e.numbers(c.assets, uint64(len(c.Books)))
+func encodeContents(e codec.Encoder, c Contents, offset uint64) {
+	e.Numbers(c.assets, uint64(len(c.Books)))
 	for _, book := range c.Books {
-		e.numbers(book.Member, book.offset)
+		e.Numbers(book.Member, book.offset)
 		e.Write(book.List[:])
-		e.number(len(book.marks))
+		e.Number(len(book.marks))
 		for _, m := range book.marks {
-			e.numbers(m.account, m.group, m.position)
+			e.Numbers(m.Account, m.Group, m.Position)
 		}
 	}
 	e.Write(binary.BigEndian.AppendUint64(e.AvailableBuffer(), offset))
 }
 
-func (d *decoder) contents() Contents {
-	c := Contents{assets: d.number()}
-	for count := d.count(unlimited); count > 0 && d.err == nil; count-- {
-		book := BookSummary{Member: d.number(), offset: d.number()}
-		book.List = [32]byte(d.take(len(book.List)))
-		for marks := d.count(unlimited); marks > 0 && d.err == nil; marks-- {
-			book.marks = append(book.marks, mark{d.number(), d.number(), d.number()})
+func decodeContents(d *codec.Decoder) Contents {
+	c := Contents{assets: d.Number()}
+	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
+		book := BookSummary{Member: d.Number(), offset: d.Number()}
+		book.List = [32]byte(d.Take(len(book.List)))
+		for marks := d.Count(codec.Unlimited); marks > 0 && d.Err == nil; marks-- {
+			book.marks = append(book.marks, state.Mark{Account: d.Number(), Group: d.Number(), Position: d.Number()})
 		}
 		c.Books = append(c.Books, book)
 	}
-	d.take(contentsOffsetSize)
+	d.Take(contentsOffsetSize)
 	return c
-}
-
-// A speller knows the identifiers of a book's accounts.
-type speller interface {
-	spell(account uint64, room *idBuffer) []byte
-}
-
-// A lister encodes a book's positions for a statement.
-type lister struct {
-	accounts speller
-	codes    []uint64
-	// account is the account number of the position before, plus one. The identifier is written only when the account
-	// changes.
-	account uint64
-	room    idBuffer
-}
-
-func (l *lister) append(list []byte, held entry) []byte {
-	var id []byte
-	if l.account != held.account+1 {
-		id, l.account = l.accounts.spell(held.account, &l.room), held.account+1
-	}
-	return portfolio.AppendPosition(list, id, l.codes[held.asset], held.quantity)
-}
-
-func hashList(b *book, known *assets) [32]byte {
-	const hashedAtOnce = 8 << 10
-	sum, l := sha256.New(), lister{accounts: &b.accounts, codes: known.codes}
-	list := make([]byte, 0, 2*hashedAtOnce)
-	for entries := range b.all() {
-		for _, held := range entries {
-			list = l.append(list, held)
-		}
-		if len(list) >= hashedAtOnce {
-			sum.Write(list)
-			list = list[:0]
-		}
-	}
-	sum.Write(list)
-	return [32]byte(sum.Sum(nil))
 }
 
 // A StoredSnapshot is a snapshot in a file, which is read a part at a time.
@@ -125,68 +73,51 @@ func OpenSnapshot(file *io.SectionReader) (*StoredSnapshot, error) {
 		return nil, err
 	}
 	d := s.decoderAt(binary.BigEndian.Uint64(offset[:]))
-	s.Contents = d.contents()
-	return s, d.finish()
+	s.Contents = decodeContents(d)
+	return s, d.Finish()
 }
 
-func (s *StoredSnapshot) decoderAt(offset uint64) *decoder {
+func (s *StoredSnapshot) decoderAt(offset uint64) *codec.Decoder {
 	start := int64(min(offset, uint64(s.file.Size())))
-	return newDecoder(io.NewSectionReader(s.file, start, s.file.Size()-start), s.file.Size()-start)
+	return codec.NewDecoder(io.NewSectionReader(s.file, start, s.file.Size()-start), s.file.Size()-start)
 }
 
 // List returns part of a book's list of positions: at most limit of them, after the first skip. It says whether more
 // follow. It reads from the last mark before them, so a page takes no longer for being late in a long list.
 func (s *StoredSnapshot) List(book BookSummary, skip, limit int) (list []byte, more bool, _ error) {
 	assets, head := s.decoderAt(s.assets), s.decoderAt(book.offset)
-	if head.number() != book.Member {
-		head.fail("the book is another member's")
+	if head.Number() != book.Member {
+		head.Fail("the book is another member's")
 	}
-	accounts, textSize := head.count(maxAccounts), head.count(unlimited)
+	accounts, textSize := head.Count(state.MaxAccounts), head.Count(codec.Unlimited)
 	text := s.offsetOf(head)
-	d := s.decoderAt(text + uint64(textSize+groupsOf(accounts)))
-	count, passed := d.count(unlimited), min(skip/markEvery, len(book.marks))
-	l, from := lister{codes: assets.assets().codes}, mark{}
+	d := s.decoderAt(text + uint64(textSize+state.GroupsOf(accounts)))
+	count, passed := d.Count(codec.Unlimited), min(skip/state.MarkEvery, len(book.marks))
+	l, from := state.Lister{Codes: state.DecodeAssets(assets).Codes}, state.Mark{}
 	if passed > 0 {
 		from = book.marks[passed-1]
-		d, l.account = s.decoderAt(s.offsetOf(d)+from.position), from.account+1
+		d, l.Account = s.decoderAt(s.offsetOf(d)+from.Position), from.Account+1
 	}
-	names := &storedIdentifiers{decoder: s.decoderAt(text + from.group), next: from.account - from.account%groupSize}
-	l.accounts = names
-	held := entry{position: position{account: from.account}}
-	for i := passed * markEvery; i < count && i-skip < limit && cmp.Or(head.err, assets.err, d.err, names.err) == nil; i++ {
-		account, asset, quantity := held.account+d.number(), d.number(), d.number()
-		if account >= uint64(accounts) || asset >= uint64(len(l.codes)) {
-			return nil, false, cmp.Or(d.err, fmt.Errorf("%w: bad position", wire.ErrMalformed))
+	names := &state.StoredIdentifiers{Decoder: s.decoderAt(text + from.Group), Next: from.Account - from.Account%state.GroupSize}
+	l.Accounts = names
+	held := state.Entry{Position: state.Position{Account: from.Account}}
+	for i := passed * state.MarkEvery; i < count && i-skip < limit && cmp.Or(head.Err, assets.Err, d.Err, names.Err) == nil; i++ {
+		account, asset, quantity := held.Account+d.Number(), d.Number(), d.Number()
+		if account >= uint64(accounts) || asset >= uint64(len(l.Codes)) {
+			return nil, false, cmp.Or(d.Err, fmt.Errorf("%w: bad position", wire.ErrMalformed))
 		}
-		held = entry{position{account, uint32(asset)}, quantity}
+		held = state.Entry{Position: state.Position{Account: account, Asset: uint32(asset)}, Quantity: quantity}
 		if i < skip {
-			l.account = account + 1
+			l.Account = account + 1
 		} else {
-			list = l.append(list, held)
+			list = l.Append(list, held)
 		}
 	}
-	return list, count-skip > limit, cmp.Or(head.err, assets.err, d.err, names.err)
+	return list, count-skip > limit, cmp.Or(head.Err, assets.Err, d.Err, names.Err)
 }
 
-func (s *StoredSnapshot) offsetOf(d *decoder) uint64 { return uint64(s.file.Size() - d.remaining) }
-
-// storedIdentifiers reads a directory's text from the start of a group on. It can spell accounts only in rising order,
-// and always into the same room, since an identifier begins like the one before.
-type storedIdentifiers struct {
-	*decoder
-	// next is the account whose code comes next, and length is that of the identifier before it.
-	next   uint64
-	length int
-}
-
-func (s *storedIdentifiers) spell(account uint64, room *idBuffer) []byte {
-	for ; s.next <= account && s.err == nil; s.next++ {
-		if code := s.identifierAfter(s.length); s.err == nil {
-			s.length = int(code[0]) + copy(room[code[0]:], code[1:])
-			room[s.length-1] &^= lastCharacter
-		}
-	}
-	return room[:s.length]
+func (s *StoredSnapshot) offsetOf(d *codec.Decoder) uint64 {
+	return uint64(s.file.Size() - d.Remaining)
 }
 
 // countingWriter knows how much has been written through it.

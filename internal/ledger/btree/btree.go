@@ -7,7 +7,7 @@ import (
 
 // Words are the keys of trees: a few words, the most significant first.
 type Words interface {
-	~[1]uint64 | ~[2]uint64 | ~[3]uint64 | ~[4]uint64 | ~[5]uint64 | ~[7]uint64 | ~[8]uint64
+	~[1]uint64 | ~[2]uint64 | ~[3]uint64 | ~[4]uint64 | ~[5]uint64 | ~[6]uint64 | ~[8]uint64
 }
 
 func precedes[Key Words](a, b *Key) bool {

@@ -1,0 +1,145 @@
+// Package codec writes and reads the numbers and bytes that a snapshot of the ledger is made of.
+package codec
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+const BufferSize = 64 << 10
+
+// Encoder writes the parts of a snapshot. Its methods needn't check each write, since a bufio.Writer remembers its
+// first error and returns it from Flush.
+type Encoder struct{ *bufio.Writer }
+
+func (e Encoder) Number(n int) { e.Numbers(uint64(n)) }
+
+func (e Encoder) Numbers(values ...uint64) {
+	out := e.AvailableBuffer()
+	for _, value := range values {
+		out = binary.AppendUvarint(out, value)
+	}
+	e.Write(out)
+}
+
+func (e Encoder) Sized(data []byte) {
+	e.Number(len(data))
+	e.Write(data)
+}
+
+func PackFlags(flags ...bool) (packed uint64) {
+	for i, set := range flags {
+		if set {
+			packed |= 1 << i
+		}
+	}
+	return packed
+}
+
+// Decoder reads a stream that is too large to hold in memory beside the ledger
+// it describes. After its first error it reads zeros.
+type Decoder struct {
+	source    *bufio.Reader
+	Window    []byte // the unread end of what source has buffered
+	Remaining int64
+	Err       error
+}
+
+func NewDecoder(source io.Reader, size int64) *Decoder {
+	return &Decoder{source: bufio.NewReaderSize(source, BufferSize), Remaining: size}
+}
+
+func (d *Decoder) Fail(format string, args ...any) {
+	if d.Err == nil {
+		d.Window, d.Err = nil, fmt.Errorf("%w: %s", wire.ErrMalformed, fmt.Sprintf(format, args...))
+	}
+}
+
+// Want makes the window at least size bytes long, unless the stream ends sooner.
+func (d *Decoder) Want(size int) {
+	if len(d.Window) >= size || d.Err != nil {
+		return
+	}
+	_, _ = d.source.Discard(d.source.Buffered() - len(d.Window)) // can't fail: they are buffered
+	var err error
+	if d.Window, err = d.source.Peek(BufferSize); err != nil && err != io.EOF {
+		d.Window, d.Err = nil, err
+	}
+}
+
+// Take returns a copy of the next bytes.
+func (d *Decoder) Take(size int) []byte { return bytes.Clone(d.Borrow(size)) }
+
+// Borrow returns the next bytes in the decoder's own buffer, which any further read may overwrite. It is only for
+// what a snapshot has millions of.
+func (d *Decoder) Borrow(size int) []byte {
+	d.Want(size)
+	if len(d.Window) < size {
+		d.Fail("too short")
+		return make([]byte, size)
+	}
+	taken := d.Window[:size]
+	d.Window, d.Remaining = d.Window[size:], d.Remaining-int64(size)
+	return taken
+}
+
+func (d *Decoder) Number() uint64 {
+	d.Want(binary.MaxVarintLen64)
+	value, size := binary.Uvarint(d.Window)
+	if size <= 0 {
+		d.Fail("bad number")
+		return 0
+	}
+	d.Window, d.Remaining = d.Window[size:], d.Remaining-int64(size)
+	return value
+}
+
+// Unlimited is the bound for decoding a list whose length only the Limits restrict. Execution enforces the Limits, and
+// decoding must not: see Limits.
+const Unlimited = math.MaxInt
+
+// Count reads the length of a list. It refuses one longer than the rest of the
+// stream, so that a few bytes can't make us allocate much.
+func (d *Decoder) Count(limit int) int {
+	count := d.Number()
+	if count > uint64(max(0, min(int64(limit), d.Remaining))) {
+		d.Fail("too many elements")
+		return 0
+	}
+	return int(count)
+}
+
+func (d *Decoder) Finish() error {
+	d.Want(1)
+	if len(d.Window) > 0 {
+		d.Fail("trailing bytes")
+	}
+	return d.Err
+}
+
+// Sized reads a length, and then that many bytes, which may be more than the decoder buffers at once.
+func (d *Decoder) Sized() (data []byte) {
+	for size := d.Count(Unlimited); len(data) < size && d.Err == nil; {
+		data = append(data, d.Borrow(min(size-len(data), BufferSize))...)
+	}
+	return data
+}
+
+func (d *Decoder) Flags(into ...*bool) {
+	packed := d.Number()
+	for i, flag := range into {
+		*flag = packed>>i&1 != 0
+	}
+}
+
+func (d *Decoder) Words(into []uint64) {
+	for i := range into {
+		into[i] = d.Number()
+	}
+}

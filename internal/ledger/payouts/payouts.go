@@ -1,0 +1,271 @@
+// Package payouts keeps the open coupons and repayments, and pays their holders. docs/payouts.md states its rules.
+package payouts
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// A payout is a coupon or a repayment. It must pay every holder or none, and a bond may have more holders than one
+// block has time for. So the decision and the work are kept apart.
+//
+// The decision takes one step. The ledger knows each bond's supply, so it can take the whole sum out of the issuer's
+// account without looking at any holder. After that nothing can fail: a holder's credit ignores its quota and its
+// suspension, and can't overflow while the currency's supply fits in a position.
+//
+// The work is spread over blocks, while the bond goes on trading: see payout_sweep.go. Nothing is copied at the record
+// time. Instead, the first change to a position after that time saves the quantity that the position held. The saved
+// quantity is dropped if the position returns to it. So a holder's entitlement follows from its saved quantity if it
+// has one, and otherwise from its position. If A holds 100 at the record time and then sells 30 to B, who held none,
+// the ledger saves 100 for A and 0 for B.
+//
+// While the clock is behind, instructions may be past a record time that the clock is not. What the clock then moves
+// counts as before the record time, and so changes the saved quantities too.
+
+// maxPayoutsOfBond is how many payouts one bond may have open. A transfer may have to save its quantities for each of them.
+const maxPayoutsOfBond = 4
+
+// A payout is an open Coupon or Repay. Each copy of a payout belongs to one block, and only that block may change it. A
+// later block makes its own copy: see ownPayout.
+type payout struct {
+	state.OpenInstruction
+	terms  instruction.Instruction
+	number uint64
+	height uint64 // of the block that it belongs to
+	payer  state.Party
+	bond   uint32
+
+	// step is AwaitingDate, AwaitingCash or Paying.
+	step       instruction.Outcome
+	due, lapse int64
+	// supply is the bond's total supply at the record time. Until that time it follows every change to the supply.
+	supply state.Supply
+	// saved has the quantity at the record time of each account whose position has changed since. Its keys are made by
+	// party.word.
+	saved btree.Tree[[1]uint64, uint64]
+	// reserved is the cash that has been taken from the payer. paid is the cash that has gone to holders so far, and
+	// the quantity of the bond that they were paid for.
+	reserved uint64
+	paid     instruction.Movement
+	// deferred says that the clock has yet to reach the payout's instruction.
+	deferred bool
+	// swept says that the payout has joined its issuer's sweep. cursor is the first account that the sweep has not
+	// passed.
+	swept  bool
+	cursor state.Party
+}
+
+// A Run is one block's work for payouts.
+type Run struct {
+	*state.Update
+	payouts *Register
+	// owned says that the register no longer shares its maps with the parent block's.
+	owned bool
+}
+
+// Begin starts a block. It also returns the block's own version of the register, which it goes on to change.
+func Begin(u *state.Update, parent *Register) (*Run, *Register) {
+	own := new(*parent)
+	return &Run{Update: u, payouts: own}, own
+}
+
+// ownPayouts returns this block's register, ready to be changed.
+func (x *Run) ownPayouts() *Register {
+	all := x.payouts
+	if !x.owned {
+		all.byKey, all.byBond, all.counts, x.owned = maps.Clone(all.byKey), maps.Clone(all.byBond), maps.Clone(all.counts), true
+	}
+	return all
+}
+
+// ownPayout returns this block's own copy of one payout, to be changed.
+func (x *Run) ownPayout(key instruction.RefKey) *payout {
+	p := x.payouts.byKey[key]
+	if p.height != x.Height {
+		p = new(*p)
+		p.height, p.saved = x.Height, p.saved.Fork()
+		x.ownPayouts().byKey[key] = p
+	}
+	return p
+}
+
+// Announce takes in a Coupon or a Repay. Unless it refuses the instruction outright, it writes the leaf itself and
+// returns reported.
+func (x *Run) Announce(in *state.Prepared, body []byte) instruction.Outcome {
+	from, refusal := x.permitPayout(&in.Instruction)
+	if refusal != state.Unrefused {
+		return refusal
+	}
+	bond := x.Assets.Index(in.Bond)
+	others := x.payouts.byBond[bond]
+	isRepayment := func(key instruction.RefKey) bool { return x.payouts.byKey[key].terms.Kind == instruction.Repay }
+	switch {
+	case in.Record != 0 && in.Record <= x.Time:
+		return instruction.RecordPassed
+	// A record time must be the end of a day: only across that moment do validators refuse a backdated block.
+	case in.Record != 0 && !x.Calendar.IsEndOfDay(in.Record):
+		return instruction.RecordWithinDay
+	case in.Schedule.GiveUp != 0 && max(x.dueTimeOf(&in.Instruction), x.Now) > in.Schedule.GiveUp:
+		return instruction.Lapsed
+	case in.Kind == instruction.Repay && slices.ContainsFunc(others, isRepayment):
+		return instruction.BeingRepaid
+	case len(others) >= maxPayoutsOfBond || x.payouts.counts[from.Member] >= x.Limits.Payouts:
+		return instruction.TooManyOpen
+	}
+	all := x.ownPayouts()
+	all.numbered++
+	p := &payout{OpenInstruction: state.NewOpenInstruction(&in.Instruction, body, from.Member), number: all.numbered, height: x.Height,
+		payer: state.Party{Member: from.Member, Account: from.Account}, bond: bond, supply: x.Supplies[bond], deferred: x.Overtaking}
+	_ = p.terms.ParseBody(p.Body) // The body has parsed before. Parsing the copy makes the terms' strings point into it.
+	x.setTimes(p)
+	all.add(p)
+	if p.deferred {
+		x.Note(state.Event{Kind: state.PayoutDeferred, Subject: p.number<<state.AssetBits | uint64(bond), Value: x.Now})
+	}
+	x.advancePayout(p)
+	return state.Reported
+}
+
+// permitPayout returns the paying account, if all who signed still have their roles and none is suspended.
+func (x *Run) permitPayout(in *instruction.Instruction) (state.Place, instruction.Outcome) {
+	if !x.signersHoldOffice(in) || in.Kind == instruction.Repay && x.Members.CheckOperators(in.Signatures[1:]) != nil {
+		return state.Place{}, instruction.NotPermitted
+	}
+	return x.Locate(in.From)
+}
+
+// signersHoldOffice reports whether a payout is from its bond's issuer and, if it is a repayment, approved by enough operators.
+func (x *Run) signersHoldOffice(in *instruction.Instruction) bool {
+	issuer, bond := in.From.Member, x.Assets.Index(state.AssetCode(in.ISIN))
+	return slices.Contains(x.Members.Roles.Issuers, issuer) && bond != state.UnknownAsset && x.Assets.Owners[bond] == issuer &&
+		(in.Kind != instruction.Repay || x.Members.IsApproved(in))
+}
+
+func (x *Run) dueTimeOf(payout *instruction.Instruction) int64 {
+	return state.OnBusinessDay(max(payout.Schedule.Due, payout.Record), x.Calendar)
+}
+
+// setTimes sets when a payout falls due and when it lapses, by the same rules as for a matched trade.
+func (x *Run) setTimes(p *payout) {
+	calendar := x.Calendar
+	p.due = x.dueTimeOf(&p.terms)
+	lastDay := calendar.AddBusinessDays(calendar.DateAt(max(p.due, x.Time)), state.MatchedDays)
+	p.lapse = min(cmp.Or(p.terms.Schedule.GiveUp, math.MaxInt64), calendar.Start(lastDay+1)-1)
+}
+
+// advancePayout takes a payout that is not paying yet as far as it can go now. If the payout begins to pay, the whole
+// sum is taken from the payer's account.
+func (x *Run) advancePayout(p *payout) {
+	x.Charge(state.TryWork)
+	outcome := x.judgePayout(p)
+	if outcome == p.step {
+		return
+	}
+	p = x.ownPayout(p.Newest.Key)
+	var progress instruction.Progress
+	if outcome == instruction.Paying {
+		p.reserved, _ = p.terms.Entitlement(p.supply.Low)
+		progress.Moved.Amount = p.reserved
+		if from := x.cashOf(p, p.payer); p.reserved > 0 {
+			x.Write(from, x.Read(&from)-p.reserved)
+		}
+	}
+	x.reportPayout(p, outcome, progress)
+}
+
+// judgePayout decides whether a payout waits, fails or begins to pay. It looks at no holder, so that no holder can keep
+// the others from being paid.
+func (x *Run) judgePayout(p *payout) instruction.Outcome {
+	switch {
+	case x.Now < p.due || p.deferred:
+		return instruction.AwaitingDate
+	case x.Now > p.lapse:
+		return instruction.Lapsed
+	}
+	if _, refusal := x.permitPayout(&p.terms); refusal != state.Unrefused {
+		return refusal
+	}
+	from := x.cashOf(p, p.payer)
+	total, fits := p.terms.Entitlement(p.supply.Low)
+	switch {
+	case !fits || p.supply.Exceeds(instruction.MaxQuantity) || x.SupplyOf(from.Asset).Exceeds(state.MaxPosition):
+		return instruction.Overflow
+	case x.Usable(from, x.Read(&from)) >= total:
+		return instruction.Paying
+	case p.terms.Schedule.Wait:
+		return instruction.AwaitingCash
+	}
+	return instruction.ShortOfCash
+}
+
+func (x *Run) cashOf(p *payout, account state.Party) state.Place {
+	return x.PlaceOf(state.PositionKey{Party: account, Asset: state.AssetCode(p.terms.Currency)})
+}
+
+// reportPayout writes a payout's next leaf, and removes the payout if it has ended. p must be this block's own copy.
+func (x *Run) reportPayout(p *payout, outcome instruction.Outcome, progress instruction.Progress) {
+	p.step = outcome
+	x.EmitFor(&p.OpenInstruction, outcome, x.Said(progress))
+	if outcome.Ended() {
+		x.ownPayouts().remove(p)
+	}
+}
+
+// TryDue is the first work of each of the clock's moments.
+func (x *Run) TryDue() {
+	x.Charge(len(x.payouts.byKey) * state.EventWork)
+	for _, p := range x.payouts.where(func(p *payout) bool { return p.step != instruction.Paying && p.due <= x.Now }) {
+		x.advancePayout(p)
+	}
+}
+
+// TryDeferred tries the payout that an event names by its number and its bond, unless it has ended.
+func (x *Run) TryDeferred(subject uint64) {
+	for _, key := range x.payouts.byBond[uint32(subject&state.UnknownAsset)] {
+		if x.payouts.byKey[key].number == subject>>state.AssetBits {
+			p := x.ownPayout(key)
+			p.deferred = false
+			x.advancePayout(p)
+			return
+		}
+	}
+}
+
+// Cancel cancels the payout that has a ref, unless it has begun to pay, and reports whether it did.
+func (x *Run) Cancel(key instruction.RefKey) bool {
+	p := x.payouts.byKey[key]
+	if p == nil || p.step == instruction.Paying {
+		return false
+	}
+	x.reportPayout(x.ownPayout(key), instruction.Cancelled, instruction.Progress{})
+	return true
+}
+
+// CancelSignedBy cancels the payouts that a member has sent, or has approved as an operator.
+func (x *Run) CancelSignedBy(id uint64) {
+	if member, _ := x.Members.Index(id); x.payouts.counts[member] == 0 && !slices.Contains(x.Members.Roles.Operators, id) {
+		return
+	}
+	x.endPayouts(instruction.Cancelled, func(in *instruction.Instruction) bool { return in.IsSignedBy(id) })
+}
+
+// EndOutOfOffice ends the payouts whose issuer or approvers have just lost their say. This can't wait
+// until they are due, which may be centuries away. Till then they would count towards their bond's maxPayoutsOfBond,
+// and a repayment would freeze the bond from its record time.
+func (x *Run) EndOutOfOffice() {
+	x.endPayouts(instruction.NotPermitted, func(in *instruction.Instruction) bool { return !x.signersHoldOffice(in) })
+}
+
+// endPayouts ends the payouts with the wanted terms, oldest first. It spares any that is paying, since a payout that
+// has begun must pay all holders.
+func (x *Run) endPayouts(ending instruction.Outcome, wanted func(terms *instruction.Instruction) bool) {
+	for _, p := range x.payouts.where(func(p *payout) bool { return p.step != instruction.Paying && wanted(&p.terms) }) {
+		x.reportPayout(x.ownPayout(p.Newest.Key), ending, instruction.Progress{})
+	}
+}

@@ -1,0 +1,90 @@
+package payouts
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// Register is the set of payouts that have not ended.
+type Register struct {
+	byKey  map[instruction.RefKey]*payout
+	byBond map[uint32][]instruction.RefKey
+	counts map[uint32]int // by the payer's member
+	// numbered is how many payouts there have ever been.
+	numbered uint64
+}
+
+func NewRegister() *Register {
+	return &Register{byKey: map[instruction.RefKey]*payout{}, byBond: map[uint32][]instruction.RefKey{}, counts: map[uint32]int{}}
+}
+
+func (all *Register) add(p *payout) {
+	all.byKey[p.Newest.Key], all.byBond[p.bond] = p, append(slices.Clip(all.byBond[p.bond]), p.Newest.Key)
+	all.counts[p.payer.Member]++
+}
+
+func (all *Register) remove(p *payout) {
+	delete(all.byKey, p.Newest.Key)
+	all.byBond[p.bond] = slices.DeleteFunc(slices.Clone(all.byBond[p.bond]), func(key instruction.RefKey) bool { return key == p.Newest.Key })
+	if len(all.byBond[p.bond]) == 0 {
+		delete(all.byBond, p.bond)
+	}
+	all.counts[p.payer.Member]--
+}
+
+// where returns the wanted payouts, oldest first.
+func (all *Register) where(wanted func(*payout) bool) (found []*payout) {
+	for _, p := range all.byKey {
+		if wanted(p) {
+			found = append(found, p)
+		}
+	}
+	slices.SortFunc(found, byAge)
+	return found
+}
+
+func byAge(a, b *payout) int { return cmp.Compare(a.number, b.number) }
+
+func (all *Register) NextLastCall() int64 {
+	call := int64(math.MaxInt64)
+	for _, p := range all.byKey {
+		if p.step == instruction.AwaitingDate {
+			call = min(call, p.lapse)
+		}
+	}
+	return call
+}
+
+// OpenUnder returns the instruction of the payout that has a ref, or nil.
+func (all *Register) OpenUnder(key instruction.RefKey) *state.OpenInstruction {
+	if p := all.byKey[key]; p != nil {
+		return &p.OpenInstruction
+	}
+	return nil
+}
+
+// AppendListed appends at most so many of a member's payouts, from a number on. It also returns the number of the next, or 0.
+func (all *Register) AppendListed(items []state.OpenTrade, member uint32, first uint64, room int) (_ []state.OpenTrade, next uint64) {
+	for i, p := range all.where(func(p *payout) bool { return p.payer.Member == member && p.number >= first }) {
+		if i >= room {
+			return items, p.number
+		}
+		items = append(items, state.OpenTrade{Body: p.Body, Step: p.step, Lapse: p.lapse})
+	}
+	return items, 0
+}
+
+// Len counts the open payouts.
+func (all *Register) Len() int { return len(all.byKey) }
+
+// Saved counts the quantities that are kept for record times, which are most of the register's memory.
+func (all *Register) Saved() (count int) {
+	for _, p := range all.byKey {
+		count += p.saved.Len()
+	}
+	return count
+}

@@ -1,0 +1,205 @@
+package state
+
+import (
+	"github.com/tidewater-clearing/tidewater/internal/invariant"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
+)
+
+// Instructions don't wait for the settlement clock. While it is behind, what they do is noted on its agenda, and it
+// comes to each of those events in the order of the chain.
+
+type EventKind uint8
+
+const (
+	// BlockBegins comes before a block's instructions, and tick or ClosingTick after them. The value is the block's time.
+	BlockBegins EventKind = iota
+	Tick
+	ClosingTick
+	// Changed says that an instruction has changed a figure, the subject, by the value.
+	Changed
+	// TradeDeferred and PayoutDeferred say that an instruction has left its first try to the clock. The value is the
+	// block's time.
+	TradeDeferred
+	PayoutDeferred
+	eventKinds
+)
+
+type Event struct {
+	Kind    EventKind
+	Subject uint64
+	Value   int64
+}
+
+// An agenda is the events that the clock has yet to reach. The agendas of successive blocks share an array, in which a
+// block only ever writes beyond its parent's events.
+type agenda struct {
+	Events []Event
+	// reached counts the events that have left the agenda since the ledger was opened or restored.
+	reached int
+}
+
+// A Figure names a number that instructions change and the clock reads: a position, or one of the three below.
+type Figure uint64
+
+const (
+	// unsolicitedFigure is 1 if an account takes unsolicited bonds, AccountsFigure counts a member's accounts, and
+	// assetsFigure the assets. A position's figure leaves these bits free.
+	unsolicitedFigure Figure = (iota + 1) << 60
+	AccountsFigure
+	assetsFigure
+)
+
+func (at Place) Figure() Figure {
+	return Figure(Party{at.Member, at.Account}.Word()<<AssetBits | uint64(at.Asset))
+}
+
+// A lead is how far instructions have taken one figure ahead of the clock.
+type lead struct {
+	// net is the sum of their changes.
+	net int64
+	// unspent is what is left of their credits, if each debit spends the latest credits before it. The position without
+	// that much is the least that it holds at any point from the clock's time to the present. So the clock may take
+	// that, without using what came later or leaving a later instruction overdrawn.
+	unspent uint64
+	// latest is the number of the last event whose credit may have something left. Events count from 1.
+	latest int
+}
+
+// A credit is what is left of one event's change, and the number of the credit to the same figure before it.
+type credit struct {
+	left     uint64
+	previous int
+}
+
+// leads sums up an agenda by figure. It follows from the agenda alone, so it is made afresh when a block is undone.
+type leads struct {
+	byFigure map[Figure]lead
+	// credits has an entry for each event of the agenda, and reached is as in the agenda.
+	credits []credit
+	reached int
+}
+
+func leadsOf(a agenda) leads {
+	l := leads{reached: a.reached}
+	for _, e := range a.Events {
+		l.push(e)
+	}
+	return l
+}
+
+func (l *leads) push(e Event) {
+	l.credits = append(l.credits, credit{})
+	if e.Kind != Changed {
+		return
+	}
+	ahead := l.byFigure[Figure(e.Subject)]
+	if ahead.net += e.Value; e.Value > 0 {
+		l.credits[len(l.credits)-1] = credit{uint64(e.Value), ahead.latest}
+		ahead.unspent, ahead.latest = ahead.unspent+uint64(e.Value), l.reached+len(l.credits)
+	} else {
+		l.spend(&ahead, uint64(-e.Value))
+	}
+	l.store(Figure(e.Subject), ahead)
+}
+
+func (l *leads) spend(ahead *lead, debit uint64) {
+	for debit > 0 && ahead.unspent > 0 {
+		latest := &l.credits[ahead.latest-l.reached-1]
+		spent := min(debit, latest.left)
+		debit, ahead.unspent, latest.left = debit-spent, ahead.unspent-spent, latest.left-spent
+		if latest.left == 0 {
+			ahead.latest = latest.previous
+		}
+	}
+}
+
+func (l *leads) pop(e Event) {
+	if e.Kind == Changed {
+		ahead := l.byFigure[Figure(e.Subject)]
+		ahead.net, ahead.unspent = ahead.net-e.Value, ahead.unspent-l.credits[0].left
+		l.store(Figure(e.Subject), ahead)
+	}
+	if l.credits, l.reached = l.credits[1:], l.reached+1; len(l.credits) == 0 {
+		if invariant.Enabled {
+			invariant.Check(len(l.byFigure) == 0, "%d figures are ahead of a clock with no agenda", len(l.byFigure))
+		}
+		*l = leads{reached: l.reached} // A map never gives its memory back.
+	}
+}
+
+func (l *leads) store(f Figure, ahead lead) {
+	switch {
+	case ahead.net == 0 && ahead.unspent == 0:
+		delete(l.byFigure, f)
+	case l.byFigure == nil:
+		l.byFigure = map[Figure]lead{f: ahead}
+	default:
+		l.byFigure[f] = ahead
+	}
+}
+
+// Note puts an event on the agenda.
+func (u *Update) Note(e Event) {
+	u.Agenda.Events = append(u.Agenda.Events, e)
+	u.leads.push(e)
+}
+
+// PassEvent takes the first event off the agenda.
+func (u *Update) PassEvent() {
+	u.leads.pop(u.Agenda.Events[0])
+	if u.Agenda = (agenda{u.Agenda.Events[1:], u.Agenda.reached + 1}); len(u.Agenda.Events) == 0 {
+		u.Agenda.Events = nil
+	}
+}
+
+// noteChange puts a change on the agenda if an instruction has made it ahead of the clock, and reports whether it did.
+func (u *Update) noteChange(f Figure, by int64) bool {
+	if u.Overtaking && by != 0 {
+		u.Note(Event{Changed, uint64(f), by})
+	}
+	return u.Overtaking
+}
+
+// leadOf returns how far a figure is ahead of whoever asks. Nothing is ahead of an instruction.
+func (u *Update) leadOf(f Figure) lead {
+	if !u.OnClock {
+		return lead{}
+	}
+	return u.leads.byFigure[f]
+}
+
+// Usable returns how much of what a position holds may be taken now.
+func (u *Update) Usable(at Place, held uint64) uint64 { return held - u.leadOf(at.Figure()).unspent }
+
+// AsOfNow returns a figure as it was at the time of whoever asks, given its present value.
+func (u *Update) AsOfNow(f Figure, present int) int { return present - int(u.leadOf(f).net) }
+
+func EncodeAgenda(e codec.Encoder, a agenda) {
+	e.Number(len(a.Events))
+	for _, event := range a.Events {
+		e.Numbers(uint64(event.Kind), event.Subject, uint64(event.Value))
+	}
+}
+
+func DecodeAgenda(d *codec.Decoder, at *Version) (a agenda) {
+	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
+		kind := d.Number()
+		e := Event{EventKind(kind), d.Number(), int64(d.Number())}
+		if kind >= uint64(eventKinds) || e.IsCredit() && int(e.Subject&UnknownAsset) >= len(at.Assets.Codes) {
+			d.Fail("bad event on the agenda")
+		}
+		a.Events = append(a.Events, e)
+	}
+	return a
+}
+
+// IsCredit reports whether the event has raised a position.
+func (e Event) IsCredit() bool {
+	return e.Kind == Changed && e.Value > 0 && Figure(e.Subject) < unsolicitedFigure
+}
+
+// Place returns the position that a credit has raised.
+func (e Event) Place() Place {
+	owner := PartyOf(e.Subject >> AssetBits)
+	return Place{Member: owner.Member, Position: Position{owner.Account, uint32(e.Subject & UnknownAsset)}}
+}

@@ -1,0 +1,276 @@
+package state
+
+import (
+	"hash/maphash"
+	"math/bits"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
+)
+
+// Directory numbers one member's accounts in the order in which they were opened. A position names its account by that
+// number, so an identifier is stored once however much the account holds, and a page stays as small as if members had
+// chosen dense numbers.
+//
+// A member's identifiers mostly begin alike, so they are front-coded: each is stored as the count of characters that it
+// shares with the one before, and then the rest. An account takes that code and about 7 more bytes, in slices without
+// pointers. A Go map of strings would take 60 bytes, and be scanned by the collector.
+type Directory struct {
+	count int
+	text  []byte // the coded identifiers, one after another
+	// Accounts are in groups of GroupSize. The first identifier of a group is stored in full, so decoding can begin
+	// there. starts says where each group begins in the text.
+	starts []uint32
+	// unsolicited has a byte for each group, and in it a bit for each account that takes bonds from others.
+	unsolicited []byte
+	// slots is a hash table with linear probing. An empty slot is zero. Any other has an account's number plus one in
+	// its low 24 bits, and eight bits of the identifier's hash above them.
+	slots []uint32
+}
+
+const (
+	GroupSize = 8
+	// lastCharacter is the bit that is set in an identifier's last character. Identifiers are ASCII, so the bit is
+	// spare.
+	lastCharacter = 0x80
+
+	slotNumberBits = 24
+	// MaxAccounts is the most that a directory can number.
+	MaxAccounts = 1<<slotNumberBits - 1
+)
+
+// An idBuffer is room for an identifier.
+type idBuffer [instruction.MaxAccountIDLength]byte
+
+// Members choose the identifiers, so they must not be able to predict which ones collide.
+var directorySeed = maphash.MakeSeed()
+
+func hashID(id string) uint64 { return maphash.String(directorySeed, id) }
+
+func GroupsOf(accounts int) int { return (accounts + GroupSize - 1) / GroupSize }
+
+func (d *Directory) Size() int { return d.count }
+
+// decode returns an account's identifier, and where its code ends. It reads no text beyond that.
+func (d *Directory) decode(account uint64, room *idBuffer) (id []byte, end int) {
+	text, length := d.text, 0
+	end = int(d.starts[account/GroupSize])
+	for range account%GroupSize + 1 {
+		length, end = int(text[end]), end+1
+		for last := false; !last; length, end = length+1, end+1 {
+			room[length], last = text[end]&^lastCharacter, text[end] >= lastCharacter
+		}
+	}
+	return room[:length], end
+}
+
+func (d *Directory) spell(account uint64, room *idBuffer) []byte {
+	id, _ := d.decode(account, room)
+	return id
+}
+
+// touch loads the start and the end of an account's group into the processor's cache. The byte that it returns means
+// nothing, and only keeps the compiler from dropping the loads.
+func (d *Directory) touch(account uint64) byte {
+	group, end := account/GroupSize, len(d.text)
+	if group+1 < uint64(len(d.starts)) {
+		end = int(d.starts[group+1])
+	}
+	return d.text[d.starts[group]] + d.text[end-1]
+}
+
+func (d *Directory) ID(account uint64) string { return string(d.spell(account, new(idBuffer))) }
+
+func (d *Directory) isNamed(account uint64, id string) bool {
+	return account < uint64(d.count) && string(d.spell(account, new(idBuffer))) == id
+}
+
+func (d *Directory) TakesUnsolicited(account uint64) bool {
+	return d.unsolicited[account/GroupSize]&(1<<(account%GroupSize)) != 0
+}
+
+func (d *Directory) SetUnsolicited(account uint64, takes bool) {
+	if takes != d.TakesUnsolicited(account) {
+		d.unsolicited[account/GroupSize] ^= 1 << (account % GroupSize)
+	}
+}
+
+func slotsFor(accounts int) []uint32 { return make([]uint32, accounts+accounts/4+8) }
+
+func slotFor(account, hash uint64) uint32 { return uint32(hash)<<slotNumberBits | uint32(account+1) }
+
+func (d *Directory) home(hash uint64) int {
+	home, _ := bits.Mul64(hash, uint64(len(d.slots)))
+	return int(home)
+}
+
+// candidate probes from a slot on, and returns the first slot that is empty or has the hash's eight bits.
+func (d *Directory) candidate(at int, hash uint64) int {
+	for ; ; at++ {
+		if at == len(d.slots) {
+			at = 0
+		}
+		if slot := d.slots[at]; slot == 0 || uint8(slot>>slotNumberBits) == uint8(hash) {
+			return at
+		}
+	}
+}
+
+func (d *Directory) accountIn(at int) uint64 { return uint64(d.slots[at]&MaxAccounts) - 1 }
+
+// slotOf returns where an identifier is in the table, or where it belongs.
+func (d *Directory) slotOf(id string, hash uint64) int {
+	at := d.candidate(d.home(hash), hash)
+	for d.slots[at] != 0 && !d.isNamed(d.accountIn(at), id) {
+		at = d.candidate(at+1, hash)
+	}
+	return at
+}
+
+func (d *Directory) Find(id string) (account uint64, open bool) {
+	if d.count == 0 {
+		return 0, false
+	}
+	at := d.slotOf(id, hashID(id))
+	return d.accountIn(at), d.slots[at] != 0
+}
+
+// Add opens an account, unless it is open already, and returns its number. The identifier must be valid.
+func (d *Directory) Add(id string) (account uint64, added bool) {
+	if 8*d.count >= 7*len(d.slots) {
+		d.Reserve(d.count + d.count/2)
+	}
+	hash := hashID(id)
+	at := d.slotOf(id, hash)
+	if d.slots[at] != 0 {
+		return d.accountIn(at), false
+	}
+	d.appendID(id)
+	d.slots[at] = slotFor(uint64(d.count-1), hash)
+	return uint64(d.count - 1), true
+}
+
+func (d *Directory) appendID(id string) {
+	shared := 0
+	if d.count%GroupSize == 0 {
+		d.starts, d.unsolicited = append(d.starts, uint32(len(d.text))), append(d.unsolicited, 0)
+	} else {
+		before := d.spell(uint64(d.count-1), new(idBuffer))
+		for shared < min(len(before), len(id)-1) && before[shared] == id[shared] {
+			shared++
+		}
+	}
+	d.text = append(append(d.text, byte(shared)), id[shared:]...)
+	d.text[len(d.text)-1] |= lastCharacter
+	d.count++
+}
+
+// Reserve makes room for that many accounts in all, and rebuilds the hash table. It enters the accounts oldest first,
+// which removeNewest relies on.
+func (d *Directory) Reserve(count int) {
+	more := GroupsOf(count) - len(d.starts)
+	d.starts, d.unsolicited = slices.Grow(d.starts, more), slices.Grow(d.unsolicited, more)
+	d.slots = slotsFor(count)
+	var room idBuffer
+	for account := range uint64(d.count) {
+		hash := maphash.Bytes(directorySeed, d.spell(account, &room))
+		at := d.home(hash)
+		for d.slots[at] != 0 {
+			at = (at + 1) % len(d.slots)
+		}
+		d.slots[at] = slotFor(account, hash)
+	}
+}
+
+// removeNewest takes back the account that was opened last. It can simply empty that account's slot: no account was
+// entered later, so no other account's probe runs through the slot.
+func (d *Directory) removeNewest() {
+	newest, end := uint64(d.count-1), 0
+	if d.slots != nil {
+		id := d.ID(newest)
+		d.slots[d.slotOf(id, hashID(id))] = 0
+	}
+	if newest > 0 {
+		_, end = d.decode(newest-1, new(idBuffer))
+	}
+	d.SetUnsolicited(newest, false)
+	d.count--
+	d.text, d.starts, d.unsolicited = d.text[:end], d.starts[:GroupsOf(d.count)], d.unsolicited[:GroupsOf(d.count)]
+}
+
+// Names returns a copy of the directory that can only turn account numbers into identifiers. The copy shares the
+// identifiers' memory, which never changes unless the block that opened the accounts is undone.
+func (d *Directory) Names() Directory {
+	return Directory{count: d.count, text: d.text, starts: d.starts}
+}
+
+// CopyTo copies the directory into other, without the hash table. So the copy can't look an account up by identifier.
+func (d *Directory) copyTo(other *Directory) {
+	unsolicited := append(other.unsolicited[:0], d.unsolicited...)
+	*other = d.Names()
+	other.unsolicited = unsolicited
+}
+
+// In a snapshot a directory is its count of accounts, its coded identifiers, and the bits of unsolicited.
+
+func encodeAccounts(e codec.Encoder, d *Directory) {
+	e.Numbers(uint64(d.count), uint64(len(d.text)))
+	e.Write(d.text)
+	e.Write(d.unsolicited)
+}
+
+func decodeAccounts(d *codec.Decoder, into *Directory) {
+	decodeIdentifiers(d, into)
+	into.slots = slotsFor(into.count)
+	for account := range uint64(into.count) {
+		id := into.ID(account)
+		hash := hashID(id)
+		at := into.slotOf(id, hash)
+		if into.slots[at] != 0 || instruction.CheckAccountID(id) != nil {
+			d.Fail("bad account")
+			*into = Directory{}
+			return
+		}
+		into.slots[at] = slotFor(account, hash)
+	}
+}
+
+// decodeIdentifiers reads a directory without building its hash table, which would take most of the time. So the directory
+// can't look an account up by identifier.
+func decodeIdentifiers(d *codec.Decoder, into *Directory) {
+	count := d.Count(MaxAccounts)
+	text, starts := make([]byte, 0, d.Count(count*(1+instruction.MaxAccountIDLength))), make([]uint32, 0, GroupsOf(count))
+	for account, length := 0, 0; account < count && d.Err == nil; account++ {
+		if account%GroupSize == 0 {
+			starts, length = append(starts, uint32(len(text))), 0
+		}
+		code := decodeIdentifierAfter(d, length)
+		text, length = append(text, code...), int(code[0])+len(code)-1
+	}
+	unsolicited := make([]byte, len(starts))
+	for group := range unsolicited {
+		unsolicited[group] = d.Borrow(1)[0]
+	}
+	if used := count % GroupSize; d.Err == nil && used > 0 && unsolicited[count/GroupSize]>>used != 0 {
+		d.Fail("an account that is not open takes bonds")
+	}
+	if d.Err == nil {
+		*into = Directory{count: count, text: text, starts: starts, unsolicited: unsolicited}
+	}
+}
+
+// decodeIdentifierAfter reads the code of the next identifier. length is that of the identifier before, and so the most
+// characters that the two can share.
+func decodeIdentifierAfter(d *codec.Decoder, length int) []byte {
+	d.Want(1 + instruction.MaxAccountIDLength)
+	if len(d.Window) > 0 && int(d.Window[0]) <= length {
+		for own := 1; own < len(d.Window) && int(d.Window[0])+own <= instruction.MaxAccountIDLength; own++ {
+			if d.Window[own] >= lastCharacter {
+				return d.Borrow(1 + own)
+			}
+		}
+	}
+	d.Fail("bad identifier")
+	return []byte{0}
+}

@@ -1,0 +1,177 @@
+package state
+
+import (
+	"encoding/binary"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+func EncodeMembers(e codec.Encoder, m *Members) {
+	e.Number(len(m.List))
+	for _, member := range m.List {
+		e.Numbers(member.ID, uint64(member.AssetsMade), uint64(member.ExtraRoom), member.SuspendedAt, uint64(len(member.Keys)))
+		e.Write(wire.AppendBool(e.AvailableBuffer(), member.Suspended))
+		e.Write(wire.AppendBytes(e.AvailableBuffer(), member.BIC))
+		for _, version := range member.Keys {
+			e.Write(version.Key[:])
+			e.Write(version.Origin[:])
+			e.Numbers(version.Height)
+		}
+		encodeNotice(e, member.Notice)
+	}
+	encodeRoles(e, m.Roles)
+}
+
+func DecodeMembers(d *codec.Decoder) *Members {
+	m := new(Members)
+	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
+		next := MemberRecord{ID: d.Number(), AssetsMade: int(d.Number()), ExtraRoom: int(d.Number()), SuspendedAt: d.Number()}
+		next.Keys = make([]MemberKey, d.Count(codec.Unlimited))
+		next.Suspended = d.Take(1)[0] != 0
+		next.BIC = string(d.Take(d.Count(instruction.MaxSize)))
+		for version := range next.Keys {
+			next.Keys[version].Key = instruction.Key(d.Take(len(instruction.Key{})))
+			next.Keys[version].Origin = instruction.RefKey(d.Take(len(instruction.RefKey{})))
+			next.Keys[version].Height = d.Number()
+		}
+		if len(next.Keys) == 0 || m.Find(next.ID) != nil {
+			d.Fail("member %d has no key or is repeated", next.ID)
+		}
+		next.Notice = decodeNotice(d, &next)
+		m.Add(next)
+	}
+	m.Roles = decodeRoles(d)
+	return m
+}
+
+func encodeRoles(e codec.Encoder, roles genesis.Roles) {
+	for _, holders := range [][]uint64{roles.Issuers, roles.CashAgents, roles.Operators} {
+		e.Number(len(holders))
+		e.Numbers(holders...)
+	}
+	e.Numbers(uint64(roles.OperatorThreshold), uint64(roles.RecoveryDelay))
+}
+
+func decodeRoles(d *codec.Decoder) (roles genesis.Roles) {
+	for _, holders := range []*[]uint64{&roles.Issuers, &roles.CashAgents, &roles.Operators} {
+		for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
+			*holders = append(*holders, d.Number())
+		}
+	}
+	roles.OperatorThreshold, roles.RecoveryDelay = uint32(d.Number()), genesis.Milliseconds(d.Number())
+	return roles
+}
+
+func encodeNotice(e codec.Encoder, n *Notice) {
+	e.Write(wire.AppendBool(e.AvailableBuffer(), n != nil))
+	if n != nil {
+		e.Write(n.Key[:])
+		e.Numbers(uint64(n.Until))
+	}
+}
+
+func decodeNotice(d *codec.Decoder, of *MemberRecord) *Notice {
+	if d.Take(1)[0] == 0 {
+		return nil
+	}
+	return &Notice{of.ID, instruction.Key(d.Take(len(instruction.Key{}))), uint64(len(of.Keys)), int64(d.Number())}
+}
+
+func EncodeAssets(e codec.Encoder, a *Assets) {
+	e.Number(len(a.Codes))
+	e.Numbers(a.Codes...)
+}
+
+func DecodeAssets(d *codec.Decoder) *Assets {
+	count := d.Count(UnknownAsset)
+	a := &Assets{Codes: make([]uint64, 0, count), indexes: hashtable.New(count)}
+	for range count {
+		a.Add(d.Number())
+	}
+	return a
+}
+
+// MarkEvery is how many positions lie between two marks.
+const MarkEvery = 16384
+
+// A Mark lets a reader start within a book. The nth is after n times MarkEvery positions.
+type Mark struct {
+	// Account is that of the position before the mark.
+	Account uint64
+	// Group is where that account's group starts among the book's identifiers, and Position is where the next position
+	// starts among its positions. Both count bytes.
+	Group, Position uint64
+}
+
+// EncodeBook returns the marks from which what it has written can be read.
+func EncodeBook(e codec.Encoder, member uint64, b *Book) (marks []Mark, _ error) {
+	var account, count, written uint64
+	out := make([]byte, 0, maxPageEntries*3*binary.MaxVarintLen64)
+	e.Numbers(member)
+	encodeAccounts(e, &b.Accounts)
+	e.Number(b.Size)
+	for entries := range b.All() {
+		out = out[:0]
+		for _, held := range entries {
+			if count%MarkEvery == 0 && count > 0 {
+				marks = append(marks, Mark{account, uint64(b.Accounts.starts[account/GroupSize]), written + uint64(len(out))})
+			}
+			out = binary.AppendUvarint(out, held.Account-account)
+			out = binary.AppendUvarint(out, uint64(held.Asset))
+			out, account, count = binary.AppendUvarint(out, held.Quantity), held.Account, count+1
+		}
+		if _, err := e.Write(out); err != nil {
+			return nil, err
+		}
+		written += uint64(len(out))
+	}
+	return marks, nil
+}
+
+func DecodeBooks(d *codec.Decoder, at *Version) []*Book {
+	at.Supplies = make([]Supply, len(at.Assets.Codes))
+	books := make([]*Book, len(at.Members.List))
+	for i := range books {
+		books[i] = NewBook()
+	}
+	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
+		id := d.Number()
+		if index, known := at.Members.Index(id); known {
+			books[index] = decodeBook(d, at.Supplies)
+		} else {
+			d.Fail("%d has positions but is not a member", id)
+		}
+	}
+	return books
+}
+
+// EntriesAtOnce is how many entries are added to a book at a time. They fill several pages, so little is wasted by
+// rounding up to whole pages.
+const EntriesAtOnce = 256
+
+// decodeBook reads one member's accounts and positions, and adds the positions to their assets' supplies.
+func decodeBook(d *codec.Decoder, supplies []Supply) *Book {
+	b, entries := NewBook(), make([]Entry, 0, EntriesAtOnce)
+	decodeAccounts(d, &b.Accounts)
+	var last Position
+	for count := d.Count(codec.Unlimited); count > 0; count-- {
+		account, asset, quantity := last.Account+d.Number(), d.Number(), d.Number()
+		next := Position{account, uint32(asset)}
+		known := account < uint64(b.Accounts.Size()) && asset < uint64(len(supplies))
+		if !known || quantity == 0 || quantity > MaxPosition || b.Size+len(entries) > 0 && last.Precedes(next) == 0 {
+			d.Fail("bad position")
+			break
+		}
+		supplies[asset] = supplies[asset].Plus(quantity)
+		entries, last = append(entries, Entry{next, quantity}), next
+		if len(entries) == EntriesAtOnce || count == 1 {
+			b.Extend(entries)
+			entries = entries[:0]
+		}
+	}
+	return b
+}

@@ -1,0 +1,187 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
+)
+
+// ErrKeyReplaced means that a signature was made with a key that its member has
+// since replaced.
+var ErrKeyReplaced = instruction.KeyReplaced.At("signatures", "the key has been replaced")
+
+// Member is a member's current key, and whether it is suspended.
+type Member struct {
+	ID         uint64
+	Key        instruction.Key
+	KeyVersion uint64
+	Suspended  bool
+	BIC        string
+}
+
+// Members numbers the members in the order of their admission.
+type Members struct {
+	List    []MemberRecord
+	indexes hashtable.Table // id to index + 1
+	Roles   genesis.Roles
+}
+
+type MemberRecord struct {
+	ID        uint64
+	BIC       string
+	Keys      []MemberKey // by version; the last is current
+	Suspended bool
+	// SuspendedAt is the height at which its present or last suspension began.
+	SuspendedAt uint64
+	Notice      *Notice
+	// AssetsMade counts the assets that it was the first to issue or fund, whoever has them now.
+	AssetsMade int
+	// ExtraRoom is how far payouts have raised its quota of positions: see payFromReserve.
+	ExtraRoom int
+}
+
+// A MemberKey is one version of a member's key.
+type MemberKey struct {
+	Key instruction.Key
+	// Origin is the ref key of the Admit or the replacement that brought this key in. It is zero for a key from the
+	// genesis file.
+	Origin instruction.RefKey
+	// Height is where that instruction settled.
+	Height uint64
+}
+
+func (m *Members) Index(id uint64) (uint32, bool) {
+	found := m.indexes.Get(id)
+	return uint32(found - 1), found != 0
+}
+
+// Find returns nil for an unknown member.
+func (m *Members) Find(id uint64) *MemberRecord {
+	if index, known := m.Index(id); known {
+		return &m.List[index]
+	}
+	return nil
+}
+
+func (m *Members) IsPresentKey(id uint64, key genesis.Key) bool {
+	holder := m.Find(id)
+	return holder != nil && holder.Keys[len(holder.Keys)-1].Key == instruction.Key(key)
+}
+
+// WithBIC returns the member that has a BIC, or nil. Only an Admit or a desk's query asks this, so it scans the list
+// and keeps no index.
+func (m *Members) WithBIC(bic string) *MemberRecord {
+	index := slices.IndexFunc(m.List, func(listed MemberRecord) bool { return listed.BIC == bic })
+	if bic == "" || index < 0 {
+		return nil
+	}
+	return &m.List[index]
+}
+
+func (m *Members) Add(newcomer MemberRecord) {
+	m.List = append(m.List, newcomer)
+	m.indexes.Set(newcomer.ID, uint64(len(m.List)))
+}
+
+func (m *Members) clone() *Members { return &Members{slices.Clone(m.List), m.indexes.Clone(), m.Roles} }
+
+// Authorise decides whether an instruction's signers may speak for it. An instruction that fails gets no outcome, and
+// leaves its ref unused. Otherwise the holder of a replaced key, or anyone who stripped an operator's signature in
+// transit, could use up the sender's ref.
+func (m *Members) Authorise(in *instruction.Instruction) error {
+	if len(in.Signatures) == 0 {
+		return instruction.SignersMissing.At("signatures", "there are none")
+	}
+	for i := range in.Signatures {
+		signature := &in.Signatures[i]
+		signer := m.Find(signature.Member)
+		switch {
+		case signer == nil || signature.KeyVersion >= uint64(len(signer.Keys)):
+			return fmt.Errorf("%w: member %d, version %d", instruction.ErrUnknownKey, signature.Member, signature.KeyVersion)
+		case signature.KeyVersion != uint64(len(signer.Keys)-1):
+			return fmt.Errorf("%w: member %d now signs with version %d", ErrKeyReplaced, signer.ID, len(signer.Keys)-1)
+		}
+	}
+	switch {
+	case in.Kind.ByOperators():
+		return cmp.Or(m.CheckOperators(in.Signatures), checkThreshold(in, int(m.Roles.OperatorThreshold)))
+	case in.Kind == instruction.Repay:
+		return cmp.Or(m.CheckOperators(in.Signatures[1:]), m.checkApprovers(in))
+	}
+	return nil
+}
+
+// CheckOperators checks that some members who have signed are operators, and are not suspended.
+func (m *Members) CheckOperators(signatures []instruction.Signature) error {
+	for _, signature := range signatures {
+		if id := signature.Member; !slices.Contains(m.Roles.Operators, id) || m.Find(id).Suspended {
+			return instruction.SignerNotPermitted.At("signatures", "member %d is not an operator in good standing", id)
+		}
+	}
+	return nil
+}
+
+func (m *Members) checkApprovers(repayment *instruction.Instruction) error {
+	if lacking := repayment.ApproversLacking(m.Roles.Operators, m.Roles.OperatorThreshold); lacking > 0 {
+		return instruction.SignersMissing.At("signatures", "%d more of the operators must be named, and sign", lacking)
+	}
+	return nil
+}
+
+// checkThreshold checks that enough operators have signed. It doesn't count an operator's signature towards its own
+// suspension. So after any suspension there are still enough operators, who have just shown that they hold their keys,
+// to undo it.
+func checkThreshold(in *instruction.Instruction, threshold int) error {
+	isSubject := func(signature instruction.Signature) bool { return signature.Member == in.Subject }
+	switch {
+	case len(in.Signatures) < threshold:
+		return instruction.SignersMissing.At("signatures", "%d operators must sign", threshold)
+	case len(in.Signatures) == threshold && in.Kind == instruction.Suspend && slices.ContainsFunc(in.Signatures, isSubject):
+		return instruction.SignersMissing.At("signatures", "%d operators besides the one to be suspended must sign", threshold)
+	}
+	return nil
+}
+
+func (m *MemberRecord) Describe() (Member, bool) {
+	if m == nil {
+		return Member{}, false
+	}
+	version := len(m.Keys) - 1
+	return Member{m.ID, m.Keys[version].Key, uint64(version), m.Suspended, m.BIC}, true
+}
+
+// A Notice says that the operators mean to give a member a new key.
+type Notice struct {
+	Member  uint64
+	Key     instruction.Key
+	Version uint64
+	// Until is the last block time, in Unix milliseconds, at which the key can't yet be restored.
+	Until int64
+}
+
+func (m *Members) Notices() (notices []Notice) {
+	for _, each := range m.List {
+		if each.Notice != nil {
+			notices = append(notices, *each.Notice)
+		}
+	}
+	return notices
+}
+
+// OwnMembers returns this block's own copy of the members, to be changed.
+func (u *Update) OwnMembers() *Members {
+	if u.Members == u.parent.Members {
+		u.Members = u.Members.clone()
+	}
+	return u.Members
+}
+
+// IsApproved reports whether a repayment's approvers are all operators, and are enough.
+func (m *Members) IsApproved(repayment *instruction.Instruction) bool {
+	isStranger := func(approver uint64) bool { return !slices.Contains(m.Roles.Operators, approver) }
+	return !slices.ContainsFunc(repayment.Cosigners(), isStranger) && repayment.ApproversLacking(m.Roles.Operators, m.Roles.OperatorThreshold) == 0
+}

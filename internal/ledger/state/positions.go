@@ -1,0 +1,55 @@
+package state
+
+import "encoding/binary"
+
+// A Party is an account, by the ledger's own numbers.
+type Party struct {
+	Member  uint32
+	Account uint64
+}
+
+// AccountBits is enough for an account's number.
+const AccountBits = slotNumberBits
+
+// Word packs a party into one number, which sorts by member and then by account.
+func (p Party) Word() uint64 { return uint64(p.Member)<<AccountBits | p.Account }
+
+// PartyOf is the reverse of word.
+func PartyOf(word uint64) Party { return Party{uint32(word >> AccountBits), word % (1 << AccountBits)} }
+
+// A PositionKey names a position in an asset that need not exist yet.
+type PositionKey struct {
+	Party
+	Asset uint64 // its code
+}
+
+// Near returns the account's place, with no asset chosen yet, and with a hint of where its position is.
+func (p Party) Near(h Hint) Place { return Place{p.Member, Position{Account: p.Account}, h} }
+
+func (u *Update) PlaceOf(key PositionKey) Place {
+	return Place{Member: key.Member, Position: Position{key.Account, u.Assets.Index(key.Asset)}}
+}
+
+// Balance returns how much may be taken from a position now.
+func (u *Update) Balance(key PositionKey) uint64 {
+	at := u.PlaceOf(key)
+	return u.Usable(at, u.Read(&at))
+}
+
+// Write is the only way in which a block changes a position.
+func (u *Update) Write(at Place, quantity uint64) {
+	before := u.Books[at.Member].set(at.Position, at.Hint, quantity)
+	u.undo.record(at.Member, at.Position, before)
+	u.BondWatcher.PositionChanged(at, before, quantity)
+	if !u.noteChange(at.Figure(), int64(quantity-before)) && quantity > before {
+		u.CreditWatcher.Credited(at)
+	}
+	u.scratch.written = binary.BigEndian.AppendUint64(u.scratch.written, quantity)
+}
+
+func (u *Update) HashWritten() {
+	u.positions.Write(u.scratch.written)
+	u.scratch.written = u.scratch.written[:0]
+}
+
+func (u *Update) Digest() [32]byte { return [32]byte(u.positions.Sum(nil)) }

@@ -1,0 +1,137 @@
+package state
+
+import "github.com/tidewater-clearing/tidewater/instruction"
+
+// Unrefused is what the checks below return when they find no reason to refuse.
+const Unrefused instruction.Outcome = 0
+
+// Place is a position in one member's book.
+type Place struct {
+	Member uint32
+	Position
+	Hint Hint
+}
+
+// leg is a movement of one asset, with the quantities that it starts from.
+type leg struct {
+	from, to       Place
+	quantity       uint64
+	source, target uint64
+}
+
+func legOf(asset uint32, from, to Place) leg {
+	from.Asset, to.Asset = asset, asset
+	return leg{from: from, to: to}
+}
+
+func (u *Update) Read(at *Place) uint64 {
+	return u.Books[at.Member].get(at.Position, &at.Hint)
+}
+
+// parties returns the indexes of two members, if both may trade.
+func (u *Update) parties(first, second uint64) (uint32, uint32, instruction.Outcome) {
+	a, firstKnown := u.Members.Index(first)
+	b, secondKnown := u.Members.Index(second)
+	switch {
+	case !firstKnown || !secondKnown:
+		return 0, 0, instruction.UnknownMember
+	case u.Members.List[a].Suspended || u.Members.List[b].Suspended:
+		return 0, 0, instruction.MemberSuspended
+	}
+	return a, b, Unrefused
+}
+
+// An Exchange is securities and cash that move in opposite directions. One of the two may be absent.
+type Exchange struct {
+	Kind          instruction.Kind
+	Seller, Buyer Place
+	Bond, Cash    uint64 // asset codes
+	instruction.Movement
+}
+
+func (u *Update) Transfer(p *Prepared) instruction.Outcome {
+	seller, buyer, refusal := u.LocateBoth(p)
+	if refusal != Unrefused {
+		return refusal
+	}
+	if p.Kind == instruction.Pay {
+		seller, buyer = buyer, seller
+	}
+	return u.Settle(&Exchange{p.Kind, seller, buyer, p.Bond, p.Cash, instruction.Movement{Quantity: p.Quantity, Amount: p.Amount}})
+}
+
+// Settle moves both the securities and the cash, or neither.
+// A bond is never a currency, so the two legs can't touch the same position.
+func (u *Update) Settle(e *Exchange) instruction.Outcome {
+	var securities, cash leg
+	seller, buyer := e.Seller, e.Buyer
+	if e.Kind != instruction.Pay {
+		securities = legOf(u.Assets.Index(e.Bond), seller, buyer)
+		u.plan(&securities, e.Quantity)
+		seller.Hint, buyer.Hint = securities.from.Hint, securities.to.Hint
+	}
+	if e.Quantity > 0 && u.BondWatcher.IsFrozen(securities.from.Asset) {
+		return instruction.BeingRepaid
+	}
+	if u.Usable(securities.from, securities.source) < e.Quantity {
+		return instruction.ShortOfSecurities
+	}
+	if e.Amount > 0 {
+		cash = legOf(u.Assets.Index(e.Cash), buyer, seller)
+		u.plan(&cash, e.Amount)
+		if u.Usable(cash.from, cash.source) < e.Amount {
+			return instruction.ShortOfCash
+		}
+	}
+	if securities.overflows() || cash.overflows() {
+		return instruction.Overflow
+	}
+	if refusal := u.admitGift(e.Kind, &securities, &cash); refusal != Unrefused {
+		return refusal
+	}
+	// Both legs count together: within one member, each may open a position.
+	for _, member := range [...]uint32{seller.Member, buyer.Member} {
+		if !u.HasRoom(member, securities.growth(member)+cash.growth(member)) {
+			return instruction.LimitReached
+		}
+	}
+	u.move(&securities)
+	u.move(&cash)
+	return instruction.Settled
+}
+
+func (u *Update) plan(l *leg, quantity uint64) {
+	l.quantity, l.source, l.target = quantity, u.Read(&l.from), u.Read(&l.to)
+}
+
+// moves reports whether a leg is between two different positions. An account that delivers to itself must hold the
+// quantity, but nothing moves. Nothing moves in the absent cash leg of a free transfer either.
+func (l *leg) moves() bool { return l.from.Member != l.to.Member || l.from.Position != l.to.Position }
+
+func (l *leg) overflows() bool { return l.moves() && l.target > MaxPosition-l.quantity }
+
+// growth returns how many more non-zero positions a member has after the leg.
+func (l *leg) growth(member uint32) (positions int) {
+	if !l.moves() {
+		return 0
+	}
+	if l.to.Member == member && l.target == 0 {
+		positions++
+	}
+	if l.from.Member == member && l.source == l.quantity {
+		positions--
+	}
+	return positions
+}
+
+// HasRoom reports whether a member may hold that many more positions.
+func (u *Update) HasRoom(member uint32, growth int) bool {
+	return growth <= 0 || u.Books[member].Size+growth <= u.Limits.Positions+u.Members.List[member].ExtraRoom
+}
+
+func (u *Update) move(l *leg) {
+	if l.moves() {
+		u.Write(l.from, l.source-l.quantity)
+		u.Write(l.to, l.target+l.quantity)
+	}
+}

@@ -1,0 +1,128 @@
+// Package state has the ledger's members, assets, accounts and positions, and the ways in which a block may change
+// them. It knows nothing of open trades or payouts. Those build on an Update, and hear of its changes as its watchers.
+package state
+
+import (
+	"crypto/sha256"
+	"hash"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+)
+
+// A Version is the state after one block, apart from the positions. Its parts are never changed once their block has
+// been executed, so later versions share them.
+type Version struct {
+	Height   uint64
+	Time     int64
+	Members  *Members
+	Assets   *Assets
+	Supplies []Supply // by asset
+	// Clock is the settlement clock's time.
+	Clock  int64
+	Agenda agenda
+}
+
+// A Store is what all versions have in common. Its positions are those of the newest, and are changed in place.
+type Store struct {
+	Settlement genesis.Settlement
+	Calendar   genesis.Calendar
+	Books      []*Book // by member index
+	leads      leads
+	scratch    scratch
+}
+
+// scratch is memory that one block hands on to the next.
+type scratch struct {
+	searches [2 * Stride]search
+	written  []byte
+	changes  []change
+	// fetched keeps the compiler from dropping the loads that warm the cache.
+	fetched byte
+}
+
+// NewStore returns the store of a version that has been opened or restored.
+func NewStore(file *genesis.File, first *Version, books []*Book) *Store {
+	return &Store{Settlement: file.Settlement, Calendar: file.Calendar(), Books: books, leads: leadsOf(first.Agenda)}
+}
+
+// Revert takes back the newest block, given its undo log and its parent's version.
+func (s *Store) Revert(undo *UndoLog, parent *Version) {
+	for member, book := range s.Books {
+		undo.Revert(uint32(member), book)
+	}
+	s.leads = leadsOf(parent.Agenda)
+}
+
+// Recycle empties an undo log that is no longer needed, and keeps its memory for the next block.
+func (s *Store) Recycle(undo *UndoLog) {
+	if undo.changes != nil {
+		s.scratch.changes, *undo = undo.changes[:0], UndoLog{}
+	}
+}
+
+// A BondWatcher follows who holds the bonds, and may keep one from moving.
+type bondWatcher interface {
+	IsFrozen(bond uint32) bool
+	PositionChanged(at Place, before, after uint64)
+	SupplyChanged(asset uint32, before, after Supply)
+}
+
+// A CreditWatcher hears of each position that has risen, once the settlement clock has reached that change.
+type creditWatcher interface {
+	Credited(at Place)
+}
+
+// An Update is one block's way to change the state, and collects that block's outcomes.
+type Update struct {
+	*Version
+	*Store
+	Limits *Limits
+	// BondWatcher and CreditWatcher must be set before anything is changed.
+	BondWatcher   bondWatcher
+	CreditWatcher creditWatcher
+
+	Leaves []Leaf
+	// Places say where each instruction's first leaf and its ending are among the leaves.
+	Places []Ref
+	// Source is the index of the instruction that is being executed.
+	Source int32
+
+	// OnClock says that the settlement clock is at work, and not an instruction. now is the time of whichever it is.
+	// overtaking says that it is an instruction, and that the clock is behind.
+	OnClock, Overtaking bool
+	Now                 int64
+	Budget              budget
+
+	parent       *Version
+	undo         *UndoLog
+	positions    hash.Hash
+	ownsSupplies bool
+}
+
+// Begin starts a block of so many instructions. The block changes next, which must start as a copy of parent with the
+// block's height and time, and fills undo.
+func (s *Store) Begin(parent, next *Version, undo *UndoLog, limits *Limits, count int) *Update {
+	*undo = UndoLog{changes: s.scratch.changes, newest: make([]uint32, len(s.Books))}
+	// The recycled slice is too small, or is far too large after a backlog.
+	if room := cap(undo.changes); room < 3*count || count > 0 && room > 16*max(count, Stride) {
+		undo.changes = make([]change, 0, 4*count)
+	}
+	s.scratch.changes, s.scratch.written = nil, s.scratch.written[:0]
+	// The extra eighth is for the outcomes of open trades from earlier blocks, which this block's instructions may match
+	// or let settle.
+	room := count + count/8
+	return &Update{Version: next, Store: s, Limits: limits, parent: parent, undo: undo, positions: sha256.New(),
+		Leaves: make([]Leaf, 0, room), Places: make([]Ref, 0, room), Now: next.Time, Budget: budgetFor(count, limits.Budget)}
+}
+
+// EnterClock has all that follows happen as of the settlement clock's time.
+func (u *Update) EnterClock() { u.Now, u.OnClock, u.Overtaking = u.Clock, true, false }
+
+// SetClock moves the settlement clock on to a time.
+func (u *Update) SetClock(time int64) {
+	u.Clock = max(u.Clock, time)
+	u.Now = u.Clock
+}
+
+// LeaveClock has all that follows happen as of the block's time again.
+func (u *Update) LeaveClock(behind bool) { u.Now, u.OnClock, u.Overtaking = u.Time, false, behind }

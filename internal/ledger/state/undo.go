@@ -1,0 +1,66 @@
+package state
+
+import (
+	"iter"
+	"slices"
+)
+
+// UndoLog is the quantities that one block overwrote. Each member's changes are
+// chained, newest first, so one book can be taken back without reading the rest.
+type UndoLog struct {
+	changes []change
+	newest  []uint32 // by member index; counts from 1, and 0 is none
+	// accounts has, by member index, the accounts that the block opened or changed, oldest first.
+	accounts map[uint32][]accountChange
+}
+
+type accountChange struct {
+	account                uint32
+	opened, wasUnsolicited bool
+}
+
+type change struct {
+	account, before uint64
+	asset, previous uint32
+}
+
+func (u *UndoLog) record(member uint32, p Position, before uint64) {
+	for int(member) >= len(u.newest) {
+		u.newest = append(u.newest, 0)
+	}
+	u.changes = append(u.changes, change{p.Account, before, p.Asset, u.newest[member]})
+	u.newest[member] = uint32(len(u.changes))
+}
+
+func (u *UndoLog) recordAccount(member uint32, change accountChange) {
+	if u.accounts == nil {
+		u.accounts = map[uint32][]accountChange{}
+	}
+	u.accounts[member] = append(u.accounts[member], change)
+}
+
+// Overwritten yields a member's changes, newest first: each position and what it held before.
+func (u *UndoLog) Overwritten(member uint32) iter.Seq2[Position, uint64] {
+	return func(yield func(Position, uint64) bool) {
+		if int(member) >= len(u.newest) {
+			return
+		}
+		for at := u.newest[member]; at != 0; at = u.changes[at-1].previous {
+			if c := &u.changes[at-1]; !yield(Position{c.account, c.asset}, c.before) {
+				return
+			}
+		}
+	}
+}
+
+func (u *UndoLog) Revert(member uint32, b *Book) {
+	for p, before := range u.Overwritten(member) {
+		b.set(p, Hint{}, before)
+	}
+	for _, change := range slices.Backward(u.accounts[member]) {
+		b.Accounts.SetUnsolicited(uint64(change.account), change.wasUnsolicited)
+		if change.opened {
+			b.Accounts.removeNewest()
+		}
+	}
+}

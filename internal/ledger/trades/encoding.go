@@ -1,0 +1,179 @@
+package trades
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// A snapshot has the register's trades and cursors, and none of its indexes. It has
+// nothing of a trade that can be read from the instructions' bodies.
+
+func Encode(e codec.Encoder, r *Register) {
+	e.Numbers(r.numbered, uint64(r.revocationTurn), uint64(len(r.shares)))
+	for _, s := range r.shares {
+		e.Numbers(uint64(s.revocations), s.revoking, uint64(s.misses), uint64(s.places))
+	}
+	encodeClock(e, r)
+	e.Number(r.byNumber.Len())
+	for _, t := range r.byNumber.All() {
+		encodeTrade(e, t)
+	}
+}
+
+func encodeClock(e codec.Encoder, r *Register) {
+	e.Numbers(uint64(r.phase), uint64(r.cycle), uint64(r.lastCycle), uint64(r.nextSweep))
+	e.Numbers(uint64(r.pass.size), uint64(r.pass.repeats), codec.PackFlags(r.pass.begun, r.pass.strict, r.pass.putOff))
+	e.Numbers(slices.Concat(r.pass.next[:], r.admitted[:], r.swept[:])...)
+	e.Number(r.stirred.Len())
+	for key := range r.stirred.All() {
+		e.Numbers(key[:]...)
+	}
+	e.Number(r.offers.Len())
+	for key := range r.offers.All() {
+		e.Numbers(key[:]...)
+	}
+}
+
+func encodeTrade(e codec.Encoder, t *trade) {
+	e.Number(len(t.instructions()))
+	for i := range t.instructions() {
+		encodeOpenInstruction(e, &t.sides[i])
+	}
+	e.Numbers(t.number, uint64(t.step), uint64(t.day), t.need, t.total.Quantity, t.total.Amount,
+		uint64(t.revocations[0]), uint64(t.revocations[1]), uint64(t.held), uint64(t.cancelling),
+		uint64(t.lacking), uint64(t.wakes), uint64(t.deferredTo), uint64(t.misses), uint64(t.rests), codec.PackFlags(t.fresh, t.borrowed))
+	if t.request != nil {
+		encodeOpenInstruction(e, t.request)
+	}
+}
+
+func encodeOpenInstruction(e codec.Encoder, open *state.OpenInstruction) {
+	e.Write(wire.AppendBytes(e.AvailableBuffer(), open.Body))
+	e.Numbers(open.Newest.Height, uint64(open.Newest.Leaf))
+}
+
+// A registerDecoder reads the register, once it has the members and their accounts.
+type registerDecoder struct {
+	*codec.Decoder
+	members  *state.Members
+	books    []*state.Book
+	calendar genesis.Calendar
+	in       instruction.Instruction
+}
+
+// Decode reads what Encode has written.
+func Decode(d *codec.Decoder, m *state.Members, books []*state.Book, calendar genesis.Calendar) *Register {
+	return (&registerDecoder{Decoder: d, members: m, books: books, calendar: calendar}).register()
+}
+
+func (d *registerDecoder) register() *Register {
+	r := NewRegister()
+	r.numbered, r.revocationTurn = d.Number(), uint32(d.Number())
+	r.shares = make([]share, d.Count(len(d.books)))
+	for i := range r.shares {
+		r.shares[i] = share{revocations: uint32(d.Number()), revoking: d.Number(), misses: int(d.Number()), places: int(d.Number())}
+	}
+	d.clock(r)
+	var last uint64
+	for count := d.Count(codec.Unlimited); count > 0; count-- {
+		t := d.trade()
+		if d.Err != nil || t.number <= last || t.number > r.numbered {
+			d.Fail("bad open trade")
+			break
+		}
+		r.replace(nil, t)
+		last = t.number
+	}
+	return r
+}
+
+func (d *registerDecoder) clock(r *Register) {
+	r.moment = moment{phase: phase(d.Number()), cycle: CycleKind(d.Number())}
+	r.lastCycle, r.nextSweep, r.pass.size, r.pass.repeats = int64(d.Number()), int64(d.Number()), int(d.Number()), int(d.Number())
+	d.Flags(&r.pass.begun, &r.pass.strict, &r.pass.putOff)
+	d.Words(r.pass.next[:])
+	d.Words(r.admitted[:])
+	d.Words(r.swept[:])
+	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
+		var key stirredKey
+		d.keyOfPosition(key[:])
+		r.stirred.Add(key)
+	}
+	for count := d.Count(codec.Unlimited); count > 0 && d.Err == nil; count-- {
+		var key offerKey
+		d.keyOfPosition(key[:])
+		r.offers.Add(key)
+	}
+	if r.phase >= phases || r.cycle >= cycleKinds {
+		d.Fail("bad settlement clock")
+	}
+}
+
+// keyOfPosition reads a key that ends with a position.
+func (d *registerDecoder) keyOfPosition(key []uint64) {
+	if d.Words(key); key[len(key)-1]>>state.AccountBits >= uint64(len(d.books)) {
+		d.Fail("a position of no member")
+	}
+}
+
+func (d *registerDecoder) trade() *trade {
+	sides := d.Count(2)
+	t := d.side()
+	if sides == 2 {
+		t = joined(&t, new(d.side()))
+	}
+	t.number, t.step = d.Number(), instruction.Outcome(d.Number())
+	day := instruction.Date(d.Number())
+	t.need, t.total = d.Number(), instruction.Movement{Quantity: d.Number(), Amount: d.Number()}
+	t.revocations = [2]uint32{uint32(d.Number()), uint32(d.Number())}
+	t.held, t.cancelling = instruction.Sides(d.Number()), instruction.Sides(d.Number())
+	t.lacking, t.wakes, t.deferredTo = instruction.Outcome(d.Number()), int64(d.Number()), int64(d.Number())
+	t.misses, t.rests = uint8(d.Number()), uint8(d.Number())
+	d.Flags(&t.fresh, &t.borrowed)
+	if t.cancelling != 0 {
+		body := d.body()
+		sender, _ := d.members.Index(d.in.By)
+		t.request = new(state.NewOpenInstruction(&d.in, body, sender))
+		d.place(t.request)
+	}
+	if t.total.Quantity > t.whole.Quantity || t.total.Amount > t.whole.Amount {
+		d.Fail("more of a trade has settled than there is")
+	}
+	t.setDay(day, d.calendar)
+	return &t
+}
+
+// body reads an instruction's body, and parses it into d.in.
+func (d *registerDecoder) body() []byte {
+	body := d.Take(d.Count(codec.BufferSize))
+	if d.in.ParseBody(body) != nil {
+		d.Fail("bad open instruction")
+	}
+	return body
+}
+
+func (d *registerDecoder) side() trade {
+	body := d.body()
+	t := tradeOf(&d.in, body, state.NameOf(&d.in), d.party(d.in.From), d.party(d.in.To), d.calendar)
+	d.place(&t.sides[0])
+	return t
+}
+
+func (d *registerDecoder) place(open *state.OpenInstruction) {
+	open.Newest.Height, open.Newest.Leaf = d.Number(), uint32(d.Number())
+}
+
+func (d *registerDecoder) party(account instruction.Account) state.Party {
+	if member, known := d.members.Index(account.Member); known {
+		if number, open := d.books[member].Accounts.Find(account.ID); open {
+			return state.Party{Member: member, Account: number}
+		}
+	}
+	d.Fail("an open trade names an account that is not open")
+	return state.Party{}
+}

@@ -1,0 +1,45 @@
+package trades
+
+import (
+	"maps"
+
+	"github.com/tidewater-clearing/tidewater/internal/invariant"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
+)
+
+// Keys counts the keys in all the queues.
+func (q *Queues) Keys() int {
+	return q.unmatched.Len() + q.dated.Len() + q.alarms.Len() + q.fresh.Len() + q.short.Len() + q.otherLegs.Len()
+}
+
+// mostChecked keeps CheckInvariants from making a large day's tests quadratic.
+const mostChecked = 2000
+
+// CheckInvariants asserts what must hold of the open trades after every block.
+func (x *Run) CheckInvariants() {
+	if x.register.Len() > mostChecked {
+		return
+	}
+	q, rebuilt := x.queues, QueuesOf(x.register)
+	invariant.Check(haveSameKeys(&q.dated, &rebuilt.dated) && haveSameKeys(&q.alarms, &rebuilt.alarms) && haveSameKeys(&q.fresh, &rebuilt.fresh) &&
+		haveSameKeys(&q.short, &rebuilt.short) && haveSameKeys(&q.otherLegs, &rebuilt.otherLegs) && q.urgent == rebuilt.urgent && maps.Equal(q.unagreed, rebuilt.unagreed),
+		"the queues differ from those that the open trades make")
+	if x.Overtaking {
+		return
+	}
+	for _, t := range x.register.byNumber.All() {
+		invariant.Check(!x.isOverdue(t) && t.deferredTo == 0 && !x.register.filingOf(t).admitted, "the clock is done, but owes trade %d an outcome", t.number)
+	}
+	for key := range q.short.All() {
+		invariant.Check(key.need() > x.Balance(key.lacks().key()), "the clock is done, but trade %d is covered", key.number())
+	}
+}
+
+func haveSameKeys[Key btree.Words, Value any](a, b *btree.Tree[Key, Value]) bool {
+	for key := range a.All() {
+		if _, found := b.Find(key); !found {
+			return false
+		}
+	}
+	return a.Len() == b.Len()
+}

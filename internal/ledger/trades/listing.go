@@ -1,0 +1,30 @@
+package trades
+
+import (
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+func (t *trade) appendListed(items []state.OpenTrade, member uint32) []state.OpenTrade {
+	for _, open := range t.instructions() {
+		if open.Sender == member || !t.matched {
+			items = append(items, state.OpenTrade{Body: open.Body, Step: t.step, Progress: t.progress(), Lapse: t.lapse})
+		}
+	}
+	return items
+}
+
+// List goes through a member's trades from a number on, for at most limit instructions or one trade, and returns those
+// with a wanted counterparty. It also returns the number of the next trade, or 0, and what is left of the limit.
+func (r *Register) List(member uint32, first uint64, limit int, isWanted func(other uint32) bool) (items []state.OpenTrade, next uint64, left int) {
+	left = limit
+	for t := range r.tradesOf(member, first) {
+		if left < len(t.instructions()) && left < limit {
+			return items, t.number, left
+		}
+		left -= len(t.instructions())
+		if isWanted(t.members[0] ^ t.members[1] ^ member) {
+			items = t.appendListed(items, member)
+		}
+	}
+	return items, 0, left
+}

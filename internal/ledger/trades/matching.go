@@ -1,0 +1,161 @@
+package trades
+
+import (
+	"cmp"
+	"iter"
+	"math"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// Enter takes in an instruction whose trade may stay open: it matches the instruction if it can, and takes the trade as
+// far as it can go now. Unless an account, its dates or a quota refuse the instruction, enter writes the leaves
+// itself and returns reported.
+func (x *Run) Enter(p *state.Prepared, body []byte) instruction.Outcome {
+	from, to, refusal := x.LocateBoth(p)
+	if refusal != state.Unrefused {
+		return refusal
+	}
+	t := tradeOf(&p.Instruction, body, state.Ref{Key: p.OwnKey}, state.Party{Member: from.Member, Account: from.Account}, state.Party{Member: to.Member, Account: to.Account}, x.Calendar)
+	if max(t.due, x.Now) > t.giveUp {
+		return instruction.Lapsed
+	}
+	sender := t.sides[0].Sender
+	if p.Schedule.Hold {
+		t.held = t.sidesOf(sender)
+	}
+	other := x.matchFor(&p.Instruction, &t)
+	full := other == nil && !x.findRoom(&t)
+	switch {
+	case other != nil:
+		t = joined(&t, other)
+		t.step = 0
+	case p.Kind.OneSided():
+		t.step = instruction.Unmatched
+	}
+	t.number, t.partial = x.register.numbered+1, t.partial && !full
+	t.revocations = [2]uint32{x.register.shareOf(from.Member).revocations, x.register.shareOf(to.Member).revocations}
+	t.setDay(x.Calendar.DateAt(max(t.due, x.Time)), x.Calendar)
+	near := hints{from.Hint, to.Hint}
+	if p.Kind == instruction.Pay {
+		near = hints{to.Hint, from.Hint}
+	}
+	outcome, moved := x.advance(&t, near)
+	if !outcome.Ended() {
+		if full {
+			return instruction.TooManyOpen
+		}
+		x.register.numbered++
+	}
+	x.report(other, &t, outcome, moved)
+	return state.Reported
+}
+
+// findRoom reports whether a trade's sender has room for it, if it matches nothing and stays open. The trade takes spare
+// room if it may, so that a member's night leaves it its whole share for the day.
+func (x *Run) findRoom(t *trade) bool {
+	limits, own := x.Limits, x.register.shareOf(t.sides[0].Sender)
+	isWelcome := func(most int) bool { return !t.isUnagreed() || x.queues.unagreed[t.pair()] < most }
+	t.borrowed = t.due > x.Now && x.Calendar.IsEndOfDay(t.due)
+	t.borrowed = t.borrowed && own.borrowed < limits.Borrowed && x.register.borrowed < limits.SpareOpen && isWelcome(limits.Borrowed/state.UnagreedParts)
+	return t.borrowed || own.open < limits.Open && isWelcome(limits.Unagreed)
+}
+
+// matchFor returns the unmatched trade that is the other side of an instruction, or nil. If several match, it takes the
+// nearest in amount, and then the oldest.
+func (x *Run) matchFor(in *instruction.Instruction, own *trade) (best *trade) {
+	side, oneSided := in.Kind.OtherSide()
+	if !oneSided {
+		return nil
+	}
+	first := own.matchKey(side)
+	for group := termSet(0); group <= allTerms; group++ {
+		next, found := x.queues.unmatched.Seek(first.in(group, 0))
+		if !found || next.mandatory() != first.mandatory() {
+			break
+		}
+		group = next.group() // The groups that the seek skipped are empty.
+		wanted := first.in(group, own.optional.digest(group)).with(in.Amount, 0)
+		best = nearer(best, x.matchUnder(wanted, in), in.Amount)
+	}
+	return best
+}
+
+// matchUnder returns the best match among the trades whose keys have the wanted terms, or nil.
+func (x *Run) matchUnder(wanted matchKey, in *instruction.Instruction) *trade {
+	var tolerance genesis.Tolerance
+	if in.Schedule.Dated() {
+		tolerance = x.Settlement.Tolerance(in.Currency)
+	}
+	ifAllowed := func(t *trade) *trade {
+		switch {
+		case t == nil:
+		case in.Kind.Receives() && tolerance.Allows(t.whole.Amount, in.Amount), !in.Kind.Receives() && tolerance.Allows(in.Amount, t.whole.Amount):
+			return t
+		}
+		return nil
+	}
+	above := ifAllowed(x.firstLive(wanted))
+	if above != nil && above.whole.Amount == in.Amount {
+		return above
+	}
+	// The tolerance may be wider once the seller's amount is over the threshold, so look there too.
+	if above == nil && in.Kind.Receives() && tolerance.Threshold >= in.Amount {
+		above = ifAllowed(x.firstLive(wanted.with(tolerance.Threshold+1, 0)))
+	}
+	return nearer(above, ifAllowed(x.firstLiveBelow(wanted)), in.Amount)
+}
+
+// nearer returns whichever of two trades is nearer to an amount, or the older if they are equally near. Either may be
+// nil.
+func nearer(a, b *trade, amount uint64) *trade {
+	if a == nil || b == nil {
+		return cmp.Or(a, b)
+	}
+	distance := func(t *trade) uint64 { return max(t.whole.Amount, amount) - min(t.whole.Amount, amount) }
+	if cmp.Or(cmp.Compare(distance(a), distance(b)), cmp.Compare(a.number, b.number)) < 0 {
+		return a
+	}
+	return b
+}
+
+// firstLive returns the live unmatched trade with the wanted terms whose amount is the lowest at or above the wanted
+// amount. If several have that amount, it returns the oldest.
+func (x *Run) firstLive(wanted matchKey) *trade {
+	return x.firstLiveAmong(x.queues.unmatched.From(wanted), wanted)
+}
+
+// firstLiveBelow is like firstLive, for the highest amount that is below the wanted amount.
+func (x *Run) firstLiveBelow(wanted matchKey) *trade {
+	if wanted.amount() == 0 {
+		return nil
+	}
+	newest := x.firstLiveAmong(x.queues.unmatched.DownFrom(wanted.with(wanted.amount()-1, math.MaxUint64)), wanted)
+	if newest == nil {
+		return nil
+	}
+	return x.firstLive(wanted.with(newest.whole.Amount, 0))
+}
+
+// firstLiveAmong returns the first live trade that keys yields, if it has the wanted terms. After a stall, any number of
+// trades that only wait for their endings may come before it. Those can never match again, so the keys that it passes
+// are taken out of the queue, and no later search pays for them.
+func (x *Run) firstLiveAmong(keys iter.Seq2[matchKey, struct{}], wanted matchKey) (live *trade) {
+	before := len(x.log.passed)
+	for key := range keys {
+		if key.terms() != wanted.terms() {
+			break
+		}
+		if t := x.register.trade(key.number()); x.isLive(t) {
+			live = t
+			break
+		}
+		x.log.passed = append(x.log.passed, key)
+	}
+	for _, key := range x.log.passed[before:] {
+		x.queues.unmatched.Remove(key)
+	}
+	return live
+}

@@ -1,0 +1,174 @@
+package trades
+
+import (
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// minCycleGap is the least time between two regular cycles, in milliseconds. It keeps them to a fraction of a
+// processor, however short the block interval is.
+const minCycleGap = 1000
+
+// A phase is how far the clock has got with the moment in hand.
+type phase uint8
+
+const (
+	idle phase = iota
+	lapsing
+	admitting
+	nettingWindows
+	draining
+	phases
+)
+
+// A CycleKind says whether a moment admits and nets the trades that have fallen due.
+type CycleKind uint8
+
+const (
+	NoCycle CycleKind = iota
+	RegularCycle
+	// A LastCall is a cycle between two blocks, for a trade that would otherwise be past its time before its first try.
+	// Members can cause many, so it has only the work that its own trades pay for.
+	LastCall
+	cycleKinds
+)
+
+// A moment is the work in hand, at the clock's time.
+type moment struct {
+	phase phase
+	cycle CycleKind
+	pass  pass
+}
+
+// IsIdle reports whether the last moment's work for open trades is done.
+func (r *Register) IsIdle() bool { return r.phase == idle }
+
+// BeginMoment starts the work for open trades at the clock's time. The last moment's must be done.
+func (x *Run) BeginMoment(cycle CycleKind) {
+	r := x.register
+	if r.phase, r.cycle = lapsing, cycle; cycle == RegularCycle {
+		r.lastCycle = x.Now
+		for member := range r.shares {
+			r.shares[member].misses, r.shares[member].places = 0, 0
+		}
+	}
+}
+
+// NextLastCall returns the earliest last moment of any trade that awaits its date, but at most some time.
+func (x *Run) NextLastCall(latest int64) int64 {
+	for key, dated := range x.queues.dated.All() {
+		if key.time() >= latest {
+			break
+		}
+		x.Charge(state.ScanWork)
+		latest = min(latest, dated.lapse)
+	}
+	return latest
+}
+
+func (r *Register) CycleAt(time int64) CycleKind {
+	if time-r.lastCycle < minCycleGap {
+		return NoCycle
+	}
+	return RegularCycle
+}
+
+// Step does the next piece of work. It reports false if that must wait for another block.
+func (x *Run) Step() bool {
+	r := x.register
+	switch r.phase {
+	case lapsing:
+		if x.ringNextAlarm() {
+			break
+		}
+		if r.phase = draining; r.cycle != NoCycle {
+			r.phase = admitting
+		}
+	case admitting:
+		if !x.admitNext() {
+			r.phase, r.pass = nettingWindows, x.firstPass()
+		}
+	case nettingWindows:
+		// Netting goes by value, so trades with priority are first tried alone. The others are netted first, since
+		// settling the easy ones would spend what a larger set could make better use of.
+		return x.retryNext(instruction.High) || x.stepNetting()
+	case draining:
+		if !x.retryNext(instruction.Normal) && (r.cycle == NoCycle || !x.answerNext()) {
+			r.moment = moment{}
+		}
+	}
+	return true
+}
+
+func (x *Run) stepNetting() bool {
+	switch r := x.register; {
+	case !x.findWindow():
+		r.phase, r.pass = draining, pass{}
+	case x.Budget.Admits(x.expectedWindowWork()):
+		x.netWindow()
+	default:
+		return false
+	}
+	return true
+}
+
+// ringNextAlarm lapses the next trade whose time is up, or wakes one that has rested. It reports false if there is none.
+func (x *Run) ringNextAlarm() bool {
+	next, _, found := x.queues.alarms.First()
+	if !found || next.time() > x.Now {
+		return false
+	}
+	if old := x.register.trade(next.number()); !x.stopUnlessLive(old) {
+		t := new(*old)
+		t.wakes = 0
+		x.replace(old, t)
+		x.register.stir(t.lacks(), t.priority)
+	}
+	return true
+}
+
+// admitNext puts the next due trade in its queue, without trying it. It reports false if there is none. The trade itself
+// doesn't change, which saves copying it: the register only notes how far the clock has come.
+func (x *Run) admitNext() bool {
+	next, dated, found := x.queues.dated.First()
+	if !found || next.time() > x.Now {
+		return false
+	}
+	if t := dated.trade; !x.stopUnlessLive(t) {
+		x.Charge(state.AdmitWork)
+		x.register.admitted = next
+		x.refile(filing{t, false}, filing{t, true})
+		x.register.stir(t.lacks(), t.priority)
+	}
+	return true
+}
+
+// answerNext ends a cycle for its next fresh trade, and reports false if there is none. If the trade has fallen due and
+// has had no outcome since, it gets its last try. Nothing else refuses such a trade for a shortage.
+func (x *Run) answerNext() bool {
+	_, old, found := x.queues.fresh.First()
+	if !found {
+		return false
+	}
+	t := *old
+	if t.fresh = false; old.step != instruction.AwaitingDate {
+		x.replace(old, new(t))
+	} else if !x.stopUnlessLive(old) {
+		x.tryInEarnest(old, &t)
+	}
+	return true
+}
+
+// TryDeferred gives a trade the try that an instruction of some time has left to the clock.
+func (x *Run) TryDeferred(number uint64, time int64) {
+	if old := x.register.trade(number); old != nil && old.deferredTo == time && !x.stopUnlessLive(old) {
+		t := *old
+		t.deferredTo, t.fresh = 0, true
+		x.tryInEarnest(old, &t)
+	}
+}
+
+func (x *Run) tryInEarnest(old, t *trade) {
+	outcome, progress := x.try(t, x.deliverable(t), hints{}, t.wait)
+	x.reportIfNew(old, t, outcome, progress)
+}

@@ -1,0 +1,186 @@
+package trades
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/netting"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// maxNetted is the largest leg that is netted. All the legs of one window then add up to less than half of the largest
+// position. Netting leaves out trades that might overflow a position, so without this bound a few trades of absurd size
+// could get real trades on the same positions left out.
+const maxNetted = 1 << 47
+
+// A netSet is candidates as package netting takes them, with their positions numbered.
+type netSet struct {
+	trades []*trade
+	legs   []netting.Trade
+
+	positions []netPosition
+	balances  []int64
+	// numbers has each position's index plus one, by its member, account and asset.
+	numbers hashtable.Table
+	// starting counts, for each member, the empty positions that candidates credit. If those candidates settle, each
+	// such position counts towards the member's quota.
+	starting map[uint32]int
+}
+
+type netPosition struct {
+	state.Place
+	// started marks an empty position that some candidate credits.
+	started bool
+	// ahead is what the position holds beyond its balance in the set, because that came after the clock's time.
+	ahead uint64
+}
+
+func (x *Run) newNetSet(candidates []*trade) *netSet {
+	count := len(candidates)
+	set := &netSet{trades: make([]*trade, 0, count), legs: make([]netting.Trade, 0, count),
+		positions: make([]netPosition, 0, 3*count), balances: make([]int64, 0, 3*count), numbers: hashtable.New(3 * count), starting: map[uint32]int{}}
+	near := make([]hints, min(count, state.Stride))
+	for some := range slices.Chunk(candidates, state.Stride) {
+		x.prefetchTrades(some, near)
+		for i, t := range some {
+			if x.mayNet(t) {
+				x.addTo(set, t, near[i])
+			}
+		}
+	}
+	return set
+}
+
+// net settles those of the candidates that package netting picks. It reports whether that has put off any for the sake
+// of trades with priority.
+func (x *Run) net(candidates []*trade) (putOff bool) {
+	slices.SortFunc(candidates, byPrecedence)
+	for i, t := range candidates {
+		candidates[i] = x.reprice(t)
+	}
+	set := x.newNetSet(candidates)
+	offered, places := x.offer(set)
+	choice := netting.Choose(offered, set.balances, netting.EffortFor(len(set.legs), x.register.cycle == RegularCycle))
+	x.Charge(len(candidates)*state.CandidateWork + choice.Steps*state.NettingWork)
+	taken := make([]bool, len(places))
+	for i, place := range places {
+		taken[i], putOff = choice.Taken[place], putOff || choice.PutOff[place]
+	}
+	x.settleTogether(set, taken)
+	return putOff
+}
+
+// offer lists a set's trades and the claims on it by priority, the trades first. It also returns each trade's place in that list.
+func (x *Run) offer(set *netSet) (offered []netting.Candidate, places []int) {
+	claims, priority := x.claimsOn(set), instruction.Top
+	for i, t := range set.trades {
+		for ; priority > t.priority; priority-- {
+			offered = append(offered, claims[priority]...)
+		}
+		candidate := netting.Candidate{Trade: set.legs[i], Member: t.lacks().Member}
+		if t.priority > instruction.Normal {
+			candidate.Standing = netting.Urgent
+		}
+		offered, places = append(offered, candidate), append(places, len(offered))
+	}
+	return offered, places
+}
+
+func (x *Run) settleTogether(set *netSet, taken []bool) {
+	after, overdrawn := set.after(taken)
+	for number, balance := range after {
+		if balance != set.balances[number] {
+			x.Write(set.positions[number].Place, uint64(balance)+set.positions[number].ahead)
+		}
+	}
+	x.Leaves = slices.Grow(x.Leaves, len(taken))
+	var requests []state.OpenInstruction
+	for i, old := range set.trades {
+		if !taken[i] {
+			continue
+		}
+		t := new(*old)
+		// The waiting Cancel gets its leaf after the loop, since the leaves of a netted set must be consecutive.
+		if t.request != nil {
+			requests, t.request = append(requests, *t.request), nil
+		}
+		outcome, progress := t.book(t.remaining())
+		progress.Netted = overdrawn
+		x.report(old, t, outcome, progress)
+	}
+	for _, request := range requests {
+		x.answerRequest(request, instruction.Settled)
+	}
+}
+
+func (x *Run) mayNet(t *trade) bool {
+	left := t.remaining()
+	return t.seller != t.buyer && max(left.Quantity, left.Amount) <= maxNetted && x.isLive(t) &&
+		!x.Members.List[t.seller.Member].Suspended && !x.Members.List[t.buyer.Member].Suspended &&
+		(left.Quantity == 0 || x.Exists(x.Assets.Index(t.bond)) && !x.BondWatcher.IsFrozen(x.Assets.Index(t.bond))) &&
+		(left.Amount == 0 || x.Exists(x.Assets.Index(t.cash)))
+}
+
+// addTo adds a trade to the set, unless its receiver doesn't accept it, or it credits an empty position that the receiver's quota
+// may have no room for. It assumes that every earlier candidate will settle, so the quota holds whichever of them netting takes.
+func (x *Run) addTo(set *netSet, t *trade, near hints) {
+	var legs [2]netting.Leg
+	from, to := [2]state.Hint{near.seller, near.buyer}, [2]state.Hint{near.buyer, near.seller}
+	for i, leg := range t.legs() {
+		if leg.quantity == 0 {
+			continue
+		}
+		legs[i] = netting.Leg{From: x.numberIn(set, leg.from, from[i]), To: x.numberIn(set, leg.to, to[i]), Quantity: int64(leg.quantity)}
+		credited, held := &set.positions[legs[i].To], uint64(set.balances[legs[i].To])
+		if held += credited.ahead; credited.ahead > 0 && held > state.MaxPosition/4 {
+			return // Netting guards against an overflow only in what it sees.
+		}
+		unsolicited := t.isUnagreed()
+		if unsolicited && x.AdmitUnsolicited(credited.Place, held, i == 0) != state.Unrefused {
+			return
+		}
+		if held > 0 {
+			continue
+		}
+		growth := set.starting[credited.Member]
+		if !credited.started {
+			growth++
+		}
+		if !x.HasRoom(credited.Member, growth) || unsolicited && !x.HasRoomForUnsolicited(credited.Member, growth) {
+			return
+		}
+		credited.started, set.starting[credited.Member] = true, growth
+	}
+	set.trades, set.legs = append(set.trades, t), append(set.legs, netting.Trade{Securities: legs[0], Cash: legs[1]})
+}
+
+func (x *Run) numberIn(set *netSet, key state.PositionKey, near state.Hint) int32 {
+	at := x.PlaceOf(key)
+	at.Hint = near
+	name := uint64(at.Figure())
+	if known := set.numbers.Get(name); known != 0 {
+		return int32(known - 1)
+	}
+	held := x.Read(&at)
+	usable := x.Usable(at, held)
+	set.balances = append(set.balances, int64(usable))
+	set.positions = append(set.positions, netPosition{Place: at, ahead: held - usable})
+	set.numbers.Set(name, uint64(len(set.positions)))
+	return int32(len(set.positions) - 1)
+}
+
+// after returns the balances once the taken trades have settled, and whether booking them one by one would overdraw any.
+func (s *netSet) after(taken []bool) (balances []int64, overdrawn bool) {
+	balances = slices.Clone(s.balances)
+	for i, t := range s.legs {
+		for _, leg := range [...]netting.Leg{t.Securities, t.Cash} {
+			if taken[i] && leg.Quantity > 0 {
+				balances[leg.From] -= leg.Quantity
+				balances[leg.To] += leg.Quantity
+				overdrawn = overdrawn || balances[leg.From] < 0
+			}
+		}
+	}
+	return balances, overdrawn
+}

@@ -1,0 +1,74 @@
+package trades
+
+import (
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// rankOf sorts the highest priority first.
+func rankOf(priority instruction.Priority) uint64 { return uint64(instruction.Top - priority) }
+
+func priorityOf(rank uint64) instruction.Priority {
+	return instruction.Top - instruction.Priority(rank)
+}
+
+// A trade's class is its priority and its day in classBits: the highest priority sorts first, and then the earliest day.
+const dayBits, classBits = 22, 24
+
+func (t *trade) class() uint64 {
+	return rankOf(t.priority)<<dayBits | uint64(min(max(t.day, 0), 1<<dayBits-1))
+}
+
+// priorityIn returns the priority of a word that ends with a class.
+func priorityIn(word uint64) instruction.Priority {
+	return priorityOf(word % (1 << classBits) >> dayBits)
+}
+
+// A datedKey is a trade's due time, bond and number.
+type datedKey [3]uint64
+
+// A datedTrade has a copy of the trade's lapse, so that the search for a last call need not load the trades.
+type datedTrade struct {
+	trade *trade
+	lapse int64
+}
+
+func (t *trade) datedKey() datedKey { return datedKey{uint64(t.due), t.bond, t.number} }
+
+func (k datedKey) time() int64 { return int64(k[0]) }
+
+// An alarmKey is the time at which a trade wakes or else is overdue, and its number.
+type alarmKey [2]uint64
+
+func (k alarmKey) time() int64    { return int64(k[0]) }
+func (k alarmKey) number() uint64 { return k[1] }
+
+// A freshKey is a trade's bond and number.
+type freshKey [2]uint64
+
+func (k freshKey) successor() freshKey { return freshKey{k[0], k[1] + 1} }
+
+// A shortKey is a trade's place in the queue of the position that it lacks: by class, then the greatest need first.
+type shortKey [4]uint64
+
+func queueHead(of state.PositionKey) shortKey { return shortKey{of.Asset, of.Word() << classBits} }
+
+func (k shortKey) lacks() positionWords           { return positionWords{k[0], k[1] >> classBits} }
+func (k shortKey) priority() instruction.Priority { return priorityIn(k[1]) }
+func (k shortKey) need() uint64                   { return ^k[2] }
+func (k shortKey) number() uint64                 { return k[3] }
+
+// needing returns the first possible key of the same position and class whose need is at most the given one.
+func (k shortKey) needing(most uint64) shortKey { return shortKey{k[0], k[1], ^most, 0} }
+
+func (k shortKey) successor() shortKey { return shortKey{k[0], k[1], k[2], k[3] + 1} }
+
+// An otherLegKey is like a shortKey, without a need.
+type otherLegKey [3]uint64
+
+func otherLegsHead(of state.PositionKey) otherLegKey {
+	return otherLegKey{of.Asset, of.Word() << classBits}
+}
+
+func (k otherLegKey) debits() positionWords { return positionWords{k[0], k[1] >> classBits} }
+func (k otherLegKey) number() uint64        { return k[2] }

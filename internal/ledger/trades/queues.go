@@ -1,0 +1,245 @@
+package trades
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// The Queues are the indexes of open trades that only execution uses. Nobody reads them as of an earlier block, so there
+// is one copy, which is changed in place like the positions. Undoing a block reverses that block's changes to them.
+//
+// Each key ends with the trade's number. Wherever the rules allow, keys start with the asset. The clock goes through
+// a large day by bond, and so works in one corner of each tree at a time, which stays in the processor's cache.
+type Queues struct {
+	unmatched btree.Set[matchKey]
+	// dated has the trades that the clock has yet to admit. alarms has the others, by when they wake or lapse.
+	dated  btree.Tree[datedKey, datedTrade]
+	alarms btree.Set[alarmKey]
+	fresh  btree.Tree[freshKey, *trade]
+	// short has each queued trade under the position that it lacks. otherLegs has it under the other one that it would
+	// debit, if any.
+	short     btree.Set[shortKey]
+	otherLegs btree.Set[otherLegKey]
+	// lacked has every position that a trade in short is waiting for, and perhaps some others.
+	lacked bloomFilter
+	// urgent counts the queued trades with priority.
+	urgent int
+	// unagreed counts the trades of each pair that only the sender has signed for, if there are any.
+	unagreed map[pair]int
+}
+
+// QueuesOf returns the queues of a register that has been restored.
+func QueuesOf(r *Register) *Queues {
+	q := new(Queues)
+	for _, t := range r.byNumber.All() {
+		q.replace(filing{}, r.filingOf(t))
+	}
+	return q
+}
+
+// A pair is the sender of a trade's first instruction, and the other member that it names. Trades in spare room are
+// counted apart.
+type pair struct {
+	sender, other uint32
+	borrowed      bool
+}
+
+func (t *trade) pair() pair {
+	return pair{t.sides[0].Sender, t.members[0] ^ t.members[1] ^ t.sides[0].Sender, t.borrowed}
+}
+
+// isUnagreed reports whether a trade names a member that has not signed for it.
+func (t *trade) isUnagreed() bool {
+	return t.agreed != instruction.BothSides && t.members[0] != t.members[1]
+}
+
+// A filing is all that decides where the queues keep a trade. The trade may be nil, which is kept nowhere.
+type filing struct {
+	*trade
+	// admitted says that the trade awaits its date only as far as desks know: the clock has put it in its queue.
+	admitted bool
+}
+
+// A replacement is one filing taking the place of another.
+type replacement struct{ old, next filing }
+
+func (r *Register) filingOf(t *trade) filing {
+	if t == nil || t.step != instruction.AwaitingDate {
+		return filing{trade: t}
+	}
+	key := t.datedKey()
+	return filing{t, slices.Compare(key[:], r.admitted[:]) <= 0}
+}
+
+// replace is the only way in which a block changes an open trade. Either version may be nil.
+func (x *Run) replace(old, next *trade) {
+	r := x.register
+	x.Charge(state.ChangeWork)
+	r.replace(old, next)
+	x.refile(r.filingOf(old), r.filingOf(next))
+	if next != nil && next.deferredTo != 0 && (old == nil || old.deferredTo != next.deferredTo) {
+		x.Note(state.Event{Kind: state.TradeDeferred, Subject: next.number, Value: next.deferredTo})
+	}
+}
+
+func (x *Run) refile(old, next filing) {
+	x.queues.replace(old, next)
+	x.log.replacements = append(x.log.replacements, replacement{old, next})
+}
+
+// Revert undoes a block. The passed keys come back first, since some may be of trades that the block itself entered.
+func (q *Queues) Revert(undo *UndoLog) {
+	for _, key := range undo.passed {
+		q.unmatched.Add(key)
+	}
+	for _, made := range slices.Backward(undo.replacements) {
+		q.replace(made.next, made.old)
+	}
+}
+
+// queueKeys are a trade's keys. A key is zero if the trade is not in that index.
+type queueKeys struct {
+	dated    datedKey
+	alarm    alarmKey
+	fresh    freshKey
+	short    shortKey
+	otherLeg otherLegKey
+}
+
+func (f filing) keys() (keys queueKeys) {
+	switch {
+	case f.trade == nil || f.deferredTo != 0:
+		return keys
+	case f.step != instruction.AwaitingDate:
+		keys.alarm = alarmKey{uint64(cmp.Or(f.wakes, max(f.lapse+1, 0))), f.number}
+	case !f.admitted:
+		return queueKeys{dated: f.datedKey()}
+	}
+	if f.fresh {
+		keys.fresh = freshKey{f.bond, f.number}
+	}
+	if f.lacking == 0 || f.wakes != 0 {
+		return keys
+	}
+	lacks, class := f.lacks(), f.class()
+	keys.short = shortKey{lacks.Asset, lacks.Word()<<classBits | class, ^f.need, f.number}
+	if left := f.remaining(); f.lacking == instruction.AwaitingCash && left.Quantity > 0 {
+		keys.otherLeg = otherLegKey{f.bond, f.seller.Word()<<classBits | class, f.number}
+	} else if f.lacking == instruction.AwaitingSecurities && left.Amount > 0 {
+		keys.otherLeg = otherLegKey{f.cash, f.buyer.Word()<<classBits | class, f.number}
+	}
+	return keys
+}
+
+func (q *Queues) replace(old, next filing) {
+	was, is := old.keys(), next.keys()
+	rekey(&q.alarms, was.alarm, is.alarm)
+	rekey(&q.otherLegs, was.otherLeg, is.otherLeg)
+	if rekey(&q.short, was.short, is.short) {
+		q.noteLacked(is.short)
+	}
+	if vacate(&q.fresh, was.fresh, is.fresh) {
+		q.fresh.Put(is.fresh, next.trade)
+	}
+	if vacate(&q.dated, was.dated, is.dated) {
+		q.dated.Put(is.dated, datedTrade{next.trade, next.lapse})
+	}
+	q.count(old.trade, was.short, -1)
+	q.count(next.trade, is.short, 1)
+	if old.trade != nil && old.step == instruction.Unmatched {
+		for key := range old.matchKeys {
+			q.unmatched.Remove(key)
+		}
+	}
+	if next.trade != nil && next.step == instruction.Unmatched {
+		for key := range next.matchKeys {
+			q.unmatched.Add(key)
+		}
+	}
+}
+
+// vacate removes a trade's old key from an index unless it stays, and reports whether the trade has a next key.
+func vacate[Key btree.Words, Value any](index *btree.Tree[Key, Value], old, next Key) bool {
+	var none Key
+	if old != none && old != next {
+		index.Remove(old)
+	}
+	return next != none
+}
+
+// rekey moves a trade within an index, and reports whether it has added a key.
+func rekey[Key btree.Words](index *btree.Set[Key], old, next Key) bool {
+	added := old != next && vacate(index, old, next)
+	if added {
+		index.Add(next)
+	}
+	return added
+}
+
+func (q *Queues) count(t *trade, queued shortKey, change int) {
+	if queued != (shortKey{}) && t.priority > instruction.Normal {
+		q.urgent += change
+	}
+	if t == nil || !t.isUnagreed() {
+		return
+	}
+	if q.unagreed == nil {
+		q.unagreed = map[pair]int{}
+	}
+	if q.unagreed[t.pair()] += change; q.unagreed[t.pair()] == 0 {
+		delete(q.unagreed, t.pair())
+	}
+}
+
+func (q *Queues) noteLacked(added shortKey) {
+	if q.lacked.room > 0 {
+		q.lacked.add(added.lacks().hash())
+		return
+	}
+	q.lacked = newBloomFilter(q.short.Len())
+	for key := range q.short.All() {
+		q.lacked.add(key.lacks().hash())
+	}
+}
+
+// seekShort returns the first key in short from the pivot on, if that key's trade lacks the same position as the pivot
+// names.
+func (q *Queues) seekShort(pivot shortKey) (first shortKey, found bool) {
+	if q.lacked.mayHold(pivot.lacks().hash()) {
+		first, found = q.short.Seek(pivot)
+	}
+	return first, found && first.lacks() == pivot.lacks()
+}
+
+// debiting yields the numbers of the queued trades that would debit a position: first those that wait for it.
+func (q *Queues) debiting(key state.PositionKey) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for next := range q.short.From(queueHead(key)) {
+			if next.lacks() != wordsOf(key) {
+				break
+			}
+			if !yield(next.number()) {
+				return
+			}
+		}
+		for next := range q.otherLegs.From(otherLegsHead(key)) {
+			if next.debits() != wordsOf(key) || !yield(next.number()) {
+				return
+			}
+		}
+	}
+}
+
+// isWantedAbove reports whether a queued trade of more than some priority would debit a position.
+func (q *Queues) isWantedAbove(key state.PositionKey, priority instruction.Priority) bool {
+	if head, found := q.seekShort(queueHead(key)); found && head.priority() > priority {
+		return true
+	}
+	head, found := q.otherLegs.Seek(otherLegsHead(key))
+	return found && head.debits() == wordsOf(key) && priorityIn(head[1]) > priority
+}

@@ -1,0 +1,119 @@
+package trades
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// The Register holds the open trades, of which there may be millions. Between them, the register and the queues index
+// the trades in every order that execution needs. So a block never scans all the trades, but only seeks those that it
+// wants.
+//
+// Each block that changes the register has its own version. Only byNumber points to trades, and the other indexes name
+// them by number. A seek then follows no pointers, and the garbage collector has one tree to scan.
+type Register struct {
+	byNumber btree.Tree[[1]uint64, *trade]
+	byRef    *refIndex
+	byMember [][]uint64 // by member index; it may be shorter than the members
+	// refs counts the open instructions, the Cancels included, and borrowed the trades in spare room.
+	refs, borrowed int
+
+	shares []share // by member index; it may be shorter than the members
+	// numbered is the highest number that a trade has been given.
+	numbered uint64
+	// revocationTurn is the member with whom the next block's work on revocations starts.
+	revocationTurn uint32
+
+	moment
+	ready
+	// admitted is the key of the last trade that the clock has admitted.
+	admitted datedKey
+	// lastCycle is the time of the last regular cycle. nextSweep is the earliest time for the next sweep, and swept is
+	// where that goes on.
+	lastCycle, nextSweep int64
+	swept                shortKey
+}
+
+// A share is what the register knows of one member. It has nothing to do with a member's share of a block.
+type share struct {
+	// open counts the member's open instructions for trades within its share, and borrowed those in spare room.
+	open, borrowed int
+	// misses and places count those that the member has used since the last regular cycle began.
+	misses, places int
+	// revocations counts the keys that the member has revoked. If revoking is not zero, it is a trade's number, and the
+	// last revocation has yet to be applied to the member's trades from that number on.
+	revocations uint32
+	revoking    uint64
+}
+
+func NewRegister() *Register { return &Register{byRef: newRefIndex(0)} }
+
+// trade returns the open trade with a number, or nil if that trade has ended.
+func (r *Register) trade(number uint64) *trade { return r.byNumber.Get([1]uint64{number}) }
+
+// shareOf returns a copy of a member's share. To change it, use ownShare.
+func (r *Register) shareOf(member uint32) share {
+	if int(member) < len(r.shares) {
+		return r.shares[member]
+	}
+	return share{}
+}
+
+func (r *Register) ownShare(member uint32) *share {
+	for len(r.shares) <= int(member) {
+		r.shares = append(r.shares, share{})
+	}
+	return &r.shares[member]
+}
+
+// replace puts one version of a trade in the place of another. Either may be nil.
+func (r *Register) replace(old, next *trade) {
+	if old != nil {
+		r.count(old, -1)
+		if next == nil || next.number != old.number {
+			r.byNumber.Remove([1]uint64{old.number})
+		}
+	}
+	if next != nil {
+		r.count(next, 1)
+		r.byNumber.Put([1]uint64{next.number}, next)
+	}
+	r.index(old, next)
+}
+
+// count adds a trade to the register's totals if change is 1, and takes it off them if change is -1.
+func (r *Register) count(t *trade, change int) {
+	for i := range t.instructions() {
+		if share := r.ownShare(t.sides[i].Sender); t.borrowed {
+			share.borrowed += change
+		} else {
+			share.open += change
+		}
+		r.refs += change
+	}
+	if t.request != nil {
+		r.refs += change
+	}
+	if t.borrowed {
+		r.borrowed += change
+	}
+}
+
+// Fork returns a version that may be changed. The original must never change again.
+func (r Register) Fork() *Register {
+	r.byNumber, r.stirred, r.offers = r.byNumber.Fork(), r.stirred.Fork(), r.offers.Fork()
+	r.byMember, r.shares = slices.Clone(r.byMember), slices.Clone(r.shares)
+	return &r
+}
+
+// Len counts the open trades.
+func (r *Register) Len() int { return r.byNumber.Len() }
+
+// OpenUnder returns the open instruction that has a ref, or nil.
+func (r *Register) OpenUnder(key instruction.RefKey) *state.OpenInstruction {
+	_, open := r.find(key)
+	return open
+}

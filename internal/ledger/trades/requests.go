@@ -1,0 +1,142 @@
+package trades
+
+import (
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// target returns the trade that a Hold, a Release or a Cancel is about, and the sides on which its
+// sender has agreed to it. It returns no sides if there is no such trade.
+func (x *Run) target(p *state.Prepared) (*trade, instruction.Sides) {
+	key := instruction.KeyOfRef(p.TargetName())
+	sender, _ := x.Members.Index(p.By) // The sender has signed, so it is a member.
+	t, open := x.register.find(key)
+	if t == nil || t.sidesOf(sender) == 0 || open == t.request {
+		return nil, 0
+	}
+	if x.Overtaking && x.isOverdue(t) {
+		return nil, 0 // The clock will have ended it, one way or the other, before it gets to this block.
+	}
+	if x.stopUnlessLive(t) {
+		return x.target(p)
+	}
+	return t, t.sidesOf(sender)
+}
+
+// SetHeld is Hold and Release. A trade that is released is tried at once, if it is due.
+func (x *Run) SetHeld(p *state.Prepared) instruction.Outcome {
+	old, sides := x.target(p)
+	if sides == 0 {
+		return instruction.NotOpen
+	}
+	if old.matched && sides == instruction.BothSides {
+		// A custodian has instructed for two of its clients, and each instruction has its own hold.
+		sides = old.sideOf(instruction.KeyOfRef(p.TargetName()))
+	}
+	t := new(*old)
+	t.held &^= sides
+	if p.Kind == instruction.Hold {
+		t.held |= sides
+	}
+	if t.held != old.held {
+		outcome, progress := x.advance(t, hints{})
+		x.report(old, t, outcome, progress)
+	}
+	return instruction.Settled
+}
+
+// Cancel ends a trade once every side that agreed to it has asked. If both sides must ask, the first side's Cancel
+// stays open, so that the Cancel's own ending says whether the trade was cancelled.
+func (x *Run) Cancel(p *state.Prepared, body []byte) instruction.Outcome {
+	old, sides := x.target(p)
+	switch {
+	case sides == 0:
+		return instruction.NothingToCancel
+	case old.cancelling|sides == old.agreed:
+		x.end(old, instruction.Cancelled)
+		return instruction.Settled
+	case old.cancelling != 0:
+		return instruction.AlreadyRequested
+	}
+	sender, _ := x.Members.Index(p.By)
+	t := new(*old)
+	t.cancelling, t.request = sides, new(state.NewOpenInstruction(&p.Instruction, body, sender))
+	x.EmitFor(t.request, instruction.CancellationRequested, nil)
+	x.report(old, t, instruction.CancellationRequested, t.progress())
+	return state.Reported
+}
+
+// DisownAllOf stops every trade that a member has agreed to so far, because its key was stolen. Those trades can't
+// settle from now on, and get their outcomes as blocks have time: see PassOnRevocations.
+func (x *Run) DisownAllOf(id uint64) {
+	member, _ := x.Members.Index(id)
+	share := x.register.ownShare(member)
+	share.revocations++
+	share.revoking = 1
+}
+
+// revokedSides returns the sides of a trade whose member has revoked a key since agreeing to the trade.
+func (x *Run) revokedSides(t *trade) (sides instruction.Sides) {
+	for i, member := range t.members {
+		if t.revocations[i] != x.register.shareOf(member).revocations {
+			sides |= t.sidesOf(member)
+		}
+	}
+	return sides
+}
+
+// disown applies revocations to one trade. If only one member had agreed to the trade, the trade is
+// cancelled. If two had, the trade is put on hold, since cancelling would let a member out of any trade that it
+// had come to regret. Any Cancel from the revoking side is withdrawn: the thief may have sent it, and the other side
+// could still agree to it.
+func (x *Run) disown(old *trade, revoked instruction.Sides) {
+	if old.sidesOf(old.sides[0].Sender) == old.agreed {
+		x.end(old, instruction.Cancelled)
+		return
+	}
+	t := new(*old)
+	for i, member := range t.members {
+		t.revocations[i] = x.register.shareOf(member).revocations
+	}
+	if t.cancelling&revoked != 0 {
+		x.EmitFor(new(*t.request), instruction.Cancelled, nil)
+		t.cancelling, t.request = 0, nil
+	}
+	t.leaveQueue()
+	t.held, t.step = t.held|revoked, instruction.OnHold
+	x.report(old, t, instruction.OnHold, t.progress())
+}
+
+// PassOnRevocations applies revocations to the next few trades. The members that have revoked a key take turns, a trade
+// at a time. This is no work of the clock's: the trades can't settle meanwhile, so nobody need wait for it.
+func (x *Run) PassOnRevocations() {
+	r := x.register
+	var round []uint32
+	for i := range r.shares {
+		if member := (int(r.revocationTurn) + i) % len(r.shares); r.shares[member].revoking != 0 {
+			round = append(round, uint32(member))
+		}
+	}
+	for left := x.Limits.Work; left > 0 && len(round) > 0; round = round[1:] {
+		if x.passOnRevocation(round[0]) {
+			left, round = left-1, append(round, round[0])
+		}
+	}
+	if r.revocationTurn = 0; len(round) > 0 {
+		r.revocationTurn = round[0]
+	}
+}
+
+// passOnRevocation sees to a member's next trade, and reports false if it has no more.
+func (x *Run) passOnRevocation(member uint32) bool {
+	r := x.register
+	for t := range r.tradesOf(member, r.shares[member].revoking) {
+		r.shares[member].revoking = t.number + 1
+		if revoked := x.revokedSides(t); revoked != 0 && !x.isOverdue(t) {
+			x.disown(t, revoked)
+		}
+		return true
+	}
+	r.shares[member].revoking = 0
+	return false
+}

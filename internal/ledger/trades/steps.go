@@ -1,0 +1,156 @@
+package trades
+
+import (
+	"bytes"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/invariant"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// hints are where the positions of a trade's seller and buyer are likely to be.
+type hints struct{ seller, buyer state.Hint }
+
+// advance takes a changed copy of a trade as far as an instruction can, and returns its outcome.
+func (x *Run) advance(t *trade, near hints) (instruction.Outcome, instruction.Progress) {
+	t.leaveQueue()
+	switch {
+	case t.step == instruction.Unmatched:
+	case t.held != 0:
+		t.step = instruction.OnHold
+	case t.due > x.Now:
+		t.awaitDate()
+	case x.Overtaking && !t.immediate:
+		return x.settleOrDefer(t, near)
+	default:
+		t.fresh = true
+		return x.try(t, x.deliverable(t), near, t.wait)
+	}
+	return t.step, t.progress()
+}
+
+// settleOrDefer leaves a trade to the clock unless it can settle whole. The backlog may bring what it lacks, or end the
+// repayment that has frozen its bond.
+func (x *Run) settleOrDefer(t *trade, near hints) (instruction.Outcome, instruction.Progress) {
+	t.deferredTo = x.Now
+	outcome, progress := x.try(t, t.remaining(), near, true)
+	if outcome == instruction.BeingRepaid {
+		t.lack(instruction.AwaitingSecurities, t.leastPart())
+		return t.step, progress
+	}
+	return outcome, progress
+}
+
+// try settles a part of a due trade, which may be all that is left. If the trade is short and may wait, try notes what it
+// lacks.
+func (x *Run) try(t *trade, part instruction.Movement, near hints, wait bool) (instruction.Outcome, instruction.Progress) {
+	if invariant.Enabled {
+		invariant.Check(t.due <= x.Now && x.Now <= t.lapse, "trade %d is tried at %d, outside %d to %d", t.number, x.Now, t.due, t.lapse)
+	}
+	x.Charge(state.TryWork)
+	if x.Members.List[t.seller.Member].Suspended || x.Members.List[t.buyer.Member].Suspended {
+		return instruction.MemberSuspended, t.progress()
+	}
+	switch outcome := x.Settle(&state.Exchange{Kind: t.kind, Seller: t.seller.Near(near.seller), Buyer: t.buyer.Near(near.buyer), Bond: t.bond, Cash: t.cash, Movement: part}); {
+	case outcome == instruction.Settled:
+		return t.book(part)
+	case outcome == instruction.ShortOfSecurities && wait:
+		t.lack(instruction.AwaitingSecurities, t.leastPart())
+	case outcome == instruction.ShortOfCash && wait:
+		t.lack(instruction.AwaitingCash, part.Amount)
+	default:
+		return outcome, t.progress()
+	}
+	return t.step, t.progress()
+}
+
+// deliverable returns what a try would settle: all that is left, or the part that the seller holds if the trade allows that.
+func (x *Run) deliverable(t *trade) instruction.Movement {
+	left := t.remaining()
+	if t.partial {
+		if held := x.Balance(state.PositionKey{Party: t.seller, Asset: t.bond}); held < left.Quantity && held >= t.leastPart() {
+			return t.part(held)
+		}
+	}
+	return left
+}
+
+// book adds a part that has just moved to the trade's total, and returns the trade's outcome: Settled or PartlySettled.
+func (t *trade) book(part instruction.Movement) (instruction.Outcome, instruction.Progress) {
+	t.total = instruction.Movement{Quantity: t.total.Quantity + part.Quantity, Amount: t.total.Amount + part.Amount}
+	progress := t.progress()
+	progress.Moved = part
+	if t.total == t.whole {
+		return instruction.Settled, progress
+	}
+	t.lack(instruction.AwaitingSecurities, t.leastPart())
+	return instruction.PartlySettled, progress
+}
+
+// reportIfNew is report, but writes no outcome if the trade still waits for the same reason as before.
+func (x *Run) reportIfNew(old, t *trade, outcome instruction.Outcome, progress instruction.Progress) {
+	if outcome != old.step {
+		x.report(old, t, outcome, progress)
+	} else {
+		x.replace(old, new(*t))
+	}
+}
+
+func (x *Run) end(old *trade, outcome instruction.Outcome) {
+	x.report(old, new(*old), outcome, old.progress())
+}
+
+// report writes an outcome for each of a changed trade's instructions. If the trade is still open, a copy of it takes
+// the place of old, which is nil for a new trade. Copying only then keeps a trade that ends at once off the heap.
+func (x *Run) report(old, t *trade, outcome instruction.Outcome, progress instruction.Progress) {
+	shared := x.Said(progress)
+	for i := range t.instructions() {
+		open := &t.sides[i]
+		if open.Newest.Height == 0 && !outcome.Ended() {
+			open.Body = bytes.Clone(open.Body) // The body must outlive its block.
+		}
+		x.EmitFor(open, outcome, shared)
+	}
+	if !outcome.Ended() {
+		x.replace(old, new(*t))
+		return
+	}
+	if old != nil {
+		x.replace(old, nil)
+	}
+	if t.request != nil {
+		x.answerRequest(*t.request, outcome)
+	}
+}
+
+// answerRequest ends a Cancel that was waiting for the other side's, now that its trade has ended. The Cancel has
+// succeeded only if the trade was cancelled.
+func (x *Run) answerRequest(request state.OpenInstruction, ending instruction.Outcome) {
+	outcome := instruction.NothingToCancel
+	if ending == instruction.Cancelled {
+		outcome = instruction.Settled
+	}
+	x.EmitFor(&request, outcome, x.Said(instruction.Progress{}))
+}
+
+// isLive reports whether a trade may still match or settle. One that is overdue, or whose member has revoked its key,
+// may stay in the register for some blocks before it gets its outcome. So any code that meets a trade either skips it
+// unless isLive, or calls stopUnlessLive first.
+func (x *Run) isLive(t *trade) bool { return !x.isOverdue(t) && x.revokedSides(t) == 0 }
+
+// isOverdue reports whether a trade is past the last time at which it may be open.
+func (x *Run) isOverdue(t *trade) bool { return x.Now > t.lapse }
+
+// stopUnlessLive lapses a trade that is overdue, or cancels or holds one whose member has revoked its
+// key. It reports whether it did either.
+func (x *Run) stopUnlessLive(t *trade) bool {
+	switch revoked := x.revokedSides(t); {
+	case x.isOverdue(t):
+		x.end(t, instruction.Lapsed)
+	case revoked != 0:
+		x.disown(t, revoked)
+	default:
+		return false
+	}
+	return true
+}

@@ -1,0 +1,266 @@
+package trades
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// maxParts bounds the parts that a trade settles in. Otherwise two opposite trades
+// could pass one unit to and fro for ever, and write two leaves each time.
+const maxParts = 100
+
+// A trade is an open instruction, or two that are matched. Earlier blocks' versions of the register share its memory,
+// so a trade that is in the register never changes: a changed copy takes its place.
+type trade struct {
+	// number orders trades by their arrival or, if they were matched, by their match.
+	number uint64
+	// request is the Cancel that waits for the other side's, if there is one.
+	request *state.OpenInstruction
+
+	// The seller gives securities and the buyer cash. For cash alone, the buyer is the From account.
+	seller, buyer state.Party
+	bond, cash    uint64 // asset codes
+	whole, total  instruction.Movement
+
+	// askedDue is the due time that the terms give. due is the same, or the start of the next business day if askedDue
+	// is not in one. giveUp is the time after which the terms want the trade to lapse.
+	askedDue, due, giveUp int64
+	// day is the date on which the trade was first due. lapse is the last time at which it is open.
+	day   instruction.Date
+	lapse int64
+	standing
+
+	// members are the indexes of the From and the To member. revocations is how many keys each of them had revoked when
+	// the trade was entered, or when a revocation was last applied to it: see revokedSides.
+	members     [2]uint32
+	revocations [2]uint32
+	traded      uint32 // a date
+	kind        instruction.Kind
+
+	// step is why the trade is open: Unmatched, AwaitingDate, OnHold, AwaitingSecurities or AwaitingCash.
+	step                     instruction.Outcome
+	agreed, held, cancelling instruction.Sides
+	priority                 instruction.Priority
+	matched, wait, partial   bool
+	// immediate says that no side has given a time or asked to wait. Like a plain transfer, such a trade is never left
+	// to the clock.
+	immediate bool
+	// borrowed says that the trade takes spare room, and none of its members' shares.
+	borrowed bool
+
+	// sides has the trade's one instruction or, if it is matched, the deliverer's and the receiver's. The first
+	// instruction's terms are the ones that settle. This field comes late in the struct, since netting reads the fields
+	// above and not this one, and so loads less memory.
+	sides [2]state.OpenInstruction
+	// optional is its optional matching terms, which are needed only while it is unmatched.
+	optional optionalTerms
+}
+
+// A standing is where the clock keeps a trade that is short or awaits its date.
+type standing struct {
+	// need is how much the position that it lacks must hold before it is tried.
+	need uint64
+	// wakes is when its rest ends, or zero if it isn't resting.
+	wakes int64
+	// deferredTo is the time of its try on the agenda, or zero if it has none there.
+	deferredTo int64
+	// lacking is AwaitingSecurities or AwaitingCash, and names its queue. That is its step too, unless it has had no
+	// outcome since it fell due.
+	lacking instruction.Outcome
+	// fresh says that no cycle has ended since it joined a queue.
+	fresh         bool
+	misses, rests uint8
+}
+
+// leaveQueue keeps the counts, so that a hold and a release buy no more misses.
+func (s *standing) leaveQueue() { *s = standing{misses: s.misses, rests: s.rests} }
+
+// positionWords are a PositionKey as a tree takes it.
+type positionWords [2]uint64
+
+func wordsOf(k state.PositionKey) positionWords { return positionWords{k.Asset, k.Word()} }
+
+func (w positionWords) key() state.PositionKey {
+	return state.PositionKey{Party: state.PartyOf(w[1]), Asset: w[0]}
+}
+
+func (w positionWords) hash() uint64 { return hashtable.Scramble(hashtable.Scramble(w[0]) ^ w[1]) }
+
+// A movement is what is left of one leg of a trade.
+type movement struct {
+	from, to state.PositionKey
+	quantity uint64
+}
+
+// tradeOf returns the trade of a single instruction, whose accounts are known. It shares the body.
+func tradeOf(in *instruction.Instruction, body []byte, name state.Ref, from, to state.Party, calendar genesis.Calendar) trade {
+	s := in.Schedule
+	t := trade{kind: in.Kind, traded: uint32(s.Traded), askedDue: s.Due, optional: optionalTermsOf(s.Matching),
+		seller: from, buyer: to, bond: state.AssetCode(in.ISIN), cash: state.AssetCode(in.Currency), members: [2]uint32{from.Member, to.Member},
+		whole: instruction.Movement{Quantity: in.Quantity, Amount: in.Amount}, due: state.OnBusinessDay(s.Due, calendar), giveUp: cmp.Or(s.GiveUp, math.MaxInt64),
+		agreed: instruction.FromSide, priority: s.Priority, wait: s.Wait, partial: s.Partial && from != to,
+		immediate: s.Due == 0 && s.GiveUp == 0 && !s.Wait}
+	sender := from.Member
+	switch {
+	case in.Kind.Receives():
+		sender, t.agreed = to.Member, instruction.ToSide
+	case in.Kind == instruction.DVP:
+		t.agreed = instruction.BothSides
+	case in.Quantity == 0:
+		t.seller, t.buyer = to, from
+	}
+	if !in.Scheduled() {
+		t.giveUp = in.Expiry
+	}
+	t.sides[0] = state.OpenInstruction{Body: body, Newest: name, Sender: sender}
+	return t
+}
+
+func (t *trade) instructions() []state.OpenInstruction {
+	if t.matched {
+		return t.sides[:]
+	}
+	return t.sides[:1]
+}
+
+// withRequest yields the trade's instructions, and then its request if it has one.
+func (t *trade) withRequest(yield func(*state.OpenInstruction) bool) {
+	_ = yield(&t.sides[0]) && (!t.matched || yield(&t.sides[1])) && (t.request == nil || yield(t.request))
+}
+
+// named returns the trade's instruction or request that has a ref, or nil.
+func (t *trade) named(key instruction.RefKey) *state.OpenInstruction {
+	for open := range t.withRequest {
+		if open.Newest.Key == key {
+			return open
+		}
+	}
+	return nil
+}
+
+// joined returns the matched trade that two sides make. The trade may wait, or settle in parts, only if both sides
+// allow that.
+func joined(a, b *trade) trade {
+	if a.agreed == instruction.ToSide {
+		a, b = b, a
+	}
+	t := *a
+	t.immediate, t.borrowed = a.immediate && b.immediate, a.borrowed || b.borrowed
+	t.sides[1], t.matched = b.sides[0], true
+	t.agreed, t.held, t.priority = instruction.BothSides, a.held|b.held, max(a.priority, b.priority)
+	t.giveUp, t.wait, t.partial = min(a.giveUp, b.giveUp), a.wait && b.wait, a.partial && b.partial
+	return t
+}
+
+// setDay notes the date on which the trade was first due, and so when it lapses.
+func (t *trade) setDay(day instruction.Date, calendar genesis.Calendar) {
+	days := state.MatchedDays
+	if t.step == instruction.Unmatched {
+		days = state.UnmatchedDays
+	}
+	t.day, t.lapse = day, t.giveUp
+	// Most trades give up sooner than that, which saves counting the business days.
+	if t.giveUp >= calendar.Start(day+instruction.Date(days)) {
+		t.lapse = min(t.giveUp, calendar.Start(calendar.AddBusinessDays(day, days)+1)-1)
+	}
+}
+
+// sidesOf returns the sides on which a member has agreed to the trade.
+func (t *trade) sidesOf(member uint32) (sides instruction.Sides) {
+	for i, side := range [...]instruction.Sides{instruction.FromSide, instruction.ToSide} {
+		if t.members[i] == member {
+			sides |= side
+		}
+	}
+	return sides & t.agreed
+}
+
+// sideOf returns the side of a matched trade whose instruction has a ref.
+func (t *trade) sideOf(key instruction.RefKey) instruction.Sides {
+	if t.sides[0].Newest.Key == key {
+		return instruction.FromSide
+	}
+	return instruction.ToSide
+}
+
+func (t *trade) remaining() instruction.Movement {
+	return instruction.Movement{Quantity: t.whole.Quantity - t.total.Quantity, Amount: t.whole.Amount - t.total.Amount}
+}
+
+// legs returns what is left of the securities and of the cash. One may have no quantity.
+func (t *trade) legs() [2]movement {
+	left := t.remaining()
+	return [2]movement{
+		{state.PositionKey{Party: t.seller, Asset: t.bond}, state.PositionKey{Party: t.buyer, Asset: t.bond}, left.Quantity},
+		{state.PositionKey{Party: t.buyer, Asset: t.cash}, state.PositionKey{Party: t.seller, Asset: t.cash}, left.Amount},
+	}
+}
+
+// moving yields those of the legs that have a quantity.
+func (t *trade) moving(yield func(movement) bool) {
+	for _, leg := range t.legs() {
+		if leg.quantity > 0 && !yield(leg) {
+			return
+		}
+	}
+}
+
+// leastPart is the fewest securities that the seller must hold for the trade, or a part of it, to settle.
+func (t *trade) leastPart() uint64 {
+	if !t.partial {
+		return t.remaining().Quantity
+	}
+	return min(t.remaining().Quantity, (t.whole.Quantity+maxParts-1)/maxParts)
+}
+
+// part returns a quantity of the remaining securities, with the cash to be paid for it. Rounding the running total, and
+// not each part, keeps the buyer within one minor unit of the trade's price however the trade is cut up.
+func (t *trade) part(quantity uint64) instruction.Movement {
+	high, low := bits.Mul64(t.whole.Amount, t.total.Quantity+quantity)
+	paid, _ := bits.Div64(high, low, t.whole.Quantity)
+	return instruction.Movement{Quantity: quantity, Amount: paid - t.total.Amount}
+}
+
+// lack has the trade wait for securities or for cash.
+func (t *trade) lack(step instruction.Outcome, need uint64) {
+	t.step, t.lacking, t.need = step, step, need
+}
+
+// awaitDate readies the trade for the queue that it joins when it falls due.
+func (t *trade) awaitDate() {
+	if t.lack(instruction.AwaitingSecurities, t.leastPart()); t.need == 0 {
+		t.lack(instruction.AwaitingCash, t.remaining().Amount)
+	}
+	t.step, t.fresh = instruction.AwaitingDate, true
+}
+
+// lacks returns the position that a short trade waits for.
+func (t *trade) lacks() state.PositionKey {
+	if t.lacking == instruction.AwaitingCash {
+		return state.PositionKey{Party: t.buyer, Asset: t.cash}
+	}
+	return state.PositionKey{Party: t.seller, Asset: t.bond}
+}
+
+func (t *trade) progress() instruction.Progress {
+	return instruction.Progress{Total: t.total, Held: t.held, Cancelling: t.cancelling}
+}
+
+// byPrecedence orders trades that compete: by priority, then the oldest, then the largest.
+func byPrecedence(a, b *trade) int {
+	switch {
+	case a.priority != b.priority:
+		return cmp.Compare(b.priority, a.priority)
+	case a.day != b.day:
+		return cmp.Compare(a.day, b.day)
+	case a.whole.Amount != b.whole.Amount:
+		return cmp.Compare(b.whole.Amount, a.whole.Amount)
+	}
+	return cmp.Or(cmp.Compare(b.whole.Quantity, a.whole.Quantity), cmp.Compare(a.number, b.number))
+}

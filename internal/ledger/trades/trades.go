@@ -1,0 +1,30 @@
+// Package trades keeps the open trades, and settles them: when an instruction enters, matches or releases one, and in the
+// moments of the settlement clock. docs/lifecycle.md and docs/settlement.md state its rules.
+package trades
+
+import (
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// A Run is one block's work for open trades.
+type Run struct {
+	*state.Update
+	register *Register
+	queues   *Queues
+	log      *UndoLog
+	// fetched keeps the compiler from dropping the loads that warm the cache.
+	fetched byte
+}
+
+// A UndoLog is what it takes to undo one block's changes to the queues.
+type UndoLog struct {
+	// replacements are the block's changes to open trades, oldest first.
+	replacements []replacement
+	// passed are the keys that the block's searches for a match took out of the queue: see firstLiveAmong.
+	passed []matchKey
+}
+
+// Begin starts a block, which changes its own fork of the register, and the queues.
+func Begin(u *state.Update, r *Register, q *Queues, log *UndoLog) *Run {
+	return &Run{Update: u, register: r, queues: q, log: log}
+}
