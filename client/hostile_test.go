@@ -75,6 +75,10 @@ func (l *liar) GetStatement(ctx context.Context, request *v1.GetStatementRequest
 	return l.honest.GetStatement(asCaller(ctx), request)
 }
 
+func (l *liar) GetBooks(ctx context.Context, request *v1.GetBooksRequest) (*v1.GetBooksResponse, error) {
+	return l.honest.GetBooks(asCaller(ctx), request)
+}
+
 func (l *liar) GetGovernance(ctx context.Context, request *v1.GetGovernanceRequest) (*v1.GetGovernanceResponse, error) {
 	return l.honest.GetGovernance(asCaller(ctx), request)
 }
@@ -290,6 +294,18 @@ var listings = map[string]question{
 		var all []string
 		err := c.History(ctx, payer, Cursor{Height: 1}, 2, func(r *receipt.Receipt, _ Cursor) error { all = append(all, gistOf(r)); return nil })
 		return all, err
+	},
+	"keys": func(ctx context.Context, c *Client) (any, error) {
+		var all []receipt.FeedEntry
+		err := c.Feed(ctx, payer, FeedRequest{Detail: receipt.Keys}, func(page *receipt.FeedPage) error { all = append(all, page.Entries...); return nil })
+		return all, err
+	},
+	"books": func(ctx context.Context, c *Client) (any, error) {
+		books, err := c.Books(ctx, payer, 0, 0)
+		if err != nil {
+			return nil, err
+		}
+		return books.Positions, nil
 	},
 	"statement": func(ctx context.Context, c *Client) (any, error) {
 		statement, err := c.Statement(ctx, payer, 2)

@@ -31,8 +31,8 @@ type lie struct {
 	request  func(*v1.SettleRequest)
 	response func(*v1.SettleResponse)
 	status   func(*v1.InstructionStatus)
-	watch    func(*v1.WatchOutcomesRequest)
-	page     func(*v1.WatchOutcomesResponse) error
+	watch    func(*v1.FeedRequest)
+	page     func(*v1.FeedResponse) error
 	blocks   func() error
 	// positions answers in the honest node's place.
 	positions func(*v1.ListPositionsRequest) *v1.ListPositionsResponse
@@ -129,22 +129,6 @@ func asCaller(call context.Context) context.Context {
 	return ctx
 }
 
-func (l *liar) WatchOutcomes(ctx context.Context, request *v1.WatchOutcomesRequest, desk *connect.ServerStream[v1.WatchOutcomesResponse]) error {
-	if l.watch != nil {
-		l.watch(request)
-	}
-	node, err := l.honest.WatchOutcomes(asCaller(ctx), request)
-	for err == nil && node.Receive() {
-		if l.page != nil {
-			err = l.page(node.Msg())
-		}
-		if err == nil {
-			err = desk.Send(node.Msg())
-		}
-	}
-	return err
-}
-
 func (l *liar) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	response, err := l.honest.GetStatus(asCaller(ctx), request)
 	if err == nil && l.status != nil {
@@ -154,6 +138,9 @@ func (l *liar) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*v1
 }
 
 func (l *liar) Feed(ctx context.Context, request *v1.FeedRequest, desk *connect.ServerStream[v1.FeedResponse]) error {
+	if l.watch != nil {
+		l.watch(request)
+	}
 	if l.feed != nil {
 		if err := l.feed(request); err != nil {
 			return err
@@ -167,7 +154,12 @@ func (l *liar) Feed(ctx context.Context, request *v1.FeedRequest, desk *connect.
 		if !node.Receive() {
 			return node.Err()
 		}
-		err = desk.Send(node.Msg())
+		if l.page != nil {
+			err = l.page(node.Msg())
+		}
+		if err == nil {
+			err = desk.Send(node.Msg())
+		}
 	}
 	return err
 }

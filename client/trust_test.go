@@ -62,8 +62,8 @@ func clientThatPrefers(t *testing.T, chain *apitest.Chain, liar Node) *Client {
 func TestASilentRelayDoesNotStallTheHistory(t *testing.T) {
 	t.Parallel()
 	chain := startPaid(t, 4)
-	c := clientThatPrefers(t, chain, startSilent[*v1.WatchOutcomesResponse](t, chain, 3))
-	if refs := history(t, c, Cursor{Height: 1}, 1); !slices.Equal(refs, []string{"first", "second"}) {
+	c := clientThatPrefers(t, chain, startSilent[*v1.FeedResponse](t, chain, 3))
+	if refs := refsInHistory(t, c, Cursor{Height: 1}, 1); !slices.Equal(refs, []string{"first", "second"}) {
 		t.Errorf("got %q", refs)
 	}
 }
@@ -82,14 +82,14 @@ func TestASilentRelayHoldsUpNoOtherThatHasTheStatement(t *testing.T) {
 	}
 }
 
-func TestTheHistoryOfAPrunedBlockEndsInAnErrorOnlyIfThatIsCredible(t *testing.T) {
+func TestTheHistoryOfAPrunedBlockEndsInAnErrorOnlyIfNoNodeHasIt(t *testing.T) {
 	t.Parallel()
 	chain := startPaid(t, 4)
-	pruned := lie{page: func(*v1.WatchOutcomesResponse) error {
+	pruned := lie{page: func(*v1.FeedResponse) error {
 		return connect.NewError(connect.CodeNotFound, errors.New("pruned"))
 	}}
 	first, second := startLiar(t, chain, 2, pruned), startLiar(t, chain, 3, pruned)
-	for want, nodes := range map[error][]Node{ErrUnconfirmed: {first}, ErrPruned: {first, second}, nil: {first, second, own(nodesOf(chain)[0])}} {
+	for want, nodes := range map[error][]Node{ErrPruned: {first, second}, nil: {first, second, nodesOf(chain)[0]}} {
 		err := warmClient(t, chain, nodes).History(testContext(t), payer, Cursor{Height: 1}, 1, func(*receipt.Receipt, Cursor) error { return nil })
 		if !errors.Is(err, want) {
 			t.Errorf("of %d nodes: %v", len(nodes), err)

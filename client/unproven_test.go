@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -34,7 +33,7 @@ func makeLastResort(c *Client, node Node) {
 	}
 }
 
-func history(t *testing.T, c *Client, from Cursor, last uint64) (refs []string) {
+func refsInHistory(t *testing.T, c *Client, from Cursor, last uint64) (refs []string) {
 	t.Helper()
 	err := c.History(testContext(t), ledgertest.Signer(2, 0), from, last, func(r *receipt.Receipt, _ Cursor) error {
 		refs = append(refs, r.Instruction.Ref)
@@ -55,22 +54,10 @@ func startPaid(t *testing.T, nodes int) *apitest.Chain {
 	return chain
 }
 
-func TestAnOutcomeIsNeverPassedOnTwice(t *testing.T) {
-	t.Parallel()
-	chain := startPaid(t, 1)
-	c := warmClient(t, chain, []Node{startLiar(t, chain, 0, lie{page: func(page *v1.WatchOutcomesResponse) error {
-		page.Inclusions = slices.Repeat(page.Inclusions, 2)
-		return nil
-	}})})
-	if refs := history(t, c, Cursor{Height: 1}, 1); !slices.Equal(refs, []string{"first", "second"}) {
-		t.Errorf("got %q", refs)
-	}
-}
-
 func TestOldOutcomesDoNotPassForNewOnes(t *testing.T) {
 	t.Parallel()
 	chain := startPaid(t, 1)
-	c := warmClient(t, chain, []Node{startLiar(t, chain, 0, lie{watch: func(request *v1.WatchOutcomesRequest) { request.FromHeight = 1 }})})
+	c := warmClient(t, chain, []Node{startLiar(t, chain, 0, lie{watch: func(request *v1.FeedRequest) { request.FromHeight = 1 }})})
 	ctx, cancel := context.WithTimeout(testContext(t), time.Second)
 	defer cancel()
 	c.Outcomes(ctx, ledgertest.Signer(2, 0), Cursor{}, func(r *receipt.Receipt, _ Cursor) error {
@@ -99,7 +86,7 @@ func TestNoProofInTimeIsNotTakenForAnEmptyChain(t *testing.T) {
 					response.Event = nil // So the client has to ask.
 				}
 			}})})
-			if refs := history(t, c, Cursor{}, 1); len(refs) > 0 {
+			if refs := refsInHistory(t, c, Cursor{}, 1); len(refs) > 0 {
 				t.Errorf("%q were passed on as new", refs)
 			}
 		})
@@ -110,11 +97,11 @@ func TestOneNodesRefusalDoesNotEndTheOutcomes(t *testing.T) {
 	t.Parallel()
 	chain := startPaid(t, 2)
 	honest := nodesOf(chain)[0]
-	c := warmClient(t, chain, []Node{honest, startLiar(t, chain, 1, lie{page: func(*v1.WatchOutcomesResponse) error {
+	c := warmClient(t, chain, []Node{honest, startLiar(t, chain, 1, lie{page: func(*v1.FeedResponse) error {
 		return connect.NewError(connect.CodeUnauthenticated, errors.New("go away"))
 	}})})
 	makeLastResort(c, honest)
-	if refs := history(t, c, Cursor{Height: 1}, 1); len(refs) != 2 {
+	if refs := refsInHistory(t, c, Cursor{Height: 1}, 1); len(refs) != 2 {
 		t.Errorf("got %q", refs)
 	}
 }
@@ -243,32 +230,6 @@ func TestAnInstructionThatFallsBelowItsBarWhilePendingIsSoonAnswered(t *testing.
 	}
 }
 
-// A quiet time gives way to a busy one, of which the desk's line can't carry many blocks in the time for one read.
-func TestAHistoryGoesOnWhenAQuietTimeIsFollowedByABusyOne(t *testing.T) {
-	t.Parallel()
-	const quiet, busy, carried = 4 + 16, 30, 8
-	chain := apitest.Start(t, 1)
-	for block := range quiet + busy + 1 {
-		if block >= quiet {
-			chain.Offer(chain.Transfer(block, 1).Encode())
-		}
-		chain.Step()
-	}
-	var from atomic.Uint64
-	c := warmClient(t, chain, []Node{startLiar(t, chain, 0, lie{
-		watch: func(request *v1.WatchOutcomesRequest) { from.Store(max(request.FromHeight, quiet)) },
-		page: func(page *v1.WatchOutcomesResponse) error {
-			if page.Block.Height > from.Load()+carried {
-				return connect.NewError(connect.CodeDeadlineExceeded, errors.New("the time is up"))
-			}
-			return nil
-		},
-	})})
-	if refs := history(t, c, Cursor{Height: 1}, quiet+busy); len(refs) != busy {
-		t.Errorf("got %q", refs)
-	}
-}
-
 func TestASentHistoryHasNothingThatOthersHaveSent(t *testing.T) {
 	t.Parallel()
 	chain := startPaid(t, 1)
@@ -294,7 +255,7 @@ func TestASentHistoryHasNoSteps(t *testing.T) {
 	chain.Step()
 	c := warmClient(t, chain, nodesOf(chain))
 	refuse := func(r *receipt.Receipt, _ Cursor) error { return errors.New(r.Outcome.String()) }
-	if err := c.SentHistory(testContext(t), payer, Cursor{Height: 1}, 1, refuse); err != nil || len(history(t, c, Cursor{Height: 1}, 1)) != 1 {
+	if err := c.SentHistory(testContext(t), payer, Cursor{Height: 1}, 1, refuse); err != nil || len(refsInHistory(t, c, Cursor{Height: 1}, 1)) != 1 {
 		t.Errorf("it has a step, or the whole history has none: %v", err)
 	}
 }

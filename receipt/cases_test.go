@@ -36,7 +36,7 @@ func TestSharedCases(t *testing.T) {
 	const genesisPath, casesPath = "testdata/cases/genesis.json", "testdata/cases/receipts.json"
 	if *update {
 		f := newForge(t, "cases")
-		for _, add := range []func(){f.kinds, f.shapes, f.closingBlocks, f.attestedChildren, f.quorums, f.signatures, f.inclusions, f.files, f.spellings} {
+		for _, add := range []func(){f.kinds, f.shapes, f.closingBlocks, f.attestedChildren, f.quorums, f.signatures, f.inclusions, f.byHistory, f.files, f.spellings} {
 			add()
 		}
 		text, err := json.MarshalIndent(f.cases, "", " ")

@@ -113,7 +113,7 @@ func TestAPastDaysStatementIsOfThatDayAlone(t *testing.T) {
 			t.Errorf("want only %q, got %q", want, got)
 		}
 	}
-	expect("verify day.json", "movements 1 closing positions 2 supply 0 failed 1 waiting 1", "")
+	expect("verify day.json", "movements 1 closing_positions 2 supply 0 failed 1 waiting 1", "")
 	must.Do(os.WriteFile("forged.json", bytes.Replace(must.Get(os.ReadFile("day.json")), []byte("on hold"), []byte("unmatched"), 1), 0o600))
 	expect("verify forged.json", "NOT VERIFIED", "1 of 1")
 

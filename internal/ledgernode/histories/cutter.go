@@ -21,7 +21,7 @@ const fullEntryBytes = 256 << 10
 type Block struct {
 	// Clock is the settlement clock's time before the block.
 	Height, Time, Clock uint64
-	// Count is the number of outcomes, and Leaf returns one of them.
+	// Count is the number of outcomes, and Leaf returns one of them. It is called for each in turn.
 	Count int
 	Leaf  func(index int) Leaf
 }
@@ -30,8 +30,9 @@ type Block struct {
 type Leaf struct {
 	Body    []byte
 	Outcome instruction.Outcome
-	// UsesRef says that this is the outcome with which the instruction used its ref.
+	// UsesRef says that this is the outcome with which the instruction used its ref, and Key is then that ref's.
 	UsesRef bool
+	Key     history.Key
 	// Hash is that of the whole leaf, with its salt and progress.
 	Hash merkle.Hash
 }
@@ -129,8 +130,8 @@ func (c *Cutter) deal(in *instruction.Instruction, leaf *Leaf, place int) {
 		}
 		h := &c.hands[member]
 		h.places, h.hashes, h.bytes = append(h.places, place), append(h.hashes, leaf.Hash), h.bytes+len(leaf.Body)
-		if leaf.UsesRef && party == in.Sender() && !in.Kind.IsProceeds() {
-			h.keys = append(h.keys, instruction.KeyOfRef(party, in.Ref))
+		if leaf.UsesRef && party == in.Sender() {
+			h.keys = append(h.keys, leaf.Key)
 		}
 		if len(h.places) == history.MaxEntryOutcomes || h.bytes >= fullEntryBytes {
 			c.cut(member)

@@ -29,7 +29,8 @@ type InheritedBlock struct {
 func (b InheritedBlock) ForCutter() Block {
 	return Block{b.Height, b.Time, b.Time, len(b.Outcomes), func(index int) Leaf {
 		leaf := b.Outcomes[index].Leaf
-		return Leaf{leaf[1+len(instruction.Salt{}):], instruction.Outcome(leaf[0]), b.Outcomes[index].UsesRef, merkle.Leaf(leaf)}
+		body := leaf[1+len(instruction.Salt{}):] // Any progress after it does no harm.
+		return Leaf{body, instruction.Outcome(leaf[0]), b.Outcomes[index].UsesRef, instruction.KeyOfRef(instruction.NameOf(body)), merkle.Leaf(leaf)}
 	}}
 }
 

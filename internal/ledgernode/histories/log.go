@@ -114,8 +114,11 @@ func (l *Log) Append(heads history.Heads, cuts []Cut) {
 	}
 	// The first block after a hole gets a segment of its own at once. The hole may never be filled, and then that
 	// segment's heads are the only way to make the later ones again.
-	if l.tail == nil || l.isFull(l.tail) || l.tail.after != l.end() {
+	if full := l.tail; full == nil || full.after != l.end() {
 		l.resume(l.final, heads)
+	} else if l.isFull(full) {
+		l.resume(l.final, heads)
+		l.tail.reserveLike(full)
 	}
 }
 

@@ -68,6 +68,14 @@ func newDraft(height uint64, heads history.Heads) *draft {
 	return &draft{span: span{height, height}, opening: heads, closing: heads}
 }
 
+// reserveLike gives each section a little more room than it took in the draft before, which saves copying it as it grows.
+func (d *draft) reserveLike(before *draft) {
+	room := func(like []byte) []byte { return make([]byte, 0, len(like)+len(like)/8) }
+	for _, s := range before.sections {
+		d.sections = append(d.sections, draftSection{room(s.rows), room(s.details)})
+	}
+}
+
 // add takes the next block's entries, and the heads after it.
 func (d *draft) add(heads history.Heads, cuts []Cut) {
 	d.last, d.closing = d.last+1, heads

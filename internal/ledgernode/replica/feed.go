@@ -29,7 +29,7 @@ func (r *Replica) Feed(member uint64, from history.Cursor, detail history.Detail
 		return nil, view.final, fmt.Errorf("member %d: %w", member, store.ErrNotFound)
 	}
 	head := past.heads[index]
-	page := &history.Page{State: view.commitment.parts(), Salt: history.HeadSalt(past.secret, member),
+	page := &history.Page{State: view.commitment.parts(), Salt: history.HeadSalts(past.secret)(index),
 		Member: member, Mark: head.Mark, Size: head.Entries.Size(), Path: past.headsTree.PathOf(index)}
 	maxEntries, size := maxPageBlocks, 0
 	if detail == history.Keys {

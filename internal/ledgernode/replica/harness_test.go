@@ -47,6 +47,10 @@ func newWorld(t testing.TB, holdings ...ledger.Holding) *world {
 }
 
 func newWorldWith(t testing.TB, adjust func(*genesis.Parameters), holdings ...ledger.Holding) *world {
+	return newWorldOf(t, func(file *genesis.File) { adjust(&file.Parameters) }, holdings...)
+}
+
+func newWorldOf(t testing.TB, adjust func(*genesis.File), holdings ...ledger.Holding) *world {
 	var accounts []ledger.Account
 	ledgertest.Holdings(func(account instruction.Account, asset string, quantity uint64) {
 		holdings = append(holdings, ledger.Holding{Account: account, Asset: asset, Quantity: quantity})
@@ -55,7 +59,7 @@ func newWorldWith(t testing.TB, adjust func(*genesis.Parameters), holdings ...le
 	return foundWorld(t, holdings, func(file *genesis.File) {
 		ledgertest.Found(file)
 		file.Parameters.CheckpointInterval = testInterval
-		adjust(&file.Parameters)
+		adjust(file)
 	}, accounts...)
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/histories"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -49,17 +50,22 @@ func (r *Replica) extendHistories(e *execution, clock int64) {
 	c := &e.commitment
 	c.roots.clockBefore, c.roots.clock = c.roots.clock, uint64(clock)
 	if e.outcomes.Len() > 0 {
-		c.past.heads, e.cuts = r.cutter.Extend(c.past.heads, e.outcomes.forCutter(&e.block.Header, c.roots.clockBefore))
+		c.past.heads, e.cuts = r.cutter.Extend(c.past.heads, e.outcomes.forCutter(&e.block.Header, c.roots.clockBefore, e.refs))
 		c.past.secret, c.past.headsTree = c.running, c.past.heads.Tree(c.running)
 		c.roots.heads = c.past.headsTree.Root()
 	}
 }
 
-func (o *Outcomes) forCutter(header *chain.Header, clockBefore uint64) histories.Block {
+// forCutter takes the keys from the block's ledger.Effects.Refs, which saves hashing each ref again.
+func (o *Outcomes) forCutter(header *chain.Header, clockBefore uint64, refs []ledger.Ref) histories.Block {
 	return histories.Block{Height: header.Height, Time: header.Time, Clock: clockBefore, Count: o.Len(), Leaf: func(index int) histories.Leaf {
 		g := &o.groups[index/groupSize]
 		leaf := &g.leaves[index%groupSize]
-		return histories.Leaf{Body: leaf.Body, Outcome: leaf.Outcome, UsesRef: leaf.UsedRef(), Hash: g.tree.Leaf(index % groupSize)}
+		found := histories.Leaf{Body: leaf.Body, Outcome: leaf.Outcome, Hash: g.tree.Leaf(index % groupSize)}
+		if len(refs) > 0 && int(refs[0].Leaf) == index {
+			found.UsesRef, found.Key, refs = leaf.UsedRef(), refs[0].Key, refs[1:]
+		}
+		return found
 	}}
 }
 
@@ -120,5 +126,5 @@ func (r *Replica) readForCutter(height uint64) (histories.Block, error) {
 	if err != nil {
 		return histories.Block{}, err
 	}
-	return outcomes.forCutter(&listing.Final.Header, pastBlockOf(listing).Summary.roots.clockBefore), nil
+	return outcomes.forCutter(&listing.Final.Header, pastBlockOf(listing).Summary.roots.clockBefore, refsIn(outcomes)), nil
 }

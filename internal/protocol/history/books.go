@@ -1,6 +1,7 @@
 package history
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"math"
 
@@ -25,7 +26,8 @@ type BooksLeaf struct {
 
 // BooksSalt returns the salt of a member's BooksLeaf.
 func BooksSalt(secret merkle.Hash, member uint64) Salt {
-	return saltOf("tidewater/books", &secret, member)
+	sum := sha256.Sum256(appendNumbers(append([]byte("tidewater/books"), secret[:]...), member))
+	return Salt(sum[:])
 }
 
 // Append appends the leaf's contents.

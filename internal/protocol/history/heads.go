@@ -1,6 +1,7 @@
 package history
 
 import (
+	"crypto/aes"
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
@@ -28,10 +29,15 @@ func (h Head) Hash(salt Salt) merkle.Hash {
 	return sha256.Sum256(append(contents, root[:]...))
 }
 
-// HeadSalt returns the salt of a member's head. The secret is new in each block that has outcomes, so every head's hash
-// changes then, and a member can't tell from its path whether a neighbour has been busy.
-func HeadSalt(secret merkle.Hash, member uint64) Salt {
-	return saltOf("tidewater/head", &secret, member)
+// HeadSalts returns a function that gives the salt of the head at an index. The secret is new in each block that has
+// outcomes, so every head's hash changes then, and a member can't tell from its path whether a neighbour has been busy.
+func HeadSalts(secret merkle.Hash) func(index int) Salt {
+	cipher, _ := aes.NewCipher(secret[:]) // Can't fail: the key has 32 bytes.
+	var salt Salt
+	return func(index int) Salt {
+		cipher.Encrypt(salt[:], appendNumbers(salt[:0], 0, uint64(index)))
+		return salt
+	}
 }
 
 // Append appends the head's encoding.
@@ -47,9 +53,9 @@ type Heads []Head
 
 // Tree returns the tree over the heads.
 func (all Heads) Tree(secret merkle.Hash) *merkle.Tree {
-	hashes := make([]merkle.Hash, len(all))
+	hashes, salt := make([]merkle.Hash, len(all)), HeadSalts(secret)
 	for i, head := range all {
-		hashes[i] = head.Hash(HeadSalt(secret, head.Member))
+		hashes[i] = head.Hash(salt(i))
 	}
 	return merkle.NewTree(hashes)
 }

@@ -143,9 +143,3 @@ func readHash(r *wire.Reader) (hash merkle.Hash) {
 
 // A Salt keeps those who see a hash from testing guesses at what is under it.
 type Salt [16]byte
-
-func saltOf(purpose string, secret *merkle.Hash, member uint64) Salt {
-	var buffer [64]byte
-	sum := sha256.Sum256(appendNumbers(append(append(buffer[:0], purpose...), secret[:]...), member))
-	return Salt(sum[:])
-}
