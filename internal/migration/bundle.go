@@ -1,16 +1,21 @@
 package migration
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/format1/stored"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/custody"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -26,7 +31,9 @@ const (
 	openingFile = "opening.state"
 	// archiveDirectory is what an archive's data directory starts as: every member's history, and desks' signatures.
 	archiveDirectory = "archive"
-	lastProofFile    = "last-block.proof"
+	// archiveSumsFile lists that directory's files as sha256sum does, so that a copy which lacks any is noticed.
+	archiveSumsFile = "archive.sha256"
+	lastProofFile   = "last-block.proof"
 )
 
 // A bundle is a directory from which homes are converted. The chain id of its genesis commits to the rest, so that is
@@ -54,12 +61,18 @@ func openBundle(dir string) (b *bundle, err error) {
 }
 
 // givesLedger reports whether a home keeps a ledger on the new chain.
-func (b *bundle) givesLedger(h *home) bool {
-	if len(h.keys) == 0 { // An observer, or a ledger node's own machine.
-		return true
-	}
-	return !h.Ledger.IsRemote() && slices.ContainsFunc(b.network.Relays(), func(relay stake.Index) bool {
-		return h.keys[b.genesis.Validators[relay].VoteKey] != ""
+func (b *bundle) givesLedger(h *home) bool { return b.hasLedgerAmong(h, b.network.Relays()) }
+
+// givesArchive reports whether it keeps the whole history too.
+func (b *bundle) givesArchive(h *home) bool {
+	return h.History.Archive && b.givesLedger(h) ||
+		h.History.ArchiveByStake && !h.IsObserver() && b.hasLedgerAmong(h, custody.Keepers(b.network.Table))
+}
+
+// hasLedgerAmong is also true of a home that has no vote key: an observer's, or that of a ledger node's own machine.
+func (b *bundle) hasLedgerAmong(h *home, validators []stake.Index) bool {
+	return len(h.keys) == 0 || !h.Ledger.IsRemote() && slices.ContainsFunc(validators, func(validator stake.Index) bool {
+		return h.keys[b.genesis.Validators[validator].VoteKey] != ""
 	})
 }
 
@@ -71,6 +84,41 @@ func (b *bundle) checkOpening() error {
 	defer file.Close()
 	if err := replica.CheckInheritedOpening(b.genesis, file.SectionReader); err != nil {
 		return fmt.Errorf("%s: %w; copy it again", b.path(openingFile), err)
+	}
+	return nil
+}
+
+func (b *bundle) archiveSums() (sums []byte, err error) {
+	files := os.DirFS(b.dir)
+	err = fs.WalkDir(files, archiveDirectory, func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		file, err := files.Open(name)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		sum := sha256.New()
+		_, err = io.Copy(sum, file)
+		sums = fmt.Appendf(sums, "%x  %s\n", sum.Sum(nil), name)
+		return err
+	})
+	return sums, err
+}
+
+func (b *bundle) listArchive() error {
+	sums, err := b.archiveSums()
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(b.path(archiveSumsFile), sums)
+}
+
+func (b *bundle) checkArchive() error {
+	listed, listErr := os.ReadFile(b.path(archiveSumsFile))
+	if sums, err := b.archiveSums(); listErr != nil || err != nil || !bytes.Equal(sums, listed) {
+		return errors.Join(fmt.Errorf("an archive needs all that %s lists: copy the whole bundle", b.path(archiveSumsFile)), listErr, err)
 	}
 	return nil
 }
@@ -97,6 +145,7 @@ func (s *site) makeBundle(ctx context.Context, old *stored.Chain, dir string, op
 			func() error { return os.RemoveAll(c.into.dir) },
 			func() error { return durable.MakeDirectory(c.into.path(KeptDirectory)) },
 			func() error { return c.run(ctx) },
+			c.into.listArchive,
 			func() error { return discard(dir) },
 			func() error { return move(c.into.dir, dir) })
 	}

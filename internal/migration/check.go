@@ -24,13 +24,15 @@ func (s *site) check(b *bundle, whole bool) error {
 			return err
 		}
 	}
+	if slices.ContainsFunc(s.homes, b.givesArchive) {
+		if err := b.checkArchive(); err != nil {
+			return err
+		}
+	}
+	if whole {
+		return nil
+	}
 	return sideBySide(s.homes, func(h *home) error {
-		if b.givesLedger(h) && h.History.Archive && !exists(b.path(archiveDirectory)) {
-			return fmt.Errorf("%s is an archive, and needs %s: copy the whole bundle", h.dir, b.path(archiveDirectory))
-		}
-		if whole {
-			return nil
-		}
 		return cmp.Or(h.data.checkNothingAfter(b.genesis.Predecessor), h.ledger.checkNothingAfter(b.genesis.Predecessor))
 	})
 }

@@ -61,7 +61,7 @@ func (s *site) markDevnet(b *bundle) error {
 }
 
 func (s *site) refillsOf(h *home, b *bundle) (refills []refill) {
-	ledger, isArchive := h.ledger, h.History.Archive && b.givesLedger(h)
+	ledger, isArchive := h.ledger, b.givesArchive(h)
 	if h.IsObserver() {
 		ledger = h.data
 	} else if h.data.isOld() || h.data.isUnused() && len(h.keys) > 0 && s.hasOldGenesis(h) {

@@ -1,0 +1,179 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
+	"github.com/tidewater-clearing/tidewater/internal/format1/recording"
+	"github.com/tidewater-clearing/tidewater/internal/node/config"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+// A migrated is the recording of format 1, once it has been migrated and started.
+type migrated struct {
+	*testing.T
+	dir string
+}
+
+// as runs a desk's command, whatever its outcome.
+func (m migrated) as(key, line string) string {
+	output, _ := clitest.Self.Command(m.T, m.dir+"/devnet", strings.Fields(line+" --timeout 3m --key members/"+key+".key")...).Output()
+	return string(output)
+}
+
+// expect returns the fields of a command's receipt, which must have some values.
+func (m migrated) expect(key, line string, want map[string]string) map[string]string {
+	m.Helper()
+	output := m.as(key, line+" --json")
+	got := fieldsOfProof([]byte(output))
+	for name, value := range want {
+		if got[name] != value {
+			m.Errorf("%s: %s is not %q in %s", line, name, value, output)
+		}
+	}
+	return got
+}
+
+func fieldsOfProof(data []byte) (fields map[string]string) {
+	_ = json.Unmarshal(data, &fields) // It goes on past a value that is no string.
+	return fields
+}
+
+// oldAnswer returns what a receipt in the recording says of its outcome.
+func (m migrated) oldAnswer(name string) map[string]string {
+	old := fieldsOfProof(must.Get(os.ReadFile(fmt.Sprintf("%s/proofs/%s.json", m.dir, name))))
+	return map[string]string{"outcome": old["outcome"], "step": old["step"], "height": old["height"], "block_time": old["block_time"]}
+}
+
+var settledReceipt = map[string]string{"outcome": "settled"}
+
+// This holds the promises of docs/compatibility.md. If it fails, mend the code: never change the recording.
+func TestTheRecordedDevnetAndGatewayAreMigratedAndGoOn(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	m := migrated{t, recording.Unpack(t)}
+	for _, line := range []string{"devnet --validators 4", "positions --genesis devnet/genesis.json --key devnet/members/2.key"} {
+		clitest.Self.Fail(t, m.dir, line, "tidewater migrate")
+	}
+	m.verifyOldProofs("devnet/genesis.json")
+	m.migrateWhileBeingKilled("devnet")
+	m.verifyOldProofs("devnet/before-migration/genesis.json")
+	clitest.Self.Fail(t, m.dir, "verify --genesis devnet/genesis.json proofs/last.json", "before-migration")
+
+	tell := startDevnet(t, m.dir+"/devnet", "--validators 4 --observers 1 --round-trips 0s")
+	m.expect("4-1", "status soon-sale --wait", settledReceipt)
+	m.checkOldRefs()
+	m.checkOldStatements()
+	m.checkOpenTrades()
+	m.checkAuthorisations()
+
+	tell("restart_empty_disk 1")
+	waitFor(t, func() bool {
+		return strings.Contains(clitest.Self.Succeed(t, m.dir+"/devnet", "governance --json"), `"collectors": 4`)
+	}, func() string { return "the amendment that was waiting has not been made" })
+	// The validator that lost its disk and the observer must both have got this far from the new genesis.
+	height := m.expect("2", "pay --ref after --from 2/1 --to 3/1 --currency USD --amount 1", settledReceipt)["height"]
+	for _, home := range []string{"validators/1", "observers/0"} {
+		m.awaitHeight(must.Get(config.Load(filepath.Join(m.dir, "devnet", home))), must.Get(strconv.ParseUint(height, 10, 64)))
+	}
+}
+
+func (m migrated) verifyOldProofs(genesis string) {
+	proofs := strings.Join(must.Get(fs.Glob(os.DirFS(m.dir), "proofs/*")), " ")
+	if output := clitest.Self.Succeed(m.T, m.dir, "verify --quiet --genesis "+genesis+" "+proofs); output != "66 verified" {
+		m.Error(output)
+	}
+}
+
+// migrateWhileBeingKilled gives each run a little longer than the last, until one finishes.
+func (m migrated) migrateWhileBeingKilled(dir string) {
+	for life := 20 * time.Millisecond; ; life += life / 4 {
+		var complaint bytes.Buffer
+		command := clitest.Self.Command(m.T, m.dir, "migrate", dir)
+		command.Stderr = &complaint
+		must.Do(command.Start())
+		time.AfterFunc(life, func() { command.Process.Kill() })
+		if err := command.Wait(); err == nil {
+			return
+		} else if command.ProcessState.Exited() {
+			m.Fatalf("%v: %s", err, &complaint)
+		}
+	}
+}
+
+func (m migrated) checkOldRefs() {
+	const transfer, pay = "transfer --from 2/1 --to 3/1 --isin XS2027000012 ", "pay --from 2/1 --to 3/1 --currency USD "
+	for proof, line := range map[string]string{
+		"last":         transfer + "--ref last --quantity 11",
+		"free":         transfer + "--ref free --quantity 7",
+		"short":        transfer + "--ref short --quantity 99999",
+		"reused":       pay + "--ref reused --amount 1.00",
+		"reused@again": pay + "--ref reused --amount 2.00",
+	} {
+		m.expect("2", line, m.oldAnswer(proof))
+	}
+	m.expect("3", "pay --ref poor --from 3/1 --to 2/1 --currency EUR --amount 71.00", map[string]string{"outcome": "ref already used"})
+	m.expect("2", transfer+"--ref free --quantity 8", map[string]string{"outcome": "ref already used"})
+	m.expect("2", pay+"--ref expired --amount 3.00", settledReceipt)
+}
+
+// checkOldStatements compares the statement of the recording's day with the old one, as far as that went.
+func (m migrated) checkOldStatements() {
+	day := m.oldAnswer("last")["block_time"][:len(time.DateOnly)]
+	columns := []string{"account", "asset", "quantity", "kind", "ref", "counterparty"}
+	for _, key := range []string{"1", "2", "3", "4-1", "11-1", "12"} {
+		old, now := string(must.Get(os.ReadFile(m.dir+"/books/statement-"+key+".csv"))), m.as(key, "statement --from "+day)
+		for entry, columns := range map[string][]string{"opening": columns, "movement": append(columns, "height", "time")} {
+			was, is := rowsOf(old, entry, columns...), rowsOf(now, entry, columns...)
+			if len(is) < len(was) || !slices.Equal(was, is[:len(was)]) {
+				m.Errorf("member %s's statement was\n%s\nand is\n%s", key, old, now)
+			}
+		}
+	}
+}
+
+func (m migrated) checkOpenTrades() {
+	const far = " --from 2/1 --to 3/1 --isin XS2027000012 --free --quantity 3 --settlement-date 2999-01-07 --no-wait"
+	m.expect("3", "receive --ref unmatched-free"+far, m.oldAnswer("unmatched-free"))
+	m.expect("2", "deliver --ref other-side"+far, map[string]string{"step": "awaiting date"})
+	m.expect("2", "status held", m.oldAnswer("held"))
+	m.expect("2", "release --target held", settledReceipt)
+	m.expect("2", "cancel --target matched-late", settledReceipt)
+	m.expect("3", "status dispute-late --wait", settledReceipt)
+	m.expect("1", "cancel --target far-coupon", settledReceipt)
+}
+
+func (m migrated) checkAuthorisations() {
+	m.expect("11-1", "pay --ref new --from 11/CUSTODY-1 --to 2/1 --currency USD --amount 1", settledReceipt)
+	for line, key := range map[string]string{"dvp --sender 11": "2", "G-3 --sender 3": "2", "release": "11-1", "soon-sale": "4-1", "new": "11-1"} {
+		m.expect(key, "authorisation "+line+" --out ../fetched.json", settledReceipt)
+		clitest.Self.Succeed(m.T, m.dir, "verify --genesis devnet/genesis.json fetched.json")
+		must.Do(os.RemoveAll(m.dir + "/fetched.json"))
+	}
+}
+
+func (m migrated) awaitHeight(home config.Home, height uint64) {
+	file, address := must.Get(genesis.Load(home.Paths.Genesis)), home.Listen.API
+	if home.IsObserver() {
+		address = fmt.Sprintf("%x@%s", [32]byte(must.Get(config.ReadObserverKey(home.Paths.Key)).Public()), address)
+	}
+	desk := must.Get(client.New(client.Options{Genesis: file, Nodes: []client.Node{{Address: address}}, OnlyNodes: true}))
+	defer desk.Close()
+	waitFor(m.T, func() bool {
+		status, err := desk.Network(m.Context())
+		return err == nil && status.Final.GetHeight() >= height
+	}, func() string { return fmt.Sprint(home.Paths.Data, " has not reached height ", height) })
+}
