@@ -99,15 +99,15 @@ func (s *sources) choose(best []*link) (_ *link, calling bool, _ error) {
 	c := s.client
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if s.refusal != nil && c.credible(s.refused) {
-		return nil, false, s.refusal
-	}
 	hopeful := false
 	for _, l := range slices.Concat(best, c.links) {
 		if l.serving && !s.tried.Has(l.validator) {
 			return l, false, nil
 		}
 		hopeful = hopeful || l.serving && !s.lacking.Has(l.validator) && !s.refused.Has(l.validator)
+	}
+	if s.refusal != nil && c.credible(s.refused) {
+		return nil, false, s.refusal
 	}
 	if s.lacking.Len()+s.refused.Len() == 0 {
 		return nil, false, nil
