@@ -241,8 +241,8 @@ func (r *trial) apply() {
 			r.Fatalf("leaf %d is not among the refs", i)
 		}
 	}
-	if !slices.Equal(got, want.Leaves) {
-		r.Fatalf("outcomes differ at height %d:\n got %v\nwant %v", parent.height+1, got, want.Leaves)
+	if err := want.Compare(got); err != nil {
+		r.Fatalf("at height %d, %v", parent.height+1, err)
 	}
 	r.steps = append(r.steps, r.step(parent.height+1, want))
 }

@@ -106,6 +106,7 @@ func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 			n.take(in, now)
 		}
 	}
+	n.passOnRevocations()
 	n.endBlock(len(bodies) == 0)
 	n.Amendments.propose(n.now)
 	return n

@@ -82,7 +82,9 @@ func (n *Ledger) passOnRevocations() {
 		for _, member := range n.admitted {
 			queue := slices.DeleteFunc(queues[member], func(t *trade) bool { return !slices.Contains(n.trades, t) })
 			if len(queue) > 0 {
-				n.catchUp(queue[0])
+				if !n.overdue(queue[0]) {
+					n.catchUp(queue[0])
+				}
 				queue = queue[1:]
 			}
 			queues[member] = queue
