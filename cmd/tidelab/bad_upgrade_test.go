@@ -182,7 +182,7 @@ func (r *rehearsal) await(what string, done func() bool) {
 func (r *rehearsal) transfer() <-chan *receipt.Ending {
 	now, answer := time.Now(), make(chan *receipt.Ending, 1)
 	in := &instruction.Instruction{
-		Kind: instruction.FOP, Ref: fmt.Sprint("transfer-", r.sent), Stamp: now.UnixMilli(), Expiry: now.Add(time.Hour).UnixMilli(),
+		Kind: instruction.FOP, Ref: fmt.Sprint("transfer-", r.sent), Expiry: now.Add(time.Hour).UnixMilli(),
 		From: instruction.Account{ID: "0"}, To: instruction.Account{Member: 1, ID: strconv.Itoa(r.sent)}, ISIN: rehearsalBond, Quantity: 1,
 	}
 	r.sent++

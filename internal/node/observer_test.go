@@ -70,7 +70,7 @@ func TestADeskNeedsOnlyItsObserver(t *testing.T) {
 	}
 	stranger := n.instruction("to a stranger")
 	stranger.To.Member, stranger.Signatures = 99, nil
-	if _, err := desk.Transfer(t.Context(), stranger, n.member); !errors.As(err, new(*client.RejectedError)) {
+	if _, err := desk.Transfer(t.Context(), stranger, n.member); !errors.As(err, new(*client.UndecidedError)) {
 		t.Errorf("a transfer to a stranger: %v", err)
 	}
 	impostor := client.Node{Address: strings.Repeat("ab", 32) + "@" + strings.Split(n.cluster.Observers[0].Node.Address, "@")[1]}
@@ -163,7 +163,7 @@ func TestAnObserverWithAnOldDiskRejectsNothingThatHasSettled(t *testing.T) {
 	}
 	ctx, stop := context.WithTimeout(t.Context(), 2*time.Second)
 	defer stop()
-	if _, err := desk.Transfer(ctx, payment); errors.As(err, new(*client.RejectedError)) {
+	if _, err := desk.Transfer(ctx, payment); errors.As(err, new(*client.UndecidedError)) {
 		t.Errorf("a retry is answered with %q", err)
 	}
 }
