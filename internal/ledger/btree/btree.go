@@ -54,16 +54,18 @@ func (t Tree[Key, Value]) Fork() Tree[Key, Value] {
 // Len returns the number of keys.
 func (t *Tree[Key, Value]) Len() int { return t.size }
 
-// rank counts a node's keys that are not above the given key. It reads them in order, which is faster than bisecting,
-// since the processor then loads them ahead.
-func (n *node[Key, Value]) rank(key *Key) int {
+// rank counts a node's keys that are not above the given key. It goes in order, first by long steps and then by short
+// ones. That is faster than bisecting, since the processor then loads the keys ahead.
+func (n *node[Key, Value]) rank(key *Key) (at int) {
+	const longStep = 5
 	keys := n.keys[:n.count]
-	for i := range keys {
-		if precedes(key, &keys[i]) {
-			return i
-		}
+	for at+longStep <= len(keys) && !precedes(key, &keys[at+longStep-1]) {
+		at += longStep
 	}
-	return len(keys)
+	for at < len(keys) && !precedes(key, &keys[at]) {
+		at++
+	}
+	return at
 }
 
 func (n *node[Key, Value]) childFor(key *Key) int { return max(n.rank(key)-1, 0) }
@@ -90,18 +92,34 @@ func (t *Tree[Key, Value]) Find(key Key) (value Value, found bool) {
 
 // Seek returns the first key that doesn't precede the pivot.
 func (t *Tree[Key, Value]) Seek(pivot Key) (first Key, found bool) {
-	for key := range t.From(pivot) {
-		return key, true
+	if t.size == 0 {
+		return first, false
+	}
+	if leaf, at := t.root.seek(&pivot); leaf != nil {
+		return leaf.keys[at], true
 	}
 	return first, false
 }
 
+// seek returns a nil leaf if all keys under n precede the pivot.
+func (n *node[Key, Value]) seek(pivot *Key) (leaf *node[Key, Value], at int) {
+	for i := n.childFor(pivot); i < n.count && leaf == nil; i++ {
+		if n.children != nil {
+			leaf, at = n.children[i].seek(pivot)
+		} else if !precedes(&n.keys[i], pivot) {
+			return n, i
+		}
+	}
+	return leaf, at
+}
+
 // First returns the entry with the lowest key.
 func (t *Tree[Key, Value]) First() (key Key, value Value, found bool) {
-	for key, value := range t.All() {
-		return key, value, true
+	if t.size == 0 {
+		return key, value, false
 	}
-	return key, value, false
+	leaf, at := t.root.seek(&key)
+	return leaf.keys[at], leaf.values[at], true
 }
 
 // From yields the entries that don't precede the pivot, in order. The tree must not change meanwhile.

@@ -97,15 +97,18 @@ func Choose(candidates []Candidate, balances []int64, effort Effort) Choice {
 // withinReach returns the admissible trades, without those that exceed all that their position could get. Otherwise Select
 // might drop a circle's payment in order to keep a larger one, which only that circle would have paid for in part.
 func withinReach(trades []Trade, balances []int64) []int32 {
+	admitted, most := admissible(trades, balances), slices.Clone(balances)
+	// Only the debits that exceed a position's own balance can exceed all that it could get.
 	type debit struct {
 		number   int32
 		quantity int64
 	}
-	admitted, most, debits := admissible(trades, balances), slices.Clone(balances), make([][]debit, len(balances))
+	debits := make([][]debit, len(balances))
 	for _, number := range admitted {
 		for leg := range trades[number].moving {
-			most[leg.To] += leg.Quantity
-			debits[leg.From] = append(debits[leg.From], debit{number, leg.Quantity})
+			if most[leg.To] += leg.Quantity; leg.Quantity > balances[leg.From] {
+				debits[leg.From] = append(debits[leg.From], debit{number, leg.Quantity})
+			}
 		}
 	}
 	lowered, hopeless := make([]int32, len(balances)), make([]bool, len(trades))

@@ -7,10 +7,15 @@ import (
 
 // improve tries the dropped trades again, the most valuable first, until a whole round gains nothing.
 func (s *search) improve(budget int) {
+	if !slices.Contains(s.taken, false) {
+		return
+	}
 	s.spent += budget
 	defer func() { s.spent -= budget }()
 	order := slices.Clone(s.admitted)
-	slices.SortStableFunc(order, func(a, b int32) int { return cmp.Compare(s.trades[b].value(), s.trades[a].value()) })
+	slices.SortFunc(order, func(a, b int32) int {
+		return cmp.Or(cmp.Compare(s.trades[b].value(), s.trades[a].value()), cmp.Compare(a, b))
+	})
 	for before := int64(-1); s.value > before && budget > 0; {
 		before = s.value
 		budget -= len(order)

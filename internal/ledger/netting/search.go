@@ -38,15 +38,12 @@ func newSearch(trades []Trade, balances []int64) *search {
 		trades: trades, admitted: admissible(trades, balances), taken: make([]bool, len(trades)),
 		net: slices.Clone(balances), positions: make([]position, len(balances)), kept: none,
 	}
-	s.reserveLists()
+	debits, credits := listsOf(trades, s.admitted, len(balances))
+	for i := range s.positions {
+		s.positions[i].debits, s.positions[i].credits = debits[i], credits[i]
+	}
 	for _, number := range s.admitted {
 		trade := &trades[number]
-		for _, leg := range trade.legs() {
-			if leg.moves() {
-				from, to := &s.positions[leg.From], &s.positions[leg.To]
-				from.debits, to.credits = append(from.debits, number), append(to.credits, number)
-			}
-		}
 		if trade.Cash.moves() {
 			s.positions[trade.Cash.From].isCash, s.positions[trade.Cash.To].isCash = true, true
 		}
@@ -55,21 +52,26 @@ func newSearch(trades []Trade, balances []int64) *search {
 	return s
 }
 
-// reserveLists gives each position room for its debits and credits, out of one allocation.
-func (s *search) reserveLists() {
-	counts, room := make([]struct{ debits, credits int32 }, len(s.positions)), make([]int32, 4*len(s.admitted))
-	for _, number := range s.admitted {
-		for _, leg := range s.trades[number].legs() {
-			if leg.moves() {
-				counts[leg.From].debits++
-				counts[leg.To].credits++
-			}
+// listsOf lists each position's debits and credits among some trades, in order. All lists share one allocation.
+func listsOf(trades []Trade, numbers []int32, positions int) (debits, credits [][]int32) {
+	counts, room := make([]struct{ debits, credits int32 }, positions), make([]int32, 4*len(numbers))
+	for _, number := range numbers {
+		for leg := range trades[number].moving {
+			counts[leg.From].debits++
+			counts[leg.To].credits++
 		}
 	}
+	debits, credits = make([][]int32, positions), make([][]int32, positions)
 	for i, count := range counts {
-		s.positions[i].debits, room = room[:0:count.debits], room[count.debits:]
-		s.positions[i].credits, room = room[:0:count.credits], room[count.credits:]
+		debits[i], room = room[:0:count.debits], room[count.debits:]
+		credits[i], room = room[:0:count.credits], room[count.credits:]
 	}
+	for _, number := range numbers {
+		for leg := range trades[number].moving {
+			debits[leg.From], credits[leg.To] = append(debits[leg.From], number), append(credits[leg.To], number)
+		}
+	}
+	return debits, credits
 }
 
 func (s *search) exhausted() bool { return s.steps <= 0 }

@@ -53,17 +53,15 @@ func newSolver(candidates []Candidate, balances []int64) *solver {
 			trades[number] = candidate.Trade
 		}
 	}
-	s.best, s.debits, s.credits = slices.Clone(s.net), make([][]int32, len(s.net)), make([][]int32, len(s.net))
-	s.claimed = make([]int64, len(s.net))
-	for _, number := range withinReach(trades, balances) {
-		for leg := range s.candidates[number].moving {
-			s.debits[leg.From], s.credits[leg.To] = append(s.debits[leg.From], number), append(s.credits[leg.To], number)
+	s.best, s.claimed, s.admitted = slices.Clone(s.net), make([]int64, len(s.net)), withinReach(trades, balances)
+	for _, number := range s.admitted {
+		trades[number] = s.candidates[number].Trade
+		for leg := range trades[number].moving {
 			s.best[leg.To] += leg.Quantity
 		}
-		if candidates[number].Standing != Claim {
-			s.admitted = append(s.admitted, number)
-		}
 	}
+	s.debits, s.credits = listsOf(trades, s.admitted, len(s.net))
+	s.admitted = slices.DeleteFunc(s.admitted, func(number int32) bool { return candidates[number].Standing == Claim })
 	return s
 }
 

@@ -55,7 +55,7 @@ func (x *Run) newNetSet(candidates []*trade) *netSet {
 // net settles those of the candidates that package netting picks. It reports whether that has put off any for the sake
 // of trades with priority.
 func (x *Run) net(candidates []*trade) (putOff bool) {
-	slices.SortFunc(candidates, byPrecedence)
+	sortByPrecedence(candidates)
 	for i, t := range candidates {
 		candidates[i] = x.reprice(t)
 	}
@@ -74,6 +74,7 @@ func (x *Run) net(candidates []*trade) (putOff bool) {
 // offer lists a set's trades and the claims on it by priority, the trades first. It also returns each trade's place in that list.
 func (x *Run) offer(set *netSet) (offered []netting.Candidate, places []int) {
 	claims, priority := x.claimsOn(set), instruction.Top
+	offered, places = make([]netting.Candidate, 0, len(set.trades)), make([]int, 0, len(set.trades))
 	for i, t := range set.trades {
 		for ; priority > t.priority; priority-- {
 			offered = append(offered, claims[priority]...)

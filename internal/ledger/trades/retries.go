@@ -33,8 +33,8 @@ type offerKey [6]uint64
 func (k offerKey) priority() instruction.Priority { return priorityOf(k[0] >> dayBits) }
 
 func (t *trade) offerKey() offerKey {
-	lacks := wordsOf(t.lacks())
-	return offerKey{t.class(), ^t.whole.Amount, ^t.whole.Quantity, t.number, lacks[0], lacks[1]}
+	p, lacks := t.precedence(), wordsOf(t.lacks())
+	return offerKey{p[0], p[1], p[2], p[3], lacks[0], lacks[1]}
 }
 
 func (r *ready) stir(key state.PositionKey, priority instruction.Priority) {

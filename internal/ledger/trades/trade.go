@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -252,15 +253,25 @@ func (t *trade) progress() instruction.Progress {
 	return instruction.Progress{Total: t.total, Held: t.held, Cancelling: t.cancelling}
 }
 
-// byPrecedence orders trades that compete: by priority, then the oldest, then the largest.
-func byPrecedence(a, b *trade) int {
-	switch {
-	case a.priority != b.priority:
-		return cmp.Compare(b.priority, a.priority)
-	case a.day != b.day:
-		return cmp.Compare(a.day, b.day)
-	case a.whole.Amount != b.whole.Amount:
-		return cmp.Compare(b.whole.Amount, a.whole.Amount)
+// A precedence orders trades that compete: by class, then the largest, then the oldest.
+type precedence [4]uint64
+
+func (t *trade) precedence() precedence {
+	return precedence{t.class(), ^t.whole.Amount, ^t.whole.Quantity, t.number}
+}
+
+// sortByPrecedence reads each trade once. They lie all over memory, so comparing them in place would mostly wait for it.
+func sortByPrecedence(trades []*trade) {
+	type ranked struct {
+		precedence
+		trade *trade
 	}
-	return cmp.Or(cmp.Compare(b.whole.Quantity, a.whole.Quantity), cmp.Compare(a.number, b.number))
+	all := make([]ranked, len(trades))
+	for i, t := range trades {
+		all[i] = ranked{t.precedence(), t}
+	}
+	slices.SortFunc(all, func(a, b ranked) int { return slices.Compare(a.precedence[:], b.precedence[:]) })
+	for i := range all {
+		trades[i] = all[i].trade
+	}
 }
