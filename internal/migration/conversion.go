@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/format1/stored"
@@ -120,10 +122,16 @@ func (c *conversion) take(block *stored.Block) error {
 	if err := c.takeBooksIfDue(block); err != nil {
 		return err
 	}
-	if err := c.past.Block(block.Height, block.Time, c.convertOutcomes(block), block.Batches...); err != nil {
-		return err
-	}
 	c.reached, c.sinceBooks = block.Header, c.sinceBooks+len(block.Leaves)
+	var both errgroup.Group // They share nothing but the block.
+	both.Go(func() error {
+		return c.past.Block(block.Height, block.Time, c.convertOutcomes(block), block.Batches...)
+	})
+	both.Go(func() error { return c.follow(block) })
+	return both.Wait()
+}
+
+func (c *conversion) follow(block *stored.Block) error {
 	switch {
 	case c.checkpoint != nil && c.checkpoint.Block.Height == block.Height:
 		c.state = c.checkpoint.State
