@@ -65,6 +65,7 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&defaultQuotas, "default-quotas", false, "don't raise the quota of open instructions to fit the workload")
 	flags.IntVar(&options.HostileObservers, "hostile-observers", 0, "this many members' observers take all that they can from the largest relay")
 	flags.DurationVar(&options.SiegeFrom, "siege-from", 0, "from this time on, a stranger and a member attack every relay's ports")
+	flags.StringVar(&options.Profile, "profile", "", "write a CPU profile of the desks and their clients to this `FILE`")
 	flags.StringVar(&startAt, "start-at", "", "when the load starts, in Unix seconds or RFC 3339; needed with --hosts")
 	cli.Require(command, "workload", "out")
 	command.MarkFlagsMutuallyExclusive("attach", "data")

@@ -16,7 +16,7 @@ func (r *run) checkBothSides(t *Tally) {
 		if seller == nil || !buyer.EndsBothSides() {
 			continue
 		}
-		if t.fails(buyer.Outcome != seller.Outcome || buyer.Outcome == record.Settled && buyer.BlockHash != seller.BlockHash) {
+		if t.fails(buyer.Outcome != seller.Outcome || buyer.Outcome == record.Settled && buyer.Height != seller.Height) {
 			t.example("for its seller %s, but for its buyer %s", describeAnswer(seller), describeAnswer(buyer))
 		}
 	}

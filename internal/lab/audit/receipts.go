@@ -123,7 +123,8 @@ func (r *run) hasTermsOf(in *instruction.Instruction, row *workload.Transfer) bo
 // agree reports whether two answers to one order are the same. A ref's first use may have several receipts, and any
 // of them shows that the ref is used.
 func agree(a, b *record.Answer) bool {
-	return a.Outcome == b.Outcome && (a.Place == b.Place || a.Reason == refUsed) && (a.Reason == b.Reason || a.Outcome == record.Rejected)
+	samePlace := a.Place == b.Place || a.Height == b.Height && a.IsExact() != b.IsExact()
+	return a.Outcome == b.Outcome && (samePlace || a.Reason == refUsed) && (a.Reason == b.Reason || a.Outcome == record.Rejected)
 }
 
 // parent reads the hash of the block's parent, which the proof makes final too.
@@ -145,7 +146,7 @@ func (r *run) checkNeverReversed(t *Tally) {
 			if !answer.Proven() {
 				continue
 			}
-			if firstAt[answer.Height] == nil {
+			if firstAt[answer.Height] == nil && answer.IsExact() {
 				firstAt[answer.Height] = answer
 			}
 			if against := r.contradiction(answer, firstAt[answer.Height]); t.fails(against != "") {
@@ -167,7 +168,7 @@ func (r *run) contradiction(answer, sameHeight *record.Answer) string {
 	if first := r.answers[answer.Row][0]; !agree(first, answer) {
 		return "earlier " + describeAnswer(first)
 	}
-	if sameHeight.BlockHash != answer.BlockHash {
+	if answer.IsExact() && sameHeight.BlockHash != answer.BlockHash {
 		return describeAnswer(sameHeight)
 	}
 	return ""

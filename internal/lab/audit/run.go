@@ -163,7 +163,7 @@ func (r *run) arrangeOrders() {
 		sent, _ := transfer.SentAt(r.record.Runs[0].SidesApart)
 		o := join(r.orders[firstUse], &order{Transfer: transfer, row: row, first: sent, firstWhole: transfer.At})
 		r.orders[row], o.first, o.firstWhole = o, min(o.first, sent), min(o.firstWhole, transfer.At)
-		if answer := r.confirmation(row); answer != nil && (o.answer == nil || answer.Answered < o.answer.Answered) {
+		if answer := r.confirmation(row); isBookable(answer) && (o.answer == nil || answer.Answered < o.answer.Answered) {
 			o.answer = answer
 		}
 	}
@@ -174,6 +174,11 @@ func (r *run) arrangeOrders() {
 		}
 	}
 	slices.SortFunc(r.executed, inChainOrder)
+}
+
+// isBookable reports whether an answer says all that the replay needs: its exact place, if it has one of its own.
+func isBookable(answer *record.Answer) bool {
+	return answer != nil && (answer.IsExact() || answer.Reason == refUsed)
 }
 
 // lostRef reports whether the order was answered with the receipt of another, which had used its ref.
@@ -200,6 +205,9 @@ func join(ring, newcomer *order) *order {
 func inChainOrder(a, b *order) int { return comparePlaces(&a.answer.Place, &b.answer.Place) }
 
 func comparePlaces(a, b *record.Place) int {
+	if a.Height == b.Height && !(a.IsExact() && b.IsExact()) {
+		return 0
+	}
 	return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Order, b.Order))
 }
 

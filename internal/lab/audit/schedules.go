@@ -100,11 +100,11 @@ func (r *run) faultOfStep(o *order, step *record.Step) string {
 	switch ending, final := o.answer, r.finals[step.Height]; {
 	case !fits[step.Step]:
 		return "which its terms don't allow at " + seconds(step.AsOf())
-	case final != nil && final.BlockHash != step.BlockHash:
+	case final != nil && step.IsExact() && final.BlockHash != step.BlockHash:
 		return "but " + describeReport(final)
 	case ending == nil:
 		return ""
-	case ending.Reason == refUsed || ending.Height < step.Height || ending.Height == step.Height && ending.Order <= step.Order:
+	case ending.Reason == refUsed || ending.Height < step.Height || ending.Height == step.Height && step.IsExact() && ending.Order <= step.Order:
 		return "but " + describeAnswer(ending)
 	}
 	return ""

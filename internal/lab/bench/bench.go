@@ -48,6 +48,8 @@ type Options struct {
 	SidesApart time.Duration
 	// SpentRefs is how many refs the members of all machines use before the load starts.
 	SpentRefs int
+	// Profile, if set, is the file for a CPU profile of the desks and their clients.
+	Profile string
 	// Progress is told what is happening.
 	Progress io.Writer
 }
@@ -154,6 +156,12 @@ func (r *run) play(ctx context.Context) {
 	if r.sleepUntil(ctx, 0) != nil {
 		return
 	}
+	stopProfile, err := r.profile()
+	if err != nil {
+		r.fail(err)
+		return
+	}
+	defer stopProfile()
 	recording, stopRecording := context.WithCancel(ctx)
 	for _, watcher := range r.watched {
 		recorders.Go(func() { watcher.watch(recording) })

@@ -32,7 +32,6 @@ type desk struct {
 	// senderOf has each member's place in senders.
 	senderOf map[uint64]int
 	awaited  *awaited
-	ownRows  int64
 
 	sent, answered, receipts atomic.Int64
 	// newest is the highest height of any receipt, and longest is roughly the longest wait for a receipt in that block.
@@ -52,7 +51,7 @@ func (d *desk) play(ctx context.Context) {
 	for _, statement := range statements {
 		d.record.Statements.Add(statement)
 	}
-	if d.answered.Load() == d.ownRows {
+	if d.awaited.unanswered.Load() == 0 {
 		return
 	}
 	if err := d.readBack(ctx); err != nil && ctx.Err() == nil {

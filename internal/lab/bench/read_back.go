@@ -1,8 +1,10 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,7 +16,8 @@ import (
 )
 
 // That a desk heard no ending for a row doesn't mean that the row has none. So after the run, each member's proven feed
-// is read for its rows without an answer. The audit needs that for its books.
+// is read for its rows without an answer, or with one that doesn't give its place in the block. The
+// audit needs that for its books.
 
 // pagePatience is how long a desk waits for each page of a feed.
 const pagePatience = 15 * time.Second
@@ -78,12 +81,13 @@ func (d *desk) unheardOf(sender *sender) (map[uint64]unheard, error) {
 }
 
 func (d *desk) readFeed(ctx context.Context, reader *client.Client, member uint64, rows unheard) error {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	stuck := time.AfterFunc(pagePatience, stop)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	stuck := time.AfterFunc(pagePatience, func() { stop(fmt.Errorf("member %d's feed gave nothing for %v", member, pagePatience)) })
 	defer stuck.Stop()
 	var complete uint64
-	err := reader.Feed(ctx, d.signers[member], client.FeedRequest{From: receipt.Cursor{Height: d.firstHeight}}, func(page *receipt.FeedPage) error {
+	request := client.FeedRequest{From: receipt.Cursor{Height: d.firstHeight}, Detail: receipt.Receipts}
+	err := reader.Feed(ctx, d.signers[member], request, func(page *receipt.FeedPage) error {
 		stuck.Reset(pagePatience)
 		complete = page.Complete.Height
 		for _, outcome := range page.Outcomes {
@@ -98,7 +102,7 @@ func (d *desk) readFeed(ctx context.Context, reader *client.Client, member uint6
 			d.record.Endings.Add(record.Answer{Row: row.number, Sent: row.sent, Outcome: record.Unknown, Place: record.Place{Height: complete}})
 		}
 	}
-	return err
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 func (d *desk) noteReadBack(rows unheard, ending *receipt.Receipt) {

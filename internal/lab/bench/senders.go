@@ -66,9 +66,6 @@ func (d *desk) deal() (hands [][]workload.Sending) {
 		}
 		hands[number] = append(hands[number], sending)
 		d.awaited.expect(sending)
-		if !sending.Buyer {
-			d.ownRows++
-		}
 	}
 	return hands
 }

@@ -101,6 +101,9 @@ type Place struct {
 	Netted bool `json:"netted,omitempty"`
 }
 
+// IsExact reports whether the place has its block's hash and its order. A receipt by history proves only the height.
+func (p *Place) IsExact() bool { return p.BlockHash != genesis.Hash{} }
+
 // AsOf returns the time as of which the outcome counts, or 0 if the place has no times.
 func (p *Place) AsOf() workload.Millis { return cmp.Or(p.Clock, p.BlockTime) }
 

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"text/tabwriter"
 
 	"github.com/tidewater-clearing/tidewater/internal/csvfile"
@@ -42,11 +43,23 @@ func (r *Report) writeResults(out *csvfile.Writer) {
 		}
 		out.Text(string(answer.Outcome))
 		if answer.Proven() {
-			out.Uint(answer.Height).Text(answer.BlockHash.String()).End()
+			out.Uint(answer.Height).Text(r.blockHashOf(answer)).End()
 		} else {
 			out.Text("").Text("").End()
 		}
 	}
+}
+
+// blockHashOf falls back on what validators reported, for a receipt by history.
+func (r *Report) blockHashOf(answer *record.Answer) string {
+	if answer.IsExact() {
+		return answer.BlockHash.String()
+	}
+	index, reported := slices.BinarySearchFunc(r.finals, answer.Height, func(final record.Observation, height uint64) int { return cmp.Compare(final.Height, height) })
+	if !reported {
+		return ""
+	}
+	return r.finals[index].BlockHash.String()
 }
 
 func (r *Report) writeObservations(out *csvfile.Writer) {

@@ -78,7 +78,8 @@ type Report struct {
 	record   *record.Record
 	// answers has each row's first answer. That of a matched row counts from when both sides had it.
 	answers []*record.Answer
-	// settled has the answers that say so, in the chain's order. It leaves out retries, which repeat an earlier answer.
+	// settled has the answers that say so, in the chain's order. It leaves out retries, which repeat an earlier answer,
+	// and receipts by history, which can't be told from retries.
 	settled []*record.Answer
 	// played is the faults as they happened.
 	played []played
@@ -152,7 +153,7 @@ func (r *Report) chooseAnswers() {
 			r.answers[answer.Row], r.end = answer, max(r.end, answer.Answered)
 		}
 	}
-	r.settled = slices.DeleteFunc(slices.Clone(r.answers), func(a *record.Answer) bool { return a.Outcome != record.Settled })
+	r.settled = slices.DeleteFunc(slices.Clone(r.answers), func(a *record.Answer) bool { return a.Outcome != record.Settled || !a.IsExact() })
 	slices.SortFunc(r.settled, func(a, b *record.Answer) int {
 		return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Order, b.Order), a.Row-b.Row)
 	})
