@@ -73,10 +73,10 @@ func (l *ledger) execute(in *instruction.Instruction, now int64) instruction.Out
 		}
 		return instruction.RefUsed
 	}
+	l.refs[ref] = terms
 	if now > in.Expiry {
 		return instruction.Expired
 	}
-	l.refs[ref] = terms
 	if in.Kind != instruction.FOP && in.Kind != instruction.DVP {
 		return instruction.NotPermitted
 	}

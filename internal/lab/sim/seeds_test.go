@@ -57,7 +57,7 @@ func TestForgettingRefsAmongTheFaultsBreaksNoPromise(t *testing.T) {
 	results, err := Each(0, 30, Options{Forgetful: true, Schedules: true}.Run)
 	must.Succeed(t, err)
 	if !slices.ContainsFunc(results, func(r Result) bool { return r.SignedAgain > 20 && r.Reused > 0 }) {
-		t.Error("no run had many instructions that were too old, and an archive that denied one")
+		t.Error("no run had many instructions that needed the history, and one whose ref had been used")
 	}
 }
 

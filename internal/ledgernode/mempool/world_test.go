@@ -169,7 +169,7 @@ func (w *world) makeUp(member uint64, verdict byte) *transfer {
 
 func (w *world) transferOf(ref []byte) *transfer {
 	number := 0
-	for i, digit := range ref[:8] {
+	for i, digit := range ref[:7] {
 		number |= bytes.IndexByte([]byte("0123456789abcdef"), digit) << (4 * i)
 	}
 	return w.transfers[number]
@@ -313,7 +313,7 @@ func (n *node) boot() {
 	n.pool = New(Config{
 		Network: n.network, Self: n.index, Final: n.finalHeight, FinalTime: uint64(epoch.UnixMilli()),
 		Seed: 1, Health: n.health, Jobs: n, Peers: n, Roster: n, Verifier: n, Store: n,
-		Answered:   func(in *instruction.Instruction) bool { return len(in.Ref) == 8 && n.transferOf([]byte(in.Ref)).final },
+		Answered:   func(in *instruction.Instruction) bool { return len(in.Ref) == 7 && n.transferOf([]byte(in.Ref)).final },
 		Changed:    func(time.Time) { n.changes++ },
 		CatchingUp: func(time.Time) bool { return n.catchingUp },
 		Congested:  n.congested,

@@ -86,3 +86,11 @@ func (r *Replica) archiveSomeRefs() error {
 func refOf(entry refindex.Entry) ledger.Ref {
 	return ledger.Ref{Key: entry.Key, Height: entry.Height, Leaf: entry.Leaf}
 }
+
+// archivedHeight returns the height up to which the archive's index finds every ref, or 0.
+func (r *Replica) archivedHeight() uint64 {
+	if index := r.store.ArchivedRefs(); index == nil || index.IsRebuilding() {
+		return 0
+	}
+	return r.archived.height.Load()
+}

@@ -41,7 +41,7 @@ type Use struct {
 // FindUse looks a ref up. It covers every block up to what Final returned before the call.
 func (r *Replica) FindUse(name refs.Name) Use {
 	view := r.view.Load()
-	archived := r.archived.height.Load() // Read first, so that the search covers at least this much.
+	archived := r.archivedHeight() // Read first, so that the search covers at least this much.
 	for place := range r.newestLeaves(view, name) {
 		return Use{Used: true, Place: place}
 	}

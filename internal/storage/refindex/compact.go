@@ -47,10 +47,18 @@ type merge struct {
 }
 
 // CompactionDue reports whether Compact has work. It never waits.
-func (x *Index) CompactionDue() bool { return x.due.Load() }
+func (x *Index) CompactionDue() bool { return x.due.Load() || x.rebuilding.Load() }
 
 // Compact takes one step of compaction, if one is due. Lookups and appends go on meanwhile.
 func (x *Index) Compact() error {
+	if x.rebuilding.Load() && !x.due.Load() {
+		x.access.Lock()
+		defer x.access.Unlock()
+		if err := x.Err(); err != nil {
+			return err
+		}
+		return x.rebuild(uint64(x.limits.stepItems))
+	}
 	x.compacting.Lock()
 	defer x.compacting.Unlock()
 	if err := x.Err(); err != nil || !x.due.Load() {

@@ -38,7 +38,7 @@ const (
 )
 
 // ErrNotHeld means that some of the entries asked for are forgotten, or yet to come. It does the index no harm.
-var ErrNotHeld = errors.New("the ref log doesn't hold these entries")
+var ErrNotHeld = errors.New("the index doesn't hold these entries")
 
 // limits are only changed by tests, which can't afford millions of entries.
 type limits struct {
@@ -77,12 +77,12 @@ type Index struct {
 
 	compacting sync.Mutex // held for a step; runs and merges change only under both this and layout
 
-	layout sync.RWMutex
-	runs   []*run   // oldest first, from the log's first entry or before
-	tables []*table // they follow the runs; all but the last are full
-	merges []merge  // under way, each of newer runs than the one before
-	credit int      // how many more items may be merged
-	due    atomic.Bool
+	layout          sync.RWMutex
+	runs            []*run   // oldest first, from the log's first entry or before
+	tables          []*table // they follow the runs; all but the last are full
+	merges          []merge  // under way, each of newer runs than the one before
+	credit          int      // how many more items may be merged
+	due, rebuilding atomic.Bool
 }
 
 // Open opens or creates the index in a directory. It mends what an earlier process found corrupt. A corrupt run is
@@ -112,15 +112,27 @@ func open(files disk.FS, directory string, limits limits, options Options) (*Ind
 	return x, nil
 }
 
-// load takes up the usable runs, and indexes the rest of the log as far as it is sound.
+// load takes up the usable runs, and indexes as much more of the log as tables can have held. If a run was lost, that is
+// not all of it. Compact does the rest, since it takes a minute for each 250 million entries.
 func (x *Index) load() error {
-	indexed, err := x.loadRuns()
-	if err != nil {
+	if err := x.loadRuns(); err != nil {
 		return err
 	}
-	var entries []Entry
-	for sound := true; sound && indexed < x.log.end(); indexed += uint64(len(entries)) {
-		entries, err = x.log.read(entries[:0], indexed, int(min(entriesPerTransfer, x.log.end()-indexed)))
+	return x.indexLog(uint64((maxFullTables + 1) * x.limits.tableEntries))
+}
+
+// indexed returns the number of the first entry that lookups can't find yet.
+func (x *Index) indexed() uint64 {
+	x.layout.RLock()
+	defer x.layout.RUnlock()
+	return x.tables[len(x.tables)-1].end()
+}
+
+// indexLog indexes at most so many more entries of the log. It cuts the log at the first that is damaged.
+func (x *Index) indexLog(most uint64) error {
+	end, sound := min(x.indexed()+most, x.log.end()), true
+	for sound && x.indexed() < end {
+		entries, err := x.log.read(nil, x.indexed(), int(min(entriesPerTransfer, end-x.indexed())))
 		sound = err == nil
 		if !sound && !errors.Is(err, record.ErrCorrupt) {
 			return err
@@ -129,16 +141,37 @@ func (x *Index) load() error {
 			return err
 		}
 	}
-	return x.log.cut(indexed)
+	x.rebuilding.Store(sound && end < x.log.end())
+	if x.rebuilding.Load() {
+		return nil
+	}
+	return x.log.cut(x.indexed())
 }
 
+// rebuild goes on with what load has left. Its owner has seen the log's length by now, so damage is a failure.
+// The caller holds the lock access.
+func (x *Index) rebuild(most uint64) error {
+	if !x.rebuilding.Load() {
+		return nil
+	}
+	end := x.log.end()
+	err := x.indexLog(most)
+	if err == nil && x.log.end() < end {
+		err = record.ErrCorrupt
+	}
+	return x.fail(err)
+}
+
+// IsRebuilding reports whether a lost run has yet to be made again. Until then lookups fail with ErrNotHeld.
+func (x *Index) IsRebuilding() bool { return x.rebuilding.Load() }
+
 // loadRuns opens the fewest runs that cover the start of the log, and removes all others.
-func (x *Index) loadRuns() (covered uint64, err error) {
+func (x *Index) loadRuns() error {
 	x.compacting.Lock()
 	defer x.compacting.Unlock()
 	names, err := x.fs.List(x.directory)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	names = slices.DeleteFunc(names, func(name string) bool {
 		_, isSegment := parseSegmentName(name)
@@ -148,7 +181,7 @@ func (x *Index) loadRuns() (covered uint64, err error) {
 		return cmp.Or(cmp.Compare(spanOf(a).first, spanOf(b).first), cmp.Compare(spanOf(b).end, spanOf(a).end))
 	})
 	x.salt = salt{x.random.Uint64(), x.random.Uint64()}
-	covered = x.log.first()
+	covered := x.log.first()
 	for _, name := range names {
 		s := spanOf(name)
 		follows := s.first == covered || s.first < covered && len(x.runs) == 0
@@ -157,15 +190,15 @@ func (x *Index) loadRuns() (covered uint64, err error) {
 				covered = s.end
 				continue
 			} else if !errors.Is(err, record.ErrCorrupt) {
-				return 0, err
+				return err
 			}
 		}
 		if err := x.fs.Remove(filepath.Join(x.directory, name)); err != nil {
-			return 0, err
+			return err
 		}
 	}
 	x.tables = []*table{newTable(covered, x.limits.tableEntries)}
-	return covered, x.fs.SyncDirectory(x.directory)
+	return x.fs.SyncDirectory(x.directory)
 }
 
 // spanOf returns the span that a run's name stands for, or an empty one.
@@ -289,6 +322,9 @@ func (x *Index) Append(entries []Entry) error {
 		}
 	}
 	fresh, err := x.uncover(entries)
+	if err == nil {
+		err = x.rebuild(x.log.end())
+	}
 	if err == nil {
 		err = x.log.append(fresh)
 	}

@@ -197,7 +197,26 @@ func TestSyncedEntriesSurviveWhereverTheDiskFails(t *testing.T) {
 	}
 }
 
-// Damage must never turn into "not found", which would let a transfer settle twice.
+func TestALostRunIsRebuiltInStepsAfterOpenHasReturned(t *testing.T) {
+	files, all := disk.NewMemory(), entries(1, 0, 20_000)
+	x := openWith(t, files, small)
+	must.Succeed(t, appendAll(x, all))
+	must.Succeed(t, errors.Join(files.Remove(settle(t, x)[0]), x.Close()))
+	x = openWith(t, files, small)
+	steps := 0
+	for before := uint64(0); x.IsRebuilding(); must.Succeed(t, x.Compact()) {
+		if _, err := lookUp(x, all); x.indexed() > before+1000 || !errors.Is(err, ErrNotHeld) {
+			t.Fatalf("one step has indexed from %d to %d, and a lookup gives %v", before, x.indexed(), err)
+		}
+		before = x.indexed()
+		steps++
+	}
+	if expect(t, x, all, entries(2, 0, 100)); steps == 0 {
+		t.Error("Open has done it all")
+	}
+}
+
+// Damage must never turn into "not found".
 func TestCorruptionIsAnErrorAndIsGoneAfterRestarts(t *testing.T) {
 	all := entries(1, 0, 3100)
 	random := rand.New(rand.NewPCG(1, 2))
@@ -212,6 +231,8 @@ func TestCorruptionIsAnErrorAndIsGoneAfterRestarts(t *testing.T) {
 		files.Damage(path, random.Int64N(int64(len(contents))))
 
 		x = openWith(t, files, small)
+		for x.CompactionDue() && x.Compact() == nil {
+		}
 		if found, err := lookUp(x, all); err == nil && !slices.Equal(found, all[:x.Len()]) {
 			t.Fatalf("%s: wrong answers", path)
 		} else if err != nil && !errors.Is(err, record.ErrCorrupt) {
@@ -223,6 +244,7 @@ func TestCorruptionIsAnErrorAndIsGoneAfterRestarts(t *testing.T) {
 			t.Fatalf("%s: %d entries left", path, x.Len())
 		}
 		must.Succeed(t, appendAll(x, all[x.Len():]))
+		settle(t, x)
 		expect(t, x, all, nil)
 	}
 }

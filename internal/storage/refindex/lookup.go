@@ -38,6 +38,9 @@ func (x *Index) search(keys []Key, among span, visit func(i int, number uint64, 
 	if err := x.checkHeld(among.first, among.end); err != nil {
 		return err
 	}
+	if x.rebuilding.Load() {
+		return ErrNotHeld
+	}
 	memory := searchMemories.Get().(*searchMemory)
 	defer searchMemories.Put(memory)
 	for start := 0; start < len(keys); start += keysPerGroup {
