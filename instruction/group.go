@@ -21,9 +21,9 @@ const (
 	saltDomain  = "tidewater group salt 1\x00"
 
 	// MaxGroupSize is how many instructions one signature can cover.
-	MaxGroupSize = 1 << maxPathLength
+	MaxGroupSize = 1 << 10
 
-	maxPathLength = 10
+	maxPathLength = 12
 	saltSize      = 16
 	// pathHeaderSize is the size of the start of a Path: the salt, and two bytes of sides.
 	pathHeaderSize = saltSize + 2

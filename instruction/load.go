@@ -37,3 +37,17 @@ func ExecutionCost(encoded []byte) int {
 	}
 	return usualExecutionCost
 }
+
+// SealWeight is how many bytes each byte of a seal counts for. Checking a signature takes about as long as all the work
+// for six plain transfers, which are each about its size.
+const SealWeight = 6
+
+// Load returns how many bytes an envelope counts for, in a block and in its sender's share. That is about in proportion
+// to the time that it takes every node.
+func (s Sealed) Load() int {
+	load := len(s.Contents) + SealWeight*len(s.Seal)
+	for _, body := range s.Bodies {
+		load += ExecutionCost(body)
+	}
+	return load
+}

@@ -1,6 +1,7 @@
 package instruction
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
@@ -46,14 +47,18 @@ func (s Signer) sign(message []byte) [ed25519.SignatureSize]byte {
 	return [ed25519.SignatureSize]byte(voi.Sign(voi.PrivateKey(s.Secret), message))
 }
 
+func (s *Signer) hasKeyOf(other *Signer) bool {
+	return bytes.Equal(s.Secret[ed25519.SeedSize:], other.Secret[ed25519.SeedSize:])
+}
+
 func (in *Instruction) addSignature(signature Signature) {
-	// A fresh slice, since copies of the instruction share the old one.
-	signatures := append(make([]Signature, 0, len(in.Signatures)+1), signature)
-	for _, earlier := range in.Signatures {
-		if earlier.Member != signature.Member {
-			signatures = append(signatures, earlier)
-		}
-	}
+	in.Signatures = slices.Clone(in.Signatures) // Copies of the instruction share the old slice.
+	in.putSignature(signature)
+}
+
+// putSignature is addSignature in the memory of in.Signatures.
+func (in *Instruction) putSignature(signature Signature) {
+	signatures := append(slices.DeleteFunc(in.Signatures, func(earlier Signature) bool { return earlier.Member == signature.Member }), signature)
 	sender := in.Sender()
 	slices.SortFunc(signatures, func(a, b Signature) int {
 		switch sender {
