@@ -20,35 +20,56 @@ import (
 
 const module = "github.com/tidewater-clearing/tidewater/"
 
-// layers go from top to bottom. No package imports one above it, even through
-// others. A package that is not named belongs with the nearest directory that is.
-var layers = [][]string{
-	{"cmd"},
-	{"internal/cli"},
-	{"internal/desk"},
-	{"internal/lab/bench", "internal/lab/adversary/live"},
-	{"internal/migration"},
-	{"internal/devnet", "internal/desk/governance"},
-	{"internal/lab/sim"},
-	{"internal/lab/audit"},
-	{"internal/lab/bench/record"},
-	{"internal/lab/adversary", "internal/lab/next"},
-	{"internal/node", "internal/node/config", "internal/node/founding"},
-	{"internal/ledgernode/observer"},
-	{"internal/validator/engine", "internal/ledgernode"},
-	{"internal/ledgernode/api", "internal/node/console"},
-	{"internal/ledgernode/catchup", "internal/ledgernode/replica", "internal/p2p/roster", "internal/node/genesiscache"},
-	{"internal/ledgernode/histories", "internal/ledgernode/mempool", "internal/ledgernode/custody"},
-	{"internal/p2p/peer", "internal/ledgernode/store"},
-	{"internal/validator/overlay"},
-	{"internal/validator/consensus"},
-	{"internal/link/forest", "internal/link"},
-	{"internal/link/condition", "internal/p2p/gate", "internal/machine/job", "internal/node/pressure", "internal/node/steady", "internal/machine/timer", "internal/node/watchdog"},
-	{"internal/ledger", "internal/p2p/health", "internal/validator/overlay/votes", "internal/validator/overlay/entitlement", "internal/validator/overlay/quota"},
-	{"internal/lab/scenario"},
-	{"internal/devnet/workload", "internal/csvfile", "internal/desk/stamps"},
-	{"internal/protocol", "internal/storage/durable", "internal/testkit/must", "internal/testkit/openbug", "internal/release"},
-}
+// layers lists every package under internal/, and the programs, from top to bottom.
+// No package imports one on a higher line, even through others.
+const layers = `
+	cmd/tidewater cmd/tidelab
+	cli cli/clitest
+	desk/bulk desk/drafts
+	lab/bench lab/bench/report lab/adversary/live
+	migration
+	desk/gateway desk/iso20022 desk/iso20022/messagetest desk/stamps
+	desk/statement desk/receiptfile
+	devnet desk/governance
+	lab/sim lab/sim/cores lab/sim/costs lab/sim/pooled lab/sim/standin
+	lab/audit
+	lab/bench/record lab/scenario
+	lab/adversary lab/next
+	node node/config node/founding
+	node/genesiscache node/logqueue node/pressure node/steady node/steady/steadytest node/watchdog
+
+	validator/engine
+	validator/overlay
+	validator/overlay/entitlement validator/overlay/quota validator/overlay/votes
+	validator/consensus validator/signing
+
+	ledgernode/observer
+	ledgernode
+	ledgernode/api ledgernode/api/apitest node/console
+	ledgernode/catchup
+	ledgernode/replica
+	ledgernode/custody ledgernode/histories ledgernode/mempool ledgernode/places
+	ledgernode/store
+
+	p2p/peer p2p/peer/peertest p2p/roster
+	link link/condition link/forest link/socket
+	p2p/gate p2p/gate/gatetest p2p/health
+
+	ledger ledger/ledgertest ledger/naive
+	ledger/amendments ledger/payouts ledger/trades
+	ledger/state
+	ledger/btree ledger/codec ledger/hashtable ledger/netting ledger/refs
+
+	format1/recording format1/stored
+	devnet/workload csvfile totals
+	storage/datadir storage/disk storage/record storage/refindex
+	format1
+	protocol/access protocol/chain/chaintest protocol/epoch protocol/versions
+	protocol/chain protocol/history protocol/portfolio
+	protocol/bls protocol/frugal protocol/merkle protocol/stake protocol/strictjson protocol/wire
+	machine/job machine/timer storage/durable
+	invariant release testkit testkit/must testkit/openbug
+`
 
 // imports maps each package to what it imports under any build tag, tests aside.
 type imports map[string][]string
@@ -63,6 +84,9 @@ func readImports(t *testing.T) imports {
 		if err != nil {
 			t.Fatal(err)
 		}
+		if graph[path.Dir(name)] == nil {
+			graph[path.Dir(name)] = []string{}
+		}
 		for _, spec := range file.Imports {
 			imported, _ := strconv.Unquote(spec.Path.Value)
 			graph[path.Dir(name)] = append(graph[path.Dir(name)], strings.TrimPrefix(imported, module))
@@ -76,7 +100,7 @@ func walk(t *testing.T, visit func(name string)) {
 		if err != nil {
 			return err
 		}
-		if slices.Contains([]string{".git", "cometbft", "sdk", "testdata"}, entry.Name()) && entry.IsDir() {
+		if slices.Contains([]string{".git", "cometbft", "node_modules", "sdk", "testdata"}, entry.Name()) && entry.IsDir() {
 			return fs.SkipDir
 		}
 		visit(name)
@@ -104,12 +128,38 @@ func (graph imports) reach(t *testing.T, from string) []string {
 }
 
 func layerOf(name string) (layer int, placed bool) {
-	for ; name != "."; name = path.Dir(name) {
-		if layer := slices.IndexFunc(layers, func(names []string) bool { return slices.Contains(names, name) }); layer >= 0 {
-			return layer, true
+	layer = slices.IndexFunc(strings.Split(layers, "\n"), func(line string) bool {
+		return slices.Contains(strings.Fields(line), strings.TrimPrefix(name, "internal/"))
+	})
+	return layer, layer >= 0
+}
+
+func isUnder(name, directory string) bool { return strings.HasPrefix(name+"/", directory+"/") }
+
+func TestTheLayersListEveryPackageAndNoOther(t *testing.T) {
+	graph := readImports(t)
+	for name := range graph {
+		if _, placed := layerOf(name); !placed && (isUnder(name, "internal") || isUnder(name, "cmd")) {
+			t.Errorf("%s has no layer", name)
 		}
 	}
-	return 0, false
+	for _, name := range strings.Fields(layers) {
+		if graph[name] == nil && graph["internal/"+name] == nil {
+			t.Errorf("there is no package %s", name)
+		}
+	}
+}
+
+func TestNeitherProcessPullsInTheOther(t *testing.T) {
+	graph := readImports(t)
+	for name := range graph {
+		for _, reached := range graph.reach(t, name) {
+			if isUnder(name, "internal/validator") && (isUnder(reached, "internal/ledgernode") || isUnder(reached, "internal/ledger")) ||
+				isUnder(name, "internal/ledgernode") && isUnder(reached, "internal/validator") {
+				t.Errorf("%s pulls in %s", name, reached)
+			}
+		}
+	}
 }
 
 func TestImportsPointDown(t *testing.T) {
@@ -125,7 +175,7 @@ func TestImportsPointDown(t *testing.T) {
 }
 
 // formats are what anyone needs to check a receipt. They hold no part of a node.
-var formats = []string{"internal/invariant", "internal/storage/durable", "internal/protocol/bls", "internal/protocol/chain", "internal/protocol/epoch", "internal/protocol/history", "internal/protocol/merkle", "internal/protocol/portfolio", "internal/protocol/stake", "internal/protocol/strictjson", "internal/protocol/wire"}
+var formats = []string{"internal/format1", "internal/invariant", "internal/storage/durable", "internal/protocol/bls", "internal/protocol/chain", "internal/protocol/epoch", "internal/protocol/history", "internal/protocol/merkle", "internal/protocol/portfolio", "internal/protocol/stake", "internal/protocol/strictjson", "internal/protocol/wire"}
 
 func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 	graph := readImports(t)
@@ -133,11 +183,11 @@ func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 		"receipt":                      formats,
 		"client":                       append([]string{"internal/protocol/access", "internal/protocol/frugal"}, formats...),
 		"internal/lab/audit":           append([]string{"internal/lab/bench/record", "internal/csvfile", "internal/devnet/workload"}, formats...),
-		"internal/validator/consensus": append([]string{"internal/machine/timer", "internal/link/forest", "internal/link"}, formats...),
-		"internal/ledger":              append([]string{"internal/ledger/netting"}, formats...),
+		"internal/validator/consensus": append([]string{"internal/machine/timer", "internal/link/condition", "internal/link/forest", "internal/link"}, formats...),
+		"internal/ledger":              formats,
 	} {
 		for _, reached := range graph.reach(t, name) {
-			if strings.HasPrefix(reached, "internal/") && !slices.Contains(allowed, reached) {
+			if isUnder(reached, "internal") && !isUnder(reached, name) && !slices.Contains(allowed, reached) {
 				t.Errorf("%s pulls in %s", name, reached)
 			}
 		}
@@ -161,9 +211,14 @@ func TestThePureCoresImportNoInputOrRandomness(t *testing.T) {
 }
 
 // stateMachines must do the same thing twice from one seed, or the simulator could not replay a failure.
-var stateMachines = []string{
-	"validator/engine", "validator/overlay", "validator/overlay/votes", "validator/overlay/entitlement", "validator/overlay/quota", "validator/consensus",
-	"ledgernode/mempool", "ledgernode/custody", "ledgernode/catchup", "ledgernode/replica", "ledger", "p2p/health", "machine/timer", "machine/job",
+// Each takes in the packages under it, but for those that face the real network.
+var (
+	stateMachines = []string{"validator", "ledgernode", "ledger", "machine", "p2p/health", "link/forest"}
+	servers       = []string{"ledgernode/api", "ledgernode/observer"}
+)
+
+func isUnderAny(name string, directories []string) bool {
+	return slices.ContainsFunc(directories, func(directory string) bool { return isUnder(name, "internal/"+directory) })
 }
 
 var (
@@ -179,7 +234,7 @@ func TestTheStateMachinesHaveNoClockGoroutinesOrRandomnessOfTheirOwn(t *testing.
 	for _, machine := range stateMachines {
 		checked := 0
 		for name, source := range sources {
-			if path.Dir(name) != "internal/"+machine || strings.HasSuffix(name, "_test.go") {
+			if !isUnder(name, "internal/"+machine) || isUnderAny(name, servers) || strings.HasSuffix(name, "_test.go") {
 				continue
 			}
 			file, err := parser.ParseFile(files, name, source, 0)

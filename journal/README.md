@@ -39,7 +39,6 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 |---|---|
 | [bare-batches](bare-batches.md) | Batches without desks' signatures, from when leaves were sent them |
 | [execution](execution.md) | Positions and open trades in memory, a few microseconds a transfer |
-| [sending-again](sending-again.md) | How a desk uses each ref once, and believes no node |
 | [credible-nodes](credible-nodes.md) | Whose word the client takes when there is no proof |
 | [refusals](refusals.md) | Slowing a flood of refused calls, but not a desk at the same address |
 | [cost](cost.md) | What grows with age, packed positions, and why the ref log had no bound |
