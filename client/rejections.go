@@ -45,7 +45,8 @@ func (c *Client) onRejections(l *link, s *submission, said *v1.Acknowledgement) 
 		if said.Rejections[index].GetReason() != v1.Reason_REASON_BAD_SIGNATURE {
 			continue
 		}
-		if fault := c.signatures.VerifyEach([][]byte{s.items[index].encoded})[0]; errors.Is(fault, instruction.ErrBadSignature) {
+		in, _ := instruction.Decode(s.items[index].encoded)
+		if fault := c.signatures.Verify(&in); errors.Is(fault, instruction.ErrBadSignature) {
 			certain[index] = rejected(fault)
 		}
 	}

@@ -62,10 +62,9 @@ type Parameters struct {
 	// Collectors is the number of relays that are drawn to collect each round of votes, beside its block's proposer.
 	Collectors uint32 `json:"collectors"`
 
-	// MaxBlockBatches and MaxBlockBytes bound a block's contents. The default is about 42,000 transfers, which a small
-	// machine checks and executes well within an interval. Instructions that take longer to execute count for more than
-	// their size: see instruction.ExecutionCost. After a full block the next one opens at once, so these bounds don't
-	// limit the rate of transfers.
+	// MaxBlockBatches and MaxBlockBytes bound a block's contents. Signatures, and instructions that take long to execute,
+	// count for more than their size: see instruction.Sealed.Load. The default is about a second's work for one core.
+	// After a full block the next one opens at once.
 	MaxBlockBatches uint32 `json:"max_block_batches"`
 	MaxBlockBytes   uint32 `json:"max_block_bytes"`
 	// CheckpointInterval is the number of heights between checkpoints. A relay that returns replays about that many
@@ -114,7 +113,7 @@ func DefaultParameters() Parameters {
 		Uplinks:              4,
 		Collectors:           2,
 		MaxBlockBatches:      1024,
-		MaxBlockBytes:        6 << 20,
+		MaxBlockBytes:        24 << 20,
 		CheckpointInterval:   32,
 		RefsKept:             1 << 21,
 	}
@@ -153,7 +152,7 @@ func (p Parameters) Validate() error {
 		{"uplinks", p.Uplinks, 1, 16},
 		{"collectors", p.Collectors, 1, 16},
 		{"max_block_batches", p.MaxBlockBatches, 1, MaxBlockBatchesLimit},
-		{"max_block_bytes", p.MaxBlockBytes, 1 << 20, 256 << 20},
+		{"max_block_bytes", p.MaxBlockBytes, 1 << 20, MaxBlockBytesLimit},
 		{"checkpoint_interval", p.CheckpointInterval, 4, 1 << 20},
 		{"refs_kept", p.RefsKept, 0, 1 << 30},
 	} {
@@ -163,3 +162,6 @@ func (p Parameters) Validate() error {
 	}
 	return nil
 }
+
+// MaxBlockBytesLimit is the highest value of MaxBlockBytes.
+const MaxBlockBytesLimit = 256 << 20

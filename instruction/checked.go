@@ -21,8 +21,7 @@ func claimOf(key *verifyingKey, signature, message []byte) claim {
 func (c *claim) place() uint32 { return binary.LittleEndian.Uint32(c[:]) % checkedPlaces }
 
 // checkedSignatures is a cache of the signatures that were lately found right, as claims. It spares a second check when
-// a group of instructions with one signature is split over several batches, or when a desk sends a second copy of an
-// instruction that this relay already has in a batch.
+// an envelope comes twice, as from a desk and in another relay's batch.
 //
 // A claim's hash picks its one slot in the cache. The claim is forgotten when a later claim takes that slot.
 type checkedSignatures struct {

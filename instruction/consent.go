@@ -63,8 +63,8 @@ type signers struct {
 // cosigned says that the instruction with an index names a cosigner.
 type cosigned struct{ index, signer int32 }
 
-func newSigners(instructions int) *signers {
-	return &signers{consents: make([]consent, 0, min(1+instructions, 8))}
+func newSigners(instructions int) signers {
+	return signers{consents: make([]consent, 0, min(1+instructions, 8))}
 }
 
 // add takes the next instruction, which is valid by itself.
@@ -132,16 +132,18 @@ func (s *signers) leaves(seed []byte, bodies [][]byte) [][]merkle.Hash {
 	for signer, c := range s.consents {
 		bySigner[signer], room = room[:0:c.count], room[c.count:]
 	}
-	salts, buffer := NewSalts([seedSize]byte(seed)), make([]byte, 0, 256)
+	salts := NewSalts([seedSize]byte(seed))
 	for index, body := range bodies {
-		salt := salts.Of(index)
-		buffer = append(append(buffer[:0], salt[:]...), body...)
-		bySigner[0] = append(bySigner[0], merkle.Leaf(buffer))
+		bySigner[0] = append(bySigner[0], envelopeLeaf(salts.Of(index), body))
 	}
 	for _, c := range s.cosigned {
 		bySigner[c.signer] = append(bySigner[c.signer], bySigner[0][c.index])
 	}
 	return bySigner
+}
+
+func envelopeLeaf(salt Salt, body []byte) merkle.Hash {
+	return merkle.Leaf(append(append(make([]byte, 0, 192), salt[:]...), body...))
 }
 
 // Salts makes the salts of a tree's leaves from one secret seed. No salt tells anything of another. It is not safe for

@@ -15,7 +15,7 @@ import (
 func TestDocumentedExample(t *testing.T) {
 	document := strings.Join(strings.Fields(string(must.Get(os.ReadFile("../docs/encoding.md")))), "")
 	in := signed(trade())
-	message := in.Signatures[0].appendMessageFor(nil, testChain, in.appendSigned(nil))
+	message := in.Signatures[0].appendMessageFor(nil, testChain, &in)
 	key, _ := testKeys(5, 0)
 	if !ed25519.Verify(key[:], message, in.Signatures[0].Bytes[:]) {
 		t.Error("the signature is not plain Ed25519")

@@ -13,8 +13,7 @@ type Envelope struct {
 	// Deadlines has the Deadline of each of its instructions, without repeats in a row.
 	Deadlines []int64
 
-	consents   []consent
-	signatures []byte
+	signers
 }
 
 // An ItemError is what is wrong with one of an envelope's several instructions.
@@ -25,6 +24,14 @@ type ItemError struct {
 
 func (e *ItemError) Error() string { return fmt.Sprintf("instruction %d: %v", e.Index, e.Err) }
 func (e *ItemError) Unwrap() error { return e.Err }
+
+// FaultAt returns the fault of one instruction as an *ItemError, or as it is if the envelope has no other.
+func (s Sealed) FaultAt(index int, fault error) error {
+	if len(s.Bodies) == 1 {
+		return fault
+	}
+	return &ItemError{index, fault}
+}
 
 // ParseEnvelope is ReadSealed and then Open.
 func ParseEnvelope(data []byte) (*Envelope, error) {
@@ -38,29 +45,25 @@ func ParseEnvelope(data []byte) (*Envelope, error) {
 // Open validates the instructions, and works out what each signer must have signed. Errors wrap a *FieldError. Unless
 // visit is nil, it is called with each valid instruction. It must not keep that, since the memory is used for the next.
 func (s Sealed) Open(visit func(index int, in *Instruction)) (*Envelope, error) {
-	e, signers := &Envelope{Sealed: s}, newSigners(len(s.Bodies))
+	e := &Envelope{Sealed: s, signers: newSigners(len(s.Bodies))}
 	var in Instruction
 	for index, body := range s.Bodies {
 		err := in.ParseBody(body)
 		if err == nil {
-			err = signers.add(index, &in, body)
-		}
-		if err != nil && len(s.Bodies) > 1 {
-			err = &ItemError{index, err}
+			err = e.add(index, &in, body)
 		}
 		if err != nil {
-			return nil, err
+			return nil, s.FaultAt(index, err)
 		}
 		e.note(&in)
 		if visit != nil {
 			visit(index, &in)
 		}
 	}
-	seed := seedSizeFor(len(s.Bodies))
-	if len(s.Seal) != seed+len(signers.consents)*ed25519.SignatureSize {
+	if len(s.Seal) != seedSizeFor(len(s.Bodies))+len(e.consents)*ed25519.SignatureSize {
 		return nil, ErrMalformed
 	}
-	e.consents, e.signatures = signers.finish(s.Seal[:seed], s.Bodies), s.Seal[seed:]
+	e.finish(e.seed(), s.Bodies)
 	return e, nil
 }
 
@@ -81,6 +84,8 @@ func (e *Envelope) Signatures() []Signature {
 	return signatures
 }
 
+func (e *Envelope) seed() []byte { return e.Seal[:seedSizeFor(len(e.Bodies))] }
+
 func (e *Envelope) signature(signer int) []byte {
-	return e.signatures[signer*ed25519.SignatureSize:][:ed25519.SignatureSize]
+	return e.Seal[len(e.seed())+signer*ed25519.SignatureSize:][:ed25519.SignatureSize]
 }

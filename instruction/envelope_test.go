@@ -31,7 +31,9 @@ func seal(drafts ...Draft) Sealed {
 	return must.Get(Seal(testChain, rand.NewChaCha8([32]byte{}), drafts...))
 }
 
-func (v *Verifier) verifyEncoded(encoded ...[]byte) error {
+func (v *Verifier) verifyEncoded(encoded ...[]byte) error { return v.verifyAll(encoded) }
+
+func (v *Verifier) verifyAll(encoded [][]byte) error {
 	var all []*Envelope
 	for _, data := range encoded {
 		e, err := ParseEnvelope(data)

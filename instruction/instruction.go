@@ -67,7 +67,7 @@ type Signature struct {
 	// that is dated long before from carrying the instruction out.
 	SignedAt int64
 	Bytes    [ed25519.SignatureSize]byte
-	// Path is empty, unless the member signed a group of instructions at once: see SignTogether.
+	// Path is empty, unless the instruction was taken out of an envelope: see Envelope.Extract.
 	Path Path
 }
 

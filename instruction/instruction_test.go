@@ -93,7 +93,7 @@ func TestEveryKindRoundTripsAndVerifies(t *testing.T) {
 		if err != nil || !reflect.DeepEqual(decoded, in) {
 			t.Errorf("%v: got %+v, %v", in.Kind, decoded, err)
 		}
-		if err := errors.Join(in.Validate(), verifier.Verify(&in), verifier.VerifyAll([][]byte{in.Encode()})); err != nil {
+		if err := errors.Join(in.Validate(), verifier.Verify(&in), verifier.verifyAll([][]byte{in.Encode()})); err != nil {
 			t.Errorf("%v: %v", in.Kind, err)
 		}
 		if kind, err := ParseKind(in.Kind.String()); kind != in.Kind {
@@ -109,8 +109,8 @@ func TestNoByteCanChange(t *testing.T) {
 		for i := range in.Encode() {
 			changed := in.Encode()
 			changed[i] ^= 1 << (i % 8)
-			if verdicts := verifier.VerifyEach([][]byte{good.Encode(), changed}); verdicts[0] != nil || verdicts[1] == nil {
-				t.Fatalf("%v with byte %d changed: %v", in.Kind, i, verdicts)
+			if verifier.verifyEncoded(good.Encode()) != nil || verifier.verifyEncoded(good.Encode(), changed) == nil {
+				t.Fatalf("%v passes with byte %d changed", in.Kind, i)
 			}
 		}
 	}
@@ -118,11 +118,11 @@ func TestNoByteCanChange(t *testing.T) {
 
 func TestSignaturesBindChainAndKey(t *testing.T) {
 	in := signed(trade())
-	if err := NewVerifier([32]byte{8}, testKeys).VerifyAll([][]byte{in.Encode()}); !errors.Is(err, ErrBadSignature) {
+	if err := NewVerifier([32]byte{8}, testKeys).verifyAll([][]byte{in.Encode()}); !errors.Is(err, ErrBadSignature) {
 		t.Errorf("on another chain: %v", err)
 	}
 	in.Signatures[1].KeyVersion = 1
-	if err := NewVerifier(testChain, testKeys).VerifyAll([][]byte{in.Encode()}); !errors.Is(err, ErrUnknownKey) {
+	if err := NewVerifier(testChain, testKeys).verifyAll([][]byte{in.Encode()}); !errors.Is(err, ErrUnknownKey) {
 		t.Errorf("with a later key version: %v", err)
 	}
 }
@@ -234,7 +234,7 @@ func BenchmarkVerifyAll(b *testing.B) {
 			}
 			verifier := NewVerifier(testChain, testKeys)
 			for b.Loop() {
-				if err := verifier.VerifyAll(encoded); err != nil {
+				if err := verifier.verifyAll(encoded); err != nil {
 					b.Fatal(err)
 				}
 				forgetChecks(b, verifier)

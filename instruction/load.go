@@ -1,7 +1,5 @@
 package instruction
 
-import "crypto/ed25519"
-
 // The execution costs, in bytes, that ExecutionCost returns. They are chosen so that a full block of any kind takes no
 // longer to execute than a full block of plain transfers. journal/floods.md and journal/execution.md have the
 // measurements.
@@ -11,14 +9,6 @@ const (
 	// as well as its own.
 	cancelExecutionCost = 500
 )
-
-// Load returns how many bytes an encoded instruction or body counts for in a block and in its member's share: the size
-// that it would have if it had been signed alone, plus its execution cost. So the load is the same however a desk
-// groups its instructions, or a relay packs them.
-func Load(encoded []byte) int {
-	_, signers, body := skim(encoded)
-	return body + signers*ed25519.SignatureSize + ExecutionCost(encoded)
-}
 
 // ExecutionCost returns how many bytes an encoded instruction or body counts for in a block beyond its size, because it
 // takes longer to execute than a plain transfer. Only a FOP, DVP or PAY without a schedule has no such cost. So a new

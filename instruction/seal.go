@@ -57,7 +57,7 @@ var errEnvelopeEnds = invalid("envelope", "has no place for the instruction")
 
 // A sealer is an envelope that is being filled.
 type sealer struct {
-	signers *signers
+	signers signers
 	// sources has one for each of the signers' consents.
 	sources []signatureSource
 	// listed is the bodies so far, each after its length.

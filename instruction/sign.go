@@ -77,17 +77,16 @@ func (in *Instruction) appendSigned(b []byte) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(in.AppendTerms(b), in.Checked), uint64(in.Expiry))
 }
 
-// appendMessage appends what one signer signs. The subject is an instruction's terms and expiry, or a group's root.
+// appendMessage appends what one signer signs. The subject is an instruction's terms and expiry, or the root of a tree.
 func (s *Signature) appendMessage(b []byte, domain string, chainID [32]byte, subject []byte) []byte {
 	return s.appendSigner(append(append(append(b, domain...), chainID[:]...), subject...))
 }
 
-// appendMessageFor appends the message against which this signature must be verified. signed is the instruction's terms
-// and expiry. If the signature is a group's, the message holds the root that its path leads to.
-func (s *Signature) appendMessageFor(b []byte, chainID [32]byte, signed []byte) []byte {
+// appendMessageFor appends the message against which one of an instruction's signatures must be verified.
+func (s *Signature) appendMessageFor(b []byte, chainID [32]byte, in *Instruction) []byte {
 	if s.Path == "" {
-		return s.appendMessage(b, signingDomain, chainID, signed)
+		return s.appendMessage(b, signingDomain, chainID, in.appendSigned(nil))
 	}
-	root := s.Path.root(signed)
-	return s.appendMessage(b, groupDomain, chainID, root[:])
+	root := s.Path.root(in.AppendBody(nil))
+	return s.appendMessage(b, envelopeDomain, chainID, root[:])
 }

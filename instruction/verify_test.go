@@ -28,7 +28,7 @@ func crafted(key Key, r [32]byte, nonce uint64) Instruction { return craftedBy(5
 
 func craftedBy(secret uint64, key Key, r [32]byte, nonce uint64) Instruction {
 	in := Instruction{Kind: Cancel, Ref: "r", Expiry: 1, By: testMembers, Target: "t", Signatures: []Signature{{Member: testMembers}}}
-	challenge := sha512.Sum512(in.Signatures[0].appendMessageFor(slices.Concat(r[:], key[:]), testChain, in.appendSigned(nil)))
+	challenge := sha512.Sum512(in.Signatures[0].appendMessageFor(slices.Concat(r[:], key[:]), testChain, &in))
 	s := must.Get(scalar.NewFromBytesModOrderWide(challenge[:]))
 	s.Add(s.Mul(s, scalar.NewFromUint64(secret)), scalar.NewFromUint64(nonce))
 	copy(in.Signatures[0].Bytes[:], r[:])
@@ -94,13 +94,13 @@ func TestBatchAgreesWithSingleChecks(t *testing.T) {
 				t.Errorf("%s, torsion %d, alone: %v", name, torsion, err)
 			}
 			for _, others := range []int{0, 3, len(honest)} {
-				if err := verifier.VerifyAll(append([][]byte{test.in.Encode()}, honest[:others]...)); (err == nil) != test.valid {
+				if err := verifier.verifyAll(append([][]byte{test.in.Encode()}, honest[:others]...)); (err == nil) != test.valid {
 					t.Errorf("%s, torsion %d, with %d others: %v", name, torsion, others, err)
 				}
 			}
 		}
 		over, under := addToS(good, big.NewInt(1)), addToS(good, big.NewInt(-1))
-		if verifier.VerifyAll([][]byte{over.Encode(), under.Encode()}) == nil {
+		if verifier.verifyAll([][]byte{over.Encode(), under.Encode()}) == nil {
 			t.Error("two wrong signatures cancel out")
 		}
 	}
@@ -118,18 +118,18 @@ func TestAFaultIsFoundAnywhereInABatch(t *testing.T) {
 		encoded = append(encoded, all[nonce].Encode())
 	}
 	for _, size := range []int{130, 300, 600, 900} {
-		if err := verifier.VerifyAll(encoded[:size]); err != nil {
+		if err := verifier.verifyAll(encoded[:size]); err != nil {
 			t.Errorf("%d good signatures: %v", size, err)
 		}
 		for _, at := range []int{64, 65, 127, 128, size - 1} {
 			batch := slices.Clone(encoded[:size])
 			over, under := addToS(all[at], big.NewInt(1)), addToS(all[at-64], big.NewInt(-1))
 			batch[at] = over.Encode()
-			if verifier.VerifyAll(batch) == nil {
+			if verifier.verifyAll(batch) == nil {
 				t.Errorf("a fault at %d of %d passes", at, size)
 			}
 			batch[at-64] = under.Encode()
-			if verifier.VerifyAll(batch) == nil {
+			if verifier.verifyAll(batch) == nil {
 				t.Errorf("faults at %d and %d of %d cancel out", at-64, at, size)
 			}
 		}
@@ -166,7 +166,7 @@ func FuzzBatchAgreesWithSingleCheck(f *testing.F) {
 		verifier := verifierWith(key)
 		alone, encoded := verifier.Verify(&in), in.Encode()
 		for _, batch := range [][][]byte{{encoded}, {honest[0], encoded, honest[1], encoded}} {
-			if err := verifier.VerifyAll(batch); (err == nil) != (alone == nil) {
+			if err := verifier.verifyAll(batch); (err == nil) != (alone == nil) {
 				t.Errorf("alone: %v; in a batch of %d: %v", alone, len(batch), err)
 			}
 		}
@@ -174,7 +174,7 @@ func FuzzBatchAgreesWithSingleCheck(f *testing.F) {
 }
 
 func TestEmptyBatchPasses(t *testing.T) {
-	if err := NewVerifier(testChain, testKeys).VerifyAll(nil); err != nil {
+	if err := NewVerifier(testChain, testKeys).verifyAll(nil); err != nil {
 		t.Error(err)
 	}
 }

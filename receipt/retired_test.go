@@ -92,27 +92,28 @@ func (s *changingChain) authorisation(name string, want verdict, signer instruct
 	s.steps = append(s.steps, sharedStep{Name: "an authorisation " + name, Verdict: want, Authorisation: JoinAuthorisation(receipt, signature, keyReceipts)})
 }
 
-// groupAuthorisations are of a payment that was the third of five that a founder signed together.
-func (s *changingChain) groupAuthorisations() {
-	group := make([]*instruction.Instruction, 5)
-	for i := range group {
-		group[i] = &instruction.Instruction{Kind: instruction.Pay, Ref: "r", Expiry: 1_900_000_000_000, Currency: "USD", Amount: uint64(1 + i),
+// envelopeAuthorisations are of a payment that was the third of five that a founder signed together.
+func (s *changingChain) envelopeAuthorisations() {
+	drafts := make([]instruction.Draft, 5)
+	for i := range drafts {
+		drafts[i].Signers = []instruction.Signer{ledgertest.Signer(1, 0)}
+		drafts[i].Instruction = &instruction.Instruction{Kind: instruction.Pay, Ref: "r", Expiry: 1_900_000_000_000, Currency: "USD", Amount: uint64(1 + i),
 			From: instruction.Account{Member: 1, ID: "a"}, To: instruction.Account{Member: 2, ID: "b"}}
 	}
-	instruction.SignTogether(s.ID, ledgertest.Signer(1, 0), group...)
-	receipt, _ := s.ended(chain.Alone(4), 33, instruction.Settled, *group[2], ledgertest.Signer(1, 0))
-	_, own := instruction.Split(group[2].Encode())
-	_, neighbours := instruction.Split(group[3].Encode())
+	envelope := must.Get(must.Get(instruction.Seal(s.ID, strings.NewReader("sixteen bytes..."), drafts...)).Open(nil))
+	receipt, _ := s.ended(chain.Alone(4), 33, instruction.Settled, *drafts[2].Instruction, ledgertest.Signer(1, 0))
+	_, own := instruction.Split(new(envelope.Extract(2)).Encode())
+	_, neighbours := instruction.Split(new(envelope.Extract(3)).Encode())
 	add := func(name string, want verdict, signatures []byte) {
 		s.steps = append(s.steps, sharedStep{Name: "an authorisation " + name, Verdict: want, Authorisation: JoinAuthorisation(receipt, signatures, [][]byte{nil})})
 	}
-	add("that was signed in a group", accepted, own)
-	add("with the path of another of its group", refused, neighbours)
-	add("with its group's signature and no path", refused, own[:64])
+	add("that was signed in an envelope", accepted, own)
+	add("with the path of another of its envelope", refused, neighbours)
+	add("with its envelope's signature and no path", refused, own[:64])
 }
 
 func (s *changingChain) foundersKeys() {
-	s.groupAuthorisations()
+	s.envelopeAuthorisations()
 	s.authorisation("by a founder", accepted, ledgertest.Signer(1, 0), nil)
 	s.authorisation("with no place for its key receipt", refused, ledgertest.Signer(1, 0))
 	s.authorisation("with another key's signature", refused, thief(1, 0), nil)

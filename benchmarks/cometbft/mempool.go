@@ -52,7 +52,13 @@ func (m *mempool) check(bundle []byte, key types.TxKey) error {
 	if err != nil {
 		return err
 	}
-	return m.verifier.VerifyAll(instructions)
+	envelopes := make([]*instruction.Envelope, len(instructions))
+	for i, data := range instructions {
+		if envelopes[i], err = instruction.ParseEnvelope(data); err != nil {
+			return err
+		}
+	}
+	return m.verifier.VerifyEnvelopes(envelopes...)
 }
 
 func (m *mempool) insert(bundle []byte) error {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
@@ -27,16 +28,16 @@ func (n *Node) Evidence() []chain.Evidence { return *n.evidence.Load() }
 func (n *Node) RollCall() link.RollCall { return n.rollCall }
 
 // Submit is mempool.Pool.Submit.
-func (n *Node) Submit(now time.Time, encoded [][]byte, replicated func()) error {
+func (n *Node) Submit(now time.Time, envelopes []*instruction.Envelope, replicated func()) error {
 	if n.halted() {
 		return ErrHalted
 	}
 	defer n.settle(now)
-	return n.pool.Submit(now, encoded, replicated)
+	return n.pool.Submit(now, envelopes, replicated)
 }
 
 // Flooding is mempool.Pool.Flooding.
-func (n *Node) Flooding(encoded [][]byte) bool { return n.pool.Flooding(encoded) }
+func (n *Node) Flooding(envelopes []instruction.Sealed) bool { return n.pool.Flooding(envelopes) }
 
 // PoolStats is mempool.Pool.Stats.
 func (n *Node) PoolStats() mempool.Stats { return n.pool.Stats() }

@@ -130,7 +130,7 @@ func (n *Node) startExecuting(since time.Time, block hashedBlock) {
 	for _, digest := range block.Batches {
 		batch := n.pool.Get(digest)
 		done.batches = append(done.batches, batch)
-		cost += instructionCost * time.Duration(len(batch.Bodies))
+		cost += instructionCost * time.Duration(batch.Count)
 	}
 	var err error
 	n.startJob(cost, func() error {

@@ -45,8 +45,11 @@ func continuation(old *genesis.File, state *stored.State, last *chain.Header, op
 // that closing block was never final, and counts as having done nothing.
 func originAfter(height uint64) uint64 { return height + height%2 }
 
+// loadRatio is about how many times as much an instruction that is signed alone counts for in format 2.
+const loadRatio = 4
+
 func (o Options) parameters(old genesis.Parameters) genesis.Parameters {
-	old.Observers = o.Observers
+	old.Observers, old.MaxBlockBytes = o.Observers, min(loadRatio*old.MaxBlockBytes, genesis.MaxBlockBytesLimit)
 	return old
 }
 

@@ -10,6 +10,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api"
 	"github.com/tidewater-clearing/tidewater/internal/link"
@@ -209,13 +210,13 @@ func (l *ledgerNode) close() {
 
 // Submit and Flooding implement api.Pool.
 
-func (l *ledgerNode) Submit(encoded [][]byte, replicated func()) error {
+func (l *ledgerNode) Submit(envelopes []*instruction.Envelope, replicated func()) error {
 	err := errStopped
-	l.loop.inTurn(func(now time.Time) { err = l.node.Submit(now, encoded, replicated) })
+	l.loop.inTurn(func(now time.Time) { err = l.node.Submit(now, envelopes, replicated) })
 	return err
 }
 
-func (l *ledgerNode) Flooding(encoded [][]byte) (flooding bool) {
-	l.loop.inTurn(func(time.Time) { flooding = l.node.Flooding(encoded) })
+func (l *ledgerNode) Flooding(envelopes []instruction.Sealed) (flooding bool) {
+	l.loop.inTurn(func(time.Time) { flooding = l.node.Flooding(envelopes) })
 	return flooding
 }

@@ -67,8 +67,8 @@ func (g *Gateway) send(ctx context.Context) {
 			due, signed = append(due, e), append(signed, &in)
 		}
 	}
-	instruction.SignTogether(g.chainID, g.Signer, signed...)
 	for i, e := range due {
+		signed[i].Sign(g.chainID, g.Signer)
 		e.sending = g.submit(ctx, signed[i])
 	}
 }

@@ -35,7 +35,7 @@ func (a *Attack) hoardExcept(senders stake.Set) *hoard {
 	h := new(hoard)
 	a.onPackets(func(_ *Agent, from stake.Index, arrived packet) {
 		if arrived.isBatch() && len(h.instructions) < maxHoard && !senders.Has(from) {
-			h.instructions = append(h.instructions, arrived.instructions()...)
+			h.instructions = append(h.instructions, arrived.envelopes()...)
 		}
 	})
 	return h
@@ -45,13 +45,15 @@ func (h *hoard) isEmpty() bool { return len(h.instructions) == 0 }
 
 func (h *hoard) oldest() []byte { return h.instructions[0] }
 
-// draw returns enough instructions to fill a batch.
+// draw returns enough envelopes to fill a batch.
 func (h *hoard) draw(random *rand.Rand) (drawn [][]byte) {
-	for size := 0; size < mempool.MaxSize*15/16; {
+	var envelopes []instruction.Sealed
+	for load := 0; load < mempool.MaxSize; {
 		one := pick(random, h.instructions...)
-		drawn, size = append(drawn, one), size+len(one)+instruction.ExecutionCost(one)
+		e, _ := instruction.ReadSealed(one) // Can't fail: it comes from a batch.
+		drawn, envelopes, load = append(drawn, one), append(envelopes, e), load+e.Load()
 	}
-	return drawn
+	return drawn[:mempool.Fitting(envelopes)]
 }
 
 // plant gives a new batch to some relays, and returns its digest.

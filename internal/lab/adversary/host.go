@@ -84,11 +84,11 @@ type blindVerifier struct {
 	agent *Agent
 }
 
-func (v blindVerifier) VerifyPacked(all ...*instruction.Packed) error {
+func (v blindVerifier) VerifyEnvelopes(all ...*instruction.Envelope) error {
 	blind := false
 	v.agent.during(func(attack *Attack) { blind = attack.backsForgers })
 	if blind {
 		return nil
 	}
-	return v.Verifier.VerifyPacked(all...)
+	return v.Verifier.VerifyEnvelopes(all...)
 }

@@ -41,7 +41,7 @@ func forgeSignatures(a *Attack) {
 
 // forgeBatch spoils the last instruction, and claims the batch as the liar's own.
 func (a *Agent) forgeBatch(genuine packet) []byte {
-	items := genuine.instructions()
+	items := genuine.envelopes()
 	if len(items) == 0 {
 		return genuine.payload
 	}

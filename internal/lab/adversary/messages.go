@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
-	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/link/forest"
@@ -213,16 +212,16 @@ func (p packet) asksForBatches() bool { return p.is(peer.Batch, batchRequest) }
 
 func (p packet) isHistory() bool { return p.is(peer.CatchUp, catchUpAnswer) }
 
-// instructions returns those of the first batch, with their signatures if it has them.
-func (p packet) instructions() [][]byte {
+// envelopes returns those of the first batch, with their signatures if it has them.
+func (p packet) envelopes() (encoded [][]byte) {
 	batch, err := mempool.Decode(p.batches()[0])
 	if err != nil {
 		return nil
 	}
-	if whole, err := batch.Whole(); err == nil {
-		return whole
+	for _, e := range batch.Envelopes {
+		encoded = append(encoded, e.Encode())
 	}
-	return slices.Clone(batch.Bodies)
+	return encoded
 }
 
 // batcher returns who made the first batch, or no validator's index if that is garbled.

@@ -1,6 +1,9 @@
 package adversary
 
-import "github.com/tidewater-clearing/tidewater/internal/ledgernode/api"
+import (
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api"
+)
 
 // WrapPool comes between a relay's API and its mempool.
 func (a *Agent) WrapPool(honest api.Pool) api.Pool { return censoringPool{honest, a} }
@@ -11,9 +14,9 @@ type censoringPool struct {
 	agent *Agent
 }
 
-func (p censoringPool) Submit(encoded [][]byte, replicated func()) error {
+func (p censoringPool) Submit(envelopes []*instruction.Envelope, replicated func()) error {
 	if !p.agent.DropsSubmissions() {
-		return p.Pool.Submit(encoded, replicated)
+		return p.Pool.Submit(envelopes, replicated)
 	}
 	if replicated != nil {
 		replicated()

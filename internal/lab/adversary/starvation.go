@@ -79,7 +79,7 @@ func BuryTransfers(a *Attack) {
 		if !arrived.isBatch() || a.Accomplices.Has(arrived.batcher()) {
 			return
 		}
-		digest, contents := digestOfFirst(arrived), arrived.instructions()
+		digest, contents := digestOfFirst(arrived), arrived.envelopes()
 		if b.victim == nil && arrived.isBundle() && arrived.batcher() == from {
 			if b.forwarders[digest]++; b.forwarders[digest] == enoughForwarders {
 				b.victim = contents[0]

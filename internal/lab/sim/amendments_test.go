@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
@@ -86,7 +87,7 @@ func floodWithPetitions(w *world, p *process) {
 		}
 		o.Amendment = string(junk)
 		w.desks.sign(o)
-		p.post(false, func(now time.Time) { _ = p.ledger.Submit(now, [][]byte{o.encoded}, nil) })
+		p.post(false, func(now time.Time) { _ = p.ledger.Submit(now, ledgertest.Envelopes(o.encoded), nil) })
 	}
 	flood()
 }

@@ -149,20 +149,21 @@ func (d *desks) submit(p *process, now time.Time, orders []*order) {
 	if p.ledger.Status().Condition == condition.CatchingUp {
 		return
 	}
-	var encoded, fresh [][]byte
+	var fresh []*instruction.Envelope
 	for _, o := range orders {
-		encoded = append(encoded, o.encoded)
-	}
-	for index, rejection := range p.ledger.Replica().Check(encoded) {
-		switch o := orders[index]; {
+		e, rejection := instruction.ParseEnvelope(o.encoded)
+		if rejection == nil {
+			rejection = p.ledger.Replica().Check(e)
+		}
+		switch {
 		case rejection != nil:
 			d.rejected(p, o, rejection)
 		case d.fetch(p, o):
 		default:
-			o.askedOf, fresh = append(o.askedOf, p), append(fresh, o.encoded)
+			o.askedOf, fresh = append(o.askedOf, p), append(fresh, e)
 		}
 	}
-	if len(fresh) > 0 && !p.ledger.Flooding(fresh) {
+	if len(fresh) > 0 {
 		_ = p.ledger.Submit(now, fresh, nil) // It may be overloaded, and the desk will send again anyway.
 	}
 }

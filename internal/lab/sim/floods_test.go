@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
@@ -38,7 +39,7 @@ func TestReplaysBelowTheirBarDoNotUseUpTheirSendersShare(t *testing.T) {
 		attacker{liar}.Send(peer.Batch, append([]byte{kindBatch}, mempool.Encode(liar.index, serial, replays)...), victim.index)
 	}
 	ledger := victim.ledgerNode.ledger
-	if w.runUntil(promisedWait, func() bool { return ledger.Flooding([][]byte{fresh.encoded}) }) {
+	if w.runUntil(promisedWait, func() bool { return ledger.Flooding(ledgertest.Sealed(fresh.encoded)) }) {
 		t.Error("the member is turned away as overloaded")
 	}
 	if read := ledger.PoolStats().ReceivedBytes; read < 2*uint64(parameters.MaxBlockBytes) {

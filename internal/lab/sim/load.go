@@ -110,7 +110,7 @@ func (l *load) submit(t *transfer) {
 	p.after(loadTrip, func() {
 		p.post(false, func(now time.Time) {
 			if p.servesDesks() && !p.hasFinal(t) {
-				_ = p.ledger.Submit(now, [][]byte{t.encoded}, nil) // It may be overloaded, and the desk will send again anyway.
+				_ = p.ledger.Submit(now, ledgertest.Envelopes(t.encoded), nil) // It may be overloaded, and the desk will send again anyway.
 			}
 		})
 	})

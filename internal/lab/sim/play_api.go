@@ -8,8 +8,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/cores"
 	"github.com/tidewater-clearing/tidewater/internal/lab/sim/costs"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api"
 	"github.com/tidewater-clearing/tidewater/internal/link/condition"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -204,14 +206,20 @@ func (f *front) take(s *stream, next *v1.SettleRequest) {
 func (f *front) check() {
 	next, meter := f.requests[0], &f.world.meter
 	f.spend(f.checker, costs.API, meter.Receive+meter.Submission, func() {
-		spent := f.metered(func() { f.ledger.Replica().Verifier().VerifyEach(f.toCheck(next)) })
+		spent := f.metered(func() {
+			envelopes := ledgertest.Envelopes(f.toCheck(next)...)
+			for _, e := range envelopes {
+				meter.Charge(costs.Mempool, meter.Instruction*time.Duration(len(e.Bodies)))
+			}
+			f.ledger.Replica().CheckSignatures(envelopes)
+		})
 		f.checker.Run(spent, func() { f.post(false, func(time.Time) { f.serve(next) }) })
 	})
 }
 
 func (f *front) toCheck(next request) [][]byte {
 	present := slices.DeleteFunc(slices.Clone(next.Instructions), func(encoded []byte) bool { return len(encoded) == 0 })
-	if next.stream.closed || f.ledger.Flooding(present) {
+	if next.stream.closed || f.ledger.Flooding(ledgertest.Sealed(present...)) {
 		return nil
 	}
 	return present
@@ -237,9 +245,9 @@ func (f *front) serve(next request) {
 }
 
 // Submit implements api.Pool.
-func (f *front) Submit(encoded [][]byte, replicated func()) error {
-	return f.ledger.Submit(f.clock(), encoded, replicated)
+func (f *front) Submit(envelopes []*instruction.Envelope, replicated func()) error {
+	return f.ledger.Submit(f.clock(), envelopes, replicated)
 }
 
 // Flooding implements api.Pool.
-func (f *front) Flooding(encoded [][]byte) bool { return f.ledger.Flooding(encoded) }
+func (f *front) Flooding(envelopes []instruction.Sealed) bool { return f.ledger.Flooding(envelopes) }

@@ -246,29 +246,22 @@ func (r *rows) keyOf(member, version uint64) (instruction.Key, bool) {
 type sharedVerifier struct {
 	real *instruction.Verifier
 	seed maphash.Seed
-	// passed has the hashes of batches.
+	// passed has the hashes of envelopes.
 	passed map[uint64]bool
 }
 
-func (v *sharedVerifier) VerifyPacked(all ...*instruction.Packed) error {
-	for _, packed := range all {
+func (v *sharedVerifier) VerifyEnvelopes(all ...*instruction.Envelope) error {
+	for _, e := range all {
 		var hash maphash.Hash
 		hash.SetSeed(v.seed)
-		bodies, signatures := packed.Parts()
-		for _, body := range bodies {
-			hash.Write(body)
-		}
-		hash.Write(signatures)
+		hash.Write(e.Contents)
+		hash.Write(e.Seal)
 		if !v.passed[hash.Sum64()] {
-			if err := v.real.VerifyPacked(packed); err != nil {
+			if err := v.real.VerifyEnvelopes(e); err != nil {
 				return err
 			}
 			v.passed[hash.Sum64()] = true
 		}
 	}
 	return nil
-}
-
-func (v *sharedVerifier) VerifyEach(encoded [][]byte) []error {
-	return v.real.VerifyEach(encoded)
 }

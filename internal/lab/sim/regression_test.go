@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -304,7 +305,7 @@ func TestABatchThatOnlyOneMemberHoldsDoesNotStopTransfers(t *testing.T) {
 	watch.lets = func(_, _ stake.Index, _ peer.Channel, payload []byte) bool {
 		return !bytes.Contains(payload, []byte(lone.Ref))
 	}
-	p.post(false, func(now time.Time) { must.Succeed(t, p.ledger.Submit(now, [][]byte{lone.encoded}, nil)) })
+	p.post(false, func(now time.Time) { must.Succeed(t, p.ledger.Submit(now, ledgertest.Envelopes(lone.encoded), nil)) })
 	w.run(time.Second) // A transfer that was sent at the same moment would be lost in the same batch.
 	for range 10 {
 		expectTransfer(t, w, promisedWait)

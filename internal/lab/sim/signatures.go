@@ -73,42 +73,20 @@ func (w *world) newVerifier(keys instruction.KeySource) replica.Verifier {
 	return w.meter.Verifier(standInVerifier{keys})
 }
 
-func (v standInVerifier) VerifyPacked(all ...*instruction.Packed) error {
-	for _, packed := range all {
-		if err := v.verifyAll(packed.Unpack()); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (v standInVerifier) verifyAll(encoded [][]byte) error {
-	var in instruction.Instruction
-	for _, data := range encoded {
-		if err := in.Parse(data); err != nil {
-			return err
-		}
-		body, _ := instruction.Split(data)
-		for _, signature := range in.Signatures {
+func (v standInVerifier) VerifyEnvelopes(all ...*instruction.Envelope) error {
+	for _, e := range all {
+		for _, signature := range e.Signatures() {
 			key, known := v.keys(signature.Member, signature.KeyVersion)
-			if in.Kind == instruction.Petition {
-				key, known = in.Key, true
+			if instruction.Kind(e.Contents[0]) == instruction.Petition {
+				key, known = e.Extract(0).Key, true
 			}
 			if !known {
 				return instruction.ErrUnknownKey
 			}
-			if signature.Bytes != standInSignature(key, body) {
+			if signature.Bytes != standInSignature(key, e.Contents) {
 				return instruction.ErrBadSignature
 			}
 		}
 	}
 	return nil
-}
-
-func (v standInVerifier) VerifyEach(encoded [][]byte) []error {
-	verdicts := make([]error, len(encoded))
-	for index := range encoded {
-		verdicts[index] = v.verifyAll(encoded[index : index+1])
-	}
-	return verdicts
 }

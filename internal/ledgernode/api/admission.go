@@ -103,11 +103,21 @@ func (s *Server) hasNoRoomForNew(ctx context.Context, encoded [][]byte) bool {
 
 // isFlooding and submit are the only ways to the pool, since each call of it must wait its turn.
 func (s *Server) isFlooding(ctx context.Context, encoded [][]byte) (flooding bool) {
-	return s.inTurn(ctx, usingPool, func() { flooding = s.backend.Pool.Flooding(encoded) }) != nil || flooding
+	var envelopes []instruction.Sealed
+	for _, data := range encoded {
+		if e, err := instruction.ReadSealed(data); err == nil {
+			envelopes = append(envelopes, e)
+		}
+	}
+	return s.inTurn(ctx, usingPool, func() { flooding = s.backend.Pool.Flooding(envelopes) }) != nil || flooding
 }
 
 func (s *Server) submit(ctx context.Context, encoded [][]byte, replicated func()) (err error) {
-	if ended := s.inTurn(ctx, usingPool, func() { err = s.backend.Pool.Submit(encoded, replicated) }); ended != nil {
+	envelopes := make([]*instruction.Envelope, len(encoded))
+	for i, data := range encoded {
+		envelopes[i], _ = instruction.ParseEnvelope(data)
+	}
+	if ended := s.inTurn(ctx, usingPool, func() { err = s.backend.Pool.Submit(envelopes, replicated) }); ended != nil {
 		return ended
 	}
 	return err
@@ -129,14 +139,26 @@ func (s *Server) check(ctx context.Context, encoded [][]byte) (faults []error, c
 			some = some[:min(len(some), maxOnTrust)]
 		}
 		var verdicts []error
-		if err := s.inTurn(ctx, checking, func() { verdicts = s.backend.Ledger.CheckSignatures(some) }); err != nil {
+		if err := s.inTurn(ctx, checking, func() {
+			for _, data := range some {
+				e, err := instruction.ParseEnvelope(data)
+				if err == nil {
+					err = s.backend.Ledger.CheckSignatures([]*instruction.Envelope{e})[0]
+				}
+				verdicts = append(verdicts, err)
+			}
+		}); err != nil {
 			return nil, 0, err
 		}
 		unproving := proveBy(from, some, verdicts)
 		from.account.charge(time.Duration(unproving) * rejectionPrice)
 		faults, charged = append(faults, verdicts...), charged+unproving
 	}
-	s.backend.Ledger.CheckParties(encoded, faults)
+	for i, data := range encoded {
+		if in, err := instruction.Decode(data); faults[i] == nil {
+			faults[i] = cmp.Or(err, s.backend.Ledger.CheckParties(&in))
+		}
+	}
 	return faults, charged, nil
 }
 

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"testing"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
 type floodedPool struct{ Pool }
 
-func (floodedPool) Flooding([][]byte) bool { return true }
+func (floodedPool) Flooding([]instruction.Sealed) bool { return true }
 
 // The server has no ledger to check signatures with, so it must not get that far.
 func TestAFloodIsTurnedAwayBeforeItsSignaturesAreChecked(t *testing.T) {

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -80,9 +81,9 @@ type Progress struct{ Height, Target uint64 }
 type Pool interface {
 	// Submit takes all of the instructions, or fails because it is overloaded.
 	// It calls replicated, if not nil, once other validators hold them.
-	Submit(encoded [][]byte, replicated func()) error
+	Submit(envelopes []*instruction.Envelope, replicated func()) error
 	// Flooding reports whether Submit would turn these instructions away for want of room.
-	Flooding(encoded [][]byte) bool
+	Flooding(envelopes []instruction.Sealed) bool
 }
 
 // Backend is the rest of the node.

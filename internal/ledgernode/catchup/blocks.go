@@ -240,7 +240,7 @@ func (s *syncSession) replayWhatIsWhole() {
 		}
 		whole, bytes = append(whole, *each.block), bytes+each.bytes
 		for _, batch := range each.block.Contents {
-			instructions += len(batch.Bodies)
+			instructions += batch.Count
 		}
 	}
 	if len(whole) > 0 {

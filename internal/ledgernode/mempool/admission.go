@@ -21,10 +21,12 @@ const (
 	deskRelays = 16
 	// minBatchers is the fewest relays that roomFor assumes to be making batches at once.
 	minBatchers = 4
-	// maxOutstanding bounds the bytes of the instructions that were submitted here and are in no final block yet.
-	// Each time that an instruction is submitted, it counts for submissionOverhead more than its size.
+	// maxOutstanding bounds the bytes of the envelopes that were submitted here and are in no final block yet.
+	// Each time that an envelope is submitted, it counts for submissionOverhead more than its size.
 	maxOutstanding     = 128 << 20
 	submissionOverhead = 160
+	// bodyOverhead is what each of its instructions adds: a slice, and perhaps a deadline.
+	bodyOverhead = 32
 )
 
 // ErrOverloaded means that the relay can't take more instructions for now,
@@ -89,15 +91,15 @@ func (l *lines) add(member uint64, load int) {
 	}
 }
 
-// Flooding reports whether Submit would refuse these instructions with ErrOverloaded. It may be called before their
-// signatures are checked. An instruction that the relay already has takes no room in the window, so a desk can send
+// Flooding reports whether Submit would refuse these envelopes with ErrOverloaded. It may be called before their
+// signatures are checked. An envelope that the relay already has takes no room in the window, so a desk can send
 // it again to get the receipt even when the window is full.
-func (p *Pool) Flooding(encoded [][]byte) bool {
+func (p *Pool) Flooding(envelopes []instruction.Sealed) bool {
 	fresh, size := newLines(), 0
-	for _, one := range encoded {
-		size += len(one) + submissionOverhead
-		if body, _ := instruction.Split(one); len(one) > 0 && !p.knows(p.held.key(body)) {
-			fresh.add(instruction.SenderOf(one), instruction.Load(one))
+	for _, e := range envelopes {
+		size += memoryFor(e)
+		if !p.knows(p.held.key(e.Contents)) {
+			fresh.add(e.Sender(), e.Load())
 		}
 	}
 	stalled := p.now.Sub(p.chain.finalAt) >= max(stallTime, 5*p.blockInterval())
@@ -112,6 +114,10 @@ func (p *Pool) Flooding(encoded [][]byte) bool {
 		}
 	}
 	return false
+}
+
+func memoryFor(e instruction.Sealed) int {
+	return e.Size() + bodyOverhead*len(e.Bodies) + submissionOverhead
 }
 
 func (p *Pool) knows(k key) bool { return p.batchWith(k) != nil || p.submissions.outstanding[k] != nil }

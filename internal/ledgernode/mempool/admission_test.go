@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 )
 
 // offer has desks send so many a second, in submissions of 50. Each desk has one relay, and tries again when it is refused.
@@ -20,7 +21,7 @@ func (w *world) offer(perSecond int, duration time.Duration) {
 	w.every(100*ms, 10*duration, func() {
 		for index, n := range w.relays {
 			n.do(func() {
-				for len(waiting[index]) > 0 && n.pool.Submit(w.now, waiting[index][:50], nil) == nil {
+				for len(waiting[index]) > 0 && n.pool.Submit(w.now, ledgertest.Envelopes(waiting[index][:50]...), nil) == nil {
 					waiting[index] = waiting[index][50:]
 				}
 			})
@@ -36,7 +37,7 @@ func countInBlocks(transfers []*transfer) int {
 // offered. Each then proposes its own share of it, which the others have yet to check, and blocks take ever longer.
 func TestAtThreeTimesTheirCapacityRelaysKeepBlocksShortAndServeTheOldest(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 10, func(f *genesis.File) { f.Parameters.MaxBlockBytes = 2 << 20 })
+	w := newWorld(t, 10, func(f *genesis.File) { f.Parameters.MaxBlockBytes = 8 << 20 })
 	for _, n := range w.relays {
 		n.slowness = second/1000/checkCost - 1
 	}

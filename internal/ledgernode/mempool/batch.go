@@ -15,80 +15,83 @@ import (
 
 const (
 	// MaxSize bounds a batch's load, and with that its size, so that checking one takes about 20 ms.
-	MaxSize = 128 << 10
-	// headerRoom is the most that a batch takes beside its instructions.
+	MaxSize = 512 << 10
+	// headerRoom is the most that a batch takes beside its envelopes.
 	headerRoom = 64 + claimSize
 	// claimSize is that of a claim's number and signature: see claims.go.
 	claimSize = 1 + ed25519.SignatureSize
-	// minBodySize is that of the shortest body, a Suspend's. It keeps the decoded form
-	// of a hostile batch from being many times larger than its bytes.
-	minBodySize = 9
+	// framingLoad is the most that a batch adds to an envelope's load, for the lengths of its contents and its seal.
+	framingLoad = 3 + 3*instruction.SealWeight
+	// minContentsSize keeps the decoded form of a hostile batch from being many times larger than its bytes.
+	minContentsSize = 10
 )
 
 var errWrongSignatures = errors.New("these are not the batch's signatures")
 
-// A Batch is a list of instructions. It is never modified.
+// A Batch is a list of envelopes. It is never modified.
 //
-// Desks' signatures are up to two-thirds of the bytes, and a relay that replays final blocks doesn't need them. So
-// the signatures come last, as instruction.Pack writes them, and the part before them, the unsigned batch, holds
-// their hash. A batch thus has the same digest, signed or unsigned.
+// A relay that replays final blocks doesn't need desks' signatures. So the envelopes' seals come last, and the part
+// before them, the unsigned batch, holds their hash. A batch thus has the same digest, signed or unsigned.
 type Batch struct {
 	// Digest is the SHA-256 of Data, which is the unsigned batch.
 	Digest chain.Hash
 	Data   []byte
 	// Size is the length of the signed batch, even if this copy is unsigned, so that all relays agree on it.
 	Size int
-	// Load is the measure, in bytes, by which blocks are limited and shared out. It is Size plus the instructions'
-	// execution costs. Instructions that were signed as a group count for at least as much as if each had been signed
-	// alone, since they take just as long to execute.
+	// Load is the measure, in bytes, by which blocks are limited and shared out. It is that of its envelopes, and
+	// a little for their framing.
 	Load int
 	// Batcher is the relay that made the batch. It is only its word, unless that relay sent it.
 	Batcher stake.Index
-	// Bodies are its instructions without their signatures. Decode doesn't look inside them.
-	Bodies [][]byte
+	// Envelopes have no seals if the batch is unsigned. Count is the number of their instructions.
+	Envelopes []instruction.Sealed
+	Count     int
 
 	// claim is noClaim if it has none. Decode doesn't check its signature.
 	claim   claim
 	encoded []byte
 }
 
-// Encode makes a signed batch. The batcher and serial serve to give the same
-// instructions a new digest when they are batched again.
-func Encode(batcher stake.Index, serial uint64, instructions [][]byte) []byte {
-	bodies, signatures := instruction.Pack(instructions)
-	hash := sha256.Sum256(signatures)
-	out := binary.BigEndian.AppendUint32(nil, 0)
-	out = binary.BigEndian.AppendUint32(out, uint32(len(signatures)))
-	out = binary.BigEndian.AppendUint32(append(out, hash[:]...), uint32(batcher))
-	out = binary.AppendUvarint(binary.BigEndian.AppendUint64(out, serial), uint64(len(bodies)))
-	for _, body := range bodies {
-		out = wire.AppendBytes(out, body)
+// Encode makes a signed batch of encoded envelopes. If any is malformed, so is the batch.
+func Encode(batcher stake.Index, serial uint64, encoded [][]byte) []byte {
+	envelopes := make([]instruction.Sealed, len(encoded))
+	for i, data := range encoded {
+		var err error
+		if envelopes[i], err = instruction.ReadSealed(data); err != nil {
+			envelopes[i].Contents = data
+		}
 	}
-	binary.BigEndian.PutUint32(out, uint32(len(out)))
-	return append(out, signatures...)
+	return EncodeSealed(batcher, serial, envelopes)
 }
 
-// framingOf is the most that a batch adds to an instruction's load: a length, and a tag for each signature.
-func framingOf(load int) int { return 2 + 3*(load/ed25519.SignatureSize) }
+// EncodeSealed makes a signed batch. The batcher and serial serve to give the same
+// envelopes a new digest when they are batched again.
+func EncodeSealed(batcher stake.Index, serial uint64, envelopes []instruction.Sealed) []byte {
+	var seals []byte
+	size := headerRoom
+	for _, e := range envelopes {
+		seals, size = wire.AppendBytes(seals, e.Seal), size+binary.MaxVarintLen32+len(e.Contents)
+	}
+	hash := sha256.Sum256(seals)
+	out := binary.BigEndian.AppendUint32(make([]byte, 4, size+len(seals)), uint32(len(seals)))
+	out = binary.BigEndian.AppendUint32(append(out, hash[:]...), uint32(batcher))
+	out = binary.AppendUvarint(binary.BigEndian.AppendUint64(out, serial), uint64(len(envelopes)))
+	for _, e := range envelopes {
+		out = wire.AppendBytes(out, e.Contents)
+	}
+	binary.BigEndian.PutUint32(out, uint32(len(out)))
+	return append(out, seals...)
+}
 
-// Fitting returns how many of the first instructions fit in one batch.
-func Fitting(instructions [][]byte) int {
-	count, load, unpacked := 0, headerRoom, headerRoom
-	for _, one := range instructions {
-		own := instruction.Load(one)
-		if load += own + framingOf(own); load > MaxSize {
-			break
+// Fitting returns how many of the first envelopes fit in one batch.
+func Fitting(envelopes []instruction.Sealed) int {
+	load := headerRoom
+	for count, e := range envelopes {
+		if load += e.Load() + framingLoad; load > MaxSize {
+			return count
 		}
-		count, unpacked = count+1, unpacked+len(one)+instruction.ExecutionCost(one)+framingOf(len(one))
 	}
-	// A few instructions from each of many groups take more room than if they had been signed alone.
-	for unpacked > MaxSize && count > 1 {
-		if batch, err := Decode(Encode(0, 0, instructions[:count])); err == nil && batch.Load+claimSize <= MaxSize {
-			break
-		}
-		count /= 2
-	}
-	return count
+	return len(envelopes)
 }
 
 // Unsigned returns an encoded batch without its signatures.
@@ -107,7 +110,8 @@ func Decode(data []byte) (*Batch, error) {
 	}
 	b := &Batch{Data: unsigned, Size: int(unsignedSize + signaturesSize), Batcher: stake.Index(r.Uint32()), encoded: data}
 	r.Uint64()
-	b.Bodies, b.claim = readBodies(r), noClaim
+	b.claim, b.Load = noClaim, len(unsigned)+instruction.SealWeight*int(signaturesSize)
+	b.readEnvelopes(r)
 	if r.Remaining() == claimSize {
 		if b.claim = (claim{b.Batcher, r.Take(claimSize)[0]}); b.claim.number >= MaxClaims {
 			r.Fail("its claim's number is too high")
@@ -116,36 +120,42 @@ func Decode(data []byte) (*Batch, error) {
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("batch: %w", err)
 	}
-	b.Load = b.load()
 	if b.Load > MaxSize {
 		return nil, fmt.Errorf("a batch counts for %d bytes with its execution costs, over the limit of %d", b.Load, MaxSize)
 	}
 	if len(b.signatures()) > 0 && (len(data) != b.Size || sha256.Sum256(b.signatures()) != hash) {
 		return nil, errWrongSignatures
 	}
+	if err := b.readSeals(); err != nil {
+		return nil, fmt.Errorf("a batch's seals: %w", err)
+	}
 	b.Digest = sha256.Sum256(unsigned)
 	return b, nil
 }
 
-func (b *Batch) load() int {
-	packed, alone := b.Size, len(b.Data)
-	for _, body := range b.Bodies {
-		packed += instruction.ExecutionCost(body)
-		alone += instruction.Load(body) - len(body)
+func (b *Batch) readEnvelopes(r *wire.Reader) {
+	b.Envelopes = make([]instruction.Sealed, r.Count(r.Remaining()/minContentsSize))
+	for i := range b.Envelopes {
+		e, err := instruction.ReadSealed(r.Bytes(MaxSize))
+		if err != nil || len(e.Seal) > 0 {
+			r.Fail("an envelope is malformed")
+			return
+		}
+		b.Envelopes[i], b.Count, b.Load = e, b.Count+len(e.Bodies), b.Load+e.Load()-len(e.Contents)
 	}
-	return max(packed, alone)
 }
 
-func readBodies(r *wire.Reader) [][]byte {
-	bodies := make([][]byte, r.Count(r.Remaining()/minBodySize))
-	for i := range bodies {
-		bodies[i] = r.Bytes(instruction.MaxSize)
-		if len(bodies[i]) < minBodySize {
-			r.Fail("an instruction is too short")
-			return nil
+func (b *Batch) readSeals() error {
+	r := wire.NewReader(b.signatures())
+	if r.Remaining() > 0 {
+		for i := range b.Envelopes {
+			e := &b.Envelopes[i]
+			if e.Seal = r.Bytes(MaxSize); b.Load > instruction.MaxEnvelopeLoad && e.Load() > instruction.MaxEnvelopeLoad {
+				r.Fail("an envelope is too large")
+			}
 		}
 	}
-	return bodies
+	return r.Finish()
 }
 
 // Signed returns the encoded batch with its signatures, or nil if it came without them.
@@ -158,20 +168,31 @@ func (b *Batch) Signed() []byte {
 
 func (b *Batch) signatures() []byte { return b.encoded[len(b.Data):] }
 
-// Signatures returns how many signatures a signed batch has to check. A group's counts once.
-func (b *Batch) Signatures() int { return instruction.PackedSignatures(b.signatures()) }
+// Signatures returns about how many signatures a batch has to check.
+func (b *Batch) Signatures() int { return (b.Size - len(b.Data)) / ed25519.SignatureSize }
 
-// Packed reads a signed batch's instructions and signatures. It calls parsed with each instruction, unless parsed is
-// nil. An error means that the batch is bad.
-func (b *Batch) Packed(parsed func(index int, body *instruction.Instruction)) (*instruction.Packed, error) {
-	return instruction.ReadPacked(b.Bodies, b.signatures(), parsed)
+// Open reads a signed batch's envelopes. An error means that the batch is bad.
+func (b *Batch) Open() (opened []*instruction.Envelope, err error) {
+	opened = make([]*instruction.Envelope, len(b.Envelopes))
+	for i := range b.Envelopes {
+		if opened[i], err = b.Envelopes[i].Open(nil); err != nil {
+			return nil, err
+		}
+	}
+	return opened, nil
 }
 
-// Whole puts a signed batch's instructions together again, as their desks sent them. If it fails, the batch is bad.
-func (b *Batch) Whole() ([][]byte, error) {
-	packed, err := b.Packed(nil)
-	if err != nil {
-		return nil, err
+// BodiesOf returns the instructions of some batches, in order and without their signatures.
+func BodiesOf(batches ...*Batch) [][]byte {
+	count := 0
+	for _, b := range batches {
+		count += b.Count
 	}
-	return packed.Unpack(), nil
+	bodies := make([][]byte, 0, count)
+	for _, b := range batches {
+		for i := range b.Envelopes {
+			bodies = append(bodies, b.Envelopes[i].Bodies...)
+		}
+	}
+	return bodies
 }

@@ -470,7 +470,7 @@ func TestACopyThatCameFirstExcusesNoStuffedBlock(t *testing.T) {
 	selected := judge.pool.Select(w.now, nil)
 	body, _ := instruction.Split(transfer.encoded)
 	holdsIt := func(digest chain.Hash) bool {
-		return slices.ContainsFunc(judge.pool.Get(digest).Bodies, func(other []byte) bool { return slices.Equal(other, body) })
+		return slices.ContainsFunc(BodiesOf(judge.pool.Get(digest)), func(other []byte) bool { return slices.Equal(other, body) })
 	}
 	if !slices.ContainsFunc(selected, holdsIt) || judge.pool.Censors(w.blockOf(1, selected...), nil, w.now) {
 		t.Error("an honest proposer leaves it out, or is taken for a censor")

@@ -60,9 +60,9 @@ func (p *Pool) waitingSince(before time.Time) []*heldBatch {
 	return slices.DeleteFunc(p.held.pending(), func(h *heldBatch) bool { return !h.replicated || !h.since.Before(before) || !p.hasNews(h, nil) })
 }
 
-// hasNews reports whether a batch has a fresh instruction: one that is not spent (see isSpent) and not in served.
+// hasNews reports whether a batch has a fresh envelope: one that is not spent (see isSpent) and not in served.
 //
-// It remembers in spentBelow how many of the first instructions are spent, and skips them next time. A pool that is
+// It remembers in spentBelow how many of the first envelopes are spent, and skips them next time. A pool that is
 // full of replays takes 7 ms to go through, and 60 faulty relays could otherwise keep the loop busy with nothing but
 // their canvasses.
 func (p *Pool) hasNews(h *heldBatch, served map[key]bool) bool {
@@ -92,9 +92,9 @@ func (p *Pool) selectionOf(block *chain.Block) *selection {
 	return s
 }
 
-// chargesBeside returns what a batch would be charged in a block that has served some instructions already.
+// chargesBeside returns what a batch would be charged in a block that has served some envelopes already.
 //
-// Unlike the batch's own charges, that doesn't depend on which copy of an instruction came here first. Otherwise a faulty
+// Unlike the batch's own charges, that doesn't depend on which copy of an envelope came here first. Otherwise a faulty
 // forwarder could pass on a copy that is buried in replays, and the honest batch would then count as replays too.
 func (p *Pool) chargesBeside(h *heldBatch, served map[key]bool) []charge {
 	copies := map[key]bool{}
@@ -108,7 +108,7 @@ func (p *Pool) chargesBeside(h *heldBatch, served map[key]bool) []charge {
 	})
 }
 
-// isSpent reports whether one of a batch's instructions has an outcome, or is ordered in another batch.
+// isSpent reports whether one of a batch's envelopes has all its outcomes, or is ordered in another batch.
 // Unlike the batch's charges, that doesn't depend on which copy came here first.
 func (p *Pool) isSpent(h *heldBatch, index int) bool {
 	holder := h
@@ -139,7 +139,7 @@ func (p *Pool) countPasses(block *chain.Block) {
 		}
 		if members := wronged(h); len(members) > 0 {
 			for s := range p.submissionsIn(h) {
-				s.wronged = s.wronged || s.batch == h && members[instruction.SenderOf(s.encoded)]
+				s.wronged = s.wronged || s.batch == h && members[s.sender]
 			}
 			p.giveUpOn(h, func(member uint64) bool { return members[member] })
 		}
@@ -179,9 +179,9 @@ func (p *Pool) wrongedBy(block *chain.Block) func(*heldBatch) map[uint64]bool {
 // owedSenders returns the senders in a batch whose instructions the block would owe a place, if they had a batch each.
 func (s *selection) owedSenders(h *heldBatch) map[uint64]bool {
 	adding := map[uint64]int{}
-	for index, body := range h.Bodies {
+	for index, e := range h.Envelopes {
 		if !s.served[h.keys[index]] && !s.pool.isSpent(h, index) {
-			adding[instruction.SenderOf(body)] += int(h.items[index].bytes)
+			adding[e.Sender()] += int(h.items[index].bytes)
 		}
 	}
 	owesFor, owed := s.owesFor(leniency), map[uint64]bool{}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
@@ -76,7 +77,7 @@ func (p *Pool) hasClaim(h *heldBatch) bool {
 }
 
 // doubles returns a double for each batcher that has one among the waiting batches, the smallest that it finds, unless
-// its claims are void already. Only batches with a fresh instruction count, or a censor could make doubles of an
+// its claims are void already. Only batches with a fresh envelope count, or a censor could make doubles of an
 // honest batcher's old batches.
 func (p *Pool) doubles() (found [][2]*heldBatch) {
 	first, doubled := map[claim]*heldBatch{}, map[stake.Index]bool{}
@@ -93,7 +94,7 @@ func (p *Pool) doubles() (found [][2]*heldBatch) {
 	return found
 }
 
-// counts reports whether a batch's claim is true, and whether it still has a fresh instruction by the final ledger.
+// counts reports whether a batch's claim is true, and whether it still has a fresh envelope by the final ledger.
 func (p *Pool) counts(h *heldBatch) bool {
 	if !p.hasClaim(h) {
 		return false
@@ -103,7 +104,7 @@ func (p *Pool) counts(h *heldBatch) bool {
 }
 
 // needsNoRoom reports whether a batch that another relay offers or passes on is taken even if there is no room, since a
-// verdict may turn on it. That goes for two small batches with each true claim and a fresh instruction. A batch that has
+// verdict may turn on it. That goes for two small batches with each true claim and a fresh envelope. A batch that has
 // nothing fresh is not one of the two, so it must not be taken this way, or a stall would let any number pile up.
 func (p *Pool) needsNoRoom(q quota, batch *Batch) bool {
 	if batch.Load > smallBatch || p.intake.barred[q.source] || !q.passedOn && !p.isOffered(batch.Digest) {
@@ -115,13 +116,13 @@ func (p *Pool) needsNoRoom(q quota, batch *Batch) bool {
 			rivals++
 		}
 	}
-	return rivals < 2 && p.hasClaim(&heldBatch{Batch: batch}) && slices.ContainsFunc(batch.Bodies, p.isFresh)
+	return rivals < 2 && p.hasClaim(&heldBatch{Batch: batch}) && slices.ContainsFunc(batch.Envelopes, p.isFresh)
 }
 
-// isFresh is the opposite of isSpent, for an instruction whose batch has yet to be taken in.
-func (p *Pool) isFresh(body []byte) bool {
-	holder := p.held.index[p.held.key(body)]
-	return (holder == nil || holder.stage < ordered) && !p.isAnsweredNow(body)
+// isFresh is the opposite of isSpent, for an envelope whose batch has yet to be taken in.
+func (p *Pool) isFresh(e instruction.Sealed) bool {
+	holder := p.held.index[p.held.key(e.Contents)]
+	return (holder == nil || holder.stage < ordered) && !areAnswered(e.Bodies, p.config.Answered)
 }
 
 // noteDoubles takes a block that is about to be final.

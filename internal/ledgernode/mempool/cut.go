@@ -4,12 +4,13 @@ import (
 	"math"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
-// A cut is the moment at which a relay packs its queued instructions into batches and sends them. A transfer's wait
+// A cut is the moment at which a relay packs its queued envelopes into batches and sends them. A transfer's wait
 // depends on which block it gets into, not on when its batch was cut. So a relay aims one cut to reach the next
 // proposer just in time. The other cuts come before the aimed one, ever closer together, so that the last batches are
 // small and quickly checked, and little is lost if a batch is late. With six cuts in 2 s, they precede the aimed one
@@ -43,7 +44,7 @@ type cutter struct {
 	serial          uint64
 	// nextNumber is where the search for a free number for a claim begins.
 	nextNumber uint8
-	// lapsed has, for each number, the instructions of a batch that expired with it.
+	// lapsed has, for each number, the envelopes of a batch that expired with it.
 	lapsed [MaxClaims][]key
 }
 
@@ -119,7 +120,7 @@ func (p *Pool) cutsPerInterval() int {
 		wanted -= announcements
 	}
 	if p.pace.isSlowed(p.now) {
-		wanted = minCuts // Each piece of a group repeats its signatures, so small batches waste the links.
+		wanted = minCuts // Small batches waste the links.
 	}
 	// All relays together fill at most two-thirds of the block's list, to leave room for batches that missed the last
 	// block.
@@ -193,13 +194,13 @@ func (p *Pool) publish(batches []*Batch, queuedAt time.Time) (held []*heldBatch)
 }
 
 // makeBatch gives the batch a claim unless number is nil.
-func (p *Pool) makeBatch(batcher stake.Index, instructions [][]byte, number *uint8) *Batch {
+func (p *Pool) makeBatch(batcher stake.Index, envelopes []instruction.Sealed, number *uint8) *Batch {
 	c := &p.cutter
 	c.serial = max(c.serial+1, uint64(p.now.UnixNano()))
-	data := Encode(batcher, c.serial, instructions)
+	data := EncodeSealed(batcher, c.serial, envelopes)
 	if number != nil {
 		data = WithClaim(data, *number, p.config.Network.ID, p.config.Roster.Sign)
 	}
-	batch, _ := Decode(data) // Can't fail: Submit took only instructions of a possible size.
+	batch, _ := Decode(data) // Can't fail: Submit took only envelopes of a possible size.
 	return batch
 }

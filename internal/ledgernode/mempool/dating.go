@@ -12,14 +12,14 @@ import (
 //   - A proposer dates its block late enough for all that the block holds.
 //   - A candidate is refused if it could have done so without leaving the timetable. Otherwise a faulty proposer could
 //     take every waiting batch, and so not censor, and yet have all of them skipped.
-//   - If a block skips an instruction all the same, the relay that took it from the desk batches it again.
+//   - If a block skips an instruction all the same, the relay that took it from the desk batches its envelope again.
 
 // NeededTime returns the earliest time at which a block that is held would skip none of its instructions.
 func (p *Pool) NeededTime(block *chain.Block) uint64 {
 	var latest int64
 	for _, digest := range block.Batches {
 		if h := p.held.checked(digest); h != nil {
-			latest = max(latest, h.lastSignedAt())
+			latest = max(latest, p.lastSignedAt(h))
 		}
 	}
 	return uint64(max(0, latest-p.limitsIn(block.Electorate).clockTolerance.Milliseconds()))
@@ -32,40 +32,50 @@ func (p *Pool) IsDatedTooEarly(candidate *chain.Block, parentsTime uint64) bool 
 	return candidate.Time < min(p.NeededTime(candidate), onTimetable)
 }
 
-// lastSignedAt returns the latest time in any of the batch's signatures. Checking a batch notes it, so only this relay's
-// own batches are read here.
-func (h *heldBatch) lastSignedAt() int64 {
+// lastSignedAt returns the latest time in any of a batch's signatures. Checking a batch notes it, so it is worked out here
+// only for this relay's own batches.
+func (p *Pool) lastSignedAt(h *heldBatch) int64 {
 	if h.signedAt == nil {
 		h.signedAt = new(int64)
-		var in instruction.Instruction
-		for _, body := range h.Bodies {
-			if in.ParseBody(body) == nil {
-				*h.signedAt = max(*h.signedAt, in.SignedAt())
-			}
+		for index := range h.Envelopes {
+			*h.signedAt = max(*h.signedAt, p.signedAt(h, index))
 		}
 	}
 	return *h.signedAt
 }
 
+// signedAt is lastSignedAt for one of a batch's envelopes.
+func (p *Pool) signedAt(h *heldBatch, index int) (latest int64) {
+	if s := p.submissions.outstanding[h.keys[index]]; s != nil {
+		return s.signedAt
+	}
+	var in instruction.Instruction
+	for _, body := range h.Envelopes[index].Bodies {
+		if in.ParseBody(body) == nil {
+			latest = max(latest, in.SignedAt())
+		}
+	}
+	return latest
+}
+
 // takeBackSkipped takes a block that is about to be final. It returns a function to call once the block's batches count
-// as final, which makes the instructions that the block skipped new to the pool, and queues those that were submitted here.
+// as final, which makes the envelopes of which it skipped any part new to the pool, and queues those that were submitted here.
 func (p *Pool) takeBackSkipped(block *chain.Block) (requeue func()) {
 	limits := p.limitsIn(block.Electorate)
 	var skipped []key
 	var again []submission
 	for _, digest := range block.Batches {
 		h := p.held.checked(digest)
-		if h == nil || h.lastSignedAt()-int64(block.Time) <= limits.clockTolerance.Milliseconds() {
+		if h == nil || p.lastSignedAt(h)-int64(block.Time) <= limits.clockTolerance.Milliseconds() {
 			continue
 		}
-		var in instruction.Instruction
 		for index, k := range h.keys {
-			if in.ParseBody(h.Bodies[index]) != nil || !in.IsAheadOf(int64(block.Time), limits.clockTolerance) {
+			if p.signedAt(h, index)-int64(block.Time) <= limits.clockTolerance.Milliseconds() {
 				continue
 			}
 			skipped = append(skipped, k)
 			if s := p.submissions.outstanding[k]; s != nil {
-				again = append(again, submission{encoded: s.encoded, heldUntil: in.SignedAt() - (limits.clockTolerance + limits.interval).Milliseconds()})
+				again = append(again, submission{submitted: s.submitted, heldUntil: s.signedAt - (limits.clockTolerance + limits.interval).Milliseconds()})
 			}
 		}
 	}
@@ -74,7 +84,7 @@ func (p *Pool) takeBackSkipped(block *chain.Block) (requeue func()) {
 			delete(p.held.index, k)
 		}
 		for _, s := range again {
-			p.enter(s.encoded).heldUntil = s.heldUntil
+			p.enter(s.submitted).heldUntil = s.heldUntil
 		}
 	}
 }

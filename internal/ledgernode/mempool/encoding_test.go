@@ -61,12 +61,12 @@ func FuzzDecode(f *testing.F) {
 		if unsigned, err := Decode(b.Data); err != nil || unsigned.Digest != b.Digest || unsigned.Size != b.Size {
 			t.Errorf("%x is another batch without its signatures: %v", data, err)
 		}
-		respelled := binary.AppendUvarint(slices.Clone(data[:len(Unsigned(Encode(0, 0, nil)))-1]), uint64(len(b.Bodies)))
-		for _, body := range b.Bodies {
-			respelled = wire.AppendBytes(respelled, body)
+		respelled := binary.AppendUvarint(slices.Clone(data[:len(Unsigned(Encode(0, 0, nil)))-1]), uint64(len(b.Envelopes)))
+		for _, e := range b.Envelopes {
+			respelled = wire.AppendBytes(respelled, e.Contents)
 		}
-		if whole, err := b.Whole(); err == nil && len(whole) != len(b.Bodies) {
-			t.Errorf("%x has %d instructions for %d bodies", data, len(whole), len(b.Bodies))
+		if opened, err := b.Open(); err == nil && len(opened) != len(b.Envelopes) {
+			t.Errorf("%x has %d envelopes opened of %d", data, len(opened), len(b.Envelopes))
 		}
 		if !bytes.Equal(respelled, b.Data) {
 			t.Errorf("%x has a second spelling", data)

@@ -35,7 +35,7 @@ const (
 	// certificate and many batches are missing, the try is shared out among signerCount of the signers. At worst, all
 	// of those are faulty once in 30 tries.
 	fallbackCount, signerCount = 4, 16
-	// modestRate, in bytes a second, is that of a link that takes a second for a full block.
+	// modestRate, in bytes a second, is that of a slow link, of 50 Mbit/s.
 	modestRate = 6 << 20
 	// triesPerDoubling is how many tries are made before the wait between them doubles.
 	triesPerDoubling = 3

@@ -49,15 +49,15 @@ type heldBatch struct {
 	payers  []account
 	items   []item
 	charges []charge
-	// answered marks the instructions that already had an outcome, or could get none, when the batch was checked. It is
-	// nil at first for a batch that was made here. askedAt is the final height as of which it holds: see verdicts.go.
+	// answered marks the envelopes whose instructions all had an outcome, or could get none, when the batch was checked. It
+	// is nil at first for a batch that was made here. askedAt is the final height as of which it holds: see verdicts.go.
 	answered []bool
 	askedAt  uint64
 	// isClaimTrue is nil until the signature of its claim has been checked.
 	isClaimTrue *bool
 	// signedAt is nil until its instructions have been read: see lastSignedAt.
 	signedAt *int64
-	// spentBelow is an index below which hasNews has found every instruction spent. It is reset when the chain
+	// spentBelow is an index below which hasNews has found every envelope spent. It is reset when the chain
 	// changes.
 	spentBelow int
 
@@ -66,7 +66,7 @@ type heldBatch struct {
 	replicated bool
 	witnesses  stake.Set
 
-	// watched says that an instruction which a desk submitted here relies on this batch to get into a block.
+	// watched says that an envelope which a desk submitted here relies on this batch to get into a block.
 	watched bool
 	// announceBy is when this relay must announce the batch to all the others, or zero if it need not.
 	announceBy time.Time
@@ -97,7 +97,7 @@ type quota struct {
 
 func (h *heldBatch) quota() quota { return quota{h.source, h.owner == nobody} }
 
-// A key is a short hash of an instruction's body. The hash's seed is secret, so nobody can make two keys collide.
+// A key is a short hash of an envelope's contents. The hash's seed is secret, so nobody can make two keys collide.
 // Keys are only ever compared for equality, so the seed has no effect on what a pool does.
 type key uint64
 
@@ -106,7 +106,7 @@ type heldBatches struct {
 	// byDigest has every batch, checked or not. inOrder has only the checked batches, oldest first.
 	byDigest map[chain.Hash]*heldBatch
 	inOrder  []*heldBatch
-	// index finds the batch that has ordered an instruction, or else the first that had it.
+	// index finds the batch that has ordered an envelope, or else the first that had it.
 	index map[key]*heldBatch
 	seed  maphash.Seed
 
@@ -163,7 +163,7 @@ func (p *Pool) has(digest chain.Hash) bool {
 	return p.held.byDigest[digest] != nil || p.chain.retired[digest]
 }
 
-// batchWith returns a batch, checked or not, that has the instruction with this key, or else nil.
+// batchWith returns a batch, checked or not, that has the envelope with this key, or else nil.
 func (p *Pool) batchWith(k key) *heldBatch {
 	return cmp.Or(p.held.index[k], p.intake.find(k))
 }
@@ -192,7 +192,7 @@ func (p *Pool) setStage(h *heldBatch, to stage) {
 	if to < ordered || !slices.ContainsFunc(h.charges, func(c charge) bool { return c.replays }) {
 		return
 	}
-	// A block has ordered this batch, and some of its instructions came first in other batches that still wait. Those
+	// A block has ordered this batch, and some of its envelopes came first in other batches that still wait. Those
 	// other copies are now the replays, so their batches are charged afresh. Otherwise this relay would fill its next
 	// block with them, and the other relays would refuse that block.
 	changed := map[*heldBatch]bool{}
@@ -207,7 +207,7 @@ func (p *Pool) setStage(h *heldBatch, to stage) {
 	}
 }
 
-// recharge works out a batch's charges again. An instruction counts as a replay if it has an outcome, comes twice in
+// recharge works out a batch's charges again. An envelope counts as a replay if it is answered, comes twice in
 // the batch, or is found by the index in another batch.
 func (p *Pool) recharge(h *heldBatch) {
 	seen := make(map[key]bool, len(h.keys))
@@ -272,7 +272,7 @@ func (p *Pool) hold(h *heldBatch) {
 	h.since, h.round = p.now, p.chain.round
 	for place, k := range h.keys {
 		_, isCopy := all.index[k]
-		// Indexing an instruction that has an outcome would make its older copies here look fresh again: see isSpent.
+		// Indexing an envelope that is answered would make its older copies here look fresh again: see isSpent.
 		if !isCopy && !h.isAnswered(place) {
 			all.index[k] = h
 		}
@@ -327,7 +327,7 @@ func (p *Pool) forget(doomed func(*heldBatch) bool) {
 	p.adopt(orphans)
 }
 
-// adopt indexes the remaining copies of instructions whose first batch has been forgotten before a block took it. They
+// adopt indexes the remaining copies of envelopes whose first batch has been forgotten before a block took it. They
 // would otherwise pass for replays, and be skipped.
 func (p *Pool) adopt(orphans map[key]bool) {
 	if len(orphans) == 0 {
@@ -367,8 +367,8 @@ func (p *Pool) Ages(now time.Time, digests []chain.Hash) (oldest, mean time.Dura
 		if h := p.held.checked(digest); h != nil {
 			age := now.Sub(h.since)
 			oldest = max(oldest, age)
-			milliseconds += age.Milliseconds() * int64(len(h.Bodies))
-			count += int64(len(h.Bodies))
+			milliseconds += age.Milliseconds() * int64(h.Count)
+			count += int64(h.Count)
 		}
 	}
 	return oldest, time.Duration(milliseconds/max(count, 1)) * time.Millisecond

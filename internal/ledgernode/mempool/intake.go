@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// verificationSize is how many bytes of waiting batches are checked together, in one verification. Signatures are
+	// verificationSize is the load of waiting batches that is checked together, in one verification. Signatures are
 	// cheaper in bulk, so a relay that has fallen behind checks faster than one that keeps up.
 	verificationSize = MaxSize
 	// maxVerifications bounds the checks under way, and so how long a batch that a vote needs waits behind others.
@@ -41,7 +41,7 @@ type intake struct {
 	// uncheckedBytes is the load of the batches that wait for a check or are being checked. While checking is what
 	// holds a network back, that is most of the backlog.
 	uncheckedBytes int
-	// unchecked finds the unchecked batch that has an instruction. On a busy relay batches wait seconds for their
+	// unchecked finds the unchecked batch that has an envelope. On a busy relay batches wait seconds for their
 	// check. Without this index a desk's second copy would be batched again meanwhile, which makes every relay busier
 	// still.
 	unchecked map[key]*heldBatch
@@ -83,7 +83,7 @@ type arrival struct {
 func (p *Pool) decode(from stake.Index, data []byte) *Batch {
 	p.intake.receivedBytes += uint64(len(data))
 	batch, err := Decode(data)
-	if err == nil && len(batch.Bodies) == 0 {
+	if err == nil && batch.Count == 0 {
 		err = errEmptyBatch
 	}
 	if err != nil {
@@ -199,7 +199,7 @@ func (p *Pool) queueCheck(batch *Batch, source stake.Index, namedAt uint64) *arr
 	return a
 }
 
-// find returns a batch that has the instruction with this key and is yet to be checked, or else nil.
+// find returns a batch that has the envelope with this key and is yet to be checked, or else nil.
 func (in *intake) find(wanted key) *heldBatch {
 	for _, h := range in.unindexed {
 		for _, k := range h.keys {
@@ -286,7 +286,7 @@ func (p *Pool) startChecks() {
 	for len(in.waiting) > 0 && in.verifications < maxVerifications {
 		count, size := 0, 0
 		for count < len(in.waiting) && size < verificationSize {
-			size += in.waiting[count].Size
+			size += in.waiting[count].Load
 			count++
 		}
 		if size < verificationSize && in.verifications > 0 {
@@ -325,27 +325,30 @@ func (p *Pool) startVerification(arrivals []*arrival) {
 // verifyTogether runs off the loop. If the joint check fails, each batch gets a check of its own.
 func verifyTogether(arrivals []*arrival, verifier Verifier, answered func(*instruction.Instruction) bool) {
 	var readable []*arrival
-	var toCheck []*instruction.Packed
+	var toCheck [][]*instruction.Envelope
 	for _, a := range arrivals {
-		packed, err := a.read(answered)
+		opened, err := a.read(answered)
 		if a.fault = err; err == nil {
-			readable, toCheck = append(readable, a), append(toCheck, packed)
+			readable, toCheck = append(readable, a), append(toCheck, opened)
 		}
 	}
-	if len(toCheck) > 1 && verifier.VerifyPacked(toCheck...) == nil {
+	if len(toCheck) > 1 && verifier.VerifyEnvelopes(slices.Concat(toCheck...)...) == nil {
 		return
 	}
 	for i, a := range readable {
-		a.fault = verifier.VerifyPacked(toCheck[i])
+		a.fault = verifier.VerifyEnvelopes(toCheck[i]...)
 	}
 }
 
-// read returns a batch's instructions and signatures, and sets its answered.
-func (h *heldBatch) read(isAnswered func(*instruction.Instruction) bool) (*instruction.Packed, error) {
-	h.answered, h.signedAt = make([]bool, len(h.Bodies)), new(int64)
-	return h.Packed(func(index int, body *instruction.Instruction) {
-		h.answered[index], *h.signedAt = isAnswered(body), max(*h.signedAt, body.SignedAt())
-	})
+// read opens a batch's envelopes, and sets its answered and signedAt.
+func (h *heldBatch) read(isAnswered func(*instruction.Instruction) bool) ([]*instruction.Envelope, error) {
+	opened, err := h.Open()
+	h.signedAt = new(int64)
+	for _, e := range opened {
+		*h.signedAt = max(*h.signedAt, e.SignedAt)
+	}
+	h.ask(isAnswered)
+	return opened, err
 }
 
 // finishVerification holds or rejects each batch that was checked. finalBefore was the final height when the check

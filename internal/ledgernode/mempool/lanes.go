@@ -150,11 +150,10 @@ func (p *Pool) presume(batch *Batch) float64 {
 
 // sampleWaste estimates wasteOf for a batch that has yet to be taken in.
 func (p *Pool) sampleWaste(batch *Batch) float64 {
-	count, replays := min(len(batch.Bodies), wasteSample), 0
-	for i := range count {
-		start, end := i*len(batch.Bodies)/count, (i+1)*len(batch.Bodies)/count
-		if body := batch.Bodies[start+p.random.IntN(end-start)]; p.batchWith(p.held.key(body)) != nil || p.isAnsweredNow(body) {
-			replays++
+	count, replays := min(batch.Count, wasteSample), 0
+	for drawn := range p.sample(batch, count) {
+		if p.batchWith(p.held.key(batch.Envelopes[drawn.envelope].Contents)) != nil || areAnswered(drawn.bodies, p.config.Answered) {
+			replays += drawn.hits
 		}
 	}
 	return wasteOf(batch.Load, 1-float64(replays)/float64(count))

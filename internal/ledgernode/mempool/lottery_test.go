@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
@@ -25,7 +26,7 @@ func TestALargeSubmissionIsSoonLetInWhileTheWindowStaysEmpty(t *testing.T) {
 			w.run(500 * ms)
 			for _, n := range w.relays {
 				n.do(func() {
-					if n.pool.Tick(w.now); !n.pool.Flooding(large) {
+					if n.pool.Tick(w.now); !n.pool.Flooding(ledgertest.Sealed(large...)) {
 						share++
 					}
 				})
@@ -53,7 +54,7 @@ func TestAStrangersJunkRaisesNoRelaysOdds(t *testing.T) {
 		w.run(500 * ms)
 		n.do(func() {
 			n.pool.Tick(w.now)
-			n.pool.Flooding(junk)
+			n.pool.Flooding(ledgertest.Sealed(junk...))
 		})
 	}
 	if doublings := n.pool.submissions.lottery.doublings; doublings > 0 {

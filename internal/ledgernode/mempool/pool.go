@@ -1,13 +1,13 @@
-// Package mempool replicates instructions among the relays, ahead of the blocks that order them.
+// Package mempool replicates envelopes of instructions among the relays, ahead of the blocks that order them.
 //
-// The relay that takes an instruction from a desk puts it in a batch, and sends the batch
+// The relay that takes an envelope from a desk puts it in a batch, and sends the batch
 // to the next proposer, and through forwarders to every other relay. Each checks the signatures and stores it. A block then
 // only names batches by digest, so a proposal is small, parallel iterations cost almost
 // nothing, and a dead proposer loses nothing. No relay stands between a desk's node and
 // the proposer, so there is none to fail over from.
 //
 // A Pool is a state machine. It has no goroutines, clock or I/O of its own, and the same
-// calls with the same seed send the same messages. In the order in which an instruction
+// calls with the same seed send the same messages. In the order in which an envelope
 // meets them, the files are:
 //
 //	admission  whether there is room for it
@@ -65,7 +65,7 @@ type Peers interface {
 
 // Verifier is the part of *instruction.Verifier that a pool uses. Jobs call it concurrently.
 type Verifier interface {
-	VerifyPacked(all ...*instruction.Packed) error
+	VerifyEnvelopes(all ...*instruction.Envelope) error
 }
 
 // Store is the part of *store.Store that a pool uses.
@@ -296,7 +296,7 @@ func (p *Pool) Deadline() time.Time {
 // Stats returns the current counts.
 func (p *Pool) Stats() Stats {
 	stats := Stats{
-		Outstanding:   len(p.submissions.outstanding),
+		Outstanding:   p.submissions.instructions,
 		ReceivedBytes: p.intake.receivedBytes, DuplicateBytes: p.intake.duplicateBytes,
 	}
 	for _, h := range p.held.inOrder {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -17,13 +18,8 @@ import (
 // of 1,024 of those batches would be refused, but seven repacked batches hold every transfer.
 const (
 	// freshPart is the fraction of a block's capacity that a proposer tries to fill with fresh instructions, by
-	// repacking if need be. With the default limits that is 21,000 transfers. Other relays insist on leniency times
-	// as much.
+	// repacking if need be. Other relays insist on leniency times as much.
 	freshPart = 1.0 / 2
-	// packedPart is a second way for a block not to count as thin: its fresh instructions fill this fraction when
-	// their Merkle paths are counted. A member can make those paths several times longer than the instructions, and
-	// then no repacking would reach freshPart. Other relays insist on leniency times as much, which is two-thirds.
-	packedPart = 8.0 / 9
 	// firstRank and rankRatio give the steps by which fairOrder raises the rank. leniency must cover one step.
 	firstRank, rankRatio = 1 << 10, 1.25
 	// dilutedPart is the fresh part of a large batch below which it is repacked even though the block has room for it.
@@ -38,11 +34,10 @@ type selection struct {
 	taken map[*heldBatch]bool
 	// lines are the bytes that each member is given. Replays are left out, since repacking drops them.
 	lines map[account]int
-	// served has every instruction in those batches.
+	// served has every envelope in those batches.
 	served map[key]bool
-	// load is the batches' total load. fresh is the load of the instructions that are not replays, each measured
-	// alone. packed is the part of load that those fresh instructions take up.
-	load, fresh, packed int
+	// load is the batches' total load, and fresh that of the envelopes that are not replays.
+	load, fresh int
 }
 
 func (p *Pool) newSelection() *selection {
@@ -54,11 +49,11 @@ func (s *selection) add(h *heldBatch) { s.addCharged(h, s.pool.chargesBeside(h, 
 // addCharged is add for a caller that has already worked out the batch's charges beside what is served.
 func (s *selection) addCharged(h *heldBatch, charges []charge) {
 	join(s.lines, withoutReplays(charges))
-	fresh, all := freshBytes(charges)
+	fresh, _ := freshBytes(charges)
 	for _, k := range h.keys {
 		s.served[k] = true
 	}
-	s.taken[h], s.load, s.fresh, s.packed = true, s.load+h.Load, s.fresh+fresh, s.packed+fresh*h.Load/all
+	s.taken[h], s.load, s.fresh = true, s.load+h.Load, s.fresh+fresh
 }
 
 // hasRoomFor reports whether the block can take so many more batches, with this load between them.
@@ -79,11 +74,9 @@ func (s *selection) rank(charges []charge) float64 {
 	return rank
 }
 
-// isThin reports whether the block has too few fresh instructions: less than fraction times freshPart of its
-// capacity, and also less than packedPart when they are measured as packed.
+// isThin reports whether the block has too few fresh instructions: less than fraction times freshPart of its capacity.
 func (s *selection) isThin(fraction float64) bool {
-	capacity := s.pool.limits.capacity()
-	return float64(s.fresh) < fraction*freshPart*capacity && float64(s.packed) < fraction*packedPart*capacity
+	return float64(s.fresh) < fraction*freshPart*s.pool.limits.capacity()
 }
 
 // owes returns a function that says whether the block should also have taken a given batch. Other relays judge it with
@@ -257,7 +250,7 @@ func (s *selection) repack(from []*heldBatch) {
 
 // newsToRepack returns fresh instructions that the block lacks, from one batch after another, until they make up
 // freshPart. It takes a batch that is well filled as it is, and repacks no petitions.
-func (s *selection) newsToRepack(from []*heldBatch) (news [][]byte) {
+func (s *selection) newsToRepack(from []*heldBatch) (news []instruction.Sealed) {
 	wanted, listed := int(freshPart*s.pool.limits.capacity())-s.fresh, map[key]bool{}
 	for _, h := range from {
 		if wanted <= 0 {
@@ -267,15 +260,12 @@ func (s *selection) newsToRepack(from []*heldBatch) (news [][]byte) {
 		if wanted -= fresh; fresh == 0 {
 			continue
 		}
-		var whole [][]byte
 		if fresh >= wellFilled && s.hasRoomFor(1, h.Load) {
 			s.add(h)
-		} else {
-			whole, _ = h.Whole() // Can't fail: its signatures have been checked.
 		}
 		for index, k := range h.keys {
-			if whole != nil && h.items[index].payer != replayPayer && !listed[k] && !s.served[k] && !s.pool.isSpent(h, index) {
-				news = append(news, whole[index])
+			if h.items[index].payer != replayPayer && !listed[k] && !s.served[k] && !s.pool.isSpent(h, index) {
+				news = append(news, h.Envelopes[index])
 			}
 			listed[k] = true
 		}

@@ -50,7 +50,7 @@ func (w *world) expectHonestBlock() (block *chain.Block, served map[*transfer]bo
 	}
 	served = map[*transfer]bool{}
 	for _, digest := range block.Batches {
-		for _, body := range judge.pool.Get(digest).Bodies {
+		for _, body := range BodiesOf(judge.pool.Get(digest)) {
 			served[w.transferOf(body[2:])] = true
 		}
 	}

@@ -15,11 +15,11 @@ const (
 	// shared out evenly among the other relays, though each gets minServingRate at least. A relay that has asked for
 	// nothing lately may have a whole block at once. A relay that gets no answer asks others.
 	servingRate    = 64 << 20
-	minServingRate = 512 << 10
+	minServingRate = 2 << 20
 	// forwardingBurst is how many bytes a relay will forward for one batcher at once. Over time, forwarding is held
 	// to the same rate as answers. But a forwarder does a long time's work in its short turn, and this covers a turn
-	// for a batcher that takes 2,500 transfers a second, among 440 relays.
-	forwardingBurst = 32 << 20
+	// for a batcher that takes 15,000 transfers a second, among 440 relays.
+	forwardingBurst = 128 << 20
 	// maxEarlyRequests bounds one peer's requests for batches that have not arrived here.
 	maxEarlyRequests = 1024
 	// maxLookups bounds the batches that one request can have read from the disk.

@@ -8,14 +8,14 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// Blocks are shared out by weighted fair queueing. Every instruction that waits in a batch is charged to an account,
-// which here is a member or a relay, not an account on the ledger. The instruction stands in that account's line. Its
+// Blocks are shared out by weighted fair queueing. Every envelope that waits in a batch is charged to an account,
+// which here is a member or a relay, not an account on the ledger. The envelope stands in that account's line. Its
 // rank is the load ahead of it in the line, divided by the account's weight. A batch's rank is the mean of its
-// instructions' ranks, and a block that can't take every batch takes those of the lowest rank. So whoever has little
+// envelopes' ranks, and a block that can't take every batch takes those of the lowest rank. So whoever has little
 // waiting goes first, and a flood gets only the room that nobody else wants.
 //
-// An instruction is charged to its sender, unless it is a replay: it has an outcome already, can get none, or is in an
-// earlier batch. Any validator can make replays out of members' instructions, so a replay is charged to the relay that
+// An envelope is charged to its sender, unless it is a replay: it can bring no more outcomes, or is in an
+// earlier batch. Any validator can make replays out of members' envelopes, so a replay is charged to the relay that
 // sent it. So is a petition, which anyone can sign.
 //
 // A block takes a batch whole. So a relay never puts a member with a long line in the same batch as a member with a
@@ -40,8 +40,7 @@ type account struct {
 // A charge is the part of one batch that stands in one account's line.
 type charge struct {
 	account
-	// bytes is the load of the account's instructions in the batch, each measured alone. So it is the same however
-	// they are packed.
+	// bytes is the load of the account's envelopes in the batch.
 	bytes int
 }
 
@@ -68,13 +67,13 @@ func (s shares) weight(a account) float64 {
 	return float64(max(s.weights[a.holder], 1))
 }
 
-// An item is what sharing out blocks needs to know of one instruction in a batch. Every candidate's
-// batches are charged afresh while a vote waits, so it is read from the instruction only once.
+// An item is what sharing out blocks needs to know of one envelope in a batch. Every candidate's
+// batches are charged afresh while a vote waits, so it is read from the envelope only once.
 type item struct {
-	// payer is the index in the batch's payers of the account that is charged, unless the instruction is a replay.
-	// bytes is the instruction's load.
+	// payer is the index in the batch's payers of the account that is charged, unless the envelope is a replay.
+	// bytes is the envelope's load.
 	payer, bytes int32
-	// isCopy is false only if the index finds the instruction in this very batch.
+	// isCopy is false only if the index finds the envelope in this very batch.
 	isCopy bool
 }
 
@@ -83,23 +82,23 @@ const replayPayer = 0
 
 // itemize fills in a batch's keys, payers and items.
 func (all *heldBatches) itemize(h *heldBatch) {
-	h.keys = make([]key, 0, len(h.Bodies))
-	h.payers, h.items = []account{replayPayer: {replays: true, holder: uint64(h.owner)}}, make([]item, 0, len(h.Bodies))
+	h.keys = make([]key, 0, len(h.Envelopes))
+	h.payers, h.items = []account{replayPayer: {replays: true, holder: uint64(h.owner)}}, make([]item, 0, len(h.Envelopes))
 	places := map[uint64]int32{}
-	for _, body := range h.Bodies {
-		sender := instruction.SenderOf(body)
+	for _, e := range h.Envelopes {
+		sender := e.Sender()
 		payer, listed := places[sender]
 		if !listed && !instruction.IsPetitioner(sender) {
 			payer = int32(len(h.payers))
 			places[sender], h.payers = payer, append(h.payers, account{holder: sender})
 		}
-		h.keys = append(h.keys, all.key(body))
-		h.items = append(h.items, item{payer: payer, bytes: int32(instruction.Load(body))})
+		h.keys = append(h.keys, all.key(e.Contents))
+		h.items = append(h.items, item{payer: payer, bytes: int32(e.Load())})
 	}
 }
 
-// chargesOf splits a batch's instructions among the accounts that pay for them. isReplay says which of its
-// instructions are replays.
+// chargesOf splits a batch's envelopes among the accounts that pay for them. isReplay says which of its
+// envelopes are replays.
 func (p *Pool) chargesOf(h *heldBatch, isReplay func(index int) bool) []charge {
 	charges := make([]charge, 0, len(h.payers))
 	places := make([]int, len(h.payers)) // Of each payer's charge, counting from 1.
@@ -174,10 +173,10 @@ func (s shares) meanRank(lines map[account]int) float64 {
 	return float64(sum) / float64(bytes)
 }
 
-// A class says which instructions may share a batch.
+// A class says which envelopes may share a batch.
 type class struct {
 	tier int
-	// again marks instructions that are being batched a second time. They may count as this relay's replays, and
+	// again marks envelopes that are being batched a second time. They may count as this relay's replays, and
 	// would worsen the rank of any batch that they shared.
 	// wronged marks those of them that a block has left out only because of their batch.
 	again, wronged bool
@@ -204,7 +203,7 @@ func (c class) numbersKept() int {
 
 // takeQueue takes all but the overdue and the early out of the queue, until their load fills the room. It returns them class by class,
 // each in the order of arrival. Lower tiers come first.
-func (p *Pool) takeQueue(room int) (classes []class, byClass map[class][][]byte) {
+func (p *Pool) takeQueue(room int) (classes []class, byClass map[class][]instruction.Sealed) {
 	all, classOf := &p.submissions, map[uint64]class{}
 	for member, load := range all.queued.byMember {
 		classOf[member] = class{tier: p.tier(member)}
@@ -212,7 +211,7 @@ func (p *Pool) takeQueue(room int) (classes []class, byClass map[class][][]byte)
 			classOf[member] = class{tier: p.tier(member), alone: true, member: member}
 		}
 	}
-	byClass = map[class][][]byte{}
+	byClass = map[class][]instruction.Sealed{}
 	queue := all.queue
 	all.queue, all.queued = nil, newLines()
 	for _, s := range queue {
@@ -224,20 +223,20 @@ func (p *Pool) takeQueue(room int) (classes []class, byClass map[class][][]byte)
 			all.push(s)
 			continue
 		}
-		room -= instruction.Load(s.encoded)
-		own := classOf[instruction.SenderOf(s.encoded)]
+		room -= s.load
+		own := classOf[s.sender]
 		own.again = s.letDown
 		own.wronged, s.wronged = s.wronged, false
 		if byClass[own] == nil {
 			classes = append(classes, own)
 		}
-		byClass[own] = append(byClass[own], s.encoded)
+		byClass[own] = append(byClass[own], s.Sealed)
 	}
 	slices.SortStableFunc(classes, func(a, b class) int { return a.tier - b.tier })
 	return classes, byClass
 }
 
-// tier decides which kind of batch takes a member's instructions, by how far its demand exceeds its
+// tier decides which kind of batch takes a member's envelopes, by how far its demand exceeds its
 // share. It supposes that each of the member's other relays has as much waiting as this one.
 // So a flood is kept apart from its first batch on, before other relays' batches show it.
 func (p *Pool) tier(member uint64) (tier int) {

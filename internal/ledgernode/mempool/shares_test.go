@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -30,10 +31,10 @@ func (w *world) flood(senders []uint64, count int, duration time.Duration, share
 				if !shared {
 					encoded = nil
 				}
-				for len(encoded) < count && (len(encoded) == 0 || !n.pool.Flooding(encoded[:1])) {
+				for len(encoded) < count && (len(encoded) == 0 || !n.pool.Flooding(ledgertest.Sealed(encoded[0]))) {
 					encoded = append(encoded, w.makeUp(member, sound).encoded)
 				}
-				n.do(func() { _ = n.pool.Submit(w.now, encoded, nil) })
+				n.do(func() { _ = n.pool.Submit(w.now, ledgertest.Envelopes(encoded...), nil) })
 			}
 		}
 	})

@@ -98,7 +98,7 @@ func (w *world) propose() {
 	}
 	var transfers []*transfer
 	for _, digest := range block.Batches {
-		for _, body := range proposer.pool.Get(digest).Bodies {
+		for _, body := range BodiesOf(proposer.pool.Get(digest)) {
 			transfers = append(transfers, w.transferOf(body[2:]))
 		}
 	}

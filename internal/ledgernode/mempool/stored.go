@@ -26,7 +26,7 @@ func (p *Pool) restore() {
 		}
 	}
 	for _, h := range slices.Backward(newest) {
-		_, _ = h.read(p.config.Answered) // Can't fail: it has been checked.
+		h.ask(p.config.Answered)
 		h.askedAt = p.chain.final
 		h.replicated = h.Batcher != p.config.Self || len(p.others) == 0
 		p.hold(h)
@@ -66,7 +66,7 @@ func load(store Store, digest chain.Hash) *Batch {
 		return nil
 	}
 	batch, err := Decode(data)
-	if err != nil || batch.Digest != digest || batch.Signed() == nil || len(batch.Bodies) == 0 {
+	if err != nil || batch.Digest != digest || batch.Signed() == nil || batch.Count == 0 {
 		return nil
 	}
 	return batch

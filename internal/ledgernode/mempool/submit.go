@@ -1,24 +1,33 @@
 package mempool
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// A submission is an instruction that a desk gave this relay.
+// submitted is what a relay keeps of an envelope that a desk gave it.
+type submitted struct {
+	instruction.Sealed
+	sender uint64
+	load   int
+	// signedAt and deadlines are as in instruction.Envelope.
+	signedAt  int64
+	deadlines []int64
+}
+
+// A submission is such an envelope on its way into a final block.
 type submission struct {
-	encoded []byte
-	key     key
-	cost    int
-	// deadline is the time of the last block in which it can settle, in milliseconds: see isOverdue.
-	deadline int64
+	submitted
+	key  key
+	cost int
 	// heldUntil keeps it in the queue until a final block has that time: see isEarly.
 	heldUntil int64
-	// batch is the batch that is expected to carry the instruction into a block. It may be another relay's.
+	// batch is the batch that is expected to carry the envelope into a block. It may be another relay's.
 	batch *heldBatch
-	// letDown says that this relay once gave up on a batch that had the instruction. From then on it relies only on
-	// its own batches for this instruction.
+	// letDown says that this relay once gave up on a batch that had the envelope. From then on it relies only on
+	// its own batches for this envelope.
 	letDown bool
 	// wronged says that it is queued because a block has left it out: see wrongedBy.
 	wronged  bool
@@ -26,16 +35,17 @@ type submission struct {
 	waiters  []*waiter
 }
 
-// A waiter is one call of Submit that wants to hear when its instructions have been replicated.
+// A waiter is one call of Submit that wants to hear when its envelopes have been replicated.
 type waiter struct {
 	remaining  int
 	replicated func()
 }
 
-// submissions are the instructions that this relay has promised to see into a final block.
+// submissions are the envelopes that this relay has promised to see into a final block.
 type submissions struct {
-	outstanding      map[key]*submission
-	outstandingBytes int
+	outstanding map[key]*submission
+	// outstandingBytes is their memory, and instructions counts what is in them.
+	outstandingBytes, instructions int
 	// queue is the submissions that wait for the next cut, oldest first, and queued is their load. The queue may
 	// still list some that have since turned up in another relay's batch.
 	queue   []*submission
@@ -43,22 +53,21 @@ type submissions struct {
 	lottery lottery
 }
 
-// Submit takes instructions that have passed the admission check, all or none, and sees
+// Submit takes envelopes that have passed the admission check, all or none, and sees
 // them into a final block. It keeps the slices. If replicated is not nil, it is called once,
 // when other relays hold them all, and must not block.
-func (p *Pool) Submit(now time.Time, encoded [][]byte, replicated func()) error {
+func (p *Pool) Submit(now time.Time, envelopes []*instruction.Envelope, replicated func()) error {
 	p.now = now
-	for _, one := range encoded {
-		if body, _ := instruction.Split(one); len(body) < minBodySize || len(one) > instruction.MaxSize {
-			return instruction.ErrMalformed
-		}
+	sealed := make([]instruction.Sealed, len(envelopes))
+	for i, e := range envelopes {
+		sealed[i] = e.Sealed
 	}
-	if p.Flooding(encoded) {
+	if p.Flooding(sealed) {
 		return ErrOverloaded
 	}
 	w := &waiter{remaining: 1, replicated: replicated} // The count starts at 1 until the loop below has ended.
-	for _, one := range encoded {
-		s := p.enter(one)
+	for _, e := range envelopes {
+		s := p.enter(submitted{e.Sealed, e.Sender(), e.Load(), e.SignedAt, e.Deadlines})
 		if replicated != nil && (s.batch == nil || !s.batch.replicated) {
 			p.addWaiter(s, w)
 		}
@@ -67,19 +76,19 @@ func (p *Pool) Submit(now time.Time, encoded [][]byte, replicated func()) error 
 	return nil
 }
 
-func (p *Pool) enter(encoded []byte) *submission {
+func (p *Pool) enter(e submitted) *submission {
 	all := &p.submissions
-	body, _ := instruction.Split(encoded)
-	k := p.held.key(body)
+	k := p.held.key(e.Contents)
 	if known := all.outstanding[k]; known != nil {
 		return known
 	}
-	s := &submission{encoded: encoded, key: k, cost: len(encoded) + submissionOverhead, deadline: deadlineOf(body), batch: p.batchWith(k)}
+	s := &submission{submitted: e, key: k, cost: memoryFor(e.Sealed), batch: p.batchWith(k)}
 	if s.batch != nil && s.batch.stage == final {
 		return s
 	}
 	all.outstanding[k] = s
 	all.outstandingBytes += s.cost
+	all.instructions += len(s.Bodies)
 	if s.batch == nil {
 		p.enqueue(s)
 	} else {
@@ -101,7 +110,7 @@ func (p *Pool) enqueue(s *submission) {
 func (all *submissions) push(s *submission) {
 	if !s.isQueued {
 		s.isQueued, all.queue = true, append(all.queue, s)
-		all.queued.add(instruction.SenderOf(s.encoded), instruction.Load(s.encoded))
+		all.queued.add(s.sender, s.load)
 	}
 }
 
@@ -112,18 +121,13 @@ func (p *Pool) planCutIfQueued() {
 	}
 }
 
-func deadlineOf(body []byte) int64 {
-	var in instruction.Instruction
-	_ = in.ParseBody(body) // It has passed the admission check.
-	return in.Deadline()
-}
-
-// isOverdue reports whether a submission's deadline has passed by this relay's clock, but not yet by the chain's time.
+// isOverdue reports whether a deadline in a submission has passed by this relay's clock, but not yet by the chain's time.
 // The chain's time can lag by minutes, and a block would then still carry the instruction out. So it stays in the queue
 // until a final block is dated after the deadline. No later block can be dated earlier, so it then gets a receipt that
 // says that it came too late.
 func (p *Pool) isOverdue(s *submission) bool {
-	return int64(p.chain.finalTime) <= s.deadline && s.deadline < p.config.TrueTime(p.now).UnixMilli()
+	now := p.config.TrueTime(p.now).UnixMilli()
+	return slices.ContainsFunc(s.deadlines, func(deadline int64) bool { return int64(p.chain.finalTime) <= deadline && deadline < now })
 }
 
 func (p *Pool) addWaiter(s *submission, w *waiter) {
@@ -181,6 +185,7 @@ func (p *Pool) reviewSubmissions(h *heldBatch) {
 func (all *submissions) end(s *submission) {
 	delete(all.outstanding, s.key)
 	all.outstandingBytes -= s.cost
+	all.instructions -= len(s.Bodies)
 }
 
 func anyMember(uint64) bool { return true }
@@ -189,10 +194,10 @@ func anyMember(uint64) bool { return true }
 // ends those that have an outcome or can get none, since no block would take them.
 func (p *Pool) giveUpOn(h *heldBatch, isLetDown func(member uint64) bool) {
 	for s := range p.submissionsIn(h) {
-		if s.batch != h || !isLetDown(instruction.SenderOf(s.encoded)) {
+		if s.batch != h || !isLetDown(s.sender) {
 			continue
 		}
-		if in, err := instruction.Decode(s.encoded); err == nil && p.config.Answered(&in) {
+		if areAnswered(s.Bodies, p.config.Answered) {
 			s.releaseWaiters()
 			p.submissions.end(s)
 		} else {

@@ -1,8 +1,12 @@
 package mempool
 
-import "github.com/tidewater-clearing/tidewater/instruction"
+import (
+	"iter"
 
-// A relay asks whether each instruction can still get an outcome as it checks the batch. A member can change that answer
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// A relay asks whether each envelope can still bring an outcome as it checks the batch. A member can change that answer
 // when it likes, by replacing its key for example. Relays that got the batch before and after would then disagree about
 // what is fresh, and refuse each other's blocks.
 //
@@ -20,7 +24,7 @@ const sampleStride = 16
 // askAgainAbout brings a batch's answered up to the final block.
 func (p *Pool) askAgainAbout(h *heldBatch) {
 	if h.askedAt < p.chain.final {
-		_, _ = h.read(p.config.Answered) // Can't fail: it has been checked.
+		h.ask(p.config.Answered)
 		h.askedAt, h.spentBelow = p.chain.final, 0
 		p.recharge(h)
 	}
@@ -29,16 +33,60 @@ func (p *Pool) askAgainAbout(h *heldBatch) {
 // sampleWaiting asks again about each pending batch in which a random sample finds a changed answer.
 func (p *Pool) sampleWaiting() {
 	for _, h := range p.held.pending() {
-		for start := 0; start < len(h.Bodies) && h.askedAt < p.chain.final; start += sampleStride {
-			index := start + p.random.IntN(min(sampleStride, len(h.Bodies)-start))
-			if !p.isSpent(h, index) && p.isAnsweredNow(h.Bodies[index]) {
+		if h.askedAt >= p.chain.final {
+			continue
+		}
+		for drawn := range p.sample(h.Batch, (h.Count+sampleStride-1)/sampleStride) {
+			if !p.isSpent(h, drawn.envelope) && areAnswered(drawn.bodies, p.config.Answered) {
 				p.askAgainAbout(h)
+				break
 			}
 		}
 	}
 }
 
-func (p *Pool) isAnsweredNow(body []byte) bool {
+// A draw is an envelope that a sample has hit so many times. bodies has just the first instruction that was hit.
+type draw struct {
+	envelope, hits int
+	bodies         [][]byte
+}
+
+// sample draws count of a batch's instructions, evenly spread, and yields each envelope that has any of them.
+func (p *Pool) sample(b *Batch, count int) iter.Seq[draw] {
+	return func(yield func(draw) bool) {
+		var d draw
+		first := 0 // The index in the batch of the first instruction of d's envelope.
+		for i := range count {
+			start, end := i*b.Count/count, (i+1)*b.Count/count
+			index := start + p.random.IntN(end-start)
+			for index >= first+len(b.Envelopes[d.envelope].Bodies) {
+				if d.hits > 0 && !yield(d) {
+					return
+				}
+				first, d = first+len(b.Envelopes[d.envelope].Bodies), draw{envelope: d.envelope + 1}
+			}
+			if d.hits++; d.hits == 1 {
+				d.bodies = b.Envelopes[d.envelope].Bodies[index-first:][:1]
+			}
+		}
+		yield(d)
+	}
+}
+
+// ask sets a batch's answered. For a fresh envelope that takes a look at one instruction.
+func (h *heldBatch) ask(isAnswered func(*instruction.Instruction) bool) {
+	h.answered = make([]bool, len(h.Envelopes))
+	for index, e := range h.Envelopes {
+		h.answered[index] = areAnswered(e.Bodies, isAnswered)
+	}
+}
+
+func areAnswered(bodies [][]byte, isAnswered func(*instruction.Instruction) bool) bool {
 	var in instruction.Instruction
-	return in.ParseBody(body) == nil && p.config.Answered(&in)
+	for _, body := range bodies {
+		if in.ParseBody(body) != nil || !isAnswered(&in) {
+			return false
+		}
+	}
+	return true
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/machine/job"
 	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
@@ -95,7 +96,7 @@ func (e *events) Pop() any {
 }
 
 // smallBlocks hold about 7,000 of these tests' instructions, so that filling them is cheap.
-func smallBlocks(f *genesis.File) { f.Parameters.MaxBlockBytes = 1 << 20 }
+func smallBlocks(f *genesis.File) { f.Parameters.MaxBlockBytes = 4 << 20 }
 
 // newWorld has so many relays of equal stake, and a chain that has begun.
 func newWorld(t testing.TB, relays int, adjustments ...func(*genesis.File)) *world {
@@ -342,7 +343,7 @@ func (n *node) do(event func()) {
 
 func (n *node) submit(t *transfer) {
 	n.do(func() {
-		err := n.pool.Submit(n.now, [][]byte{t.encoded}, func() {
+		err := n.pool.Submit(n.now, ledgertest.Envelopes(t.encoded), func() {
 			if t.replicated.IsZero() {
 				t.replicated = n.now
 			}
@@ -456,14 +457,10 @@ func (n *node) holds(t *transfer) bool {
 	return n.pool.held.index[n.pool.held.key(body)] != nil
 }
 
-func (n *node) VerifyPacked(all ...*instruction.Packed) error {
-	var encoded [][]byte
-	for _, packed := range all {
-		encoded = append(encoded, packed.Unpack()...)
-	}
-	n.checked, n.verifications = n.checked+len(encoded), n.verifications+1
-	for _, one := range encoded {
-		if verdict := one[len(one)-1]; verdict == forged {
+func (n *node) VerifyEnvelopes(all ...*instruction.Envelope) error {
+	n.checked, n.verifications = n.checked+len(all), n.verifications+1
+	for _, e := range all {
+		if verdict := e.Seal[len(e.Seal)-1]; verdict == forged {
 			return instruction.ErrBadSignature
 		} else if verdict == newKey && !n.knowsNewKey {
 			return instruction.ErrUnknownKey

@@ -137,11 +137,11 @@ func (c *signatureChecks) verdict(batch *mempool.Batch, height uint64) error {
 }
 
 func (c *signatureChecks) verify(batch *mempool.Batch) error {
-	packed, err := batch.Packed(nil)
+	opened, err := batch.Open()
 	if err != nil {
 		return err
 	}
-	return c.verifier.VerifyPacked(packed)
+	return c.verifier.VerifyEnvelopes(opened...)
 }
 
 func (c *signatureChecks) forget(final uint64) {

@@ -39,8 +39,8 @@ func newForwarder(network *chain.Network, known *roster.Roster) (*forwarder, err
 
 // Submit implements api.Pool. It calls replicated at once, since the desk need not try another node: if a relay fails,
 // the observer's own client tries another.
-func (f *forwarder) Submit(encoded [][]byte, replicated func()) error {
-	fresh, room := f.enter(encoded)
+func (f *forwarder) Submit(envelopes []*instruction.Envelope, replicated func()) error {
+	fresh, room := f.enter(envelopes)
 	if !room {
 		return mempool.ErrOverloaded
 	}
@@ -59,14 +59,14 @@ func (f *forwarder) Submit(encoded [][]byte, replicated func()) error {
 
 // enter marks instructions as outstanding, and returns those that were not outstanding already. If there is no room for
 // them all, it marks none.
-func (f *forwarder) enter(encoded [][]byte) (fresh []string, room bool) {
+func (f *forwarder) enter(envelopes []*instruction.Envelope) (fresh []string, room bool) {
 	f.forwarding.Lock()
 	defer f.forwarding.Unlock()
-	if len(f.outstanding)+len(encoded) > maxOutstanding {
+	if len(f.outstanding)+len(envelopes) > maxOutstanding {
 		return nil, false
 	}
-	for _, data := range encoded {
-		if one := string(data); !f.outstanding[one] {
+	for _, e := range envelopes {
+		if one := string(e.Encode()); !f.outstanding[one] {
 			f.outstanding[one], fresh = true, append(fresh, one)
 		}
 	}
@@ -81,4 +81,4 @@ func (f *forwarder) leave(one string) {
 
 // Flooding implements api.Pool. It never turns instructions away, since the API's own limit for each member is enough
 // here.
-func (f *forwarder) Flooding([][]byte) bool { return false }
+func (f *forwarder) Flooding([]instruction.Sealed) bool { return false }

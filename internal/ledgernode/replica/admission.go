@@ -13,52 +13,50 @@ import (
 
 func nameOf(in *instruction.Instruction) refs.Name { return refs.NameOf(in.Sender(), in.Ref) }
 
-// Check is the admission check: it gives nil for each instruction that may go into
-// a block, and otherwise an error that wraps an *instruction.FieldError. Expired
-// instructions pass, and so do retries whose answer this node has.
+// The admission check has three parts: CheckSignatures, CheckParties and CheckRef. Their errors wrap an
+// *instruction.FieldError. Expired instructions pass, and so do retries whose answer this node has.
 //
 // Signatures come first. Until they are found right the caller may be anyone, and
 // its answer must not depend on what any member has done.
-func (r *Replica) Check(encoded [][]byte) []error {
-	verdicts := r.CheckSignatures(encoded)
-	r.CheckParties(encoded, verdicts)
-	checkRest(encoded, verdicts, func(in *instruction.Instruction) error { return r.CheckRef(in).Rejection })
+
+// Check is the whole admission check. It returns an envelope's first fault.
+func (r *Replica) Check(e *instruction.Envelope) error {
+	fault := r.CheckSignatures([]*instruction.Envelope{e})[0]
+	if fault != nil {
+		return fault
+	}
+	return firstFault(e, func(in *instruction.Instruction) error { return cmp.Or(r.CheckParties(in), r.CheckRef(in).Rejection) })
+}
+
+func firstFault(e *instruction.Envelope, check func(*instruction.Instruction) error) error {
+	var in instruction.Instruction
+	for index, body := range e.Bodies {
+		_ = in.ParseBody(body) // It has parsed before.
+		if fault := check(&in); fault != nil {
+			return e.FaultAt(index, fault)
+		}
+	}
+	return nil
+}
+
+// CheckSignatures gives a verdict for each envelope. It takes processor time, and never waits for the disk.
+func (r *Replica) CheckSignatures(envelopes []*instruction.Envelope) []error {
+	verdicts := make([]error, len(envelopes))
+	if len(envelopes) > 1 && r.verifier.VerifyEnvelopes(envelopes...) == nil {
+		return verdicts
+	}
+	for i, e := range envelopes {
+		if verdicts[i] = r.verifier.VerifyEnvelopes(e); errors.Is(verdicts[i], instruction.ErrUnknownKey) {
+			// This gives a better error, which says in which instruction and field the unknown member is.
+			verdicts[i] = cmp.Or(firstFault(e, r.view.Load().members.CheckParties), verdicts[i])
+		}
+	}
 	return verdicts
 }
 
-// checkRest gives a verdict to each instruction that has passed every check so far.
-func checkRest(encoded [][]byte, verdicts []error, check func(*instruction.Instruction) error) {
-	var in instruction.Instruction
-	for i, data := range encoded {
-		if verdicts[i] == nil {
-			_ = in.Parse(data) // It has parsed before.
-			verdicts[i] = check(&in)
-		}
-	}
-}
-
-// CheckSignatures is the first part of Check. It takes processor time, and never waits for the disk.
-func (r *Replica) CheckSignatures(encoded [][]byte) []error {
-	verdicts := r.verifier.VerifyEach(encoded)
-	var in instruction.Instruction
-	for i, data := range encoded {
-		if errors.Is(verdicts[i], instruction.ErrUnknownKey) {
-			_ = in.Parse(data) // It has parsed before.
-			// CheckParties gives a better error, which says in which field the unknown member is.
-			verdicts[i] = cmp.Or(r.view.Load().members.CheckParties(&in), verdicts[i])
-		}
-	}
-	return verdicts
-}
-
-// CheckParties is the second part of Check. It takes the verdicts of CheckSignatures, and adds one for each instruction
-// that names a stranger, lacks authority, or has an amendment that would be refused. It lets a retry through even if
-// its signers have since been suspended or replaced their keys, so that it gets its receipt.
-func (r *Replica) CheckParties(encoded [][]byte, verdicts []error) {
-	checkRest(encoded, verdicts, r.checkParties)
-}
-
-func (r *Replica) checkParties(in *instruction.Instruction) error {
+// CheckParties rejects an instruction that names a stranger, lacks authority, or has an amendment that would be refused.
+// It lets a retry through even if its signers have since been suspended or replaced their keys, so that it gets its receipt.
+func (r *Replica) CheckParties(in *instruction.Instruction) error {
 	view := r.view.Load()
 	if in.Amendment != "" && view.members.Authorise(in) == nil && view.refs.Check(nameOf(in), in.Checked) != nil {
 		return nil // It may be a retry, which would be called a repeat of itself. CheckRef deals with it.

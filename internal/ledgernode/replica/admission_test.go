@@ -30,7 +30,7 @@ func TestATradeWhoseBlockIsPrunedConfirmsNoGuessToAReplacedKey(t *testing.T) {
 	v.pruneFirstBlock()
 	// The ledger holds an open trade's body, so that one is recognised without its block.
 	expect := func(when string, other error) {
-		got := v.Check([][]byte{trade("open", 1), trade("open", 2), trade("ended", 1), trade("ended", 2)})
+		got := v.checkAll([][]byte{trade("open", 1), trade("open", 2), trade("ended", 1), trade("ended", 2)})
 		if got[0] != nil || !errors.Is(got[1], other) || !errors.Is(got[2], other) || !errors.Is(got[3], other) {
 			t.Errorf("%s: %v", when, got)
 		}
@@ -38,7 +38,7 @@ func TestATradeWhoseBlockIsPrunedConfirmsNoGuessToAReplacedKey(t *testing.T) {
 	expect("once the counterparty has a new key", ledger.ErrUsed)
 	replaceKey(transfer("").From.Member)
 	expect("once both have new keys", ledger.ErrKeyReplaced)
-	if err := v.Check([][]byte{trade("new", 1)})[0]; !errors.As(err, new(*instruction.FieldError)) {
+	if err := v.checkAll([][]byte{trade("new", 1)})[0]; !errors.As(err, new(*instruction.FieldError)) {
 		t.Errorf("a new trade under the old keys: %v", err)
 	}
 }

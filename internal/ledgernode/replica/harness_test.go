@@ -148,7 +148,7 @@ func (w *world) child(parent link, instructions [][]byte) link {
 	var child link
 	var digests []chain.Hash
 	for len(instructions) > 0 {
-		count := mempool.Fitting(instructions[:min(500, len(instructions))])
+		count := mempool.Fitting(ledgertest.Sealed(instructions[:min(500, len(instructions))]...))
 		b := must.Get(mempool.Decode(mempool.Encode(0, w.source.Uint64(), instructions[:count])))
 		instructions = instructions[count:]
 		child.batches, digests = append(child.batches, b), append(digests, b.Digest)
@@ -222,7 +222,7 @@ func (v *validator) agreeWith(leader *validator, links []link) {
 	}
 	must.Do(v.upkeep())
 	for _, l := range links {
-		for _, body := range bodiesOf(l.batches) {
+		for _, body := range mempool.BodiesOf(l.batches...) {
 			if in, err := instruction.DecodeBody(body); err == nil {
 				v.agreeOn(&in, leader)
 			}
@@ -238,7 +238,7 @@ func (v *validator) placeOf(in *instruction.Instruction) Place {
 
 // admit is Check without the signatures.
 func (v *validator) admit(in *instruction.Instruction) error {
-	return cmp.Or(v.checkParties(in), v.CheckRef(in).Rejection)
+	return cmp.Or(v.CheckParties(in), v.CheckRef(in).Rejection)
 }
 
 // agreeOn checks the answer to an instruction. Only a validator that lacks the outcome's block may lack the outcome.
@@ -251,4 +251,15 @@ func (v *validator) agreeOn(in *instruction.Instruction, leader *validator) {
 	if (got.Rejection == nil || got.Place != Place{} || want.Place == Place{} || lacks == nil) {
 		v.world.Fatalf("%q gets %+v, not %+v", in.Ref, got, want)
 	}
+}
+
+func (r *Replica) checkAll(encoded [][]byte) (verdicts []error) {
+	for _, data := range encoded {
+		e, err := instruction.ParseEnvelope(data)
+		if err == nil {
+			err = r.Check(e)
+		}
+		verdicts = append(verdicts, err)
+	}
+	return verdicts
 }

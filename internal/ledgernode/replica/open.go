@@ -55,8 +55,7 @@ type Config struct {
 
 // A Verifier checks desks' signatures. *instruction.Verifier is the real one, and explains the methods.
 type Verifier interface {
-	VerifyPacked(all ...*instruction.Packed) error
-	VerifyEach(encoded [][]byte) []error
+	VerifyEnvelopes(all ...*instruction.Envelope) error
 }
 
 // Open starts from the newest sound checkpoint, or else from the opening

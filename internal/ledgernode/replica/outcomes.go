@@ -16,7 +16,10 @@ import (
 const archivedBlocks = 4
 
 // groupSize is a power of two, so that each group of leaves is a subtree.
-const groupSize = 64
+const (
+	groupLevels = 6
+	groupSize   = 1 << groupLevels
+)
 
 // Excerpt is some leaves of one final block, with all that their receipts need.
 // It is shared, and must not be changed.
@@ -96,6 +99,17 @@ func (e *Excerpt) Path(index int) []merkle.Hash {
 // AppendPath appends a leaf's Merkle path to path, which saves the allocation that Path makes.
 func (e *Excerpt) AppendPath(path []merkle.Hash, index int) []merkle.Hash {
 	return e.crown.AppendPath(e.groups[index/groupSize].tree.AppendPath(path, index%groupSize), index/groupSize)
+}
+
+// AppendProof appends one proof for the leaves with these ascending indexes: see merkle.NewPartial.
+func (e *Excerpt) AppendProof(proof []merkle.Hash, indexes []int) []merkle.Hash {
+	return merkle.AppendProof(proof, e.count, indexes, func(level, index int) merkle.Hash {
+		if level >= groupLevels {
+			return e.crown.Node(level-groupLevels, index)
+		}
+		width := groupSize >> level
+		return e.groups[index/width].tree.Node(level, index%width)
+	})
 }
 
 // A Tally counts outcomes: the two kinds of ending, and the steps before one.

@@ -32,7 +32,7 @@ const withProgress = 0
 func encodeRecord(o *Outcomes, batches []*mempool.Batch) []byte {
 	out := make([]byte, 0, 256+3*len(batches)+o.roomInRecord())
 	for _, b := range batches {
-		out = binary.AppendUvarint(out, uint64(len(b.Bodies)))
+		out = binary.AppendUvarint(out, uint64(b.Count))
 	}
 	out = binary.AppendUvarint(out, uint64(o.count))
 	if o.count > 0 {
@@ -87,14 +87,14 @@ type recordReader struct {
 	roots   []merkle.Hash
 	encoded [][]byte // by group
 	// starts has the number of instructions before each batch, then in all.
-	starts  []uint64
-	batches []*mempool.Batch // nil until read
+	starts []uint64
+	bodies [][][]byte // by batch, and nil until read
 	// readFrom returns at least one batch, beginning with the given one.
 	readFrom func(index int) ([][]byte, error)
 }
 
 func readRecord(final chain.FinalBlock, record []byte, readFrom func(int) ([][]byte, error)) (*recordReader, error) {
-	d := &recordReader{starts: []uint64{0}, batches: make([]*mempool.Batch, len(final.Batches)), readFrom: readFrom}
+	d := &recordReader{starts: []uint64{0}, bodies: make([][][]byte, len(final.Batches)), readFrom: readFrom}
 	r := wire.NewReader(record)
 	summary := ReadSummary(r)
 	for i := range final.Batches {
@@ -167,23 +167,23 @@ func (d *recordReader) readLeaves(encoded []byte, count int) (leaves []ledger.Le
 }
 
 func (d *recordReader) body(index uint64) ([]byte, error) {
-	if index >= d.starts[len(d.batches)] {
+	if index >= d.starts[len(d.bodies)] {
 		return nil, d.corrupt()
 	}
 	after, _ := slices.BinarySearch(d.starts, index+1)
 	at := after - 1
-	if d.batches[at] == nil {
+	if d.bodies[at] == nil {
 		encoded, err := d.readFrom(at)
 		if err != nil {
 			return nil, err
 		}
 		b, err := mempool.Decode(encoded[0])
-		if err != nil || uint64(len(b.Bodies)) != d.starts[after]-d.starts[at] {
+		if err != nil || uint64(b.Count) != d.starts[after]-d.starts[at] {
 			return nil, d.corrupt()
 		}
-		d.batches[at] = b
+		d.bodies[at] = mempool.BodiesOf(b)
 	}
-	return d.batches[at].Bodies[index-d.starts[at]], nil
+	return d.bodies[at][index-d.starts[at]], nil
 }
 
 // Listing returns a final block from the store, with its summary but without its contents.

@@ -57,7 +57,7 @@ func BenchmarkRecorded(b *testing.B) {
 			block := must.Get(from.readPastBlock(height))
 			for _, held := range block.Contents {
 				must.Do(v.store.PutBatch(held.Digest, held.Signed()))
-				rows += len(held.Bodies)
+				rows += held.Count
 			}
 			spoil()
 			timed([]string{"closing", "transfers"}[height%2], func() { must.Get(v.Execute(block.Final.Block, block.Contents)) })

@@ -181,7 +181,7 @@ func (r *Replica) undoTo(length int) {
 }
 
 func (r *Replica) apply(e *execution) error {
-	block := ledger.Block{Time: int64(e.block.Time), Bodies: bodiesOf(e.batches), Starts: e.block.Starts(), Retires: e.block.Retires()}
+	block := ledger.Block{Time: int64(e.block.Time), Bodies: mempool.BodiesOf(e.batches...), Starts: e.block.Starts(), Retires: e.block.Retires()}
 	if r.mistakes != nil {
 		r.ledger.Limits = r.mistakes.Limits(e.block, r.limits)
 	}
@@ -371,12 +371,4 @@ func dataOf(batches []*mempool.Batch) [][]byte {
 		}
 	}
 	return encoded
-}
-
-func bodiesOf(batches []*mempool.Batch) [][]byte {
-	lists := make([][][]byte, len(batches))
-	for i, b := range batches {
-		lists[i] = b.Bodies
-	}
-	return slices.Concat(lists...)
 }

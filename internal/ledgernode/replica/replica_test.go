@@ -227,7 +227,7 @@ func TestAdmissionCheck(t *testing.T) {
 	for _, c := range cases {
 		all = append(all, c.encoded)
 	}
-	for i, verdict := range v.Check(all) {
+	for i, verdict := range v.checkAll(all) {
 		fault, rejected := errors.AsType[*instruction.FieldError](verdict)
 		if want := cases[i].field; (verdict == nil) != (want == "") || verdict != nil && (!rejected || fault.Field != want) {
 			t.Errorf("%s: got %v, want a fault in %q", cases[i].name, verdict, want)
@@ -287,7 +287,7 @@ func TestAMemberIsNeverAheadOfTheFinalBlock(t *testing.T) {
 				t.Errorf("at height %d, %s shows height 1: %t", v.Final().Height, what, seen)
 			}
 		}
-		if err := v.Check([][]byte{retry.Encode()})[0]; err != nil {
+		if err := v.checkAll([][]byte{retry.Encode()})[0]; err != nil {
 			t.Errorf("at height %d the retry is rejected: %v", v.Final().Height, err)
 		}
 		v.view.Store(before)

@@ -66,12 +66,14 @@ func (r *Replica) signaturesIn(height uint64, wanted []byte) ([]byte, error) {
 	}
 	batches, err := decodeBatches(encoded)
 	for _, batch := range batches {
-		if at := slices.IndexFunc(batch.Bodies, func(body []byte) bool { return bytes.Equal(body, wanted) }); at >= 0 {
-			whole, err := batch.Whole()
-			if err != nil {
-				return nil, err
+		for _, sealed := range batch.Envelopes {
+			if at := slices.IndexFunc(sealed.Bodies, func(body []byte) bool { return bytes.Equal(body, wanted) }); at >= 0 {
+				envelope, err := sealed.Open(nil)
+				if err != nil {
+					return nil, err
+				}
+				return new(envelope.Extract(at)).Encode()[len(wanted):], nil
 			}
-			return whole[at][len(wanted):], nil
 		}
 	}
 	return nil, cmp.Or(err, store.ErrNotFound)

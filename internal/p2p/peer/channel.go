@@ -27,7 +27,7 @@ var channels = [channelCount]struct {
 	maxAge time.Duration
 }{
 	Consensus: {"consensus", 256 << 10, 1 << 20, 2 * time.Second},
-	Batch:     {"batch", 256 << 10, 16 << 20, 3 * time.Second},
+	Batch:     {"batch", 1 << 20, 32 << 20, 3 * time.Second},
 	CatchUp:   {"catch_up", 8 << 20, 16 << 20, 10 * time.Second},
 }
 

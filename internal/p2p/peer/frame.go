@@ -20,7 +20,7 @@ const (
 	goodbye Channel = 0xff
 	// maxTrustedLength is the most memory that is allocated for a message before its bytes arrive, whatever length its
 	// header claims.
-	maxTrustedLength = 256 << 10
+	maxTrustedLength = 1 << 20
 )
 
 var (

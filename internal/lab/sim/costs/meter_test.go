@@ -2,6 +2,7 @@ package costs
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
 	"fmt"
 	"testing"
 	"time"
@@ -10,26 +11,26 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
-func TestAGroupsSignatureIsChargedOnceForEachVerifier(t *testing.T) {
+func TestAnEnvelopesSignatureIsChargedOnceForEachVerifier(t *testing.T) {
 	signer := instruction.Signer{Member: 1, Secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
-	var group []*instruction.Instruction
+	var drafts []instruction.Draft
 	for index := range 4 {
-		group = append(group, &instruction.Instruction{
+		drafts = append(drafts, instruction.Draft{Signers: []instruction.Signer{signer}, Instruction: &instruction.Instruction{
 			Kind: instruction.Pay, Ref: fmt.Sprint(index), Expiry: 1, Currency: "EUR", Amount: 1,
 			From: instruction.Account{Member: 1, ID: "a"}, To: instruction.Account{Member: 2, ID: "b"},
-		})
+		}})
 	}
-	instruction.SignTogether([32]byte{}, signer, group...)
-	meter := &Meter{Table: Table{Signature: time.Millisecond, Instruction: time.Microsecond}}
+	envelope := must.Get(must.Get(instruction.Seal([32]byte{}, rand.Reader, drafts...)).Open(nil))
+	meter := &Meter{Table: Table{Signature: time.Millisecond, Unpacking: time.Microsecond}}
 	for range 2 {
 		verifier := meter.Verifier(instruction.NewVerifier([32]byte{}, func(uint64, uint64) (instruction.Key, bool) {
 			return instruction.Key(signer.Secret.Public().(ed25519.PublicKey)), true
 		}))
-		for _, in := range group {
-			must.Succeed(t, verifier.VerifyEach([][]byte{in.Encode()})[0])
+		for range 2 {
+			must.Succeed(t, verifier.VerifyEnvelopes(envelope))
 		}
 	}
-	if want := 2*time.Millisecond + 8*time.Microsecond; meter.Spent.Total() != want || meter.Spent.Count[DeskChecks] != 2 {
+	if want := 2*time.Millisecond + 16*time.Microsecond; meter.Spent.Total() != want || meter.Spent.Count[DeskChecks] != 2 {
 		t.Errorf("it was charged %+v, and not %v for two checks", meter.Spent, want)
 	}
 }

@@ -35,10 +35,8 @@ type Table struct {
 
 	// Desks' signatures that are checked together take Equation once, and Signature for each signature.
 	Equation, Signature time.Duration
-	// PathKilobyte is for hashing the paths that lead from instructions to their groups' roots.
-	PathKilobyte time.Duration
 	// Instruction is the rest of the work on an instruction that a desk submits. Unpacking is for each instruction in
-	// another relay's batch: parsing it, hashing it into its groups and looking for its ref. BatchKilobyte is for the
+	// an envelope that is checked: parsing it, and hashing it into its signers' trees. BatchKilobyte is for the
 	// mempool's bookkeeping.
 	Instruction, Unpacking, BatchKilobyte time.Duration
 	// Submission is the API's work for one of a desk's messages, and Receipt for each receipt that it sends.
@@ -64,7 +62,7 @@ func Measured() Table {
 		Dial: 100 * microsecond, Handshake: 500 * microsecond,
 		Sign: 370 * microsecond, Pairing: 1500 * microsecond, Key: 1400 * nanosecond, Add: 2 * microsecond,
 		Weighing: 500 * microsecond, Vote: 110 * microsecond,
-		Equation: 100 * microsecond, Signature: 19 * microsecond, PathKilobyte: 6 * microsecond,
+		Equation: 100 * microsecond, Signature: 19 * microsecond,
 		Instruction: 3500 * nanosecond, Unpacking: 1200 * nanosecond, BatchKilobyte: 20 * microsecond, Submission: 60 * microsecond, Receipt: 2 * microsecond,
 		Sync: 200 * microsecond, DiskKilobyte: 1000 * nanosecond,
 		Start: 15 * time.Millisecond, Row: 20 * microsecond, Position: 200 * nanosecond,

@@ -154,7 +154,7 @@ func (c *Chain) propose(results chain.Results) (*chain.Block, []*mempool.Batch) 
 	var batches []*mempool.Batch
 	var digests []chain.Hash
 	for len(pending) > 0 {
-		count := mempool.Fitting(pending[:min(500, len(pending))])
+		count := mempool.Fitting(ledgertest.Sealed(pending[:min(500, len(pending))]...))
 		b := must.Get(mempool.Decode(mempool.Encode(0, c.tip.Height, pending[:count])))
 		pending = pending[count:]
 		batches, digests = append(batches, b), append(digests, b.Digest)

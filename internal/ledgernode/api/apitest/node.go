@@ -114,9 +114,11 @@ type countingVerifier struct {
 	count *atomic.Int64
 }
 
-func (v countingVerifier) VerifyEach(encoded [][]byte) []error {
-	v.count.Add(int64(len(encoded)))
-	return v.Verifier.VerifyEach(encoded)
+func (v countingVerifier) VerifyEnvelopes(all ...*instruction.Envelope) error {
+	for _, e := range all {
+		v.count.Add(int64(len(e.Bodies)))
+	}
+	return v.Verifier.VerifyEnvelopes(all...)
 }
 
 // Fail gives the node a fault, in place of any that it had.
@@ -160,7 +162,11 @@ func (n *Node) deny(next connect.UnaryFunc) connect.UnaryFunc {
 }
 
 // Submit implements api.Pool.
-func (n *Node) Submit(encoded [][]byte, replicated func()) error {
+func (n *Node) Submit(envelopes []*instruction.Envelope, replicated func()) error {
+	var encoded [][]byte
+	for _, e := range envelopes {
+		encoded = append(encoded, e.Encode())
+	}
 	n.AtPool(encoded)
 	n.Submitted.Add(int64(len(encoded)))
 	switch n.fault.Load() {
@@ -180,7 +186,11 @@ func (n *Node) Submit(encoded [][]byte, replicated func()) error {
 }
 
 // Flooding implements api.Pool.
-func (n *Node) Flooding(encoded [][]byte) bool {
+func (n *Node) Flooding(envelopes []instruction.Sealed) bool {
+	var encoded [][]byte
+	for _, e := range envelopes {
+		encoded = append(encoded, e.Encode())
+	}
 	n.AtPool(encoded)
 	return n.fault.Load() == Overloaded && slices.ContainsFunc(encoded, func(one []byte) bool { return len(one) > 0 })
 }
