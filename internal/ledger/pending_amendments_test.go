@@ -189,7 +189,13 @@ func (c *council) compare() {
 	got, want := c.Membership().Succession(), c.naive.Amendments
 	same := func(a, b *epoch.Amendment) bool { return bytes.Equal(a.Append(nil), b.Append(nil)) }
 	if got.Epoch.ID != want.Epoch.ID || got.ChangeHash() != (&Succession{Next: want.Next}).ChangeHash() || !slices.EqualFunc(c.Membership().Governance().Waiting, want.Waiting, same) {
-		c.Fatalf("got %+v with %d waiting, want %+v", got, len(c.Membership().Governance().Waiting), want)
+		list := func(waiting []*epoch.Amendment) (text string) {
+			for _, a := range waiting {
+				text += fmt.Sprintf("\n%T %d, with %d approvals", a.Terms, a.Serial, len(a.Approvals))
+			}
+			return text
+		}
+		c.Fatalf("got %+v%s\nwant the epoch %v, and next %p%s", got, list(c.Membership().Governance().Waiting), want.Epoch.ID, want.Next, list(want.Waiting))
 	}
 	if got.Change == nil {
 		return

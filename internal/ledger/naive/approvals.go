@@ -70,11 +70,11 @@ func (a *PendingAmendments) strike(struck func(member uint64) bool) {
 	}
 }
 
-// isReplaced reports whether the change that has started gives an operator another key, or none.
+// isReplaced reports whether the change that has started gives a sitting operator another key, or none.
 func (a *PendingAmendments) isReplaced(member uint64) bool {
-	before, _ := a.Epoch.Operator(member)
+	before, sat := a.Epoch.Operator(member)
 	after, stays := a.Next.Operator(member)
-	return !stays || after.Key != before.Key
+	return sat && (!stays || after.Key != before.Key)
 }
 
 func (a *PendingAmendments) disown(member uint64) {
