@@ -1,0 +1,156 @@
+package naive_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/naive"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+const quickDays = 24
+
+var (
+	days     = flag.Uint64("days", quickDays, "how many random days to play")
+	firstDay = flag.Uint64("first-day", 0, "the seed of the first")
+)
+
+var budgets = []int{1, 3_000, 20_000, 100_000, 1_000_000}
+
+func TestEveryTradeEndsAsInTheNaiveLedgerAtEveryBudget(t *testing.T) {
+	var seen sync.Map
+	validators := chaintest.New(t, []uint64{1}).Genesis.Validators
+	t.Run("day", func(t *testing.T) {
+		for seed := *firstDay; seed < *firstDay+*days; seed++ {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				d := newDay(seed, validators)
+				want := d.playNaively(t, &seen)
+				for _, budget := range budgets {
+					if err := d.play(t, budget, &seen).compare(want); err != nil {
+						t.Fatalf("at a budget of %d, %v", budget, err)
+					}
+				}
+			})
+		}
+	})
+	for _, expected := range []any{"behind", "netted", "proceeds", instruction.Settled, instruction.PartlySettled, instruction.Lapsed, instruction.ShortOfCash, instruction.BeingRepaid,
+		instruction.OnHold, instruction.Cancelled, instruction.NotAccepted} {
+		if _, found := seen.Load(expected); !found && *days >= quickDays {
+			t.Errorf("no day had %q", expected)
+		}
+	}
+}
+
+// stories has, for each instruction, the outcomes that moved something or ended it, each with the time as of which it counts.
+type stories map[string][]naive.Leaf
+
+func (s stories) add(leaves []naive.Leaf, blockTime int64) {
+	for _, leaf := range leaves {
+		if leaf.Progress.Clock = leaf.Progress.AsOf(blockTime); leaf.Outcome.Ended() || leaf.Progress.Moved != (instruction.Movement{}) {
+			s[leaf.Body] = append(s[leaf.Body], leaf)
+		}
+	}
+}
+
+func (s stories) compare(want stories) error {
+	for _, body := range slices.Concat(slices.Sorted(maps.Keys(want)), slices.Sorted(maps.Keys(s))) {
+		if !slices.Equal(s[body], want[body]) {
+			return fmt.Errorf("the ledger has\n%v\nand the naive one\n%v", s[body], want[body])
+		}
+	}
+	return nil
+}
+
+func leavesOf(effects ledger.Effects) (leaves []naive.Leaf) {
+	for _, leaf := range effects.Leaves {
+		leaves = append(leaves, naive.Leaf{Body: string(leaf.Body), Outcome: leaf.Outcome, Progress: leaf.Said()})
+	}
+	return leaves
+}
+
+func (d *day) open(budget int) *ledger.Ledger {
+	l := must.Get(ledger.Open(d.file, bytes.NewReader(d.opening), int64(len(d.opening))))
+	l.Limits.Window, l.Limits.Misses, l.Limits.Places, l.Limits.Budget = d.window, d.allowance, d.allowance, budget
+	return l
+}
+
+// playNaively also requires that a ledger without a budget agrees leaf for leaf.
+func (d *day) playNaively(t *testing.T, seen *sync.Map) stories {
+	unlimited, told := d.open(math.MaxInt), stories{}
+	n := naive.New(d.file, d.holdings, naive.Limits(unlimited.Limits))
+	for height, block := range d.blocks {
+		n = n.After(block.Time, block.Bodies)
+		if err := n.Compare(leavesOf(unlimited.Apply(block.Block))); err != nil {
+			t.Fatalf("at height %d, in windows of %d, %v", height+1, d.window, err)
+		}
+		unlimited.Commit()
+		told.add(n.Leaves, block.Time)
+		for _, leaf := range n.Leaves {
+			seen.Store(leaf.Outcome, true)
+			if leaf.Progress.Netted {
+				seen.Store("netted", true)
+			} else if instruction.Kind(leaf.Body[0]).IsProceeds() {
+				seen.Store("proceeds", true)
+			}
+		}
+	}
+	return told
+}
+
+// play executes the day among rival blocks that are undone, and restarts. It requires the same leaves in the same blocks as
+// from a ledger that is spared both, since nodes that paused the clock at different points would fork.
+func (d *day) play(t *testing.T, budget int, seen *sync.Map) stories {
+	l, spared, told, random := d.open(budget), d.open(budget), stories{}, rand.New(rand.NewPCG(d.seed, uint64(budget)))
+	var clock int64
+	for height, block := range d.blocks {
+		if l.Limits.Budget = budget; random.IntN(5) == 0 {
+			l.Apply(ledger.Block{Time: block.Time + random.Int64N(3000), Bodies: d.blocks[min(height+random.IntN(6), len(d.blocks)-1)].Bodies})
+			l.Apply(ledger.Block{Time: block.Time + 3000})
+			l.Undo()
+			l.Undo()
+		}
+		if block.calm {
+			l.Limits.Budget = math.MaxInt
+		}
+		spared.Limits = l.Limits
+		effects := l.Apply(block.Block)
+		leaves := leavesOf(effects)
+		if want := spared.Apply(block.Block); !slices.Equal(leaves, leavesOf(want)) || effects.Positions != want.Positions || effects.Clock != want.Clock {
+			t.Fatalf("at a budget of %d, an undone block or a restart has changed block %d", budget, height+1)
+		}
+		if effects.Clock < clock || slices.ContainsFunc(leaves, func(leaf naive.Leaf) bool { return leaf.Progress.AsOf(block.Time) < clock }) {
+			t.Fatalf("at a budget of %d, block %d goes back before the clock's time", budget, height+1)
+		}
+		if told.add(leaves, block.Time); effects.Behind {
+			seen.Store("behind", true)
+		}
+		clock = effects.Clock
+		spared.Commit()
+		if l.Commit(); random.IntN(8) == 0 {
+			l = d.restart(l, uint64(height+1))
+		}
+	}
+	return told
+}
+
+func (d *day) restart(l *ledger.Ledger, height uint64) *ledger.Ledger {
+	var saved bytes.Buffer
+	snapshot := l.Snapshot()
+	defer snapshot.Release()
+	must.Do(snapshot.Write(&saved))
+	restored, _, err := ledger.Restore(d.file, height, &saved, int64(saved.Len()))
+	must.Do(err)
+	restored.Limits = l.Limits
+	return restored
+}

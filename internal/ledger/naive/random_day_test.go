@@ -1,0 +1,241 @@
+package naive_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/naive"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+const (
+	dawn, dayLength = 1_800_000_000_000, 10_000
+	currency        = "USD"
+	issuer          = 1
+)
+
+// The treasury pays and delivers into the day. No open trade debits it, and it never runs short.
+var treasury = instruction.Account{Member: 0, ID: "treasury"}
+
+// A day is random blocks of trades, requests, payouts and credits. It keeps clear of the three ways in which the budget may
+// show. While the clock may be behind, an instruction debits only a position that nothing else debits, and a request is
+// only about a trade that isn't due yet. No quota is ever reached.
+type day struct {
+	*rand.Rand
+	seed              uint64
+	window, allowance int
+	file              *genesis.File
+	// Any trade may credit one of the savers, but only one instruction debits it.
+	accounts, savers []instruction.Account
+	holdings         []naive.Holding
+	opening          []byte
+	blocks           []block
+	// next is the block that is being drawn.
+	next block
+	// entered are the trades so far, and unsent the sides that are to come in later blocks.
+	entered, unsent []instruction.Instruction
+	refs, payouts   int
+}
+
+type block struct {
+	ledger.Block
+	// A calm block has no budget. So the clock catches up before its instructions, which may be any at all.
+	calm bool
+}
+
+func pick[T any](d *day, among ...T) T { return among[d.IntN(len(among))] }
+
+func newDay(seed uint64, validators []genesis.Validator) *day {
+	const pairs = 25
+	d := &day{Rand: rand.New(rand.NewPCG(seed, 0)), seed: seed}
+	d.window, d.allowance = pick(d, 8, 16, 40, 1<<15), pick(d, 0, 1, 4, 90)
+	d.found(validators)
+	now, busy := int64(dawn), pick(d, 4, 12, 30)
+	for left := pairs; left > 0; left-- {
+		now += pick[int64](d, 0, 500, 2000, 2000, 2000, 2000, 2000, 9000)
+		d.next = block{ledger.Block{Time: now}, d.IntN(10) == 0}
+		for range d.IntN(busy) * left / pairs {
+			pick(d, d.addTrade, d.addTrade, d.addTrade, d.addChain, d.addCredit, d.addCredit, d.addOtherSide, d.addRequest)()
+		}
+		if d.IntN(2) == 0 {
+			pick(d, d.addPayout, d.addSpending, d.addSpending, d.addConsent, d.addIssue)()
+		}
+		d.blocks = append(d.blocks, d.next, block{ledger.Block{Time: now}, left == 1})
+	}
+	return d
+}
+
+func (d *day) found(validators []genesis.Validator) {
+	d.file = &genesis.File{Time: dawn, Validators: validators, Parameters: genesis.DefaultParameters(), Settlement: genesis.Settlement{DayLength: dayLength}}
+	ledgertest.Found(d.file)
+	for index := range pick(d, 3, 6, 12) {
+		d.accounts = append(d.accounts, instruction.Account{Member: ledgertest.Members[index%ledgertest.Founders], ID: fmt.Sprint(index)})
+	}
+	for _, member := range ledgertest.Members[:ledgertest.Founders] {
+		d.savers = append(d.savers, instruction.Account{Member: member, ID: "saver"})
+	}
+	var accounts []ledger.Account
+	var holdings []ledger.Holding
+	for _, account := range slices.Concat([]instruction.Account{treasury}, d.accounts, d.savers) {
+		accounts = append(accounts, ledger.Account{Account: account, Unsolicited: true})
+		for _, asset := range append([]string{currency}, ledgertest.Bonds...) {
+			holding := ledger.Holding{Account: account, Asset: asset, Quantity: pick[uint64](d, 1, 1, 20, 150)}
+			if account == treasury {
+				holding.Quantity = 100_000
+			}
+			holdings, d.holdings = append(holdings, holding), append(d.holdings, naive.Holding(holding))
+		}
+	}
+	var opening bytes.Buffer
+	d.file.Opening = must.Get(ledger.WriteOpening(&opening, holdings, accounts...))
+	d.opening = opening.Bytes()
+}
+
+func (d *day) add(in instruction.Instruction) {
+	d.refs++
+	in.Ref, in.Expiry = fmt.Sprint(d.refs), d.next.Time
+	for _, member := range append([]uint64{in.Sender()}, in.Cosigners()...) {
+		in.Signatures = append(in.Signatures, instruction.Signature{Member: member})
+	}
+	must.Do(in.Validate())
+	d.next.Bodies = append(d.next.Bodies, in.AppendBody(nil))
+	if in.Scheduled() && in.From != treasury {
+		d.entered = append(d.entered, in)
+	}
+}
+
+func (d *day) midnight() int64 { return d.next.Time - d.next.Time%dayLength + dayLength }
+
+func (d *day) schedule() instruction.Schedule {
+	s := instruction.Schedule{Due: pick(d, d.midnight(), d.midnight(), d.next.Time+1+d.Int64N(5000)), Wait: d.IntN(4) > 0}
+	s.Priority = pick(d, instruction.Normal, instruction.Normal, instruction.Normal, instruction.High, instruction.Top)
+	s.GiveUp, s.Partial = pick(d, 0, s.Due+d.Int64N(3000), s.Due+d.Int64N(20_000)), s.Wait && d.IntN(3) == 0
+	if s.Hold = d.IntN(20) == 0; d.next.calm && d.IntN(2) == 0 {
+		s.Due = 0
+		return pick(d, s, s, instruction.Schedule{})
+	}
+	return s
+}
+
+func (d *day) trade() instruction.Instruction {
+	return instruction.Instruction{Kind: instruction.DVP, From: pick(d, d.accounts...), To: pick(d, d.accounts...), Schedule: d.schedule(),
+		ISIN: pick(d, ledgertest.Bonds...), Quantity: 1 + d.Uint64N(100), Currency: currency, Amount: 1 + d.Uint64N(100)}
+}
+
+func free(in instruction.Instruction) instruction.Instruction {
+	in.Kind, in.Currency, in.Amount = instruction.FOP, "", 0
+	return in
+}
+
+func payment(in instruction.Instruction) instruction.Instruction {
+	in.Kind, in.ISIN, in.Quantity, in.Schedule.Partial = instruction.Pay, "", 0, false
+	return in
+}
+
+func (d *day) addTrade() {
+	switch in := d.trade(); d.IntN(6) {
+	case 0, 1:
+		in.Kind = pick(d, instruction.Deliver, instruction.Receive)
+		d.add(in)
+		in.Kind, _ = in.Kind.OtherSide()
+		in.Schedule.Priority, in.Schedule.Hold = d.schedule().Priority, false
+		if d.unsent = append(d.unsent, in); d.IntN(2) == 0 {
+			d.addOtherSide()
+		}
+	case 2:
+		in.To = append(slices.Clip(d.savers), in.To)[0]
+		d.add(pick(d, free(in), payment(in)))
+	default:
+		d.add(pick(d, in, free(in), payment(in)))
+	}
+}
+
+// mayTouch reports whether the next block may match, hold, release or cancel a trade.
+func (d *day) mayTouch(trade instruction.Instruction) bool {
+	return d.next.calm || trade.Schedule.Due > d.next.Time
+}
+
+func (d *day) addOtherSide() {
+	if last := len(d.unsent) - 1; last >= 0 && d.mayTouch(d.unsent[last]) {
+		d.add(d.unsent[last])
+		d.unsent = d.unsent[:last]
+	}
+}
+
+// addRequest has one or both sides of a recent trade ask something of it.
+func (d *day) addRequest() {
+	if len(d.entered) == 0 {
+		return
+	}
+	target := pick(d, d.entered[max(len(d.entered)-12, 0):]...)
+	for asked := 1 + d.IntN(3); asked > 0 && d.mayTouch(target); asked-- {
+		in := instruction.Instruction{Kind: pick(d, instruction.Hold, instruction.Release, instruction.Release, instruction.Cancel),
+			By: pick(d, target.From, target.To).Member, Target: target.Ref}
+		if in.By != target.Sender() {
+			in.TargetSender = new(target.Sender())
+		}
+		d.add(in)
+	}
+}
+
+// addSpending has a saver give what earlier trades may have brought it. If the clock is behind, that is left to the clock.
+func (d *day) addSpending() {
+	if in := d.trade(); len(d.savers) > 0 {
+		in.From, in.ISIN, d.savers = d.savers[0], d.lastingBond(), d.savers[1:]
+		in.Schedule.Due, in.Schedule.GiveUp = 0, d.next.Time+d.Int64N(8000)
+		d.add(pick(d, free(in), payment(in)))
+	}
+}
+
+// addConsent opens an account, or changes whether one takes unsolicited bonds.
+func (d *day) addConsent() {
+	fresh := instruction.Account{Member: pick(d, d.accounts...).Member, ID: fmt.Sprint("new-", d.refs)}
+	d.add(instruction.Instruction{Kind: instruction.Open, To: pick(d, fresh, pick(d, d.accounts...)), Unsolicited: d.IntN(2) == 0})
+}
+
+func (d *day) addIssue() {
+	d.add(instruction.Instruction{Kind: instruction.Issue, By: issuer, To: d.accounts[issuer], ISIN: d.lastingBond(), Quantity: 1 + d.Uint64N(100)})
+}
+
+// lastingBond returns a bond that is never repaid. A repayment debits every holder, which would let the budget show.
+func (d *day) lastingBond() string { return ledgertest.Bonds[d.IntN(2)] }
+
+// addChain passes one lot from account to account at about one price, and sometimes back to the first.
+func (d *day) addChain() {
+	in := d.trade()
+	first := in.From
+	for left := 1 + d.IntN(4); left >= 0; left-- {
+		if left == 0 && d.IntN(2) == 0 {
+			in.To = first
+		}
+		d.add(in)
+		in.From, in.To, in.Amount = in.To, pick(d, d.accounts...), in.Amount+d.Uint64N(2)
+		in.Schedule.Priority = d.schedule().Priority
+	}
+}
+
+func (d *day) addCredit() {
+	in := d.trade()
+	in.From, in.ISIN, in.Schedule = treasury, d.lastingBond(), instruction.Schedule{Wait: d.IntN(4) == 0}
+	d.add(pick(d, free(in), payment(in)))
+}
+
+func (d *day) addPayout() {
+	if d.payouts == 3 {
+		return
+	}
+	in := instruction.Instruction{Kind: instruction.Coupon, From: d.accounts[issuer], ISIN: pick(d, ledgertest.Bonds...), Currency: currency,
+		Quantity: pick[uint64](d, 1000, 20_000), Amount: 1, Record: d.midnight()}
+	in.Schedule = instruction.Schedule{Wait: d.IntN(3) > 0, GiveUp: in.Record + d.Int64N(20_000)}
+	in.Record = pick(d, in.Record, in.Record, 0)
+	if d.payouts++; d.payouts == 1 && d.IntN(2) == 0 {
+		in.Kind, in.ISIN, in.Subject, in.OtherOperators = instruction.Repay, ledgertest.Bonds[2], 0, []uint64{3}
+	}
+	d.add(in)
+}
