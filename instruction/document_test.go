@@ -21,7 +21,8 @@ func TestDocumentedExample(t *testing.T) {
 		t.Error("the signature is not plain Ed25519")
 	}
 	leaf := merkle.Leaf(AppendLeaf(nil, in.AppendBody(nil), Settled, Salt{9}))
-	for name, value := range map[string][]byte{"key": key[:], "message": message, "encoding": in.Encode(), "leaf hash": leaf[:]} {
+	envelope := must.Get(Seal(testChain, strings.NewReader(strings.Repeat("\x01", seedSize)), draftsOf(2, 2)...))
+	for name, value := range map[string][]byte{"key": key[:], "message": message, "encoding": in.Encode(), "leaf hash": leaf[:], "envelope": envelope.Encode()} {
 		if !strings.Contains(document, hex.EncodeToString(value)) {
 			t.Errorf("the document lacks the example's %s, %x", name, value)
 		}

@@ -85,13 +85,13 @@ func BenchmarkFullBlock(b *testing.B) {
 }
 
 func (c *crowdedLedger) fullBlock(next mix, withCosts bool) (bodies [][]byte) {
-	const signatureAndLengths = 66
+	const lengthSize = 1
 	for load := 0; load < int(c.file.Parameters.MaxBlockBytes); {
 		free := c.Transfer(instruction.FOP)
 		free.Currency, free.Amount = "", 0
 		for _, in := range next(free) {
 			body := ledgertest.Body(in, nil)
-			bodies, load = append(bodies, body), load+len(body)+signatureAndLengths
+			bodies, load = append(bodies, body), load+len(body)+lengthSize
 			if withCosts {
 				load += instruction.ExecutionCost(body)
 			}

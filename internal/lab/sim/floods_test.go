@@ -16,7 +16,7 @@ import (
 // No relay is an archive, so none can tell whether these instructions have settled. There are two windows' worth.
 func TestReplaysBelowTheirBarDoNotUseUpTheirSendersShare(t *testing.T) {
 	parameters := withRelays(4)
-	parameters.RefsKept, parameters.MaxBlockBytes = 0, 1<<20
+	parameters.RefsKept, parameters.MaxBlockBytes = 0, 4<<20
 	w := unstarted(t, parameters, 25, 25, 25, 25)
 	for _, m := range w.machines {
 		m.storeOptions.Archive = false

@@ -7,11 +7,11 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
-// waitingPerMiB is the most trades that stay open in a MiB of block. Plain transfers would be over 9,000.
-const waitingPerMiB = 2600
+// waitingPerBlock is the most trades that stay open in a small block. Plain transfers would be over 100,000.
+const waitingPerBlock = 12_500
 
 func (w *world) makeTradesWait(senders ...uint64) {
-	w.schedules = map[uint64]instruction.Schedule{}
+	w.encloses, w.schedules = true, map[uint64]instruction.Schedule{}
 	for _, member := range senders {
 		w.schedules[member] = instruction.Schedule{Wait: true}
 	}
@@ -22,7 +22,7 @@ func TestAFloodOfWaitingTradesMakesShortBlocksAndDelaysNobody(t *testing.T) {
 	w := newWorld(t, 8, smallBlocks)
 	w.makeTradesWait(flooders...)
 	w.load(500, 8*second, w.relays[:3]...)
-	w.flood(flooders, 20, 6*second, false)
+	w.flood(flooders, 80, 6*second, false)
 	w.run(10 * second)
 	w.expectWithin(w.interval()+slack, w.honest(), inBlock)
 	w.expectFullBlocks(10)
@@ -33,7 +33,7 @@ func TestAFloodOfWaitingTradesMakesShortBlocksAndDelaysNobody(t *testing.T) {
 		}
 	}
 	for _, count := range inBlocks {
-		if count > waitingPerMiB {
+		if count > waitingPerBlock {
 			t.Fatalf("a block has %d waiting trades", count)
 		}
 	}
@@ -43,9 +43,9 @@ func TestMembersShareBlocksByLoadAndNotBySize(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 4, smallBlocks)
 	w.makeTradesWait(flooders[0])
-	w.flood(flooders[:2], 500, 8*second, false)
+	w.flood(flooders[:2], 1400, 8*second, false)
 	w.run(8 * second)
-	if waiting, plain := w.countOrdered(flooders[0]), w.countOrdered(flooders[1]); plain < 3*waiting || plain > 6*waiting {
+	if waiting, plain := w.countOrdered(flooders[0]), w.countOrdered(flooders[1]); plain < 3*waiting || plain > 10*waiting {
 		t.Errorf("equal members had %d waiting trades and %d plain transfers ordered", waiting, plain)
 	}
 }
@@ -53,7 +53,7 @@ func TestMembersShareBlocksByLoadAndNotBySize(t *testing.T) {
 func TestABlockOfTooManyWaitingTradesIsInvalidThoughItsBytesFit(t *testing.T) {
 	w := newStalledWorld(t, 2, smallBlocks)
 	w.makeTradesWait(members - 1)
-	planted := w.plantMany(11, waitingPerMiB/10, w.relays[1], w.relays[0])
+	planted := w.plantMany(11, waitingPerBlock/10, w.relays[1], w.relays[0])
 	w.run(second)
 	for count, expected := range map[int]chain.Availability{9: chain.Held, 11: chain.Invalid} {
 		if holding := w.relays[0].pool.Holds(w.blockOf(1, planted[:count]...)); holding != expected {
@@ -67,7 +67,7 @@ func TestABatchOfTooManyWaitingTradesIsMalformed(t *testing.T) {
 	w := newStalledWorld(t, 2)
 	w.makeTradesWait(1)
 	var transfers []*transfer
-	for range 400 {
+	for range 1000 {
 		transfers = append(transfers, w.makeUp(1, sound))
 	}
 	payload, _ := w.batchOf(w.relays[0], transfers...)

@@ -29,7 +29,7 @@ const (
 	minGroup = 3
 	// maxBundleSize bounds the batches in one bundle, and leaves room in a message for the rest.
 	maxBundleSize = 3 * MaxSize / 2
-	// smallCut is the size in bytes, about 30 transfers, up to which a cut may skip the forwarders: see
+	// smallCut is the size in bytes, about 40 transfers, up to which a cut may skip the forwarders: see
 	// needsForwarders.
 	smallCut = 4 << 10
 	// maxRecent bounds the batches that a forwarder lists.
@@ -249,26 +249,29 @@ func (p *Pool) receiveBundle(from stake.Index, m message) {
 // a bundle, and only if most of it is batches that it has taken, and has not passed on before. So a batcher can't get a
 // forwarder left unread with copies.
 func (p *Pool) takeBundle(from stake.Index, b bundle) bool {
-	size, smallest, own := 0, MaxSize, quota{source: b.batcher}
-	for _, data := range b.batches {
-		size, smallest = size+len(data), min(smallest, len(data))
+	batches, load, smallest, own := p.open(from, b), 0, MaxSize, quota{source: b.batcher}
+	for i, data := range b.batches {
+		each := len(data)
+		if batches != nil {
+			each = batches[i].Load
+		}
+		load, smallest = load+each, min(smallest, each)
 	}
-	batches := p.open(from, b)
 	isTrusted := slices.ContainsFunc(batches, func(batch *Batch) bool { return p.trusts(own, batch) })
 	if !isTrusted && from == b.batcher && p.refuses(own, smallest) {
-		p.noteVain(from, size)
-		p.exceed(from, size)
+		p.noteVain(from, load)
+		p.exceed(from, load)
 		return false
 	}
 	if len(batches) == 0 || !isTrusted && !p.lane(own).takes(smallest) {
-		p.noteVain(from, size)
+		p.noteVain(from, load)
 		return false
 	}
 	for _, batch := range batches {
 		if from == b.batcher {
 			p.chargeUnasked(from, batch, p.receiveStraight(from, batch))
 		} else if p.receiveBatch(b.batcher, batch) != taken {
-			p.noteVain(from, batch.Size)
+			p.noteVain(from, batch.Load)
 		}
 	}
 	if from == b.batcher && p.markForwarded(from, batches) {

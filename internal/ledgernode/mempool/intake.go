@@ -113,7 +113,7 @@ func (p *Pool) receiveSingle(from stake.Index, k kind, data []byte) {
 	case k == kindBatch:
 		p.chargeUnasked(from, batch, fate)
 	case fate != taken:
-		p.noteVain(from, batch.Size)
+		p.noteVain(from, batch.Load)
 	}
 	if from == batch.Batcher {
 		p.noteTold(batch.Digest)
@@ -124,10 +124,10 @@ func (p *Pool) receiveSingle(from stake.Index, k kind, data []byte) {
 // chargeUnasked counts a batch against the relay at the other end of the link, unless it was of use.
 func (p *Pool) chargeUnasked(from stake.Index, batch *Batch, f fate) {
 	if f != taken {
-		p.noteVain(from, batch.Size)
+		p.noteVain(from, batch.Load)
 	}
 	if f == unwanted && from == batch.Batcher {
-		p.exceed(from, batch.Size)
+		p.exceed(from, batch.Load)
 	}
 }
 

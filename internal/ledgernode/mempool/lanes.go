@@ -28,7 +28,7 @@ const (
 	// Batches above smallBatch may fill only largePart of a lane. The rest is for the members that send little.
 	smallBatch, largePart = MaxSize / 8, 0.75
 	// leastLaneCost is what a batch takes of a lane however small it is, since each costs a packet and a write.
-	leastLaneCost = 2 << 10
+	leastLaneCost = MaxSize / 64
 	// wasteSample is how many of a batch's instructions are looked at, if it must wait for its check or is beyond the lane.
 	wasteSample = 16
 	// trustDepth is how much of a block may be taken on trust at once. What then proves to be waste is forgiven at trustRate,

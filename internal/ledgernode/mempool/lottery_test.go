@@ -3,6 +3,7 @@ package mempool
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -49,7 +50,7 @@ func TestAStrangersJunkRaisesNoRelaysOdds(t *testing.T) {
 		n.pool.limits.maxWindow = 0
 		w.submit(n)
 	}
-	junk, n := [][]byte{bytes.Repeat([]byte{0xff}, 1<<20)}, w.relays[0]
+	junk, n := slices.Repeat([][]byte{bytes.Repeat([]byte{0xff}, 64<<10)}, 64), w.relays[0]
 	for range 16 {
 		w.run(500 * ms)
 		n.do(func() {

@@ -23,7 +23,7 @@ const (
 	// backOff is the part of its usual load that a batcher cuts after a slow batch.
 	backOff = 0.8
 	// leastCut is the least room in a cut, in bytes of load. It must not be zero, or the room could never grow.
-	leastCut = 256
+	leastCut = 1 << 10
 	// queuedCuts is how many cuts' worth of instructions may be queued before submissions are refused.
 	queuedCuts = 2
 )

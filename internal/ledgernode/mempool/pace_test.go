@@ -38,14 +38,14 @@ func TestFaultyRelaysCannotSlowABatcherByFeigningCongestion(t *testing.T) {
 func TestASlowedBatcherRefusesAFloodAndStillTakesAnotherMembersTransfer(t *testing.T) {
 	w := newStalledWorld(t, 4)
 	n := w.relays[0]
-	n.pool.pace = pace{slowedTo: 16 << 10, slowedAt: w.now}
+	n.pool.pace = pace{slowedTo: 64 << 10, slowedAt: w.now}
 	for refused := false; !refused; {
 		flood := w.makeUp(1, sound)
 		n.submit(flood)
 		refused = flood.refused
 	}
 	other := w.makeUp(2, sound)
-	if n.submit(other); other.refused || n.pool.submissions.queued.total > (queuedCuts+1)*16<<10 {
+	if n.submit(other); other.refused || n.pool.submissions.queued.total > (queuedCuts+1)*64<<10 {
 		t.Errorf("%d bytes are queued, and the other member was refused: %v", n.pool.submissions.queued.total, other.refused)
 	}
 }

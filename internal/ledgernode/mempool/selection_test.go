@@ -105,7 +105,7 @@ func TestAFullBlockMayNotHoldMembersToThreeTransfers(t *testing.T) {
 	}
 }
 
-// A member's older batches have few transfers for their room, by being tiny or by their paths. Others fill the block.
+// A member's older batches have few transfers for their room, by being tiny or by their signatures. Others fill the block.
 func TestAMemberGetsItsShareOfABlockHoweverItsTransfersArePacked(t *testing.T) {
 	for _, isTiny := range []bool{true, false} {
 		w := newStalledWorld(t, 4)
@@ -117,16 +117,16 @@ func TestAMemberGetsItsShareOfABlockHoweverItsTransfersArePacked(t *testing.T) {
 			if isTiny {
 				send(w.makeUp(1, sound))
 			} else {
-				send(w.makeUpWithLongPaths(1, 16)...)
+				send(w.makeUpMany(1, 64)...)
 			}
 		}
 		var dense []*transfer
 		for range 60 {
 			dense = append(dense, w.makeUp(1, sound))
 		}
-		send(dense...)
+		send(w.enclose(dense...))
 		for i := range 1100 {
-			send(w.makeUpWithLongPaths(uint64(2+i%170), 14)...)
+			send(w.makeUpMany(uint64(2+i%170), 56)...)
 		}
 		w.run(4 * second)
 		_, served := w.expectHonestBlock()
@@ -191,17 +191,6 @@ func (w *world) mixOfBatches(random *rand.Rand, kinds uint64) (batches []*Batch)
 	return batches
 }
 
-func (w *world) makeUpWithLongPaths(member uint64, count int) (transfers []*transfer) {
-	longestPath := instruction.Path(make([]byte, 18+10*32))
-	for range count {
-		made := w.makeUp(member, sound)
-		in := must.Get(instruction.Decode(made.encoded))
-		in.Signatures[0].Path = longestPath
-		made.encoded, transfers = in.Encode(), append(transfers, made)
-	}
-	return transfers
-}
-
 func TestAProposerRepacksWhatWaitsInTooManyBatches(t *testing.T) {
 	w := newStalledWorld(t, 4)
 	transfers := w.makeUpForAll(20)
@@ -236,11 +225,12 @@ func TestAProposerRepacksNoMoreThanItMust(t *testing.T) {
 	}
 }
 
-// No repacking makes these smaller, so a member that floods with them must not get honest blocks refused.
-func TestABlockThatIsFullOfLongPathsIsNotPadded(t *testing.T) {
+// Two of these don't fit in a batch, so no repacking makes the block any fuller.
+func TestABlockOfLargeEnvelopesIsNotPadded(t *testing.T) {
 	w := newStalledWorld(t, 4, smallBlocks)
-	for range 16 {
-		payload, _ := w.batchOf(w.relays[2], w.makeUpWithLongPaths(1, 200)...)
+	w.makeTradesWait(1)
+	for range 20 {
+		payload, _ := w.batchOf(w.relays[2], w.enclose(w.makeUpMany(1, 800)...))
 		w.relays[2].sendTo(payload, w.relays[:2]...)
 	}
 	w.run(4 * second)

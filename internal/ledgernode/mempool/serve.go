@@ -15,11 +15,11 @@ const (
 	// shared out evenly among the other relays, though each gets minServingRate at least. A relay that has asked for
 	// nothing lately may have a whole block at once. A relay that gets no answer asks others.
 	servingRate    = 64 << 20
-	minServingRate = 2 << 20
+	minServingRate = 512 << 10
 	// forwardingBurst is how many bytes a relay will forward for one batcher at once. Over time, forwarding is held
-	// to the same rate as answers. But a forwarder does a long time's work in its short turn, and this covers a turn
+	// to forwardingRatio times the rate of answers. But a forwarder does a long time's work in its short turn, and this covers a turn
 	// for a batcher that takes 15,000 transfers a second, among 440 relays.
-	forwardingBurst = 128 << 20
+	forwardingBurst, forwardingRatio = 128 << 20, 4
 	// maxEarlyRequests bounds one peer's requests for batches that have not arrived here.
 	maxEarlyRequests = 1024
 	// maxLookups bounds the batches that one request can have read from the disk.
@@ -54,7 +54,7 @@ func (p *Pool) requester(relay stake.Index) *requester {
 	if p.requesters[relay] == nil {
 		limit := rate.Limit(max(servingRate/max(len(p.others), 1), minServingRate))
 		p.requesters[relay] = &requester{
-			allowance: rate.NewLimiter(limit, p.limits.block), forwarding: rate.NewLimiter(limit, forwardingBurst),
+			allowance: rate.NewLimiter(limit, p.limits.block), forwarding: rate.NewLimiter(forwardingRatio*limit, forwardingBurst),
 			relay: relay, earlyRequests: map[chain.Hash]earlyRequest{},
 		}
 	}

@@ -31,7 +31,10 @@ func (w *world) flood(senders []uint64, count int, duration time.Duration, share
 				if !shared {
 					encoded = nil
 				}
-				for len(encoded) < count && (len(encoded) == 0 || !n.pool.Flooding(ledgertest.Sealed(encoded[0]))) {
+				if w.encloses && encoded == nil {
+					encoded = [][]byte{w.enclose(w.makeUpMany(member, count)...).encoded}
+				}
+				for !w.encloses && len(encoded) < count && (len(encoded) == 0 || !n.pool.Flooding(ledgertest.Sealed(encoded[0]))) {
 					encoded = append(encoded, w.makeUp(member, sound).encoded)
 				}
 				n.do(func() { _ = n.pool.Submit(w.now, ledgertest.Envelopes(encoded...), nil) })

@@ -103,7 +103,7 @@ func (p *Pool) sendOnTab(to stake.Index, payload []byte, e errand, batches ...*B
 	}
 	p.config.Peers.Send(to, payload)
 	for _, batch := range batches {
-		t.sent += uint64(laneCost(batch.Size))
+		t.sent += uint64(laneCost(batch.Load))
 	}
 	if float64(t.sent-t.queried) >= tabStep*float64(p.limits.block) {
 		p.query(to)
@@ -148,7 +148,7 @@ func (p *Pool) takeWaiting(t *tab) (batches []*Batch) {
 		if used >= p.tabLimit(p.errandOf(answering, batch)) {
 			return false
 		}
-		batches, used = append(batches, batch), used+laneCost(batch.Size)
+		batches, used = append(batches, batch), used+laneCost(batch.Load)
 		return true
 	})
 	return batches
@@ -165,7 +165,8 @@ func (p *Pool) reopenTab(relay stake.Index) {
 	}
 }
 
-// noteVain counts bytes that were read in vain. An honest sender can be over its limit by its last message.
-func (p *Pool) noteVain(from stake.Index, size int) {
-	p.countDropped(from, size, &p.tab(from).vain, p.tabRate(), p.tabLimit(sendingSmall)+2*MaxSize)
+// noteVain counts what was read in vain: its load, or its size if it is no batch.
+// An honest sender can be over its limit by its last message.
+func (p *Pool) noteVain(from stake.Index, load int) {
+	p.countDropped(from, load, &p.tab(from).vain, p.tabRate(), p.tabLimit(sendingSmall)+2*MaxSize)
 }

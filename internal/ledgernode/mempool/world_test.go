@@ -21,6 +21,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 )
 
 const (
@@ -56,6 +57,8 @@ type world struct {
 	trace hash.Hash
 	// schedules has the members whose instructions have one.
 	schedules map[uint64]instruction.Schedule
+	// encloses has plant and flood put their instructions in one envelope.
+	encloses bool
 	// shared, if not zero, is the bytes a second of one link that all messages pass through. It is busy until sharedUntil.
 	shared      int
 	sharedUntil time.Time
@@ -95,7 +98,7 @@ func (e *events) Pop() any {
 	return last
 }
 
-// smallBlocks hold about 7,000 of these tests' instructions, so that filling them is cheap.
+// smallBlocks hold about 9,000 of these tests' instructions, so that filling them is cheap.
 func smallBlocks(f *genesis.File) { f.Parameters.MaxBlockBytes = 4 << 20 }
 
 // newWorld has so many relays of equal stake, and a chain that has begun.
@@ -168,6 +171,23 @@ func (w *world) makeUp(member uint64, verdict byte) *transfer {
 	return t
 }
 
+func (w *world) makeUpMany(member uint64, count int) (transfers []*transfer) {
+	for range count {
+		transfers = append(transfers, w.makeUp(member, sound))
+	}
+	return transfers
+}
+
+// enclose returns the envelope of two or more of a member's transfers.
+func (w *world) enclose(transfers ...*transfer) *transfer {
+	encoded := binary.AppendUvarint([]byte{0}, uint64(len(transfers)))
+	for _, t := range transfers {
+		body, _ := instruction.Split(t.encoded)
+		encoded = wire.AppendBytes(encoded, body)
+	}
+	return &transfer{member: transfers[0].member, encoded: append(encoded, []byte{16 + 63: sound}...), submitted: w.now}
+}
+
 func (w *world) transferOf(ref []byte) *transfer {
 	number := 0
 	for i, digit := range ref[:7] {
@@ -229,7 +249,7 @@ func (w *world) expectDrained() {
 	for _, n := range w.relays {
 		p := n.pool
 		left := []int{
-			len(p.submissions.outstanding), len(p.submissions.queue), p.submissions.outstandingBytes, len(p.held.lines.byMember), len(p.held.ownLines.byMember),
+			len(p.submissions.outstanding), len(p.submissions.queue), p.submissions.outstandingBytes, p.submissions.instructions, len(p.held.lines.byMember), len(p.held.ownLines.byMember),
 			len(p.held.byDigest), len(p.held.index), len(p.held.owned), p.held.totalWaiting, p.intake.uncheckedBytes, len(p.intake.unchecked), len(p.fetches), len(n.banned),
 		}
 		if !n.paused && (slices.Max(left) != 0 || slices.Min(left) != 0 || !p.Deadline().IsZero()) {
@@ -264,6 +284,9 @@ func (w *world) plant(from *node, count int, verdict byte, to ...*node) chain.Ha
 	var transfers []*transfer
 	for range count {
 		transfers = append(transfers, w.makeUp(members-1, verdict))
+	}
+	if w.encloses {
+		transfers = []*transfer{w.enclose(transfers...)}
 	}
 	payload, digest := w.batchOf(from, transfers...)
 	from.sendTo(payload, to...)

@@ -33,6 +33,7 @@ type Excerpt struct {
 
 type group struct {
 	leaves []ledger.Leaf
+	salts  []instruction.Salt
 	tree   *merkle.Tree
 }
 
@@ -52,12 +53,13 @@ func newOutcomes(leaves []ledger.Leaf, seed saltSeed) *Outcomes {
 
 func (e *Excerpt) newGroup(at int, leaves []ledger.Leaf) group {
 	hashes := make([]merkle.Hash, len(leaves))
-	contents := make([]byte, 0, 256)
+	salts, source, contents := make([]instruction.Salt, len(leaves)), e.seed.salts(), make([]byte, 0, 256)
 	for i, leaf := range leaves {
-		contents = appendLeaf(contents[:0], &leaf, e.seed.salt(at*groupSize+i))
+		salts[i] = source.Of(at*groupSize + i)
+		contents = appendLeaf(contents[:0], &leaf, salts[i])
 		hashes[i] = merkle.Leaf(contents)
 	}
-	return group{leaves, merkle.NewTree(hashes)}
+	return group{leaves, salts, merkle.NewTree(hashes)}
 }
 
 // Len returns the number of leaves in the whole block.
@@ -75,7 +77,7 @@ func (e *Excerpt) leaf(index int) *ledger.Leaf {
 
 // AppendLeaf appends a leaf as it was hashed. Only its parties may be shown it.
 func (e *Excerpt) AppendLeaf(out []byte, index int) []byte {
-	return appendLeaf(out, &e.groups[index/groupSize].leaves[index%groupSize], e.seed.salt(index))
+	return appendLeaf(out, e.leaf(index), e.groups[index/groupSize].salts[index%groupSize])
 }
 
 func appendLeaf(out []byte, leaf *ledger.Leaf, salt instruction.Salt) []byte {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
@@ -25,10 +24,4 @@ func (c *commitment) saltSeed(batches []chain.Hash) saltSeed {
 	return sha256.Sum256(chain.AppendHashes(append([]byte("tidewater/salt"), c.running[:]...), batches))
 }
 
-// salt returns the salt of the leaf with an index. It is a hash, so it tells nothing about the seed, and so nothing
-// about any other leaf's salt.
-func (s *saltSeed) salt(leaf int) instruction.Salt {
-	var input [len(s) + 4]byte
-	hash := sha256.Sum256(binary.BigEndian.AppendUint32(append(input[:0], s[:]...), uint32(leaf)))
-	return instruction.Salt(hash[:])
-}
+func (s *saltSeed) salts() *instruction.Salts { return instruction.NewSalts([16]byte(s[:])) }
