@@ -4,7 +4,7 @@ from record import Verdict
 
 def one_chain(record, final):
     verdict = Verdict("one-chain")
-    for claim in [report for report in record.reports if report.status == "final"] + list(record.receipted()):
+    for claim in [report for report in record.reports if report.status == "final"] + [answer for answer in record.receipted() if answer.block_hash]:
         verdict.expect(final.setdefault(claim.height, claim.block_hash) == claim.block_hash, claim, "but", final[claim.height])
     return verdict
 

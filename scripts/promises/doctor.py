@@ -88,7 +88,7 @@ def settle_late(record, kinds):
     waited = {step.row for step in record.steps if step.step in kinds and waits(record.rows[step.row])}
     settled = (answer for answer in record.receipted() if answer.outcome == "settled" and not answer.netted and answer.row in waited)
     rows = {answer.row for answer in heapq.nlargest(SAMPLE, settled, key=lambda answer: record.rows[answer.row].give_up_ms - answer.block_ms)}
-    late = {"height": record.highest_final, "block_ms": 10**9}
+    late = {"height": record.highest_final, "block_ms": 10**9, "clock_ms": 10**9}
     return {"answers": lambda lines: [line | late if line.get("row", 0) in rows else line for line in lines]}
 
 
@@ -119,13 +119,15 @@ def falsehoods(record):
         ("lower-iteration", {"observations": twins}),
         ("admission", {"answers": falsify(last, outcome="rejected")}),
         ("outcomes", {"answers": falsify(last, outcome="refused", reason="short of cash")}),
-        ("outcomes", {"answers": falsify(last, outcome="refused", reason="ref already used")}),
+        ("refs-once", {"answers": falsify(last, outcome="refused", reason="ref already used")}),
+        ("both-sides", {"buyers": falsify({"outcome": "settled"}, outcome="refused", reason="lapsed")}),
         ("outcomes", lapse_untried(record)),
         ("retries", {"answers": lambda lines: lines + [lines[0] | {"height": 10**6}]}),
         ("positions", {"statements": falsify({}, changed=[])}),
         ("answered", {"answers": falsify(last, outcome="unknown")}),
         ("no-crash", {"events": lambda lines: lines + [{"kind": "crashed", "validators": [-1]}]}),
         ("due", {"answers": falsify({"reason": "lapsed"}, block_ms=1)}),
+        ("due", {"answers": falsify({"reason": "lapsed"}, clock_ms=1)}),
         ("due", settle_late(record, opposite)),
         ("waiting", settle_late(record, ["awaiting date"])),
         ("steps", {"steps": falsify(ended[-1], height=10**6)}),

@@ -16,7 +16,7 @@ Handover = namedtuple("Handover", "epoch base id amendments header seal")
 
 def read_amendment(raw):
     reader = Reader(raw)
-    kind, _ = reader.read(1)[0], reader.read(8)
+    kind, _ = reader.read(1)[0], reader.read(16)
     return kind, Reader(reader.read(reader.varint()))
 
 

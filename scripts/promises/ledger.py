@@ -6,17 +6,16 @@ from collections import defaultdict, deque
 from functools import cache
 from itertools import groupby
 
-from record import Verdict, may_stay_open, waits
+from record import REF_USED, Verdict, as_of, may_stay_open, waits
 
 LARGEST_POSITION = 2**63 - 1
 # For how long a waiting trade may stay covered without settling: ten seconds of a healthy chain.
 RETRY_HEIGHTS = 10
 # Trades fall due only in a cycle, and a closing block runs none if the last was less than this ago by the blocks' time.
 CYCLE_GAP_MS = 1000
-REF_USED = "ref already used"
 KINDS = "FOP", "DVP", "PAY", "MATCHED"
 SHORT_STEPS = {"awaiting securities": "short of securities", "awaiting cash": "short of cash"}
-REPLAYED = "outcomes", "retries", "positions", "netting", "reasons", "waiting", "proven-positions"
+REPLAYED = "outcomes", "retries", "refs-once", "positions", "netting", "reasons", "waiting", "proven-positions"
 
 
 @cache
@@ -127,26 +126,49 @@ class Replay:
         self.steps = deque(sorted(record.steps, key=place))
         # The height at which each position last grew, and at which each row was first found short.
         self.credited, self.short_since = {}, {}
+        # The least that each position which this block has changed has held in it.
+        self.least = {}
         self.verdicts = list(map(Verdict, REPLAYED))
-        self.outcomes, self.retries, self.positions, self.netting, self.reasons, self.waiting, self.proven = self.verdicts
+        self.outcomes, self.retries, self.once, self.positions, self.netting, self.reasons, self.waiting, self.proven = self.verdicts
         self.queue = Queue(record, self.waiting)
 
     def run(self, polls):
         statements = by_height(self.record.lines("statements"), lambda statement: statement["height"])
         proven = by_height((line for line in polls if line["call"] == "GetStatement"), lambda line: line["height"])
-        blocks = by_height(filter(self.is_first, sorted(self.record.receipted(), key=place)), lambda answer: answer.height)
+        endings = sorted((answer for answer in self.record.placed() if answer.reason != REF_USED), key=place)
+        blocks = by_height(filter(self.is_first, endings), lambda answer: answer.height)
         for height in sorted({*range(self.record.highest_final + 1), *blocks, *statements}):
             for _, answers in groupby(blocks[height], key=lambda answer: answer.netted):
                 self.execute(list(answers))
             self.take_steps((height, math.inf))
             self.queue.after_block(height, self.ledger, self.touched, self.ended)
             self.touched.clear()
+            self.least.clear()
             if statements[height]:
                 compare(self.positions, statements[height], self.opening, self.ledger)
             for line in proven[height]:
                 held = sorted([*position[1:], quantity] for position, quantity in self.ledger.items() if position[0] == line["member"] and quantity)
                 self.proven.expect(line["positions"] == held, "member", line["member"], "at height", height)
+        for answer in self.record.receipted():
+            if answer.reason == REF_USED:
+                self.judge_reuse(answer)
+            elif not answer.block_hash:
+                first = self.first.get(terms(self.record.rows[answer.row]))
+                self.retries.expect(first and answer[3:6] == first[3:6], answer, "by history, after", first)
         return self.verdicts
+
+    def judge_reuse(self, answer):
+        """Other terms under a used ref get no outcome, but a receipt of the first use."""
+        row = self.record.rows[answer.row]
+        holder = self.refs.get((row.from_member, row.ref), terms(row))
+        ended = self.first[holder].height if holder in self.first else math.inf
+        is_of_holder = answer.height <= ended if may_stay_open(holder) else answer.height == ended
+        self.once.expect(holder != terms(row) and is_of_holder, answer, "but the ref's first use is", holder)
+
+    def use_ref(self, receipt):
+        row = self.record.rows[receipt.row]
+        holder = self.refs.setdefault((row.from_member, row.ref), terms(row))
+        self.once.expect(holder == terms(row), receipt, "but its ref was used by", holder)
 
     def is_first(self, answer):
         first = self.first.setdefault(terms(self.record.rows[answer.row]), answer)
@@ -159,8 +181,7 @@ class Replay:
         while self.steps and place(self.steps[0]) < until:
             step = self.steps.popleft()
             row = self.record.rows[step.row]
-            holder = self.refs.setdefault((row.from_member, row.ref), terms(row))
-            self.outcomes.expect(holder == terms(row), step, "but its ref was used")
+            self.use_ref(step)
             if step.step in SHORT_STEPS:
                 self.short_since.setdefault(step.row, step.height)
                 self.reasons.expect(try_once(self.ledger, legs_of(row)) == SHORT_STEPS[step.step], step, "of", row)
@@ -170,6 +191,7 @@ class Replay:
         touched = set()
         for answer in answers:
             self.take_steps(place(answer))
+            self.use_ref(answer)
             row = self.record.rows[answer.row]
             legs, given = legs_of(row), answer.reason or answer.outcome
             expected = self.expected(answer, row, legs)
@@ -177,6 +199,8 @@ class Replay:
             self.ended.add(terms(row))
             for debit, credit, quantity, _ in legs if expected == "settled" else []:
                 self.ledger[debit] = self.ledger.get(debit, 0) - quantity
+                for position in debit, credit:
+                    self.least[position] = min(self.ledger.get(position, 0), self.least.get(position, math.inf))
                 self.ledger[credit] = self.ledger.get(credit, 0) + quantity
                 self.credited[credit] = answer.height
                 touched.update((debit, credit))
@@ -185,13 +209,16 @@ class Replay:
         self.touched |= touched
 
     def expected(self, answer, row, legs):
-        if self.refs.setdefault((row.from_member, row.ref), terms(row)) != terms(row):
-            return REF_USED
+        # A client lets an instruction expire at its give-up time. Only a sampled receipt shows the expiry.
+        if waits(row) and answer.block_ms > row.give_up_ms and answer.row not in self.record.entered and not answer.clock_ms:
+            return "lapsed" if answer.reason == "lapsed" else "expired"
         if answer.netted and (row.due_ms or waits(row)):
             return "settled"
         outcome = try_once(self.ledger, legs)
         if waits(row) and answer.reason == "lapsed":
-            first_try = self.short_since.get(answer.row, self.queue.found_short.get(answer.row, math.inf))
+            # After a stall its first try can be a last call in this very block, whose step a desk need not hear.
+            was_short = any(self.least.get(debit, math.inf) < quantity for debit, _, quantity, _ in legs)
+            first_try = self.short_since.get(answer.row, self.queue.found_short.get(answer.row, answer.height if was_short else math.inf))
             since = max(first_try, *(self.credited.get(debit, 0) for debit, *_ in legs))
             self.waiting.expect(outcome != "settled" or answer.height <= since + RETRY_HEIGHTS, answer, "was covered from height", since)
             # A trade always gets its first try, unless it gave up before its other side came.
@@ -201,14 +228,25 @@ class Replay:
 
 
 def due(record):
-    verdict, tried = Verdict("due"), {step.row for step in record.steps if step.step in SHORT_STEPS}
+    """By the settlement clock, which is never ahead of its block."""
+    verdict = Verdict("due")
     for answer in record.receipted():
         row = record.rows[answer.row]
         earliest = row.give_up_ms + 1 if answer.reason == "lapsed" else row.due_ms
         if earliest and answer.reason != REF_USED:
-            verdict.expect(answer.block_ms >= earliest, answer, "was to wait until", earliest)
-        if answer.row in tried and answer.outcome == "settled":
-            verdict.expect(answer.block_ms <= row.give_up_ms, answer, "had had its first try, and was to give up at", row.give_up_ms)
+            verdict.expect(earliest <= as_of(answer) <= answer.block_ms, answer, "was to wait until", earliest)
+        if waits(row) and answer.outcome == "settled":
+            verdict.expect(as_of(answer) <= row.give_up_ms, answer, "was to give up at", row.give_up_ms)
+    return verdict
+
+
+def both_sides(record):
+    """A matched trade settles for both sides in one block, or for neither."""
+    verdict = Verdict("both-sides")
+    for buyer in record.buyers:
+        seller = record.first_answers.get(buyer.row)
+        if seller and "settled" in (buyer.outcome, seller.outcome):
+            verdict.expect((buyer.outcome, buyer.height) == (seller.outcome, seller.height), "the buyer got", buyer, "and the seller", seller)
     return verdict
 
 
@@ -217,7 +255,7 @@ def steps(record):
     verdict = Verdict("steps")
     for step in record.steps:
         row, ending = record.rows[step.row], record.first_answers.get(step.row)
-        is_due = not row.due_ms or step.block_ms >= row.due_ms
+        is_due = not row.due_ms or as_of(step) >= row.due_ms
         fits = waits(row) and is_due if step.step in SHORT_STEPS else {"unmatched": row.kind == "MATCHED", "awaiting date": not is_due}.get(step.step)
         verdict.expect(fits and (not ending or place(step) < place(ending)), step, "of", row, "with", ending)
     return verdict
@@ -239,7 +277,8 @@ def check(record, polls):
     admission = Verdict("admission")
     for answer in record.answers:
         admission.expect((answer.outcome != "rejected") == is_valid(record.rows[answer.row]), answer)
-    is_known = (index in record.first_answers or record.is_still_open(index) for index in range(len(record.rows)))
+    known = {*record.endings, *(answer.row for answer in record.answers if answer.block_hash or answer.outcome == "rejected" or answer.reason == REF_USED)}
+    is_known = (index in known or record.is_still_open(index) for index in range(len(record.rows)))
     # An unanswered row may have settled, and then no later outcome can be judged.
     replayed = Replay(record).run(polls) if not admission.failures and all(is_known) else map(Verdict, REPLAYED)
-    return [admission, *replayed, due(record), steps(record)]
+    return [admission, *replayed, due(record), steps(record), both_sides(record)]

@@ -12,10 +12,13 @@ from functools import cache
 from pathlib import Path
 
 import clock
-from record import Verdict, is_quorum, may_stay_open, share, waits
+from record import REF_USED, Verdict, is_quorum, may_stay_open, share, waits
 
 VALIDATE, ATTEST, SEAL, REQUEST, EXECUTE = 2, 4, 5, 6, 7
 KINDS, SCHEDULED = {"FOP": 1, "DVP": 2, "MATCHED": 3, "PAY": 25}, 0x80
+WAIT, MATCHING, PRIORITIES = 1, 32, {"": 0, "high": 8, "top": 16}
+# The bench goes by a monotonic clock, and a signer by the wall clock.
+SIGNING_SLACK_MS = 100
 Header = namedtuple("Header", "height iteration parent parent_iteration time_ms contents outcomes state electorate next hash")
 Certificate = namedtuple("Certificate", "statement signers")
 
@@ -110,8 +113,8 @@ def read_inclusion(text):
     return leaf, root
 
 
-def is_leaf_of(leaf, row, start_ms):
-    """Whether a leaf has the row's terms. The stamp and the trade date are the desk's to choose."""
+def signing_times(leaf, row, start_ms):
+    """When each signer signed, or nothing unless the leaf has the row's terms. The trade date and the common ref are the desk's to choose."""
     reader = Reader(leaf[17:])
 
     def text():
@@ -121,17 +124,22 @@ def is_leaf_of(leaf, row, start_ms):
         unix_ms = reader.varint()
         return unix_ms and unix_ms - start_ms
 
-    first, ref, _ = reader.read(1)[0], text(), reader.varint()
+    first, ref = reader.read(1)[0], text()
     if (first & ~SCHEDULED, ref) != (KINDS[row.kind], row.ref):
-        return False
+        return []
     named = [str(reader.varint()), text(), str(reader.varint()), text()]
     asked = [row.from_member, row.from_account, row.to_member, row.to_account]
     for asset, quantity in [(row.isin, row.quantity)] * (row.kind != "PAY") + [(row.currency, row.amount)] * (row.kind != "FOP"):
         named += text(), reader.varint()
         asked += asset, int(quantity)
     flags, _, due, give_up = (reader.read(1)[0], reader.varint(), time(), time()) if first & SCHEDULED else (0, 0, 0, 0)
-    schedule = (1, row.due_ms, row.give_up_ms) if waits(row) else (0, row.due_ms, 0)
-    return (named, (flags, due, give_up)) == (asked, schedule)
+    schedule = WAIT * waits(row) + MATCHING * (row.kind == "MATCHED") + PRIORITIES[row.priority], row.due_ms, row.give_up_ms * waits(row)
+    if (named, (flags, due, give_up)) != (asked, schedule):
+        return []
+    for _ in range(3 if flags & MATCHING else 0):
+        text()
+    _checked, _expiry = reader.varint(), reader.varint()
+    return [(reader.varint(), reader.varint(), reader.varint() - start_ms)[-1] for _ in range(reader.varint())]
 
 
 def signatures(samples, program, genesis):
@@ -162,7 +170,10 @@ def could_have_signed(record):
 
 
 def check(record, program, genesis):
-    proofs, sealers = Verdict("receipts"), Verdict("sealers-were-up")
+    proofs, sealers, signing = Verdict("receipts"), Verdict("sealers-were-up"), Verdict("signing-time")
+    start_ms, tolerance, namesakes = record.run["start_unix_ms"], record.run["parameters"]["clock_tolerance_ms"], {}
+    for row in record.rows:
+        namesakes.setdefault((row.from_member, row.ref), []).append(row)
     samples, able = list(record.lines("receipts")), could_have_signed(record)
     for sample in samples:
         answer = record.first_answers.get(sample.get("row", 0))
@@ -171,10 +182,18 @@ def check(record, program, genesis):
             continue
         headers, signers, is_final = read_finality(record, sample["receipt"]["finality"])
         leaf, root = read_inclusion(sample["receipt"]["inclusion"])
-        proves_row = root == headers[1].outcomes and is_leaf_of(leaf, record.rows[answer.row], record.run["start_unix_ms"])
+        row, is_reuse = record.rows[answer.row], answer.reason == REF_USED
+        uses = namesakes[row.from_member, row.ref]
+        if is_reuse:
+            row = next((other for other in uses if other[1:] != row[1:] and signing_times(leaf, other, start_ms)), None)
+        signed = signing_times(leaf, row, start_ms) if row else []
         # Only what had been waiting can end in a block that no committee has validated.
-        proves_row &= headers[0].contents != EMPTY or may_stay_open(record.rows[answer.row])
-        proven = (headers[0].height, headers[0].hash.hex(), leaf[0] == 1)
+        proves_row = signed and root == headers[1].outcomes and (headers[0].contents != EMPTY or may_stay_open(row))
+        proven = (headers[0].height, headers[0].hash.hex(), leaf[0] == 1 and not is_reuse)
         proofs.expect(is_final and proves_row and proven == (answer.height, answer.block_hash, answer.outcome == "settled"), answer)
-        sealers.expect(signers <= able[answer.height], answer, "was sealed by", sorted(signers - able[answer.height])[:5])
-    return [proofs, sealers, signatures(samples, program, genesis)]
+        if not is_reuse:
+            sealers.expect(signers <= able[answer.height], answer, "was sealed by", sorted(signers - able[answer.height])[:5])
+        for time_ms in signed:
+            earliest = uses[0].at_ms - record.run.get("sides_apart_ms", 0) * (row.kind == "MATCHED") - SIGNING_SLACK_MS
+            signing.expect(earliest <= time_ms <= headers[0].time_ms - start_ms + tolerance, answer, "was signed at", time_ms)
+    return [proofs, sealers, signing, signatures(samples, program, genesis)]

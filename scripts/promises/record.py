@@ -7,19 +7,20 @@ from collections import namedtuple
 from fractions import Fraction
 from pathlib import Path
 
-Row = namedtuple("Row", "at_ms ref kind from_member from_account to_member to_account isin quantity currency amount due_ms give_up_ms")
-Answer = namedtuple("Answer", "row sent_ms answered_ms outcome reason height order block_hash block_ms netted")
-Step = namedtuple("Step", "row answered_ms step height order block_hash block_ms")
+Row = namedtuple("Row", "at_ms ref kind from_member from_account to_member to_account isin quantity currency amount due_ms give_up_ms priority")
+Answer = namedtuple("Answer", "row sent_ms answered_ms outcome reason height order block_hash block_ms clock_ms netted")
+Step = namedtuple("Step", "row answered_ms step height order block_hash block_ms clock_ms")
 Report = namedtuple("Report", "at_ms validator status height iteration block_hash")
 # From when, and from which height, these tables vote: one, or during a change the old one and the new.
 Term = namedtuple("Term", "at_ms height tables relays electorate")
 
+REF_USED = "ref already used"
 # For how long after its last row a run stays for those that were told to wait.
 LONGEST_PATIENCE_MS = 600_000
 
 # The record leaves out zero fields, so each of its shapes has a blank to fill them from.
-BLANK_ANSWER = Answer(0, 0, 0, "unknown", "", 0, 0, "", 0, False)
-BLANK_STEP = Step(0, 0, "", 0, 0, "", 0)
+BLANK_ANSWER = Answer(0, 0, 0, "unknown", "", 0, 0, "", 0, 0, False)
+BLANK_STEP = Step(0, 0, "", 0, 0, "", 0, 0)
 BLANK_REPORT = Report(0, 0, "", 0, 0, "")
 
 
@@ -30,7 +31,13 @@ def read_csv(path):
 
 def read_row(row):
     """An absent time is 0."""
-    return Row(int(row["at_ms"]), *map(row.get, Row._fields[1:-2]), *(int(row.get(time) or 0) for time in Row._fields[-2:]))
+    times = (int(row.get(time) or 0) for time in ("due_ms", "give_up_ms"))
+    return Row(int(row["at_ms"]), *map(row.get, Row._fields[1:-3]), *times, row.get("priority") or "")
+
+
+def as_of(receipt):
+    """The time at which an outcome counts."""
+    return receipt.clock_ms or receipt.block_ms
 
 
 def waits(row):
@@ -90,6 +97,9 @@ class Record:
         self.rows = [read_row(row) for row in read_csv(self.workload / "transfers.csv")]
         self.answers = [fill(BLANK_ANSWER, line) for line in self.lines("answers") if line["outcome"] != "unknown"]
         self.first_answers = {answer.row: answer for answer in reversed(self.answers)}
+        self.buyers = [fill(BLANK_ANSWER, line) for line in self.lines("buyers") if line["outcome"] != "unknown"]
+        # What members' feeds held, for the rows whose answers are missing or give no place in a block.
+        self.endings = {line.get("row", 0): fill(BLANK_ANSWER, line) for line in self.lines("endings")}
         self.steps = [fill(BLANK_STEP, line) for line in self.lines("steps")]
         self.entered = {}
         for step in self.steps:
@@ -142,6 +152,11 @@ class Record:
 
     def receipted(self):
         return (answer for answer in self.answers if answer.outcome in ("settled", "refused"))
+
+    def placed(self):
+        """Every ending that is known with its place in a block."""
+        yield from (answer for answer in self.receipted() if answer.block_hash)
+        yield from (ending for ending in self.endings.values() if ending.outcome != "unknown")
 
     def holdings(self):
         rows = read_csv(self.workload / "holdings.csv")
