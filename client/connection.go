@@ -199,7 +199,7 @@ func (n *Connection) Token(ctx context.Context, signer instruction.Signer, life 
 		}
 		validator, _ = n.validator()
 	}
-	return access.NewToken(n.client.network.ID, signer, validator, time.Now().Add(life)), nil
+	return access.NewToken(n.client.network.ID, signer, validator, time.Now().Add(life))
 }
 
 // as returns a context that carries the signer's token, for one call that only a member may make.

@@ -111,7 +111,7 @@ func (c *Client) onFindings(s *submission, it *item, q *inquiry, failure error) 
 	default:
 		next := c.withdrawItem(s, it)
 		next.checked, q.in.Signatures = q.checked, nil
-		c.gather(unsignedItem{next, q.in, it.signers, s.route})
+		c.gather(unsignedItem{next, q.in, it.signers, nil, s.route})
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package examples
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"fmt"
 	"os"
 	"os/exec"
@@ -27,7 +28,7 @@ func TestADesksProgramsBuildAndRunWithoutCgo(t *testing.T) {
 	must.Succeed(t, build.Run())
 	run := func(name string, member uint64, flags ...string) []byte {
 		keyPath := filepath.Join(directory, fmt.Sprint(member, ".key"))
-		must.Succeed(t, config.MemberKey{Member: member, Signing: config.Seed(ledgertest.Signer(member, 0).Secret.Seed())}.Write(keyPath))
+		must.Succeed(t, config.MemberKey{Member: member, Signing: config.Seed(ledgertest.Signer(member, 0).Secret.(ed25519.PrivateKey).Seed())}.Write(keyPath))
 		program := exec.CommandContext(t.Context(), filepath.Join(directory, name), append(flags, "-genesis", genesisPath, "-key", keyPath, "-node", chain.Nodes[0].Address)...)
 		program.Stderr = t.Output()
 		output, err := program.Output()

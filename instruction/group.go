@@ -1,7 +1,9 @@
 package instruction
 
 import (
+	"crypto/ed25519"
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -78,19 +80,29 @@ func groupLeaf[Salt string | []byte](salt Salt, signed []byte) merkle.Hash {
 // SignTogether is Sign for many instructions, with one signature for up to MaxGroupSize of them. The instructions are
 // no more bound to each other than if each had been signed alone: any may settle without the rest. They take the least
 // room in batches if they are submitted together, and in this order.
-func SignTogether(chainID [32]byte, signer Signer, instructions ...*Instruction) {
+func SignTogether(chainID [32]byte, signer Signer, instructions ...*Instruction) error {
 	for group := range slices.Chunk(instructions, MaxGroupSize) {
-		if len(group) == 1 {
-			group[0].Sign(chainID, signer)
-		} else {
-			signGroup(chainID, signer, group)
+		if err := signGroup(chainID, signer, group); err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
-func signGroup(chainID [32]byte, signer Signer, group []*Instruction) {
-	// Like Ed25519's own nonces, the salts come from the secret key and the message, and need no source of randomness.
-	salter := hmac.New(sha256.New, append([]byte(saltDomain), signer.Secret.Seed()...))
+// saltKey is the secret from which salts are made. Like Ed25519's own nonces, they need no source of randomness if the
+// key is in memory.
+func (s Signer) saltKey() []byte {
+	if secret, inMemory := s.Secret.(ed25519.PrivateKey); inMemory {
+		return secret.Seed()
+	}
+	return []byte(rand.Text())
+}
+
+func signGroup(chainID [32]byte, signer Signer, group []*Instruction) (err error) {
+	if len(group) == 1 {
+		return group[0].Sign(chainID, signer)
+	}
+	salter := hmac.New(sha256.New, append([]byte(saltDomain), signer.saltKey()...))
 	salts, leaves := make([][sha256.Size]byte, len(group)), make([]merkle.Hash, len(group))
 	var buffer []byte
 	for i, in := range group {
@@ -101,10 +113,13 @@ func signGroup(chainID [32]byte, signer Signer, group []*Instruction) {
 	}
 	tree := merkle.NewTree(leaves)
 	signature, root := signer.unsigned(), tree.Root()
-	signature.Bytes = signer.sign(signature.appendMessage(nil, groupDomain, chainID, root[:]))
+	if signature.Bytes, err = signer.SignMessage(signature.appendMessage(nil, groupDomain, chainID, root[:])); err != nil {
+		return err
+	}
 	for i, in := range group {
 		buffer = appendPath(buffer[:0], salts[i][:saltSize], tree.Sides(i), tree.Path(i))
 		signature.Path = Path(buffer)
 		in.addSignature(signature)
 	}
+	return nil
 }

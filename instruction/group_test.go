@@ -2,8 +2,10 @@ package instruction
 
 import (
 	"bytes"
+	"crypto"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -321,6 +323,37 @@ func TestAPackerCannotChangeTheTimeOfOneInstructionOfAGroup(t *testing.T) {
 		err := NewVerifier(testChain, testKeys).VerifyPacked(must.Get(ReadPacked(bodies, signatures, nil)))
 		if (err != nil) != (changed > 0) {
 			t.Errorf("with the time changed by %d ms, got %v", changed, err)
+		}
+	}
+}
+
+// A remoteKey shows nothing but crypto.Signer, as a key in an HSM does.
+type remoteKey struct {
+	crypto.Signer
+	failure error
+}
+
+func (k remoteKey) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	signature, _ := k.Signer.Sign(random, message, options)
+	return signature, k.failure
+}
+
+func TestAKeyThatIsNotInMemorySignsOrSaysWhyNot(t *testing.T) {
+	for _, failure := range []error{nil, io.ErrClosedPipe} {
+		for size := 1; size <= 2; size++ {
+			var group []*Instruction
+			for _, ref := range []string{"A", "B"}[:size] {
+				group = append(group, &Instruction{Kind: Open, Ref: ref, Expiry: 1, To: Account{Member: 5, ID: ref}})
+			}
+			err := SignTogether(testChain, Signer{Member: 5, Secret: remoteKey{signerOf(5).Secret, failure}}, group...)
+			if !errors.Is(err, failure) || errors.Is(err, ErrCannotSign) != (group[0].Signatures == nil) {
+				t.Fatalf("got %v and %d signatures from a key that gives %v", err, len(group[0].Signatures), failure)
+			}
+			if err == nil {
+				if err := NewVerifier(testChain, testKeys).VerifyEach([][]byte{group[0].Encode()})[0]; err != nil {
+					t.Error(err)
+				}
+			}
 		}
 	}
 }

@@ -40,7 +40,10 @@ func Seal(chainID [32]byte, random io.Reader, drafts ...Draft) (Sealed, error) {
 		source := &s.sources[i]
 		if source.key != nil {
 			message = c.appendMessage(message[:0], chainID)
-			source.bytes = source.key.sign(message)
+			var err error
+			if source.bytes, err = source.key.SignMessage(message); err != nil {
+				return Sealed{}, err
+			}
 		}
 		sealed.Seal = append(sealed.Seal, source.bytes[:]...)
 	}
@@ -91,7 +94,7 @@ func (s *sealer) add(draft Draft) error {
 		}
 		if !known {
 			sources = append(sources, source)
-		} else if source.key == nil || sources[signer].key == nil || !source.key.hasKeyOf(sources[signer].key) {
+		} else if source.key == nil || sources[signer].key == nil || source.key.Public() != sources[signer].key.Public() {
 			return errEnvelopeEnds
 		}
 	}

@@ -1,10 +1,13 @@
 package instruction
 
 import (
-	"bytes"
 	"cmp"
+	"crypto"
 	"crypto/ed25519"
+	"crypto/rand"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -17,9 +20,32 @@ const signingDomain = "tidewater instruction 2\x00"
 type Signer struct {
 	Member     uint64
 	KeyVersion uint64
-	Secret     ed25519.PrivateKey
+	// Secret is an Ed25519 key: an ed25519.PrivateKey, or one that stays in an HSM. It must be safe for concurrent use,
+	// and its Public method must be quick.
+	Secret crypto.Signer
 
 	signedAt int64
+}
+
+// ErrCannotSign wraps the error of a key that failed to sign, such as one in an HSM that is out of reach.
+var ErrCannotSign = errors.New("the key could not sign")
+
+// Public returns the signer's public key. It is zero unless Secret is an Ed25519 key.
+func (s Signer) Public() (key Key) {
+	switch secret := s.Secret.(type) {
+	case nil:
+	case ed25519.PrivateKey:
+		copy(key[:], secret[ed25519.SeedSize:])
+	default:
+		public, _ := secret.Public().(ed25519.PublicKey)
+		copy(key[:], public)
+	}
+	return key
+}
+
+// Equal reports whether two signers are the same key in the same capacity.
+func (s Signer) Equal(other Signer) bool {
+	return s.Member == other.Member && s.KeyVersion == other.KeyVersion && s.Public() == other.Public()
 }
 
 // At returns the same signer, whose signatures say that they were made at that time: see Signature.SignedAt.
@@ -35,20 +61,33 @@ func (s Signer) unsigned() Signature {
 
 // Sign adds signer's signature for the chain with that id, in place of any
 // earlier one by the same member. Members may sign in any order, but every
-// other field must be set first.
-func (in *Instruction) Sign(chainID [32]byte, signer Signer) {
+// other field must be set first. It fails with ErrCannotSign, and never for a key in memory.
+func (in *Instruction) Sign(chainID [32]byte, signer Signer) (err error) {
 	signature := signer.unsigned()
 	var signed, message [192]byte
-	signature.Bytes = signer.sign(signature.appendMessage(message[:0], signingDomain, chainID, in.appendSigned(signed[:0])))
-	in.addSignature(signature)
+	signature.Bytes, err = signer.SignMessage(signature.appendMessage(message[:0], signingDomain, chainID, in.appendSigned(signed[:0])))
+	if err == nil {
+		in.addSignature(signature)
+	}
+	return err
 }
 
-func (s Signer) sign(message []byte) [ed25519.SignatureSize]byte {
-	return [ed25519.SignatureSize]byte(voi.Sign(voi.PrivateKey(s.Secret), message))
-}
-
-func (s *Signer) hasKeyOf(other *Signer) bool {
-	return bytes.Equal(s.Secret[ed25519.SeedSize:], other.Secret[ed25519.SeedSize:])
+// SignMessage signs bytes as they are. They must begin with a domain that says what they are: see docs/encoding.md.
+func (s Signer) SignMessage(message []byte) (signature [ed25519.SignatureSize]byte, err error) {
+	if secret, inMemory := s.Secret.(ed25519.PrivateKey); inMemory {
+		return [ed25519.SignatureSize]byte(voi.Sign(voi.PrivateKey(secret), message)), nil
+	}
+	if s.Public() == (Key{}) {
+		return signature, fmt.Errorf("%w: it is not an Ed25519 key", ErrCannotSign)
+	}
+	signed, err := s.Secret.Sign(rand.Reader, slices.Clone(message), crypto.Hash(0)) // The copy lets callers' buffers stay on the stack.
+	switch {
+	case err != nil:
+		return signature, fmt.Errorf("%w: %w", ErrCannotSign, err)
+	case len(signed) != len(signature):
+		return signature, fmt.Errorf("%w: its signature has %d bytes", ErrCannotSign, len(signed))
+	}
+	return [ed25519.SignatureSize]byte(signed), nil
 }
 
 func (in *Instruction) addSignature(signature Signature) {

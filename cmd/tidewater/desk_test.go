@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -50,7 +51,7 @@ func writeDeskFiles(t *testing.T, chain *apitest.Chain, dir string) {
 	addresses := []config.Address{{Peer: "host:1", API: "https://" + chain.Nodes[0].Address}, {Peer: "host:2", API: "https://" + chain.Nodes[1].Address}}
 	err := errors.Join(chain.Genesis.Save(dir+"/genesis.json"), config.WriteAddresses(dir+"/addresses.csv", addresses))
 	for member := range uint64(4) {
-		key := config.MemberKey{Member: member, Signing: config.Seed(ledgertest.Signer(member, 0).Secret.Seed())}
+		key := config.MemberKey{Member: member, Signing: config.Seed(ledgertest.Signer(member, 0).Secret.(ed25519.PrivateKey).Seed())}
 		err = errors.Join(err, key.Write(fmt.Sprint(dir, "/", member, ".key")))
 	}
 	if err != nil {

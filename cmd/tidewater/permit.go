@@ -67,5 +67,5 @@ func (r permitRequest) sign() (none access.Permit, _ error) {
 	if err != nil {
 		return none, fmt.Errorf("--genesis: %w", err)
 	}
-	return access.NewPermit(file.ChainID(), signer, observer, time.Now().AddDate(0, 0, r.days)), nil
+	return access.NewPermit(file.ChainID(), signer, observer, time.Now().AddDate(0, 0, r.days))
 }

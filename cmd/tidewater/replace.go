@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/ed25519"
 	"fmt"
 	"time"
 
@@ -98,7 +97,9 @@ func replaceInTable(ctx context.Context, command *cobra.Command, c *client.Clien
 	}
 	amendment := &epoch.Amendment{Terms: &epoch.ReplaceOperatorKey{Member: old.Member, Key: publicKeyOf(next)}}
 	amendment.Serial = max(uint64(time.Now().UnixMilli()), operator.Serial+1) // The last may be ahead of this clock.
-	amendment.Approve(c.ChainID(), old.Member, old.Secret)
+	if err := amendment.Approve(c.ChainID(), old.Member, old.Secret); err != nil {
+		return err
+	}
 	failure := followUp(ctx, command, c, amendment, next)
 	if failure != nil { // An earlier run's amendment may have got in first.
 		if operator, _ := awaitSettledKey(ctx, c, old); operator != nil && operator.Key == publicKeyOf(next) {
@@ -125,7 +126,7 @@ func awaitSettledKey(ctx context.Context, c *client.Client, old instruction.Sign
 }
 
 func publicKeyOf(signer instruction.Signer) genesis.Key {
-	return genesis.Key(signer.Secret.Public().(ed25519.PublicKey))
+	return genesis.Key(signer.Public())
 }
 
 // followUp submits the amendment that replaces an operator's key in the stake table too, after the member has replaced

@@ -72,6 +72,9 @@ func (c *Cluster) foundObservers(options Options, secrets secrets, program strin
 func (c *Cluster) writeObserverHome(dir string, home config.Home, key config.ObserverKey, member config.MemberKey) error {
 	home.Paths.Key, home.Paths.Permit = "observer.key", "permit.json"
 	signer := instruction.Signer{Member: member.Member, KeyVersion: member.Version, Secret: member.Signing.Ed25519()}
-	permit := access.NewPermit(c.Genesis.ChainID(), signer, key.Public(), time.Now().AddDate(1, 0, 0))
+	permit, err := access.NewPermit(c.Genesis.ChainID(), signer, key.Public(), time.Now().AddDate(1, 0, 0))
+	if err != nil {
+		return err
+	}
 	return errors.Join(home.Write(dir), replaceKey(key, filepath.Join(dir, home.Paths.Key)), config.WritePermit(filepath.Join(dir, home.Paths.Permit), permit))
 }

@@ -92,7 +92,7 @@ func (c *council) carry(amendment *epoch.Amendment, by uint64) instruction.Instr
 }
 
 func (c *council) secretOf(member uint64) ed25519.PrivateKey {
-	return ledgertest.Signer(member, c.versions[member]).Secret
+	return ledgertest.Signer(member, c.versions[member]).Secret.(ed25519.PrivateKey)
 }
 
 func (c *council) approved(terms epoch.Terms, operators ...uint64) instruction.Instruction {
@@ -117,7 +117,7 @@ func (c *council) rotateTo(validator int, key epoch.Newcomer) instruction.Instru
 	terms := &epoch.RotateKeys{Validator: stake.Index(validator), VoteKey: key.VoteKey, Proof: key.Proof, NetworkKey: key.NetworkKey}
 	amendment := &epoch.Amendment{Terms: terms, Serial: c.serial, After: c.Membership().Governance().Last.Before(terms)}
 	vote, _, _ := standin.NewKey([32]byte(key.VoteKey[:32]))
-	network := ledgertest.Signer(uint64(c.made[key.NetworkKey]), 9).Secret
+	network := ledgertest.Signer(uint64(c.made[key.NetworkKey]), 9).Secret.(ed25519.PrivateKey)
 	amendment.SignAsValidator(c.Membership().Succession().Epoch.Chain, c.Scheme, c.signerOf(validator), vote, network)
 	return c.carry(amendment, instruction.ValidatorSender(uint32(validator)))
 }

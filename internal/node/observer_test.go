@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/node"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -148,7 +149,7 @@ func TestAnObserverWithAnOldDiskRejectsNothingThatHasSettled(t *testing.T) {
 	payment := n.instruction("payment")
 	n.settleAt(n.client, payment)
 	key, _, err := config.ReadObserver(observer.home.Paths, desk.ChainID())
-	n.check(errors.Join(err, config.WritePermit(observer.home.Paths.Permit, access.NewPermit(desk.ChainID(), n.member, key.Public(), expiry))))
+	n.check(errors.Join(err, config.WritePermit(observer.home.Paths.Permit, must.Get(access.NewPermit(desk.ChainID(), n.member, key.Public(), expiry)))))
 
 	cut.Store(true)
 	observer.start()
@@ -206,7 +207,7 @@ func TestAnObserverIsAdmittedOnlyByItsMembersCurrentKey(t *testing.T) {
 	other, otherErr := config.ReadMemberKey(n.cluster.MemberKeyPath(2))
 	n.check(errors.Join(err, otherErr))
 	for _, signer := range []instruction.Signer{n.member, {Member: 2, Secret: other.Signing.Ed25519()}} {
-		n.check(config.WritePermit(observer.home.Paths.Permit, access.NewPermit(desk.ChainID(), signer, key.Public(), expiry)))
+		n.check(config.WritePermit(observer.home.Paths.Permit, must.Get(access.NewPermit(desk.ChainID(), signer, key.Public(), expiry))))
 		n.settleAt(desk, n.instruction(fmt.Sprint("under the permit of ", signer.Member)))
 	}
 	observer.stop() // Its open stream is still under the permit before.
@@ -225,7 +226,7 @@ func TestAnObserverThatMissedTheEndOfItsPermitAnswersNoDesk(t *testing.T) {
 	key, _, err := config.ReadObserver(observer.home.Paths, desk.ChainID())
 	n.check(err)
 	expiry := time.Now().Add(time.Hour)
-	permit := access.NewPermit(desk.ChainID(), instruction.Signer{Member: 2, Secret: other.Signing.Ed25519()}, key.Public(), expiry)
+	permit := must.Get(access.NewPermit(desk.ChainID(), instruction.Signer{Member: 2, Secret: other.Signing.Ed25519()}, key.Public(), expiry))
 	n.check(config.WritePermit(observer.home.Paths.Permit, permit))
 	observer.start()
 	observer.awaitFinal()

@@ -593,7 +593,7 @@ var mutants = []mutant{
 	{"a petition passes with the key of another in its group", instruction + "/unpack.go",
 		`if next.ownKey == nil {`, `if true {`, []string{instruction}},
 	{"a group's salts don't depend on the secret key", instruction + "/group.go",
-		`signer.Secret.Seed()...`, `0`, []string{instruction}},
+		`signer.saltKey()...`, `0`, []string{instruction}},
 	{"a receipt's file may say what its proof doesn't", receipt + "/file.go",
 		`len(claims) > 0`, `false`, []string{receipt}},
 	{"a refused replacement proves a key", receipt + "/authorisation.go",

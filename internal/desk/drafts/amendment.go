@@ -24,12 +24,15 @@ func (d *Draft) Amendment() *epoch.Amendment {
 	return amendment
 }
 
-func (d *Draft) approve(amendment *epoch.Amendment, signer instruction.Signer) {
-	amendment.Approve(d.Epoch.Chain, signer.Member, signer.Secret)
+func (d *Draft) approve(amendment *epoch.Amendment, signer instruction.Signer) error {
+	if err := amendment.Approve(d.Epoch.Chain, signer.Member, signer.Secret); err != nil {
+		return err
+	}
 	d.Instruction = governance.Carry(amendment, signer, time.UnixMilli(d.Expiry))
 	// The ref rises with the serial, so that it needs no history. Its hash is shorter than that, or could become its stem.
 	hash := sha256.Sum256([]byte(d.Instruction.Amendment))
 	d.Ref = fmt.Sprintf("AMEND-%013d-%x", amendment.Serial, hash[:6])
+	return nil
 }
 
 // Signers lists the members who have signed.

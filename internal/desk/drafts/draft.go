@@ -83,14 +83,16 @@ func (d *Draft) Sign(signer instruction.Signer) error {
 	case (d.isOperators() || approves) && !isOperator:
 		return fmt.Errorf("member %d is not an operator in epoch %d; if that is out of date, run `tidewater handovers`", signer.Member, d.Epoch.Number)
 	case d.Amendment() != nil:
-		d.approve(d.Amendment(), signer)
+		if err := d.approve(d.Amendment(), signer); err != nil {
+			return err
+		}
 	case d.Kind == instruction.Repay && d.ApproversLacking(d.Epoch.OperatorMembers(), d.Epoch.Threshold) > 0:
 		return fmt.Errorf("the repayment names too few operators: the threshold is %d in epoch %d, and its issuer doesn't count", d.Epoch.Threshold, d.Epoch.Number)
 	case !d.isOperators() && signer.Member != d.Sender() && !slices.Contains(d.Cosigners(), signer.Member):
 		return fmt.Errorf("the key is member %d's, and this %v is for member %d to send", signer.Member, d.Kind, d.Sender())
 	}
 	if !d.HasSignatureOf(signer) {
-		d.Instruction.Sign(d.Epoch.Chain, signer.At(time.Now()))
+		return d.Instruction.Sign(d.Epoch.Chain, signer.At(time.Now()))
 	}
 	return nil
 }
@@ -100,8 +102,7 @@ func (d *Draft) HasSignatureOf(signer instruction.Signer) bool {
 	return slices.ContainsFunc(d.Signatures, func(listed instruction.Signature) bool {
 		again := d.Instruction
 		again.Signatures = nil
-		again.Sign(d.Epoch.Chain, signer.At(time.UnixMilli(listed.SignedAt)))
-		return again.Signatures[0] == listed
+		return again.Sign(d.Epoch.Chain, signer.At(time.UnixMilli(listed.SignedAt))) == nil && again.Signatures[0] == listed
 	})
 }
 

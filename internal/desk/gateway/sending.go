@@ -67,7 +67,10 @@ func (g *Gateway) send(ctx context.Context) {
 			due, signed = append(due, e), append(signed, &in)
 		}
 	}
-	instruction.SignTogether(g.chainID, g.Signer, signed...)
+	if err := instruction.SignTogether(g.chainID, g.Signer, signed...); err != nil {
+		g.Log.Warn("instructions wait to be signed", "error", err)
+		return
+	}
 	for i, e := range due {
 		e.sending = g.submit(ctx, signed[i])
 	}

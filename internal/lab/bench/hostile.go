@@ -35,7 +35,7 @@ func (d *desk) playHostileObservers(ctx context.Context) {
 	var taken atomic.Int64
 	for _, member := range members {
 		key := config.ObserverKey{Network: config.NewSeed()}
-		permit := access.NewPermit(d.chain.ID, d.signers[member], key.Public(), time.Now().Add(validity))
+		permit, _ := access.NewPermit(d.chain.ID, d.signers[member], key.Public(), time.Now().Add(validity)) // The key is in memory.
 		request := &v1.FollowRequest{Credential: permit.Credential(key.Network.Ed25519(), victim), WithOutcomes: true}
 		for number := range hostileStreams {
 			transport := &http.Transport{TLSClientConfig: access.KeyTLS(func(genesis.Key) error { return nil }), ForceAttemptHTTP2: true}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
@@ -74,7 +75,7 @@ func makeNetworkKeys(file *genesis.File) (networkKeys []ed25519.PrivateKey) {
 	return networkKeys
 }
 
-func publicOf(key ed25519.PrivateKey) genesis.Key { return genesis.Key(key[ed25519.SeedSize:]) }
+func publicOf(key crypto.Signer) genesis.Key { return genesis.Key(key.Public().(ed25519.PublicKey)) }
 
 func (o *operators) begin() {
 	o.open = true
@@ -348,13 +349,13 @@ func (o *operators) amend(amendment *epoch.Amendment) (expiry int64) {
 	return o.submit(in, nil, in.By)
 }
 
-func (o *operators) petition(by uint64, key ed25519.PrivateKey, amendment *epoch.Amendment) (expiry int64) {
+func (o *operators) petition(by uint64, key crypto.Signer, amendment *epoch.Amendment) (expiry int64) {
 	in := instruction.Instruction{Kind: instruction.Petition, By: by, Key: instruction.Key(publicOf(key))}
 	in.Amendment = string(amendment.Append(nil))
 	return o.submit(in, key, by)
 }
 
-func (o *operators) submit(in instruction.Instruction, key ed25519.PrivateKey, signers ...uint64) (expiry int64) {
+func (o *operators) submit(in instruction.Instruction, key crypto.Signer, signers ...uint64) (expiry int64) {
 	now := dawn.Add(o.now)
 	in.Ref, in.Expiry = fmt.Sprint("change ", o.nextSerial()), now.Add(amendmentLife).UnixMilli()
 	for _, member := range signers {

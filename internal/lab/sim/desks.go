@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"fmt"
 	"slices"
@@ -55,7 +55,7 @@ type order struct {
 	encoded  []byte
 	signedAt time.Duration
 	// ownKey signs a petition.
-	ownKey ed25519.PrivateKey
+	ownKey crypto.Signer
 	// issuedAfter was the highest final height when it was issued.
 	issuedAfter uint64
 	// askedOf are the ledger nodes that took the order, and will send its receipt.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/sha512"
 	"slices"
@@ -12,8 +13,8 @@ import (
 )
 
 // founderSecrets are the founders' first keys. Every other member's first key is spareSecret.
-var founderSecrets, spareSecret = func() (map[uint64]ed25519.PrivateKey, ed25519.PrivateKey) {
-	secrets := map[uint64]ed25519.PrivateKey{}
+var founderSecrets, spareSecret = func() (map[uint64]crypto.Signer, crypto.Signer) {
+	secrets := map[uint64]crypto.Signer{}
 	for _, member := range ledgertest.Members[:ledgertest.Founders] {
 		secrets[member] = ledgertest.Signer(member, 0).Secret
 	}

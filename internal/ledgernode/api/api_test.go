@@ -46,7 +46,7 @@ func newDesk(t testing.TB, adjustments ...func(*genesis.File)) *desk {
 }
 
 func (d *desk) token(member, version uint64) string {
-	return access.NewToken(d.ID, ledgertest.Signer(member, version), 0, time.Now().Add(time.Hour))
+	return must.Get(access.NewToken(d.ID, ledgertest.Signer(member, version), 0, time.Now().Add(time.Hour)))
 }
 
 func (d *desk) bearing(token string) context.Context {
@@ -141,8 +141,8 @@ func TestPrivateCallsNeedTheMembersCurrentKey(t *testing.T) {
 	impostor.Member = 1
 	for name, token := range map[string]string{
 		"no token":       "",
-		"another's key":  access.NewToken(d.ID, impostor, 0, time.Now().Add(time.Hour)),
-		"another node's": access.NewToken(d.ID, ledgertest.Signer(1, 0), 1, time.Now().Add(time.Hour)),
+		"another's key":  must.Get(access.NewToken(d.ID, impostor, 0, time.Now().Add(time.Hour))),
+		"another node's": must.Get(access.NewToken(d.ID, ledgertest.Signer(1, 0), 1, time.Now().Add(time.Hour))),
 		"a stranger":     d.token(999, 0),
 		"a replaced key": d.token(3, 0),
 	} {

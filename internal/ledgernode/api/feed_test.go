@@ -26,7 +26,7 @@ import (
 var observerKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 func permitOf(chainID chain.Hash, member, version uint64, life time.Duration) access.Permit {
-	return access.NewPermit(chainID, ledgertest.Signer(member, version), genesis.Key(observerKey[ed25519.SeedSize:]), time.Now().Add(life))
+	return must.Get(access.NewPermit(chainID, ledgertest.Signer(member, version), genesis.Key(observerKey[ed25519.SeedSize:]), time.Now().Add(life)))
 }
 
 // follow opens a feed at node 0, and returns it once it has sent its first message.
@@ -80,7 +80,7 @@ func TestAFeedNeedsAMembersPermitAndTheObserversKey(t *testing.T) {
 	for name, credential := range map[string][]byte{
 		"none":              nil,
 		"for another relay": good.Credential(observerKey, 1),
-		"without the key":   good.Credential(ledgertest.Signer(2, 0).Secret, 0),
+		"without the key":   good.Credential(ledgertest.Signer(2, 0).Secret.(ed25519.PrivateKey), 0),
 		"of another member": borrowed.Credential(observerKey, 0),
 		"of a stranger":     permitOf(c.ID, 999, 0, time.Hour).Credential(observerKey, 0),
 		"of a key to come":  permitOf(c.ID, 1, 1, time.Hour).Credential(observerKey, 0),

@@ -214,7 +214,7 @@ func parseMemberKey(text []byte) (MemberKey, error) {
 	if err != nil {
 		return MemberKey{}, err
 	}
-	return MemberKey{Member: signer.Member, Version: signer.KeyVersion, Signing: Seed(signer.Secret.Seed())}, nil
+	return MemberKey{Member: signer.Member, Version: signer.KeyVersion, Signing: Seed(signer.Secret.(ed25519.PrivateKey).Seed())}, nil
 }
 
 func (s *Seed) parse(field, text string) error {

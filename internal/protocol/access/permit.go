@@ -40,10 +40,11 @@ type Permit struct {
 }
 
 // NewPermit signs a permit.
-func NewPermit(chainID chain.Hash, signer instruction.Signer, observer genesis.Key, expiry time.Time) Permit {
+func NewPermit(chainID chain.Hash, signer instruction.Signer, observer genesis.Key, expiry time.Time) (Permit, error) {
 	permit := Permit{ChainID: chainID, Member: signer.Member, KeyVersion: signer.KeyVersion, Observer: observer, Expiry: expiry.UTC().Truncate(time.Second)}
-	permit.Signature = ed25519.Sign(signer.Secret, permit.message())
-	return permit
+	signature, err := signer.SignMessage(permit.message())
+	permit.Signature = signature[:]
+	return permit, err
 }
 
 // Credential is what the observer shows to a relay: the permit, and proof that the observer holds the key which the

@@ -34,10 +34,13 @@ type Token struct {
 }
 
 // NewToken returns the text of a token.
-func NewToken(chainID chain.Hash, signer instruction.Signer, validator stake.Index, expiry time.Time) string {
+func NewToken(chainID chain.Hash, signer instruction.Signer, validator stake.Index, expiry time.Time) (string, error) {
 	token := Token{Member: signer.Member, KeyVersion: signer.KeyVersion, Validator: validator, Expiry: uint64(expiry.UnixMilli())}
-	signature := ed25519.Sign(signer.Secret, token.message(chainID))
-	return base64.RawURLEncoding.EncodeToString(append(token.appendClaims(nil), signature...))
+	signature, err := signer.SignMessage(token.message(chainID))
+	if err != nil {
+		return "", err
+	}
+	return base64.RawURLEncoding.EncodeToString(append(token.appendClaims(nil), signature[:]...)), nil
 }
 
 // ParseToken reads a token's text, and checks nothing else.

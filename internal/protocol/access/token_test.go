@@ -8,12 +8,13 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 var (
 	testChain = chain.Hash{1}
 	testNow   = time.UnixMilli(1_800_000_000_000)
-	goodToken = NewToken(testChain, ledgertest.Signer(7, 0), 3, testNow.Add(time.Minute))
+	goodToken = must.Get(NewToken(testChain, ledgertest.Signer(7, 0), 3, testNow.Add(time.Minute)))
 )
 
 // check is what validator 3 does with a token of member 7.
@@ -31,11 +32,11 @@ func TestATokenIsBoundToKeyChainNodeAndTime(t *testing.T) {
 	}
 	signer, soon := ledgertest.Signer(7, 0), testNow.Add(time.Minute)
 	for text, complaint := range map[string]string{
-		NewToken(testChain, ledgertest.Signer(8, 0), 3, soon):       "wrong signature",
-		NewToken(chain.Hash{2}, signer, 3, soon):                    "another chain",
-		NewToken(testChain, signer, 4, soon):                        "for validator 4",
-		NewToken(testChain, signer, 3, testNow.Add(-time.Second)):   "expired",
-		NewToken(testChain, signer, 3, testNow.Add(2*MaxTokenLife)): "lasts longer",
+		must.Get(NewToken(testChain, ledgertest.Signer(8, 0), 3, soon)):       "wrong signature",
+		must.Get(NewToken(chain.Hash{2}, signer, 3, soon)):                    "another chain",
+		must.Get(NewToken(testChain, signer, 4, soon)):                        "for validator 4",
+		must.Get(NewToken(testChain, signer, 3, testNow.Add(-time.Second))):   "expired",
+		must.Get(NewToken(testChain, signer, 3, testNow.Add(2*MaxTokenLife))): "lasts longer",
 		goodToken[:40]: "not a token",
 	} {
 		if err := check(text); err == nil || !strings.Contains(err.Error(), complaint) {

@@ -3,7 +3,9 @@ package epoch
 import (
 	"bytes"
 	"cmp"
+	"crypto"
 	"crypto/ed25519"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -94,12 +96,17 @@ var termsReaders = map[byte]func(*wire.Reader) Terms{
 }
 
 // Approve adds an operator's signature, in place of any earlier signature by the same operator.
-func (a *Amendment) Approve(chainID Hash, member uint64, secret ed25519.PrivateKey) {
+func (a *Amendment) Approve(chainID Hash, member uint64, secret crypto.Signer) error {
+	signature, err := secret.Sign(rand.Reader, a.message(chainID), crypto.Hash(0))
+	if err != nil {
+		return err
+	}
 	approval := Approval{Member: member}
-	copy(approval.Signature[:], ed25519.Sign(secret, a.message(chainID)))
+	copy(approval.Signature[:], signature)
 	others := slices.DeleteFunc(slices.Clone(a.Approvals), func(earlier Approval) bool { return earlier.Member == member })
 	a.Approvals = append(others, approval)
 	slices.SortFunc(a.Approvals, func(a, b Approval) int { return cmp.Compare(a.Member, b.Member) })
+	return nil
 }
 
 // SameAs reports whether another amendment has the same terms and serial, whoever has signed it.
