@@ -67,8 +67,13 @@ func (g *Gateway) send(ctx context.Context) {
 			due, signed = append(due, e), append(signed, &in)
 		}
 	}
+	for _, in := range signed {
+		if err := in.Sign(g.chainID, g.Signer); err != nil {
+			g.Log.Warn("instructions wait to be signed", "error", err)
+			return
+		}
+	}
 	for i, e := range due {
-		signed[i].Sign(g.chainID, g.Signer)
 		e.sending = g.submit(ctx, signed[i])
 	}
 }

@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"fmt"
 	"slices"
@@ -54,8 +54,10 @@ type order struct {
 	instruction.Instruction
 	encoded  []byte
 	signedAt time.Duration
+	// isRandom says that no test has written it, so it may go into an envelope with others.
+	isRandom bool
 	// ownKey signs a petition.
-	ownKey ed25519.PrivateKey
+	ownKey crypto.Signer
 	// issuedAfter was the highest final height when it was issued.
 	issuedAfter uint64
 	// askedOf are the ledger nodes that took the order, and will send its receipt.
@@ -107,7 +109,7 @@ func (d *desks) issue(most int) {
 	var orders []*order
 	for _, body := range d.source.Block(most, dawn.Add(d.now+promisedWait).UnixMilli(), d.keyVersions()) {
 		if in, err := instruction.DecodeBody(body); err == nil {
-			orders = append(orders, &order{Instruction: in, issuedAfter: d.judge.highest})
+			orders = append(orders, &order{Instruction: in, issuedAfter: d.judge.highest, isRandom: true})
 		}
 	}
 	d.take(orders)
@@ -149,7 +151,7 @@ func (d *desks) submit(p *process, now time.Time, orders []*order) {
 	if p.ledger.Status().Condition == condition.CatchingUp {
 		return
 	}
-	var fresh []*instruction.Envelope
+	var fresh []*order
 	for _, o := range orders {
 		e, rejection := instruction.ParseEnvelope(o.encoded)
 		if rejection == nil {
@@ -160,11 +162,11 @@ func (d *desks) submit(p *process, now time.Time, orders []*order) {
 			d.rejected(p, o, rejection)
 		case d.fetch(p, o):
 		default:
-			o.askedOf, fresh = append(o.askedOf, p), append(fresh, e)
+			o.askedOf, fresh = append(o.askedOf, p), append(fresh, o)
 		}
 	}
 	if len(fresh) > 0 {
-		_ = p.ledger.Submit(now, fresh, nil) // It may be overloaded, and the desk will send again anyway.
+		_ = p.ledger.Submit(now, d.enclose(fresh), nil) // It may be overloaded, and the desk will send again anyway.
 	}
 }
 

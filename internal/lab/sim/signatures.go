@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"bytes"
+	"cmp"
+	"crypto"
 	"crypto/ed25519"
 	"crypto/sha512"
 	"slices"
@@ -9,11 +12,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 // founderSecrets are the founders' first keys. Every other member's first key is spareSecret.
-var founderSecrets, spareSecret = func() (map[uint64]ed25519.PrivateKey, ed25519.PrivateKey) {
-	secrets := map[uint64]ed25519.PrivateKey{}
+var founderSecrets, spareSecret = func() (map[uint64]crypto.Signer, crypto.Signer) {
+	secrets := map[uint64]crypto.Signer{}
 	for _, member := range ledgertest.Members[:ledgertest.Founders] {
 		secrets[member] = ledgertest.Signer(member, 0).Secret
 	}
@@ -38,22 +42,56 @@ func (d *desks) sign(o *order) {
 	}
 	body := o.AppendBody(nil)
 	for index, signature := range slices.Clone(o.Signatures) {
-		secret := founderSecrets[signature.Member]
-		if signature.KeyVersion > 0 {
-			secret = ledgertest.Signer(signature.Member, signature.KeyVersion).Secret
-		} else if secret == nil {
-			secret = spareSecret
-		}
-		if o.ownKey != nil {
-			secret = o.ownKey
-		}
+		signer := o.signerOf(signature)
 		if d.realSignatures {
-			o.Sign(d.network.ID, instruction.Signer{Member: signature.Member, KeyVersion: signature.KeyVersion, Secret: secret}.At(time.UnixMilli(signature.SignedAt)))
+			o.Sign(d.network.ID, signer)
 		} else {
-			o.Signatures[index].Bytes = standInSignature(instruction.Key(secret.Public().(ed25519.PublicKey)), body)
+			o.Signatures[index].Bytes = standInSignature(signer.Public(), body)
 		}
 	}
 	o.encoded, o.signedAt, d.signed[string(body)] = o.Encode(), d.now, true
+}
+
+func (o *order) signerOf(signature instruction.Signature) instruction.Signer {
+	secret := founderSecrets[signature.Member]
+	if signature.KeyVersion > 0 {
+		secret = ledgertest.Signer(signature.Member, signature.KeyVersion).Secret
+	} else if secret == nil {
+		secret = spareSecret
+	}
+	if o.ownKey != nil {
+		secret = o.ownKey
+	}
+	return instruction.Signer{Member: signature.Member, KeyVersion: signature.KeyVersion, Secret: secret}.At(time.UnixMilli(signature.SignedAt))
+}
+
+// enclose returns the envelopes for some signed orders. An order that is sent again may get other company, so relays see
+// envelopes that overlap, as well as copies. One whose deadline is near goes alone, or a relay would hold back the rest with it.
+func (d *desks) enclose(orders []*order) (envelopes []*instruction.Envelope) {
+	var drafts []instruction.Draft
+	for _, o := range orders {
+		if !o.isRandom || o.Deadline() < dawn.Add(d.now+resendPause).UnixMilli() {
+			envelopes = append(envelopes, ledgertest.Envelopes(o.encoded)...)
+			continue
+		}
+		draft := instruction.Draft{Instruction: &o.Instruction}
+		for _, signature := range o.Signatures {
+			draft.Signers = append(draft.Signers, o.signerOf(signature))
+		}
+		drafts = append(drafts, draft)
+	}
+	slices.SortStableFunc(drafts, func(a, b instruction.Draft) int { return cmp.Compare(a.Sender(), b.Sender()) })
+	for len(drafts) > 0 {
+		e := must.Get(must.Get(instruction.Seal(d.network.ID, bytes.NewReader(d.network.ID[:]), drafts...)).Open(nil))
+		for i, signature := range e.Signatures() {
+			if !d.realSignatures {
+				standIn := standInSignature(new(order).signerOf(signature).Public(), e.Contents)
+				copy(e.Seal[len(e.Seal)%len(standIn)+i*len(standIn):], standIn[:])
+			}
+		}
+		envelopes, drafts = append(envelopes, e), drafts[len(e.Bodies):]
+	}
+	return envelopes
 }
 
 func standInSignature(key instruction.Key, body []byte) [ed25519.SignatureSize]byte {

@@ -249,13 +249,15 @@ func (p *Pool) receiveBundle(from stake.Index, m message) {
 // a bundle, and only if most of it is batches that it has taken, and has not passed on before. So a batcher can't get a
 // forwarder left unread with copies.
 func (p *Pool) takeBundle(from stake.Index, b bundle) bool {
-	batches, load, smallest, own := p.open(from, b), 0, MaxSize, quota{source: b.batcher}
-	for i, data := range b.batches {
-		each := len(data)
-		if batches != nil {
-			each = batches[i].Load
-		}
-		load, smallest = load+each, min(smallest, each)
+	batches, load, smallest, own := p.decodeBundle(from, b), 0, MaxSize, quota{source: b.batcher}
+	for _, batch := range batches {
+		load, smallest = load+batch.Load, min(smallest, batch.Load)
+	}
+	for _, data := range b.batches[len(batches):] {
+		load += junkLoad(data)
+	}
+	if len(batches) < len(b.batches) || !p.isGenuine(b, batches) {
+		batches = nil
 	}
 	isTrusted := slices.ContainsFunc(batches, func(batch *Batch) bool { return p.trusts(own, batch) })
 	if !isTrusted && from == b.batcher && p.refuses(own, smallest) {
@@ -302,20 +304,14 @@ func (p *Pool) markForwarded(from stake.Index, batches []*Batch) (areNew bool) {
 	return 2*added > all
 }
 
-// open returns a bundle's batches, if it is genuine.
-func (p *Pool) open(from stake.Index, b bundle) (batches []*Batch) {
-	if !p.mesh.Has(b.batcher) {
-		return nil
-	}
+// decodeBundle returns a bundle's batches, up to the first that is malformed.
+func (p *Pool) decodeBundle(from stake.Index, b bundle) (batches []*Batch) {
 	for _, data := range b.batches {
 		batch := p.decode(from, data)
 		if batch == nil {
-			return nil
+			break
 		}
 		batches = append(batches, batch)
-	}
-	if !p.isGenuine(b, batches) {
-		return nil
 	}
 	return batches
 }
@@ -324,7 +320,7 @@ func (p *Pool) open(from stake.Index, b bundle) (batches []*Batch) {
 // a wrong signature, since the sender may know of a key that this relay doesn't yet. An old bundle is refused because
 // its batches may have become final and been forgotten, and would then count against their batcher again.
 func (p *Pool) isGenuine(b bundle, batches []*Batch) bool {
-	return b.batcher != p.config.Self && p.config.Health.State(b.batcher, p.now) != health.Banned &&
+	return p.mesh.Has(b.batcher) && b.batcher != p.config.Self && p.config.Health.State(b.batcher, p.now) != health.Banned &&
 		p.isRecent(b.height) && p.config.Roster.Verify(b.batcher, p.statement(b.height, batches), b.signature)
 }
 

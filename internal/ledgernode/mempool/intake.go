@@ -100,12 +100,15 @@ func (p *Pool) decode(from stake.Index, data []byte) *Batch {
 	return batch
 }
 
+// junkLoad is what bytes count for that are no signed batch, and that no honest relay sends.
+func junkLoad(data []byte) int { return instruction.SealWeight * len(data) }
+
 // receiveSingle takes a batch that came in a message of its own.
 func (p *Pool) receiveSingle(from stake.Index, k kind, data []byte) {
 	batch := p.decode(from, data)
 	if batch == nil {
-		p.noteVain(from, len(data))
-		p.exceed(from, len(data))
+		p.noteVain(from, junkLoad(data))
+		p.exceed(from, junkLoad(data))
 		return
 	}
 	switch fate := p.receiveStraight(from, batch); {

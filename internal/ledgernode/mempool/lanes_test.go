@@ -29,7 +29,7 @@ func TestARelayThatSendsReplaysWithoutPauseIsLeftUnread(t *testing.T) {
 			liar.sendTo(payload, victim)
 		})
 		w.run(10 * second)
-		if read := int(victim.pool.Stats().ReceivedBytes); read > 3*victim.pool.limits.block || len(victim.unread) != 1 {
+		if read := int(victim.pool.Stats().ReceivedBytes); read > 3*victim.blockBytes() || len(victim.unread) != 1 {
 			t.Errorf("%s: it read %d KB, and left %d relays unread", way, read>>10, len(victim.unread))
 		}
 	}
@@ -43,7 +43,7 @@ func TestARelayThatSendsFalseBundlesWithoutPauseIsReadNoFasterThanItsLane(t *tes
 	payload = message{kind: kindBundle, bundle: bundle{batcher: 1, batches: [][]byte{payload[1:]}}}.encode()
 	w.every(20*ms, 10*second, func() { liar.sendTo(payload, victim) })
 	w.run(10 * second)
-	if read := int(victim.pool.Stats().ReceivedBytes); read > 3*victim.pool.limits.block {
+	if read := int(victim.pool.Stats().ReceivedBytes); read > 3*victim.blockBytes() {
 		t.Errorf("it read %d KB", read>>10)
 	}
 }
@@ -56,7 +56,7 @@ func TestARelayThatSendsReplaysUnderAnothersNameIsReadNoFasterThanItsLane(t *tes
 		liar.sendTo(payload, victim)
 	})
 	w.run(10 * second)
-	if read := int(victim.pool.Stats().ReceivedBytes); read > 3*victim.pool.limits.block {
+	if read := int(victim.pool.Stats().ReceivedBytes); read > 3*victim.blockBytes() {
 		t.Errorf("it read %d KB", read>>10)
 	}
 }
@@ -227,7 +227,7 @@ func TestARelayThatGoesOnCopyingWhatWaitsIsLeftUnread(t *testing.T) {
 		liar.sendTo(payload, victim)
 	})
 	w.run(10 * second)
-	if read := int(victim.pool.Stats().ReceivedBytes); read > 2*victim.pool.limits.block/3 {
+	if read := int(victim.pool.Stats().ReceivedBytes); read > 2*victim.blockBytes()/3 {
 		t.Errorf("it read %d KB", read>>10)
 	}
 }
@@ -367,7 +367,7 @@ func TestLiarsCannotGetAForwarderLeftUnreadByPaddingTheirBundles(t *testing.T) {
 		})
 	}
 	w.run(6 * second)
-	if read := int(judge.pool.Stats().ReceivedBytes); len(judge.unread) > 0 || read > 2*judge.pool.limits.block {
+	if read := int(judge.pool.Stats().ReceivedBytes); len(judge.unread) > 0 || read > 2*judge.blockBytes() {
 		t.Errorf("it read %d KB, and left %v unread", read>>10, judge.unread)
 	}
 }

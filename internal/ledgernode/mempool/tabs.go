@@ -165,8 +165,7 @@ func (p *Pool) reopenTab(relay stake.Index) {
 	}
 }
 
-// noteVain counts what was read in vain: its load, or its size if it is no batch.
-// An honest sender can be over its limit by its last message.
+// noteVain counts load that was read in vain. An honest sender can be over its limit by its last message.
 func (p *Pool) noteVain(from stake.Index, load int) {
 	p.countDropped(from, load, &p.tab(from).vain, p.tabRate(), p.tabLimit(sendingSmall)+2*MaxSize)
 }

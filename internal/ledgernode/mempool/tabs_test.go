@@ -50,7 +50,7 @@ func TestNoDisguiseGetsReplaysReadWithoutEnd(t *testing.T) {
 			liar.sendTo(payload, victim)
 		})
 		w.run(10 * second)
-		if read := int(victim.pool.Stats().ReceivedBytes); read > 3*victim.pool.limits.block || len(victim.unread) != 1 || victim.unread[liar.index].IsZero() {
+		if read := int(victim.pool.Stats().ReceivedBytes); read > 3*victim.blockBytes() || len(victim.unread) != 1 || victim.unread[liar.index].IsZero() {
 			t.Errorf("%s: it read %d KB, and left %v unread", way, read>>10, victim.unread)
 		}
 	}
@@ -108,7 +108,7 @@ func TestLiarsCannotGetAForwarderLeftUnreadWithWhatTheGroupHasAlready(t *testing
 		}
 		w.fillTab(forwarder, judge)
 		w.run(20 * second)
-		if vain := int(judge.pool.Stats().DuplicateBytes); len(judge.unread) > 0 || vain > judge.pool.limits.block || vain < judge.pool.limits.block/3 {
+		if vain := int(judge.pool.Stats().DuplicateBytes); len(judge.unread) > 0 || vain > judge.blockBytes() || vain < judge.blockBytes()/3 {
 			t.Errorf("%s: it read %d KB in vain, and left %v unread", way, vain>>10, judge.unread)
 		}
 	}
@@ -151,7 +151,7 @@ func TestLiarsThatOvertakeAnswersNeitherGetARelayLeftUnreadNorHoldUpItsOwnBatche
 	w.run(200 * ms)
 	judge.fetch(w.blockOf(1, named...), honest)
 	w.until(150*ms, "the judge gets the block's batches", func() bool { return judge.has(named...) })
-	if vain := int(judge.pool.Stats().DuplicateBytes); len(judge.unread) > 0 || vain > judge.pool.limits.block || vain < judge.pool.limits.block/3 {
+	if vain := int(judge.pool.Stats().DuplicateBytes); len(judge.unread) > 0 || vain > judge.blockBytes() || vain < judge.blockBytes()/3 {
 		t.Errorf("it read %d KB in vain, and left %v unread", vain>>10, judge.unread)
 	}
 }
@@ -187,7 +187,7 @@ func TestLateAnswersForBlocksAreExcusedThoughALiarListsThousandsOfBatches(t *tes
 		})
 	}
 	w.run(10 * second)
-	if vain := int(judge.pool.Stats().DuplicateBytes); len(judge.unread) > 0 || vain < judge.pool.limits.block/2 || !honest.pool.stoppedUntil[judge.index].IsZero() {
+	if vain := int(judge.pool.Stats().DuplicateBytes); len(judge.unread) > 0 || vain < judge.blockBytes()/2 || !honest.pool.stoppedUntil[judge.index].IsZero() {
 		t.Errorf("it read %d KB in vain, and stopped the relay, or left %v unread", vain>>10, judge.unread)
 	}
 }
@@ -274,7 +274,7 @@ func TestAProposerReadsLittleOfTheReplaysThatItIsOffered(t *testing.T) {
 			said = func(index int) claim { return claim{liar.index, uint8(index % MaxClaims)} }
 			proposer.pool.voidUntil[liar.index] = voidHeights
 		}
-		if read := w.offerJunk(proposer, liar, w.settled(1), number, said); read > 3*proposer.pool.limits.block {
+		if read := w.offerJunk(proposer, liar, w.settled(1), number, said); read > 3*proposer.blockBytes() {
 			t.Errorf("%s: it read %d KB, and checked %d replays", way, read>>10, proposer.checked)
 		}
 	}
@@ -288,7 +288,7 @@ func TestAProposerReadsLittleOfTheReplaysThatALiarHasTrulyClaimed(t *testing.T) 
 	proposer, liar := w.relays[0], w.relays[3]
 	junk := append(w.settled(1), w.makeUp(1, sound))
 	said := func(index int) claim { return claim{liar.index, uint8(index % MaxClaims)} }
-	if read := w.offerJunk(proposer, liar, junk, func(index int) int { return index }, said); read > 3*proposer.pool.limits.block {
+	if read := w.offerJunk(proposer, liar, junk, func(index int) int { return index }, said); read > 3*proposer.blockBytes() {
 		t.Errorf("it read %d KB, and checked %d replays", read>>10, proposer.checked)
 	}
 }
@@ -319,7 +319,7 @@ func TestALiarIsLeftUnreadBeforeAQuarterOfABlockHasBeenReadInVain(t *testing.T) 
 	payload, _ := w.batchOf(w.relays[1], w.settled(1)...)
 	w.every(20*ms, 2*second, func() { liar.sendTo(payload, victim) })
 	w.run(2 * second)
-	if read := int(victim.pool.Stats().ReceivedBytes); read > victim.pool.limits.block/4 {
+	if read := int(victim.pool.Stats().ReceivedBytes); read > victim.blockBytes()/4 {
 		t.Errorf("it read %d KB", read>>10)
 	}
 }

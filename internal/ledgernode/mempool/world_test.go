@@ -331,6 +331,9 @@ type node struct {
 	slowBy time.Duration
 }
 
+// blockBytes is about the size of a full block of transfers that are signed alone.
+func (n *node) blockBytes() int { return n.pool.limits.block / 4 }
+
 func (n *node) boot() {
 	n.health, n.armed, n.paused = new(health.View), time.Time{}, false
 	n.unread = map[stake.Index]time.Time{}

@@ -88,7 +88,7 @@ func TestEveryByteOfAPartIsChecked(t *testing.T) {
 // forgeries returns records that are not the block's, though they have its summary and its root of outcomes.
 func (v *validator) forgeries(l link) map[string][]byte {
 	genuine := must.Get(v.Outcomes(l.Height))
-	collapsed := &Outcomes{Excerpt: Excerpt{count: 1, groups: []group{{[]ledger.Leaf{{}}, genuine.crown}}}}
+	collapsed := &Outcomes{Excerpt: Excerpt{count: 1, groups: []group{{[]ledger.Leaf{{}}, nil, genuine.crown}}}}
 	leaves := slices.Clone(genuine.groups[0].leaves)
 	leaves[0].Source = ledger.Earlier
 	backdated := &Outcomes{Excerpt: genuine.Excerpt}
