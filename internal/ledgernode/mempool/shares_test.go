@@ -84,9 +84,6 @@ func TestTenMembersThatFloodDelayOnlyThemselves(t *testing.T) {
 		w.run(10 * second)
 		w.expectWithin(w.interval()+slack, w.honest(), inBlock)
 		w.expectFullBlocks(flood.blocks)
-		for _, f := range flooders {
-			t.Log("DBG", w.countOrdered(f))
-		}
 		least, most := w.countOrdered(flooders[0]), w.countOrdered(flooders[9])
 		if max(least, most) > min(least, most)*5/4 {
 			t.Errorf("two flooders had %d and %d ordered", least, most)

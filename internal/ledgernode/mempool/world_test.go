@@ -98,8 +98,8 @@ func (e *events) Pop() any {
 	return last
 }
 
-// smallBlocks hold about 9,000 of these tests' instructions, so that filling them is cheap.
-func smallBlocks(f *genesis.File) { f.Parameters.MaxBlockBytes = 4 << 20 }
+// smallBlocks hold about 10,000 of these tests' instructions, so that filling them is cheap.
+func smallBlocks(f *genesis.File) { f.Parameters.MaxBlockBytes = 4_320_000 }
 
 // newWorld has so many relays of equal stake, and a chain that has begun.
 func newWorld(t testing.TB, relays int, adjustments ...func(*genesis.File)) *world {
