@@ -102,20 +102,23 @@ func (a *account) await(limit time.Duration, done <-chan struct{}) bool {
 	}
 }
 
-// submissionPrice takes the watches of the instructions that were accepted, and how many rejections are yet to be charged.
-func submissionPrice(accepted []*watch, arrivals []*arrival, rejected int) time.Duration {
-	price, wage := time.Duration(rejected)*rejectionPrice, time.Duration(0)
-	if len(accepted) == 0 {
-		return price + refusalPrice
-	}
-	for _, w := range accepted {
-		if a := arrivals[w.slot.index]; w.common || !a.isPending() {
-			price += repeatPrice
-		} else {
-			price, wage = price-instructionWage, submissionWage
+// submissionPrice is for a submission that has been judged. Envelopes that prove no member have been charged already.
+func submissionPrice(sent *submission) (price time.Duration) {
+	once := refusalPrice
+	for _, a := range sent.arrivals {
+		if a.fault != nil {
+			continue
+		}
+		switch isNew := a.pending > 0 && !a.isCopy; {
+		case isNew:
+			price, once = price-time.Duration(a.pending)*instructionWage+time.Duration(a.answered+a.rejected)*lookUpPrice, -submissionWage
+		case a.pending+a.answered > 0:
+			price, once = price+repeatPrice+time.Duration(a.answered+a.rejected)*lookUpPrice, min(once, 0)
+		default:
+			price += rejectionPrice + time.Duration(a.rejected)*lookUpPrice
 		}
 	}
-	return price - wage
+	return price + once
 }
 
 // markServed notes the calls that succeed. Any other call that its caller awaits counts as a refusal, in whichever layer

@@ -48,8 +48,7 @@ func (f *followers) add(of name, next follower) bool {
 
 // tell adds a leaf to the matches of each session that follows the leaf's instruction. If the leaf is an ending, it
 // drops those followers.
-func (f *followers) tell(in *instruction.Instruction, outcome instruction.Outcome, leaf int, matches map[*session][]match) {
-	of := nameOf(in)
+func (f *followers) tell(of name, outcome instruction.Outcome, leaf int, matches map[*session][]match) {
 	if len(f.byName[of]) == 0 {
 		return
 	}

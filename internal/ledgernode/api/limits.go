@@ -97,11 +97,14 @@ const (
 	requestPrice, messagePrice, framePrice = 400 * time.Microsecond, 100 * time.Microsecond, 40 * time.Microsecond
 	// pagePrice is added for a route outside the schema, and refusalPrice for a call that fails once it has a place.
 	pagePrice, refusalPrice = 2 * time.Millisecond, 4 * time.Millisecond
-	// These are for an instruction that is rejected, and for one that is pending or final already.
+	// These are for an envelope that is rejected, and for one that is pending or final already. If its signatures are at
+	// fault, each costs rejectionPrice.
 	rejectionPrice, repeatPrice = time.Millisecond, 50 * time.Microsecond
+	// lookUpPrice is added for each instruction of a member's that is not new.
+	lookUpPrice = 12 * time.Microsecond
 	// A submission with anything new earns submissionWage, and instructionWage for each new instruction.
 	submissionWage, instructionWage = 2 * time.Millisecond, 20 * time.Microsecond
-	// maxOnTrust is how many signatures are checked at once for a caller that has neither proved a member nor paid.
+	// maxOnTrust is how many envelopes are checked at once for a caller that has neither proved a member nor paid.
 	maxOnTrust = 8
 )
 
@@ -112,11 +115,12 @@ const (
 	maxAwaited = 16384
 	// maxWaitingCalls bounds the calls that wait for outcomes, which leaves room for calls that don't wait.
 	maxWaitingCalls = maxCalls / 2
-	// maxWatches bounds the instructions that this node knows to be pending.
-	maxWatches = 1 << 18
+	// maxWatches bounds the instructions that this node knows to be pending, at about 250 bytes each. An envelope counts
+	// for at least one in every watchedBytes.
+	maxWatches, watchedBytes = 1 << 20, 256
 	// maxWatchesOfOne bounds the watches for one member, and maxCommonWatches those that are charged to no member: see
 	// watchIndex.hasRoomFor.
-	maxWatchesOfOne, maxCommonWatches = maxWatches / 8, maxWatches / 8
+	maxWatchesOfOne, maxCommonWatches = maxWatches / 4, maxWatches / 32
 	// maxFollowers bounds the open instructions whose endings sessions wait for, at about 150 bytes each.
 	// maxFollowersOfOne is the bound for one sender, and lets two desks each follow all that the sender may have open.
 	// maxFollowersOfName is the bound for one instruction.
@@ -127,6 +131,8 @@ const (
 	// A watch is forgotten after watchLife heights, since an instruction can fail to get any outcome, say if its
 	// signer's key is replaced. Clients resend far sooner.
 	watchLife = 128
+	// usualWait is how many heights nearly every instruction is answered within. Until then dropBarred spends no time on it.
+	usualWait = 2
 )
 
 // Limits on one request.
@@ -134,15 +140,16 @@ const (
 	maxHeaderBytes  = 8 << 10
 	maxHeaderFields = 100
 	maxRequestBytes = 1 << 20
-	maxRequestItems = 1024
+	// maxRequestItems bounds its refs or envelopes, and maxRequestInstructions what the envelopes hold together.
+	maxRequestItems, maxRequestInstructions = 1024, instruction.MaxEnvelopeCount
 	// These bound the elements of a request, which are counted before it is decoded. An empty element takes 2 bytes on
 	// the wire and 24 in memory, so the limit on bytes is not enough. In JSON we count commas instead, and allow for
 	// refs that are all commas.
 	maxFields = 2 * maxRequestItems
 	maxCommas = maxFields + maxRequestItems*instruction.MaxRefLength
 	// maxUnreadBytes is HTTP/2's window: what a connection may send that no handler has
-	// read yet. Over a round trip of 100 ms it carries 17,000 instructions a second.
-	maxUnreadBytes = 256 << 10
+	// read yet. Over a round trip of 100 ms it carries 55,000 instructions a second, and the largest envelope at once.
+	maxUnreadBytes = 512 << 10
 	// maxFrameBytes is the least that HTTP/2 allows. Each connection keeps a buffer of it.
 	maxFrameBytes = 16 << 10
 )
@@ -159,6 +166,8 @@ const (
 	// receiptsPerMessage splits a block's receipts into messages. So a desk can verify the first receipts while the
 	// rest are on their way, and acknowledgements can be sent in between.
 	receiptsPerMessage = 512
+	// sharedProofBytes does the same for receipts that share a proof, by the size of their leaves.
+	sharedProofBytes = 128 << 10
 )
 
 // What observers may cost a relay. A member can permit any number of observers, so the limits that end in OfOne apply

@@ -22,7 +22,7 @@ func (s *Server) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*
 	if err := cmp.Or(err, checkCount("refs", len(request.Refs))); err != nil {
 		return nil, err
 	}
-	if err := reserve(ctx, request.WaitMs, len(request.Refs)); err != nil {
+	if err := cmp.Or(checkWait(request.WaitMs), hold(ctx, itemBytes*len(request.Refs))); err != nil {
 		return nil, err
 	}
 	response := &v1.GetStatusResponse{FinalHeight: s.backend.Ledger.Final().Height}
@@ -99,12 +99,11 @@ func inclusion(outcomes *replica.Excerpt, index int) []byte {
 	return receipt.AppendInclusion(out, leaf, index, outcomes.Len(), path)
 }
 
-// reserve checks a call's wait, and claims memory for a call about count instructions.
-func reserve(ctx context.Context, waitMs uint32, count int) error {
+func checkWait(waitMs uint32) error {
 	if int64(waitMs) > maxWait.Milliseconds() {
 		return invalid("wait_ms", "must be at most %d", maxWait.Milliseconds())
 	}
-	return hold(ctx, itemBytes*count)
+	return nil
 }
 
 // await looks each of count instructions up, now and after each final block, until all are done or the wait is over. An
@@ -138,7 +137,7 @@ func (s *Server) await(ctx context.Context, waitMs uint32, stepsAfter *uint64, c
 			waiting = waiting || !last[i] && !stepped
 		}
 		if !waiting || !time.Now().Before(deadline) {
-			return statuses, s.checkServing()
+			return statuses, nil
 		}
 		select {
 		case <-advanced:

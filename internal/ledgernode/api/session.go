@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,6 +42,9 @@ type session struct {
 	// unsentBlocks counts the notices of blocks that have yet to be sent, including those that the writer has taken
 	// from notices.
 	unsentBlocks atomic.Int32
+
+	// sharesProofs says that the caller has asked for shared proofs.
+	sharesProofs atomic.Bool
 
 	sending  sync.Mutex
 	transmit func(*v1.SettleResponse) error
@@ -100,25 +101,33 @@ func (s *Server) read(desk *session, stream *connect.BidiStream[v1.SettleRequest
 		}
 		call.endRequest()
 		account.charge(messagePrice)
-		if err := cmp.Or(s.checkSettling(), hold(desk.ctx, itemBytes*len(request.Instructions))); err != nil {
+		if err := s.checkSettling(); err != nil {
 			return err
 		}
-		if err := s.answer(desk, request); err != nil {
+		if err := s.answer(desk, request, func(bytes int) error { return hold(desk.ctx, bytes) }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// answer acknowledges a request, after taking in whatever it submits.
-func (s *Server) answer(desk *session, request *v1.SettleRequest) error {
+// answer acknowledges a request, after taking in whatever it submits. hold claims the memory for that.
+func (s *Server) answer(desk *session, request *v1.SettleRequest, hold func(bytes int) error) error {
+	if request.SharedProofs {
+		desk.sharesProofs.Store(true)
+	}
 	acknowledgement := &v1.Acknowledgement{Submission: request.Submission}
 	current := s.checkCurrent() == nil
 	if current {
 		acknowledgement.FinalHeight = s.backend.Ledger.Final().Height
 	}
 	if len(request.Instructions) > 0 {
-		if err := s.receive(desk, request, acknowledgement, current); err != nil {
+		sent, err := readSubmission(request.Instructions, hold)
+		if err != nil {
+			return err
+		}
+		sent.session, sent.number, sent.unwanted = desk, request.Submission, request.Unwanted
+		if err := s.receive(sent, acknowledgement, current); err != nil {
 			return err
 		}
 	}
@@ -127,55 +136,35 @@ func (s *Server) answer(desk *session, request *v1.SettleRequest) error {
 
 // receive takes a submission in, sends the receipts of any retries in it, and
 // fills in its acknowledgement. Unless the node is current, it turns nothing away.
-func (s *Server) receive(desk *session, request *v1.SettleRequest, acknowledgement *v1.Acknowledgement, current bool) error {
-	if err := checkCount("instructions", len(request.Instructions)); err != nil {
-		return err
-	}
-	catchingUp := s.checkServing()
-	arrivals, err := s.admit(desk.ctx, submission{encoded: request.Instructions, session: desk, number: request.Submission})
-	if err != nil {
+func (s *Server) receive(sent *submission, acknowledgement *v1.Acknowledgement, current bool) error {
+	desk, catchingUp := sent.session, s.checkServing()
+	if err := s.admit(desk.ctx, sent); err != nil {
 		acknowledgement.Retry = retryLater(err.Error(), overloadPause)
 		return nil
 	}
-	if catchingUp != nil && slices.ContainsFunc(arrivals, (*arrival).isRejected) {
+	if catchingUp != nil && sent.hasRejections() {
 		return catchingUp
 	}
-	retries := map[uint64][]match{}
-	acknowledgement.Rejections, acknowledgement.FirstUses = map[uint32]*v1.FieldError{}, map[uint32][]byte{}
-	firstUse := s.firstUses(desk.ctx)
-	for i := range arrivals {
-		switch a, index := arrivals[i], uint32(i); {
-		case a.isRejected() && !current: // A block that this node lacks may hold the signer's key, and the outcome.
+	acknowledgement.Rejections, acknowledgement.FirstUses, acknowledgement.AskAgain = map[uint32]*v1.FieldError{}, map[uint32][]byte{}, sent.unwatched
+	firstUse := s.firstUses(desk.ctx, sent)
+	for i, verdict := range sent.verdicts {
+		switch index := uint32(i); {
+		case verdict.Rejection == nil:
+		case !current: // A block that this node lacks may hold the signer's key, and the outcome.
 			acknowledgement.AskAgain = append(acknowledgement.AskAgain, index)
-		case a.isRejected():
-			acknowledgement.Rejections[index] = rejection(a.Rejection)
-			if first := firstUse(a); first != nil {
+		default:
+			acknowledgement.Rejections[index] = rejection(verdict.Rejection)
+			if first := firstUse(i); first != nil {
 				acknowledgement.FirstUses[index] = first
 			}
-		case a.Answered:
-			retries[a.Place.Height] = append(retries[a.Place.Height], match{slot{request.Submission, index}, a.Place.Index})
-		}
-		if arrivals[i].unwatched {
-			acknowledgement.AskAgain = append(acknowledgement.AskAgain, uint32(i))
 		}
 	}
-	return s.answerRetries(desk, arrivals, retries, acknowledgement)
-}
-
-// answerRetries sends the receipts of the retries, which are grouped by height, or notes that they have been pruned.
-func (s *Server) answerRetries(desk *session, arrivals []*arrival, retries map[uint64][]match, acknowledgement *v1.Acknowledgement) error {
-	for _, height := range slices.Sorted(maps.Keys(retries)) {
-		var leaves []int
-		for _, retry := range retries[height] {
-			leaves = append(leaves, retry.leaf)
-		}
-		sender := arrivals[retries[height][0].index].instruction.Sender()
-		outcomes, err := s.backend.Ledger.ExcerptFor(sender, height, leaves...)
-		if err != nil {
-			for _, retry := range retries[height] {
-				notePruned(acknowledgement, retry.index, arrivals[retry.index].Place)
+	for outcomes, retries := range s.recall(sent) {
+		if outcomes == nil {
+			for _, retry := range retries {
+				notePruned(acknowledgement, retry.index, sent.verdicts[retry.index].Place)
 			}
-		} else if err := desk.sendReceipts(outcomes, retries[height], false); err != nil {
+		} else if err := desk.sendReceipts(outcomes, retries, false); err != nil {
 			return err
 		}
 	}
@@ -257,18 +246,13 @@ func (d *session) sendNotice(news notice) error {
 }
 
 func (d *session) sendReceipts(outcomes *replica.Excerpt, matches []match, complete bool) error {
-	finality := outcomes.Final.Finality.Append(nil)
-	for {
-		some := matches[:min(len(matches), receiptsPerMessage)]
-		matches = matches[len(some):]
-		message := &v1.FinalReceipts{Finality: finality, Complete: complete && len(matches) == 0}
-		for _, m := range some {
-			message.Receipts = append(message.Receipts, &v1.SubmissionReceipt{Submission: m.submission, Index: m.index, Inclusion: inclusion(outcomes, m.leaf)})
-		}
-		if err := d.sendFinal(message); err != nil || len(matches) == 0 {
+	for message, isLast := range receiptMessages(outcomes, matches, d.sharesProofs.Load()) {
+		message.Complete = complete && isLast
+		if err := d.sendFinal(message); err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
 func (d *session) sendFinal(final *v1.FinalReceipts) error {

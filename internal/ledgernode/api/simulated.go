@@ -32,7 +32,7 @@ func (s *Session) Receive(request *v1.SettleRequest) error {
 	if err := cmp.Or(context.Cause(s.desk.ctx), s.server.checkSettling()); err != nil {
 		return err
 	}
-	return s.server.answer(s.desk, request)
+	return s.server.answer(s.desk, request, func(int) error { return nil })
 }
 
 // Flush sends the news that has gathered: the submissions that have been replicated, and what Server.Resolve has found final.

@@ -47,35 +47,39 @@ type waitingList struct {
 	comparisons int
 }
 
-// add keeps the watches for which there is room, and marks the others as unwatched. Their instructions go ahead all the
-// same, and their callers get the receipts by asking again. So whoever fills this list keeps nobody out of the chain.
-func (l *waitingList) add(watches []*watch) {
+// add watches an envelope's wanted instructions, and reports whether there was room. If not, they go ahead all the same,
+// and their caller gets the receipts by asking again. So whoever fills this list keeps nobody out of the chain.
+func (l *waitingList) add(e *watchedEnvelope, wanted func(index int) bool) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, w := range watches {
-		if w.unwatched = !l.watches.hasRoomFor(w); !w.unwatched {
-			l.watches.add(w)
-		}
-	}
+	return l.watches.add(e, wanted)
 }
 
-// remove drops watches whose instructions have been answered from the ledger, or turned away. If the instruction is
-// still open in the ledger, the watch's session becomes a follower. If a block has answered the watch in the meantime,
-// resolve has dealt with it, and nothing is done here.
-func (l *waitingList) remove(watches []*watch) {
+// remove drops watches whose instructions have been answered from the ledger, or turned away. If a block has answered
+// one in the meantime, resolve has dealt with it. Sessions become followers of those that are open in the ledger, and
+// remove returns the indexes of any for which there is no room.
+func (l *waitingList) remove(watches []*watch, isOpen func(index uint32) bool) (unfollowed []uint32) {
+	if len(watches) == 0 {
+		return nil
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, w := range watches {
-		if l.watches.remove(w) && w.open && w.session != nil {
-			w.unwatched = !l.followers.add(w.name, follower{w.session, w.slot})
+		if w.of == nil {
+			continue
 		}
+		if isOpen(w.index) && w.of.session != nil && !l.followers.add(w.name, w.follower()) {
+			unfollowed = append(unfollowed, w.index)
+		}
+		l.watches.remove(w)
 	}
+	return unfollowed
 }
 
 func (l *waitingList) has(of name) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.watches.byName[of] > 0
+	return l.watches.byName[of] != nil
 }
 
 func (l *waitingList) join(s *session) {
@@ -118,101 +122,79 @@ func (c sessionCounts) add(s *session, amount int) {
 func (l *waitingList) idle() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.watches.count+l.followers.count == 0 && len(l.sessions) == 0
+	return l.watches.weight+l.followers.count == 0 && len(l.sessions) == 0
 }
 
 // resolve tells every session of a final block, with the receipts in that block that the session waits for.
 func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	matches, tried := map[*session][]match{}, map[string]bool{}
-	var in instruction.Instruction
-	var unfollowed []*watch
-	for leaf := 0; leaf < outcomes.Len() && l.watches.count+l.followers.count > 0; leaf++ {
+	matches := map[*session][]match{}
+	var unanswered []follower
+	for leaf := 0; leaf < outcomes.Len() && l.watches.weight+l.followers.count > 0; leaf++ {
 		body, outcome := outcomes.Leaf(leaf)
 		// A holder's proceeds have their payout's sender and ref, but only the holder may see them.
-		if !l.awaits(body) || in.ParseBody(body) != nil || in.Kind.IsProceeds() {
+		if instruction.Kind(body[0]).IsProceeds() {
 			continue
 		}
-		l.followers.tell(&in, outcome, leaf, matches)
-		for _, w := range l.takeAnswered(&in, body, tried) {
-			if l.sessions[w.session] {
-				matches[w.session] = append(matches[w.session], match{w.slot, leaf})
-				if !outcome.Ended() && !l.followers.add(w.name, follower{w.session, w.slot}) {
-					unfollowed = append(unfollowed, w)
-				}
+		var of name
+		of.member, of.ref = instruction.NameOf(body)
+		l.followers.tell(of, outcome, leaf, matches)
+		for w := range l.watches.take(of) {
+			l.comparisons++
+			told := w.follower()
+			answered := l.sessions[told.session] && w.isAnsweredBy(body)
+			if answered {
+				matches[told.session] = append(matches[told.session], match{told.slot, leaf})
+			}
+			if !answered || !outcome.Ended() && !l.followers.add(of, told) {
+				unanswered = append(unanswered, told)
 			}
 		}
 	}
 	for s := range l.sessions {
 		s.notify(notice{outcomes: outcomes, matches: matches[s]})
 	}
-	l.tellToAskAgain(unfollowed)
+	l.tellToAskAgain(unanswered)
 	l.followers.dropEnded()
-	if height := outcomes.Final.Height; height%watchLife == 0 && height > 0 {
-		var forgotten []*watch
-		l.watches, forgotten = l.watches.since(height - watchLife)
-		l.tellToAskAgain(forgotten)
+}
+
+// dropBarred forgets the pending instructions that no block will give an outcome, since their refs' bars have risen, and
+// those that have waited for watchLife. Their sessions are told to ask again. It looks at an envelope each time that
+// its wait has doubled, so a backlog costs little. The list must have been resolved up to the same final block.
+func (l *waitingList) dropBarred(final ledger.FinalRefs) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var dropped []follower
+	for _, e := range l.watches.sweep() {
+		if final.Height < e.reviewAt {
+			continue
+		}
+		waited, watches := final.Height-e.since, e.watches
+		e.reviewAt = e.since + min(2*waited, watchLife)
+		for i := range watches {
+			if w := &watches[i]; w.of != nil && (waited >= watchLife || final.Check(w.name.keyed(), w.checked) != nil) {
+				dropped = append(dropped, w.follower())
+				l.watches.remove(w)
+			}
+		}
+	}
+	l.tellToAskAgain(dropped)
+}
+
+// tellToAskAgain tells sessions, once for each submission, that they will hear no more of some instructions. It then
+// dismisses those that are done. The mutex is held.
+func (l *waitingList) tellToAskAgain(dropped []follower) {
+	told := map[follower]bool{}
+	for _, whom := range dropped {
+		if whom.slot.index = 0; l.sessions[whom.session] && !told[whom] {
+			told[whom] = true
+			whom.session.notify(notice{submission: whom.slot.submission, askAgain: true})
+		}
 	}
 	for s := range l.sessions {
 		l.dismissIfAnswered(s)
 	}
-}
-
-// dropBarred forgets the pending instructions that can no longer use their refs, because other terms have, or their bars
-// have risen. No block will give them an outcome, so their sessions are told to ask again. The list must have been
-// resolved up to the same final block.
-func (l *waitingList) dropBarred(final ledger.FinalRefs) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.tellToAskAgain(l.watches.take(func(w *watch) bool {
-		return w.since+usualWait < final.Height && final.Check(w.name.keyed(), w.checked) != nil
-	}))
-}
-
-// usualWait is how many heights nearly every instruction is answered within. Until then dropBarred spends no time on it.
-const usualWait = 2
-
-// tellToAskAgain tells sessions, once for each submission, that they will hear no more of some instructions. The mutex is held.
-func (l *waitingList) tellToAskAgain(dropped []*watch) {
-	told := map[follower]bool{}
-	for _, w := range dropped {
-		if whom := (follower{w.session, slot{submission: w.slot.submission}}); l.sessions[w.session] && !told[whom] {
-			told[whom] = true
-			w.session.notify(notice{submission: w.slot.submission, askAgain: true})
-		}
-	}
-}
-
-// takeAnswered removes and returns the watches that an outcome answers. It leaves any watch whose signers may not read
-// that outcome, and then notes the body in tried, so as not to compare them again. A trade can have thousands of steps
-// in a block, all with the same body, and those watches would otherwise be compared with every step. The mutex is held.
-func (l *waitingList) takeAnswered(in *instruction.Instruction, body []byte, tried map[string]bool) (answered []*watch) {
-	if tried[string(body)] {
-		return nil
-	}
-	group := l.watches.byTerms[string(in.TermsIn(body))]
-	l.comparisons += len(group)
-	for _, w := range group {
-		if w.mayRead(in, body) {
-			answered = append(answered, w)
-		}
-	}
-	if len(answered) < len(group) {
-		tried[string(body)] = true
-	}
-	for _, w := range answered {
-		l.watches.remove(w)
-	}
-	return answered
-}
-
-// awaits reports whether anyone is waiting for an outcome under this body's sender and ref. It is cheaper than parsing the
-// body, and mostly says no, since each of many relays is asked about few of a block's instructions. The mutex is held.
-func (l *waitingList) awaits(body []byte) bool {
-	var of name
-	of.member, of.ref = instruction.NameOf(body)
-	return l.watches.byName[of] > 0 || l.followers.byName[of] != nil
 }
 
 // reset forgets everything, and ends the sessions so that they resend.

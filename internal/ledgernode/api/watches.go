@@ -2,138 +2,157 @@ package api
 
 import (
 	"bytes"
+	"iter"
+	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// A watch is a pending instruction, and whom to tell of its outcome.
+// A watchedEnvelope is an envelope that has pending instructions, and whom to tell of their outcomes.
+type watchedEnvelope struct {
+	session    *session // nil if nobody is to be told
+	submission uint64
+	sender     uint64
+	// watches has one for each of its instructions, of which pending are in the index. first is the index of the first
+	// in its submission.
+	watches        []watch
+	first, pending int
+	// since is the final height when it came. At reviewAt its refs are next looked at: see dropBarred.
+	since, reviewAt uint64
+	// weight is how many watches it is charged as, until the last has gone. common says that no member is charged.
+	weight int
+	common bool
+}
+
+// A watch is one instruction of a watchedEnvelope.
 type watch struct {
 	name    name
-	encoded []byte
-	session *session // nil if nobody is to be told
-	slot    slot
-	since   uint64 // the final height when it came
+	body    []byte
 	checked uint64
-	open    bool // the ledger had a step for it when it came
-	// common says that it is charged to no member. unwatched says that there was no room for it, or for its follower.
-	common, unwatched bool
-	// terms is the key under which it is filed, and place its index among the watches with those terms.
-	terms string
-	place int
+	index   uint32 // in its submission
+	// of is nil unless the watch is in the index. previous and next link the watches of one name.
+	of             *watchedEnvelope
+	previous, next *watch
 }
 
-// newWatch takes an instruction and the encoding that it was parsed from.
-func newWatch(in *instruction.Instruction, encoded []byte) *watch {
-	body, _ := instruction.Split(encoded)
-	return &watch{name: nameOf(in), encoded: encoded, checked: in.Checked, common: in.Kind == instruction.Petition, terms: string(in.TermsIn(body))}
+func (w *watch) follower() follower { return follower{w.of.session, slot{w.of.submission, w.index}} }
+
+// isAnsweredBy reports whether a leaf under the watch's name has its terms, and may be shown to the watcher.
+func (w *watch) isAnsweredBy(body []byte) bool {
+	return bytes.Equal(w.body, body) || mayReadCopy(w.body, body)
 }
 
-// mayRead reports whether the watcher may see a leaf that answers its instruction.
-func (w *watch) mayRead(executed *instruction.Instruction, body []byte) bool {
-	if bytes.HasPrefix(w.encoded, body) {
-		return true
-	}
-	var watched instruction.Instruction
-	return watched.Parse(w.encoded) == nil && watched.MayRead(executed)
+func mayReadCopy(held, executed []byte) bool {
+	var ours, theirs instruction.Instruction
+	return ours.ParseBody(held) == nil && theirs.ParseBody(executed) == nil && ours.SameTerms(&theirs) && ours.MayRead(&theirs)
 }
 
-// A watchIndex holds the watches. It finds those that an outcome answers without looking at any others, and removes a
-// watch without searching for it. A list for each ref would not do: one member may have 32,768 instructions pending
-// under one ref, with as many terms. Comparing each of those watches with each of their outcomes would take
-// a billion steps, under the mutex that all callers wait for.
+// A watchIndex finds the watches of a name. A ref is used once, so its first leaf ends them all, answered or not. Each
+// watch is therefore compared with one leaf, however many share its name.
 type watchIndex struct {
-	byTerms   map[string][]*watch
-	byName    map[name]int
-	bySender  map[uint64]int // leaves out the common watches
-	bySession sessionCounts
-	// count counts all watches, and common the common ones.
-	count, common int
+	byName map[name]*watch
+	// envelopes are oldest first. Those with nothing pending stay until the next sweep.
+	envelopes []*watchedEnvelope
+	// These three are weights. bySender leaves out what is common.
+	bySender       map[uint64]int
+	weight, common int
+	bySession      sessionCounts
 }
 
 func newWatchIndex() watchIndex {
-	return watchIndex{byTerms: map[string][]*watch{}, byName: map[name]int{}, bySender: map[uint64]int{}, bySession: sessionCounts{}}
+	return watchIndex{byName: map[name]*watch{}, bySender: map[uint64]int{}, bySession: sessionCounts{}}
 }
 
-// hasRoomFor decides whose share a watch belongs to, and reports whether that has room.
-//
-// An instruction may get no outcome, and then its watch stays for minutes. So a member is charged only for what nobody
-// else can multiply: the first copy of terms that it has signed. Anyone who holds a signed instruction can send more
-// copies, and any of 2,000 validators can sign petitions, so those have one share in common. And a member gets no more
-// than is still free, so n members that flood get 1/(n+1) of the room each, and some is always left.
-func (x *watchIndex) hasRoomFor(w *watch) bool {
-	w.common = w.common || len(x.byTerms[w.terms]) > 0
-	if w.common {
-		return x.common < maxCommonWatches
-	}
-	free := maxWatches - maxCommonWatches - (x.count - x.common)
-	return x.bySender[w.name.member] < min(maxWatchesOfOne, free)
-}
-
-func (x *watchIndex) charge(w *watch, amount int) {
-	x.count += amount
-	x.bySession.add(w.session, amount)
-	if w.common {
-		x.common += amount
-	} else {
-		x.bySender[w.name.member] += amount
-	}
-}
-
-func (x *watchIndex) add(w *watch) {
-	w.place = len(x.byTerms[w.terms])
-	x.byTerms[w.terms] = append(x.byTerms[w.terms], w)
-	x.byName[w.name]++
-	x.charge(w, 1)
-}
-
-// remove takes a watch out, and reports whether it was still there. The last watch with its terms moves into its place.
-func (x *watchIndex) remove(w *watch) bool {
-	group := x.byTerms[w.terms]
-	if w.place >= len(group) || group[w.place] != w {
+// add watches the wanted instructions of an envelope, and reports whether there was room.
+func (x *watchIndex) add(e *watchedEnvelope, wanted func(index int) bool) bool {
+	if !x.hasRoomFor(e) {
 		return false
 	}
-	last := len(group) - 1
-	group[last].place = w.place
-	group[w.place], group[last] = group[last], nil
-	if last == 0 {
-		delete(x.byTerms, w.terms)
-	} else {
-		x.byTerms[w.terms] = group[:last]
+	for i := range e.watches {
+		if w := &e.watches[i]; wanted(e.first + i) {
+			w.of, w.index = e, uint32(e.first+i)
+			x.link(w)
+		}
 	}
-	if x.byName[w.name]--; x.byName[w.name] == 0 {
-		delete(x.byName, w.name)
+	if len(x.envelopes) > 2*x.weight { // In a stall no block sweeps them.
+		x.sweep()
 	}
-	x.charge(w, -1)
+	if e.pending > 0 {
+		x.envelopes = append(x.envelopes, e)
+		x.charge(e, e.weight)
+	}
 	return true
 }
 
-// since returns an index of the watches that came at a height or later, and the other watches. It builds a new index,
-// and doesn't delete from this one, because maps and slices keep the room that a backlog once took.
-func (x *watchIndex) since(height uint64) (kept watchIndex, older []*watch) {
-	kept = newWatchIndex()
-	for _, group := range x.byTerms {
-		for _, w := range group {
-			if w.since >= height {
-				kept.add(w)
-			} else {
-				older = append(older, w)
-			}
-		}
+// hasRoomFor decides whose share an envelope belongs to, and reports whether that has room.
+//
+// An instruction may get no outcome, and then its watch stays for minutes. So a member is charged only for what nobody
+// else can multiply: the first copy of what it has signed. Anyone who holds an envelope can send more copies, and any
+// of 2,000 validators can sign petitions, so those have one share in common. And a member gets no more than is still
+// free, so n members that flood get 1/(n+1) of the room each, and some is always left.
+func (x *watchIndex) hasRoomFor(e *watchedEnvelope) bool {
+	for i := 0; i < len(e.watches) && !e.common; i++ {
+		e.common = x.byName[e.watches[i].name] != nil || instruction.IsPetitioner(e.sender)
 	}
-	return kept, older
+	if e.common {
+		return x.common < maxCommonWatches
+	}
+	free := maxWatches - maxCommonWatches - (x.weight - x.common)
+	return x.bySender[e.sender] < min(maxWatchesOfOne, free)
 }
 
-// take removes and returns the unwanted watches.
-func (x *watchIndex) take(unwanted func(*watch) bool) (taken []*watch) {
-	for _, group := range x.byTerms {
-		for _, w := range group {
-			if unwanted(w) {
-				taken = append(taken, w)
+func (x *watchIndex) charge(e *watchedEnvelope, weight int) {
+	x.weight += weight
+	x.bySession.add(e.session, weight)
+	if e.common {
+		x.common += weight
+	} else {
+		x.bySender[e.sender] += weight
+	}
+}
+
+// link puts a watch last in its name's ring.
+func (x *watchIndex) link(w *watch) {
+	w.of.pending++
+	first := x.byName[w.name]
+	if first == nil {
+		x.byName[w.name], w.previous, w.next = w, w, w
+		return
+	}
+	w.previous, w.next = first.previous, first
+	first.previous.next, first.previous = w, w
+}
+
+// remove takes out a watch that is in the index.
+func (x *watchIndex) remove(w *watch) {
+	if w.next == w {
+		delete(x.byName, w.name)
+	} else if w.previous.next, w.next.previous = w.next, w.previous; x.byName[w.name] == w {
+		delete(x.byName, w.name) // The key points into this watch's envelope.
+		x.byName[w.next.name] = w.next
+	}
+	if w.of.pending--; w.of.pending == 0 {
+		x.charge(w.of, -w.of.weight)
+		w.of.watches = nil
+	}
+	w.of, w.previous, w.next = nil, nil, nil
+}
+
+// take yields each watch of a name, oldest first, and then removes it.
+func (x *watchIndex) take(of name) iter.Seq[*watch] {
+	return func(yield func(*watch) bool) {
+		for w := x.byName[of]; w != nil && yield(w); {
+			next := w.next
+			if x.remove(w); next == w {
+				return
 			}
+			w = next
 		}
 	}
-	for _, w := range taken {
-		x.remove(w)
-	}
-	return taken
+}
+
+// sweep returns the envelopes that have pending instructions, and forgets the others.
+func (x *watchIndex) sweep() []*watchedEnvelope {
+	x.envelopes = slices.DeleteFunc(x.envelopes, func(e *watchedEnvelope) bool { return e.pending == 0 })
+	return x.envelopes
 }

@@ -1,0 +1,142 @@
+package api
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+)
+
+// A submission is the envelopes of one request, and what the admission check has made of them.
+type submission struct {
+	arrivals []*arrival
+	// bodies and verdicts are by index, which counts through the envelopes. One that can't be read has one index, and no body.
+	bodies   [][]byte
+	verdicts []replica.Verdict
+	// unwatched are the indexes that have yet to end, and for which there is no room to note who is owed their receipts.
+	unwatched []uint32
+
+	// session, if not nil, is the Settle stream that the submission came on. It is told what becomes of the submission,
+	// under number. unwanted is as in SettleRequest.
+	session  *session
+	number   uint64
+	unwanted []byte
+}
+
+// An arrival is one envelope of a submission.
+type arrival struct {
+	sealed instruction.Sealed
+	// envelope is nil until it has been opened. fault is what is wrong with it as a whole.
+	envelope *instruction.Envelope
+	fault    error
+	// isEmpty says that it has no bytes. A session sends such a one to keep the others' indexes.
+	isEmpty bool
+	// first is the index of its first instruction.
+	first int
+	// watches has one for each instruction. doubtful are the places of those that were not plainly new when it was opened.
+	watches  []watch
+	doubtful []int
+	// These count its wanted instructions by their verdicts. isCopy says that some were pending here already.
+	pending, answered, rejected int
+	isCopy                      bool
+}
+
+// readSubmission tells a request's instructions apart, and has hold claim the memory for them.
+func readSubmission(encoded [][]byte, hold func(bytes int) error) (*submission, error) {
+	if err := checkCount("instructions", len(encoded)); err != nil {
+		return nil, err
+	}
+	sent := new(submission)
+	for _, data := range encoded {
+		a := &arrival{first: len(sent.bodies), isEmpty: len(data) == 0}
+		if a.sealed, a.fault = instruction.ReadSealed(data); a.fault != nil {
+			sent.bodies = append(sent.bodies, nil)
+		}
+		sent.arrivals, sent.bodies = append(sent.arrivals, a), append(sent.bodies, a.sealed.Bodies...)
+		if len(sent.bodies) > maxRequestInstructions {
+			return nil, invalid("instructions", "the envelopes must hold at most %d together", maxRequestInstructions)
+		}
+	}
+	sent.verdicts = make([]replica.Verdict, len(sent.bodies))
+	return sent, hold(itemBytes * len(sent.bodies))
+}
+
+func (s *submission) wants(index int) bool {
+	return index/8 >= len(s.unwanted) || s.unwanted[index/8]>>(index%8)&1 == 0
+}
+
+func (s *submission) isOpen(index uint32) bool {
+	return s.verdicts[index].Answered && s.verdicts[index].Place.Open
+}
+
+// hasRejections reports whether the answer is one that only a node that is current may give.
+func (s *submission) hasRejections() bool {
+	return slices.ContainsFunc(s.verdicts, func(v replica.Verdict) bool { return v.Rejection != nil })
+}
+
+// sound returns the arrivals that have no fault so far.
+func (s *submission) sound() []*arrival {
+	return slices.DeleteFunc(slices.Clone(s.arrivals), func(a *arrival) bool { return a.fault != nil })
+}
+
+// rejectFaulty gives an envelope's fault to each of its instructions.
+func (s *submission) rejectFaulty() {
+	for _, a := range s.arrivals {
+		for index := a.first; a.fault != nil && index < a.first+max(len(a.sealed.Bodies), 1); index++ {
+			if s.wants(index) {
+				s.verdicts[index].Rejection = a.fault
+			}
+		}
+	}
+}
+
+// parse returns the instruction with an index. It is zero if that is invalid, since not even its ref is then safe to repeat.
+func (s *submission) parse(index int) (in instruction.Instruction) {
+	if in.ParseBody(s.bodies[index]) != nil {
+		return instruction.Instruction{}
+	}
+	return in
+}
+
+func isPending(v replica.Verdict) bool { return !v.Answered && v.Rejection == nil }
+
+// open is the one time that a new instruction is parsed at the door. isNew must not read the disk.
+func (a *arrival) open(isNew func(*instruction.Instruction) bool) {
+	a.watches = make([]watch, len(a.sealed.Bodies))
+	a.envelope, a.fault = a.sealed.Open(func(i int, in *instruction.Instruction) {
+		a.watches[i] = watch{name: nameOf(in), body: a.sealed.Bodies[i], checked: in.Checked}
+		if !isNew(in) {
+			a.doubtful = append(a.doubtful, i)
+		}
+	})
+}
+
+func (a *arrival) doubtAll() {
+	a.doubtful = make([]int, len(a.watches))
+	for i := range a.doubtful {
+		a.doubtful[i] = i
+	}
+}
+
+func (s *submission) count(a *arrival) {
+	for index := a.first; index < a.first+len(a.watches); index++ {
+		switch verdict := &s.verdicts[index]; {
+		case verdict.Answered:
+			a.answered++
+		case verdict.Rejection != nil:
+			a.rejected++
+		case s.wants(index):
+			a.pending++
+		}
+	}
+}
+
+// forgetVerdicts leaves the submission as it was read.
+func (s *submission) forgetVerdicts() {
+	clear(s.verdicts)
+	for _, a := range s.arrivals {
+		if len(a.sealed.Bodies) > 0 {
+			*a = arrival{sealed: a.sealed, first: a.first}
+		}
+	}
+}
