@@ -716,14 +716,16 @@ func (x *RetryLater) GetAfterMs() uint32 {
 
 type SubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Signed instructions, at most 1,024.
+	// Envelopes, or instructions that are signed alone: at most 1,024, with at most 4,096 instructions in all.
 	Instructions [][]byte `protobuf:"bytes,1,rep,name=instructions,proto3" json:"instructions,omitempty"`
 	// How long to wait for all to end, at most 60,000. A node that has no place for another waiting call answers at once.
 	WaitMs uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// If set, a step above this height ends the wait for an instruction, as its ending does.
 	StepsAfterHeight *uint64 `protobuf:"varint,3,opt,name=steps_after_height,json=stepsAfterHeight,proto3,oneof" json:"steps_after_height,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Leaves the receipts and fields out of the statuses, and gives `finals`, in about a tenth of the bytes.
+	SharedProofs  bool `protobuf:"varint,4,opt,name=shared_proofs,json=sharedProofs,proto3" json:"shared_proofs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -777,13 +779,22 @@ func (x *SubmitRequest) GetStepsAfterHeight() uint64 {
 	return 0
 }
 
+func (x *SubmitRequest) GetSharedProofs() bool {
+	if x != nil {
+		return x.SharedProofs
+	}
+	return false
+}
+
 type SubmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each instruction, in order.
+	// One for each instruction, in order, counting through the envelopes.
 	Statuses []*InstructionStatus `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
 	// What is rejected was so at this final height. Don't believe it if you had
 	// verified a later block when you asked. It is 0 from a node that is not current, which rejects nothing.
-	FinalHeight   uint64 `protobuf:"varint,2,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
+	FinalHeight uint64 `protobuf:"varint,2,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
+	// Only with `shared_proofs`. Their submission is 0.
+	Finals        []*FinalReceipts `protobuf:"bytes,3,rep,name=finals,proto3" json:"finals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -832,13 +843,24 @@ func (x *SubmitResponse) GetFinalHeight() uint64 {
 	return 0
 }
 
+func (x *SubmitResponse) GetFinals() []*FinalReceipts {
+	if x != nil {
+		return x.Finals
+	}
+	return nil
+}
+
 // SettleRequest is a submission of instructions. An empty one asks for a sign of life.
 type SettleRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller's own number for the submission.
 	Submission uint64 `protobuf:"varint,1,opt,name=submission,proto3" json:"submission,omitempty"`
-	// Signed instructions, at most 1,024. An empty one only keeps its place.
-	Instructions  [][]byte `protobuf:"bytes,2,rep,name=instructions,proto3" json:"instructions,omitempty"`
+	// As in SubmitRequest. An instruction's index counts through the envelopes. An empty one only takes up one index.
+	Instructions [][]byte `protobuf:"bytes,2,rep,name=instructions,proto3" json:"instructions,omitempty"`
+	// For an envelope that is sent again: bit i % 8 of byte i / 8, from the lowest, is set if index i needs no answer.
+	Unwanted []byte `protobuf:"bytes,3,opt,name=unwanted,proto3" json:"unwanted,omitempty"`
+	// From this request on, the stream's receipts come as `shared`.
+	SharedProofs  bool `protobuf:"varint,4,opt,name=shared_proofs,json=sharedProofs,proto3" json:"shared_proofs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -885,6 +907,20 @@ func (x *SettleRequest) GetInstructions() [][]byte {
 		return x.Instructions
 	}
 	return nil
+}
+
+func (x *SettleRequest) GetUnwanted() []byte {
+	if x != nil {
+		return x.Unwanted
+	}
+	return nil
+}
+
+func (x *SettleRequest) GetSharedProofs() bool {
+	if x != nil {
+		return x.SharedProofs
+	}
+	return false
 }
 
 type SettleResponse struct {
@@ -1014,10 +1050,8 @@ type Acknowledgement struct {
 	Retry *RetryLater `protobuf:"bytes,2,opt,name=retry,proto3" json:"retry,omitempty"`
 	// By index in the submission.
 	Rejections map[uint32]*FieldError `protobuf:"bytes,3,rep,name=rejections,proto3" json:"rejections,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// These three are never sent. They go with the last code that reads them.
-	Pruned []uint32 `protobuf:"varint,4,rep,packed,name=pruned,proto3" json:"pruned,omitempty"`
-	TooOld []uint32 `protobuf:"varint,5,rep,packed,name=too_old,json=tooOld,proto3" json:"too_old,omitempty"`
-	Open   []uint32 `protobuf:"varint,6,rep,packed,name=open,proto3" json:"open,omitempty"`
+	// The indexes of open instructions whose newest step this node has pruned. Their later receipts will come.
+	Open []uint32 `protobuf:"varint,6,rep,packed,name=open,proto3" json:"open,omitempty"`
 	// As in SubmitResponse.
 	FinalHeight uint64 `protobuf:"varint,7,opt,name=final_height,json=finalHeight,proto3" json:"final_height,omitempty"`
 	// The indexes of those that must be sent again in a moment, here or elsewhere. Either the node is not
@@ -1080,20 +1114,6 @@ func (x *Acknowledgement) GetRejections() map[uint32]*FieldError {
 	return nil
 }
 
-func (x *Acknowledgement) GetPruned() []uint32 {
-	if x != nil {
-		return x.Pruned
-	}
-	return nil
-}
-
-func (x *Acknowledgement) GetTooOld() []uint32 {
-	if x != nil {
-		return x.TooOld
-	}
-	return nil
-}
-
 func (x *Acknowledgement) GetOpen() []uint32 {
 	if x != nil {
 		return x.Open
@@ -1129,7 +1149,9 @@ type FinalReceipts struct {
 	Finality []byte               `protobuf:"bytes,1,opt,name=finality,proto3" json:"finality,omitempty"`
 	Receipts []*SubmissionReceipt `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// The node has now sent all that it owes of this block and the ones before.
-	Complete      bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
+	Complete bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
+	// In place of `receipts`, for a caller that has asked for `shared_proofs`.
+	Shared        *SharedProof `protobuf:"bytes,4,opt,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1185,6 +1207,104 @@ func (x *FinalReceipts) GetComplete() bool {
 	return false
 }
 
+func (x *FinalReceipts) GetShared() *SharedProof {
+	if x != nil {
+		return x.Shared
+	}
+	return nil
+}
+
+// SharedProof is many outcomes of one block with one Merkle proof, from which each one's own receipt
+// can be made (docs/receipts.md). Its four lists have an element for each outcome.
+type SharedProof struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Which instruction each answers.
+	Submissions []uint64 `protobuf:"varint,1,rep,packed,name=submissions,proto3" json:"submissions,omitempty"`
+	Indexes     []uint32 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	// Their places among the block's leaves, which never fall. One that answers two instructions comes twice.
+	Places []uint32 `protobuf:"varint,3,rep,packed,name=places,proto3" json:"places,omitempty"`
+	// The leaves, each after its length as a varint.
+	Leaves []byte `protobuf:"bytes,4,opt,name=leaves,proto3" json:"leaves,omitempty"`
+	// How many leaves the block has.
+	Count uint32 `protobuf:"varint,5,opt,name=count,proto3" json:"count,omitempty"`
+	// The other hashes that lead to the root, 32 bytes each.
+	Hashes        []byte `protobuf:"bytes,6,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedProof) Reset() {
+	*x = SharedProof{}
+	mi := &file_tidewater_v1_desk_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedProof) ProtoMessage() {}
+
+func (x *SharedProof) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_desk_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedProof.ProtoReflect.Descriptor instead.
+func (*SharedProof) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SharedProof) GetSubmissions() []uint64 {
+	if x != nil {
+		return x.Submissions
+	}
+	return nil
+}
+
+func (x *SharedProof) GetIndexes() []uint32 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *SharedProof) GetPlaces() []uint32 {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+func (x *SharedProof) GetLeaves() []byte {
+	if x != nil {
+		return x.Leaves
+	}
+	return nil
+}
+
+func (x *SharedProof) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *SharedProof) GetHashes() []byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 type SubmissionReceipt struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Submission uint64                 `protobuf:"varint,1,opt,name=submission,proto3" json:"submission,omitempty"`
@@ -1199,7 +1319,7 @@ type SubmissionReceipt struct {
 
 func (x *SubmissionReceipt) Reset() {
 	*x = SubmissionReceipt{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[11]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1331,7 @@ func (x *SubmissionReceipt) String() string {
 func (*SubmissionReceipt) ProtoMessage() {}
 
 func (x *SubmissionReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[11]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1344,7 @@ func (x *SubmissionReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionReceipt.ProtoReflect.Descriptor instead.
 func (*SubmissionReceipt) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{11}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SubmissionReceipt) GetSubmission() uint64 {
@@ -1271,7 +1391,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[12]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1403,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[12]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1416,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{12}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetStatusRequest) GetRefs() []string {
@@ -1339,7 +1459,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[13]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1471,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[13]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1484,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{13}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetStatusResponse) GetStatuses() []*InstructionStatus {
@@ -1392,7 +1512,7 @@ type GetAuthorisationRequest struct {
 
 func (x *GetAuthorisationRequest) Reset() {
 	*x = GetAuthorisationRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[14]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1524,7 @@ func (x *GetAuthorisationRequest) String() string {
 func (*GetAuthorisationRequest) ProtoMessage() {}
 
 func (x *GetAuthorisationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[14]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1537,7 @@ func (x *GetAuthorisationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuthorisationRequest.ProtoReflect.Descriptor instead.
 func (*GetAuthorisationRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{14}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetAuthorisationRequest) GetSender() uint64 {
@@ -1447,7 +1567,7 @@ type GetAuthorisationResponse struct {
 
 func (x *GetAuthorisationResponse) Reset() {
 	*x = GetAuthorisationResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[15]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1579,7 @@ func (x *GetAuthorisationResponse) String() string {
 func (*GetAuthorisationResponse) ProtoMessage() {}
 
 func (x *GetAuthorisationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[15]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1592,7 @@ func (x *GetAuthorisationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuthorisationResponse.ProtoReflect.Descriptor instead.
 func (*GetAuthorisationResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{15}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetAuthorisationResponse) GetAuthorisation() []byte {
@@ -1500,7 +1620,7 @@ type GetAdmissionRequest struct {
 
 func (x *GetAdmissionRequest) Reset() {
 	*x = GetAdmissionRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[16]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1632,7 @@ func (x *GetAdmissionRequest) String() string {
 func (*GetAdmissionRequest) ProtoMessage() {}
 
 func (x *GetAdmissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[16]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1645,7 @@ func (x *GetAdmissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAdmissionRequest.ProtoReflect.Descriptor instead.
 func (*GetAdmissionRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{16}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetAdmissionRequest) GetBic() string {
@@ -1556,7 +1676,7 @@ type GetAdmissionResponse struct {
 
 func (x *GetAdmissionResponse) Reset() {
 	*x = GetAdmissionResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[17]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1688,7 @@ func (x *GetAdmissionResponse) String() string {
 func (*GetAdmissionResponse) ProtoMessage() {}
 
 func (x *GetAdmissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[17]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1701,7 @@ func (x *GetAdmissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAdmissionResponse.ProtoReflect.Descriptor instead.
 func (*GetAdmissionResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{17}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetAdmissionResponse) GetReceipt() []byte {
@@ -1619,7 +1739,7 @@ type WatchOutcomesRequest struct {
 
 func (x *WatchOutcomesRequest) Reset() {
 	*x = WatchOutcomesRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1751,7 @@ func (x *WatchOutcomesRequest) String() string {
 func (*WatchOutcomesRequest) ProtoMessage() {}
 
 func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1764,7 @@ func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{18}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchOutcomesRequest) GetFromHeight() uint64 {
@@ -1686,7 +1806,7 @@ type WatchOutcomesResponse struct {
 
 func (x *WatchOutcomesResponse) Reset() {
 	*x = WatchOutcomesResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1818,7 @@ func (x *WatchOutcomesResponse) String() string {
 func (*WatchOutcomesResponse) ProtoMessage() {}
 
 func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1831,7 @@ func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{19}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchOutcomesResponse) GetBlock() *Block {
@@ -1767,7 +1887,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1899,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1912,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{20}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Outcome) GetFields() map[string]string {
@@ -1814,7 +1934,7 @@ type ListPositionsRequest struct {
 
 func (x *ListPositionsRequest) Reset() {
 	*x = ListPositionsRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1946,7 @@ func (x *ListPositionsRequest) String() string {
 func (*ListPositionsRequest) ProtoMessage() {}
 
 func (x *ListPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1959,7 @@ func (x *ListPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPositionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{21}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListPositionsRequest) GetAccount() string {
@@ -1872,7 +1992,7 @@ type ListPositionsResponse struct {
 
 func (x *ListPositionsResponse) Reset() {
 	*x = ListPositionsResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2004,7 @@ func (x *ListPositionsResponse) String() string {
 func (*ListPositionsResponse) ProtoMessage() {}
 
 func (x *ListPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2017,7 @@ func (x *ListPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPositionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{22}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListPositionsResponse) GetStage() Stage {
@@ -1940,7 +2060,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2072,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2085,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{23}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetStatementRequest) GetHeight() uint64 {
@@ -1999,7 +2119,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2131,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2144,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{24}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetStatementResponse) GetHeight() uint64 {
@@ -2068,7 +2188,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2200,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2213,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{25}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Position) GetAccount() string {
@@ -2129,7 +2249,7 @@ type ListOpenTradesRequest struct {
 
 func (x *ListOpenTradesRequest) Reset() {
 	*x = ListOpenTradesRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2261,7 @@ func (x *ListOpenTradesRequest) String() string {
 func (*ListOpenTradesRequest) ProtoMessage() {}
 
 func (x *ListOpenTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2274,7 @@ func (x *ListOpenTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenTradesRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenTradesRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{26}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListOpenTradesRequest) GetCounterparty() uint64 {
@@ -2187,7 +2307,7 @@ type ListOpenTradesResponse struct {
 
 func (x *ListOpenTradesResponse) Reset() {
 	*x = ListOpenTradesResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2319,7 @@ func (x *ListOpenTradesResponse) String() string {
 func (*ListOpenTradesResponse) ProtoMessage() {}
 
 func (x *ListOpenTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2332,7 @@ func (x *ListOpenTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenTradesResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{27}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListOpenTradesResponse) GetStage() Stage {
@@ -2265,7 +2385,7 @@ type OpenTrade struct {
 
 func (x *OpenTrade) Reset() {
 	*x = OpenTrade{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2397,7 @@ func (x *OpenTrade) String() string {
 func (*OpenTrade) ProtoMessage() {}
 
 func (x *OpenTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2410,7 @@ func (x *OpenTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenTrade.ProtoReflect.Descriptor instead.
 func (*OpenTrade) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{28}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OpenTrade) GetBody() []byte {
@@ -2363,7 +2483,7 @@ type ListBlocksRequest struct {
 
 func (x *ListBlocksRequest) Reset() {
 	*x = ListBlocksRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2495,7 @@ func (x *ListBlocksRequest) String() string {
 func (*ListBlocksRequest) ProtoMessage() {}
 
 func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2508,7 @@ func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ListBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{29}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListBlocksRequest) GetFromHeight() uint64 {
@@ -2423,7 +2543,7 @@ type ListBlocksResponse struct {
 
 func (x *ListBlocksResponse) Reset() {
 	*x = ListBlocksResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2555,7 @@ func (x *ListBlocksResponse) String() string {
 func (*ListBlocksResponse) ProtoMessage() {}
 
 func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2568,7 @@ func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ListBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{30}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListBlocksResponse) GetBlocks() []*ProvenBlock {
@@ -2469,7 +2589,7 @@ type ProvenBlock struct {
 
 func (x *ProvenBlock) Reset() {
 	*x = ProvenBlock{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2601,7 @@ func (x *ProvenBlock) String() string {
 func (*ProvenBlock) ProtoMessage() {}
 
 func (x *ProvenBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2614,7 @@ func (x *ProvenBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvenBlock.ProtoReflect.Descriptor instead.
 func (*ProvenBlock) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{31}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ProvenBlock) GetBlock() *Block {
@@ -2521,7 +2641,7 @@ type ListHandoversRequest struct {
 
 func (x *ListHandoversRequest) Reset() {
 	*x = ListHandoversRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2653,7 @@ func (x *ListHandoversRequest) String() string {
 func (*ListHandoversRequest) ProtoMessage() {}
 
 func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2666,7 @@ func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHandoversRequest.ProtoReflect.Descriptor instead.
 func (*ListHandoversRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{32}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListHandoversRequest) GetAfterEpoch() uint32 {
@@ -2568,7 +2688,7 @@ type ListHandoversResponse struct {
 
 func (x *ListHandoversResponse) Reset() {
 	*x = ListHandoversResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2580,7 +2700,7 @@ func (x *ListHandoversResponse) String() string {
 func (*ListHandoversResponse) ProtoMessage() {}
 
 func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2593,7 +2713,7 @@ func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHandoversResponse.ProtoReflect.Descriptor instead.
 func (*ListHandoversResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{33}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListHandoversResponse) GetHandovers() []*Handover {
@@ -2626,7 +2746,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2758,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2771,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{34}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Handover) GetEpoch() uint32 {
@@ -2690,7 +2810,7 @@ type WatchBlocksRequest struct {
 
 func (x *WatchBlocksRequest) Reset() {
 	*x = WatchBlocksRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2702,7 +2822,7 @@ func (x *WatchBlocksRequest) String() string {
 func (*WatchBlocksRequest) ProtoMessage() {}
 
 func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2715,7 +2835,7 @@ func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksRequest.ProtoReflect.Descriptor instead.
 func (*WatchBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{35}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{36}
 }
 
 // WatchBlocksResponse holds reports in the order that the node made them. The
@@ -2730,7 +2850,7 @@ type WatchBlocksResponse struct {
 
 func (x *WatchBlocksResponse) Reset() {
 	*x = WatchBlocksResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2862,7 @@ func (x *WatchBlocksResponse) String() string {
 func (*WatchBlocksResponse) ProtoMessage() {}
 
 func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2875,7 @@ func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksResponse.ProtoReflect.Descriptor instead.
 func (*WatchBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{36}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WatchBlocksResponse) GetBlocks() []*Block {
@@ -2773,7 +2893,7 @@ type GetNetworkRequest struct {
 
 func (x *GetNetworkRequest) Reset() {
 	*x = GetNetworkRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2905,7 @@ func (x *GetNetworkRequest) String() string {
 func (*GetNetworkRequest) ProtoMessage() {}
 
 func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2918,7 @@ func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkRequest.ProtoReflect.Descriptor instead.
 func (*GetNetworkRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{37}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{38}
 }
 
 type GetNetworkResponse struct {
@@ -2841,7 +2961,7 @@ type GetNetworkResponse struct {
 
 func (x *GetNetworkResponse) Reset() {
 	*x = GetNetworkResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +2973,7 @@ func (x *GetNetworkResponse) String() string {
 func (*GetNetworkResponse) ProtoMessage() {}
 
 func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +2986,7 @@ func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkResponse.ProtoReflect.Descriptor instead.
 func (*GetNetworkResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{38}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetNetworkResponse) GetChainId() string {
@@ -3010,7 +3130,7 @@ type SettlementClock struct {
 
 func (x *SettlementClock) Reset() {
 	*x = SettlementClock{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3142,7 @@ func (x *SettlementClock) String() string {
 func (*SettlementClock) ProtoMessage() {}
 
 func (x *SettlementClock) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3155,7 @@ func (x *SettlementClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettlementClock.ProtoReflect.Descriptor instead.
 func (*SettlementClock) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{39}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SettlementClock) GetTime() uint64 {
@@ -3077,7 +3197,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3089,7 +3209,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3102,7 +3222,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{40}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Proposal) GetEpoch() uint32 {
@@ -3159,7 +3279,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3171,7 +3291,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3184,7 +3304,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{41}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CatchUp) GetFetchedHeight() uint64 {
@@ -3211,7 +3331,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3223,7 +3343,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3236,7 +3356,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{42}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListEvidenceRequest) GetSkip() uint32 {
@@ -3258,7 +3378,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3270,7 +3390,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3283,7 +3403,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{43}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -3315,7 +3435,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3327,7 +3447,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3340,7 +3460,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{44}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Evidence) GetValidator() uint32 {
@@ -3410,20 +3530,24 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\n" +
 	"RetryLater\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x19\n" +
-	"\bafter_ms\x18\x02 \x01(\rR\aafterMs\"\x96\x01\n" +
+	"\bafter_ms\x18\x02 \x01(\rR\aafterMs\"\xbb\x01\n" +
 	"\rSubmitRequest\x12\"\n" +
 	"\finstructions\x18\x01 \x03(\fR\finstructions\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x121\n" +
-	"\x12steps_after_height\x18\x03 \x01(\x04H\x00R\x10stepsAfterHeight\x88\x01\x01B\x15\n" +
-	"\x13_steps_after_height\"p\n" +
+	"\x12steps_after_height\x18\x03 \x01(\x04H\x00R\x10stepsAfterHeight\x88\x01\x01\x12#\n" +
+	"\rshared_proofs\x18\x04 \x01(\bR\fsharedProofsB\x15\n" +
+	"\x13_steps_after_height\"\xa5\x01\n" +
 	"\x0eSubmitResponse\x12;\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x1f.tidewater.v1.InstructionStatusR\bstatuses\x12!\n" +
-	"\ffinal_height\x18\x02 \x01(\x04R\vfinalHeight\"S\n" +
+	"\ffinal_height\x18\x02 \x01(\x04R\vfinalHeight\x123\n" +
+	"\x06finals\x18\x03 \x03(\v2\x1b.tidewater.v1.FinalReceiptsR\x06finals\"\x94\x01\n" +
 	"\rSettleRequest\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\x04R\n" +
 	"submission\x12\"\n" +
-	"\finstructions\x18\x02 \x03(\fR\finstructions\"\xda\x01\n" +
+	"\finstructions\x18\x02 \x03(\fR\finstructions\x12\x1a\n" +
+	"\bunwanted\x18\x03 \x01(\fR\bunwanted\x12#\n" +
+	"\rshared_proofs\x18\x04 \x01(\bR\fsharedProofs\"\xda\x01\n" +
 	"\x0eSettleResponse\x12I\n" +
 	"\x0facknowledgement\x18\x01 \x01(\v2\x1d.tidewater.v1.AcknowledgementH\x00R\x0facknowledgement\x12 \n" +
 	"\n" +
@@ -3431,7 +3555,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"replicated\x123\n" +
 	"\x05final\x18\x03 \x01(\v2\x1b.tidewater.v1.FinalReceiptsH\x00R\x05final\x12\x1d\n" +
 	"\task_again\x18\x04 \x01(\x04H\x00R\baskAgainB\a\n" +
-	"\x05event\"\x99\x04\n" +
+	"\x05event\"\xf4\x03\n" +
 	"\x0fAcknowledgement\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\x04R\n" +
@@ -3439,9 +3563,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x05retry\x18\x02 \x01(\v2\x18.tidewater.v1.RetryLaterR\x05retry\x12M\n" +
 	"\n" +
 	"rejections\x18\x03 \x03(\v2-.tidewater.v1.Acknowledgement.RejectionsEntryR\n" +
-	"rejections\x12\x16\n" +
-	"\x06pruned\x18\x04 \x03(\rR\x06pruned\x12\x17\n" +
-	"\atoo_old\x18\x05 \x03(\rR\x06tooOld\x12\x12\n" +
+	"rejections\x12\x12\n" +
 	"\x04open\x18\x06 \x03(\rR\x04open\x12!\n" +
 	"\ffinal_height\x18\a \x01(\x04R\vfinalHeight\x12\x1b\n" +
 	"\task_again\x18\b \x03(\rR\baskAgain\x12K\n" +
@@ -3452,11 +3574,19 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x18.tidewater.v1.FieldErrorR\x05value:\x028\x01\x1a<\n" +
 	"\x0eFirstUsesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x84\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xb7\x01\n" +
 	"\rFinalReceipts\x12\x1a\n" +
 	"\bfinality\x18\x01 \x01(\fR\bfinality\x12;\n" +
 	"\breceipts\x18\x02 \x03(\v2\x1f.tidewater.v1.SubmissionReceiptR\breceipts\x12\x1a\n" +
-	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\xe7\x01\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x121\n" +
+	"\x06shared\x18\x04 \x01(\v2\x19.tidewater.v1.SharedProofR\x06shared\"\xa7\x01\n" +
+	"\vSharedProof\x12 \n" +
+	"\vsubmissions\x18\x01 \x03(\x04R\vsubmissions\x12\x18\n" +
+	"\aindexes\x18\x02 \x03(\rR\aindexes\x12\x16\n" +
+	"\x06places\x18\x03 \x03(\rR\x06places\x12\x16\n" +
+	"\x06leaves\x18\x04 \x01(\fR\x06leaves\x12\x14\n" +
+	"\x05count\x18\x05 \x01(\rR\x05count\x12\x16\n" +
+	"\x06hashes\x18\x06 \x01(\fR\x06hashes\"\xe7\x01\n" +
 	"\x11SubmissionReceipt\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\x04R\n" +
@@ -3707,7 +3837,7 @@ func file_tidewater_v1_desk_proto_rawDescGZIP() []byte {
 }
 
 var file_tidewater_v1_desk_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_tidewater_v1_desk_proto_goTypes = []any{
 	(Stage)(0),                       // 0: tidewater.v1.Stage
 	(Reason)(0),                      // 1: tidewater.v1.Reason
@@ -3724,134 +3854,137 @@ var file_tidewater_v1_desk_proto_goTypes = []any{
 	(*SettleResponse)(nil),           // 12: tidewater.v1.SettleResponse
 	(*Acknowledgement)(nil),          // 13: tidewater.v1.Acknowledgement
 	(*FinalReceipts)(nil),            // 14: tidewater.v1.FinalReceipts
-	(*SubmissionReceipt)(nil),        // 15: tidewater.v1.SubmissionReceipt
-	(*GetStatusRequest)(nil),         // 16: tidewater.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 17: tidewater.v1.GetStatusResponse
-	(*GetAuthorisationRequest)(nil),  // 18: tidewater.v1.GetAuthorisationRequest
-	(*GetAuthorisationResponse)(nil), // 19: tidewater.v1.GetAuthorisationResponse
-	(*GetAdmissionRequest)(nil),      // 20: tidewater.v1.GetAdmissionRequest
-	(*GetAdmissionResponse)(nil),     // 21: tidewater.v1.GetAdmissionResponse
-	(*WatchOutcomesRequest)(nil),     // 22: tidewater.v1.WatchOutcomesRequest
-	(*WatchOutcomesResponse)(nil),    // 23: tidewater.v1.WatchOutcomesResponse
-	(*Outcome)(nil),                  // 24: tidewater.v1.Outcome
-	(*ListPositionsRequest)(nil),     // 25: tidewater.v1.ListPositionsRequest
-	(*ListPositionsResponse)(nil),    // 26: tidewater.v1.ListPositionsResponse
-	(*GetStatementRequest)(nil),      // 27: tidewater.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),     // 28: tidewater.v1.GetStatementResponse
-	(*Position)(nil),                 // 29: tidewater.v1.Position
-	(*ListOpenTradesRequest)(nil),    // 30: tidewater.v1.ListOpenTradesRequest
-	(*ListOpenTradesResponse)(nil),   // 31: tidewater.v1.ListOpenTradesResponse
-	(*OpenTrade)(nil),                // 32: tidewater.v1.OpenTrade
-	(*ListBlocksRequest)(nil),        // 33: tidewater.v1.ListBlocksRequest
-	(*ListBlocksResponse)(nil),       // 34: tidewater.v1.ListBlocksResponse
-	(*ProvenBlock)(nil),              // 35: tidewater.v1.ProvenBlock
-	(*ListHandoversRequest)(nil),     // 36: tidewater.v1.ListHandoversRequest
-	(*ListHandoversResponse)(nil),    // 37: tidewater.v1.ListHandoversResponse
-	(*Handover)(nil),                 // 38: tidewater.v1.Handover
-	(*WatchBlocksRequest)(nil),       // 39: tidewater.v1.WatchBlocksRequest
-	(*WatchBlocksResponse)(nil),      // 40: tidewater.v1.WatchBlocksResponse
-	(*GetNetworkRequest)(nil),        // 41: tidewater.v1.GetNetworkRequest
-	(*GetNetworkResponse)(nil),       // 42: tidewater.v1.GetNetworkResponse
-	(*SettlementClock)(nil),          // 43: tidewater.v1.SettlementClock
-	(*Proposal)(nil),                 // 44: tidewater.v1.Proposal
-	(*CatchUp)(nil),                  // 45: tidewater.v1.CatchUp
-	(*ListEvidenceRequest)(nil),      // 46: tidewater.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),     // 47: tidewater.v1.ListEvidenceResponse
-	(*Evidence)(nil),                 // 48: tidewater.v1.Evidence
-	nil,                              // 49: tidewater.v1.InstructionStatus.FieldsEntry
-	nil,                              // 50: tidewater.v1.Acknowledgement.RejectionsEntry
-	nil,                              // 51: tidewater.v1.Acknowledgement.FirstUsesEntry
-	nil,                              // 52: tidewater.v1.SubmissionReceipt.FieldsEntry
-	nil,                              // 53: tidewater.v1.GetAuthorisationResponse.FieldsEntry
-	nil,                              // 54: tidewater.v1.GetAdmissionResponse.FieldsEntry
-	nil,                              // 55: tidewater.v1.Outcome.FieldsEntry
-	nil,                              // 56: tidewater.v1.OpenTrade.FieldsEntry
-	(*FeedRequest)(nil),              // 57: tidewater.v1.FeedRequest
-	(*GetBooksRequest)(nil),          // 58: tidewater.v1.GetBooksRequest
-	(*GetGovernanceRequest)(nil),     // 59: tidewater.v1.GetGovernanceRequest
-	(*FeedResponse)(nil),             // 60: tidewater.v1.FeedResponse
-	(*GetBooksResponse)(nil),         // 61: tidewater.v1.GetBooksResponse
-	(*GetGovernanceResponse)(nil),    // 62: tidewater.v1.GetGovernanceResponse
+	(*SharedProof)(nil),              // 15: tidewater.v1.SharedProof
+	(*SubmissionReceipt)(nil),        // 16: tidewater.v1.SubmissionReceipt
+	(*GetStatusRequest)(nil),         // 17: tidewater.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 18: tidewater.v1.GetStatusResponse
+	(*GetAuthorisationRequest)(nil),  // 19: tidewater.v1.GetAuthorisationRequest
+	(*GetAuthorisationResponse)(nil), // 20: tidewater.v1.GetAuthorisationResponse
+	(*GetAdmissionRequest)(nil),      // 21: tidewater.v1.GetAdmissionRequest
+	(*GetAdmissionResponse)(nil),     // 22: tidewater.v1.GetAdmissionResponse
+	(*WatchOutcomesRequest)(nil),     // 23: tidewater.v1.WatchOutcomesRequest
+	(*WatchOutcomesResponse)(nil),    // 24: tidewater.v1.WatchOutcomesResponse
+	(*Outcome)(nil),                  // 25: tidewater.v1.Outcome
+	(*ListPositionsRequest)(nil),     // 26: tidewater.v1.ListPositionsRequest
+	(*ListPositionsResponse)(nil),    // 27: tidewater.v1.ListPositionsResponse
+	(*GetStatementRequest)(nil),      // 28: tidewater.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),     // 29: tidewater.v1.GetStatementResponse
+	(*Position)(nil),                 // 30: tidewater.v1.Position
+	(*ListOpenTradesRequest)(nil),    // 31: tidewater.v1.ListOpenTradesRequest
+	(*ListOpenTradesResponse)(nil),   // 32: tidewater.v1.ListOpenTradesResponse
+	(*OpenTrade)(nil),                // 33: tidewater.v1.OpenTrade
+	(*ListBlocksRequest)(nil),        // 34: tidewater.v1.ListBlocksRequest
+	(*ListBlocksResponse)(nil),       // 35: tidewater.v1.ListBlocksResponse
+	(*ProvenBlock)(nil),              // 36: tidewater.v1.ProvenBlock
+	(*ListHandoversRequest)(nil),     // 37: tidewater.v1.ListHandoversRequest
+	(*ListHandoversResponse)(nil),    // 38: tidewater.v1.ListHandoversResponse
+	(*Handover)(nil),                 // 39: tidewater.v1.Handover
+	(*WatchBlocksRequest)(nil),       // 40: tidewater.v1.WatchBlocksRequest
+	(*WatchBlocksResponse)(nil),      // 41: tidewater.v1.WatchBlocksResponse
+	(*GetNetworkRequest)(nil),        // 42: tidewater.v1.GetNetworkRequest
+	(*GetNetworkResponse)(nil),       // 43: tidewater.v1.GetNetworkResponse
+	(*SettlementClock)(nil),          // 44: tidewater.v1.SettlementClock
+	(*Proposal)(nil),                 // 45: tidewater.v1.Proposal
+	(*CatchUp)(nil),                  // 46: tidewater.v1.CatchUp
+	(*ListEvidenceRequest)(nil),      // 47: tidewater.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),     // 48: tidewater.v1.ListEvidenceResponse
+	(*Evidence)(nil),                 // 49: tidewater.v1.Evidence
+	nil,                              // 50: tidewater.v1.InstructionStatus.FieldsEntry
+	nil,                              // 51: tidewater.v1.Acknowledgement.RejectionsEntry
+	nil,                              // 52: tidewater.v1.Acknowledgement.FirstUsesEntry
+	nil,                              // 53: tidewater.v1.SubmissionReceipt.FieldsEntry
+	nil,                              // 54: tidewater.v1.GetAuthorisationResponse.FieldsEntry
+	nil,                              // 55: tidewater.v1.GetAdmissionResponse.FieldsEntry
+	nil,                              // 56: tidewater.v1.Outcome.FieldsEntry
+	nil,                              // 57: tidewater.v1.OpenTrade.FieldsEntry
+	(*FeedRequest)(nil),              // 58: tidewater.v1.FeedRequest
+	(*GetBooksRequest)(nil),          // 59: tidewater.v1.GetBooksRequest
+	(*GetGovernanceRequest)(nil),     // 60: tidewater.v1.GetGovernanceRequest
+	(*FeedResponse)(nil),             // 61: tidewater.v1.FeedResponse
+	(*GetBooksResponse)(nil),         // 62: tidewater.v1.GetBooksResponse
+	(*GetGovernanceResponse)(nil),    // 63: tidewater.v1.GetGovernanceResponse
 }
 var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	0,  // 0: tidewater.v1.Block.stage:type_name -> tidewater.v1.Stage
 	0,  // 1: tidewater.v1.InstructionStatus.stage:type_name -> tidewater.v1.Stage
 	7,  // 2: tidewater.v1.InstructionStatus.rejection:type_name -> tidewater.v1.FieldError
 	5,  // 3: tidewater.v1.InstructionStatus.unused:type_name -> tidewater.v1.Span
-	49, // 4: tidewater.v1.InstructionStatus.fields:type_name -> tidewater.v1.InstructionStatus.FieldsEntry
+	50, // 4: tidewater.v1.InstructionStatus.fields:type_name -> tidewater.v1.InstructionStatus.FieldsEntry
 	1,  // 5: tidewater.v1.FieldError.reason:type_name -> tidewater.v1.Reason
 	6,  // 6: tidewater.v1.SubmitResponse.statuses:type_name -> tidewater.v1.InstructionStatus
-	13, // 7: tidewater.v1.SettleResponse.acknowledgement:type_name -> tidewater.v1.Acknowledgement
-	14, // 8: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
-	8,  // 9: tidewater.v1.Acknowledgement.retry:type_name -> tidewater.v1.RetryLater
-	50, // 10: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
-	51, // 11: tidewater.v1.Acknowledgement.first_uses:type_name -> tidewater.v1.Acknowledgement.FirstUsesEntry
-	15, // 12: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.SubmissionReceipt
-	52, // 13: tidewater.v1.SubmissionReceipt.fields:type_name -> tidewater.v1.SubmissionReceipt.FieldsEntry
-	6,  // 14: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
-	53, // 15: tidewater.v1.GetAuthorisationResponse.fields:type_name -> tidewater.v1.GetAuthorisationResponse.FieldsEntry
-	54, // 16: tidewater.v1.GetAdmissionResponse.fields:type_name -> tidewater.v1.GetAdmissionResponse.FieldsEntry
-	4,  // 17: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
-	24, // 18: tidewater.v1.WatchOutcomesResponse.outcomes:type_name -> tidewater.v1.Outcome
-	55, // 19: tidewater.v1.Outcome.fields:type_name -> tidewater.v1.Outcome.FieldsEntry
-	0,  // 20: tidewater.v1.ListPositionsResponse.stage:type_name -> tidewater.v1.Stage
-	29, // 21: tidewater.v1.ListPositionsResponse.positions:type_name -> tidewater.v1.Position
-	0,  // 22: tidewater.v1.ListOpenTradesResponse.stage:type_name -> tidewater.v1.Stage
-	32, // 23: tidewater.v1.ListOpenTradesResponse.trades:type_name -> tidewater.v1.OpenTrade
-	2,  // 24: tidewater.v1.OpenTrade.held_by:type_name -> tidewater.v1.Sides
-	2,  // 25: tidewater.v1.OpenTrade.cancellation_requested_by:type_name -> tidewater.v1.Sides
-	56, // 26: tidewater.v1.OpenTrade.fields:type_name -> tidewater.v1.OpenTrade.FieldsEntry
-	35, // 27: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
-	4,  // 28: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
-	38, // 29: tidewater.v1.ListHandoversResponse.handovers:type_name -> tidewater.v1.Handover
-	4,  // 30: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
-	3,  // 31: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
-	4,  // 32: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
-	4,  // 33: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
-	45, // 34: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
-	44, // 35: tidewater.v1.GetNetworkResponse.proposal:type_name -> tidewater.v1.Proposal
-	43, // 36: tidewater.v1.GetNetworkResponse.settlement_clock:type_name -> tidewater.v1.SettlementClock
-	48, // 37: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
-	7,  // 38: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
-	9,  // 39: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
-	11, // 40: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
-	16, // 41: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
-	18, // 42: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
-	20, // 43: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
-	57, // 44: tidewater.v1.DeskService.Feed:input_type -> tidewater.v1.FeedRequest
-	58, // 45: tidewater.v1.DeskService.GetBooks:input_type -> tidewater.v1.GetBooksRequest
-	22, // 46: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
-	25, // 47: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
-	27, // 48: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
-	30, // 49: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
-	33, // 50: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
-	36, // 51: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
-	39, // 52: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
-	41, // 53: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
-	46, // 54: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
-	59, // 55: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
-	10, // 56: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
-	12, // 57: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
-	17, // 58: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
-	19, // 59: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
-	21, // 60: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
-	60, // 61: tidewater.v1.DeskService.Feed:output_type -> tidewater.v1.FeedResponse
-	61, // 62: tidewater.v1.DeskService.GetBooks:output_type -> tidewater.v1.GetBooksResponse
-	23, // 63: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
-	26, // 64: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
-	28, // 65: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
-	31, // 66: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
-	34, // 67: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
-	37, // 68: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
-	40, // 69: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
-	42, // 70: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
-	47, // 71: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
-	62, // 72: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
-	56, // [56:73] is the sub-list for method output_type
-	39, // [39:56] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	14, // 7: tidewater.v1.SubmitResponse.finals:type_name -> tidewater.v1.FinalReceipts
+	13, // 8: tidewater.v1.SettleResponse.acknowledgement:type_name -> tidewater.v1.Acknowledgement
+	14, // 9: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
+	8,  // 10: tidewater.v1.Acknowledgement.retry:type_name -> tidewater.v1.RetryLater
+	51, // 11: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
+	52, // 12: tidewater.v1.Acknowledgement.first_uses:type_name -> tidewater.v1.Acknowledgement.FirstUsesEntry
+	16, // 13: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.SubmissionReceipt
+	15, // 14: tidewater.v1.FinalReceipts.shared:type_name -> tidewater.v1.SharedProof
+	53, // 15: tidewater.v1.SubmissionReceipt.fields:type_name -> tidewater.v1.SubmissionReceipt.FieldsEntry
+	6,  // 16: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
+	54, // 17: tidewater.v1.GetAuthorisationResponse.fields:type_name -> tidewater.v1.GetAuthorisationResponse.FieldsEntry
+	55, // 18: tidewater.v1.GetAdmissionResponse.fields:type_name -> tidewater.v1.GetAdmissionResponse.FieldsEntry
+	4,  // 19: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
+	25, // 20: tidewater.v1.WatchOutcomesResponse.outcomes:type_name -> tidewater.v1.Outcome
+	56, // 21: tidewater.v1.Outcome.fields:type_name -> tidewater.v1.Outcome.FieldsEntry
+	0,  // 22: tidewater.v1.ListPositionsResponse.stage:type_name -> tidewater.v1.Stage
+	30, // 23: tidewater.v1.ListPositionsResponse.positions:type_name -> tidewater.v1.Position
+	0,  // 24: tidewater.v1.ListOpenTradesResponse.stage:type_name -> tidewater.v1.Stage
+	33, // 25: tidewater.v1.ListOpenTradesResponse.trades:type_name -> tidewater.v1.OpenTrade
+	2,  // 26: tidewater.v1.OpenTrade.held_by:type_name -> tidewater.v1.Sides
+	2,  // 27: tidewater.v1.OpenTrade.cancellation_requested_by:type_name -> tidewater.v1.Sides
+	57, // 28: tidewater.v1.OpenTrade.fields:type_name -> tidewater.v1.OpenTrade.FieldsEntry
+	36, // 29: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
+	4,  // 30: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
+	39, // 31: tidewater.v1.ListHandoversResponse.handovers:type_name -> tidewater.v1.Handover
+	4,  // 32: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
+	3,  // 33: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
+	4,  // 34: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
+	4,  // 35: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
+	46, // 36: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
+	45, // 37: tidewater.v1.GetNetworkResponse.proposal:type_name -> tidewater.v1.Proposal
+	44, // 38: tidewater.v1.GetNetworkResponse.settlement_clock:type_name -> tidewater.v1.SettlementClock
+	49, // 39: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
+	7,  // 40: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
+	9,  // 41: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
+	11, // 42: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
+	17, // 43: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
+	19, // 44: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
+	21, // 45: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
+	58, // 46: tidewater.v1.DeskService.Feed:input_type -> tidewater.v1.FeedRequest
+	59, // 47: tidewater.v1.DeskService.GetBooks:input_type -> tidewater.v1.GetBooksRequest
+	23, // 48: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
+	26, // 49: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
+	28, // 50: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
+	31, // 51: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
+	34, // 52: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
+	37, // 53: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
+	40, // 54: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
+	42, // 55: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
+	47, // 56: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
+	60, // 57: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
+	10, // 58: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
+	12, // 59: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
+	18, // 60: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
+	20, // 61: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
+	22, // 62: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
+	61, // 63: tidewater.v1.DeskService.Feed:output_type -> tidewater.v1.FeedResponse
+	62, // 64: tidewater.v1.DeskService.GetBooks:output_type -> tidewater.v1.GetBooksResponse
+	24, // 65: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
+	27, // 66: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
+	29, // 67: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
+	32, // 68: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
+	35, // 69: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
+	38, // 70: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
+	41, // 71: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
+	43, // 72: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
+	48, // 73: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
+	63, // 74: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
+	58, // [58:75] is the sub-list for method output_type
+	41, // [41:58] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_desk_proto_init() }
@@ -3868,16 +4001,16 @@ func file_tidewater_v1_desk_proto_init() {
 		(*SettleResponse_Final)(nil),
 		(*SettleResponse_AskAgain)(nil),
 	}
-	file_tidewater_v1_desk_proto_msgTypes[12].OneofWrappers = []any{}
-	file_tidewater_v1_desk_proto_msgTypes[26].OneofWrappers = []any{}
-	file_tidewater_v1_desk_proto_msgTypes[38].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[13].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[27].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_desk_proto_rawDesc), len(file_tidewater_v1_desk_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
