@@ -15,16 +15,16 @@ import (
 //
 // Such a submission is sent again if those relays fail. In case the present ones are withholding an ending, it also goes
 // to one more relay each second, until those that hold it are credible or the whole pool does.
-// There may be a million such items, and a relay must check each item's signatures again. So such a precaution goes only
+// There may be a million such items, and a relay must check each whole envelope again. So such a precaution goes only
 // to a relay that is idle, and the relays' own speed sets a pace that leaves them free for new instructions.
 
 const (
 	// awaitingPerReview is how many of the submissions that await settlement one review looks at.
 	awaitingPerReview = 1024
-	// resendsPerReview is how many items one review may send again, on average: 5,000 a second.
-	resendsPerReview = 128
-	// renewalCost slows down renewals, which never end: each item counts as 16 against resendsPerReview.
-	renewalCost = 16
+	// resendsPerReview is how many items one review may send again, on average: 40,000 a second.
+	resendsPerReview = 1024
+	// renewalCost slows down renewals, which never end: each item counts as 64 against resendsPerReview.
+	renewalCost = 64
 )
 
 // A settlementWatch holds the submissions that are awaiting settlement. They stay in submissionTracker.submissions too.
@@ -112,11 +112,11 @@ func (c *Client) reviewAwaiting(answers []answer, now time.Time) []answer {
 		case c.backlogged:
 		case !slices.ContainsFunc(s.copies, relayCopy.live):
 			if c.resends > 0 && c.sendCopy(s, now) {
-				c.resends, spare = c.resends-s.awaitingSettlement, false
+				c.resends, spare = c.resends-len(s.items), false
 			}
 		case c.lacksHonestHolder(s, now) && c.sendCopy(s, now):
 		case spare && c.renew(s, now):
-			c.resends, spare = c.resends-renewalCost*s.awaitingSettlement, false
+			c.resends, spare = c.resends-renewalCost*len(s.items), false
 		}
 	}
 	return c.reviewAbandoned(answers)
@@ -148,15 +148,25 @@ func (c *Client) renew(s *submission, now time.Time) bool {
 	return c.sendCopy(s, now)
 }
 
-// submitAfresh moves an item that was awaiting settlement into a new submission, because a relay has
-// rejected it. The rules in rejections.go then decide whom to believe.
-func (c *Client) submitAfresh(s *submission, it *item) {
-	it.answered.Store(true)
-	s.awaitingSettlement--
-	c.forgetIfDone(s)
-	next := it.successor()
-	next.releasedSlot = true
-	c.add(next, route{})
+// submitAfresh moves items that were awaiting settlement into a new submission of the same envelopes, because a relay has
+// rejected them. The rules in rejections.go then decide whom to believe.
+func (c *Client) submitAfresh(s *submission, indexes []uint32) {
+	if len(indexes) == 0 {
+		return
+	}
+	fresh := &submission{sender: s.sender, envelopes: s.envelopes, items: slices.Repeat([]*item{unwanted}, len(s.items))}
+	awaiting := s.awaitingSettlement
+	for _, index := range indexes {
+		if it := s.items[index]; !it.answered.Swap(true) {
+			s.awaitingSettlement--
+			fresh.items[index] = it.successor()
+			fresh.items[index].releasedSlot = true
+		}
+	}
+	if s.awaitingSettlement < awaiting {
+		c.forgetIfDone(s)
+		c.enter(fresh)
+	}
 }
 
 // isFollowed reports whether a working relay owes the endings of a submission that waits for nothing else. Any further

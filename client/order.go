@@ -14,6 +14,8 @@ const DefaultLife = 24 * time.Hour
 
 // An order is what all the copies of one submitted instruction share.
 type order struct {
+	sender uint64
+	class  class
 	// signers are the keys that the caller gave.
 	signers []instruction.Signer
 	// fixed says that the instruction bears a signature whose key the client lacks, so that it can't be signed again.
@@ -30,6 +32,16 @@ func (o *order) signerOf(member uint64) (instruction.Signer, bool) {
 		return o.signers[at], true
 	}
 	return instruction.Signer{}, false
+}
+
+// cosigner returns a member besides the sender whose key the caller gave, or else the sender.
+func (o *order) cosigner() uint64 {
+	for _, signer := range o.signers {
+		if signer.Member != o.sender {
+			return signer.Member
+		}
+	}
+	return o.sender
 }
 
 // reader returns a key whose member's history has the instruction's outcomes: the sender's, if the client has that.
@@ -60,6 +72,10 @@ func (c *Client) prepare(ctx context.Context, o *order, in *instruction.Instruct
 	}
 	if fault := in.ValidateUnsigned(); fault != nil {
 		return nil, rejected(fault)
+	}
+	o.sender, o.class.alone = in.Sender(), o.fixed
+	if max(in.Expiry-o.submittedAt, o.submittedAt-in.Expiry) < nearDeadline.Milliseconds() {
+		o.class.deadline = in.Expiry / deadlineGrain.Milliseconds()
 	}
 	if !o.fixed {
 		return o.signers, nil

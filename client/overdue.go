@@ -14,16 +14,15 @@ import (
 type overdueItem struct {
 	*item
 	deadline int64
-	// send is called under the mutex.
-	send func()
+	route    route
 }
 
 // sendUnlessOverdue sends an item, or keeps it for reviewOverdue.
-func (c *Client) sendUnlessOverdue(next overdueItem) {
-	if c.isOverdue(next.deadline, c.now()) {
+func (c *Client) sendUnlessOverdue(next overdueItem, now time.Time) {
+	if c.isOverdue(next.deadline, now) {
 		c.overdue = append(c.overdue, next)
 	} else {
-		next.send()
+		c.gather(next.item, next.route)
 	}
 }
 
@@ -37,7 +36,7 @@ func (c *Client) reviewOverdue(answers []answer, now time.Time) []answer {
 		if err := held.ctx.Err(); err != nil {
 			answers = append(answers, held.fail(err))
 		} else if !c.isOverdue(held.deadline, now) {
-			held.send()
+			c.gather(held.item, held.route)
 		} else {
 			return false
 		}

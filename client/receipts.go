@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,8 +18,10 @@ import (
 type claim struct {
 	submission *submission
 	item       *item
-	inclusion  []byte
-	receipt    *receipt.Receipt
+	// index is its place in the submission, and place that in the proof.
+	index   uint32
+	place   int
+	receipt *receipt.Receipt
 }
 
 // onFinal takes a final block's receipts from one relay. It verifies, outside the mutex, only what tells the client
@@ -29,7 +32,7 @@ func (c *Client) onFinal(ctx context.Context, l *link, final *v1.FinalReceipts) 
 		return nil, err
 	}
 	c.mutex.Lock()
-	claims := c.claims(final.Receipts)
+	claims := c.claims(final.Shared)
 	// A block from a later table is news at any height, since the height that the client believes may have been forged
 	// by a table that has retired.
 	news := header.Height > c.final || header.Electorate.Epoch() > c.table.Number
@@ -40,12 +43,12 @@ func (c *Client) onFinal(ctx context.Context, l *link, final *v1.FinalReceipts) 
 			return nil, err
 		}
 	}
-	for i := range claims {
-		if err := claims[i].verify(block); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrForged, err)
-		}
+	if err := verify(claims, block, final.Shared); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrForged, err)
 	}
 
+	answers = make([]answer, 0, len(claims))
+	afresh := map[uint64][]uint32{}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := c.now()
@@ -59,7 +62,12 @@ func (c *Client) onFinal(ctx context.Context, l *link, final *v1.FinalReceipts) 
 		case !it.awaitingSettlement:
 			answers = c.onDoubt(answers, l, claim)
 		case claim.receipt.Outcome.Ended():
-			c.submitAfresh(claim.submission, it)
+			afresh[claim.submission.number] = append(afresh[claim.submission.number], claim.index)
+		}
+	}
+	for _, number := range slices.Sorted(maps.Keys(afresh)) {
+		if s := c.submissions[number]; s != nil {
+			c.submitAfresh(s, afresh[number])
 		}
 	}
 	if slices.ContainsFunc(answers, func(a answer) bool { return a.freesSlot }) {
@@ -75,27 +83,31 @@ func (c *Client) onFinal(ctx context.Context, l *link, final *v1.FinalReceipts) 
 	return answers, nil
 }
 
-func (t *submissionTracker) claims(receipts []*v1.SubmissionReceipt) (claims []claim) {
-	for _, r := range receipts {
-		s := t.submissions[r.GetSubmission()]
-		if s != nil && !s.forming && int64(r.Index) < int64(len(s.items)) && !s.items[r.Index].answered.Load() {
-			claims = append(claims, claim{submission: s, item: s.items[r.Index], inclusion: r.Inclusion})
+func (t *submissionTracker) claims(proof *v1.SharedProof) (claims []claim) {
+	count := min(len(proof.GetSubmissions()), len(proof.GetIndexes()), len(proof.GetPlaces()))
+	for place := range count {
+		s, index := t.submissions[proof.Submissions[place]], proof.Indexes[place]
+		if s != nil && int64(index) < int64(len(s.items)) && !s.items[index].answered.Load() {
+			claims = append(slices.Grow(claims, count-place), claim{submission: s, item: s.items[index], index: index, place: place})
 		}
 	}
 	return claims
 }
 
-func (c *claim) verify(block *receipt.Block) (err error) {
-	if c.item.answered.Load() {
+// verify gives each claim its receipt, unless its item has been answered meanwhile.
+func verify(claims []claim, block *receipt.Block, proof *v1.SharedProof) error {
+	if len(claims) == 0 {
 		return nil
 	}
-	if c.receipt, err = block.Open(c.inclusion); err != nil {
-		return err
+	proven, err := block.OpenShared(receipt.SharedProof{Count: proof.Count, Places: proof.Places, Leaves: proof.Leaves, Hashes: proof.Hashes})
+	for i := 0; i < len(claims) && err == nil; i++ {
+		if c := &claims[i]; !c.item.answered.Load() {
+			if c.receipt, err = proven.Receipt(c.place); err == nil && !c.receipt.Instruction.Answers(c.item.body) {
+				err = errors.New("the receipt is of another instruction")
+			}
+		}
 	}
-	if !c.receipt.Instruction.Answers(c.item.encoded) {
-		return errors.New("the receipt is of another instruction")
-	}
-	return nil
+	return err
 }
 
 // accept turns a verified receipt into an answer. It also learns from the receipt: a relay that rejected the
@@ -105,9 +117,11 @@ func (c *Client) accept(answers []answer, claim claim, now time.Time) []answer {
 	if claim.receipt == nil || claim.item.answered.Load() {
 		return answers
 	}
-	c.lastInLedger = claim.item.encoded
+	if e := claim.item.envelope; c.credential == nil || e.count <= c.credential.count {
+		c.credential = e
+	}
 	for _, l := range c.links {
-		if l.serving && claim.item.wasFaultedBy(l.validator, claim.receipt) {
+		if claim.item.dispute != nil && l.serving && claim.item.wasFaultedBy(l.validator, claim.receipt) {
 			l.node.suspect(now)
 		}
 	}
@@ -119,9 +133,9 @@ func (c *Client) accept(answers []answer, claim claim, now time.Time) []answer {
 
 // pass gives an item's caller a step or its ending.
 func (c *Client) pass(answers []answer, s *submission, it *item, r *receipt.Receipt) []answer {
-	if !r.Outcome.Ended() {
+	if !r.Outcome.Ended() && it.first == nil {
 		it.stepped = true
-		return append(c.noteOpen(answers, s, it), answer{steps: it.steps, receipt: r})
+		return append(c.noteOpen(answers, s, it), answer{to: &it.caller, receipt: r})
 	}
 	return c.conclude(answers, s, it, r, nil)
 }

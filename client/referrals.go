@@ -31,28 +31,28 @@ func (it *item) mayBeAnotherCopys(r *receipt.Receipt) bool {
 	if _, isSender := it.signerOf(it.sender); isSender || !r.Outcome.Refused() {
 		return false
 	}
-	sent, err := instruction.Decode(it.encoded)
-	return err == nil && len(sent.Signatures) > 1 && !bindsCosigner(r, &sent)
+	sent := it.instruction()
+	return len(sent.Signatures) > 1 && !bindsCosigner(r, &sent)
 }
 
 // onDoubt takes a receipt that the client doubts. A caller with no party's key has no history to look in, as when an old draft
 // is submitted again. For it alone, a retired table's receipt counts once credible nodes of the newest table have all sent it.
 func (c *Client) onDoubt(answers []answer, l *link, shown claim) []answer {
 	s, it, r := shown.submission, shown.item, shown.receipt
-	it.saidOpen = it.saidOpen || !r.Outcome.Ended()
-	isFirst := !it.rejecters.Has(l.validator)
+	isFirst := it.dispute == nil || !it.dispute.rejecters.Has(l.validator)
 	s.noteRejection(l, it, saidUsed, c.frontier.blocks)
+	it.dispute.saidOpen = it.dispute.saidOpen || !r.Outcome.Ended()
 	c.refer(s, it, instruction.Used, r)
-	if !isFirst || it.deadEnd != errNeedsKey || it.mayBeAnotherCopys(r) || r.Height <= c.refs.migratedAt || l.connection.hasOldKey() {
+	if !isFirst || it.dispute.deadEnd != errNeedsKey || it.mayBeAnotherCopys(r) || r.Height <= c.refs.migratedAt || l.connection.hasOldKey() {
 		return answers
 	}
-	if it.shownBy == nil {
-		it.shownBy = map[outcomeName]stake.Set{}
+	if it.dispute.shownBy == nil {
+		it.dispute.shownBy = map[outcomeName]stake.Set{}
 	}
 	name := outcomeName{r.BlockHash, r.LeafHash()}
-	nodes := it.shownBy[name]
+	nodes := it.dispute.shownBy[name]
 	nodes.Add(l.validator)
-	if it.shownBy[name] = nodes; !c.credible(nodes) {
+	if it.dispute.shownBy[name] = nodes; !c.credible(nodes) {
 		return answers
 	}
 	return c.pass(answers, s, it, r)
@@ -63,13 +63,13 @@ type outcomeName struct{ block, leaf genesis.Hash }
 // refer starts an inquiry into an item's ref, unless one is under way. shown is a receipt that the client doubts, or nil.
 // The mutex is held.
 func (c *Client) refer(s *submission, it *item, reason instruction.Reason, shown *receipt.Receipt) {
-	if it.inquiring || it.deadEnd != nil {
+	if it.dispute.inquiring || it.dispute.deadEnd != nil {
 		return
 	}
-	in, _ := instruction.Decode(it.encoded) // The client has encoded it.
+	in, ours := it.instruction(), it.dispute
 	reader, has := it.reader(&in)
 	if !has || c.simulation != nil {
-		it.deadEnd = errNeedsKey
+		it.dispute.deadEnd = errNeedsKey
 		return
 	}
 	q := &inquiry{in: in, saidUsed: reason == instruction.Used, isMoot: it.answered.Load}
@@ -79,13 +79,13 @@ func (c *Client) refer(s *submission, it *item, reason instruction.Reason, shown
 	q.report = func(failure error) {
 		c.mutex.Lock()
 		var answers []answer
-		if it.inquiring = false; !it.answered.Load() && c.ctx.Err() == nil {
+		if ours.inquiring = false; !it.answered.Load() && c.ctx.Err() == nil {
 			answers = c.onFindings(s, it, q, failure)
 		}
 		c.mutex.Unlock()
 		c.deliver(answers)
 	}
-	it.inquiring = true
+	it.dispute.inquiring = true
 	c.refs.inquire(reader, q)
 }
 
@@ -93,8 +93,10 @@ func (c *Client) refer(s *submission, it *item, reason instruction.Reason, shown
 func (c *Client) onFindings(s *submission, it *item, q *inquiry, failure error) []answer {
 	_, isSender := it.signerOf(it.sender)
 	switch r := q.found; {
+	case it.dispute == nil && (failure != nil || r == nil || !r.Instruction.SameTerms(&q.in) || !isSender && !bindsCosigner(r, &q.in)):
+		// It has had a step meanwhile.
 	case failure != nil:
-		it.deadEnd = failure
+		it.dispute.deadEnd = failure
 	case r != nil && !r.Instruction.SameTerms(&q.in):
 		return c.conclude(nil, s, it, nil, refUsed(r, &q.in))
 	case r != nil && (isSender || q.pastExpiry || bindsCosigner(r, &q.in)):
@@ -102,16 +104,14 @@ func (c *Client) onFindings(s *submission, it *item, q *inquiry, failure error) 
 	case !isSender && q.pastExpiry:
 		return c.conclude(nil, s, it, nil, ErrNotCarriedOut)
 	case !isSender:
-		it.deadEnd = errNeedsSender
+		it.dispute.deadEnd = errNeedsSender
 	case q.checked <= q.in.Checked || !it.wasTold(instruction.CheckHistory):
 		// The relay is ahead of the final blocks, or has lied.
 		s.askRejectersAgain(it, needsHistory, c.now())
 	case it.fixed:
-		it.deadEnd = errNeedsSigners
+		it.dispute.deadEnd = errNeedsSigners
 	default:
-		next := c.withdrawItem(s, it)
-		next.checked, q.in.Signatures = q.checked, nil
-		c.gather(unsignedItem{next, q.in, it.signers, s.route})
+		c.signAgain(s, it).checked = q.checked
 	}
 	return nil
 }

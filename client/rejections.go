@@ -21,6 +21,23 @@ import (
 // through. Without a bound, one silent relay would hold back every such answer.
 const holderPatience = 4
 
+// A dispute is what has been said against one item, and how far the client has come with that.
+type dispute struct {
+	// rejections has each reason that nodes have given for not answering the instruction. rejecters has all of those
+	// nodes, and rejectedAt is what frontier.blocks was at the last.
+	rejections []unprovenRejection
+	rejecters  stake.Set
+	rejectedAt int
+	// saidOpen says that some node has called the instruction open, but could give no receipt because it has pruned the
+	// newest step.
+	saidOpen bool
+	// inquiring says that its ref is being looked for. deadEnd is why that got no further: see referrals.go.
+	inquiring bool
+	deadEnd   error
+	// shownBy has the nodes that have sent each receipt by a retired table, if there is no history to bear one out.
+	shownBy map[outcomeName]stake.Set
+}
+
 // An unprovenRejection is one reason, and the nodes that have given it.
 type unprovenRejection struct {
 	*v1.FieldError
@@ -37,17 +54,14 @@ var errFastClock = errors.New("this machine's clock looks fast")
 // onRejections records what one relay's acknowledgement says against some of a submission's items. It answers an item at
 // once only if the client can confirm the fault for itself, which it can only for a bad signature.
 func (c *Client) onRejections(l *link, s *submission, said *v1.Acknowledgement) (answers []answer, _ error) {
-	certain := map[uint32]error{}
+	certain := map[*envelope]error{}
 	for _, index := range slices.Concat(said.AskAgain, said.Open, slices.Collect(maps.Keys(said.Rejections))) {
 		if int64(index) >= int64(len(s.items)) {
 			return nil, fmt.Errorf("%w: a rejection of nothing", ErrForged)
 		}
-		if said.Rejections[index].GetReason() != v1.Reason_REASON_BAD_SIGNATURE {
-			continue
-		}
-		in, _ := instruction.Decode(s.items[index].encoded)
-		if fault := c.signatures.Verify(&in); errors.Is(fault, instruction.ErrBadSignature) {
-			certain[index] = rejected(fault)
+		e := s.items[index].envelope
+		if _, checked := certain[e]; !checked && e != nil && !e.mixed && said.Rejections[index].GetReason() == v1.Reason_REASON_BAD_SIGNATURE {
+			certain[e] = c.badSignatureIn(e)
 		}
 	}
 	c.mutex.Lock()
@@ -57,25 +71,35 @@ func (c *Client) onRejections(l *link, s *submission, said *v1.Acknowledgement) 
 	}
 	for _, index := range said.Open {
 		if it := s.items[index]; !it.answered.Load() && !it.awaitingSettlement {
-			it.saidOpen = true
 			c.reject(l, s, it, saidUsed)
+			it.dispute.saidOpen = true
 		}
 		delete(said.Rejections, index)
 	}
+	var afresh []uint32
 	for _, index := range slices.Sorted(maps.Keys(said.Rejections)) {
 		switch it, fault := s.items[index], said.Rejections[index]; {
 		case it.answered.Load():
-		case certain[index] != nil && !it.stepped:
-			answers = c.conclude(answers, s, it, nil, certain[index])
+		case certain[it.envelope] != nil && !it.stepped:
+			answers = c.conclude(answers, s, it, nil, certain[it.envelope])
 		case c.isNoAnswer(it, instruction.Reason(fault.GetReason()), said.FinalHeight):
 			s.askAgain(l, c.now())
 		case it.awaitingSettlement:
-			c.submitAfresh(s, it)
+			afresh = append(afresh, index)
 		default:
 			c.reject(l, s, it, fault)
 		}
 	}
+	c.submitAfresh(s, afresh)
 	return answers, nil
+}
+
+func (c *Client) badSignatureIn(e *envelope) error {
+	opened, _ := instruction.ParseEnvelope(e.encoded) // It was valid when it was sealed.
+	if fault := c.signatures.VerifyEnvelopes(opened); errors.Is(fault, instruction.ErrBadSignature) {
+		return rejected(fault)
+	}
+	return nil
 }
 
 // isNoAnswer reports whether a rejection at a height counts for nothing, however many give it.
@@ -93,30 +117,33 @@ func (c *Client) reject(l *link, s *submission, it *item, fault *v1.FieldError) 
 
 // noteRejection records that a node will not answer an item. Only the first reason that each node gives counts.
 func (s *submission) noteRejection(l *link, it *item, fault *v1.FieldError, blocks int) {
-	if !it.rejecters.Has(l.validator) {
-		at := slices.IndexFunc(it.rejections, func(r unprovenRejection) bool {
+	if it.dispute == nil {
+		it.dispute = new(dispute)
+		s.disputed++
+	}
+	if !it.dispute.rejecters.Has(l.validator) {
+		at := slices.IndexFunc(it.dispute.rejections, func(r unprovenRejection) bool {
 			return r.GetReason() == fault.GetReason() && r.GetField() == fault.GetField()
 		})
 		if at < 0 {
-			at, it.rejections = len(it.rejections), append(it.rejections, unprovenRejection{FieldError: fault})
+			at, it.dispute.rejections = len(it.dispute.rejections), append(it.dispute.rejections, unprovenRejection{FieldError: fault})
 		}
-		it.rejections[at].nodes.Add(l.validator)
-		it.rejecters.Add(l.validator)
-		it.rejectedAt = blocks
+		it.dispute.rejections[at].nodes.Add(l.validator)
+		it.dispute.rejecters.Add(l.validator)
+		it.dispute.rejectedAt = blocks
 	}
 	if held := s.copyAt(l); held != nil {
 		held.rejected = true
 	}
-	s.disputed = true
 }
 
 // askRejectersAgain forgets an item's rejections for reasons that pass, and soon sends it to those relays again.
 func (s *submission) askRejectersAgain(it *item, passes func(instruction.Reason) bool, now time.Time) {
-	it.rejections = slices.DeleteFunc(it.rejections, func(r unprovenRejection) bool {
+	it.dispute.rejections = slices.DeleteFunc(it.dispute.rejections, func(r unprovenRejection) bool {
 		if !passes(r.reason()) {
 			return false
 		}
-		it.rejecters = without(it.rejecters, r.nodes)
+		it.dispute.rejecters = without(it.dispute.rejecters, r.nodes)
 		for _, held := range s.copies {
 			if r.nodes.Has(held.link.validator) {
 				s.askAgain(held.link, now)
@@ -127,12 +154,12 @@ func (s *submission) askRejectersAgain(it *item, passes func(instruction.Reason)
 }
 
 func (it *item) wasTold(reason instruction.Reason) bool {
-	return slices.ContainsFunc(it.rejections, func(r unprovenRejection) bool { return r.reason() == reason })
+	return slices.ContainsFunc(it.dispute.rejections, func(r unprovenRejection) bool { return r.reason() == reason })
 }
 
 // wasFaultedBy reports whether a node has rejected the item for a reason that a receipt disproves.
 func (it *item) wasFaultedBy(node stake.Index, r *receipt.Receipt) bool {
-	return slices.ContainsFunc(it.rejections, func(said unprovenRejection) bool {
+	return slices.ContainsFunc(it.dispute.rejections, func(said unprovenRejection) bool {
 		return said.nodes.Has(node) && !isEarly(said.reason()) && (!needsHistory(said.reason()) || r.Height > it.floor)
 	})
 }
@@ -144,18 +171,20 @@ func isEarly(reason instruction.Reason) bool {
 
 // verdict returns the error with which to answer a rejected item, or nil to go on trying.
 func (c *Client) verdict(s *submission, it *item, now time.Time) error {
-	if len(it.rejections) == 0 {
+	if it.dispute == nil || len(it.dispute.rejections) == 0 {
 		return nil
 	}
-	commonest := slices.MaxFunc(it.rejections, func(a, b unprovenRejection) int { return a.nodes.Len() - b.nodes.Len() })
+	commonest := slices.MaxFunc(it.dispute.rejections, func(a, b unprovenRejection) int { return a.nodes.Len() - b.nodes.Len() })
 	var cause error
 	switch reason := commonest.reason(); {
-	case !c.isRejectedByPool(s, it, reason), needsHistory(reason) && it.inquiring:
+	case !c.isRejectedByPool(s, it, reason), needsHistory(reason) && it.dispute.inquiring:
 		return nil
-	case it.saidOpen && reason == instruction.Used:
+	case it.dispute.saidOpen && reason == instruction.Used:
 		return errStepPruned
+	case (reason == instruction.BadSignature || reason == instruction.UnknownKey) && it.envelope.mixed && it.class.suspect == 0:
+		return errSignApart
 	case needsHistory(reason):
-		cause = it.deadEnd
+		cause = it.dispute.deadEnd
 	case isEarly(reason) && now.Sub(time.UnixMilli(it.submittedAt)) < earlyTime:
 		s.askRejectersAgain(it, isEarly, now)
 		return nil
@@ -169,12 +198,16 @@ func (c *Client) verdict(s *submission, it *item, now time.Time) error {
 // given to the caller: the client waits for the ending, which is safe on anybody's word.
 var errStepPruned = errors.New("the newest step has been pruned")
 
+// errSignApart means that the fault may be in the key of another instruction's cosigner. It is never given to the caller:
+// the instructions are sealed again, each cosigner's by themselves.
+var errSignApart = errors.New("one of the envelope's keys is wrong")
+
 // isRejectedByPool reports whether at least half of a full pool has rejected an item, and the rest have had their chance.
 // So an outage that leaves only a few liars in reach makes the desk wait, as it would without them. A relay whose reason
 // the client can overcome doesn't count towards another's reason, which may be a lie.
 func (c *Client) isRejectedByPool(s *submission, it *item, reason instruction.Reason) bool {
 	relays, agreeing := 0, 0
-	for _, r := range it.rejections {
+	for _, r := range it.dispute.rejections {
 		if needsHistory(r.reason()) == needsHistory(reason) && isEarly(r.reason()) == isEarly(reason) {
 			agreeing += r.nodes.Len()
 		}
@@ -185,10 +218,10 @@ func (c *Client) isRejectedByPool(s *submission, it *item, reason instruction.Re
 		}
 	}
 	mayTakeIt := func(l *link) bool {
-		hasFailed := it.rejecters.Has(l.validator) || s.deferred.Has(l.validator) || s.failedBy.Has(l.validator)
+		hasFailed := it.dispute.rejecters.Has(l.validator) || s.deferred.Has(l.validator) || s.failedBy.Has(l.validator)
 		return !l.isWitness() && (l.isFirstTry() || l.working && !hasFailed)
 	}
-	return 2*agreeing >= relays && (c.frontier.blocks-it.rejectedAt > holderPatience || !slices.ContainsFunc(c.links, mayTakeIt))
+	return 2*agreeing >= relays && (c.frontier.blocks-it.dispute.rejectedAt > holderPatience || !slices.ContainsFunc(c.links, mayTakeIt))
 }
 
 // hasUntried reports whether some working relay of the pool has never been sent a submission.
@@ -196,11 +229,12 @@ func (p *nodePool) hasUntried(s *submission) bool {
 	return slices.ContainsFunc(p.links, func(l *link) bool { return l.working && !l.isWitness() && !s.tried.Has(l.validator) })
 }
 
-// recount is called when a rejected item has been answered. If no other item of the submission stands rejected, the
-// submission is no longer disputed, and the client relies again on the copies at the relays that rejected the item.
-func (s *submission) recount() {
-	s.disputed = slices.ContainsFunc(s.items, func(it *item) bool { return it.rejections != nil && !it.answered.Load() })
+// endDispute is called when a rejected item has been answered. If no other item of the submission stands rejected, the
+// client relies again on the copies at the relays that rejected the item.
+func (s *submission) endDispute(it *item) {
+	it.dispute = nil
+	s.disputed--
 	for i := range s.copies {
-		s.copies[i].rejected = s.copies[i].rejected && s.disputed
+		s.copies[i].rejected = s.copies[i].rejected && s.disputed > 0
 	}
 }

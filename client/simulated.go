@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	cryptorand "crypto/rand"
+	"io"
 	"math/rand/v2"
 	"time"
 
@@ -114,6 +116,14 @@ func (s surroundings) random() *rand.Rand {
 		return s.simulation.Random
 	}
 	return processRandom
+}
+
+// secrets is where envelopes get their seeds.
+func (s surroundings) secrets() io.Reader {
+	if s.simulation != nil {
+		return rand.NewChaCha8([32]byte{})
+	}
+	return cryptorand.Reader
 }
 
 // processRandom draws from the process's own source, and so is safe for concurrent use.

@@ -4,14 +4,17 @@ import "time"
 
 // Every timer of the package. journal/failover.md has the measurements.
 const (
-	// linger is how long a submission waits for more instructions to share its message.
+	// linger is how long an instruction that could leave at once waits for others to share its message.
 	linger = 4 * time.Millisecond
 	// blindGathering is for when the next block's time is not known. Instructions are then gathered to be signed
 	// together for 1/50 of the block interval, which is 40 ms of 2 s.
 	blindGathering = 50
-	// longestGathering bounds how long a group keeps growing behind a backlog. It needs a bound because callers'
-	// contexts are not looked at until the group is sent.
+	// longestGathering bounds how long a gathering keeps growing behind a backlog. It needs a bound because callers'
+	// contexts are not looked at until it is sent.
 	longestGathering = 2 * time.Second
+	// An instruction whose deadline is within nearDeadline shares an envelope only with those whose deadlines are within
+	// deadlineGrain of its own: see class.
+	nearDeadline, deadlineGrain = 10 * time.Second, 100 * time.Millisecond
 	// reviewInterval is how often the deadlines below are looked at.
 	reviewInterval = 25 * time.Millisecond
 	// sweepInterval is how often the client checks whether callers' contexts have ended. That is not done at every
@@ -48,7 +51,7 @@ const (
 
 	// pingInterval is the longest that a link goes untested. Pings are needed because a machine that has lost power
 	// closes no socket. minPingInterval is used instead while some relay is later than doubtTime with an
-	// acknowledgement, or while a group is being gathered that will probably go to this link.
+	// acknowledgement, or while an envelope is being gathered that will probably go to this link.
 	pingInterval, minPingInterval = time.Second, 200 * time.Millisecond
 	// answerTimeout is how long a node has to connect, or to acknowledge a message.
 	answerTimeout = 5 * time.Second

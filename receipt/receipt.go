@@ -58,8 +58,9 @@ type Receipt struct {
 	// an index. A receipt by history has no such path, and its Order is 0: go by its number in the feed.
 	Order uint32
 
-	// A receipt has either of these.
+	// A receipt has one of these three.
 	inclusion []byte
+	inProof   placeInProof
 	inHistory placeInPage
 	// stamp is the time that format 1 had among an instruction's terms.
 	stamp int64
@@ -81,9 +82,13 @@ func (b *Block) Open(inclusion []byte) (*Receipt, error) {
 	}
 	opened, err := b.receiptOf(leaf)
 	if err == nil {
-		opened.Order, opened.inclusion = uint32(path.Sides)<<(merkle.MaxPathLength-len(path.Siblings)), inclusion
+		opened.Order, opened.inclusion = orderOf(path.Sides, len(path.Siblings)), inclusion
 	}
 	return opened, err
+}
+
+func orderOf(sides uint64, length int) uint32 {
+	return uint32(sides) << (merkle.MaxPathLength - length)
 }
 
 // receiptOf decodes a leaf that has been proven. The caller adds the proof.
@@ -134,6 +139,9 @@ func (r *Receipt) LeafHash() genesis.Hash {
 func (r *Receipt) Parts() (finality, inclusion []byte) {
 	if r.IsByHistory() {
 		return r.finality, r.inHistory.inclusion()
+	}
+	if r.inProof.proof != nil {
+		return r.finality, r.inProof.inclusion()
 	}
 	return r.finality, r.inclusion
 }

@@ -14,7 +14,7 @@ func (floodedPool) Flooding([]instruction.Sealed) bool { return true }
 
 // The server has no ledger to check signatures with, so it must not get that far.
 func TestAFloodIsTurnedAwayBeforeItsSignaturesAreChecked(t *testing.T) {
-	if _, err := New(Backend{Pool: floodedPool{}}).admit(context.WithValue(t.Context(), connectionKey{}, new(connection)), submission{encoded: [][]byte{{1}}}); !errors.Is(err, errFlooding) {
+	if err := New(Backend{Pool: floodedPool{}}).admit(context.WithValue(t.Context(), connectionKey{}, new(connection)), &submission{arrivals: []*arrival{{}}}); !errors.Is(err, errFlooding) {
 		t.Errorf("got %v", err)
 	}
 }

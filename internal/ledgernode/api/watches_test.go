@@ -8,23 +8,21 @@ import (
 )
 
 func TestNoCrowdOfSendersTakesAllTheWatches(t *testing.T) {
-	watchOf := func(kind instruction.Kind, sender uint64, ref any) *watch {
-		in := &instruction.Instruction{Kind: kind, By: sender, Ref: fmt.Sprint(ref)}
-		return newWatch(in, in.Encode())
-	}
-	for kind, sender := range map[instruction.Kind]func(uint32) uint64{
-		instruction.Petition: instruction.ValidatorSender, instruction.Cancel: func(n uint32) uint64 { return uint64(100 + n) },
+	for flooders, sender := range map[string]func(uint32) uint64{
+		"petitioners": instruction.ValidatorSender, "members": func(n uint32) uint64 { return uint64(100 + n) },
 	} {
-		list := waitingList{watches: newWatchIndex()}
-		for ref := range maxWatchesOfOne {
+		index := newWatchIndex()
+		add := func(sender uint64, ref, weight int) bool {
+			return index.add(&watchedEnvelope{sender: sender, watches: []watch{{name: name{sender, fmt.Sprint(ref)}}}, weight: weight}, new(submission).wants)
+		}
+		for ref := range maxWatchesOfOne / 1000 {
 			for flooder := range uint32(9) {
-				list.add([]*watch{watchOf(kind, sender(flooder), ref)})
+				add(sender(flooder), ref, 1000)
 			}
 		}
-		for ref := range 10_000 {
-			desks := watchOf(instruction.Cancel, 1, ref)
-			if list.add([]*watch{desks}); desks.unwatched || list.watches.count > maxWatches {
-				t.Fatalf("after a flood of %v there are %d watches, and room for %d of a desk's", kind, list.watches.count, ref)
+		for ref := range 50_000 {
+			if !add(1, ref, 1) || index.weight > maxWatches {
+				t.Fatalf("after a flood by %v there are %d watches, and room for %d of a desk's", flooders, index.weight, ref)
 			}
 		}
 	}

@@ -2,7 +2,9 @@ package observer
 
 import (
 	"context"
+	"crypto/sha256"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -13,17 +15,18 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// maxOutstanding bounds the instructions that have no outcome yet. It is about 40 s of the whole network's traffic, at
-// 3,000 transfers a second.
-const maxOutstanding = 1 << 17
+// maxOutstanding bounds the instructions that have no outcome yet. It is ten seconds' worth at 50,000 a second.
+const maxOutstanding = 1 << 19
 
 // A forwarder is an api.Pool that gets instructions into blocks as any desk would: through the client, with all its
 // failover. Relays can't tell an observer from a desk, and hold both to the same limits. The receipts that relays send
 // back serve only to stop the client from sending again. Desks get their receipts from the observer's own ledger.
 type forwarder struct {
-	client      *client.Client
-	forwarding  sync.Mutex
-	outstanding map[string]bool
+	client     *client.Client
+	forwarding sync.Mutex
+	// outstanding has the hashes of the envelopes that are on their way, and count their instructions.
+	outstanding map[chain.Hash]bool
+	count       int
 }
 
 func newForwarder(network *chain.Network, known *roster.Roster) (*forwarder, error) {
@@ -34,7 +37,7 @@ func newForwarder(network *chain.Network, known *roster.Roster) (*forwarder, err
 		}
 	}
 	c, err := client.New(options)
-	return &forwarder{client: c, outstanding: map[string]bool{}}, err
+	return &forwarder{client: c, outstanding: map[chain.Hash]bool{}}, err
 }
 
 // Submit implements api.Pool. It calls replicated at once, since the desk need not try another node: if a relay fails,
@@ -44,11 +47,15 @@ func (f *forwarder) Submit(envelopes []*instruction.Envelope, replicated func())
 	if !room {
 		return mempool.ErrOverloaded
 	}
-	for _, one := range fresh {
-		done := func(*receipt.Receipt, error) { f.leave(one) }
-		var in instruction.Instruction
-		if in.Parse([]byte(one)) != nil || f.client.SubmitForFirst(context.Background(), &in, done) != nil {
-			f.leave(one) // The instruction passed the admission check, so this fails only when stopping.
+	for _, e := range fresh {
+		var answered atomic.Int64
+		done := func(int, *receipt.Receipt, error) {
+			if answered.Add(1) == int64(len(e.Bodies)) {
+				f.leave(e)
+			}
+		}
+		if f.client.Forward(context.Background(), e, done) != nil {
+			f.leave(e) // It fails only when stopping.
 		}
 	}
 	if replicated != nil {
@@ -57,26 +64,27 @@ func (f *forwarder) Submit(envelopes []*instruction.Envelope, replicated func())
 	return nil
 }
 
-// enter marks instructions as outstanding, and returns those that were not outstanding already. If there is no room for
-// them all, it marks none.
+// enter marks envelopes as outstanding, and returns those that were not outstanding already. If there is no room,
+// it marks none.
 func (f *forwarder) enter(envelopes []*instruction.Envelope) (fresh []string, room bool) {
 	f.forwarding.Lock()
 	defer f.forwarding.Unlock()
-	if len(f.outstanding)+len(envelopes) > maxOutstanding {
+	if f.count >= maxOutstanding {
 		return nil, false
 	}
 	for _, e := range envelopes {
-		if one := string(e.Encode()); !f.outstanding[one] {
-			f.outstanding[one], fresh = true, append(fresh, one)
+		if hash := sha256.Sum256(e.Contents); !f.outstanding[hash] {
+			f.outstanding[hash], f.count, fresh = true, f.count+len(e.Bodies), append(fresh, e)
 		}
 	}
 	return fresh, true
 }
 
-func (f *forwarder) leave(one string) {
+func (f *forwarder) leave(e *instruction.Envelope) {
 	f.forwarding.Lock()
 	defer f.forwarding.Unlock()
-	delete(f.outstanding, one)
+	delete(f.outstanding, sha256.Sum256(e.Contents))
+	f.count -= len(e.Bodies)
 }
 
 // Flooding implements api.Pool. It never turns instructions away, since the API's own limit for each member is enough

@@ -54,6 +54,13 @@ func (r *Replica) CheckSignatures(envelopes []*instruction.Envelope) []error {
 	return verdicts
 }
 
+// IsPlainlyNew reports whether CheckParties and CheckRef would find nothing to say of an instruction, as with nearly all.
+// It is quick whatever the instruction, so it may be called before the signatures are checked.
+func (r *Replica) IsPlainlyNew(in *instruction.Instruction) bool {
+	view := r.view.Load()
+	return in.Amendment == "" && view.members.CheckParties(in) == nil && view.refs.Check(nameOf(in), in.Checked) == nil
+}
+
 // CheckParties rejects an instruction that names a stranger, lacks authority, or has an amendment that would be refused.
 // It lets a retry through even if its signers have since been suspended or replaced their keys, so that it gets its receipt.
 func (r *Replica) CheckParties(in *instruction.Instruction) error {

@@ -108,12 +108,20 @@ func (p *Partial) PathOf(i int) Path { return p.PathIn(nil, i) }
 
 // PathIn is PathOf with the siblings in the memory of buffer.
 func (p *Partial) PathIn(buffer []Hash, i int) Path {
-	path := Path{Siblings: buffer[:0]}
+	sides, _ := p.Turns(i)
+	path := Path{sides, buffer[:0]}
 	for ; i < len(p.nodes)-1; i = int(p.nodes[i].parent) {
-		if p.nodes[i].isOnRight {
-			path.Sides |= 1 << len(path.Siblings)
-		}
 		path.Siblings = append(path.Siblings, p.nodes[p.nodes[i].sibling].hash)
 	}
 	return path
+}
+
+// Turns returns the Sides of what PathOf does, and how many siblings that has.
+func (p *Partial) Turns(i int) (sides uint64, length int) {
+	for ; i < len(p.nodes)-1; i, length = int(p.nodes[i].parent), length+1 {
+		if p.nodes[i].isOnRight {
+			sides |= 1 << length
+		}
+	}
+	return sides, length
 }

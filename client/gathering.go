@@ -1,0 +1,155 @@
+package client
+
+import (
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// A signature costs every relay as much as six transfers do, and a message costs the relay that takes it as much as a
+// hundred. So a member's instructions are gathered, and go in one envelope.
+//
+// A member with nothing outstanding sends at once. For any other, gathering costs no time while the next block is far
+// off, since an instruction that was sent at once would only wait for that block at a relay. So envelopes leave when they
+// are full, or by a timetable that counts back from the next block. It has only the five departures that the reasons
+// below call for. The figures are for 2 s blocks.
+//
+//  - A relay may fail with an envelope in hand. The client finds out after 700 ms, or after 350 ms if the relay has not
+//    even acknowledged it. So the envelope that leaves 1,200 ms before the block can always reach the block through
+//    another relay, and the one at 590 ms mostly can.
+//  - The one at 160 ms is the last that reaches a proposer in the farthest region. The departure at 280 ms keeps it
+//    small, and so quick to check.
+//  - The one at 80 ms reaches a proposer nearby. An instruction that comes later would miss the block anyway, and
+//    waits for the next block's first departure.
+
+// departures are the timetable, in thousandths of the block interval before a block.
+var departures = [...]time.Duration{600, 295, 140, 80, 40}
+
+// untilDeparture is the time until the next departure. It expects blocks at whole intervals after the newest, whose age
+// is negative if it is not known. A wrong clock can't make the wait longer than the timetable's longest gap.
+func untilDeparture(interval, age time.Duration) time.Duration {
+	if age < 0 {
+		return interval / blindGathering
+	}
+	left := interval - age%interval
+	for _, departure := range departures {
+		if wait := left - interval*departure/1000; wait > 0 {
+			return wait
+		}
+	}
+	return left + interval - interval*departures[0]/1000
+}
+
+// SignWith has the client sign the instruction in one envelope with the sender's others of about the same time. Each key
+// then signs about five times for each block, or once for each 4,096 instructions if that is more often.
+//
+// Unless the sender has nothing outstanding, the client keeps the instruction for up to 44% of the block interval, which
+// seldom makes it miss a block. The caller must not change the memory that the instruction points to. Any signatures that
+// it has already, such as a counterparty's, are kept. If a key fails to sign, the answer wraps instruction.ErrCannotSign.
+func SignWith(signers ...instruction.Signer) SubmitOption {
+	return func(o *submitOptions) { o.signers, o.alone = signers, false }
+}
+
+// A platform is where the instructions wait that can leave together.
+type platform struct {
+	sender uint64
+	route  route
+	// signed says that they have been signed alone, and wait only to share a message.
+	signed bool
+}
+
+// A gathering is the instructions that will be sealed and sent together.
+type gathering struct {
+	platform
+	items   []*item
+	beganAt time.Time
+}
+
+// gatherings are those that still take more.
+type gatherings map[platform]*gathering
+
+// end returns a gathering's items. A second call for the same gathering returns nothing.
+func (all gatherings) end(g *gathering) (items []*item) {
+	if all[g.platform] == g {
+		delete(all, g.platform)
+	}
+	items, g.items = g.items, nil
+	return items
+}
+
+func (c *Client) gather(it *item, via route) {
+	at := platform{it.sender, via, it.envelope != nil}
+	g := c.gatherings[at]
+	if g == nil {
+		g = &gathering{platform: at, beganAt: c.now()}
+		c.gatherings[at] = g
+		c.departAfter(c.gatherTime(at, g.beganAt), g)
+	}
+	if g.items = append(g.items, it); len(g.items) == maxSubmissionItems {
+		delete(c.gatherings, at)
+		c.departAfter(0, g)
+	}
+}
+
+func (c *Client) gatherTime(at platform, now time.Time) time.Duration {
+	if at.signed || c.senders[at.sender] == 0 {
+		return linger
+	}
+	age := now.Sub(time.UnixMilli(int64(c.frontier.blockTime)))
+	if c.frontier.blocks == 0 {
+		age = -1
+	}
+	return untilDeparture(c.table.network.Parameters.BlockInterval.Duration(), age)
+}
+
+func (c *Client) departAfter(wait time.Duration, g *gathering) { c.after(wait, func() { c.depart(g) }) }
+
+// depart seals and sends a gathering. But if it could only wait behind a backlog, it is left to grow, for up to
+// longestGathering. Otherwise instructions that trickle in after a rush would form many small envelopes, which cost the
+// relays more just when they have no time to spare.
+func (c *Client) depart(g *gathering) {
+	c.mutex.Lock()
+	if c.backlogged && c.gatherings[g.platform] == g && c.now().Sub(g.beganAt) < longestGathering && !c.senders.isQuiet(g.sender) {
+		c.departAfter(reviewInterval, g)
+		c.mutex.Unlock()
+		return
+	}
+	items := c.gatherings.end(g)
+	c.senders.count(g.sender, len(items)) // A key may be slow, and what comes meanwhile should be gathered.
+	c.mutex.Unlock()
+
+	sealed, answers := c.seal(items)
+
+	c.mutex.Lock()
+	c.senders.count(g.sender, -len(items))
+	if c.ctx.Err() != nil {
+		answers = failAll(answers, sealed, ErrClosed)
+	} else {
+		c.add(sealed, g.route)
+	}
+	c.mutex.Unlock()
+	c.deliver(answers)
+}
+
+// expectsEnvelope reports whether something that is being gathered will probably go to this relay, which has had new
+// instructions in the last second. Such a relay is pinged more often meanwhile, because an envelope that is sent to a dead
+// relay may have no time left for a second try.
+func (c *Client) expectsEnvelope(l *link, now time.Time) bool {
+	return len(c.gatherings) > 0 && now.Sub(l.takenAt) < pingInterval
+}
+
+// senders counts the instructions in each member's outstanding submissions.
+//
+// One client can serve many members, and a member's backlog should delay only that member. Relays see to that for what
+// they have taken, but most of a backlog waits here. So a quiet member's submissions are express, and get the relays' room first.
+type senders map[uint64]int
+
+const quietLimit = 1024
+
+func (s senders) isQuiet(member uint64) bool { return s[member] < quietLimit }
+
+func (s senders) count(member uint64, change int) {
+	if s[member] += change; s[member] == 0 {
+		delete(s, member)
+	}
+}

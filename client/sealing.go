@@ -1,0 +1,143 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// An envelope is sent again as it is, since relays know a copy by its bytes.
+type envelope struct {
+	encoded []byte
+	count   int
+	// mixed says that its instructions don't all have the same signers.
+	mixed bool
+}
+
+// allButFirst is a SettleRequest's Unwanted.
+func (e *envelope) allButFirst() []byte {
+	bits := bytes.Repeat([]byte{0xff}, (e.count+7)/8)
+	bits[0] &^= 1
+	return bits
+}
+
+// enclose puts items in the envelope that has their instructions.
+func enclose(items []*item, sealed instruction.Sealed) {
+	e := &envelope{encoded: sealed.Encode(), count: len(items)}
+	sealed, _ = instruction.ReadSealed(e.encoded) // so that the bodies share its memory
+	for i, it := range items {
+		it.envelope, it.body = e, sealed.Bodies[i]
+		e.mixed = e.mixed || !slices.EqualFunc(it.signers, items[0].signers, instruction.Signer.Equal)
+	}
+}
+
+// spareInstructions are for drafts. An Instruction is five times the size of its body, which is all that is kept of it.
+var spareInstructions = sync.Pool{New: func() any { return new(instruction.Instruction) }}
+
+func copyForDraft(in *instruction.Instruction) *instruction.Instruction {
+	spare := spareInstructions.Get().(*instruction.Instruction)
+	*spare = *in
+	return spare
+}
+
+// A class says which of a gathering's instructions may share an envelope. An envelope is taken or held back as a whole,
+// so whatever may be at fault is kept from the rest. Nearly all are of the zero class.
+type class struct {
+	// deadline is set if that is near. A relay holds an envelope back while it has one that has only just passed.
+	deadline int64
+	// suspect is set once relays have faulted an envelope's signatures. It is one more than the cosigner's number.
+	suspect uint64
+	// alone is for one that bears a signature which the client has not made.
+	alone bool
+}
+
+func (a class) compare(b class) int {
+	return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.suspect, b.suspect))
+}
+
+// seal signs those of a gathering's items that are drafts. It returns the items that are to be sent, envelope by
+// envelope, and the answers for the others.
+func (c *Client) seal(items []*item) (sealed []*item, answers []answer) {
+	items = slices.DeleteFunc(items, func(it *item) bool {
+		err := it.ctx.Err()
+		if err != nil {
+			answers = append(answers, it.fail(err))
+		}
+		return err != nil
+	})
+	if len(items) == 0 || items[0].envelope != nil {
+		return items, answers
+	}
+	if slices.ContainsFunc(items, func(it *item) bool { return it.class != class{} }) {
+		slices.SortStableFunc(items, func(a, b *item) int { return a.class.compare(b.class) })
+	}
+	sealed = make([]*item, 0, len(items))
+	for len(items) > 0 {
+		count := 1
+		for count < len(items) && items[count].class == items[0].class && !items[0].class.alone {
+			count++
+		}
+		sealed, answers = c.sealTogether(items[:count], sealed, answers)
+		items = items[count:]
+	}
+	return sealed, answers
+}
+
+// sealTogether signs drafts in as few envelopes as can be. It appends each either to sealed, or to answers.
+func (c *Client) sealTogether(items, sealed []*item, answers []answer) ([]*item, []answer) {
+	for drafts := c.draftsOf(items); len(items) > 0; {
+		envelope, err := instruction.Seal(c.ChainID(), c.secrets(), drafts...)
+		count := max(len(envelope.Bodies), 1)
+		if errors.Is(err, instruction.ErrCannotSign) { // It may take seconds to fail, and so is not asked again for each.
+			count = len(items)
+		} else if err != nil {
+			err = rejected(err)
+		}
+		if err != nil {
+			answers = failAll(answers, items[:count], err)
+		} else {
+			enclose(items[:count], envelope)
+			sealed = append(sealed, items[:count]...)
+		}
+		for _, draft := range drafts[:count] {
+			spareInstructions.Put(draft.Instruction)
+		}
+		items, drafts = items[count:], drafts[count:]
+	}
+	return sealed, answers
+}
+
+// draftsOf takes the items' drafts. It gives each the highest Checked that the client can vouch for, and all signers
+// the time at which the last was submitted.
+func (c *Client) draftsOf(items []*item) []instruction.Draft {
+	latest, keys := int64(0), 0
+	for _, it := range items {
+		latest, keys = max(latest, it.submittedAt), keys+len(it.draft.Signers)
+	}
+	drafts, signers, signedAt := make([]instruction.Draft, len(items)), make([]instruction.Signer, 0, keys), time.UnixMilli(latest)
+	for i, it := range items {
+		c.setChecked(&it.order, it.draft.Instruction)
+		for _, signer := range it.draft.Signers {
+			signers = append(signers, signer.At(signedAt))
+		}
+		drafts[i] = instruction.Draft{Instruction: it.draft.Instruction, Signers: signers}
+		it.draft, signers = instruction.Draft{}, signers[len(signers):]
+	}
+	return drafts
+}
+
+// signAgain moves an outstanding item, whose keys the client has, to a new envelope. It returns the item's successor.
+func (c *Client) signAgain(s *submission, it *item) *item {
+	in, next := it.instruction(), it.successor()
+	it.answered.Store(true) // It stays, so that the others keep their indexes.
+	c.leaveQueue(s, it)
+	in.Signatures, next.envelope, next.body = nil, nil, nil
+	next.draft = instruction.Draft{Instruction: &in, Signers: it.signers}
+	c.gather(next, s.route)
+	return next
+}

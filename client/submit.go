@@ -1,0 +1,130 @@
+package client
+
+import (
+	"context"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// A SubmitOption changes how one instruction is submitted.
+type SubmitOption func(*submitOptions)
+
+type submitOptions struct {
+	route
+	onStep  func(receipt.Step)
+	signers []instruction.Signer
+	alone   bool
+}
+
+// Via sends the instruction first to the n-th of the connected relays, wrapping round if there are fewer. So
+// submissions with different n start at different nodes.
+func Via(n int) SubmitOption {
+	return func(o *submitOptions) { o.route = route{fixed: true, slot: uint(n) % poolSize} }
+}
+
+// SignAlone has the client sign the instruction at once, by itself. A desk that sends many should use SignWith.
+func SignAlone(signers ...instruction.Signer) SubmitOption {
+	return func(o *submitOptions) { o.signers, o.alone = signers, true }
+}
+
+// Submit sends an instruction on its way. To send one again is always safe, at any time and from any machine, and gets
+// the first answer. Submit blocks only while about a million instructions are outstanding, or for VerifyChecked. Unless it
+// returns an error, it calls done exactly once, on one of the client's goroutines, which done must not hold up.
+//
+// Give the keys, with SignWith or SignAlone. The client then sets Checked, and an Expiry that is no later than the give-up
+// time. If the ledger may have forgotten the ref, the client looks for it in the member's history, and signs again. It
+// can change nothing in an instruction that bears a signature whose key it lacks. An instruction that has expired is sent
+// only once the chain's time has passed its expiry too.
+//
+// done gets the verified receipt of an ending with the same terms, and never that of a step: see OnStep. In place of a
+// receipt it may get a *RefUsedError, a *RejectedError, or for a cosigner ErrNotCarriedOut. After any other error, such as
+// an *UndecidedError or that of ctx, the instruction may still settle.
+func (c *Client) Submit(ctx context.Context, in *instruction.Instruction, done func(*receipt.Ending, error), options ...SubmitOption) error {
+	return c.submit(caller{ctx: ctx, done: done}, in, options)
+}
+
+// SubmitForFirst is like Submit, for a caller that won't wait for a trade that stays open. done gets the first receipt
+// that comes, which may be a step.
+func (c *Client) SubmitForFirst(ctx context.Context, in *instruction.Instruction, done func(*receipt.Receipt, error), options ...SubmitOption) error {
+	return c.submit(caller{ctx: ctx, first: done}, in, options)
+}
+
+func (c *Client) submit(by caller, in *instruction.Instruction, options []SubmitOption) (err error) {
+	chosen := submitOptions{alone: true}
+	for _, option := range options {
+		option(&chosen)
+	}
+	if chosen.onStep != nil {
+		by.steps = &stepSequencer{onStep: chosen.onStep}
+	}
+	now := c.now()
+	it := &item{caller: by, order: order{signers: chosen.signers, submittedAt: now.UnixMilli()}}
+	it.draft.Instruction = copyForDraft(in)
+	if it.draft.Signers, err = c.prepare(by.ctx, &it.order, it.draft.Instruction); err != nil {
+		return err
+	}
+	next := overdueItem{it, it.draft.Expiry, chosen.route}
+	if chosen.alone {
+		if _, failed := c.sealTogether([]*item{it}, nil, nil); failed != nil {
+			return failed[0].err
+		}
+	}
+	return c.withSlots(by.ctx, 1, func() { c.sendUnlessOverdue(next, now) })
+}
+
+// Forward is like SubmitForFirst, for an envelope that has been sealed elsewhere. It calls done once for each index.
+func (c *Client) Forward(ctx context.Context, e *instruction.Envelope, done func(index int, _ *receipt.Receipt, _ error)) error {
+	items, shared := make([]*item, len(e.Bodies)), order{sender: e.Sender(), fixed: true, submittedAt: c.now().UnixMilli()}
+	for i := range items {
+		items[i] = &item{order: shared, caller: caller{ctx: ctx, first: func(r *receipt.Receipt, err error) { done(i, r, err) }}}
+	}
+	enclose(items, e.Sealed)
+	if len(items) == 1 {
+		return c.withSlots(ctx, 1, func() { c.sendUnlessOverdue(overdueItem{items[0], e.Deadlines[0], route{}}, c.now()) })
+	}
+	return c.withSlots(ctx, len(items), func() { c.add(items, route{}) })
+}
+
+// withSlots waits until so many more instructions may be outstanding, and then calls send under the mutex.
+func (c *Client) withSlots(ctx context.Context, count int, send func()) error {
+	if err := c.slots.Acquire(ctx, int64(count)); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.ctx.Err() != nil {
+		c.slots.Release(int64(count))
+		return ErrClosed
+	}
+	send()
+	return nil
+}
+
+// Transfer signs a copy of the instruction with each of the signers, submits it, and waits
+// for its ending, however long it stays open. A refusal is a receipt too: see its Outcome.
+func (c *Client) Transfer(ctx context.Context, in *instruction.Instruction, signers ...instruction.Signer) (*receipt.Ending, error) {
+	return wait(ctx, in, signers, c.Submit)
+}
+
+// Instruct is like Transfer, for a caller that won't wait for a trade that stays open. It returns the first receipt
+// that comes, which may be a step.
+func (c *Client) Instruct(ctx context.Context, in *instruction.Instruction, signers ...instruction.Signer) (*receipt.Receipt, error) {
+	return wait(ctx, in, signers, c.SubmitForFirst)
+}
+
+// wait submits an instruction, and returns its one answer.
+func wait[Receipt any](ctx context.Context, in *instruction.Instruction, signers []instruction.Signer,
+	submit func(context.Context, *instruction.Instruction, func(*Receipt, error), ...SubmitOption) error) (*Receipt, error) {
+	var answer *Receipt
+	failure := make(chan error, 1)
+	if err := submit(ctx, in, func(r *Receipt, err error) { answer = r; failure <- err }, SignAlone(signers...)); err != nil {
+		return nil, err
+	}
+	select {
+	case err := <-failure:
+		return answer, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

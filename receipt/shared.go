@@ -1,0 +1,75 @@
+package receipt
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+)
+
+// A SharedProof ties many outcomes to their block, for about two hashes each if they lie together. The API's message of
+// that name has the same fields.
+type SharedProof struct {
+	// Count is how many leaves the block has. Places are those of the outcomes among them, and never fall.
+	Count  uint32
+	Places []uint32
+	// Leaves has each outcome's leaf after its length. Hashes are the others that lead to the root.
+	Leaves, Hashes []byte
+}
+
+// Proven are the outcomes of a SharedProof that has been verified.
+type Proven struct {
+	block *Block
+	tree  *merkle.Partial
+	// leaves are without repeats, and leafOf has each outcome's place among them.
+	leaves [][]byte
+	leafOf []int32
+}
+
+// OpenShared verifies that all of a proof's outcomes belong to this block. The result refers to the proof's leaves, so
+// the caller must not change them.
+func (b *Block) OpenShared(proof SharedProof) (*Proven, error) {
+	count := len(proof.Places)
+	p := &Proven{block: b, leaves: make([][]byte, 0, count), leafOf: make([]int32, count)}
+	places, hashes, r := make([]int, 0, count), make([]merkle.Hash, 0, count), wire.NewReader(proof.Leaves)
+	for i, place := range proof.Places {
+		if leaf := r.Bytes(instruction.MaxLeafSize); i == 0 || place != proof.Places[i-1] {
+			p.leaves, places, hashes = append(p.leaves, leaf), append(places, int(place)), append(hashes, merkle.Leaf(leaf))
+		}
+		p.leafOf[i] = int32(len(p.leaves) - 1)
+	}
+	others, rest := make([]merkle.Hash, len(proof.Hashes)/len(merkle.Hash{})), wire.NewReader(proof.Hashes)
+	for i := range others {
+		rest.Fill(others[i][:])
+	}
+	tree, err := merkle.NewPartial(int(proof.Count), places, hashes, others)
+	if err := errors.Join(r.Finish(), rest.Finish(), err); err != nil {
+		return nil, fmt.Errorf("shared proof: %w", err)
+	}
+	if p.tree = tree; tree.Root() != b.outcomes {
+		return nil, errors.New("shared proof: the block does not hold these instructions with these outcomes")
+	}
+	return p, nil
+}
+
+// Receipt returns the receipt of the i-th outcome. It stands alone, and shows nothing of the others. Its own path is
+// only put together when it is asked for, so until it is dropped it keeps the whole proof in memory.
+func (p *Proven) Receipt(i int) (*Receipt, error) {
+	at := placeInProof{p, int(p.leafOf[i])}
+	r, err := p.block.receiptOf(p.leaves[at.leaf])
+	if err == nil {
+		r.Order, r.inProof = orderOf(p.tree.Turns(at.leaf)), at
+	}
+	return r, err
+}
+
+type placeInProof struct {
+	proof *Proven
+	leaf  int
+}
+
+func (at placeInProof) inclusion() []byte {
+	return at.proof.tree.PathOf(at.leaf).Append(wire.AppendBytes(nil, at.proof.leaves[at.leaf]))
+}
