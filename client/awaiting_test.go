@@ -83,7 +83,7 @@ func TestAnOpenTradeIsNoRelaysFault(t *testing.T) {
 	chain.Run(testInterval)
 	s := submitHeld(t, c, chain)
 	c.mutex.Lock()
-	queued, outstanding := slices.ContainsFunc(c.queue, func(s *submission) bool { return s.outstanding > 0 }), len(c.slots)
+	queued, outstanding := slices.ContainsFunc(c.queue, func(s *submission) bool { return s.outstanding > 0 }), c.slotsTaken()
 	c.mutex.Unlock()
 	if queued || outstanding > 0 {
 		t.Errorf("relays are still judged by it: %t; it takes up room: %t", queued, outstanding > 0)
@@ -161,10 +161,8 @@ func TestAPrunedStepIsAReasonToWait(t *testing.T) {
 
 // prunedSteps answers a retry as a node does that no longer has its step.
 var prunedSteps = lie{response: func(response *v1.SettleResponse) {
-	if final := response.GetFinal(); final != nil {
-		final.Receipts = slices.DeleteFunc(final.Receipts, func(r *v1.SubmissionReceipt) bool {
-			return !instruction.Outcome(r.Inclusion[1]).Ended()
-		})
+	if proof := response.GetFinal().GetShared(); proof != nil && !instruction.Outcome(proof.Leaves[1]).Ended() {
+		response.GetFinal().Shared = nil
 	}
 	if acknowledgement := response.GetAcknowledgement(); acknowledgement.GetSubmission() > 0 {
 		acknowledgement.Open = []uint32{0}
@@ -201,7 +199,7 @@ func openTrades(t *testing.T, now time.Time) *Client {
 	for range 300 {
 		s := c.enqueue(t)
 		for len(s.items) < 100 {
-			s.items, s.outstanding = append(s.items, &item{ctx: t.Context()}), s.outstanding+1
+			s.items, s.outstanding = append(s.items, itemsOf(t.Context(), 0, 1)...), s.outstanding+1
 		}
 		c.sendCopy(s, now)
 		c.sendCopy(s, now)
@@ -227,10 +225,10 @@ func (c *countedContext) Err() error {
 func (c *Client) holdOpen(ctx context.Context, submissions int) {
 	for range submissions {
 		c.lastNumber++
-		s := &submission{number: c.lastNumber, outstanding: maxSubmissionItems}
+		s := &submission{number: c.lastNumber, outstanding: 1024}
 		c.submissions[s.number] = s
-		for range maxSubmissionItems {
-			s.items = append(s.items, &item{ctx: ctx})
+		for range 1024 {
+			s.items = append(s.items, itemsOf(ctx, 0, 1)...)
 		}
 		for _, l := range c.links {
 			s.copies = append(s.copies, relayCopy{link: l, sent: time.Now(), replicatedAt: time.Now()})
@@ -310,7 +308,7 @@ func TestAReceiptComesFromARelayThatMustBeAskedAgain(t *testing.T) {
 		if acknowledgement := response.GetAcknowledgement(); acknowledgement.GetSubmission() > 0 {
 			acknowledgement.AskAgain = []uint32{0}
 		} else if final := response.GetFinal(); final.GetComplete() {
-			final.Receipts = nil
+			final.Shared = nil
 		}
 	}})})
 	wait := submitMany(t, c, chain, "", 1)

@@ -162,7 +162,7 @@ func TestARelayThatSendsABacklogsReceiptsIsNotBehind(t *testing.T) {
 	chain := apitest.Start(t, 1)
 	withheld := make(chan *v1.FinalReceipts, 1)
 	c := warmClient(t, chain, []Node{startLiar(t, chain, 0, lie{response: func(response *v1.SettleResponse) {
-		if final := response.GetFinal(); len(final.GetReceipts()) > 0 {
+		if final := response.GetFinal(); final.GetShared() != nil {
 			response.Event = &v1.SettleResponse_Final{Final: &v1.FinalReceipts{Finality: final.Finality, Complete: true}}
 			select {
 			case withheld <- final:

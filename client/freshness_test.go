@@ -114,7 +114,7 @@ func startOffline(t *testing.T, final uint64) (*Client, *submission) {
 	c := offlineClient()
 	c.backlogged = true // so that nothing is sent
 	c.signatures, c.final, c.newest = instruction.NewVerifier([32]byte{}, nil), final, new(receipt.Block)
-	c.add(&item{ctx: t.Context()}, route{})
+	c.add(itemsOf(t.Context(), 0, 1), route{})
 	return c, c.queue[0]
 }
 
@@ -159,7 +159,7 @@ func TestWhatHasHadAStepIsNeverCalledRejected(t *testing.T) {
 			acknowledgement.Rejections = map[uint32]*v1.FieldError{0: {Field: "signatures", Problem: "the key has been replaced"}}
 			rejections.Add(1)
 		} else if final := response.GetFinal(); rejecting.Load() && final != nil {
-			final.Receipts = nil
+			final.Shared = nil
 		}
 	}})})
 	chain.Run(testInterval)

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"crypto"
 	"errors"
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
@@ -15,33 +17,37 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-func TestGroupsLeaveByTheTimetable(t *testing.T) {
+func TestABusyMembersEnvelopesLeaveByTheTimetableAndALoneTransferAtOnce(t *testing.T) {
 	c, block := offlineClient(), time.UnixMilli(1_800_000_000_000)
 	c.table.network = &chain.Network{Parameters: genesis.Parameters{BlockInterval: 2000}}
-	if got := c.gatherTime(block); got != 40*time.Millisecond {
+	if got := c.gatherTime(platform{}, block); got != linger {
+		t.Errorf("with nothing outstanding, it gathers for %v", got)
+	}
+	c.senders.count(0, 1)
+	if got := c.gatherTime(platform{}, block); got != 40*time.Millisecond {
 		t.Errorf("before it has seen a block, it gathers for %v", got)
 	}
 	c.frontier.blocks, c.frontier.blockTime = 1, uint64(block.UnixMilli())
 	for after, want := range map[time.Duration]time.Duration{-1500: 40, 200: 600, 800: 610, 1700: 20, 1830: 10, 1920: 880, 2200: 600, 61_500: 220} {
-		if got := c.gatherTime(block.Add(after * time.Millisecond)); got != want*time.Millisecond {
+		if got := c.gatherTime(platform{}, block.Add(after*time.Millisecond)); got != want*time.Millisecond {
 			t.Errorf("%d ms after a block, it gathers for %v, want %d ms", after, got, want)
 		}
 	}
 }
 
 // gatherUntilTold keeps the client from ending its gathering by the clock, and returns what ends it.
-func (c *Client) gatherUntilTold() func() {
+func (c *Client) gatherUntilTold(at platform) func() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	g := new(gathering)
-	c.gathering = g
-	return func() { c.signAndSend(g) }
+	g := &gathering{platform: at}
+	c.gatherings[at] = g
+	return func() { c.depart(g) }
 }
 
 func TestWhatIsGatheredIsSignedOnceAndEachGetsItsOwnAnswer(t *testing.T) {
 	chain := apitest.Start(t, 4)
 	c, ctx, seller := warmClient(t, chain, nodesOf(chain)), testContext(t), ledgertest.Signer(1, 0)
-	send, answers := c.gatherUntilTold(), make(chan error, 8)
+	send, answers := c.gatherUntilTold(platform{sender: 1}), make(chan error, 8)
 	for i := range cap(answers) {
 		in := chain.Transfer(fmt.Sprint("T-", i), 1)
 		if in.Signatures = nil; i == 0 {
@@ -69,21 +75,25 @@ func TestWhatIsGatheredIsSignedOnceAndEachGetsItsOwnAnswer(t *testing.T) {
 func TestClosingAnswersWhatIsStillBeingGathered(t *testing.T) {
 	chain := apitest.Start(t, 4)
 	c := startClient(t, Options{Genesis: chain.Genesis, Nodes: nodesOf(chain)})
-	send := c.gatherUntilTold()
+	send := c.gatherUntilTold(platform{sender: 1})
 	var answers []error
 	must.Succeed(t, c.Submit(t.Context(), chain.Transfer("T", 1), func(_ *receipt.Ending, err error) { answers = append(answers, err) }, SignWith(ledgertest.Signer(1, 0))))
 	c.Close()
 	send()
-	if len(answers) != 1 || answers[0] != ErrClosed || len(c.slots) > 0 {
-		t.Errorf("got %v, with %d outstanding", answers, len(c.slots))
+	if len(answers) != 1 || answers[0] != ErrClosed || c.slotsTaken() > 0 {
+		t.Errorf("got %v, with %d outstanding", answers, c.slotsTaken())
 	}
 }
 
-func TestAGroupGrowsBehindABacklogButNotForEver(t *testing.T) {
-	for name, test := range map[string]struct{ backlogFor, want time.Duration }{
-		"no backlog":  {0, 40 * time.Millisecond},
-		"a short one": {time.Second, time.Second},
-		"a long one":  {time.Minute, longestGathering},
+func TestAGatheringGrowsBehindItsOwnBacklogButNotForEver(t *testing.T) {
+	for name, test := range map[string]struct {
+		outstanding      int
+		backlogFor, want time.Duration
+	}{
+		"no backlog":       {quietLimit, 0, 40 * time.Millisecond},
+		"a short one":      {quietLimit, time.Second, time.Second},
+		"a long one":       {quietLimit, time.Minute, longestGathering},
+		"another member's": {1, time.Minute, 40 * time.Millisecond},
 	} {
 		c, began := offlineClient(), time.UnixMilli(1_800_000_000_000)
 		now, next := began, func() {}
@@ -92,9 +102,9 @@ func TestAGroupGrowsBehindABacklogButNotForEver(t *testing.T) {
 			After: func(wait time.Duration, do func()) { next = func() { now = now.Add(wait); do() } },
 		}
 		c.network = c.table.network
-		c.gather(unsignedItem{item: &item{done: func(*receipt.Ending, error) {}}})
-		c.slots = make(chan struct{}, 1)
-		for c.slots <- struct{}{}; c.gathering != nil; next() {
+		c.senders.count(1, test.outstanding)
+		must.Succeed(t, c.Submit(t.Context(), &instruction.Instruction{Kind: instruction.Void, By: 1, Ref: "r"}, nil, SignWith(payer)))
+		for ; len(c.gatherings) > 0; next() {
 			c.backlogged = now.Sub(began) < test.backlogFor
 		}
 		if took := now.Sub(began); took < test.want || took > test.want+2*reviewInterval {
@@ -103,14 +113,42 @@ func TestAGroupGrowsBehindABacklogButNotForEver(t *testing.T) {
 	}
 }
 
-func TestAQuietMembersGroupLeavesOnTimeBesideAnothersFile(t *testing.T) {
-	c := offlineClient()
-	c.ctx, c.network, c.slots = t.Context(), c.table.network, make(chan struct{}, 1)
-	c.simulation = &Simulation{Now: func() time.Time { return time.UnixMilli(0) }, After: func(time.Duration, func()) {}}
-	c.addFor(t, 1, 20_000)
-	c.slots <- struct{}{}
-	c.gather(unsignedItem{item: &item{done: func(*receipt.Ending, error) {}}})
-	if c.endGathering(c.gathering); c.gathering != nil {
-		t.Error("it goes on gathering")
+// A jammedKey is in an HSM that is out of reach.
+type jammedKey struct{ crypto.Signer }
+
+func (jammedKey) Sign(io.Reader, []byte, crypto.SignerOpts) ([]byte, error) {
+	return nil, io.ErrClosedPipe
+}
+
+func TestAFaultyInstructionSpoilsNoOtherOfItsEnvelope(t *testing.T) {
+	t.Parallel()
+	wrong, unknown, jammed := ledgertest.Signer(3, 0), ledgertest.Signer(3, 1), ledgertest.Signer(3, 0)
+	wrong.Secret, jammed.Secret = unknown.Secret, jammedKey{jammed.Secret}
+	for name, test := range map[string]struct {
+		buyer  instruction.Signer
+		wanted func(error) bool
+	}{
+		"a wrong key":           {wrong, func(err error) bool { return errors.As(err, new(*RejectedError)) }},
+		"an unknown key":        {unknown, func(err error) bool { return isUndecidedFor(err, instruction.UnknownKey) }},
+		"a key that can't sign": {jammed, func(err error) bool { return errors.Is(err, instruction.ErrCannotSign) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			chain := apitest.Start(t, 2)
+			c, answers := warmClient(t, chain, nodesOf(chain)), [3]chan error{}
+			send := c.gatherUntilTold(platform{sender: 1})
+			for i := range answers {
+				in, signers := chain.Transfer(i, 1), []instruction.Signer{payer}
+				if answers[i] = make(chan error, 1); i == 1 {
+					in.Kind, in.To.Member, in.Currency, in.Amount, signers = instruction.DVP, 3, "USD", 1, append(signers, test.buyer)
+				}
+				must.Succeed(t, c.Submit(testContext(t), in, func(_ *receipt.Ending, err error) { answers[i] <- err }, SignWith(signers...)))
+			}
+			send()
+			chain.Run(testInterval)
+			if first, faulty, last := <-answers[0], <-answers[1], <-answers[2]; first != nil || !test.wanted(faulty) || last != nil {
+				t.Errorf("got %v, %v and %v", first, faulty, last)
+			}
+		})
 	}
 }

@@ -164,12 +164,16 @@ func (l *liar) Feed(ctx context.Context, request *v1.FeedRequest, desk *connect.
 	return err
 }
 
-func onReceipts(change func(*v1.FinalReceipts, *v1.SubmissionReceipt)) func(*v1.SettleResponse) {
+func onReceipts(change func(*v1.FinalReceipts, *v1.SharedProof)) func(*v1.SettleResponse) {
 	return func(response *v1.SettleResponse) {
-		for _, r := range response.GetFinal().GetReceipts() {
-			change(response.GetFinal(), r)
+		if proof := response.GetFinal().GetShared(); proof != nil {
+			change(response.GetFinal(), proof)
 		}
 	}
+}
+
+func proofOfNothing() *v1.SharedProof {
+	return &v1.SharedProof{Submissions: []uint64{0}, Indexes: []uint32{0}, Places: []uint32{0}}
 }
 
 // substitute has the node settle another instruction in place of the desk's.
@@ -183,15 +187,15 @@ func substitute(in *instruction.Instruction) lie {
 
 var forgeries = map[string]func(*apitest.Chain) lie{
 	"another outcome": func(*apitest.Chain) lie {
-		return lie{response: onReceipts(func(_ *v1.FinalReceipts, r *v1.SubmissionReceipt) { r.Inclusion[1] = byte(instruction.ShortOfCash) })}
+		return lie{response: onReceipts(func(_ *v1.FinalReceipts, r *v1.SharedProof) { r.Leaves[1] = byte(instruction.ShortOfCash) })}
 	},
 	"a wrong seal": func(*apitest.Chain) lie {
-		return lie{response: onReceipts(func(final *v1.FinalReceipts, _ *v1.SubmissionReceipt) { final.Finality[len(final.Finality)-2]++ })}
+		return lie{response: onReceipts(func(final *v1.FinalReceipts, _ *v1.SharedProof) { final.Finality[len(final.Finality)-2]++ })}
 	},
 	"a false height": func(*apitest.Chain) lie {
 		return lie{response: func(response *v1.SettleResponse) {
 			if final := response.GetFinal(); final != nil {
-				final.Finality[1], final.Receipts = 1, nil
+				final.Finality[1], final.Shared = 1, nil
 			}
 		}}
 	},
@@ -238,15 +242,15 @@ var falseRejections = lie{
 func TestLiarsOnlyDelay(t *testing.T) {
 	t.Parallel()
 	for name, l := range map[string]lie{
-		"forged receipts": {response: onReceipts(func(_ *v1.FinalReceipts, r *v1.SubmissionReceipt) { r.Inclusion[4]++ })},
+		"forged receipts": {response: onReceipts(func(_ *v1.FinalReceipts, r *v1.SharedProof) { r.Leaves[4]++ })},
 		"withheld receipts": {response: func(response *v1.SettleResponse) {
 			if final := response.GetFinal(); final != nil {
-				final.Receipts = nil
+				final.Shared = nil
 			}
 		}},
 		"a block that never ends": {response: func(response *v1.SettleResponse) {
 			if final := response.GetFinal(); final != nil {
-				final.Receipts, final.Complete = []*v1.SubmissionReceipt{{}}, false
+				final.Shared, final.Complete = proofOfNothing(), false
 			}
 		}},
 		"false rejections": falseRejections,
@@ -272,7 +276,7 @@ func oneBlockBehind() lie {
 			return []*v1.SettleResponse{response}
 		}
 		begun := &v1.SettleResponse{Event: &v1.SettleResponse_Final{Final: &v1.FinalReceipts{
-			Finality: response.GetFinal().Finality, Receipts: []*v1.SubmissionReceipt{{}},
+			Finality: response.GetFinal().Finality, Shared: proofOfNothing(),
 		}}}
 		responses := append(append([]*v1.SettleResponse{begun}, unended...), begun)
 		unended = []*v1.SettleResponse{response}

@@ -73,7 +73,7 @@ func (c *Client) prepare(ctx context.Context, o *order, in *instruction.Instruct
 	if fault := in.ValidateUnsigned(); fault != nil {
 		return nil, rejected(fault)
 	}
-	o.sender, o.class.alone = in.Sender(), o.fixed
+	o.sender, o.class.alone = in.Sender(), o.fixed || len(o.signers) > 2
 	if max(in.Expiry-o.submittedAt, o.submittedAt-in.Expiry) < nearDeadline.Milliseconds() {
 		o.class.deadline = in.Expiry / deadlineGrain.Milliseconds()
 	}

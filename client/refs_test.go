@@ -19,6 +19,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -54,7 +56,7 @@ func settleDirectly(chain *apitest.Chain, all ...*instruction.Instruction) {
 }
 
 // rejecting has a relay turn away each instruction for which judge gives a reason.
-func rejecting(judge func(encoded []byte) v1.Reason) lie {
+func rejecting(judge func(envelope, body []byte) v1.Reason) lie {
 	type stream struct {
 		rejections chan map[uint32]*v1.FieldError
 	}
@@ -62,13 +64,18 @@ func rejecting(judge func(encoded []byte) v1.Reason) lie {
 		s := stream{make(chan map[uint32]*v1.FieldError, maxUnacknowledged+1)}
 		l.request = func(request *v1.SettleRequest) {
 			rejections := map[uint32]*v1.FieldError{}
-			for i, encoded := range request.Instructions {
-				if len(encoded) == 0 {
-					continue
+			index := uint32(0)
+			request.Unwanted = append(request.Unwanted, make([]byte, maxSubmissionItems/8)...)
+			for _, encoded := range request.Instructions {
+				sealed, _ := instruction.ReadSealed(encoded)
+				for i, body := range sealed.Bodies {
+					at := index + uint32(i)
+					if reason := judge(encoded, body); reason != 0 {
+						request.Unwanted[at/8] |= 1 << (at % 8)
+						rejections[at] = &v1.FieldError{Field: "ref", Problem: "no", Reason: reason}
+					}
 				}
-				if reason := judge(encoded); reason != 0 {
-					request.Instructions[i], rejections[uint32(i)] = nil, &v1.FieldError{Field: "ref", Problem: "no", Reason: reason}
-				}
+				index += uint32(max(len(sealed.Bodies), 1))
 			}
 			s.rejections <- rejections
 		}
@@ -91,8 +98,8 @@ func startPruned(t *testing.T, chain *apitest.Chain, validator int, feed func(*v
 	barOf := func(sender uint64, ref string) uint64 {
 		return chain.Nodes[validator].Ledger().FinalRefs().Bar(refs.NameOf(sender, ref))
 	}
-	pruned := rejecting(func(encoded []byte) v1.Reason {
-		if in := must.Get(instruction.Decode(encoded)); in.Checked < barOf(in.Sender(), in.Ref) {
+	pruned := rejecting(func(_, body []byte) v1.Reason {
+		if in := must.Get(instruction.DecodeBody(body)); in.Checked < barOf(in.Sender(), in.Ref) {
 			return v1.Reason_REASON_CHECK_HISTORY
 		}
 		return 0
@@ -290,17 +297,30 @@ func TestACosignerIsNotShownAnotherCopysRefusal(t *testing.T) {
 	}
 }
 
+// asSharedProof takes the leaf to be in a full tree, where its place has the bits of its path's sides.
+func asSharedProof(submission uint64, inclusion []byte) *v1.SharedProof {
+	r := wire.NewReader(inclusion)
+	leaf, path := r.Bytes(instruction.MaxLeafSize), merkle.ReadPath(r)
+	return &v1.SharedProof{
+		Submissions: []uint64{submission}, Indexes: []uint32{0}, Places: []uint32{uint32(path.Sides)}, Count: 1 << len(path.Siblings),
+		Leaves: wire.AppendBytes(nil, leaf), Hashes: inclusion[len(inclusion)-len(path.Siblings)*len(merkle.Hash{}):],
+	}
+}
+
 // showing submits an instruction, has the client's first relay answer it with a receipt, and returns what the client says.
 func showing(t *testing.T, c *Client, shown *receipt.Receipt, in *instruction.Instruction, signers ...instruction.Signer) (*receipt.Ending, error) {
 	answers := make(chan reply[*receipt.Ending], 1)
 	must.Get(c.awaitFinal(testContext(t), 1))
+	newest := func() *submission {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return c.submissions[c.lastNumber]
+	}
+	send := c.gatherUntilTold(platform{sender: in.Sender(), signed: true})
 	must.Do(c.Submit(testContext(t), in, func(r *receipt.Ending, err error) { answers <- reply[*receipt.Ending]{r, err} }, SignAlone(signers...)))
-	c.mutex.Lock()
-	relay, s := c.links[0], c.submissions[c.lastNumber]
-	c.finishForming(s)
-	c.mutex.Unlock()
+	send()
 	finality, inclusion := shown.Parts()
-	final := &v1.FinalReceipts{Finality: finality, Receipts: []*v1.SubmissionReceipt{{Submission: s.number, Inclusion: inclusion}}}
+	relay, final := must.Get(c.working(testContext(t)))[0], &v1.FinalReceipts{Finality: finality, Shared: asSharedProof(newest().number, inclusion)}
 	c.deliver(must.Get(c.onFinal(testContext(t), relay, final)))
 	answer := <-answers
 	return answer.answer, answer.err

@@ -46,7 +46,7 @@ func TestACopyFromAFastClockIsSentAgainForAWhile(t *testing.T) {
 		for _, l := range c.links {
 			s.noteRejection(l, s.items[0], &v1.FieldError{Reason: v1.Reason_REASON_SIGNED_AHEAD}, 0)
 		}
-		if err := c.verdict(s, s.items[0], now.Add(after)); errors.Is(err, errFastClock) != (after == earlyTime) || err == nil && len(s.items[0].rejections) > 0 {
+		if err := c.verdict(s, s.items[0], now.Add(after)); errors.Is(err, errFastClock) != (after == earlyTime) || err == nil && len(s.items[0].dispute.rejections) > 0 {
 			t.Errorf("after %v: %v", after, err)
 		}
 	}

@@ -28,12 +28,18 @@ func (e *envelope) allButFirst() []byte {
 
 // enclose puts items in the envelope that has their instructions.
 func enclose(items []*item, sealed instruction.Sealed) {
-	e := &envelope{encoded: sealed.Encode(), count: len(items)}
+	e := &envelope{encoded: sealed.Encode(), count: len(items), mixed: areMixed(items)}
 	sealed, _ = instruction.ReadSealed(e.encoded) // so that the bodies share its memory
 	for i, it := range items {
-		it.envelope, it.body = e, sealed.Bodies[i]
-		e.mixed = e.mixed || !slices.EqualFunc(it.signers, items[0].signers, instruction.Signer.Equal)
+		if it.draft.Instruction != nil {
+			spareInstructions.Put(it.draft.Instruction)
+		}
+		it.envelope, it.body, it.draft = e, sealed.Bodies[i], instruction.Draft{}
 	}
+}
+
+func areMixed(items []*item) bool {
+	return slices.ContainsFunc(items, func(it *item) bool { return it.cosigner() != items[0].cosigner() })
 }
 
 // spareInstructions are for drafts. An Instruction is five times the size of its body, which is all that is kept of it.
@@ -50,11 +56,13 @@ func copyForDraft(in *instruction.Instruction) *instruction.Instruction {
 type class struct {
 	// deadline is set if that is near. A relay holds an envelope back while it has one that has only just passed.
 	deadline int64
-	// suspect is set once relays have faulted an envelope's signatures. It is one more than the cosigner's number.
+	// suspect is set once one of an envelope's keys has failed. It is one more than the cosigner's number.
 	suspect uint64
-	// alone is for one that bears a signature which the client has not made.
+	// alone is for one that has several cosigners, or bears a signature which the client has not made.
 	alone bool
 }
+
+func (o *order) suspect() { o.class.suspect = o.cosigner() + 1 }
 
 func (a class) compare(b class) int {
 	return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.suspect, b.suspect))
@@ -73,10 +81,13 @@ func (c *Client) seal(items []*item) (sealed []*item, answers []answer) {
 	if len(items) == 0 || items[0].envelope != nil {
 		return items, answers
 	}
+	return c.sealByClass(items, make([]*item, 0, len(items)), answers)
+}
+
+func (c *Client) sealByClass(items, sealed []*item, answers []answer) ([]*item, []answer) {
 	if slices.ContainsFunc(items, func(it *item) bool { return it.class != class{} }) {
 		slices.SortStableFunc(items, func(a, b *item) int { return a.class.compare(b.class) })
 	}
-	sealed = make([]*item, 0, len(items))
 	for len(items) > 0 {
 		count := 1
 		for count < len(items) && items[count].class == items[0].class && !items[0].class.alone {
@@ -93,26 +104,26 @@ func (c *Client) sealTogether(items, sealed []*item, answers []answer) ([]*item,
 	for drafts := c.draftsOf(items); len(items) > 0; {
 		envelope, err := instruction.Seal(c.ChainID(), c.secrets(), drafts...)
 		count := max(len(envelope.Bodies), 1)
-		if errors.Is(err, instruction.ErrCannotSign) { // It may take seconds to fail, and so is not asked again for each.
-			count = len(items)
-		} else if err != nil {
-			err = rejected(err)
-		}
-		if err != nil {
-			answers = failAll(answers, items[:count], err)
-		} else {
+		switch {
+		case err == nil:
 			enclose(items[:count], envelope)
 			sealed = append(sealed, items[:count]...)
-		}
-		for _, draft := range drafts[:count] {
-			spareInstructions.Put(draft.Instruction)
+		case !errors.Is(err, instruction.ErrCannotSign):
+			answers = append(answers, items[0].fail(rejected(err)))
+		case areMixed(items) && items[0].class.suspect == 0:
+			for _, it := range items {
+				it.suspect()
+			}
+			return c.sealByClass(items, sealed, answers)
+		default: // The key may take seconds to fail, and so is not asked again for each.
+			return sealed, failAll(answers, items, err)
 		}
 		items, drafts = items[count:], drafts[count:]
 	}
 	return sealed, answers
 }
 
-// draftsOf takes the items' drafts. It gives each the highest Checked that the client can vouch for, and all signers
+// draftsOf returns the items' drafts. It gives each the highest Checked that the client can vouch for, and all signers
 // the time at which the last was submitted.
 func (c *Client) draftsOf(items []*item) []instruction.Draft {
 	latest, keys := int64(0), 0
@@ -126,7 +137,7 @@ func (c *Client) draftsOf(items []*item) []instruction.Draft {
 			signers = append(signers, signer.At(signedAt))
 		}
 		drafts[i] = instruction.Draft{Instruction: it.draft.Instruction, Signers: signers}
-		it.draft, signers = instruction.Draft{}, signers[len(signers):]
+		signers = signers[len(signers):]
 	}
 	return drafts
 }

@@ -188,7 +188,7 @@ func (l *trickster) takeHoard() (hoard [][]byte) {
 }
 
 func (l *trickster) lie() lie {
-	falsely := rejecting(l.keep)
+	falsely := rejecting(func(envelope, _ []byte) v1.Reason { return l.keep(envelope) })
 	falsely.any = func(response proto.Message) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
@@ -239,7 +239,7 @@ type givenAnswer struct {
 func (s *sequence) play() {
 	s.pause()
 	s.chooseTerms()
-	ways := []func(){s.sendAlone, s.sendInAGroup, s.sendFromTwoMachines, s.sendOtherTerms, s.void, s.sendSignedOffline, s.draft, s.signFalseDraft, s.sendAsBuyer}
+	ways := []func(){s.sendAlone, s.sendInAnEnvelope, s.sendFromTwoMachines, s.sendOtherTerms, s.void, s.sendSignedOffline, s.draft, s.signFalseDraft, s.sendAsBuyer}
 	for range stepsInASequence {
 		ways[s.random.IntN(len(ways))]()
 		s.pause()
@@ -301,8 +301,8 @@ func (s *sequence) sendAlone() {
 	s.send("alone", s.machine(), s.patience(), s.terms, SignAlone(signersOf(s.terms)...))
 }
 
-func (s *sequence) sendInAGroup() {
-	s.send("in a group", s.machine(), s.patience(), s.terms, SignWith(signersOf(s.terms)...))
+func (s *sequence) sendInAnEnvelope() {
+	s.send("in an envelope", s.machine(), s.patience(), s.terms, SignWith(signersOf(s.terms)...))
 }
 
 func (s *sequence) sendFromTwoMachines() {

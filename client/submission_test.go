@@ -1,15 +1,15 @@
 package client
 
 import (
+	"context"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/instruction"
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -17,8 +17,9 @@ import (
 // offlineClient has two working links that lead nowhere, and no goroutines.
 func offlineClient() *Client {
 	c := &Client{
-		options: Options{Copies: 2}, refs: new(refChecker), receipts: must.Get(receipt.LoadVerifier("../receipt/testdata/genesis.json")),
-		submissionTracker: submissionTracker{forming: map[route]*submission{}, submissions: map[uint64]*submission{}},
+		options: Options{Copies: 2}, refs: new(refChecker), slots: semaphore.NewWeighted(maxOutstanding),
+		receipts:          must.Get(receipt.LoadVerifier("../receipt/testdata/genesis.json")),
+		submissionTracker: submissionTracker{gatherings: gatherings{}, senders: senders{}, submissions: map[uint64]*submission{}},
 	}
 	c.table = latestTable(c.receipts)
 	for validator := range stake.Index(2) {
@@ -30,9 +31,25 @@ func offlineClient() *Client {
 	return c
 }
 
+// itemsOf returns the items of an envelope that has no bytes.
+func itemsOf(ctx context.Context, sender uint64, count int) (items []*item) {
+	for e := (&envelope{count: count}); len(items) < count; {
+		items = append(items, &item{caller: caller{ctx: ctx}, order: order{sender: sender}, envelope: e})
+	}
+	return items
+}
+
+func (c *Client) slotsTaken() (taken int64) {
+	for !c.slots.TryAcquire(maxOutstanding - taken) {
+		taken++
+	}
+	c.slots.Release(maxOutstanding - taken)
+	return taken
+}
+
 func (c *Client) enqueue(t *testing.T) *submission {
 	c.lastNumber++
-	s := &submission{number: c.lastNumber, items: []*item{{ctx: t.Context()}}, outstanding: 1}
+	s := &submission{number: c.lastNumber, items: itemsOf(t.Context(), 0, 1), outstanding: 1}
 	c.submissions[s.number], c.queue = s, append(c.queue, s)
 	return s
 }
@@ -74,9 +91,7 @@ func TestNewSubmissionsDoNotJumpTheQueue(t *testing.T) {
 	c.enqueue(t)
 	c.reviewSubmissions(time.Now())
 	c.links[0].working = true
-	for range maxSubmissionItems {
-		c.add(&item{ctx: t.Context()}, route{})
-	}
+	c.add(itemsOf(t.Context(), 0, 1), route{})
 	if len(c.queue[1].copies) > 0 {
 		t.Error("the newer submission took the room")
 	}
@@ -155,29 +170,6 @@ func TestACopyAtARelayThatBlocksPassOverDoesNotCount(t *testing.T) {
 			t.Errorf("passed over: %t; it has %d copies, want %d", passedOver, len(s.copies), want)
 		}
 	}
-}
-
-func TestASubmissionFillsUpWhileRoomIsShort(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := offlineClient()
-		step := func(unreplicated int) {
-			c.mutex.Lock()
-			c.add(&item{ctx: t.Context()}, route{})
-			c.links[0].unreplicated, c.links[1].unreplicated = unreplicated, unreplicated
-			c.reviewSubmissions(time.Now())
-			c.mutex.Unlock()
-			time.Sleep(2 * linger)
-		}
-		step(window)
-		step(window)
-		if len(c.queue) != 1 || len(c.queue[0].items) != 2 {
-			t.Fatal("it was closed with nowhere to go")
-		}
-		step(0)
-		if len(c.queue[0].copies) != 1 {
-			t.Error("it was not sent once there was room")
-		}
-	})
 }
 
 // reviewAt is one review of an offline client whose relays all answer at once, but for those that are gone.
@@ -269,24 +261,23 @@ func TestFirstCopiesGoToAsFewRelaysAsTheRateNeeds(t *testing.T) {
 // addFor adds so many transfers of one member's, and has a review find no room for them. It returns the submission that has
 // the last.
 func (c *Client) addFor(t *testing.T, member uint64, count int) *submission {
-	in := instruction.Instruction{Kind: instruction.FOP, From: instruction.Account{Member: member}}
-	encoded := in.Encode()
 	for _, l := range c.links {
 		l.unreplicated = window
 	}
-	for range count {
-		c.add(&item{ctx: t.Context(), encoded: encoded}, route{})
+	for ; count > 0; count -= maxSubmissionItems {
+		c.add(itemsOf(t.Context(), member, min(count, maxSubmissionItems)), route{})
 	}
 	c.reviewSubmissions(c.now())
 	return c.queue[len(c.queue)-1]
 }
 
-// A relay refuses a whole submission for one member's sake, so the quiet member must not share one either.
-func TestAQuietMemberDoesNotWaitBehindAnothersFile(t *testing.T) {
+func TestAQuietMemberDoesNotWaitBehindOthersFiles(t *testing.T) {
 	c := offlineClient()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.addFor(t, 1, 20_000)
+	for member := range uint64(3) {
+		c.addFor(t, 10+member, 20_000)
+	}
 	quiet := c.addFor(t, 2, 1)
 	for turn, l := range c.links {
 		l.unreplicated = window - 1
@@ -294,98 +285,5 @@ func TestAQuietMemberDoesNotWaitBehindAnothersFile(t *testing.T) {
 			t.Fatalf("its submission has %d instructions, and lost the room at relay %d", len(quiet.items), turn)
 		}
 		l.working = false
-	}
-}
-
-func TestMembersShareSubmissionsUnlessOneHasMuchOfABacklog(t *testing.T) {
-	for name, before := range map[string]func(*Client){
-		"a file that has been answered": func(c *Client) {
-			c.addFor(t, 1, 20_000)
-			for _, s := range c.queue {
-				c.abandon(nil, s, func(*item) error { return ErrClosed })
-			}
-		},
-		"a backlog of many members'": func(c *Client) {
-			for member := range uint64(busyShare + 1) {
-				c.addFor(t, 10+member, busyLimit)
-			}
-		},
-	} {
-		c := offlineClient()
-		c.mutex.Lock()
-		before(c)
-		c.addFor(t, 1, quietLimit)
-		if c.addFor(t, 2, 1).route.express {
-			t.Errorf("after %s, a quiet member is kept apart", name)
-		}
-		c.mutex.Unlock()
-	}
-}
-
-func TestAQuietMemberIsPartedFromAFileThatBeginsInItsSubmission(t *testing.T) {
-	c := offlineClient()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.addFor(t, 2, 1)
-	c.addFor(t, 1, 20_000)
-	var sizes []int
-	for _, s := range c.queue {
-		if sent := s.request().Instructions; slices.ContainsFunc(sent, func(one []byte) bool { return instruction.SenderOf(one) == 2 }) {
-			sizes = append(sizes, len(sent))
-		}
-	}
-	if !slices.Equal(sizes, []int{1}) {
-		t.Errorf("it is sent in submissions of %v instructions", sizes)
-	}
-}
-
-func TestAQuietMemberLeavesASharedSubmissionOnceThatIsRefusedAndIsAnsweredOnce(t *testing.T) {
-	c, answered := offlineClient(), 0
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	shared := c.addFor(t, 2, 1)
-	shared.items[0].done = func(*receipt.Ending, error) { answered++ }
-	c.addFor(t, 1, 10)
-	c.links[0].unreplicated = 0
-	c.sendCopy(shared, c.now())
-	if c.addFor(t, 1, 20_000); shared.outstanding != 11 {
-		t.Fatal("it has left a submission that a relay may be taking")
-	}
-	must.Get(c.acknowledge(c.links[0], &v1.Acknowledgement{Retry: &v1.RetryLater{}}, c.now()))
-	own := c.addFor(t, 1, 0)
-	if !own.route.express || own.outstanding != 1 || shared.outstanding != 10 || c.senders.outstanding[2] != 1 {
-		t.Fatalf("%d instructions have left, and %d are still shared", own.outstanding, shared.outstanding)
-	}
-	if late := c.accept(nil, claim{submission: shared, item: shared.items[0], receipt: &receipt.Receipt{Outcome: instruction.AwaitingCash}}, c.now()); len(late) > 0 {
-		t.Error("a step was passed on from the place that it has left")
-	}
-	freed := 0
-	for _, s := range c.queue {
-		for _, a := range c.abandon(nil, s, func(*item) error { return ErrClosed }) {
-			if a.done != nil {
-				a.done(nil, a.err)
-			}
-			if a.freesSlot {
-				freed++
-			}
-		}
-	}
-	if answered != 1 || freed != 20_011 || len(c.submissions)+len(c.senders.outstanding) > 0 {
-		t.Errorf("it was answered %d times, %d slots were freed, and %d submissions are left", answered, freed, len(c.submissions))
-	}
-}
-
-func TestAQuietMemberDoesNotWaitBehindThreeMembersFiles(t *testing.T) {
-	if openbug.Fails(t, 184, "it waits behind") {
-		return
-	}
-	c := offlineClient()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for member := range uint64(3) {
-		c.addFor(t, 10+member, 20_000)
-	}
-	if !c.addFor(t, 2, 1).route.express {
-		t.Error("it waits behind 60,000 instructions")
 	}
 }

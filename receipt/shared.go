@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -37,6 +38,8 @@ func (b *Block) OpenShared(proof SharedProof) (*Proven, error) {
 	for i, place := range proof.Places {
 		if leaf := r.Bytes(instruction.MaxLeafSize); i == 0 || place != proof.Places[i-1] {
 			p.leaves, places, hashes = append(p.leaves, leaf), append(places, int(place)), append(hashes, merkle.Leaf(leaf))
+		} else if !bytes.Equal(leaf, p.leaves[len(p.leaves)-1]) {
+			r.Fail("two leaves have one place")
 		}
 		p.leafOf[i] = int32(len(p.leaves) - 1)
 	}

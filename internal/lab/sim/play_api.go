@@ -105,12 +105,11 @@ func (s *stream) respond(response *v1.SettleResponse) {
 		}
 	}
 	delete(s.unreplicated, response.GetReplicated())
-	for _, receipt := range response.GetFinal().GetReceipts() {
-		if p.agent != nil {
-			receipt.Inclusion = p.agent.Receipt(receipt.Inclusion)
-		}
+	proof := response.GetFinal().GetShared()
+	if proof != nil && p.agent != nil {
+		proof.Leaves = p.agent.Receipt(proof.Leaves)
 	}
-	cost := meter.Send + costs.ForBytes(meter.Kilobyte, size) + meter.Receipt*time.Duration(len(response.GetFinal().GetReceipts()))
+	cost := meter.Send + costs.ForBytes(meter.Kilobyte, size) + meter.Receipt*time.Duration(len(proof.GetPlaces()))
 	p.spend(p.front.sender, costs.API, cost, func() {
 		p.computer.carry(s.desk.computer, size, s.trip, func() {
 			s.desk.answering = p.machine

@@ -194,7 +194,7 @@ func (r *rows) instruction(transfer *workload.Transfer) instruction.Instruction 
 	return transfer.Instruction(zero, zero.Add(24*time.Hour).UnixMilli())
 }
 
-// submit has the client sign in groups, as the bench does.
+// submit has the client seal envelopes, as the bench does.
 func (r *rows) submit(desk *client.Client, in instruction.Instruction, done func(*receipt.Ending, error), options []client.SubmitOption) error {
 	signers := []instruction.Signer{r.signers[in.Sender()]}
 	if cosigner, needed := in.Cosigner(); needed {
@@ -224,8 +224,9 @@ func (r *rows) allAnswered() bool { return r.answered == len(r.fates) }
 // fatesOf finds the rows in a submission.
 func (r *rows) fatesOf(instructions [][]byte) (fates []*fate) {
 	for _, encoded := range instructions {
-		if len(encoded) > 0 {
-			sender, ref := instruction.NameOf(encoded)
+		sealed, _ := instruction.ReadSealed(encoded) // An empty one has no rows.
+		for _, body := range sealed.Bodies {
+			sender, ref := instruction.NameOf(body)
 			if f := r.byRef[refName{sender, ref}]; f != nil {
 				fates = append(fates, f)
 			}

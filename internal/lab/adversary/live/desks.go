@@ -21,6 +21,9 @@ func (f receiptForger) forgeAnswer(answer any) {
 	}
 	switch answer := answer.(type) {
 	case *v1.SettleResponse:
+		if shared := answer.GetFinal().GetShared(); shared != nil {
+			spoil(&shared.Leaves)
+		}
 		for _, receipt := range answer.GetFinal().GetReceipts() {
 			spoil(&receipt.Inclusion)
 		}
