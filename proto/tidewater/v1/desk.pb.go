@@ -2942,6 +2942,10 @@ type GetNetworkResponse struct {
 	CatchUp *CatchUp `protobuf:"bytes,10,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
 	// Only from an observer: the member that it belongs to.
 	ObserverOf *uint64 `protobuf:"varint,11,opt,name=observer_of,json=observerOf,proto3,oneof" json:"observer_of,omitempty"`
+	// The stake whose ledger nodes may be down or slow while 30% of stake is away, of stake_total.
+	Slack uint64 `protobuf:"varint,12,opt,name=slack,proto3" json:"slack,omitempty"`
+	// This validator is a relay with more stake than that.
+	Indispensable bool `protobuf:"varint,13,opt,name=indispensable,proto3" json:"indispensable,omitempty"`
 	// The epoch whose table votes now. While a change runs it is the newer of two that vote jointly,
 	// and stake_total is the older's.
 	Epoch uint32 `protobuf:"varint,20,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -3064,6 +3068,20 @@ func (x *GetNetworkResponse) GetObserverOf() uint64 {
 		return *x.ObserverOf
 	}
 	return 0
+}
+
+func (x *GetNetworkResponse) GetSlack() uint64 {
+	if x != nil {
+		return x.Slack
+	}
+	return 0
+}
+
+func (x *GetNetworkResponse) GetIndispensable() bool {
+	if x != nil {
+		return x.Indispensable
+	}
+	return false
 }
 
 func (x *GetNetworkResponse) GetEpoch() uint32 {
@@ -3712,7 +3730,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x12WatchBlocksRequest\"B\n" +
 	"\x13WatchBlocksResponse\x12+\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x13.tidewater.v1.BlockR\x06blocks\"\x13\n" +
-	"\x11GetNetworkRequest\"\xc7\x05\n" +
+	"\x11GetNetworkRequest\"\x83\x06\n" +
 	"\x12GetNetworkResponse\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\tR\achainId\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\rR\tvalidator\x125\n" +
@@ -3728,6 +3746,8 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	" \x01(\v2\x15.tidewater.v1.CatchUpR\acatchUp\x12$\n" +
 	"\vobserver_of\x18\v \x01(\x04H\x00R\n" +
 	"observerOf\x88\x01\x01\x12\x14\n" +
+	"\x05slack\x18\f \x01(\x04R\x05slack\x12$\n" +
+	"\rindispensable\x18\r \x01(\bR\rindispensable\x12\x14\n" +
 	"\x05epoch\x18\x14 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05joint\x18\x15 \x01(\bR\x05joint\x12\x14\n" +
 	"\x05relay\x18\x16 \x01(\bR\x05relay\x12\x18\n" +
