@@ -44,6 +44,7 @@ type Connection struct {
 	whole   tidewaterv1connect.DeskServiceClient // like bulk, but receipts come with their decoded fields too
 	ctx     context.Context
 	close   context.CancelFunc
+	tokens  sync.Map // of madeToken, by tokenName
 
 	mutex      sync.Mutex
 	identified bool
@@ -202,9 +203,33 @@ func (n *Connection) Token(ctx context.Context, signer instruction.Signer, life 
 	return access.NewToken(n.client.network.ID, signer, validator, time.Now().Add(life))
 }
 
+// A tokenName says whose a token is.
+type tokenName struct {
+	keyName
+	key instruction.Key
+}
+
+type madeToken struct {
+	text   string
+	madeAt time.Time
+}
+
+// recentToken uses a token again for tokenReuse, since a key in an HSM is slow.
+func (n *Connection) recentToken(ctx context.Context, signer instruction.Signer) (string, error) {
+	name, now := tokenName{keyName{signer.Member, signer.KeyVersion}, signer.Public()}, time.Now().Round(0) // The wall clock is what dates it.
+	if last, has := n.tokens.Load(name); has && now.Sub(last.(madeToken).madeAt).Abs() < tokenReuse {
+		return last.(madeToken).text, nil
+	}
+	text, err := n.Token(ctx, signer, tokenLife)
+	if err == nil {
+		n.tokens.Store(name, madeToken{text, now})
+	}
+	return text, err
+}
+
 // as returns a context that carries the signer's token, for one call that only a member may make.
 func (n *Connection) as(ctx context.Context, signer instruction.Signer) (context.Context, error) {
-	token, err := n.Token(ctx, signer, tokenLife)
+	token, err := n.recentToken(ctx, signer)
 	ctx, call := connect.NewClientContext(ctx)
 	call.RequestHeader().Set("Authorization", "Bearer "+token)
 	return ctx, err

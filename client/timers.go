@@ -101,6 +101,6 @@ const (
 	listingPatience = 2 * time.Second
 	// pollTime is how long each round of Await asks the nodes to wait.
 	pollTime = 10 * time.Second
-	// tokenLife outlasts any likely difference between the clocks.
-	tokenLife = time.Hour
+	// tokenLife outlasts any likely difference between the clocks, even for a token that is tokenReuse old.
+	tokenLife, tokenReuse = time.Hour, 5 * time.Minute
 )

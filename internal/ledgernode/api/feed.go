@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
@@ -32,17 +33,28 @@ type feeds struct {
 	sent      atomic.Uint64
 
 	mutex sync.Mutex
-	all   feedShare
+	all   *feedShare
 	// byMember has each member's budget. It outlives the member's streams, or opening a new stream would clear a debt.
 	byMember map[uint64]*feedShare
 }
 
 type feedShare struct {
 	streams int
-	// paidAt is when all the bytes that were charged to this budget will have been paid for, at the budget's rate.
-	paidAt time.Time
-	// triedAt is when the member's observers last had the proof of a fork checked.
-	triedAt time.Time
+	bytes   *rate.Limiter
+	// forks limits how often the proof of a fork is checked.
+	forks *rate.Limiter
+}
+
+func newFeedShare(bytesPerSecond rate.Limit) *feedShare {
+	return &feedShare{bytes: rate.NewLimiter(bytesPerSecond, int(float64(bytesPerSecond)*feedBurst.Seconds())), forks: rate.NewLimiter(rate.Every(forkPause), 1)}
+}
+
+// pay waits until the budget can afford some bytes. A stream waits out each charge before it makes the next, so busy
+// streams take turns.
+func (s *feedShare) pay(bytes int) {
+	for ; bytes > 0; bytes -= s.bytes.Burst() {
+		time.Sleep(s.bytes.ReserveN(time.Now(), min(bytes, s.bytes.Burst())).Delay())
+	}
 }
 
 // A feed is one observer's stream.
@@ -169,7 +181,7 @@ func (f *feed) checkStanding() error {
 
 // takeFork halts the relay if the observer's proof is true.
 func (f *feed) takeFork() error {
-	if !f.feeds.tryFork(f.share) {
+	if !f.share.forks.Allow() {
 		return overloaded("this member's observers have just had a proof checked")
 	}
 	fork, err := chain.DecodeFork(f.request.Fork)
@@ -181,17 +193,6 @@ func (f *feed) takeFork() error {
 	}
 	f.backend.FoundFork(fork)
 	return nil
-}
-
-// tryFork reports whether a member may have a proof checked now.
-func (f *feeds) tryFork(share *feedShare) bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if time.Since(share.triedAt) < forkPause {
-		return false
-	}
-	share.triedAt = time.Now()
-	return true
 }
 
 // offerNonce offers the observer's nonce whenever the feed has to wait for a block, since a proposer may have left it out.
@@ -321,19 +322,9 @@ func (f *feed) send(message *v1.FollowResponse) error {
 // member's budget comes first, so that a member that is over its own budget doesn't use up the common budget while it
 // waits.
 func (f *feed) pay(bytes int) error {
-	time.Sleep(f.feeds.charge(f.share, bytes, feedRateOfOne))
-	time.Sleep(f.feeds.charge(&f.feeds.all, bytes, feedRate))
+	f.share.pay(bytes)
+	f.feeds.all.pay(bytes)
 	return f.ctx.Err()
-}
-
-// charge adds some bytes to a budget's debt, and returns how long to wait before sending them. A stream waits out each
-// charge before it makes the next, so busy streams take turns.
-func (f *feeds) charge(share *feedShare, bytes int, rate time.Duration) time.Duration {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	debt := max(time.Until(share.paidAt), 0) + time.Duration(bytes)*time.Second/rate
-	share.paidAt = time.Now().Add(debt)
-	return debt - feedBurst
 }
 
 // join counts one more stream for a member, and returns the member's share. It returns nil if the member, or all
@@ -341,7 +332,7 @@ func (f *feeds) charge(share *feedShare, bytes int, rate time.Duration) time.Dur
 func (f *feeds) join(member uint64) *feedShare {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	share := cmp.Or(f.byMember[member], new(feedShare))
+	share := cmp.Or(f.byMember[member], newFeedShare(feedRateOfOne))
 	if f.all.streams == maxFeeds || share.streams == maxFeedsOfOne {
 		return nil
 	}
