@@ -157,7 +157,7 @@ func TestWithoutAnArchiveOnlyARefThatMayBeForgottenIsUndecided(t *testing.T) {
 	t.Parallel()
 	chain, nodes := startForgetful(t)
 	liar := startLiar(t, chain, 3, func() lie {
-		l := rejecting(func([]byte) v1.Reason { return v1.Reason_REASON_CHECK_HISTORY })
+		l := rejecting(func(_, _ []byte) v1.Reason { return v1.Reason_REASON_CHECK_HISTORY })
 		l.feed, l.status = noFeed, func(status *v1.InstructionStatus) { *status = v1.InstructionStatus{Stage: v1.Stage_STAGE_UNKNOWN} }
 		return l
 	}())
@@ -289,7 +289,7 @@ func TestACosignerIsNotShownAnotherCopysRefusal(t *testing.T) {
 	chain.Nodes[1].Fail(apitest.CutOff)
 	second := sale(chain, "twice", 3)
 	settleDirectly(chain, signedBy(chain, cashForBuyer(), buyer), signedBy(chain, second, payer, buyer))
-	silent := startLiar(t, chain, 0, rejecting(func([]byte) v1.Reason { return v1.Reason_REASON_CHECKED_AHEAD }))
+	silent := startLiar(t, chain, 0, rejecting(func(_, _ []byte) v1.Reason { return v1.Reason_REASON_CHECKED_AHEAD }))
 	c := warmClient(t, chain, []Node{silent})
 	shown := must.Get(warmClient(t, chain, nodesOf(chain)[1:]).Transfer(testContext(t), refused))
 	if r, err := showing(t, c, shown.Receipt, signedBy(chain, second, payer), buyer); err != nil || r.Outcome != instruction.Settled {

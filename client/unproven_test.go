@@ -140,7 +140,7 @@ func TestAHugeMessageIsNotDecoded(t *testing.T) {
 	})
 }
 
-var falsePruning = rejecting(func([]byte) v1.Reason { return v1.Reason_REASON_USED })
+var falsePruning = rejecting(func(_, _ []byte) v1.Reason { return v1.Reason_REASON_USED })
 
 func TestOneLiarCannotTurnARejectionIntoAFinalOutcome(t *testing.T) {
 	t.Parallel()

@@ -66,7 +66,7 @@ func (f *forwarder) Submit(envelopes []*instruction.Envelope, replicated func())
 
 // enter marks envelopes as outstanding, and returns those that were not outstanding already. If there is no room,
 // it marks none.
-func (f *forwarder) enter(envelopes []*instruction.Envelope) (fresh []string, room bool) {
+func (f *forwarder) enter(envelopes []*instruction.Envelope) (fresh []*instruction.Envelope, room bool) {
 	f.forwarding.Lock()
 	defer f.forwarding.Unlock()
 	if f.count >= maxOutstanding {

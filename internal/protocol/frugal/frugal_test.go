@@ -18,7 +18,7 @@ func TestElementsAreCountedWhereverTheyAre(t *testing.T) {
 			final := &v1.FinalReceipts{Receipts: slices.Repeat([]*v1.SubmissionReceipt{{}}, count-1)}
 			return &v1.SettleResponse{Event: &v1.SettleResponse_Final{Final: final}}
 		},
-		"packed numbers": func(count int) proto.Message { return &v1.Acknowledgement{Pruned: make([]uint32, count-1)} },
+		"packed numbers": func(count int) proto.Message { return &v1.Acknowledgement{AskAgain: make([]uint32, count-1)} },
 	} {
 		for count, want := range map[int]error{100: nil, 101: ErrTooManyElements} {
 			sent := with(count)
