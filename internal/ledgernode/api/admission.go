@@ -16,9 +16,6 @@ var errFlooding = errors.New("more is waiting for a block than the relays can ch
 // admit gives each instruction of a submission its verdict, and hands the envelopes with anything new to the pool. If it
 // fails, the node is overloaded and has kept nothing.
 func (s *Server) admit(ctx context.Context, sent *submission) error {
-	if sent.session != nil {
-		sent.arrivals = slices.DeleteFunc(sent.arrivals, func(a *arrival) bool { return a.isEmpty })
-	}
 	flooding := s.isFlooding(ctx, sent.sound()) // This comes before the parsing and the signatures, which are most of the work.
 	if flooding && s.hasNoRoomForNew(ctx, sent) {
 		return errFlooding

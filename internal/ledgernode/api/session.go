@@ -122,11 +122,10 @@ func (s *Server) answer(desk *session, request *v1.SettleRequest, hold func(byte
 		acknowledgement.FinalHeight = s.backend.Ledger.Final().Height
 	}
 	if len(request.Instructions) > 0 {
-		sent, err := readSubmission(request.Instructions, hold)
-		if err != nil {
+		sent := &submission{session: desk, number: request.Submission, unwanted: request.Unwanted}
+		if err := sent.read(request.Instructions, hold); err != nil {
 			return err
 		}
-		sent.session, sent.number, sent.unwanted = desk, request.Submission, request.Unwanted
 		if err := s.receive(sent, acknowledgement, current); err != nil {
 			return err
 		}

@@ -29,8 +29,6 @@ type arrival struct {
 	// envelope is nil until it has been opened. fault is what is wrong with it as a whole.
 	envelope *instruction.Envelope
 	fault    error
-	// isEmpty says that it has no bytes. A session sends such a one to keep the others' indexes.
-	isEmpty bool
 	// first is the index of its first instruction.
 	first int
 	// watches has one for each instruction. doubtful are the places of those that were not plainly new when it was opened.
@@ -41,24 +39,28 @@ type arrival struct {
 	isCopy                      bool
 }
 
-// readSubmission tells a request's instructions apart, and has hold claim the memory for them.
-func readSubmission(encoded [][]byte, hold func(bytes int) error) (*submission, error) {
+// read tells a request's instructions apart, and has hold claim the memory for them.
+func (s *submission) read(encoded [][]byte, hold func(bytes int) error) error {
 	if err := checkCount("instructions", len(encoded)); err != nil {
-		return nil, err
+		return err
 	}
-	sent := new(submission)
+	s.bodies = make([][]byte, 0, len(encoded))
 	for _, data := range encoded {
-		a := &arrival{first: len(sent.bodies), isEmpty: len(data) == 0}
-		if a.sealed, a.fault = instruction.ReadSealed(data); a.fault != nil {
-			sent.bodies = append(sent.bodies, nil)
+		if len(data) == 0 && s.session != nil { // It only keeps the others' indexes.
+			s.bodies = append(s.bodies, nil)
+			continue
 		}
-		sent.arrivals, sent.bodies = append(sent.arrivals, a), append(sent.bodies, a.sealed.Bodies...)
-		if len(sent.bodies) > maxRequestInstructions {
-			return nil, invalid("instructions", "the envelopes must hold at most %d together", maxRequestInstructions)
+		a := &arrival{first: len(s.bodies)}
+		if a.sealed, a.fault = instruction.ReadSealed(data); a.fault != nil {
+			s.bodies = append(s.bodies, nil)
+		}
+		s.arrivals, s.bodies = append(s.arrivals, a), append(s.bodies, a.sealed.Bodies...)
+		if len(s.bodies) > maxRequestInstructions {
+			return invalid("instructions", "the envelopes must hold at most %d together", maxRequestInstructions)
 		}
 	}
-	sent.verdicts = make([]replica.Verdict, len(sent.bodies))
-	return sent, hold(itemBytes * len(sent.bodies))
+	s.verdicts = make([]replica.Verdict, len(s.bodies))
+	return hold(itemBytes * len(s.bodies))
 }
 
 func (s *submission) wants(index int) bool {

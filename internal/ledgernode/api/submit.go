@@ -14,7 +14,8 @@ import (
 
 // Submit implements the schema. It needs no token: whoever holds a signed instruction may see its receipt.
 func (s *Server) Submit(ctx context.Context, request *v1.SubmitRequest) (*v1.SubmitResponse, error) {
-	sent, err := readSubmission(request.Instructions, func(bytes int) error { return hold(ctx, bytes) })
+	sent := new(submission)
+	err := sent.read(request.Instructions, func(bytes int) error { return hold(ctx, bytes) })
 	if err := cmp.Or(err, checkWait(request.WaitMs)); err != nil {
 		return nil, err
 	}
