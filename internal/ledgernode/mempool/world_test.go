@@ -99,7 +99,7 @@ func (e *events) Pop() any {
 }
 
 // smallBlocks hold about 10,000 of these tests' instructions, so that filling them is cheap.
-func smallBlocks(f *genesis.File) { f.Parameters.MaxBlockBytes = 4_320_000 }
+func smallBlocks(f *genesis.File) { f.Parameters.MaxBlockBytes = 4 << 20 }
 
 // newWorld has so many relays of equal stake, and a chain that has begun.
 func newWorld(t testing.TB, relays int, adjustments ...func(*genesis.File)) *world {
