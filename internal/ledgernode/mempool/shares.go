@@ -27,8 +27,8 @@ const (
 	// is for members within their share, and each further tier allows tierRatio times as much as the tier before. The
 	// last has no limit.
 	tiers, tierRatio = 3, 8
-	// ownBatchLoad is the load in one cut from which a member gets batches to itself: a few hundred transfers.
-	ownBatchLoad = MaxSize / 16
+	// ownBatchLoad is the load in one cut from which a member gets batches to itself.
+	ownBatchLoad = MaxSize / 4
 )
 
 // An account is a member, or a relay for its replays.

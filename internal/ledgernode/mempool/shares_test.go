@@ -25,6 +25,7 @@ func (w *world) every(gap, duration time.Duration, event func()) {
 // If shared is set, every relay gets the same ones.
 func (w *world) flood(senders []uint64, count int, duration time.Duration, shared bool) {
 	w.every(100*ms, duration, func() {
+		senders = slices.Concat(senders[1:], senders[:1]) // Whoever comes first finds the most room.
 		for _, member := range senders {
 			var encoded [][]byte
 			for _, n := range w.relays {
@@ -84,8 +85,11 @@ func TestTenMembersThatFloodDelayOnlyThemselves(t *testing.T) {
 		w.run(10 * second)
 		w.expectWithin(w.interval()+slack, w.honest(), inBlock)
 		w.expectFullBlocks(flood.blocks)
-		least, most := w.countOrdered(flooders[0]), w.countOrdered(flooders[9])
-		if max(least, most) > min(least, most)*5/4 {
+		var counts []int
+		for _, member := range flooders {
+			counts = append(counts, w.countOrdered(member))
+		}
+		if least, most := slices.Min(counts), slices.Max(counts); most > least*9/8 {
 			t.Errorf("two flooders had %d and %d ordered", least, most)
 		}
 	}

@@ -92,7 +92,7 @@ func (v *validator) forgeries(l link) map[string][]byte {
 	leaves := slices.Clone(genuine.groups[0].leaves)
 	leaves[0].Source = ledger.Earlier
 	backdated := &Outcomes{Excerpt: genuine.Excerpt}
-	backdated.groups = append([]group{{leaves, genuine.groups[0].tree}}, genuine.groups[1:]...)
+	backdated.groups = append([]group{{leaves, nil, genuine.groups[0].tree}}, genuine.groups[1:]...)
 	summary := must.Get(v.Listing(l.Height)).Summary
 	return map[string][]byte{
 		"the whole tree posing as one group":       append(summary.Append(nil), encodeRecord(collapsed, l.batches)...),
