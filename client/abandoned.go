@@ -2,7 +2,7 @@ package client
 
 import "context"
 
-// A caller stops waiting for an open trade by ending its context. A client may hold a million open trades for weeks, and
+// A caller stops waiting by ending its context. A client may hold a million open trades for weeks, and
 // to look at all their contexts takes 30 ms, during which no other transfer could move. So the client never looks: each
 // context tells it.
 
@@ -15,7 +15,7 @@ type abandonment struct {
 	items      []*item
 }
 
-// watchContexts has the contexts of a submission's open items report to reviewAbandoned when they end. A file's
+// watchContexts has the contexts of a submission's items report to reviewAbandoned when they end. A file's
 // instructions share one context, so a whole submission usually takes one watch.
 func (c *Client) watchContexts(s *submission) {
 	for rest := s.items; len(rest) > 0; {
@@ -33,7 +33,7 @@ func (c *Client) watchContexts(s *submission) {
 	}
 }
 
-// reviewAbandoned answers open items whose contexts have ended.
+// reviewAbandoned answers items whose contexts have ended.
 func (c *Client) reviewAbandoned(answers []answer) []answer {
 	for count := 0; count < abandonedPerReview && len(c.abandoned) > 0; {
 		next := c.abandoned[0]

@@ -19,8 +19,8 @@ import (
 // to a relay that is idle, and the relays' own speed sets a pace that leaves them free for new instructions.
 
 const (
-	// awaitingPerReview is how many of the submissions that await settlement one review looks at.
-	awaitingPerReview = 1024
+	// It takes reviewsPerRound to look at all the submissions that await settlement, and none looks at over awaitingPerReview.
+	reviewsPerRound, awaitingPerReview = 8, 1024
 	// resendsPerReview is how many items one review may send again, on average: 40,000 a second.
 	resendsPerReview = 1024
 	// renewalCost slows down renewals, which never end: each item counts as 64 against resendsPerReview.
@@ -87,7 +87,6 @@ func (c *Client) awaitSettlement(s *submission, now time.Time) {
 			held.replicatedAt = now
 		}
 	}
-	c.watchContexts(s)
 	s.passes, c.awaitingSettlement = 0, append(c.awaitingSettlement, s)
 }
 
@@ -97,7 +96,7 @@ func (c *Client) awaitSettlement(s *submission, now time.Time) {
 func (c *Client) reviewAwaiting(answers []answer, now time.Time) []answer {
 	c.resends = min(c.resends+resendsPerReview, resendsPerReview)
 	spare := c.resends == resendsPerReview
-	for range min(awaitingPerReview, len(c.awaitingSettlement)) {
+	for range min(awaitingPerReview, (len(c.awaitingSettlement)+reviewsPerRound-1)/reviewsPerRound) {
 		c.nextToReview %= len(c.awaitingSettlement)
 		s := c.awaitingSettlement[c.nextToReview]
 		if s.awaitingSettlement == 0 {

@@ -130,7 +130,7 @@ func (f *feedReader) open(ctx context.Context, n *Connection) func() (*v1.FeedRe
 func (f *feedReader) verify(ctx context.Context, n *Connection, response *v1.FeedResponse) (*receipt.FeedPage, error) {
 	page, err := proven(ctx, n, func(finality []byte) (*receipt.FeedPage, error) {
 		return f.client.receipts.OpenFeed(finality, response.Page, f.From, f.Detail)
-	}, response.Finality)
+	}, f.client.proofs.inPlaceOf(response.Finality, f.client.receipts))
 	if err != nil {
 		return nil, err
 	}

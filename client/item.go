@@ -36,13 +36,13 @@ type item struct {
 	// item doesn't count towards maxOutstanding: it gave up its slot when it began to await settlement, and has since
 	// been submitted afresh.
 	awaitingSettlement, releasedSlot bool
-	// stepped says that the client has verified a step of the instruction.
-	stepped bool
+	// steppedAt is the height of the newest step of the instruction that the client has verified, or 0.
+	steppedAt uint64
 }
 
 // unwanted stands in a submission for an instruction that is in its envelope, and that another submission follows.
 var unwanted = func() *item {
-	it := new(item)
+	it := &item{caller: caller{ctx: context.Background()}}
 	it.answered.Store(true)
 	return it
 }()
@@ -55,7 +55,7 @@ func (it *item) instruction() instruction.Instruction {
 
 // successor returns an item that takes this one's place in another submission.
 func (it *item) successor() *item {
-	return &item{order: it.order, caller: it.caller, envelope: it.envelope, body: it.body, stepped: it.stepped, releasedSlot: it.releasedSlot}
+	return &item{order: it.order, caller: it.caller, envelope: it.envelope, body: it.body, steppedAt: it.steppedAt, releasedSlot: it.releasedSlot}
 }
 
 // An answer is what the client owes a caller. It is decided under the mutex and delivered outside it, since callers'

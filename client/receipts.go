@@ -39,7 +39,7 @@ func (c *Client) onFinal(ctx context.Context, l *link, final *v1.FinalReceipts) 
 	c.mutex.Unlock()
 	var block *receipt.Block
 	if news || len(claims) > 0 {
-		if block, err = proven(ctx, l.connection, c.receipts.VerifyBlock, final.Finality); err != nil {
+		if block, err = proven(ctx, l.connection, c.receipts.VerifyBlock, c.proofs.inPlaceOf(final.Finality, c.receipts)); err != nil {
 			return nil, err
 		}
 	}
@@ -134,7 +134,7 @@ func (c *Client) accept(answers []answer, claim claim, now time.Time) []answer {
 // pass gives an item's caller a step or its ending.
 func (c *Client) pass(answers []answer, s *submission, it *item, r *receipt.Receipt) []answer {
 	if !r.Outcome.Ended() && it.first == nil {
-		it.stepped = true
+		it.steppedAt = max(it.steppedAt, r.Height)
 		return append(c.noteOpen(answers, s, it), answer{to: &it.caller, receipt: r})
 	}
 	return c.conclude(answers, s, it, r, nil)

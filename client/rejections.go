@@ -80,7 +80,7 @@ func (c *Client) onRejections(l *link, s *submission, said *v1.Acknowledgement) 
 	for _, index := range slices.Sorted(maps.Keys(said.Rejections)) {
 		switch it, fault := s.items[index], said.Rejections[index]; {
 		case it.answered.Load():
-		case certain[it.envelope] != nil && !it.stepped:
+		case certain[it.envelope] != nil && it.steppedAt == 0:
 			answers = c.conclude(answers, s, it, nil, certain[it.envelope])
 		case c.isNoAnswer(it, instruction.Reason(fault.GetReason()), said.FinalHeight):
 			s.askAgain(l, c.now())
@@ -105,7 +105,7 @@ func (c *Client) badSignatureIn(e *envelope) error {
 // isNoAnswer reports whether a rejection at a height counts for nothing, however many give it.
 func (c *Client) isNoAnswer(it *item, reason instruction.Reason, height uint64) bool {
 	// The floor is lower than it was if it rested on a table that has since retired.
-	return !needsHistory(reason) && (it.stepped || height < min(it.floor, c.floor()))
+	return !needsHistory(reason) && (it.steppedAt > 0 || height < min(it.floor, c.floor()))
 }
 
 func (c *Client) reject(l *link, s *submission, it *item, fault *v1.FieldError) {

@@ -17,8 +17,7 @@ const (
 	nearDeadline, deadlineGrain = 10 * time.Second, 100 * time.Millisecond
 	// reviewInterval is how often the deadlines below are looked at.
 	reviewInterval = 25 * time.Millisecond
-	// sweepInterval is how often the client checks whether callers' contexts have ended. That is not done at every
-	// review, since there may be a million of them.
+	// sweepInterval is how often the client looks for inquiries that nobody needs any more, and for handovers to save.
 	sweepInterval = 250 * time.Millisecond
 
 	// A relay is given two and a half times the usual time to replicate a submission, within these bounds. The lower

@@ -37,7 +37,7 @@ var deskMutants = []mutant{
 	{"desk: a rejection from below what is verified counts", "client/rejections.go",
 		`height < min(it.floor, c.floor())`, `false`, []string{client}},
 	{"desk: what has had a step is called undecided", "client/rejections.go",
-		`(it.stepped || `, `(`, []string{client}},
+		`(it.steppedAt > 0 || `, `(`, []string{client}},
 	{"desk: a trade may enter after its give-up time", "client/order.go",
 		`= in.Deadline(), nil`, `= in.Expiry, nil`, []string{client}},
 	{"desk: cosign signs another's false Checked", "cmd/tidewater/cosign.go",

@@ -17,7 +17,7 @@ import (
 func (s *Server) recall(sent *submission) iter.Seq2[*replica.Excerpt, []match] {
 	byHeight := map[uint64][]match{}
 	for index, verdict := range sent.verdicts {
-		if place := verdict.Place; verdict.Answered {
+		if place := verdict.Place; verdict.Answered && (!place.Open || place.Height > sent.stepsAfter) {
 			byHeight[place.Height] = append(byHeight[place.Height], match{slot{sent.number, uint32(index)}, place.Index})
 		}
 	}

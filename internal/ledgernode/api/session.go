@@ -122,7 +122,7 @@ func (s *Server) answer(desk *session, request *v1.SettleRequest, hold func(byte
 		acknowledgement.FinalHeight = s.backend.Ledger.Final().Height
 	}
 	if len(request.Instructions) > 0 {
-		sent := &submission{session: desk, number: request.Submission, unwanted: request.Unwanted}
+		sent := &submission{session: desk, number: request.Submission, unwanted: request.Unwanted, stepsAfter: request.StepsAfterHeight}
 		if err := sent.read(request.Instructions, hold); err != nil {
 			return err
 		}

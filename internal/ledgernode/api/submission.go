@@ -17,10 +17,11 @@ type submission struct {
 	unwatched []uint32
 
 	// session, if not nil, is the Settle stream that the submission came on. It is told what becomes of the submission,
-	// under number. unwanted is as in SettleRequest.
-	session  *session
-	number   uint64
-	unwanted []byte
+	// under number. unwanted and stepsAfter are as in SettleRequest.
+	session    *session
+	number     uint64
+	unwanted   []byte
+	stepsAfter uint64
 }
 
 // An arrival is one envelope of a submission.

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
 // A name is a sender's ref. Instructions with other terms may share it.
@@ -126,7 +127,8 @@ func (l *waitingList) idle() bool {
 }
 
 // resolve tells every session of a final block, with the receipts in that block that the session waits for.
-func (l *waitingList) resolve(outcomes *replica.Outcomes) {
+// Blocks become final two at a time, and the first has no outcomes. Such a block is not worthTelling to a session that shares proofs.
+func (l *waitingList) resolve(outcomes *replica.Outcomes, worthTelling bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	matches := map[*session][]match{}
@@ -153,7 +155,9 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 		}
 	}
 	for s := range l.sessions {
-		s.notify(notice{outcomes: outcomes, matches: matches[s]})
+		if worthTelling || len(matches[s]) > 0 || !s.sharesProofs.Load() {
+			s.notify(notice{outcomes: outcomes, matches: matches[s]})
+		}
 	}
 	l.tellToAskAgain(unanswered)
 	l.followers.dropEnded()
@@ -254,7 +258,7 @@ func (s *Server) resolve(height uint64) error {
 	if err != nil {
 		return storeError(height, err)
 	}
-	s.waiting.resolve(outcomes)
+	s.waiting.resolve(outcomes, outcomes.Len() > 0 || !chain.IsClosing(height) || height >= s.status().KnownFinal)
 	if final := s.backend.Ledger.FinalRefs(); final.Height == height {
 		s.waiting.dropBarred(final)
 	}

@@ -859,10 +859,12 @@ type SettleRequest struct {
 	Instructions [][]byte `protobuf:"bytes,2,rep,name=instructions,proto3" json:"instructions,omitempty"`
 	// For an envelope that is sent again: bit i % 8 of byte i / 8, from the lowest, is set if index i needs no answer.
 	Unwanted []byte `protobuf:"bytes,3,opt,name=unwanted,proto3" json:"unwanted,omitempty"`
-	// From this request on, the stream's receipts come as `shared`.
-	SharedProofs  bool `protobuf:"varint,4,opt,name=shared_proofs,json=sharedProofs,proto3" json:"shared_proofs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From this request on, the stream's receipts come as `shared`, and a block that has none is left out if a later one is final.
+	SharedProofs bool `protobuf:"varint,4,opt,name=shared_proofs,json=sharedProofs,proto3" json:"shared_proofs,omitempty"`
+	// The caller has the steps up to this height, and needs them no more.
+	StepsAfterHeight uint64 `protobuf:"varint,5,opt,name=steps_after_height,json=stepsAfterHeight,proto3" json:"steps_after_height,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SettleRequest) Reset() {
@@ -921,6 +923,13 @@ func (x *SettleRequest) GetSharedProofs() bool {
 		return x.SharedProofs
 	}
 	return false
+}
+
+func (x *SettleRequest) GetStepsAfterHeight() uint64 {
+	if x != nil {
+		return x.StepsAfterHeight
+	}
+	return 0
 }
 
 type SettleResponse struct {
@@ -3558,14 +3567,15 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x0eSubmitResponse\x12;\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x1f.tidewater.v1.InstructionStatusR\bstatuses\x12!\n" +
 	"\ffinal_height\x18\x02 \x01(\x04R\vfinalHeight\x123\n" +
-	"\x06finals\x18\x03 \x03(\v2\x1b.tidewater.v1.FinalReceiptsR\x06finals\"\x94\x01\n" +
+	"\x06finals\x18\x03 \x03(\v2\x1b.tidewater.v1.FinalReceiptsR\x06finals\"\xc2\x01\n" +
 	"\rSettleRequest\x12\x1e\n" +
 	"\n" +
 	"submission\x18\x01 \x01(\x04R\n" +
 	"submission\x12\"\n" +
 	"\finstructions\x18\x02 \x03(\fR\finstructions\x12\x1a\n" +
 	"\bunwanted\x18\x03 \x01(\fR\bunwanted\x12#\n" +
-	"\rshared_proofs\x18\x04 \x01(\bR\fsharedProofs\"\xda\x01\n" +
+	"\rshared_proofs\x18\x04 \x01(\bR\fsharedProofs\x12,\n" +
+	"\x12steps_after_height\x18\x05 \x01(\x04R\x10stepsAfterHeight\"\xda\x01\n" +
 	"\x0eSettleResponse\x12I\n" +
 	"\x0facknowledgement\x18\x01 \x01(\v2\x1d.tidewater.v1.AcknowledgementH\x00R\x0facknowledgement\x12 \n" +
 	"\n" +
