@@ -134,7 +134,7 @@ func (n *Node) firstRepairs() (gap, unsigned store.Gap) {
 
 // mayLackHistory reports whether this is an archive that is not known to be whole.
 func (n *Node) mayLackHistory() bool {
-	return n.config.Store.Archive && (!n.caughtUp || cmp.Or(n.firstRepairs()) != store.Gap{})
+	return n.config.Store.Archive && (!n.caughtUp || cmp.Or(n.firstRepairs()) != store.Gap{} || n.replica.IsIndexing())
 }
 
 // lackingInStall returns the ratified blocks that a relay's ledger has yet to execute while the chain stands still, or

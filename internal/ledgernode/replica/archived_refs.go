@@ -94,3 +94,9 @@ func (r *Replica) archivedHeight() uint64 {
 	}
 	return r.archived.height.Load()
 }
+
+// IsIndexing reports whether an archive has blocks whose refs it can't find yet, as it does just after a repair.
+func (r *Replica) IsIndexing() bool {
+	index := r.store.ArchivedRefs()
+	return index != nil && (index.IsRebuilding() || r.view.Load().places.unread.Load() > r.archived.height.Load())
+}

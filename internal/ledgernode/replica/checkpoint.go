@@ -111,10 +111,11 @@ func (r *Replica) StartUpkeep(jobs job.Runner) {
 		return
 	}
 	upkeep := job.Job{Lane: job.Upkeep, Cost: compactionCost, Work: r.nextIndexWork()}
-	if books := r.dueBooks.next(); books != nil { // These go first, since no start replays what is before a saved checkpoint.
-		upkeep.Cost, upkeep.Work = checkpointCost, func() error { return books.save(r.shelves.books) }
-	} else if upkeep.Work != nil && r.indexTurns > 0 {
+	if upkeep.Work != nil && r.indexTurns > 0 {
 		r.indexTurns--
+	} else if books := r.dueBooks.next(); books != nil { // These go before a checkpoint, since no start replays what is before that.
+		upkeep.Cost, upkeep.Work = checkpointCost, func() error { return books.save(r.shelves.books) }
+		r.indexTurns = indexTurnsPerCheckpoint
 	} else if due := r.due.Swap(nil); due != nil {
 		upkeep.Cost, upkeep.Work = checkpointCost, func() error { return errors.Join(due.save(r.store), r.shelves.prune(r.store)) }
 		r.indexTurns = indexTurnsPerCheckpoint
@@ -136,18 +137,25 @@ func (r *Replica) StartUpkeep(jobs job.Runner) {
 const indexTurnsPerCheckpoint = 16
 
 // nextIndexWork returns the next piece of work for the histories, the recent places or the archive's index, or nil.
+// They take turns, since on a slow disk one of them may always have work.
 func (r *Replica) nextIndexWork() func() error {
-	switch archived := r.store.ArchivedRefs(); {
-	case r.shelves.entries.IsUpkeepDue():
-		return r.shelves.entries.Upkeep
-	case r.recallingDue():
-		return r.recallSomeRefs
-	case archived != nil && archived.CompactionDue():
-		return archived.Compact
-	case r.archivingDue():
-		return r.archiveSomeRefs
+	var due []func() error
+	if r.shelves.entries.IsUpkeepDue() {
+		due = append(due, r.shelves.entries.Upkeep)
 	}
-	return nil
+	if r.recallingDue() {
+		due = append(due, r.recallSomeRefs)
+	}
+	if archived := r.store.ArchivedRefs(); archived != nil && archived.CompactionDue() {
+		due = append(due, archived.Compact)
+	} else if r.archivingDue() {
+		due = append(due, r.archiveSomeRefs)
+	}
+	if len(due) == 0 {
+		return nil
+	}
+	work := due[r.indexJobs.Load()%uint64(len(due))]
+	return func() error { r.indexJobs.Add(1); return work() }
 }
 
 // How long it takes to save a checkpoint of three million positions, and to do one job for a ref index.

@@ -17,8 +17,9 @@ const recentPlaces = 1 << 21
 // upkeep then add the stored blocks before that, newest first, so that a start doesn't wait for them.
 type recentRefs struct {
 	*places.Index
-	// unread is the height of the newest block that it lacks, or 0 if no more are to be added.
+	// unread is the height of the newest block that it lacks, and ended says that no more are to be added.
 	unread atomic.Uint64
+	ended  atomic.Bool
 }
 
 func newRecentRefs(start uint64) *recentRefs {
@@ -29,8 +30,9 @@ func newRecentRefs(start uint64) *recentRefs {
 
 // recallingDue reports whether a stored block is yet to be added. One that is being repaired is waited for.
 func (r *Replica) recallingDue() bool {
-	height := r.view.Load().places.unread.Load()
-	return height > 0 && !slices.ContainsFunc(r.store.Gaps(), func(gap store.Gap) bool { return gap.First <= height && height <= gap.Last })
+	recent := r.view.Load().places
+	height := recent.unread.Load()
+	return height > 0 && !recent.ended.Load() && !slices.ContainsFunc(r.store.Gaps(), func(gap store.Gap) bool { return gap.First <= height && height <= gap.Last })
 }
 
 // recallSomeRefs adds a few more stored blocks to the places of recent outcomes. It is a job of the Upkeep lane.
@@ -47,7 +49,8 @@ func (r *Replica) recallSomeRefs() error {
 			recent.unread.Store(height - 1)
 			added += outcomes.Len()
 		default:
-			recent.unread.Store(0)
+			recent.ended.Store(true)
+			return nil
 		}
 	}
 	return nil

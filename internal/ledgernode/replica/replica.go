@@ -82,6 +82,8 @@ type Replica struct {
 	upkeeping bool
 	// indexTurns is how many more jobs for the ref indexes may run before a checkpoint that is due is saved.
 	indexTurns int
+	// indexJobs counts the jobs for the indexes that have run.
+	indexJobs atomic.Uint64
 }
 
 // execution is a block and what came of executing it. When the ledger moves to another fork, the outcomes, record, refs
