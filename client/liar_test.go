@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
-	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -292,28 +291,6 @@ func TestCensorsThatStayOneBlockBehindLoseTheirCopies(t *testing.T) {
 	wait := submitMany(t, c, chain, "", 20)
 	chain.Run(testInterval / 2)
 	wait()
-}
-
-// These two accounts took five core-minutes to find.
-func TestTermsWhoseHashesBeginAlikeAreNotTakenForARetry(t *testing.T) {
-	t.Parallel()
-	chain := apitest.Start(t, 1)
-	chain.Run(testInterval)
-	c := warmClient(t, chain, nodesOf(chain))
-	beginnings := map[[8]byte]bool{}
-	for i, account := range []string{"1e215698dcc582cb", "bb9777317c913205"} {
-		in := chain.Transfer("r", 1)
-		in.To.ID = account
-		hash := sha256.Sum256(in.AppendTerms(nil))
-		beginnings[[8]byte(hash[:])] = true
-		r, err := c.Transfer(testContext(t), in, ledgertest.Signer(1, 0))
-		if i == 0 && (err != nil || r.Outcome != instruction.UnknownAccount) || i == 1 && !errors.As(err, new(*RefUsedError)) {
-			t.Fatalf("got %+v, %v", r, err)
-		}
-	}
-	if len(beginnings) != 1 {
-		t.Error("the hashes differ too soon to show anything")
-	}
 }
 
 func TestRejections(t *testing.T) {

@@ -36,11 +36,16 @@ func eachChange(value reflect.Value, path string, check func(path string)) {
 	switch value.Kind() {
 	case reflect.Struct:
 		for i := range value.NumField() {
-			eachChange(value.Field(i), path+"."+value.Type().Field(i).Name, check)
+			if field := value.Type().Field(i); field.IsExported() {
+				eachChange(value.Field(i), path+"."+field.Name, check)
+			}
 		}
 		return
 	case reflect.Slice, reflect.Array:
 		eachChange(value.Index(value.Len()-1), path, check)
+		return
+	case reflect.Pointer:
+		eachChange(value.Elem(), path, check)
 		return
 	case reflect.String:
 		value.SetString(value.String() + "x")
@@ -57,6 +62,7 @@ func eachChange(value reflect.Value, path string, check func(path string)) {
 
 func TestTheChainIDCoversEveryField(t *testing.T) {
 	file := example(t)
+	file.Predecessor = &genesis.Predecessor{Seats: []genesis.Seat{{}}, Operators: []genesis.MemberKey{{}}, Keys: []genesis.MemberKey{{}}, Amendments: []genesis.Bytes{{1}}}
 	chainID := file.ChainID()
 	eachChange(reflect.ValueOf(file).Elem(), "", func(path string) {
 		if file.ChainID() == chainID {

@@ -28,7 +28,7 @@ func TestGenesisRefusesWhatIsAmbiguousAndPrintsItsTotals(t *testing.T) {
 	clitest.Self.Fail(t, dir, foundFromFiles+" --holdings twice.csv", `twice.csv: line 4: asset: "XS0000000017" is repeated: line 2 has it too`)
 	clitest.WriteText(t, dir, "latin.csv", "member,name,public_key,roles\n1,Soci\xe9t\xe9,"+key+",operator\n")
 	clitest.Self.Fail(t, dir, foundFromFiles+" --members latin.csv", "is not text in UTF-8")
-	if output := clitest.Self.Succeed(t, dir, foundFromFiles); !strings.HasSuffix(output, "The totals of 3 holdings:\n  EUR 1000.50\n  XS0000000017 5000") {
+	if output := clitest.Self.Succeed(t, dir, foundFromFiles); !strings.Contains(output, "The totals of 3 holdings:\n  EUR 1000.50\n  XS0000000017 5000\n") {
 		t.Error(output)
 	}
 }

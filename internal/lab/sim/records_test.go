@@ -161,9 +161,11 @@ func TestAForkHaltsEveryNodeThoughTheChainsHaveHandedOver(t *testing.T) {
 			w.operators.anchor = w.machines[0]
 			w.warmUp()
 			amendments := map[uint64]*epoch.Amendment{}
+			for _, amount := range stakes { // Before the fork, so that neither names the other as the one before it.
+				amendments[amount] = w.operators.approve(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 5, Amount: amount}}})
+			}
 			run := func(amount uint64, length time.Duration) {
 				if w.runRegardless(20 * time.Second); amount > 0 {
-					amendments[amount] = cmp.Or(amendments[amount], w.operators.approve(&epoch.SetStakes{Stakes: []epoch.Stake{{Validator: 5, Amount: amount}}}))
 					w.operators.amend(amendments[amount])
 				}
 				w.runRegardless(length)

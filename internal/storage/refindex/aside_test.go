@@ -52,7 +52,9 @@ func TestTheEntriesAfterACorruptOneAreNeverLost(t *testing.T) {
 			log := must.Get(files.Open(logPath))
 			must.Get(log.Write(sound[number*storedSize:][:storedSize]))
 			must.Get(log.Write(must.Get(disk.ReadFile(files, aside[0]))[storedSize:]))
-			expect(t, openWith(t, files, small), entries(1, 0, logEntries), nil)
+			x := openWith(t, files, small)
+			settle(t, x)
+			expect(t, x, entries(1, 0, logEntries), nil)
 		}
 	}
 }
