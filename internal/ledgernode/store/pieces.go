@@ -26,18 +26,6 @@ func (s *Store) StagePiece(hash chain.Hash, data []byte) error {
 	return s.fail(errors.Join(err, file.Close()))
 }
 
-// SyncPieces makes all that StagePiece has kept durable.
-func (s *Store) SyncPieces() error {
-	if err := s.Err(); err != nil {
-		return err
-	}
-	names, err := s.fs.List(s.folderPath(pieceFolder))
-	for _, name := range names {
-		err = errors.Join(err, s.syncFile(s.piecePath(name)))
-	}
-	return s.fail(errors.Join(err, s.fs.SyncDirectory(s.folderPath(pieceFolder))))
-}
-
 // StagedPiece returns what StagePiece kept.
 func (s *Store) StagedPiece(hash chain.Hash) ([]byte, error) {
 	data, err := s.readSingleRecord(s.piecePath(hex.EncodeToString(hash[:])))
