@@ -1,10 +1,13 @@
 // The proof of who signed an instruction: docs/receipts.md.
 
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { type Instruction, type Signature, encodeTerms, readSignatures, signedMessage } from "./instruction.js";
+import { readOldBody } from "./format1.js";
+import type { Genesis } from "./genesis.js";
+import { type Instruction, type Signature, encodeSigned, encodeSigner, readSignatures } from "./instruction.js";
 import { parseObject } from "./json.js";
-import { type Receipt, type Verifier, checkClaims, climb } from "./receipt.js";
-import { Reader, check, equal, fromHex, hash, hashSize, join, textOf, toHex, u8, varint } from "./wire.js";
+import { climb, hashLeaf } from "./merkle.js";
+import { type Receipt, type Verifier, checkClaims, isCompact } from "./receipt.js";
+import { Reader, check, equal, fromHex, hashSize, join, saltSize, startsWith, textOf, toHex, varint } from "./wire.js";
 
 /** An Authorisation has been verified. It may still be of a refusal, or of someone else's instruction. */
 export interface Authorisation {
@@ -17,13 +20,13 @@ export interface Authorisation {
   file: Record<string, string>;
 }
 
-const format = "tidewater authorisation 1";
-const compactPrefix = join([format, u8(0)]);
 const maxSigners = 16;
-const saltSize = 16;
 const maxPathSteps = 10;
+/** This opens the signatures of an instruction that was signed for the chain before this one. The whole instruction follows, as it was sent. */
+const inherited = "tidewater signed in format 1\0";
 
-const isCompact = (bytes: Uint8Array): boolean => equal(bytes.subarray(0, compactPrefix.length), compactPrefix);
+/** A Signing is an instruction's signatures, and what each must be of. */
+interface Signing { signatures: Signature[]; messageOf(by: Signature): Uint8Array }
 
 /** verifyAuthorisation takes one in either form, offline, and throws Invalid unless all that it says is proven. */
 export function verifyAuthorisation(verifier: Verifier, authorisation: Uint8Array | string): Authorisation {
@@ -35,38 +38,63 @@ export function verifyAuthorisation(verifier: Verifier, authorisation: Uint8Arra
 }
 
 function verifyCompact(verifier: Verifier, compact: Uint8Array): Authorisation {
-  check(isCompact(compact), "this is not a Tidewater authorisation");
-  const parts = Reader.whole(compact.subarray(compactPrefix.length), "the authorisation", (reader) => (
+  const parts = Reader.whole(verifier.afterLabel(compact, "authorisation"), "the authorisation", (reader) => (
     { receipt: reader.sized(), signatures: reader.sized(), keyReceipts: reader.list(maxSigners, () => reader.sized()) }
   ));
   const receipt = verifier.verifyCompact(parts.receipt);
-  const { terms, expiry, signatures: signers } = receipt.instruction;
+  const { signatures: signers } = receipt.instruction;
   check(signers.length > 0, "nobody signs a holder's proceeds, so they have no authorisation");
   check(parts.keyReceipts.length === signers.length, "there must be one key for each signer");
-  const signatures = Reader.whole(parts.signatures, "the signatures", (reader) => readSignatures(reader, signers));
+  const { signatures, messageOf } = readSigning(verifier.genesis, receipt, parts.signatures);
   const keys = signatures.map((signer, i) => proveKey(verifier, signer, parts.keyReceipts[i], receipt.block.height));
   const { inclusion: _inclusion, finality: _finality, ...described } = receipt.file;
-  const file: Record<string, string> = { ...described, format };
+  const file: Record<string, string> = { ...described, format: verifier.label("authorisation") };
   signatures.forEach((signer, i) => {
-    const message = messageOf(verifier.genesis.chainId, receipt.instruction, signer);
-    check(ed25519.verify(signer.signature, message, keys[i], { zip215: true }), `member ${signer.member}'s signature is wrong`);
+    check(ed25519.verify(signer.signature, messageOf(signer), keys[i], { zip215: true }), `member ${signer.member}'s signature is wrong`);
     file[`signer_${i + 1}`] = String(signer.member);
     file[`signer_${i + 1}_key_version`] = String(signer.keyVersion);
     file[`signer_${i + 1}_key`] = toHex(keys[i]);
   });
-  return { receipt, signed: { terms, expiry, signatures }, keys, file: { ...file, proof: toHex(compact) } };
+  return { receipt, signed: { ...receipt.instruction, signatures }, keys, file: { ...file, proof: toHex(compact) } };
 }
 
-/** messageOf is what a signature must be of: the instruction itself, or the root that its path leads to. */
-function messageOf(chainId: Uint8Array, body: Receipt["instruction"], by: Signature): Uint8Array {
-  if (!by.path) return signedMessage(chainId, body, by);
-  const { salt, sides, siblings } = Reader.whole(by.path, "a signature's path", (reader) => {
+function readSigning({ format, chainId, predecessor }: Genesis, receipt: Receipt, bytes: Uint8Array): Signing {
+  if (predecessor && startsWith(bytes, inherited)) return readOldSigning(predecessor.chainId, receipt, bytes.subarray(inherited.length));
+  if (format === 1) return readOldSigning(chainId, receipt, join([oldBodyOf(receipt), bytes]));
+  const signed = encodeSigned(receipt.instruction);
+  return {
+    signatures: Reader.whole(bytes, "the signatures", (reader) => readSignatures(reader, receipt.instruction.signatures)),
+    messageOf: (by) => join([`tidewater ${by.path ? "group" : "instruction"} 2\0`, chainId, by.path ? groupRoot(signed, by.path) : signed, encodeSigner(by)]),
+  };
+}
+
+function oldBodyOf({ file }: Receipt): Uint8Array {
+  const reader = new Reader(new Reader(fromHex(file.inclusion, "inclusion"), "the inclusion").sized().subarray(1 + saltSize), "the leaf");
+  const read = reader.record();
+  readOldBody(reader);
+  return read();
+}
+
+function readOldSigning(chainId: Uint8Array, receipt: Receipt, instruction: Uint8Array): Signing {
+  return Reader.whole(instruction, "the signatures", (reader) => {
+    const { body, signed } = readOldBody(reader);
+    const signatures = readSignatures(reader, body.signatures);
+    const [theirs, proven] = [body, receipt.instruction].map((each) => join([encodeSigned(each), ...each.signatures.map(encodeSigner)]));
+    check(equal(theirs, proven), "the signatures are of another instruction than the receipt's");
+    const messageOf = (by: Signature) =>
+      join([`tidewater ${by.path ? "group" : "instruction"} 1\0`, chainId, by.path ? groupRoot(signed, by.path) : signed, varint(by.member), varint(by.keyVersion)]);
+    return { signatures, messageOf };
+  });
+}
+
+/** groupRoot gives the root that a signature's path leads to. */
+function groupRoot(signed: Uint8Array, path: Uint8Array): Uint8Array {
+  const { salt, sides, siblings } = Reader.whole(path, "a signature's path", (reader) => {
     const [salt, [high, low], siblings] = [reader.take(saltSize), reader.take(2), [reader.take(hashSize)]];
     while (!reader.atEnd() && siblings.length < maxPathSteps) siblings.push(reader.take(hashSize));
     return { salt, sides: BigInt(256 * high + low), siblings };
   });
-  const root = climb(hash(u8(0), salt, encodeTerms(body.terms), varint(body.expiry)), { sides, siblings });
-  return join(["tidewater group 1\0", chainId, root, varint(by.member), varint(by.keyVersion)]);
+  return climb(hashLeaf(salt, signed), { sides, siblings });
 }
 
 /**
@@ -75,10 +103,11 @@ function messageOf(chainId: Uint8Array, body: Receipt["instruction"], by: Signat
  */
 function proveKey(verifier: Verifier, { member, keyVersion }: Signature, keyReceipt: Uint8Array, height: bigint): Uint8Array {
   const unproven = `nothing proves version ${keyVersion} of member ${member}'s key`;
-  const foundersKey = verifier.genesis.founders.get(member);
-  if (foundersKey && keyVersion === 0n) {
-    check(keyReceipt.length === 0, `member ${member}'s first key is the one in the genesis file, and no receipt may stand in for that`);
-    return foundersKey;
+  const { founders, predecessor } = verifier.genesis;
+  const inGenesis = (keyVersion === 0n && founders.get(member)) || predecessor?.keys.find((each) => each.member === member && each.version === keyVersion)?.key;
+  if (inGenesis) {
+    check(keyReceipt.length === 0, `member ${member}'s key is the one in the genesis file, and no receipt may stand in for that`);
+    return inGenesis;
   }
   check(keyReceipt.length > 0, unproven);
   const receipt = verifier.verifyCompact(keyReceipt);

@@ -403,8 +403,6 @@ export class Client {
     check(status.receipt || status.stepReceipt, "the node has pruned the receipt's block");
     const receipt = await this.proven(node, signal, () => this.verifier.verify(fromBase64(status.receipt || status.stepReceipt)));
     check(sameTerms(receipt.instruction.terms, instruction.terms), "the receipt is for other terms");
-    const expired = receipt.status === "final" && receipt.outcome === "expired";
-    check(!expired || receipt.instruction.expiry === instruction.expiry, "the receipt is for a copy with another expiry");
     return receipt;
   }
 }

@@ -16,6 +16,8 @@ export interface FinalBlock {
   iteration: number;
   hash: Uint8Array;
   timeMs: bigint;
+  /** Which stake table voted on it, or which two. */
+  electorate: number;
   /** The Merkle root of this block's own outcomes. */
   outcomes: Uint8Array;
   /** The hash of the state after this block. */
@@ -43,7 +45,8 @@ export function verifyFinality(chainId: Uint8Array, history: History, proof: Uin
   const quorums = [verify(validation, validationKind(first), first), verify(seal, "seal", attestation ? first : last)];
   if (attestation) quorums.push(verify(attestation, "attest", last));
   if (first.height > history.verifiedHeight) history.verifiedHeight = first.height;
-  return { height: first.height, iteration: first.iteration, hash: first.hash, timeMs: first.timeMs, outcomes: headers[1].outcomes, state: headers[1].state, quorums };
+  const { height, iteration, timeMs, electorate } = first;
+  return { height, iteration, hash: first.hash, timeMs, electorate, outcomes: headers[1].outcomes, state: headers[1].state, quorums };
 }
 
 /** validationKind says which certificate validates a block: its committee's, or one that stands in for that. */

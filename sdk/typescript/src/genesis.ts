@@ -1,9 +1,10 @@
 // The genesis file, which is all that a desk trusts: docs/receipts.md.
 
 import { parseObject } from "./json.js";
+import { type Predecessor, encodePredecessor, inherit, predecessorShape } from "./predecessor.js";
 import { Calendar } from "./schedule.js";
-import { decimal, flag, listOf, objectOf, optional, text, whole } from "./shape.js";
-import { type Parameters, type Table, type Validator, makeTable, parameterNames } from "./table.js";
+import { type Shape, decimal, flag, listOf, objectOf, optional, text, whole } from "./shape.js";
+import { type Format, type Parameters, type Table, type Validator, formatOf, isFlag, makeTable, parameterNames } from "./table.js";
 import { check, fromHex, hash, join, list, sized, u32, u64, u8 } from "./wire.js";
 
 /** A Genesis is also the table of epoch 0. */
@@ -13,11 +14,14 @@ export interface Genesis extends Table {
   /** Each founding member's first key. */
   founders: Map<bigint, Uint8Array>;
   calendar: Calendar;
+  /** A file of format 1 serves only to verify old proofs. */
+  format: Format;
+  predecessor?: Predecessor;
 }
 
-const fileShape = objectOf({
+const fileShape = (format: Format): Shape => objectOf({
   name: text, bic: optional(text), time_ms: whole, opening: text,
-  parameters: objectOf(Object.fromEntries(parameterNames.map((name) => [name, name === "roll_call" ? flag : whole]))),
+  parameters: objectOf(Object.fromEntries(parameterNames[format].map((name) => [name, isFlag(name) ? flag : whole]))),
   validators: listOf(objectOf({ name: text, stake: decimal, vote_key: text, proof_of_possession: text, network_key: text })),
   members: listOf(objectOf({ id: whole, name: text, key: text, bic: optional(text), weight: optional(whole) })),
   roles: objectOf({
@@ -28,22 +32,27 @@ const fileShape = objectOf({
     tolerances: optional(listOf(objectOf({ currency: text, threshold: optional(decimal), small: optional(decimal), large: optional(decimal) }))),
     max_open: optional(whole), max_accounts: optional(whole), max_positions: optional(whole),
   })),
+  predecessor: optional(predecessorShape),
 });
 
 /** parseGenesis takes the file's text, since JSON.parse would round its member ids. */
 export function parseGenesis(json: string): Genesis {
   const file = parseObject(json, "the genesis file");
   check(file.validators?.length > 0, "this is not a genesis file");
-  fileShape(file, "the genesis file");
+  const format = formatOf(file.parameters ?? {});
+  fileShape(format)(file, "the genesis file");
   const validators: Validator[] = file.validators.map(parseValidator);
   const id = chainId(file, validators);
-  const parameters = Object.fromEntries(parameterNames.map((name) => [name, Number(file.parameters[name])])) as Parameters;
+  const parameters = Object.fromEntries(parameterNames[format].map((name) => [name, Number(file.parameters[name])])) as Parameters;
+  const predecessor = file.predecessor && inherit(file.predecessor, validators);
   return {
     ...makeTable(0, id, validators, parameters),
     name: file.name,
     chainId: id,
     founders: parseFounders(file.members ?? []),
     calendar: new Calendar(file.time_ms, file.settlement),
+    format,
+    predecessor,
   };
 }
 
@@ -72,16 +81,17 @@ function encodeSettlement({ day_ms, closed_at_weekends, holidays, tolerances, ma
   return rules.some((byte) => byte !== 0) ? join(["tidewater/settlement", rules]) : new Uint8Array();
 }
 
-function chainId({ name, bic, time_ms, parameters, members, roles, settlement, opening }: Record<string, any>, validators: Validator[]): Uint8Array {
+function chainId({ name, bic, time_ms, parameters, members, roles, settlement, opening, predecessor }: Record<string, any>, validators: Validator[]): Uint8Array {
   const ids = (role: bigint[] | null) => list(role ?? [], (id) => [u64(id)]);
   return hash(
     "tidewater/genesis", sized(name), sized(bic ?? ""), u64(time_ms),
-    ...parameterNames.map((each) => (each === "roll_call" ? u8(parameters[each] ? 1 : 0) : u32(parameters[each]))),
+    ...parameterNames[formatOf(parameters)].map((each) => (isFlag(each) ? u8(parameters[each] ? 1 : 0) : u32(parameters[each]))),
     list(validators, (each) => [sized(each.name), u64(each.stake), each.voteKey, each.proofOfPossession, each.networkKey]),
     list<Record<string, any>>(members ?? [], (each) => [u64(each.id), sized(each.name), fromHex(each.key, "a member's key", 32), sized(each.bic ?? "")]),
     ids(roles.issuers), ids(roles.cash_agents), ids(roles.operators), u32(roles.operator_threshold),
     fromHex(opening, "opening", 32), encodeSettlement(settlement ?? {}),
     join(((members ?? []) as Record<string, any>[]).flatMap((each) => (each.weight > 0n ? [u64(each.id), u32(each.weight)] : []))),
     ...(roles.key_recovery_delay_ms > 0n ? [u32(roles.key_recovery_delay_ms)] : []),
+    predecessor ? encodePredecessor(predecessor) : "",
   );
 }

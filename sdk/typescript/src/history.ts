@@ -51,7 +51,7 @@ export class History {
   onExtend?: () => void;
 
   constructor(private readonly genesis: Genesis) {
-    this.entries = [{ table: genesis, height: 0n, timeMs: 0n }];
+    this.entries = [{ table: genesis, height: genesis.predecessor?.height ?? 0n, timeMs: 0n }];
   }
 
   /** The table in force. */

@@ -8,10 +8,10 @@ export type { FinalBlock } from "./finality.js";
 export { type Genesis, parseGenesis } from "./genesis.js";
 export { History, MissingHandover } from "./history.js";
 export {
-  type Account, type Body, type Cash, type Instruction, type Kind, type Securities, type Signature, type Signer, type Terms,
+  type Account, type Body, type Cash, type Draft, type Instruction, type Kind, type Securities, type Signature, type Signer, type Terms,
   decodeInstruction, encodeInstruction, sameTerms, sender, sign, signerFromFile, signerFromSeed, validate,
 } from "./instruction.js";
-export { type Ending, type Outcome, type Receipt, type Step, type StepName, Verifier } from "./receipt.js";
+export { type Ending, type Outcome, type Receipt, type Step, type StepName, Verifier, moved } from "./receipt.js";
 export type { Calendar, Movement, Priority, Progress, Schedule, Sides } from "./schedule.js";
 export type { Parameters, Table, Validator } from "./table.js";
 export { type Position, type Statement, verifyStatement } from "./statement.js";

@@ -2,7 +2,7 @@
 
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { parseObject } from "./json.js";
-import { type Schedule, checkSchedule, encodeSchedule, readSchedule } from "./schedule.js";
+import { type Schedule, checkSchedule, encodeSchedule, maxTime, readSchedule } from "./schedule.js";
 import { Reader, check, equal, fromHex, join, list, sized, u8, varint } from "./wire.js";
 
 export interface Account { member: bigint; account: string }
@@ -25,6 +25,8 @@ interface Fields {
   unsolicited: boolean;
   /** When a payout counts the holders, in milliseconds since 1970; 0 for at once. */
   record: bigint;
+  /** The end of a reservation, in milliseconds since 1970. */
+  until: bigint;
   /** The operators who approve a REPAY besides its subject, in ascending order. Leave it out if there are none. */
   otherOperators: bigint[];
   /** Of a member's key. */
@@ -59,6 +61,8 @@ const kinds = {
   RECEIVE_FREE: { byte: 15, fields: ["from", "to", "securities"], signers: ["to"] },
   HOLD: { byte: 16, fields: ["by", "target"], signers: ["by"] },
   RELEASE: { byte: 17, fields: ["by", "target"], signers: ["by"] },
+  VOID: { byte: 18, fields: ["by"], signers: ["by"] },
+  RESERVE: { byte: 19, fields: ["by", "target", "until"], signers: ["by"] },
   OPEN: { byte: 24, fields: ["to", "unsolicited"], signers: ["to"] },
   PAY: { byte: 25, fields: ["from", "to", "cash"], signers: ["from"] },
   // A payout pays the cash for each such quantity of the securities that a holder has.
@@ -86,9 +90,8 @@ const oneSidedKinds: Kind[] = ["DELIVER", "RECEIVE", "DELIVER_FREE", "RECEIVE_FR
 const operatorKinds: Kind[] = ["ADMIT", "SUSPEND", "REINSTATE", "RETRACT", "APPOINT", "DISMISS", "ASSIGN", "ANNOUNCE_KEY", "RESTORE_KEY"];
 
 /**
- * Terms are what a member asks for. The same terms never take effect twice. The signing time is when they
- * were first signed, in milliseconds since 1970: store it with the ref, since a retry must keep it.
- * Always give one: none means 1970, which is too old as soon as the network has forgotten anything.
+ * Terms are what a member asks for, under a ref that is used once, for ever. A stamp is no term, and may differ between copies:
+ * it is the time that the signatures are to give, in milliseconds since 1970, if not that of this machine's clock.
  */
 export type Terms = { [K in Kind]: { kind: K; ref: string; stamp?: bigint; schedule?: Schedule } & Pick<Fields, (typeof kinds)[K]["fields"][number]> & Optional<K> }[Kind];
 type Optional<K extends Kind> = K extends "REPAY" ? Partial<Pick<Fields, "otherOperators">> : unknown;
@@ -96,6 +99,8 @@ type Optional<K extends Kind> = K extends "REPAY" ? Partial<Pick<Fields, "otherO
 export interface Signature {
   member: bigint;
   keyVersion: bigint;
+  /** By the signer's clock. No block that is dated well before this time carries the instruction out. */
+  signedAt: bigint;
   signature: Uint8Array;
   /** It has a path if its member signed a group of instructions at once. */
   path?: Uint8Array;
@@ -104,6 +109,8 @@ export interface Signature {
 /** A Body is what the ledger executes and a receipt proves: an instruction but for its signatures' bytes. */
 export interface Body {
   terms: Terms;
+  /** A height. It claims that no block up to there has used the ref, and 0 claims nothing. A false claim can make the sender pay twice. */
+  checked: bigint;
   /** In milliseconds since 1970. */
   expiry: bigint;
   signatures: Omit<Signature, "signature" | "path">[];
@@ -136,7 +143,8 @@ const scheduled = 0x80;
 const namesOperators = 0x40;
 const maxSigners = 16;
 const maxAmendmentSize = 60 << 10;
-const maxStamp = 253_402_300_799_999n;
+/** An instruction that expires has used its ref, so this outlasts an outage. */
+const defaultLifeMs = 86_400_000;
 const signatureSize = 64;
 
 function checkRef(ref: string, name: string): void {
@@ -223,7 +231,8 @@ const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
     read: (reader) => reader.sized(),
     check: ({ length }) => check(length >= 1 && length <= maxAmendmentSize, `amendment must have 1 to ${maxAmendmentSize} bytes`),
   },
-  record: { ...member, check: (record) => check(record <= maxStamp, "record must be a time from 1970 to 9999, in milliseconds") },
+  record: { ...member, check: (record) => check(record <= maxTime, "record must be a time from 1970 to 9999, in milliseconds") },
+  until: { ...member, check: (until) => check(until > 0n && until <= maxTime, "until must be a time from 1970 to 9999, in milliseconds") },
   unsolicited: {
     write: (value) => u8(value ? 1 : 0),
     read: (reader) => reader.flag(),
@@ -246,7 +255,7 @@ function eachField<T>(terms: Terms, visit: (codec: Codec<any>, value: unknown) =
 
 const fieldNames = (kind: Kind, hasOtherOperators: boolean): (keyof Fields)[] => [...kinds[kind].fields, ...(hasOtherOperators ? (["otherOperators"] as const) : [])];
 
-const isProceeds = (terms: Terms): terms is Extract<Terms, { kind: "INTEREST" | "PRINCIPAL" }> => kinds[terms.kind].signers.length === 0;
+export const isProceeds = (terms: Terms): terms is Extract<Terms, { kind: "INTEREST" | "PRINCIPAL" }> => kinds[terms.kind].signers.length === 0;
 
 export const mayHaveProgress = (terms: Terms): boolean =>
   terms.schedule !== undefined || oneSidedKinds.includes(terms.kind) || terms.kind === "COUPON" || terms.kind === "REPAY";
@@ -265,7 +274,7 @@ function checkTerms(terms: Terms): void {
   for (const field of Object.keys(terms)) check(wanted.includes(field) || optional.includes(field), `${terms.kind} has no ${field}`);
   for (const field of wanted) check(field in terms, `${terms.kind} needs ${field}`);
   checkRef(terms.ref, "ref");
-  check((terms.stamp ?? 0n) <= maxStamp, "stamp must be a time from 1970 to 9999, in milliseconds");
+  check((terms.stamp ?? 0n) <= maxTime, "stamp must be a time from 1970 to 9999, in milliseconds");
   // A small holding's proceeds round down to nothing.
   const unpaid = isProceeds(terms) && terms.cash.amount === 0n;
   eachField(unpaid ? { ...terms, cash: { ...terms.cash, amount: 1n } } : terms, (codec, value) => codec.check?.(value));
@@ -280,10 +289,10 @@ function checkTerms(terms: Terms): void {
 export function encodeTerms(terms: Terms): Uint8Array {
   const schedule = encodeSchedule(terms.schedule);
   const kind = u8(kinds[terms.kind].byte | (schedule.length > 0 ? scheduled : 0) | (fieldsOf(terms).otherOperators ? namesOperators : 0));
-  return join([kind, sized(terms.ref), varint(terms.stamp ?? 0n), ...eachField(terms, (codec, value) => codec.write(value)), schedule]);
+  return join([kind, sized(terms.ref), ...eachField(terms, (codec, value) => codec.write(value)), schedule]);
 }
 
-/** sameTerms says whether a receipt for one answers the other. An "expired" one must have the same expiry too. */
+/** sameTerms says whether a receipt for one answers the other. */
 export const sameTerms = (a: Terms, b: Terms): boolean => equal(encodeTerms(a), encodeTerms(b));
 
 function requiredSigners(terms: Terms): bigint[] {
@@ -295,30 +304,45 @@ function requiredSigners(terms: Terms): bigint[] {
 /** sender is the member that owns the ref. */
 export const sender = (terms: Terms): bigint => (isProceeds(terms) ? terms.by : requiredSigners(terms)[0]);
 
-/** signedMessage is what one signer signs. */
-export const signedMessage = (chainId: Uint8Array, { terms, expiry }: Omit<Body, "signatures">, by: Body["signatures"][number]): Uint8Array =>
-  join(["tidewater instruction 1\0", chainId, encodeTerms(terms), varint(expiry), varint(by.member), varint(by.keyVersion)]);
+export const encodeSigned = ({ terms, checked, expiry }: Omit<Body, "signatures">): Uint8Array => join([encodeTerms(terms), varint(checked), varint(expiry)]);
 
-/** sign adds signatures. Members may sign in any order, each on its own machine. */
-export async function sign(
-  chainId: Uint8Array,
-  { terms, expiry, signatures = [] }: { terms: Terms; expiry: bigint; signatures?: Signature[] },
-  ...signers: Signer[]
-): Promise<Instruction> {
-  checkTerms(terms);
+export const encodeSigner = (by: Body["signatures"][number]): Uint8Array => join([varint(by.member), varint(by.keyVersion), varint(by.signedAt)]);
+
+/** madeUpAt gives the height in a ref that a client has made up, and 0 for any other. No block up to that height can have used it. */
+export function madeUpAt(ref: string): bigint {
+  const height = BigInt(/^~(\d+)\.[ -~]{22}$/.exec(ref)?.[1] ?? 0);
+  return height < 2n ** 64n ? height : 0n;
+}
+
+/** A Draft is an instruction that may lack signatures. It expires after a day, unless it says otherwise. */
+export type Draft = Pick<Instruction, "terms"> & Partial<Instruction>;
+
+/**
+ * sign adds signatures. Members may sign in any order, each on its own machine. The ledger gives a trade one try however late it
+ * enters, so the first signer brings the expiry forward to the give-up time.
+ */
+export async function sign(chainId: Uint8Array, draft: Draft, ...signers: Signer[]): Promise<Instruction> {
+  checkTerms(draft.terms);
+  const { terms: { stamp: signedAt = BigInt(Date.now()), ...terms }, checked = madeUpAt(terms.ref), signatures = [] } = draft;
+  let expiry = draft.expiry ?? BigInt(Date.now() + defaultLifeMs);
+  if (signatures.length === 0 && outlivesGiveUp({ terms, expiry })) expiry = terms.schedule!.giveUp!;
+  const signed = encodeSigned({ terms, checked, expiry });
   const byMember = new Map(signatures.map((signature) => [signature.member, signature]));
   for (const signer of signers) {
-    const { member, keyVersion } = signer;
-    byMember.set(member, { member, keyVersion, signature: await signer.sign(signedMessage(chainId, { terms, expiry }, signer)) });
+    const by = { member: signer.member, keyVersion: signer.keyVersion, signedAt };
+    byMember.set(by.member, { ...by, signature: await signer.sign(join(["tidewater instruction 2\0", chainId, signed, encodeSigner(by)])) });
   }
   const rank = ({ member }: Signature) => (member === sender(terms) ? -1n : member);
-  return { terms, expiry, signatures: [...byMember.values()].sort((a, b) => (rank(a) < rank(b) ? -1 : 1)) };
+  return { terms, checked, expiry, signatures: [...byMember.values()].sort((a, b) => (rank(a) < rank(b) ? -1 : 1)) };
 }
+
+export const outlivesGiveUp = ({ terms, expiry }: Pick<Body, "terms" | "expiry">): boolean => expiry > (terms.schedule?.giveUp || expiry);
 
 /** validate throws unless the instruction is complete and well formed. It checks no signature. */
 export function validate({ terms, expiry, signatures }: Body): void {
   checkTerms(terms);
   check(expiry >= 1n && expiry < 2n ** 63n, "expiry must be from 1 to 2^63 - 1");
+  check(signatures.every(({ signedAt }) => signedAt <= maxTime), "each signature must be made at a time from 1970 to 9999");
   const required = requiredSigners(terms);
   const members = signatures.map((signature) => signature.member);
   for (const member of required) check(members.includes(member), `member ${member} must sign`);
@@ -329,10 +353,11 @@ export function validate({ terms, expiry, signatures }: Body): void {
   check(first === required[0] && ordered, "the signatures are out of order");
 }
 
-export function encodeInstruction({ terms, expiry, signatures }: Instruction): Uint8Array {
-  const signers = list(signatures, (each) => [varint(each.member), varint(each.keyVersion)]);
+export function encodeInstruction(instruction: Instruction): Uint8Array {
+  const { signatures } = instruction;
+  const signers = list(signatures, (each) => [encodeSigner(each)]);
   const paths = signatures.some((each) => each.path) ? signatures.map((each) => sized(each.path ?? new Uint8Array())) : [];
-  return join([encodeTerms(terms), varint(expiry), signers, ...signatures.map((each) => each.signature), ...paths]);
+  return join([encodeSigned(instruction), signers, ...signatures.map((each) => each.signature), ...paths]);
 }
 
 /** readSignatures reads all that follows a body. */
@@ -354,16 +379,21 @@ export function decodeInstruction(bytes: Uint8Array): Instruction {
 
 export const decodeBody = (bytes: Uint8Array): Body => Reader.whole(bytes, "the instruction", readBody);
 
-export function readBody(reader: Reader): Body {
+export const readBody = (reader: Reader): Body =>
+  ({ terms: readTerms(reader), checked: reader.varint(), expiry: reader.varint(), signatures: readSigners(reader, () => reader.varint()) });
+
+export const readSigners = (reader: Reader, readTime: () => bigint): Body["signatures"] =>
+  reader.list(maxSigners, () => ({ member: reader.varint(), keyVersion: reader.varint(), signedAt: readTime() }));
+
+/** readTerms calls afterRef where format 1 had one more field. */
+export function readTerms(reader: Reader, afterRef?: () => void): Terms {
   const first = reader.u8();
   const hasOtherOperators = (first & ~scheduled) === (kinds.REPAY.byte | namesOperators);
   const kind = hasOtherOperators ? "REPAY" : kindNames.find((name) => kinds[name].byte === (first & ~scheduled));
   check(kind, "the instruction's kind is unknown");
   const ref = reader.text();
-  const stamp = reader.varint();
+  afterRef?.();
   const fields = Object.fromEntries(fieldNames(kind, hasOtherOperators).map((field) => [field, codecs[field].read(reader)]));
   if (first & scheduled) fields.schedule = readSchedule(reader) as any;
-  const expiry = reader.varint();
-  const signatures = reader.list(maxSigners, () => ({ member: reader.varint(), keyVersion: reader.varint() }));
-  return { terms: { kind, ref, ...(stamp > 0n && { stamp }), ...fields } as Terms, expiry, signatures };
+  return { kind, ref, ...fields } as Terms;
 }

@@ -1,13 +1,16 @@
 // Receipts, and the verifier that makes them: docs/receipts.md.
 
 import { type FinalBlock, verifyFinality } from "./finality.js";
+import { adviceOnFormat1, checkStamp, readOldBody } from "./format1.js";
 import type { Genesis } from "./genesis.js";
 import { History } from "./history.js";
-import { type Body, fieldsOf, mayHaveProgress, readBody, sender, validate } from "./instruction.js";
+import { type Body, type Terms, fieldsOf, mayHaveProgress, readBody, sender, validate } from "./instruction.js";
 import { parseObject } from "./json.js";
 import { checkPossession } from "./keys.js";
-import { type Progress, describeLifecycle, readProgress } from "./schedule.js";
-import { Reader, check, equal, fromHex, hash, join, textOf, toHex, u8 } from "./wire.js";
+import { climb, hashLeaf, readPath } from "./merkle.js";
+import { type Page, openPage } from "./page.js";
+import { type Movement, type Progress, describeLifecycle, describeTime, readProgress, saysMoreThanTime } from "./schedule.js";
+import { Reader, check, equal, fromHex, hash, join, saltSize, startsWith, textOf, toHex, u8 } from "./wire.js";
 
 const outcomes = {
   1: "settled", 3: "short of securities", 4: "short of cash", 5: "expired", 6: "ref already used",
@@ -32,9 +35,10 @@ export type StepName = (typeof steps)[keyof typeof steps];
 
 interface Proven {
   instruction: Body;
-  /** Only of a one-sided or scheduled trade, and only once there is something to say. */
+  /** Only once there is something to say: of a one-sided or scheduled trade, a payout, or the settlement clock. */
   progress?: Progress;
-  block: FinalBlock;
+  /** If a later block proves the receipt through a member's history, this has its own height and time, that block's voters, and no more. */
+  block: Pick<FinalBlock, "height" | "timeMs" | "electorate" | "quorums"> & Partial<FinalBlock>;
   /** JSON.stringify this to get a file that any verifier reads. */
   file: Record<string, string>;
 }
@@ -56,12 +60,8 @@ function standingOf(byte: number): Standing {
   return { status: "final", outcome: outcomes[byte as keyof typeof outcomes] };
 }
 
-const format = "tidewater receipt 1";
-const compactPrefix = join([format, u8(0)]);
-const saltSize = 16;
-const maxPathSteps = 30;
-/** No ledger takes such a signing time. A table that has retired can sign only old blocks, so this keeps it from forging the outcome of a new instruction. */
-const maxStampAheadMs = 33n * 86_400_000n;
+/** This opens an inclusion by history. Any other opens with its leaf's length, which is never 0. */
+const byHistory = 0;
 const maxRememberedProofs = 256;
 
 /** Verifier checks receipts against a genesis file and the handovers since, offline. Keep it: its first check is much the slowest. */
@@ -86,26 +86,39 @@ export class Verifier {
 
   /** verifyCompact takes only the compact form. */
   verifyCompact(receipt: Uint8Array): Receipt {
-    check(isCompact(receipt), "this is not a receipt in its compact form");
-    const parts = Reader.whole(receipt.subarray(compactPrefix.length), "the receipt", (reader) => [reader.sized(), reader.sized()]);
+    const parts = Reader.whole(this.afterLabel(receipt, "receipt"), "the receipt", (reader) => [reader.sized(), reader.sized()]);
     return this.verifyParts(parts[0], parts[1]);
   }
 
   /** verifyParts takes the two parts as the API's streams give them. */
   verifyParts(finality: Uint8Array, inclusion: Uint8Array): Receipt {
-    const { leaf, path } = Reader.whole(inclusion, "the inclusion", (reader) => ({ leaf: reader.sized(), path: readPath(reader) }));
-    const root = climb(hash(u8(0), leaf), path);
     const block = this.verifyBlock(finality);
-    check(equal(root, block.outcomes), "this instruction and outcome are not in the block");
-    const standing = standingOf(leaf[0]);
-    const { instruction, progress } = Reader.whole(leaf.subarray(1 + saltSize), "the instruction", (reader) => (
-      { instruction: readBody(reader), progress: reader.atEnd() ? undefined : readProgress(reader) }
-    ));
-    validate(instruction);
-    check(!progress || mayHaveProgress(instruction.terms), "this instruction can have no progress");
-    check((instruction.terms.stamp ?? 0n) <= block.timeMs + maxStampAheadMs, "the instruction was first signed long after the block's time");
-    const proof = { chain_id: toHex(this.genesis.chainId), inclusion: toHex(inclusion), finality: toHex(finality) };
-    return { ...standing, instruction, progress, block, file: { ...describe(instruction, standing, progress, block), ...proof } };
+    if (inclusion[0] === byHistory) {
+      const page = openPage(inclusion.subarray(1), block.state);
+      const shown = page.entries.flatMap(({ items }) => items.flatMap(({ leaf }, i) => (leaf.length > 0 ? [i] : [])));
+      check(page.entries.length === 1 && page.entries[0].detail === "outcomes" && shown.length === 1, "the receipt's page must show exactly one outcome");
+      return receiptByHistory(this.genesis, block, finality, page, 0, shown[0]);
+    }
+    const { leaf, path } = Reader.whole(inclusion, "the inclusion", (reader) => ({ leaf: reader.sized(), path: readPath(reader) }));
+    check(equal(climb(hashLeaf(leaf), path), block.outcomes), "this instruction and outcome are not in the block");
+    return receiptOf(this.genesis, leaf, block, finality, () => inclusion);
+  }
+
+  /** label names a kind of proof, as this chain's format has it. */
+  label(kind: string): string {
+    return `tidewater ${kind} ${this.genesis.format}`;
+  }
+
+  /** checkLabel throws unless a proof's name for itself is that of a kind. */
+  checkLabel(found: unknown, kind: string): void {
+    check(found === this.label(kind), found === `tidewater ${kind} 1` ? adviceOnFormat1 : `this is not a Tidewater ${kind} of format ${this.genesis.format}`);
+  }
+
+  /** afterLabel gives what follows the name with which a compact form opens. */
+  afterLabel(compact: Uint8Array, kind: string): Uint8Array {
+    const { length } = this.label(kind);
+    this.checkLabel(compact[length] === 0 && textOf(compact.subarray(0, length), `the ${kind}`), kind);
+    return compact.subarray(length + 1);
   }
 
   /** verifyBlock checks a finality proof alone, such as those that ListBlocks gives. */
@@ -118,7 +131,7 @@ export class Verifier {
 
   private verifyFile(text: string): Receipt {
     const file = parseObject(text, "the receipt");
-    check(file.format === format, "this is not a Tidewater receipt");
+    this.checkLabel(file.format, "receipt");
     check(file.chain_id === toHex(this.genesis.chainId), "the receipt is of another network");
     const receipt = this.verifyParts(fromHex(file.finality, "finality"), fromHex(file.inclusion, "inclusion"));
     checkClaims(file, receipt.file);
@@ -126,7 +139,8 @@ export class Verifier {
   }
 }
 
-const isCompact = (receipt: Uint8Array): boolean => equal(receipt.subarray(0, compactPrefix.length), compactPrefix);
+/** isCompact tells a proof's compact form from its file. */
+export const isCompact = (proof: Uint8Array): boolean => startsWith(proof, "tidewater ");
 
 /** checkClaims throws unless a file says exactly what is proven. */
 export function checkClaims(file: Record<string, unknown>, proven: Record<string, string>): void {
@@ -134,28 +148,53 @@ export function checkClaims(file: Record<string, unknown>, proven: Record<string
   for (const [name, value] of Object.entries(proven)) check(file[name] === value, `the file's ${name} is not the proven one, ${value}`);
 }
 
-interface Path { sides: bigint; siblings: Uint8Array[] }
-
-export const readPath = (reader: Reader): Path => ({ sides: reader.varint(), siblings: reader.list(maxPathSteps, reader.hash) });
-
-/** climb follows a Merkle path from a leaf's hash to the root that it claims. */
-export function climb(leafHash: Uint8Array, { sides, siblings }: Path): Uint8Array {
-  check(sides >> BigInt(siblings.length) === 0n, "the path has more sides than steps");
-  return siblings.reduce((below, sibling, step) => ((sides >> BigInt(step)) & 1n ? hash(u8(1), sibling, below) : hash(u8(1), below, sibling)), leafHash);
+/** receiptByHistory gives the receipt of an outcome in a page that has been opened under a head. */
+export function receiptByHistory(genesis: Genesis, { electorate, quorums }: FinalBlock, finality: Uint8Array, page: Page, entry: number, item: number): Receipt {
+  const { to: { height, timeMs }, items } = page.entries[entry];
+  return receiptOf(genesis, items[item].leaf, { height, timeMs, electorate, quorums }, finality, () => join([u8(byHistory), page.narrow(entry, item)]));
 }
 
-function describe({ terms }: Body, standing: Standing, progress: Progress | undefined, block: FinalBlock): Record<string, string> {
-  const { from, to, securities, cash, target, subject, otherOperators, key, bic, unsolicited, record, version, serial, role, asset, amendment } = fieldsOf(terms);
-  const values = {
-    format, ...standing, kind: terms.kind, sender: sender(terms), ref: terms.ref,
-    stamp: terms.stamp ? new Date(Number(terms.stamp)).toJSON() : undefined,
+/** receiptOf reads a leaf that has been proven. Few receipts are ever saved, so the file is made only when it is asked for. */
+function receiptOf(genesis: Genesis, leaf: Uint8Array, block: Proven["block"], finality: Uint8Array, inclusion: () => Uint8Array): Receipt {
+  const standing = standingOf(leaf[0]);
+  const [{ body: instruction, stamp }, progress] = Reader.whole(leaf.subarray(1 + saltSize), "the instruction", (reader) => (
+    [genesis.format === 1 ? readOldBody(reader) : { body: readBody(reader), stamp: 0n }, reader.atEnd() ? undefined : readProgress(reader)] as const
+  ));
+  validate(instruction);
+  check(!progress || !saysMoreThanTime(progress) || mayHaveProgress(instruction.terms), "this instruction can have no progress");
+  checkStamp(stamp, block.timeMs);
+  let file: Record<string, string> | undefined;
+  return {
+    ...standing, instruction, progress, block,
+    get file() {
+      return (file ??= inWords({
+        format: `tidewater receipt ${genesis.format}`, ...standing, ...describeTerms(instruction.terms, progress), stamp: describeTime(stamp),
+        height: block.height, iteration: block.iteration, block_hash: block.hash && toHex(block.hash), block_time: new Date(Number(block.timeMs)).toJSON(),
+        chain_id: toHex(genesis.chainId), inclusion: toHex(inclusion()), finality: toHex(finality),
+      }));
+    },
+  };
+}
+
+/** moved gives what this very outcome moved. For a trade that may be only a part, and the cash goes by the seller's amount. */
+export function moved(receipt: Receipt): Movement {
+  const [{ progress }, { securities, cash, record }] = [receipt, fieldsOf(receipt.instruction.terms)];
+  const inFull = receipt.status === "final" && receipt.outcome === "settled" && record === undefined && !(progress && saysMoreThanTime(progress));
+  return inFull ? { quantity: securities?.quantity ?? 0n, amount: cash?.amount ?? 0n } : (progress?.moved ?? { quantity: 0n, amount: 0n });
+}
+
+const inWords = (values: object): Record<string, string> =>
+  Object.fromEntries(Object.entries(values).filter(([, value]) => value !== undefined).map(([name, value]) => [name, String(value)]));
+
+/** describeTerms names the terms as a receipt's file does. */
+export function describeTerms(terms: Terms, progress?: Progress): Record<string, string> {
+  const { from, to, securities, cash, target, subject, otherOperators, key, bic, unsolicited, record, until, version, serial, role, asset, amendment } = fieldsOf(terms);
+  return inWords({
+    kind: terms.kind, sender: sender(terms), ref: terms.ref,
     from_member: from?.member, from_account: from?.account, to_member: to?.member, to_account: to?.account,
     ...securities, ...cash, ...(typeof target === "object" ? { target: target.ref, target_sender: target.sender } : { target }),
     subject, other_operators: otherOperators?.join(" "), key: key && toHex(key), bic: bic || undefined, version, serial, role, asset, amendment: amendment && toHex(amendment),
     ...describeLifecycle(terms.schedule, progress),
-    unsolicited, record: record ? new Date(Number(record)).toJSON() : undefined,
-    height: block.height, iteration: block.iteration, block_hash: toHex(block.hash),
-    block_time: new Date(Number(block.timeMs)).toJSON(),
-  };
-  return Object.fromEntries(Object.entries(values).filter(([, value]) => value !== undefined).map(([name, value]) => [name, String(value)]));
+    unsolicited, record: describeTime(record), until: describeTime(until),
+  });
 }

@@ -101,29 +101,41 @@ export interface Progress {
   cancellationRequestedBy: Sides;
   /** It settled in a set of trades, of which only the net changes were covered. */
   netted: boolean;
+  /** The settlement clock's time, if the clock brought the outcome about. Otherwise it counts as of its block's time. */
+  asOfMs?: bigint;
 }
+
+const [nettedBit, clockBit] = [16, 32];
 
 export function readProgress(reader: Reader): Progress {
   const movement = () => ({ quantity: reader.varint(), amount: reader.varint() });
   const [bits, moved, total] = [reader.u8(), movement(), movement()];
-  check(bits < 32 && (bits || moved.quantity || moved.amount || total.quantity || total.amount), "the progress is malformed");
-  return { moved, total, heldBy: sides[bits & 3], cancellationRequestedBy: sides[(bits >> 2) & 3], netted: bits >= 16 };
+  const progress: Progress = { moved, total, heldBy: sides[bits & 3], cancellationRequestedBy: sides[(bits >> 2) & 3], netted: (bits & nettedBit) > 0 };
+  if (bits & clockBit) progress.asOfMs = reader.varint();
+  const { asOfMs } = progress;
+  check(bits < 2 * clockBit && (asOfMs === undefined ? saysMoreThanTime(progress) : asOfMs > 0n && asOfMs <= maxTime), "the progress is malformed");
+  return progress;
 }
+
+export const saysMoreThanTime = ({ moved, total, heldBy, cancellationRequestedBy, netted }: Progress): boolean =>
+  moved.quantity + moved.amount + total.quantity + total.amount > 0n || heldBy !== "neither" || cancellationRequestedBy !== "neither" || netted;
+
+/** describeTime spells a time as a receipt's file does, in which 0 is left out. */
+export const describeTime = (ms?: bigint): string | undefined => (ms ? new Date(Number(ms)).toJSON() : undefined);
 
 /** describeLifecycle gives the fields of a receipt's file that speak of a schedule or of progress. */
 export function describeLifecycle({ tradeDate, due, giveUp, wait, hold, partial, priority, commonRef, fromClient, toClient }: Schedule = {}, progress?: Progress): object {
-  const time = (ms?: bigint) => ms && new Date(Number(ms)).toJSON();
   const unless = <T>(value: T, usual: T) => value !== usual && value;
   // A total of 0 is no blank, if it differs from what has moved.
   const total = (of: keyof Movement) => progress && unless(String(progress.total[of]), String(progress.moved[of]));
   return withoutBlanks({
-    trade_date: tradeDate, due: time(due), give_up: time(giveUp), wait: wait && "true", hold: hold && "true", partial: partial && "true", priority,
+    trade_date: tradeDate, due: describeTime(due), give_up: describeTime(giveUp), wait: wait && "true", hold: hold && "true", partial: partial && "true", priority,
     common_ref: commonRef, from_client: fromClient, to_client: toClient,
     ...(progress && {
       moved_quantity: progress.moved.quantity, moved_amount: progress.moved.amount,
       total_quantity: total("quantity"), total_amount: total("amount"),
       held_by: unless(progress.heldBy, "neither"), cancellation_requested_by: unless(progress.cancellationRequestedBy, "neither"),
-      netted: progress.netted && "true",
+      netted: progress.netted && "true", as_of: describeTime(progress.asOfMs),
     }),
   });
 }

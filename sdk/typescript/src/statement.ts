@@ -1,10 +1,13 @@
 // The proof that a list of a member's positions is true and complete: docs/receipts.md.
 
 import { sha256 } from "@noble/hashes/sha2.js";
+import { readOldState } from "./format1.js";
 import { checkAccount, checkISIN } from "./instruction.js";
 import { parseObject } from "./json.js";
-import { type Verifier, checkClaims, climb, readPath } from "./receipt.js";
-import { Reader, check, equal, fromBase64, fromHex, hash, join, sized, toHex, u64, u8, varint } from "./wire.js";
+import { climb, hashLeaf, readPath } from "./merkle.js";
+import { readState } from "./page.js";
+import { type Verifier, checkClaims } from "./receipt.js";
+import { Reader, check, equal, fromBase64, fromHex, hash, join, saltSize, sized, toHex, u64, varint } from "./wire.js";
 
 /** The quantity is in minor units. */
 export interface Position { account: string; asset: string; quantity: bigint }
@@ -18,9 +21,6 @@ export interface Statement {
   /** Save this as JSON: `tidewater verify` and verifyStatement check it offline. */
   file: Record<string, unknown>;
 }
-
-const format = "tidewater statement 1";
-const saltSize = 16;
 
 interface Page { positions?: string; nextSkip?: number }
 
@@ -38,13 +38,14 @@ export async function readList(first: Page, next: (skip: number) => Promise<Page
 
 /** openProof verifies that a member's list of positions has a hash. */
 export function openProof(verifier: Verifier, proof: Uint8Array, listHash: Uint8Array): Pick<Statement, "member" | "height" | "timeMs"> {
-  const { finality, rest, salt, height, timeMs, member, path } = Reader.whole(proof, "the proof", (reader) => ({
-    finality: reader.sized(), rest: reader.hash(), salt: reader.take(saltSize),
+  const { finality, state, salt, height, timeMs, member, path } = Reader.whole(proof, "the proof", (reader) => ({
+    finality: reader.sized(), state: verifier.genesis.format === 1 ? readOldState(reader) : readState(reader), salt: reader.take(saltSize),
     height: reader.u64(), timeMs: reader.u64(), member: reader.u64(), path: readPath(reader),
   }));
-  const root = climb(hash(u8(0), salt, u64(height), u64(timeMs), u64(member), listHash), path);
+  const root = climb(hashLeaf(salt, u64(height), u64(timeMs), u64(member), listHash), path);
   const block = verifier.verifyBlock(finality);
-  check(equal(hash("tidewater/state", rest, root), block.state), "the positions are not exactly those that the chain has for this member");
+  const isInState = typeof state === "function" ? equal(state(root), block.state) : equal(state.holdings, root) && equal(state.hash, block.state);
+  check(isInState, "the positions are not exactly those that the chain has for this member");
   // The leaf's height and time are its signers' word, and only those of the block are held to their table's term.
   check(height <= block.height && timeMs <= block.timeMs, "the positions are dated after the block that proves them");
   return { member, height, timeMs };
@@ -55,7 +56,7 @@ export function openStatement(verifier: Verifier, proof: Uint8Array, list: Uint8
   const { member, height, timeMs } = openProof(verifier, proof, hash(list));
   const positions = decodeList(list);
   const file = {
-    format, member: String(member), height: String(height), block_time: new Date(Number(timeMs)).toJSON(), chain_id: toHex(verifier.genesis.chainId),
+    format: verifier.label("statement"), member: String(member), height: String(height), block_time: new Date(Number(timeMs)).toJSON(), chain_id: toHex(verifier.genesis.chainId),
     positions: positions.map((each) => ({ ...each, quantity: String(each.quantity) })), proof: toHex(proof),
   };
   return { member, height, timeMs, positions, file };
@@ -64,6 +65,7 @@ export function openStatement(verifier: Verifier, proof: Uint8Array, list: Uint8
 /** verifyStatement checks the text of a statement's file, and that it says exactly what its proof does. */
 export function verifyStatement(verifier: Verifier, text: string): Statement {
   const { positions, ...claims } = parseObject(text, "the statement");
+  verifier.checkLabel(claims.format, "statement");
   check(Array.isArray(positions), "the statement has no positions");
   const statement = openStatement(verifier, fromHex(claims.proof, "proof"), encodeList(positions));
   const { positions: proven, ...others } = statement.file;

@@ -14,14 +14,22 @@ export interface Validator {
   api?: string;
 }
 
-export const parameterNames = [
+const sharedParameters = [
   "block_interval_ms", "committee_seats", "sequential_iterations", "parallel_iterations", "iteration_timeout_ms",
   "max_iteration_timeout_ms", "emergency_wait_ms", "clock_tolerance_ms", "roll_call", "relay_stake_percent", "check_stake_percent",
   "minimum_relays", "preferred_relays", "uplinks",
-  "collectors", "max_block_batches", "max_block_bytes", "checkpoint_interval", "ref_window_ms", "refs_kept",
+  "collectors", "max_block_batches", "max_block_bytes", "checkpoint_interval",
 ] as const;
 
-export type Parameters = Record<(typeof parameterNames)[number], number>;
+/** The parameters of each format, in the order of their bytes. */
+export const parameterNames = { 1: [...sharedParameters, "ref_window_ms", "refs_kept"], 2: [...sharedParameters, "refs_kept", "observers"] } as const;
+
+export type Format = keyof typeof parameterNames;
+
+export const formatOf = (parameters: object): Format => (Object.hasOwn(parameters, "ref_window_ms") ? 1 : 2);
+export const isFlag = (parameter: string): boolean => parameter === "roll_call" || parameter === "observers";
+
+export type Parameters = Record<(typeof parameterNames)[2][number], number>;
 
 export interface Table {
   /** Its number and its id. Those of the genesis are 0 and the chain's id. */
@@ -92,7 +100,7 @@ export function* applyChange(base: Table, change: Change): Generator<void, Table
   check(equal(change.base, base.id) && change.epoch > base.epoch, `the handover to epoch ${change.epoch} does not follow epoch ${base.epoch}`);
   const draft: Draft = { validators: [...base.validators], parameters: base.parameters, newKeys: [] };
   for (const amendment of change.amendments) {
-    const { kind, terms } = Reader.whole(amendment, "an amendment", readAmendment);
+    const { kind, terms } = Reader.whole(amendment, "an amendment", (reader) => readAmendment(reader, formatOf(base.parameters)));
     Reader.whole(terms, "an amendment", (reader) => amend[kind](draft, reader));
   }
   for (const key of draft.newKeys) {
@@ -102,8 +110,8 @@ export function* applyChange(base: Table, change: Change): Generator<void, Table
   return makeTable(change.epoch, change.id, draft.validators, draft.parameters);
 }
 
-function readAmendment(reader: Reader): { kind: number; terms: Uint8Array } {
-  const [kind, , terms] = [reader.u8(), reader.u64(), reader.sized()];
+function readAmendment(reader: Reader, format: Format): { kind: number; terms: Uint8Array } {
+  const [kind, , terms] = [reader.u8(), reader.take(format === 1 ? 8 : 16), reader.sized()]; // Its serial, and since format 2 the one before.
   check(kind in amend, `an amendment is of kind ${kind}, which is perhaps of a later protocol version than this client's`);
   reader.list(maxOperators, () => reader.take(8 + 64)); // who approved it, and their signatures
   if (kind === 4) reader.take(voteSignatureSize);
@@ -124,7 +132,7 @@ const amend: Record<number, (draft: Draft, terms: Reader) => void> = {
   },
   3: function upgrade(draft, terms) {
     terms.take(12); // the version and the earliest height
-    draft.parameters = Object.fromEntries(parameterNames.map((name) => [name, name === "roll_call" ? Number(terms.flag()) : terms.u32()])) as Parameters;
+    draft.parameters = Object.fromEntries(parameterNames[formatOf(draft.parameters)].map((name) => [name, isFlag(name) ? Number(terms.flag()) : terms.u32()])) as Parameters;
   },
   4: function rotateKeys(draft, terms) {
     update(draft, Number(terms.varint()), readKeys(draft, terms));

@@ -16,6 +16,7 @@ export function check(condition: unknown, problem: string): asserts condition {
 }
 
 export const hashSize = 32;
+export const saltSize = 16;
 
 /** A string stands for its UTF-8, with no length and no terminator. */
 type Part = Uint8Array | string;
@@ -41,6 +42,11 @@ export function join(parts: Part[]): Uint8Array {
     offset += piece.length;
   }
   return joined;
+}
+
+export function startsWith(bytes: Uint8Array, ascii: string): boolean {
+  for (let i = 0; i < ascii.length; i++) if (bytes[i] !== ascii.charCodeAt(i)) return false;
+  return true;
 }
 
 export const hash = (...parts: Part[]): Uint8Array => sha256(join(parts));
@@ -108,6 +114,12 @@ export class Reader {
   take(size: number): Uint8Array {
     check(size <= this.data.length - this.offset, `${this.name} is cut short`);
     return Uint8Array.from(this.data.subarray(this.offset, (this.offset += size)));
+  }
+
+  /** record gives a function that returns the bytes which have been read since. */
+  record(): () => Uint8Array {
+    const start = this.offset;
+    return () => this.data.subarray(start, this.offset);
   }
 
   atEnd = (): boolean => this.offset === this.data.length;

@@ -18,7 +18,7 @@ const clock = mock.method(Date, "now", () => 0);
 const verifier = new Verifier(genesis);
 const [ours, theirs] = cases.slice(0, 2).map((each) => verifier.verify(each.file!));
 const compact = ({ file }: typeof ours) =>
-  toBase64(join(["tidewater receipt 1\0", sized(Buffer.from(file.finality, "hex")), sized(Buffer.from(file.inclusion, "hex"))]));
+  toBase64(join(["tidewater receipt 2\0", sized(Buffer.from(file.finality, "hex")), sized(Buffer.from(file.inclusion, "hex"))]));
 const answer = (status: object) => JSON.stringify({ statuses: [status] });
 
 const behaviours: Record<string, (signal: AbortSignal) => Promise<string>> = {
@@ -85,15 +85,6 @@ test("shows nobody an instruction that has expired, until a final block is dated
   await assert.rejects(send(timeMs, 1_000), Undecided);
   assert.equal(submitted, 0);
   await send(timeMs - 1n, 30_000);
-});
-
-test("takes an expired receipt only for the copy with its expiry", async () => {
-  const expired = verifier.verify(cases.find((each) => each.name === "DVP, expired")!.file!);
-  const post = async () => answer({ stage: "STAGE_FINAL", receipt: compact(expired) });
-  const copy = { ...expired.instruction, signatures: expired.instruction.signatures.map((signer) => ({ ...signer, signature: new Uint8Array(64) })) };
-  const send = (expiry: bigint) => new Client({ genesis, nodes: ["https://node"], post }).submit({ ...copy, expiry }, AbortSignal.timeout(2_000));
-  assert.equal((await send(copy.expiry)).outcome, "expired");
-  await assert.rejects(send(copy.expiry === 1n ? 2n : copy.expiry - 1n), Undecided);
 });
 
 test("believes no rejection while a node has yet to answer", async () => {

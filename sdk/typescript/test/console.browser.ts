@@ -82,7 +82,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
   let settledIn: Record<string, string>;
   await step("verifies a receipt, and refuses a doctored one", async () => {
     const client = devnet.client();
-    const expired = await client.submit(await devnet.signUntil(1n, trade("<img src=x>", 500n), 1, 2));
+    const expired = await client.submit(await devnet.signUntil(1n, trade("late", 500n), 1, 2));
     const { file } = await client.submit(await devnet.sign(trade("<img src=x>", 500n), 1, 2));
     const refusal = await client.submit(await devnet.sign(trade("too many", 2_000_000n), 1, 2));
     assert.match(await drop(page, JSON.stringify({ ...file, quantity: "5000" })), /^Not verified\s+The file's quantity/);

@@ -14,14 +14,14 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
 
   await t.test("a trade settles, and Go verifies the receipt's file", () => {
     assert.equal(first.outcome, "settled");
-    execFileSync(program, ["verify", "--genesis", `${devnet.directory}/genesis.json`, "-"], { input: JSON.stringify(first.file) });
+    devnet.verify(first.file);
   });
 
   await t.test("a retry gets the first receipt, and a refusal its own", async () => {
-    const terms = [trade("T-1", 500n), trade("T-1", 501n), trade("T-2", 2_000_000n)];
+    const terms = [trade("T-1", 500n), trade("T-2", 2_000_000n)];
     const [retry, ...refused] = await Promise.all(terms.map(async (each) => client.submit(await devnet.sign(each, 1, 2))));
     assert.deepEqual(retry.instruction, first.instruction);
-    assert.deepEqual(refused.map((receipt) => receipt.outcome), ["ref already used", "short of securities"]);
+    assert.deepEqual(refused.map((receipt) => receipt.outcome), ["short of securities"]);
   });
 
   await t.test("a T+1 trade is held, released, and settles on its date", async () => {
@@ -32,7 +32,7 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
     let ending!: Promise<Ending>;
     const step = await new Promise<Step>((resolve) => (ending = client.submit(dated, t.signal, resolve)));
     assert.deepEqual([step.step, step.progress?.heldBy, step.file.status, step.file.outcome], ["on hold", "from", "open", undefined]);
-    execFileSync(program, ["verify", "--genesis", `${devnet.directory}/genesis.json`, "-"], { input: JSON.stringify(step.file) });
+    devnet.verify(step.file);
     const relays = devnet.genesis().relays.map((validator) => ({ node: devnet.nodes()[validator], validator }));
     const buyer = signerFromFile(devnet.read("members/2.key"));
     let open: OpenTrade[] = [];
@@ -116,7 +116,7 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
     const archive = { node: devnet.nodes()[0], validator: 0 };
     const proof = await client.authorisation(archive, buyer, { sender: 3n, ref: "T-5" });
     assert.deepEqual([proof.file.signer_1, proof.file.signer_1_key_version, proof.keys[0]], ["3", "1", replacement(1).key]);
-    execFileSync(program, ["verify", "--genesis", `${devnet.directory}/genesis.json`, "-"], { input: JSON.stringify(proof.file) });
+    devnet.verify(proof.file);
     assert.deepEqual(verifyAuthorisation(client.verifier, JSON.stringify(proof.file)).signed, proof.signed);
 
     const signature = Buffer.from(proof.signed.signatures[0].signature).toString("hex");
@@ -131,7 +131,7 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
     const buyer = signerFromFile(devnet.read("members/2.key"));
     const { positions, file } = await client.statement({ node: devnet.nodes()[0], validator: 0 }, buyer, first.block.height);
     assert.ok(positions.some(({ asset, quantity }) => asset === "XS0000000017" && quantity >= 1_000_500n));
-    execFileSync(program, ["verify", "--genesis", `${devnet.directory}/genesis.json`, "-"], { input: JSON.stringify(file) });
+    devnet.verify(file);
     assert.deepEqual(verifyStatement(client.verifier, JSON.stringify(file)).positions, positions);
     const [head, ...others] = file.positions as Record<string, string>[];
     for (const change of [{ member: "1" }, { positions: others }, { positions: [{ ...head, quantity: "1" }, ...others] }, { positions: [{ ...head, note: "pledged" }, ...others] }]) {

@@ -1,12 +1,11 @@
 import { type ChildProcessWithoutNullStreams, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import type { TestContext } from "node:test";
 import { Client, type Terms, parseGenesis, relayNodes, sign, signerFromFile } from "../src/index.js";
 import { pinnedPost } from "../src/pinned.js";
-import { inRepository } from "./files.js";
+import { inRepository, temporaryDirectory } from "./files.js";
 
 /** `make build` makes it. */
 export const program = inRepository("bin/tidewater");
@@ -15,14 +14,14 @@ export const program = inRepository("bin/tidewater");
 export class Devnet {
   private constructor(readonly directory: string, readonly greeting: string, private readonly child: ChildProcessWithoutNullStreams) {}
 
-  static async start(t: TestContext, ...flags: string[]): Promise<Devnet> {
-    const directory = mkdtempSync(join(tmpdir(), "tidewater-"));
+  static start = (t: TestContext, ...flags: string[]) => Devnet.resume(t, temporaryDirectory(), ...flags);
+
+  static async resume(t: TestContext, directory: string, ...flags: string[]): Promise<Devnet> {
     const child = spawn(program, ["devnet", "--data", directory, ...flags]);
     const closed = once(child, "close");
     t.after(async () => {
       if (child.exitCode === null) child.stdin.end("quit\n");
       await closed;
-      rmSync(directory, { recursive: true });
     });
     let output = "";
     await new Promise<void>((resolve, reject) => {
@@ -39,6 +38,9 @@ export class Devnet {
 
   run = (...command: string[]): string => execFileSync(program, command, { cwd: this.directory, encoding: "utf8" });
   read = (path: string): string => readFileSync(join(this.directory, path), "utf8");
+  signer = (member: number) => signerFromFile(this.read(`members/${member}.key`));
+  /** verify throws unless Go accepts a proof's file. */
+  verify = (file: object) => execFileSync(program, ["verify", "-"], { cwd: this.directory, input: JSON.stringify(file) });
   genesis = () => parseGenesis(this.read("genesis.json"));
   nodes = (): string[] => this.read("addresses.csv").match(/https:[^,\s]+/g)!;
   client = (nodes = relayNodes(this.genesis(), this.read("addresses.csv"))): Client => new Client({ genesis: this.genesis(), nodes, post: pinnedPost(this.genesis()) });
@@ -46,8 +48,7 @@ export class Devnet {
   sign = (terms: Terms, ...members: number[]) => this.signUntil(BigInt(Date.now() + 600_000), terms, ...members);
 
   signUntil(expiry: bigint, terms: Terms, ...members: number[]) {
-    const signers = members.map((member) => signerFromFile(this.read(`members/${member}.key`)));
-    return sign(this.genesis().chainId, { terms, expiry }, ...signers);
+    return sign(this.genesis().chainId, { terms, expiry }, ...members.map(this.signer));
   }
 }
 

@@ -116,7 +116,7 @@ test("a client forgets the time that a table has shown it, once that table has r
 function rotation(): Uint8Array {
   const { voteKey, proofOfPossession, networkKey } = genesis.validators[0];
   const terms = joinBytes([varint(0), voteKey, proofOfPossession, networkKey, new Uint8Array(4)]);
-  return joinBytes([u8(4), u64(1), sized(terms), varint(0), new Uint8Array(96)]);
+  return joinBytes([u8(4), u64(1), u64(0), sized(terms), varint(0), new Uint8Array(96)]);
 }
 
 test("a false handover can't have the client check more keys than a true one", () => {

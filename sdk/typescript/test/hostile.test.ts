@@ -80,7 +80,7 @@ test("among hostile nodes and members, on a real network", { timeout: 180_000 },
     await client.submit(await devnet.sign(coupon, 1));
     const headers = { ...bearer(3n, relay.node), "Content-Type": "application/connect+json" };
     const share = await firstReceipt(relay.node, headers, 1n, (fields) => fields.kind === "INTEREST");
-    const unsigned = join(["tidewater authorisation 1\0", sized(share), sized(""), varint(0)]);
+    const unsigned = join(["tidewater authorisation 2\0", sized(share), sized(""), varint(0)]);
     const liar = new Client({ genesis: table, nodes: [relay.node], post: async () => JSON.stringify({ authorisation: toBase64(unsigned) }) });
     const accepted = await liar.authorisation(relay, desk, { sender: 1n, ref: "C-1" }).catch(() => undefined);
     assert.equal(accepted && `${accepted.file.kind} with ${accepted.keys.length} signers`, undefined);
@@ -120,7 +120,7 @@ async function firstReceipt(node: string, headers: Record<string, string>, fromH
     for (unread = Buffer.concat([unread, chunk]); unread.length >= 5 && unread.length >= 5 + unread.readUInt32BE(1); unread = unread.subarray(5 + unread.readUInt32BE(1))) {
       const page = JSON.parse(unread.subarray(5, 5 + unread.readUInt32BE(1)).toString());
       const at = (page.outcomes ?? []).findIndex((each: any) => wanted(each.fields));
-      if (at >= 0) return join(["tidewater receipt 1\0", sized(fromBase64(page.finality)), sized(fromBase64(page.inclusions[at]))]);
+      if (at >= 0) return join(["tidewater receipt 2\0", sized(fromBase64(page.finality)), sized(fromBase64(page.inclusions[at]))]);
     }
   }
   throw new Error("the stream ended");

@@ -8,29 +8,29 @@ const chainId = Uint8Array.of(7, ...new Uint8Array(31));
 const signer = (member: bigint) => signerFromSeed(member, 0n, Buffer.from(String(member).padStart(32, "0")));
 const expiry = 1_800_000_000_000n;
 const terms: Terms = {
-  kind: "DVP", ref: "T-1", stamp: 1_799_999_400_000n, from: { member: 5n, account: "300" }, to: { member: 2n, account: "1" },
+  kind: "DVP", ref: "T-1", from: { member: 5n, account: "300" }, to: { member: 2n, account: "1" },
   securities: { isin: "US0378331005", quantity: 1000n }, cash: { currency: "USD", amount: 99_500n },
 };
 
-test("two members, signing apart, get the bytes that docs/encoding.md prints", async () => {
+test("two members, signing apart, get the bytes that docs/encoding.md prints", async (t) => {
+  t.mock.method(Date, "now", () => 1_799_999_400_000);
   const printed = /and the instruction is\s+```([^`]+)```/.exec(readFileSync(inRepository("docs/encoding.md"), "utf8"))![1];
-  const half = encodeInstruction(await sign(chainId, { terms, expiry }, signer(2n)));
+  const half = encodeInstruction(await sign(chainId, { terms, checked: 300n, expiry }, signer(2n)));
   assert.throws(() => validate(decodeInstruction(half)), /member 5 must sign/);
   const whole = await sign(chainId, decodeInstruction(half), signer(5n));
   assert.equal(Buffer.from(encodeInstruction(whole)).toString("hex"), printed.replace(/\s/g, ""));
 });
 
-test("every kind's body is encoded as in Go", async () => {
+test("every kind's body is encoded as in Go", () => {
   const verifier = new Verifier(genesis);
   const kinds = new Set<string>();
   for (const { file } of cases.filter((each) => each.genuine && each.file)) {
-    const { instruction: { terms, expiry, signatures }, file: { inclusion } } = verifier.verify(file!);
-    const signers = signatures.map(({ member }) => signerFromSeed(member, 0n, Buffer.from(`${String(member).padStart(20, "0")} 00000000000`)));
-    const ours = encodeInstruction(await sign(genesis.chainId, { terms, expiry }, ...signers.reverse()));
-    assert.ok(Buffer.from(inclusion, "hex").includes(Buffer.from(ours.subarray(0, -64 * signers.length))), terms.kind);
-    kinds.add(terms.kind);
+    const { instruction, file: { inclusion, kind } } = verifier.verify(file!);
+    const ours = encodeInstruction({ ...instruction, signatures: instruction.signatures.map((each) => ({ ...each, signature: new Uint8Array() })) });
+    assert.ok(Buffer.from(inclusion, "hex").includes(Buffer.from(ours)), kind);
+    kinds.add(kind);
   }
-  assert.equal(kinds.size, 33);
+  assert.equal(kinds.size, 35);
 });
 
 test("nothing wrong is signed", async () => {
@@ -57,7 +57,7 @@ test("a key file's member and version are read exactly", () => {
 
 test("a repayment is signed by the operators that it names, and by no other", async () => {
   const repayment: Terms = {
-    kind: "REPAY", ref: "M-1", stamp: 1n, from: { member: 5n, account: "300" }, subject: 3n, otherOperators: [2n], record: 0n,
+    kind: "REPAY", ref: "M-1", from: { member: 5n, account: "300" }, subject: 3n, otherOperators: [2n], record: 0n,
     securities: { isin: "US0378331005", quantity: 1n }, cash: { currency: "USD", amount: 100n },
   };
   const half = await sign(chainId, { terms: repayment, expiry }, signer(5n), signer(2n));

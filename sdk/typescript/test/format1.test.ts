@@ -1,0 +1,44 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { readFileSync, readdirSync } from "node:fs";
+import { test } from "node:test";
+import { Invalid, type Verifier, verifyAuthorisation, verifyStatement } from "../src/index.js";
+import { loadVerifier } from "../src/pinned.js";
+import { Devnet, program, trade } from "./devnet.js";
+import { unpackRecording } from "./files.js";
+
+function verifyAny(verifier: Verifier, text: string): { file: object } {
+  const { format } = JSON.parse(text);
+  return format.includes("statement") ? verifyStatement(verifier, text) : format.includes("authorisation") ? verifyAuthorisation(verifier, text) : verifier.verify(text);
+}
+
+test("a network of format 1", { timeout: 180_000 }, async (t) => {
+  const directory = unpackRecording();
+  const old = loadVerifier(`${directory}/devnet/genesis.json`);
+  const read = (name: string) => readFileSync(`${directory}/proofs/${name}`, "utf8");
+  const proofs = readdirSync(`${directory}/proofs`).filter((name) => name.endsWith(".json")).map(read);
+
+  await t.test("every proof verifies with its genesis file, and none with another height", () => {
+    assert.ok(proofs.length >= 60 && old.history.latest.epoch === 3);
+    for (const proof of proofs) {
+      assert.deepEqual(verifyAny(old, proof).file, JSON.parse(proof));
+      assert.throws(() => verifyAny(old, JSON.stringify({ ...JSON.parse(proof), height: "0" })), Invalid);
+    }
+  });
+
+  execFileSync(program, ["migrate", `${directory}/devnet`], { stdio: "pipe" });
+  const devnet = await Devnet.resume(t, `${directory}/devnet`);
+  const client = devnet.client();
+
+  await t.test("the new genesis file verifies new receipts, and says where to turn with old ones", async () => {
+    assert.ok((await client.submit(await devnet.sign(trade("after", 1n), 1, 2))).block.height > devnet.genesis().predecessor!.height);
+    for (const proof of proofs) assert.throws(() => verifyAny(client.verifier, proof), /before-migration/);
+  });
+
+  await t.test("the new chain proves who signed an old instruction", async () => {
+    const { signed, file } = verifyAuthorisation(old, read("authorisation-group.json"));
+    const proof = await client.authorisation({ node: devnet.nodes()[0], validator: 0 }, devnet.signer(Number(file.sender)), { sender: BigInt(file.sender), ref: file.ref });
+    assert.deepEqual(proof.signed, signed);
+    devnet.verify(proof.file);
+  });
+});
