@@ -221,9 +221,9 @@ test("asks for a statement until there is one, and no longer than its signal all
 
 test("doesn't read a very long list again if its proof is another member's", async (t) => {
   const [page, pages] = [new Uint8Array(1 << 20), 33];
-  const [rest, salt, heading] = [new Uint8Array(32), new Uint8Array(16), join([u64(1n), u64(0n), u64(signer.member + 1n)])];
-  const state = hash("tidewater/state", rest, hash(u8(0), salt, heading, hash(new Uint8Array(pages * page.length))));
-  const [proof, positions] = [toBase64(join([sized(""), rest, salt, heading, u8(0), u8(0)])), toBase64(page)];
+  const leaf = join([new Uint8Array(16), u64(1n), u64(0n), u64(signer.member + 1n)]);
+  const parts = join([new Uint8Array(32), hash(u8(0), leaf, hash(new Uint8Array(pages * page.length))), new Uint8Array(72)]);
+  const [state, proof, positions] = [hash("tidewater/state 2", parts), toBase64(join([sized(""), parts, leaf, u8(0), u8(0)])), toBase64(page)];
   let asked = 0;
   const post = async (_url: string, body: string) => {
     assert.ok(++asked <= pages, "it reads the list again, to keep it");

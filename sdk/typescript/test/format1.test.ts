@@ -7,6 +7,8 @@ import { loadVerifier } from "../src/pinned.js";
 import { Devnet, program, trade } from "./devnet.js";
 import { unpackRecording } from "./files.js";
 
+const recordedFlags = "--validators 4 --observers 1 --block-interval 250ms --round-trips 0s --parameter checkpoint_interval=128 --parameter refs_kept=4";
+
 function verifyAny(verifier: Verifier, text: string): { file: object } {
   const { format } = JSON.parse(text);
   return format.includes("statement") ? verifyStatement(verifier, text) : format.includes("authorisation") ? verifyAuthorisation(verifier, text) : verifier.verify(text);
@@ -27,7 +29,7 @@ test("a network of format 1", { timeout: 180_000 }, async (t) => {
   });
 
   execFileSync(program, ["migrate", `${directory}/devnet`], { stdio: "pipe" });
-  const devnet = await Devnet.resume(t, `${directory}/devnet`);
+  const devnet = await Devnet.resume(t, `${directory}/devnet`, ...recordedFlags.split(" "));
   const client = devnet.client();
 
   await t.test("the new genesis file verifies new receipts, and says where to turn with old ones", async () => {
