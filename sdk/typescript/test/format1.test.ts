@@ -33,7 +33,7 @@ test("a network of format 1", { timeout: 180_000 }, async (t) => {
   const client = devnet.client();
 
   await t.test("the new genesis file verifies new receipts, and says where to turn with old ones", async () => {
-    assert.ok((await client.submit(await devnet.sign(trade("after", 1n), 1, 2))).block.height > devnet.genesis().predecessor!.height);
+    assert.ok((await client.submit(await devnet.sign(trade("NEW-1", 1n), 1, 2))).block.height > devnet.genesis().predecessor!.height);
     for (const proof of proofs) assert.throws(() => verifyAny(client.verifier, proof), /before-migration/);
   });
 

@@ -14,12 +14,12 @@ function isGenesis(text) {
 
 /** The node's handovers need no trust: each is checked against the genesis. They come first, since a table that has retired may have signed it. */
 async function verify(bytes) {
-  await verifier.history.fetch(listHandovers).catch(() => {}); // Then a receipt that needs one says so.
+  const signal = AbortSignal.timeout(10_000);
+  await verifier.history.fetch("this node", (body) => listHandovers(body, signal), signal).catch(() => {}); // Then a receipt that needs one says so.
   return verifier.verify(bytes);
 }
 
-async function listHandovers(body) {
-  const signal = AbortSignal.timeout(10_000);
+async function listHandovers(body, signal) {
   const response = await fetch("tidewater.v1.DeskService/ListHandovers", { method: "POST", headers: { "Content-Type": "application/json" }, body, signal });
   return response.text();
 }
