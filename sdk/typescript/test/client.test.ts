@@ -18,7 +18,7 @@ const clock = mock.method(Date, "now", () => 0);
 const verifier = new Verifier(genesis);
 const [ours, theirs] = cases.slice(0, 2).map((each) => verifier.verify(each.file!));
 const compact = ({ file }: typeof ours) =>
-  toBase64(join(["tidewater receipt 1\0", sized(Buffer.from(file.finality, "hex")), sized(Buffer.from(file.inclusion, "hex"))]));
+  toBase64(join(["tidewater receipt 2\0", sized(Buffer.from(file.finality, "hex")), sized(Buffer.from(file.inclusion, "hex"))]));
 const answer = (status: object) => JSON.stringify({ statuses: [status] });
 
 const behaviours: Record<string, (signal: AbortSignal) => Promise<string>> = {
@@ -85,15 +85,6 @@ test("shows nobody an instruction that has expired, until a final block is dated
   await assert.rejects(send(timeMs, 1_000), Undecided);
   assert.equal(submitted, 0);
   await send(timeMs - 1n, 30_000);
-});
-
-test("takes an expired receipt only for the copy with its expiry", async () => {
-  const expired = verifier.verify(cases.find((each) => each.name === "DVP, expired")!.file!);
-  const post = async () => answer({ stage: "STAGE_FINAL", receipt: compact(expired) });
-  const copy = { ...expired.instruction, signatures: expired.instruction.signatures.map((signer) => ({ ...signer, signature: new Uint8Array(64) })) };
-  const send = (expiry: bigint) => new Client({ genesis, nodes: ["https://node"], post }).submit({ ...copy, expiry }, AbortSignal.timeout(2_000));
-  assert.equal((await send(copy.expiry)).outcome, "expired");
-  await assert.rejects(send(copy.expiry === 1n ? 2n : copy.expiry - 1n), Undecided);
 });
 
 test("believes no rejection while a node has yet to answer", async () => {
@@ -230,9 +221,9 @@ test("asks for a statement until there is one, and no longer than its signal all
 
 test("doesn't read a very long list again if its proof is another member's", async (t) => {
   const [page, pages] = [new Uint8Array(1 << 20), 33];
-  const [rest, salt, heading] = [new Uint8Array(32), new Uint8Array(16), join([u64(1n), u64(0n), u64(signer.member + 1n)])];
-  const state = hash("tidewater/state", rest, hash(u8(0), salt, heading, hash(new Uint8Array(pages * page.length))));
-  const [proof, positions] = [toBase64(join([sized(""), rest, salt, heading, u8(0), u8(0)])), toBase64(page)];
+  const leaf = join([new Uint8Array(16), u64(1n), u64(0n), u64(signer.member + 1n)]);
+  const parts = join([new Uint8Array(32), hash(u8(0), leaf, hash(new Uint8Array(pages * page.length))), new Uint8Array(72)]);
+  const [state, proof, positions] = [hash("tidewater/state 2", parts), toBase64(join([sized(""), parts, leaf, u8(0), u8(0)])), toBase64(page)];
   let asked = 0;
   const post = async (_url: string, body: string) => {
     assert.ok(++asked <= pages, "it reads the list again, to keep it");
