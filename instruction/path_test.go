@@ -108,6 +108,18 @@ func TestAnEnvelopeHoldsNothingInAnotherName(t *testing.T) {
 	}
 }
 
+// Each is signed with the key that it carries, and an envelope has one first signer.
+func TestPetitionsShareNoEnvelope(t *testing.T) {
+	var drafts []Draft
+	for _, member := range []uint64{5, 6} {
+		in := Instruction{Kind: Petition, Ref: "p", Expiry: 1, By: Anyone, Key: signerOf(member).Public(), Governance: Governance{Amendment: "\x01"}}
+		drafts = append(drafts, Draft{&in, []Signer{{Member: Anyone, Secret: signerOf(5).Secret}}})
+	}
+	if sealed := seal(drafts...); len(sealed.Bodies) != 1 {
+		t.Error("one key has signed for two")
+	}
+}
+
 func forgetChecks(b *testing.B, verifier *Verifier) {
 	b.StopTimer()
 	clear(verifier.checked.places[:])
