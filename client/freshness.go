@@ -53,6 +53,9 @@ func (c *Client) noteProof(proof any) {
 	if block.Height > c.shown && !c.table.disowns(block) {
 		c.shown, c.shownEpoch = block.Height, block.Electorate.Epoch()
 	}
+	if c.newest != nil && block.Height == c.final+1 && block.Time == c.newest.Time { // See onlyCloses.
+		c.advance(block, c.now())
+	}
 }
 
 // withFloor runs a query with the floor for its answers. It runs it again if the client finds meanwhile that it was behind.

@@ -35,7 +35,7 @@ func (c *Client) onFinal(ctx context.Context, l *link, final *v1.FinalReceipts) 
 	claims := c.claims(final.Shared)
 	// A block from a later table is news at any height, since the height that the client believes may have been forged
 	// by a table that has retired.
-	news := header.Height > c.final || header.Electorate.Epoch() > c.table.Number
+	news := header.Height > c.final && !c.onlyCloses(&header) || header.Electorate.Epoch() > c.table.Number
 	c.mutex.Unlock()
 	var block *receipt.Block
 	if news || len(claims) > 0 {
@@ -81,6 +81,12 @@ func (c *Client) onFinal(ctx context.Context, l *link, final *v1.FinalReceipts) 
 		l.height = max(l.height, header.Height)
 	}
 	return answers, nil
+}
+
+// onlyCloses reports whether a block is the empty one after the newest, and so is not worth the milliseconds that its
+// proof takes. It is, if the client has been shown it elsewhere, since callers may then wait for its height.
+func (p *nodePool) onlyCloses(header *chain.Header) bool {
+	return p.newest != nil && header.Height == p.floor()+1 && chain.IsClosing(header.Height) && header.Time == p.newest.Time && header.Electorate == p.newest.Electorate
 }
 
 func (t *submissionTracker) claims(proof *v1.SharedProof) (claims []claim) {

@@ -109,9 +109,21 @@ func (c *Client) isNoAnswer(it *item, reason instruction.Reason, height uint64) 
 }
 
 func (c *Client) reject(l *link, s *submission, it *item, fault *v1.FieldError) {
+	held := s.copyAt(l)
+	counted := held != nil && !held.rejected
 	s.noteRejection(l, it, fault, c.frontier.blocks)
 	if reason := instruction.Reason(fault.GetReason()); needsHistory(reason) {
-		c.refer(s, it, reason, nil)
+		if c.refer(s, it, reason, nil); counted && it.dispute.inquiring {
+			held.rejected, held.referred = false, true
+		}
+	}
+}
+
+func (s *submission) endHeadStarts(now time.Time) {
+	for i := range s.copies {
+		if held := &s.copies[i]; held.referred && now.Sub(held.sent) > inquiryTime {
+			held.rejected = true
+		}
 	}
 }
 
@@ -234,7 +246,7 @@ func (p *nodePool) hasUntried(s *submission) bool {
 func (s *submission) endDispute(it *item) {
 	it.dispute = nil
 	s.disputed--
-	for i := range s.copies {
-		s.copies[i].rejected = s.copies[i].rejected && s.disputed > 0
+	for i := 0; i < len(s.copies) && s.disputed == 0; i++ {
+		s.copies[i].rejected, s.copies[i].referred = false, false
 	}
 }

@@ -59,6 +59,8 @@ const (
 	redialTime = time.Second
 	// askAgainTime is how long a relay keeps a copy that it has said must be sent again, or that it was too far behind to reject.
 	askAgainTime = 500 * time.Millisecond
+	// inquiryTime is how long an inquiry has to explain a rejection, before the whole envelope goes to another relay.
+	inquiryTime = 500 * time.Millisecond
 	// earlyTime is how long the client goes on sending an instruction that is ahead of the relays' clocks or chain.
 	earlyTime = 30 * time.Second
 	// followTime is how long the client follows a member's keys after it last needed them.

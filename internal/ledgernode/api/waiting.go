@@ -9,7 +9,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
 // A name is a sender's ref. Instructions with other terms may share it.
@@ -127,8 +126,7 @@ func (l *waitingList) idle() bool {
 }
 
 // resolve tells every session of a final block, with the receipts in that block that the session waits for.
-// Blocks become final two at a time, and the first has no outcomes. Such a block is not worthTelling to a session that shares proofs.
-func (l *waitingList) resolve(outcomes *replica.Outcomes, worthTelling bool) {
+func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	matches := map[*session][]match{}
@@ -155,9 +153,7 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes, worthTelling bool) {
 		}
 	}
 	for s := range l.sessions {
-		if worthTelling || len(matches[s]) > 0 || !s.sharesProofs.Load() {
-			s.notify(notice{outcomes: outcomes, matches: matches[s]})
-		}
+		s.notify(notice{outcomes: outcomes, matches: matches[s]})
 	}
 	l.tellToAskAgain(unanswered)
 	l.followers.dropEnded()
@@ -258,7 +254,7 @@ func (s *Server) resolve(height uint64) error {
 	if err != nil {
 		return storeError(height, err)
 	}
-	s.waiting.resolve(outcomes, outcomes.Len() > 0 || !chain.IsClosing(height) || height >= s.status().KnownFinal)
+	s.waiting.resolve(outcomes)
 	if final := s.backend.Ledger.FinalRefs(); final.Height == height {
 		s.waiting.dropBarred(final)
 	}

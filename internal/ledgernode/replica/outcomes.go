@@ -139,9 +139,7 @@ type archive struct {
 	turns sync.Map
 
 	excerpting sync.Mutex
-	// excerpted is the reader of the block from which an excerpt was last asked for. It is kept because desks retry a
-	// backlog in thousands of small submissions, and nearly all of those ask about the same block.
-	excerpted *recordReader
+	excerpted  readerCache
 
 	mutex  sync.Mutex
 	blocks [archivedBlocks]*Outcomes
@@ -201,12 +199,12 @@ func (r *Replica) Excerpt(height uint64, indexes ...int) (*Excerpt, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.archive.excerpted = reader
+	r.archive.excerpted.keep(reader)
 	return &reader.Excerpt, nil
 }
 
 func (r *Replica) openRecord(height uint64) (*recordReader, error) {
-	if last := r.archive.excerpted; last != nil && last.Final.Height == height {
+	if last := r.archive.excerpted.find(height); last != nil {
 		return last, nil
 	}
 	listing, err := r.store.Listing(height)

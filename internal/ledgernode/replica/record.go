@@ -89,12 +89,14 @@ type recordReader struct {
 	// starts has the number of instructions before each batch, then in all.
 	starts []uint64
 	bodies [][][]byte // by batch, and nil until read
+	// size is about how much memory it holds.
+	size int
 	// readFrom returns at least one batch, beginning with the given one.
 	readFrom func(index int) ([][]byte, error)
 }
 
 func readRecord(final chain.FinalBlock, record []byte, readFrom func(int) ([][]byte, error)) (*recordReader, error) {
-	d := &recordReader{starts: []uint64{0}, bodies: make([][][]byte, len(final.Batches)), readFrom: readFrom}
+	d := &recordReader{starts: []uint64{0}, bodies: make([][][]byte, len(final.Batches)), size: 2 * len(record), readFrom: readFrom}
 	r := wire.NewReader(record)
 	summary := ReadSummary(r)
 	for i := range final.Batches {
@@ -136,7 +138,7 @@ func (d *recordReader) include(leaf int) error {
 	if read.tree.Root() != d.roots[at] {
 		return d.corrupt()
 	}
-	d.groups[at] = read
+	d.groups[at], d.size = read, d.size+groupBytes
 	return nil
 }
 
@@ -181,7 +183,7 @@ func (d *recordReader) body(index uint64) ([]byte, error) {
 		if err != nil || uint64(b.Count) != d.starts[after]-d.starts[at] {
 			return nil, d.corrupt()
 		}
-		d.bodies[at] = mempool.BodiesOf(b)
+		d.bodies[at], d.size = mempool.BodiesOf(b), d.size+len(encoded[0])
 	}
 	return d.bodies[at][index-d.starts[at]], nil
 }

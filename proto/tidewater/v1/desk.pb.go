@@ -859,7 +859,7 @@ type SettleRequest struct {
 	Instructions [][]byte `protobuf:"bytes,2,rep,name=instructions,proto3" json:"instructions,omitempty"`
 	// For an envelope that is sent again: bit i % 8 of byte i / 8, from the lowest, is set if index i needs no answer.
 	Unwanted []byte `protobuf:"bytes,3,opt,name=unwanted,proto3" json:"unwanted,omitempty"`
-	// From this request on, the stream's receipts come as `shared`, and a block that has none is left out if a later one is final.
+	// From this request on, the stream's receipts come as `shared`.
 	SharedProofs bool `protobuf:"varint,4,opt,name=shared_proofs,json=sharedProofs,proto3" json:"shared_proofs,omitempty"`
 	// The caller has the steps up to this height, and needs them no more.
 	StepsAfterHeight uint64 `protobuf:"varint,5,opt,name=steps_after_height,json=stepsAfterHeight,proto3" json:"steps_after_height,omitempty"`
