@@ -230,6 +230,7 @@ func (c *Client) holdOpen(ctx context.Context, submissions int) {
 		for range 1024 {
 			s.items = append(s.items, itemsOf(ctx, 0, 1)...)
 		}
+		c.watchContexts(s)
 		for _, l := range c.links {
 			s.copies = append(s.copies, relayCopy{link: l, sent: time.Now(), replicatedAt: time.Now()})
 		}
