@@ -69,7 +69,7 @@ func (n *Connection) open(base string, handshake *tls.Config) {
 	transport := &http.Transport{
 		DialContext:            n.dial,
 		TLSClientConfig:        handshake,
-		TLSHandshakeTimeout:    answerTimeout,
+		TLSHandshakeTimeout:    greetingTimeout,
 		DisableCompression:     true,
 		MaxResponseHeaderBytes: frugal.MaxHeaderBytes,
 		Protocols:              new(http.Protocols),

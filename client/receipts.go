@@ -31,8 +31,11 @@ func (c *Client) onFinal(ctx context.Context, l *link, final *v1.FinalReceipts) 
 	if err != nil {
 		return nil, err
 	}
+	done := make(chan struct{})
+	defer close(done)
 	c.mutex.Lock()
-	claims := c.claims(final.Shared)
+	c.awaitOther(final.Shared)
+	claims := c.claims(final.Shared, done)
 	// A block from a later table is news at any height, since the height that the client believes may have been forged
 	// by a table that has retired.
 	news := header.Height > c.final && !c.onlyCloses(&header) || header.Electorate.Epoch() > c.table.Number
@@ -89,11 +92,29 @@ func (p *nodePool) onlyCloses(header *chain.Header) bool {
 	return p.newest != nil && header.Height == p.floor()+1 && chain.IsClosing(header.Height) && header.Time == p.newest.Time && header.Electorate == p.newest.Electorate
 }
 
-func (t *submissionTracker) claims(proof *v1.SharedProof) (claims []claim) {
+// awaitOther gives another relay's message with the same receipts a moment to be verified, since the relays that hold
+// copies all answer at once. The mutex is held, but not while it waits.
+func (c *Client) awaitOther(proof *v1.SharedProof) {
+	if len(proof.GetSubmissions()) == 0 {
+		return
+	}
+	if s := c.submissions[proof.Submissions[0]]; s != nil && s.verifying != nil {
+		done := s.verifying
+		c.mutex.Unlock()
+		defer c.mutex.Lock()
+		select {
+		case <-done:
+		case <-time.After(reviewInterval):
+		}
+	}
+}
+
+func (t *submissionTracker) claims(proof *v1.SharedProof, done <-chan struct{}) (claims []claim) {
 	count := min(len(proof.GetSubmissions()), len(proof.GetIndexes()), len(proof.GetPlaces()))
 	for place := range count {
 		s, index := t.submissions[proof.Submissions[place]], proof.Indexes[place]
 		if s != nil && int64(index) < int64(len(s.items)) && !s.items[index].answered.Load() {
+			s.verifying = done
 			claims = append(slices.Grow(claims, count-place), claim{submission: s, item: s.items[index], index: index, place: place})
 		}
 	}

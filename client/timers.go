@@ -54,6 +54,9 @@ const (
 	pingInterval, minPingInterval = time.Second, 200 * time.Millisecond
 	// answerTimeout is how long a node has to connect, or to acknowledge a message.
 	answerTimeout = 5 * time.Second
+	// greetingTimeout is how long the client goes on with a handshake, although another relay stands in after answerTimeout.
+	// If it began again instead, machines that are too busy to finish in time would only get busier.
+	greetingTimeout = 30 * time.Second
 	// redialTime is the longest wait before a relay that failed is tried again, and so
 	// the longest that it takes to find one that has come back.
 	redialTime = time.Second
