@@ -78,6 +78,7 @@ func (c *Client) prepare(ctx context.Context, o *order, in *instruction.Instruct
 		o.class.deadline = in.Expiry / deadlineGrain.Milliseconds()
 	}
 	if !o.fixed {
+		o.class.keyVersion = o.signers[0].KeyVersion
 		return o.signers, nil
 	}
 	if in.Deadline() < o.submittedAt && o.submittedAt <= in.Expiry {

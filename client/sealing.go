@@ -52,8 +52,10 @@ func copyForDraft(in *instruction.Instruction) *instruction.Instruction {
 }
 
 // A class says which of a gathering's instructions may share an envelope. An envelope is taken or held back as a whole,
-// so whatever may be at fault is kept from the rest. Nearly all are of the zero class.
+// so whatever may be at fault is kept from the rest. Nearly all are of one class.
 type class struct {
+	// keyVersion is that of the first key, which tells a member's users apart.
+	keyVersion uint64
 	// deadline is set if that is near. A relay holds an envelope back while it has one that has only just passed.
 	deadline int64
 	// suspect is set once one of an envelope's keys has failed. It is one more than the cosigner's number.
@@ -65,7 +67,7 @@ type class struct {
 func (o *order) suspect() { o.class.suspect = o.cosigner() + 1 }
 
 func (a class) compare(b class) int {
-	return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.suspect, b.suspect))
+	return cmp.Or(cmp.Compare(a.keyVersion, b.keyVersion), cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.suspect, b.suspect))
 }
 
 // seal signs those of a gathering's items that are drafts. It returns the items that are to be sent, envelope by
@@ -85,7 +87,7 @@ func (c *Client) seal(items []*item) (sealed []*item, answers []answer) {
 }
 
 func (c *Client) sealByClass(items, sealed []*item, answers []answer) ([]*item, []answer) {
-	if slices.ContainsFunc(items, func(it *item) bool { return it.class != class{} }) {
+	if slices.ContainsFunc(items, func(it *item) bool { return it.class != items[0].class }) {
 		slices.SortStableFunc(items, func(a, b *item) int { return a.class.compare(b.class) })
 	}
 	for len(items) > 0 {
