@@ -1,6 +1,6 @@
 # Needs Go and a C compiler; Go fetches everything else.
 
-.PHONY: build faults fuzz mutants demo check test test-quick test-plain test-race test-promises test-typescript test-console lint lint-go lint-scripts generate model release cometbft
+.PHONY: build faults fuzz mutants demo check test test-quick test-plain test-race test-promises test-typescript test-console test-desks lint lint-go lint-scripts generate model release cometbft
 
 build:
 	go build -o bin/ ./cmd/...
@@ -27,7 +27,7 @@ check:
 	@$(STAGES) lint test-quick
 
 test:
-	@$(STAGES) test-plain test-race test-promises test-typescript test-console model lint
+	@$(STAGES) test-plain test-race test-promises test-typescript test-console test-desks model lint
 
 # All but the tests that are marked with testkit.Slow.
 test-quick:
@@ -39,6 +39,12 @@ test-plain:
 test-race:
 	@echo go test -race, for the other packages
 	@$(GO_TEST) -race -skip $(LONG_AND_SERIAL) $(WITH_RACE)
+
+# The desk's commands and the Go client, for the systems that no test runs on.
+test-desks:
+	@command -v softhsm2-util >/dev/null || echo "SKIPPED: the tests of keys in an HSM need SoftHSM2."
+	GOOS=windows GOARCH=amd64 CGO_ENABLED=0 go build ./cmd/tidewater ./examples/...
+	GOOS=darwin GOARCH=arm64 CGO_ENABLED=0 go build ./cmd/tidewater ./examples/...
 
 # The second checker and its doctored records, on a small real run. It fetches Python if there is none.
 test-promises: build

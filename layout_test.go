@@ -67,8 +67,8 @@ const layers = `
 	protocol/access protocol/chain/chaintest protocol/epoch protocol/versions
 	protocol/chain protocol/history protocol/portfolio
 	protocol/bls protocol/frugal protocol/merkle protocol/stake protocol/strictjson protocol/wire
-	machine/job machine/timer storage/durable
-	invariant release testkit testkit/must testkit/openbug
+	machine/job machine/timer storage/durable storage/filelock keyfile
+	invariant release testkit testkit/must testkit/openbug testkit/softhsm
 `
 
 // imports maps each package to what it imports under any build tag, tests aside.
@@ -181,7 +181,7 @@ func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 	graph := readImports(t)
 	for name, allowed := range map[string][]string{
 		"receipt":                      formats,
-		"client":                       append([]string{"internal/protocol/access", "internal/protocol/frugal"}, formats...),
+		"client":                       append([]string{"internal/protocol/access", "internal/protocol/frugal", "internal/storage/filelock"}, formats...),
 		"internal/lab/audit":           append([]string{"internal/lab/bench/record", "internal/csvfile", "internal/devnet/workload"}, formats...),
 		"internal/validator/consensus": append([]string{"internal/machine/timer", "internal/link/condition", "internal/link/forest", "internal/link"}, formats...),
 		"internal/ledger":              formats,

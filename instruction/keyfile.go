@@ -1,6 +1,7 @@
 package instruction
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/hex"
 	"encoding/json"
@@ -8,13 +9,17 @@ import (
 	"fmt"
 )
 
-// ParseSigner reads the text of a member's key file, as `tidewater keygen` makes it. Its errors never quote the file.
+// ParseSigner reads the text of a member's plain key file. Its errors never quote the file. Package keys also reads
+// encrypted files, and keys in an HSM.
 func ParseSigner(text []byte) (Signer, error) {
 	var file struct {
 		Kind    string  `json:"kind"`
 		Member  *uint64 `json:"member"`
 		Version uint64  `json:"version"`
 		Secret  string  `json:"signing_secret"`
+	}
+	if bytes.Contains(text, []byte("AGE ENCRYPTED FILE")) {
+		return Signer{}, errors.New("the key file is encrypted: read it with keys.Open or keys.Parse")
 	}
 	if json.Unmarshal(text, &file) != nil {
 		return Signer{}, errors.New("not a key file made by `tidewater keygen`")

@@ -37,7 +37,7 @@ func TestAnAmendmentThatIsRunAgainIsMadeOnceWhileItStands(t *testing.T) {
 		return serialIn(first)
 	}
 	twice("upgrade --parameter uplinks=3" + both)
-	added := twice("add-validator --name west --stake 5 --peer west:7400 --public-key " + expect("keygen validator --out west.key", "", "") + both)
+	added := twice("add-validator --name west --stake 5 --peer west:7400 --public-key " + expect("keygen validator --plain --out west.key", "", "") + both)
 	first := twice(raise)
 	expect("upgrade --parameter uplinks=2"+both, "", "has yet to start")
 	expect("retract --ref R --serial "+first+both, "outcome settled", "")
@@ -71,7 +71,7 @@ func TestAddingAValidatorAgainIsNotCalledDoneOnceItHasBeenRetired(t *testing.T) 
 	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
 	succeed := func(line string) string { return clitest.Self.Succeed(t, dir, line) }
 	const key = " --key members/1.key"
-	add := "add-validator --name west --stake 1 --peer 127.0.0.1:1 --public-key " + succeed("keygen validator --out west.key") + key
+	add := "add-validator --name west --stake 1 --peer 127.0.0.1:1 --public-key " + succeed("keygen validator --plain --out west.key") + key
 	succeed(add)
 	succeed("governance --wait")
 	succeed("set-stake 4=0" + key)
@@ -107,7 +107,7 @@ func TestARotationThatIsRunAgainMakesNoKeysWhileTheFirstIsUnderWay(t *testing.T)
 	startDevnet(t, dir, "--validators 4 --block-interval 2s")
 	const rotate, key = "rotate-keys --home validators/2", " --key members/1.key"
 	succeed := func(line string) string { return clitest.Self.Succeed(t, dir, line) }
-	absent := serialIn(succeed("add-validator --name west --stake 1000000000000 --peer 127.0.0.1:1 --public-key " + succeed("keygen validator --out west.key") + key))
+	absent := serialIn(succeed("add-validator --name west --stake 1000000000000 --peer 127.0.0.1:1 --public-key " + succeed("keygen validator --plain --out west.key") + key))
 	clitest.Self.Fail(t, dir, rotate+" --receipt absent/receipt", "absent") // That ends it before the keys are in force.
 	clitest.Self.Fail(t, dir, rotate+" --timeout 3s", "This makes nothing new")
 	clitest.Self.Fail(t, dir, rotate+" --region north", "another rotation")
@@ -130,8 +130,8 @@ func TestAnOperatorThatReplacesItsKeyTwiceCanStillReplaceItInTheTable(t *testing
 	dir := t.TempDir()
 	startDevnet(t, dir, "--validators 4 --block-interval 500ms")
 	succeed := func(line string) { clitest.Self.Succeed(t, dir, line) }
-	succeed("keygen member --member 1 --version 1 --out 1.key")
-	succeed("keygen member --member 1 --version 2 --out 2.key")
+	succeed("keygen member --plain --member 1 --version 1 --out 1.key")
+	succeed("keygen member --plain --member 1 --version 2 --out 2.key")
 	succeed("replace-key --key members/1.key --new-key 1.key --ref K1 --draft K1.draft")
 	succeed("cosign K1.draft --submit")
 	clitest.Self.Fail(t, dir, "replace-key --key 1.key --new-key 2.key --ref K2", fmt.Sprintf("the table has another key for operator 1, %x", must.Get(readSigner(dir+"/members/1.key")).Secret.Public()))
@@ -145,7 +145,7 @@ func TestAMemberIsNotTakenForNoOperatorOnTheWordOfANodeThatIsBehind(t *testing.T
 	chain := apitest.Start(t, 4)
 	expect := openDeskOn(t, chain)
 	const replace = "replace-key --key 2.key --new-key new.key --ref K"
-	expect("keygen member --member 2 --version 1 --out new.key", "", "")
+	expect("keygen member --plain --member 2 --version 1 --out new.key", "", "")
 	expect("transfer --ref first "+fiveOfTheBond+ownNode(chain, 3), "outcome settled", "")
 	chain.Nodes[3].Fail(apitest.CutOff)
 	expect(replace+ownNode(chain, 0), "outcome settled", "")

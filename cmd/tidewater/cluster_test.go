@@ -27,10 +27,10 @@ func TestDemo(t *testing.T) {
 func TestFoundingNeedsOnlyPublicKeys(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	one, two := clitest.Self.Succeed(t, dir, "keygen validator --out one.key"), clitest.Self.Succeed(t, dir, "keygen validator --out two.key")
-	member := clitest.Self.Succeed(t, dir, "keygen member --member 7 --out member.key")
-	clitest.Self.Succeed(t, dir, "keygen validator --out stranger.key")
-	clitest.Self.Fail(t, dir, "keygen validator --out one.key", "exists")
+	one, two := clitest.Self.Succeed(t, dir, "keygen validator --plain --out one.key"), clitest.Self.Succeed(t, dir, "keygen validator --plain --out two.key")
+	member := clitest.Self.Succeed(t, dir, "keygen member --plain --member 7 --out member.key")
+	clitest.Self.Succeed(t, dir, "keygen validator --plain --out stranger.key")
+	clitest.Self.Fail(t, dir, "keygen validator --plain --out one.key", "exists")
 
 	const found = "genesis --name test --validators validators.csv --members members.csv --holdings holdings.csv --out ."
 	const voteKeyDigits = 2 * 96
@@ -64,19 +64,19 @@ func TestFoundingNeedsOnlyPublicKeys(t *testing.T) {
 func TestAnObserversHomeNeedsAPermitForItsKeyAndChain(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	validator, member := clitest.Self.Succeed(t, dir, "keygen validator --out one.key"), clitest.Self.Succeed(t, dir, "keygen member --member 7 --out desk.key")
+	validator, member := clitest.Self.Succeed(t, dir, "keygen validator --plain --out one.key"), clitest.Self.Succeed(t, dir, "keygen member --plain --member 7 --out desk.key")
 	clitest.WriteText(t, dir, "validators.csv", "name,stake,public_key\none,1,"+validator+"\n")
 	clitest.WriteText(t, dir, "members.csv", "member,name,public_key,roles\n7,Alice,"+member+",operator\n")
 	clitest.WriteText(t, dir, "addresses.csv", "validator,peer,api\n0,one:7400,https://one:7401\n")
 	clitest.Self.Succeed(t, dir, "genesis --name test --validators validators.csv --members members.csv --out .")
 	clitest.Self.Succeed(t, dir, "genesis --name other --validators validators.csv --members members.csv --out other")
 
-	permit := "permit --key desk.key --out permit.json --observer " + clitest.Self.Succeed(t, dir, "keygen observer --out observer.key")
+	permit := "permit --key desk.key --out permit.json --observer " + clitest.Self.Succeed(t, dir, "keygen observer --plain --out observer.key")
 	const initialize = "init --home home --permit permit.json --genesis genesis.json --opening opening.state --addresses addresses.csv --key "
 	clitest.Self.Succeed(t, dir, permit+" --genesis other/genesis.json")
 	clitest.Self.Fail(t, dir, initialize+"observer.key", "for another network")
 	clitest.Self.Succeed(t, dir, permit)
-	clitest.Self.Succeed(t, dir, "keygen observer --out stranger.key")
+	clitest.Self.Succeed(t, dir, "keygen observer --plain --out stranger.key")
 	clitest.Self.Fail(t, dir, initialize+"stranger.key", "for another observer")
 	if output := clitest.Self.Succeed(t, dir, initialize+"observer.key"); !strings.Contains(output, "observer of member 7") {
 		t.Error(output)
@@ -88,12 +88,12 @@ func foundWithStakes(t *testing.T, flags string, stakes ...int) (dir string) {
 	dir = t.TempDir()
 	validators, addresses := "name,stake,public_key\n", "validator,peer,api\n"
 	for number, stake := range stakes {
-		key := clitest.Self.Succeed(t, dir, fmt.Sprintf("keygen validator --out %d.key", number))
+		key := clitest.Self.Succeed(t, dir, fmt.Sprintf("keygen validator --plain --out %d.key", number))
 		validators, addresses = validators+fmt.Sprintf("v%d,%d,%s\n", number, stake, key), addresses+fmt.Sprintf("%d,v%[1]d:7400,\n", number)
 	}
 	clitest.WriteText(t, dir, "validators.csv", validators)
 	clitest.WriteText(t, dir, "addresses.csv", addresses)
-	clitest.WriteText(t, dir, "members.csv", "member,name,public_key,roles\n7,Alice,"+clitest.Self.Succeed(t, dir, "keygen member --member 7 --out desk.key")+",operator\n")
+	clitest.WriteText(t, dir, "members.csv", "member,name,public_key,roles\n7,Alice,"+clitest.Self.Succeed(t, dir, "keygen member --plain --member 7 --out desk.key")+",operator\n")
 	clitest.Self.Succeed(t, dir, "genesis --name test --validators validators.csv --members members.csv --out . "+flags)
 	return dir
 }
@@ -132,9 +132,9 @@ func TestTheLargestFoundersAreArchivesUnlessTheySayOtherwise(t *testing.T) {
 func TestNoValidatorIsSetUpBeforeTheTimeOfTheGenesis(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	clitest.WriteText(t, dir, "validators.csv", "name,stake,public_key\none,1,"+clitest.Self.Succeed(t, dir, "keygen validator --out one.key")+"\n")
+	clitest.WriteText(t, dir, "validators.csv", "name,stake,public_key\none,1,"+clitest.Self.Succeed(t, dir, "keygen validator --plain --out one.key")+"\n")
 	clitest.WriteText(t, dir, "addresses.csv", "validator,peer,api\n0,one:7400,\n")
-	clitest.WriteText(t, dir, "members.csv", "member,name,public_key,roles\n7,Alice,"+clitest.Self.Succeed(t, dir, "keygen member --member 7 --out desk.key")+",operator\n")
+	clitest.WriteText(t, dir, "members.csv", "member,name,public_key,roles\n7,Alice,"+clitest.Self.Succeed(t, dir, "keygen member --plain --member 7 --out desk.key")+",operator\n")
 	const found = "genesis --name test --validators validators.csv --members members.csv "
 	const initialize = "init --home home --key one.key --addresses addresses.csv "
 

@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
+	"github.com/tidewater-clearing/tidewater/keys"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -156,11 +157,11 @@ func (d *memberDesk) run(command *cobra.Command, act func(context.Context, *clie
 }
 
 func readSigner(path string) (instruction.Signer, error) {
-	key, err := config.ReadMemberKey(path)
+	signer, err := keys.Open(path)
 	if err != nil {
 		return instruction.Signer{}, fmt.Errorf("--key: %w", err)
 	}
-	return instruction.Signer{Member: key.Member, KeyVersion: key.Version, Secret: key.Signing.Ed25519()}, nil
+	return signer, nil
 }
 
 func readSigners(paths []string) (signers []instruction.Signer, _ error) {

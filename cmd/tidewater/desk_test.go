@@ -154,7 +154,7 @@ func TestSupplyAndStatements(t *testing.T) {
 
 func TestMembership(t *testing.T) {
 	_, expect := openDesk(t)
-	admit := "admit --ref A --member 9 --bic ALDRGB2L --public-key " + expect("keygen member --member 9 --out 9.key", "", "")
+	admit := "admit --ref A --member 9 --bic ALDRGB2L --public-key " + expect("keygen member --plain --member 9 --out 9.key", "", "")
 	expect(admit+" --key 2.key", "", "not an operator")
 	expect(admit+" --key 1.key", "", "1 more of the operators")
 	expect(admit+" --key 1.key --draft A", "signed_by 1", "")
@@ -176,7 +176,7 @@ func TestMembership(t *testing.T) {
 	expect(gift+" --ref C", "outcome settled", "")
 
 	expect("replace-key --key 9.key --new-key 1.key --ref K", "", "--member 9 --version 1")
-	expect("keygen member --member 9 --version 1 --out new.key", "", "")
+	expect("keygen member --plain --member 9 --version 1 --out new.key", "", "")
 	expect("replace-key --key 9.key --new-key new.key --ref K", "outcome settled", "")
 	expect("status K --key new.key", "outcome settled", "")
 	expect("positions --key 9.key", "", "not its current key")

@@ -14,8 +14,8 @@ const foundFromFiles = "genesis --name test --validators validators.csv --member
 // withFoundersFiles returns a directory with the files that found a network, and the public key of its member 1.
 func withFoundersFiles(t *testing.T) (dir, key string) {
 	dir = t.TempDir()
-	key = clitest.Self.Succeed(t, dir, "keygen member --member 1 --out desk.key")
-	clitest.WriteText(t, dir, "validators.csv", "Name;Stake;Public key\r\none;1;"+clitest.Self.Succeed(t, dir, "keygen validator --out one.key"))
+	key = clitest.Self.Succeed(t, dir, "keygen member --plain --member 1 --out desk.key")
+	clitest.WriteText(t, dir, "validators.csv", "Name;Stake;Public key\r\none;1;"+clitest.Self.Succeed(t, dir, "keygen validator --plain --out one.key"))
 	clitest.WriteText(t, dir, "members.csv", "member,name,public_key,roles\n1,Société,"+key+",Operator\n")
 	clitest.WriteText(t, dir, "holdings.csv", "member,account,asset,quantity\n1,A,XS0000000017,5000\n1,A,EUR,100000\n1,B,EUR,50\n")
 	return dir, key

@@ -18,7 +18,7 @@ import (
 func TestOperatorsProposeAndRetract(t *testing.T) {
 	_, expect := openDesk(t)
 	const both = " --key 0.key --key 1.key"
-	newcomer := expect("keygen validator --out newcomer.key", "", "")
+	newcomer := expect("keygen validator --plain --out newcomer.key", "", "")
 	add := "add-validator --name west --stake 5 --peer west:7400 --public-key "
 	expect(add+newcomer+" --key 0.key", "", "1 more of the operators")
 	expect(add+newcomer+" --key 2.key", "", "member 2 is not an operator")
@@ -87,7 +87,7 @@ func TestRolesChangeHands(t *testing.T) {
 
 func TestAMemberCanObjectToANewKeyAndCancelWhatAThiefLeft(t *testing.T) {
 	_, expect := openDesk(t)
-	key := " --member 2 --version 1 --key 0.key --key 1.key --public-key " + expect("keygen member --member 2 --version 1 --out new.key", "", "")
+	key := " --member 2 --version 1 --key 0.key --key 1.key --public-key " + expect("keygen member --plain --member 2 --version 1 --out new.key", "", "")
 	expect("restore-key --ref A"+key, "no such notice", "refused")
 	expect("announce-key --ref B"+key, "outcome settled", "")
 	expect("governance", "notice member 2 can be given the key", "")
@@ -122,7 +122,7 @@ func TestAMemberThatReplacesItsKeyWhileItIsAppointedIsLeftWithNoDeadKey(t *testi
 	startDevnet(t, dir, "--validators 4 --block-interval 1s")
 	succeed := func(line string) string { return strings.TrimSpace(clitest.Self.Succeed(t, dir, line)) }
 	old := must.Get(readSigners([]string{filepath.Join(dir, "members/2.key")}))[0]
-	succeed("keygen member --member 2 --version 1 --out new.key")
+	succeed("keygen member --plain --member 2 --version 1 --out new.key")
 	succeed(fmt.Sprintf("set-operators --key members/1.key --threshold 1 2=%x", old.Secret.Public()))
 	succeed("replace-key --key members/2.key --new-key new.key --ref K")
 	operator := "members/1.key"

@@ -51,7 +51,7 @@ func TestEveryCommandReadsItsNumbersAsDecimalAndRefusesStrayWords(t *testing.T) 
 
 func TestAFileThatCannotBeReadExactlyIsRefused(t *testing.T) {
 	dir := t.TempDir()
-	validator, member := clitest.Self.Succeed(t, dir, "keygen validator --out one.key"), clitest.Self.Succeed(t, dir, "keygen member --member 7 --out desk.key")
+	validator, member := clitest.Self.Succeed(t, dir, "keygen validator --plain --out one.key"), clitest.Self.Succeed(t, dir, "keygen member --plain --member 7 --out desk.key")
 	clitest.WriteText(t, dir, "validators.csv", "name,stake,public_key\none,1,"+validator+"\n")
 	clitest.WriteText(t, dir, "members.csv", "member,name,public_key,roles\n7,Alice,"+member+",operator\n")
 	const found = "genesis --name test --validators validators.csv --members members.csv --out ."

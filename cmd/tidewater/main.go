@@ -20,11 +20,11 @@ To try it, run "tidewater devnet", or follow docs/tutorial.md.`,
 	cli.AddGroup(root, "Settle:", newOpenCommand(), newTransferCommand(), newPayCommand(), newDeliverCommand(), newReceiveCommand(), newHoldCommand(), newReleaseCommand(), newCancelCommand(), newVoidCommand(), newSubmitCommand(), newISO20022Command())
 	cli.AddGroup(root, "Look up and verify:", newStatusCommand(), newTradesCommand(), newCalendarCommand(), newPositionsCommand(), newStatementCommand(), newExportCommand(), newAuthorisationCommand(), newVerifyCommand(), newHandoversCommand(), newTokenCommand())
 	cli.AddGroup(root, "Issue bonds and fund cash:", newIssueCommand(), newCouponCommand(), newRepayCommand(), newRedeemCommand(), newFundCommand(), newWithdrawCommand())
-	cli.AddGroup(root, "Keys and membership:", newKeygenCommand(), newReplaceKeyCommand(), newPermitCommand(), newCosignCommand(), newAdmitCommand(), newSuspendCommand(), newReinstateCommand(), newAnnounceKeyCommand(), newObjectCommand(), newRestoreKeyCommand())
-	cli.AddGroup(root, "Govern the network:", newGovernanceCommand(), newAddValidatorCommand(), newSetStakeCommand(), newRotateKeysCommand(), newConvictCommand(),
+	cli.AddGroup(root, "Keys and membership:", newKeygenCommand(), newEncryptKeyCommand(), newPublicKeyCommand(), newReplaceKeyCommand(), newPermitCommand(), newCosignCommand(), newAdmitCommand(), newSuspendCommand(), newReinstateCommand(), newAnnounceKeyCommand(), newObjectCommand(), newRestoreKeyCommand())
+	cli.AddGroup(root, "Govern the network:", newGovernanceCommand(), newAddValidatorCommand(), newSetStakeCommand(), newConvictCommand(),
 		newUpgradeCommand(), newRetractCommand(), newSetOperatorsCommand(), newAppointCommand(), newDismissCommand(), newAssignCommand())
-	cli.AddGroup(root, "Found a network and run a node:", newGenesisCommand(), newInitCommand(), newNodeCommand(), newLedgerNodeCommand(), newOverrideRecordCommand(), newMigrateCommand())
-	cli.AddGroup(root, "Try it:", newDevnetCommand(), newVersionCommand())
+	addNodeCommands(root)
+	addSharedFlags(root)
 	cli.ReadExactly(root)
 	return root
 }

@@ -1,3 +1,5 @@
+//go:build cgo && unix
+
 package main
 
 import (
@@ -12,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/keyfile"
 	"github.com/tidewater-clearing/tidewater/internal/node"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
@@ -33,6 +36,9 @@ After every start it catches up before it answers, and a validator sits out a fe
 		RunE: func(command *cobra.Command, _ []string) error {
 			home, err := config.Load(directory)
 			if err != nil {
+				return err
+			}
+			if err := keyfile.HideMemory(); err != nil {
 				return err
 			}
 			program, err := os.Executable()

@@ -10,11 +10,10 @@ import (
 	"fmt"
 	"log"
 	"math"
-	"os"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
-	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/keys"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -35,11 +34,7 @@ func main() {
 }
 
 func follow() error {
-	key, err := os.ReadFile(*keyPath)
-	if err != nil {
-		return err
-	}
-	signer, err := instruction.ParseSigner(key)
+	signer, err := keys.Open(*keyPath)
 	if err != nil {
 		return err
 	}

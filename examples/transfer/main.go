@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/keys"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -39,11 +40,7 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	key, err := os.ReadFile(*keyPath)
-	if err != nil {
-		return err
-	}
-	signer, err := instruction.ParseSigner(key)
+	signer, err := keys.Open(*keyPath)
 	if err != nil {
 		return err
 	}

@@ -14,8 +14,6 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-
-	"github.com/tidewater-clearing/tidewater/internal/devnet"
 )
 
 // Commands are listed in the order in which they are added.
@@ -81,18 +79,4 @@ func PrintJSON(output io.Writer, value any) error {
 	encoder := json.NewEncoder(output)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(value)
-}
-
-// NewChildCommands makes the hidden commands "devnet validator" and "devnet ledger-node". A devnet starts each
-// of its validators by running its own program with the first, and a validator starts its ledger node with the second.
-func NewChildCommands(rig devnet.Rig) []*cobra.Command {
-	newChild := func(name string, run func(context.Context, string, io.Reader, io.Writer, devnet.Rig) error) *cobra.Command {
-		return &cobra.Command{
-			Use: name + " HOME", Hidden: true, Args: cobra.ExactArgs(1),
-			RunE: func(command *cobra.Command, arguments []string) error {
-				return run(command.Context(), arguments[0], command.InOrStdin(), command.OutOrStdout(), rig)
-			},
-		}
-	}
-	return []*cobra.Command{newChild("validator", devnet.RunValidator), newChild("ledger-node", devnet.RunLedgerNode)}
 }

@@ -8,11 +8,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/internal/storage/filelock"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -100,7 +100,7 @@ func (f *file) changeIfSize(size int64, change func(*os.File) error) {
 	locked, err := os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err == nil {
 		defer locked.Close()
-		err = syscall.Flock(int(locked.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		err = filelock.TryLock(locked)
 	}
 	if end, _ := locked.Seek(0, io.SeekEnd); err != nil || end != size || change(locked) != nil {
 		f.size = -1

@@ -29,6 +29,7 @@ func Main(m *testing.M, main func()) {
 	cache := must.Get(os.MkdirTemp("", "cache")) // The commands must leave nothing in the user's own.
 	os.Setenv("GOCACHE", strings.TrimSpace(string(must.Get(exec.Command("go", "env", "GOCACHE").Output()))))
 	os.Setenv("XDG_CACHE_HOME", cache)
+	os.Setenv("TIDEWATER_PROFILE", os.DevNull)
 	status := m.Run()
 	os.RemoveAll(cache)
 	os.Exit(status)

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
@@ -264,7 +263,7 @@ func (d sharedDisk) Open(path string) (disk.File, error) {
 	if !strings.HasSuffix(path, messageSuffix) {
 		return d.OS.Open(path)
 	}
-	opened, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	opened, err := os.OpenFile(path, os.O_RDONLY|plainFileOnly, 0)
 	if err != nil {
 		return nil, err
 	}

@@ -112,3 +112,15 @@ func (s *State) Standing(terms epoch.Terms) *epoch.Amendment {
 
 // Name returns a string that is the same for the same terms alone.
 func Name(terms epoch.Terms) string { return string((&epoch.Amendment{Terms: terms}).Append(nil)) }
+
+// Rotating reports whether a rotation of the validator is under way.
+func (s *State) Rotating(validator stake.Index) bool { return s.rotationOf(validator) != nil }
+
+func (s *State) rotationOf(validator stake.Index) *epoch.Amendment {
+	for _, amendment := range s.UnderWay() {
+		if keys, rotates := amendment.Terms.(*epoch.RotateKeys); rotates && keys.Validator == validator {
+			return amendment
+		}
+	}
+	return nil
+}

@@ -1,3 +1,5 @@
+//go:build cgo
+
 package governance
 
 import (
@@ -78,16 +80,4 @@ func identify(table *epoch.Epoch, keyring string) (stake.Index, config.Validator
 		}
 	}
 	return 0, config.ValidatorKey{}, cmp.Or(err, errors.New(keyring+": none of its keys is in the table"))
-}
-
-// Rotating reports whether a rotation of the validator is under way.
-func (s *State) Rotating(validator stake.Index) bool { return s.rotationOf(validator) != nil }
-
-func (s *State) rotationOf(validator stake.Index) *epoch.Amendment {
-	for _, amendment := range s.UnderWay() {
-		if keys, rotates := amendment.Terms.(*epoch.RotateKeys); rotates && keys.Validator == validator {
-			return amendment
-		}
-	}
-	return nil
 }

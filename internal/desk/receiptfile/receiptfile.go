@@ -14,9 +14,9 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
+	"github.com/tidewater-clearing/tidewater/internal/storage/filelock"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
@@ -52,10 +52,10 @@ func Append(path string) (*Writer, error) {
 
 // locked does something while no other run is reading or writing the file.
 func locked(file *os.File, do func() error) error {
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
+	if err := filelock.Lock(file); err != nil {
 		return &fs.PathError{Op: "lock", Path: file.Name(), Err: err}
 	}
-	return errors.Join(do(), syscall.Flock(int(file.Fd()), syscall.LOCK_UN))
+	return errors.Join(do(), filelock.Unlock(file))
 }
 
 // readOn reads to the end of the file, and leaves it ending in a whole line. It needs the lock.
@@ -75,7 +75,7 @@ func (w *Writer) readOn() error {
 			_, err = w.file.WriteString("\n")
 			return err
 		case err == io.EOF && (bytes.HasPrefix(line, []byte(lineStart)) || bytes.HasPrefix([]byte(lineStart), line)):
-			return w.file.Truncate(w.whole)
+			return os.Truncate(w.file.Name(), w.whole) // Windows refuses that through a file that is open for appending.
 		default:
 			return fmt.Errorf("line %d is not a receipt", w.lines+1)
 		}

@@ -15,9 +15,9 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/storage/filelock"
 )
 
 // A Book is the path of a file with a line for each ref: the sender, the signing time, the ref in quotes, and any
@@ -147,7 +147,7 @@ func (b Book) consult(entries []entry, use func(file *os.File, known map[Name]*e
 	for i := range entries {
 		known[entries[i].Name] = nil
 	}
-	err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX)
+	err = filelock.Lock(file)
 	if err == nil {
 		err = read(file, known)
 	}

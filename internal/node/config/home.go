@@ -20,7 +20,10 @@ import (
 	"text/template"
 
 	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
+	"github.com/tidewater-clearing/tidewater/internal/keyfile"
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 )
 
@@ -165,25 +168,30 @@ func Load(dir string) (Home, error) {
 	}
 	// If the key's file doesn't exist, the code that reads the key reports that later.
 	if info, err := os.Stat(home.TLS.Key); err == nil {
-		return home, checkPrivate(home.TLS.Key, info)
+		return home, keyfile.CheckPrivate(home.TLS.Key, info)
 	}
 	return home, nil
 }
 
 func parse(text []byte) (Home, error) {
 	home := Default()
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&home)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		return Home{}, fmt.Errorf("%s: no such setting", strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := malformed.Position()
-		return Home{}, fmt.Errorf("line %d: %s: %w", line, strings.Join(malformed.Key(), "."), err)
-	}
-	if err != nil {
+	if err := DecodeTOML(text, &home); err != nil {
 		return Home{}, err
 	}
 	return home, home.validate()
+}
+
+// DecodeTOML reads a file of settings. Its errors name the setting that is at fault.
+func DecodeTOML(text []byte, into any) error {
+	err := toml.NewDecoder(transform.NewReader(bytes.NewReader(text), unicode.BOMOverride(transform.Nop))).DisallowUnknownFields().Decode(into)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		return fmt.Errorf("%s: no such setting", strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := malformed.Position()
+		return fmt.Errorf("line %d: %s: %w", line, strings.Join(malformed.Key(), "."), err)
+	}
+	return err
 }
 
 func (h Home) validate() error {

@@ -9,17 +9,14 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/keyfile"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 )
-
-// maxKeyFileBytes bounds what is read from a file that should hold a key.
-const maxKeyFileBytes = 4096
 
 // Seed is the secret from which a key pair is derived. It prints and logs as a
 // placeholder; only a key file's Write reveals it.
@@ -111,18 +108,31 @@ func ReadLinkKey(path string) (LinkKey, error) {
 	})
 }
 
-// Write saves the key for its owner's eyes only. It never replaces a file.
-func (k LinkKey) Write(path string) error {
-	return keyFile{Kind: linkKind, Network: hex.EncodeToString(k.Network[:])}.write(path, nil)
+// A Key is any of the kinds of secret that a key file holds.
+type Key interface{ file() keyFile }
+
+// WriteKey saves a key for its owner's eyes only, and encrypts it unless the passphrase is empty. It never replaces a file.
+func WriteKey(key Key, path, passphrase string) error { return key.file().write(path, passphrase, nil) }
+
+// Write is WriteKey without a passphrase.
+func (k LinkKey) Write(path string) error { return WriteKey(k, path, "") }
+
+// Write is WriteKey without a passphrase.
+func (k ObserverKey) Write(path string) error { return WriteKey(k, path, "") }
+
+// Write is WriteKey without a passphrase.
+func (k ValidatorKey) Write(path string) error { return WriteKey(k, path, "") }
+
+// Write is WriteKey without a passphrase.
+func (k MemberKey) Write(path string) error { return WriteKey(k, path, "") }
+
+func (k LinkKey) file() keyFile {
+	return keyFile{Kind: linkKind, Network: hex.EncodeToString(k.Network[:])}
 }
 
-// Write saves the key for its owner's eyes only. It never replaces a file.
-func (k ObserverKey) Write(path string) error {
-	return keyFile{Kind: observerKind, Network: hex.EncodeToString(k.Network[:])}.write(path, nil)
+func (k ObserverKey) file() keyFile {
+	return keyFile{Kind: observerKind, Network: hex.EncodeToString(k.Network[:])}
 }
-
-// Write saves the key for its owner's eyes only. It never replaces a file.
-func (k ValidatorKey) Write(path string) error { return k.file().write(path, nil) }
 
 func (k ValidatorKey) file() keyFile {
 	file := keyFile{Kind: validatorKind, Vote: hex.EncodeToString(k.Vote[:]), Network: hex.EncodeToString(k.Network[:])}
@@ -132,34 +142,24 @@ func (k ValidatorKey) file() keyFile {
 	return file
 }
 
-// Write saves the key for its owner's eyes only. It never replaces a file.
-func (k MemberKey) Write(path string) error {
-	return keyFile{Kind: memberKind, Member: &k.Member, Version: k.Version, Signing: hex.EncodeToString(k.Signing[:])}.write(path, nil)
+func (k MemberKey) file() keyFile {
+	return keyFile{Kind: memberKind, Member: &k.Member, Version: k.Version, Signing: hex.EncodeToString(k.Signing[:])}
 }
 
 // write saves a key for the owner of the file like, or for the caller if that is nil.
-func (k keyFile) write(path string, like fs.FileInfo) error {
+func (k keyFile) write(path, passphrase string, like fs.FileInfo) error {
 	text, err := json.MarshalIndent(k, "", "  ")
+	if text = append(text, '\n'); err == nil && passphrase != "" {
+		text, err = keyfile.Encrypt(text, passphrase)
+	}
 	if err != nil {
 		return err
 	}
-	return durable.CreateSecret(path, append(text, '\n'), like)
+	return durable.CreateSecret(path, text, like)
 }
 
 func readKey[Key any](path string, parse func([]byte) (Key, error)) (key Key, err error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return key, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return key, err
-	}
-	if err := checkPrivate(path, info); err != nil {
-		return key, err
-	}
-	text, err := io.ReadAll(io.LimitReader(file, maxKeyFileBytes))
+	text, _, err := keyfile.Process.Open(path)
 	if err != nil {
 		return key, err
 	}
@@ -167,11 +167,6 @@ func readKey[Key any](path string, parse func([]byte) (Key, error)) (key Key, er
 		return key, fmt.Errorf("%s: %w", path, err)
 	}
 	return key, nil
-}
-
-func checkPrivate(path string, info os.FileInfo) error {
-	mode := info.Mode().Perm()
-	return demand(mode&0o077 == 0, "%s: other users have access to this secret key (mode %04o); run `chmod 600 %s`", path, mode, path)
 }
 
 func parseKeyFile(text []byte, kind string) (keyFile, error) {
@@ -221,4 +216,10 @@ func (s *Seed) parse(field, text string) error {
 	decoded, err := hex.DecodeString(text)
 	copy(s[:], decoded)
 	return demand(err == nil && len(decoded) == len(s), "%s: must be %d hexadecimal digits", field, 2*len(s))
+}
+
+// IsKey reports whether some text is that of a plain key file, of any kind.
+func IsKey(text []byte) bool {
+	var file keyFile
+	return json.Unmarshal(text, &file) == nil && file.Signing+file.Network != ""
 }

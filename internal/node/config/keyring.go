@@ -1,3 +1,5 @@
+//go:build cgo
+
 package config
 
 import (
@@ -8,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tidewater-clearing/tidewater/internal/keyfile"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/bls"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -50,7 +53,7 @@ func KeyFiles(path string) (map[bls.PublicKey]string, error) {
 	return files, err
 }
 
-// AddValidatorKey draws a new key for a validator, and returns once it is safely in the keyring. It belongs to the owner of the
+// AddValidatorKey draws a new key for a validator, and returns once it is safely in the keyring. It has the owner and the passphrase of the
 // newest key, so that the validator can read it even if root has made it.
 func AddValidatorKey(path string, validator stake.Index) (key ValidatorKey, file string, err error) {
 	numbers, err := keyNumbers(path)
@@ -62,8 +65,12 @@ func AddValidatorKey(path string, validator stake.Index) (key ValidatorKey, file
 	if err != nil {
 		return key, "", err
 	}
+	_, passphrase, err := keyfile.Process.Open(keyPath(path, newest))
+	if err != nil {
+		return key, "", err
+	}
 	key, file = ValidatorKey{Vote: NewSeed(), Network: NewSeed(), Purpose: epoch.Replacing(validator)}, keyPath(path, newest+1)
-	return key, file, key.file().write(file, like)
+	return key, file, key.file().write(file, passphrase, like)
 }
 
 func keyPath(path string, number int) string {

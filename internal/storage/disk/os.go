@@ -8,7 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
-	"syscall"
+
+	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
+	"github.com/tidewater-clearing/tidewater/internal/storage/filelock"
 )
 
 // OS is the operating system's file system.
@@ -44,22 +46,16 @@ func (o OS) MakeDirectory(directory string) error {
 	return o.SyncDirectory(parent)
 }
 
-func (OS) SyncDirectory(directory string) error {
-	file, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
+func (OS) SyncDirectory(directory string) error { return durable.Sync(directory) }
 
 func (OS) Lock(path string) (io.Closer, error) {
 	file, err := os.OpenFile(path, os.O_CREATE|os.O_RDWR, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	if err := filelock.TryLock(file); err != nil {
 		file.Close()
-		if errors.Is(err, syscall.EWOULDBLOCK) {
+		if errors.Is(err, filelock.ErrHeld) {
 			err = ErrLocked
 		}
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -72,7 +68,7 @@ type osLock struct{ file *os.File }
 // Close unlocks before it closes. A child process that is just being started has a copy of every open file, and closing
 // alone would leave the lock with that copy for a moment.
 func (l osLock) Close() error {
-	return errors.Join(syscall.Flock(int(l.file.Fd()), syscall.LOCK_UN), l.file.Close())
+	return errors.Join(filelock.Unlock(l.file), l.file.Close())
 }
 
 type osFile struct {

@@ -14,10 +14,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strconv"
 	"syscall"
-
-	"golang.org/x/sys/unix"
 )
 
 // flush waits until a file or a directory is on the disk. Tests replace it.
@@ -40,8 +37,10 @@ func replace(path string, modeIfNew fs.FileMode, write func(io.Writer) error) er
 	} else if err != nil {
 		return err
 	}
-	if descriptor, found := outputAt(path, old); found {
-		return writeThrough(descriptor, old, write)
+	if output, err := borrowOutput(path, old); err != nil {
+		return err
+	} else if output != nil {
+		return writeThrough(output, old, write)
 	}
 	if !old.Mode().IsRegular() {
 		device, err := os.OpenFile(path, os.O_WRONLY, 0)
@@ -54,40 +53,13 @@ func replace(path string, modeIfNew fs.FileMode, write func(io.Writer) error) er
 		return err
 	}
 	return place(path, 0o600, func(draft *os.File) error {
-		// Each may be refused: only root can give a file away, and some file systems have no owners or modes.
-		group := int(old.Sys().(*syscall.Stat_t).Gid)
-		_, _, _ = draft.Chown(-1, group), giveToOwnerOf(old, draft), draft.Chmod(old.Mode().Perm())
+		keepOwner(old, draft)
 		return buffered(write)(draft)
 	}, os.Rename)
 }
 
-// outputAt returns the descriptor of the program's own output or errors, if that is the file at path. It also takes a
-// path like /dev/fd/3, if that is open only for writing, or would add to the file's end.
-func outputAt(path string, file fs.FileInfo) (descriptor int, found bool) {
-	for _, output := range []*os.File{os.Stdout, os.Stderr} {
-		if target, err := output.Stat(); err == nil && os.SameFile(file, target) {
-			return int(output.Fd()), true
-		}
-	}
-	descriptor, err := strconv.Atoi(filepath.Base(path))
-	if directory := filepath.Dir(path); err != nil || directory != "/dev/fd" && directory != "/proc/self/fd" {
-		return 0, false
-	}
-	flags, err := unix.FcntlInt(uintptr(descriptor), unix.F_GETFL, 0)
-	if err != nil || flags&unix.O_ACCMODE == unix.O_RDONLY {
-		return 0, false
-	}
-	offset, _ := unix.Seek(descriptor, 0, io.SeekCurrent)
-	return descriptor, flags&unix.O_ACCMODE == unix.O_WRONLY || flags&unix.O_APPEND != 0 || offset == file.Size()
-}
-
 // writeThrough writes to an open descriptor, and flushes that if it is a file's.
-func writeThrough(descriptor int, kind fs.FileInfo, write func(io.Writer) error) error {
-	borrowed, err := unix.Dup(descriptor)
-	if err != nil {
-		return err
-	}
-	output := os.NewFile(uintptr(borrowed), kind.Name())
+func writeThrough(output *os.File, kind fs.FileInfo, write func(io.Writer) error) error {
 	defer output.Close()
 	if err := write(output); err != nil || !kind.Mode().IsRegular() {
 		return err
@@ -106,13 +78,6 @@ func CreateSecret(path string, data []byte, like fs.FileInfo) error {
 		}
 		return writing(data)(draft)
 	}, renameIfFree)
-}
-
-func giveToOwnerOf(like fs.FileInfo, file *os.File) error {
-	if owner := like.Sys().(*syscall.Stat_t); int(owner.Uid) != os.Geteuid() {
-		return file.Chown(int(owner.Uid), int(owner.Gid))
-	}
-	return nil
 }
 
 // renameIfFree goes by a link, which unlike a rename fails if the name is taken. A file system that has no links, as on
@@ -173,9 +138,7 @@ func MakeDirectory(path string) error {
 	return Sync(parent)
 }
 
-// Sync returns once a file's contents, or a directory's names, are on the disk.
-func Sync(path string) error {
-	file, err := os.Open(path)
+func syncOpened(file *os.File, err error) error {
 	if err != nil {
 		return err
 	}

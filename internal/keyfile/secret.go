@@ -1,0 +1,64 @@
+package keyfile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/term"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// credentialsVariable names the directory in which systemd puts a unit's credentials.
+const credentialsVariable = "CREDENTIALS_DIRECTORY"
+
+// Credential returns the file of one of the unit's credentials, if systemd has given the process that one.
+func Credential(name string) (path string, found bool) {
+	directory := os.Getenv(credentialsVariable)
+	path = filepath.Join(directory, name)
+	_, err := os.Stat(path)
+	return path, directory != "" && !errors.Is(err, os.ErrNotExist)
+}
+
+// ReadSecret returns a passphrase or a PIN, which is the first line of a file. The path "-" is the standard input.
+func ReadSecret(path string) (_ string, err error) {
+	file := os.Stdin
+	if path != "-" {
+		if file, err = os.Open(path); err != nil {
+			return "", err
+		}
+		defer file.Close()
+	}
+	text, err := io.ReadAll(transform.NewReader(io.LimitReader(file, maxSize), unicode.BOMOverride(transform.Nop)))
+	line, _, _ := strings.Cut(string(text), "\n")
+	if line = strings.TrimSuffix(line, "\r"); err == nil && line == "" {
+		err = fmt.Errorf("%s: the first line is empty", file.Name())
+	}
+	return line, err
+}
+
+// CanAsk reports whether there is a terminal to Ask at.
+func CanAsk() bool {
+	return term.IsTerminal(int(os.Stdin.Fd())) && term.IsTerminal(int(os.Stderr.Fd()))
+}
+
+// Ask has a secret typed at the terminal, unseen.
+func Ask(prompt string) (string, error) {
+	before, err := term.MakeRaw(int(os.Stdin.Fd()))
+	if err != nil {
+		return "", err
+	}
+	defer term.Restore(int(os.Stdin.Fd()), before)
+	secret, err := term.NewTerminal(struct {
+		io.Reader
+		io.Writer
+	}{os.Stdin, os.Stderr}, "").ReadPassword(prompt + ": ")
+	if err == io.EOF || err == nil && secret == "" {
+		return "", errors.New("nothing was typed")
+	}
+	return secret, err
+}
