@@ -120,7 +120,7 @@ var mutants = []mutant{
 		`g.requestsAbout(e.Target), e.RequestID`, `g.requestsAbout(""), e.RequestID`, []string{gateway}},
 	{"validators run before the time of the genesis", "internal/node/founding/home.go",
 		`time.Now().Before(start)`, `time.Now().Before(start) && genesisPath == ""`, []string{"cmd/tidewater"}},
-	{"a receipt replaces the log that output goes to", "internal/storage/durable/durable.go",
+	{"a receipt replaces the log that output goes to", "internal/storage/durable/durable_unix.go",
 		`err == nil && os.SameFile(file, target)`, `err != nil && os.SameFile(file, target)`, []string{"internal/storage/durable"}},
 	{"unmatched sides that are listed together count as a pair", gateway + "/listing.go",
 		` || trade.Step == instruction.Unmatched`, ` || trade.Step == instruction.Unmatched && i < 0`, []string{gateway}},
