@@ -188,7 +188,7 @@ func (c *Coalition) falseHint(place forest.Place, epoch uint32) overlay.Message 
 // These are the first bytes of the mempool's and catch-up's messages, whose packages don't export their formats.
 const (
 	batchItself, batchInventory, batchRequest, batchBundle, batchCanvass, batchOffer, batchFetched = 1, 2, 3, 5, 7, 8, 12
-	catchUpAskBatches, catchUpAnswer                                                               = 3, 9
+	catchUpAskBatches, catchUpAnswer                                                               = 3, 8
 	// An answer's header is followed by five numbers, which say what its sender holds.
 	catchUpHeaderSize, catchUpHoldings = 9, 5
 )

@@ -166,7 +166,9 @@ func TestAForkHaltsEveryNodeThoughTheChainsHaveHandedOver(t *testing.T) {
 			}
 			run := func(amount uint64, length time.Duration) {
 				if w.runRegardless(20 * time.Second); amount > 0 {
-					w.operators.amend(amendments[amount])
+					for range 8 { // A relay of the other chain rejects its copy.
+						w.operators.amend(amendments[amount])
+					}
 				}
 				w.runRegardless(length)
 				if held := w.machines[5].process.history.Latest().Validators[5].Stake; held != cmp.Or(amount, 100) {
