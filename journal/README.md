@@ -53,6 +53,9 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [expiry](expiry.md) | Why an expired instruction leaves its ref unused |
 | [checkpoints](checkpoints.md) | Committing to the state cheaply |
 | [ref-window](ref-window.md) | A bound on refs that also bounds a relay's return |
+| [refs-once](refs-once.md) | Why a ref is used once, for ever, and what that costs |
+| [histories](histories.md) | Proving that a member has missed nothing |
+| [migration](migration.md) | Why format 2 starts from a new genesis |
 | [statements](statements.md) | Proving a member's positions for about 1% of a relay |
 
 | Faults | |

@@ -22,7 +22,7 @@ one only when the scrub or a reader gets there: a pass over a terabyte takes thr
 
 **The ref log.** At first it was still cut at its first corrupt entry, on the argument that the rest can be recomputed or fetched. That fails
 on a network that prunes: one flipped bit in each relay's log, even years apart and at different places, and all are cut once they are read,
-with no blocks to recompute from. Now the end is [set aside](../docs/storage.md#a-damaged-ref-log) until the log has grown back. Patching the one entry
+with no blocks to recompute from. Now the end is [set aside](../docs/storage.md) until the log has grown back. Patching the one entry
 in place would spare the copy and the long fetch, but needs a second file that every read consults, and a request for single entries. So
 when all relays are damaged at once, nothing is lost, but the repair is by hand.
 
