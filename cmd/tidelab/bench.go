@@ -25,7 +25,8 @@ directories with ` + "`tidelab report`."
 func newBenchCommand() *cobra.Command {
 	var options bench.Options
 	var network cli.NetworkFlags
-	var workloadDir, startAt string
+	var startAt string
+	var defaultQuotas bool
 	command := &cobra.Command{
 		Use:   "bench --workload DIR --out DIR",
 		Short: "Play a workload of transfers and faults on real validators, and report",
@@ -37,28 +38,31 @@ func newBenchCommand() *cobra.Command {
 			if options.StartAt, err = parseStart(startAt); err != nil {
 				return err
 			}
-			played, err := workload.Read(workloadDir)
+			played, err := workload.Read(options.WorkloadDir)
 			if err != nil {
 				return err
 			}
 			if options.Devnet, err = network.Options(played); err != nil {
 				return err
 			}
-			options.Progress = command.ErrOrStderr()
+			options.Progress, options.Devnet.DefaultQuotas = command.ErrOrStderr(), defaultQuotas
 			if err := bench.Run(command.Context(), options); err != nil || options.Devnet.Hosts != nil {
 				return err
 			}
-			return writeReport(command, played, options.Out, filepath.Join(options.Out, record.Folder))
+			return writeReport(command, options.WorkloadDir, options.Out, filepath.Join(options.Out, record.Folder))
 		},
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&workloadDir, "workload", "", "directory of the workload")
+	flags.StringVar(&options.WorkloadDir, "workload", "", "directory of the workload")
 	flags.StringVar(&options.Out, "out", "", "directory for the results")
 	flags.StringVar(&network.Dir, "data", "", "directory in which the network's files are kept, or from which it carries on (default: a temporary one in --out)")
 	flags.StringVar(&options.Attach, "attach", "", "load the running network whose genesis.json, addresses.csv and members/ID.key are in this directory")
 	network.Add(flags)
-	flags.IntVar(&options.Clients, "clients", 1, "deal this machine's members out among so many clients, as if each had a machine")
+	flags.IntVar(&options.Clients, "clients", 0, "deal this machine's members out among so many clients (default: each has its own)")
+	flags.DurationVar(&options.SidesApart, "sides-apart", workload.SidesApart.Duration(), "send one side of a MATCHED row up to this long before the other")
+	flags.IntVar(&options.SpentRefs, "spend-refs", 0, "use so many refs before the load starts, to fill the ledger's memory of them")
+	flags.BoolVar(&defaultQuotas, "default-quotas", false, "don't raise the quota of open instructions to fit the workload")
 	flags.IntVar(&options.HostileObservers, "hostile-observers", 0, "this many members' observers take all that they can from the largest relay")
 	flags.DurationVar(&options.SiegeFrom, "siege-from", 0, "from this time on, a stranger and a member attack every relay's ports")
 	flags.StringVar(&startAt, "start-at", "", "when the load starts, in Unix seconds or RFC 3339; needed with --hosts")
@@ -90,11 +94,7 @@ func newReportCommand() *cobra.Command {
 		Example: "  tidelab report --workload outage --out results fetched/",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, records []string) error {
-			played, err := workload.Read(workloadDir)
-			if err != nil {
-				return err
-			}
-			return writeReport(command, played, out, records...)
+			return writeReport(command, workloadDir, out, records...)
 		},
 	}
 	command.Flags().StringVar(&workloadDir, "workload", "", "directory of the workload that was played")
@@ -103,7 +103,11 @@ func newReportCommand() *cobra.Command {
 	return command
 }
 
-func writeReport(command *cobra.Command, played *workload.Workload, out string, records ...string) error {
+func writeReport(command *cobra.Command, workloadDir, out string, records ...string) error {
+	played, err := workload.Read(workloadDir)
+	if err != nil {
+		return err
+	}
 	recorded, err := record.Read(records...)
 	if err != nil {
 		return err

@@ -37,6 +37,12 @@ type Options struct {
 	Workload   *workload.Workload
 	Parameters genesis.Parameters
 	Settlement genesis.Settlement
+	// FirstDay, if set, is when the first day begins on a network whose Settlement gives the length of a day.
+	FirstDay time.Time
+	// DefaultQuotas leaves the quota of open instructions as it is, even if it may refuse some of the workload's rows.
+	// It shows whether a real network would admit them, which is no gain to measure. It is off by default, because the
+	// audit takes such a refusal for a wrong outcome. Turn it on to test the quota. See journal/four-days.md.
+	DefaultQuotas bool
 	// Weights are some members' shares of a block.
 	Weights map[uint64]uint32
 	// Seed derives all keys. Zero means the seed that is saved in Dir, or else a new one.

@@ -111,6 +111,9 @@ func (c *Cluster) firstDayBegins(options Options) uint64 {
 	if earlier, err := genesis.Load(c.GenesisPath()); err == nil {
 		return earlier.Time
 	}
+	if !options.FirstDay.IsZero() {
+		return uint64(options.FirstDay.UnixMilli())
+	}
 	if len(options.Hosts) > 0 { // All machines must get the same time, so take the start of the day.
 		return uint64(time.Now().Truncate(24 * time.Hour).UnixMilli())
 	}
@@ -187,7 +190,9 @@ func newGenesis(options Options, secrets secrets) *genesis.File {
 		first := []uint64{file.Members[0].ID}
 		file.Roles = genesis.Roles{Issuers: first, CashAgents: first, Operators: first, OperatorThreshold: 1}
 	}
-	ledger.FitQuotas(file, ledger.Limits{Open: mostOpen(options.Workload.Transfers)})
+	if !options.DefaultQuotas {
+		ledger.FitQuotas(file, ledger.Limits{Open: mostOpen(options.Workload.Transfers)})
+	}
 	return file
 }
 

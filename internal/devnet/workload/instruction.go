@@ -24,19 +24,34 @@ func (t *Transfer) Instruction(zero time.Time, stamp, expiry int64) instruction.
 	if t.Waits() {
 		in.Schedule.Wait, in.Schedule.GiveUp = true, zero.UnixMilli()+int64(t.GiveUp)
 	}
-	if t.Waits() && t.Kind == Matched {
-		// A matched trade gives up at the earlier of its two sides' times. So a row's side must not be matched with
-		// that of a like row which gives up sooner. Sides match only if their trade dates are equal, so the trade date
-		// is derived from the time of giving up.
-		in.Schedule.Traded = 1 + instruction.Date(t.GiveUp%19_997)
+	in.Schedule.Priority = t.Priority
+	if t.Kind == Matched {
+		// Without a common ref, a side could be matched with that of another row with the same terms.
+		in.Schedule.Matching.CommonRef = letters([]byte(t.Ref))
 	}
 	return in
 }
 
-// BuyersSide returns the other side of a matched row. Its ref is a hash of the row's terms. The row's own ref won't do,
-// since the buyer may have used that ref itself. And a row that is sent twice must get the same ref both times.
-func BuyersSide(in instruction.Instruction) instruction.Instruction {
-	hash := sha256.Sum256(in.AppendTerms(nil))
-	in.Kind, in.Ref = instruction.Receive, fmt.Sprintf("%x", hash[:16])
+// BuyersSide returns the other side of a matched row. The row's own ref won't do for it, since the buyer may have used
+// that itself. So it gets one in the buyer's style: random, or rising with time. A row that is sent twice gets the
+// same ref both times. Given a buyer's side, it returns the same under a new ref.
+func (s Sending) BuyersSide(in instruction.Instruction) instruction.Instruction {
+	terms := in.AppendTerms(nil)
+	in.Kind = instruction.Receive
+	if s.RandomRef {
+		in.Ref = fmt.Sprintf("%.16x", sha256.Sum256(terms))
+	} else {
+		in.Ref = fmt.Sprintf("R%09d%s", s.Serial, letters(terms))
+	}
 	return in
+}
+
+// letters returns a hash of 47 bits, as ten letters.
+func letters(text []byte) string {
+	hash := sha256.Sum256(text)
+	word := hash[:10]
+	for index := range word {
+		word[index] = 'a' + word[index]%26
+	}
+	return string(word)
 }

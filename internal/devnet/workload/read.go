@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/csvfile"
 )
 
@@ -121,6 +123,14 @@ func ReadHoldings(path string) ([]Holding, error) {
 	return csvfile.CollectFile(path, holdingColumns, readHolding)
 }
 
+// EachHolding visits the opening positions of the workload in a directory, and keeps none of them.
+func EachHolding(dir string, visit func(Holding)) error {
+	_, err := readFile(os.DirFS(dir), HoldingsFile, func(source io.Reader) ([]Holding, error) {
+		return nil, csvfile.Read(source, holdingColumns, func(row *csvfile.Row) { visit(readHolding(row)) })
+	})
+	return err
+}
+
 func readHoldings(source io.Reader) ([]Holding, error) {
 	return csvfile.Collect(source, holdingColumns, readHolding)
 }
@@ -134,13 +144,14 @@ func readHolding(row *csvfile.Row) Holding {
 }
 
 func readTransfers(source io.Reader) ([]Transfer, error) {
-	return csvfile.Collect(source, append(slices.Clip(transferColumns), "due_ms?", "give_up_ms?"), func(row *csvfile.Row) Transfer {
+	return csvfile.Collect(source, append(slices.Clip(transferColumns), "due_ms?", "give_up_ms?", "priority?", "expected?"), func(row *csvfile.Row) Transfer {
 		transfer := Transfer{At: readMillis(row, "at_ms"), Ref: row.Text("ref"), Terms: Terms{
 			Kind: Kind(row.Word("kind")),
 			From: Account{Member: row.Uint("from_member"), Number: row.Uint("from_account")},
 			To:   Account{Member: row.Uint("to_member"), Number: row.Uint("to_account")},
 			Due:  readOptionalMillis(row, "due_ms"), GiveUp: readOptionalMillis(row, "give_up_ms"),
-		}}
+			Priority: readPriority(row),
+		}, Expected: readEnding(row)}
 		if !slices.Contains([]Kind{FOP, DVP, Pay, Matched}, transfer.Kind) {
 			row.Fail("kind", "is not FOP, DVP, PAY or MATCHED")
 		}
@@ -152,6 +163,30 @@ func readTransfers(source io.Reader) ([]Transfer, error) {
 		}
 		return transfer
 	})
+}
+
+func readPriority(row *csvfile.Row) instruction.Priority {
+	priority, err := instruction.ParsePriority(cmp.Or(row.Trimmed("priority"), instruction.Normal.String()))
+	if err != nil {
+		row.Fail("priority", "is not top, high or empty")
+	}
+	return priority
+}
+
+var outcomes = instruction.Outcomes()
+
+func readEnding(row *csvfile.Row) instruction.Outcome {
+	name := row.Trimmed("expected")
+	if name == "" {
+		return 0
+	}
+	for _, outcome := range outcomes {
+		if outcome.Ended() && outcome.String() == name {
+			return outcome
+		}
+	}
+	row.Fail("expected", "is not an ending, such as settled or lapsed")
+	return 0
 }
 
 func readOptionalMillis(row *csvfile.Row, column string) Millis {

@@ -77,6 +77,8 @@ type Transfer struct {
 	At  Millis
 	Ref string
 	Terms
+	// Expected is the ending that the workload has made certain for the row, or 0 if it doesn't say.
+	Expected instruction.Outcome
 }
 
 // Terms is what a transfer asks for. Two rows with one sender, one ref and
@@ -91,6 +93,7 @@ type Terms struct {
 	// Due is the time before which the transfer is not to settle. If it is short of securities or cash, it waits until
 	// GiveUp. Zero means no such time.
 	Due, GiveUp Millis
+	Priority    instruction.Priority
 }
 
 // Scheduled reports whether the row is told to wait, for its time or for what it lacks.
@@ -101,7 +104,9 @@ func (t *Terms) Scheduled() bool { return t.Due != 0 || t.GiveUp != 0 }
 func (t *Terms) Waits() bool { return t.GiveUp > t.Due }
 
 // MayStayOpen reports whether the row's instruction can have steps before its ending.
-func (t *Terms) MayStayOpen() bool { return t.Scheduled() || t.Kind == Matched }
+func (t *Terms) MayStayOpen() bool {
+	return t.Scheduled() || t.Kind == Matched || t.Priority != instruction.Normal
+}
 
 // WaitsUntil returns the time up to which the row may go without an ending because it was told to.
 func (t *Transfer) WaitsUntil() Millis { return max(t.At, t.Due, t.GiveUp) }
@@ -187,15 +192,16 @@ func (w *Workload) LastRow() Millis {
 // longestPatience is for how long after its last row a run waits for the rows that are told to wait.
 const longestPatience Millis = 10 * 60_000
 
-// LastEnding returns the time by which every row should have been tried for the last time. It ignores times that are
-// over longestPatience after the last row, since no run waits that long.
+// LastEnding returns the time by which every row should have been tried for the last time, with any night's
+// allowance. It ignores times that are over longestPatience after the last row, since no run waits that long.
 func (w *Workload) LastEnding() Millis {
 	last := w.LastRow()
-	horizon := last + longestPatience
+	horizon, nights := last+longestPatience, w.Nights()
 	for row := range w.Transfers {
-		for _, at := range [...]Millis{w.Transfers[row].Due, w.Transfers[row].GiveUp} {
-			if at <= horizon {
-				last = max(last, at)
+		transfer := &w.Transfers[row]
+		for _, at := range [...]Millis{transfer.At, transfer.Due, transfer.GiveUp} {
+			if at <= horizon && transfer.Scheduled() {
+				last = max(last, at+nights.Allowance(at))
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,14 +18,14 @@ func (w *Workload) Write(dir string) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	columns := transferColumns
-	if w.hasSchedules() {
-		columns = append(slices.Clip(columns), "due_ms", "give_up_ms")
+	columns, extra := slices.Clone(transferColumns), w.extraColumns()
+	for _, column := range extra {
+		columns = append(columns, column.name)
 	}
 	return errors.Join(
 		csvfile.WriteFile(filepath.Join(dir, StakeFile), stakeColumns, w.writeValidators),
 		csvfile.WriteFile(filepath.Join(dir, HoldingsFile), holdingColumns, w.writeHoldings),
-		csvfile.WriteFile(filepath.Join(dir, TransfersFile), columns, w.writeTransfers),
+		csvfile.WriteFile(filepath.Join(dir, TransfersFile), columns, func(out *csvfile.Writer) { w.writeTransfers(out, extra) }),
 		w.writeFaults(filepath.Join(dir, FaultsFile)),
 	)
 }
@@ -41,8 +42,36 @@ func (w *Workload) writeHoldings(out *csvfile.Writer) {
 	}
 }
 
-func (w *Workload) hasSchedules() bool {
-	return slices.ContainsFunc(w.Transfers, func(transfer Transfer) bool { return transfer.Scheduled() })
+// An extraColumn is an optional column of transfers.csv.
+type extraColumn struct {
+	name  string
+	field func(*Transfer) string
+}
+
+// extraGroups are the optional columns. A group is written only if some row has a value in it.
+var extraGroups = [][]extraColumn{
+	{{"due_ms", func(t *Transfer) string { return optional(t.Due) }}, {"give_up_ms", func(t *Transfer) string { return optional(t.GiveUp) }}},
+	{{"priority", func(t *Transfer) string { return optionalName(t.Priority) }}},
+	{{"expected", func(t *Transfer) string { return optionalName(t.Expected) }}},
+}
+
+func (w *Workload) extraColumns() (used []extraColumn) {
+	for _, group := range extraGroups {
+		for row := range w.Transfers {
+			if slices.ContainsFunc(group, func(column extraColumn) bool { return column.field(&w.Transfers[row]) != "" }) {
+				used = append(used, group...)
+				break
+			}
+		}
+	}
+	return used
+}
+
+func optionalName[Code ~uint8](code Code) string {
+	if code == 0 {
+		return ""
+	}
+	return fmt.Sprint(code)
 }
 
 func optional(at Millis) string {
@@ -52,14 +81,14 @@ func optional(at Millis) string {
 	return strconv.FormatInt(int64(at), 10)
 }
 
-func (w *Workload) writeTransfers(out *csvfile.Writer) {
-	scheduled := w.hasSchedules()
-	for _, transfer := range w.Transfers {
+func (w *Workload) writeTransfers(out *csvfile.Writer, extra []extraColumn) {
+	for row := range w.Transfers {
+		transfer := &w.Transfers[row]
 		out.Int(int64(transfer.At)).Text(transfer.Ref).Text(string(transfer.Kind))
 		out.Uint(transfer.From.Member).Uint(transfer.From.Number).Uint(transfer.To.Member).Uint(transfer.To.Number)
 		out.Text(transfer.ISIN).Uint(transfer.Quantity).Text(transfer.Currency).Uint(transfer.Amount)
-		if scheduled {
-			out.Text(optional(transfer.Due)).Text(optional(transfer.GiveUp))
+		for _, column := range extra {
+			out.Text(column.field(transfer))
 		}
 		out.End()
 	}

@@ -42,6 +42,8 @@ var promises = []struct {
 	{"steps", Safety, "An instruction's steps fit its terms, and all come before its one ending.", (*run).checkSteps},
 	{"waiting", Safety, "A trade that is short waits, and settles soon after it is covered.", func(r *run, t *Tally) { *t = r.replayed().waiting }},
 	{"netting", Safety, "A netted set settles whole, and its net changes are covered.", func(r *run, t *Tally) { *t = r.replayed().netted }},
+	{"both-sides", Safety, "The two sides of a matched trade settle together, or neither does.", (*run).checkBothSides},
+	{"expected", Safety, "A row whose ending the workload has made certain ends so.", (*run).checkExpected},
 	{"conservation", Safety, "Transfers neither create nor destroy any asset.", (*run).checkConservation},
 	{"ten-seconds", Progress, "With at least 70% of stake connected, confirmation takes under 10 s.", (*run).checkTenSeconds},
 	{"under-attack", Progress, "While up to 30% of stake misbehaves, confirmation still takes under 10 s.", (*run).checkUnderAttack},

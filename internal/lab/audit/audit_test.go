@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 )
@@ -164,6 +165,16 @@ var doctorings = []struct {
 	{"a row that was told to wait, and never entered", "ten-seconds", func(s *soundRun) {
 		s.workload.Transfers[rowLapsed].GiveUp, s.Steps = 86_400_000, s.Steps[:4]
 		s.forget(rowLapsed)
+	}},
+
+	{"the buyer's side lapses, and the seller's settles", "both-sides", func(s *soundRun) { s.Buyers[0].Outcome, s.Buyers[0].Reason = record.Refused, "lapsed" }},
+	{"the sides settle in different blocks", "both-sides", func(s *soundRun) { s.Buyers[0].Place = s.Answers[100].Place }},
+	{"the buyer's receipt is late", "ten-seconds", func(s *soundRun) { s.Buyers[0].Answered = 82_500 }},
+	{"the buyer's receipt is just in time", "", func(s *soundRun) { s.Buyers[0].Answered = 82_499 }},
+	{"the buyer gets no receipt", "ten-seconds", func(s *soundRun) { s.Buyers[0] = record.Answer{Row: rowDated, Outcome: record.Unknown} }},
+	{"another ending than the expected", "expected", func(s *soundRun) { s.workload.Transfers[rowDated].Expected = instruction.Lapsed }},
+	{"another ending for a trade that entered after its date", "", func(s *soundRun) {
+		s.workload.Transfers[rowDated].Expected, s.Steps = instruction.Lapsed, s.Steps[2:]
 	}},
 
 	{"10 s with exactly 70%", "ten-seconds", func(s *soundRun) { s.Answers[15].Answered = 25_000 }},

@@ -117,7 +117,7 @@ func TestARowIsLateOnceAndOnlyForWantOfAnyAnswer(t *testing.T) {
 func TestOnlyAVeryLargeBacklogGetsMoreTime(t *testing.T) {
 	line := &timeline{periods: []period{{span: span{0, 50_000}, connected: big.NewRat(69, 100)}, {span: span{50_000, 90_000}, connected: big.NewRat(7, 10)}}}
 	for rows, want := range map[int]millis{1: 10_000, 194_999: 10_000, 195_000: 11_000, 210_000: 12_000} {
-		waiting, answered := wait{span: span{0, 60_000}}, wait{span: span{0, 1000}}
+		waiting, answered := wait{span: span{0, 60_000}, allowed: promisedWait}, wait{span: span{0, 1000}}
 		if owed := line.owed(append(slices.Repeat([]wait{waiting}, rows), answered)); len(owed) != rows || owed[0].allowed != want {
 			t.Errorf("of %d rows %d are owed a receipt, the first in %d ms, want %d", rows, len(owed), owed[0].allowed, want)
 		}

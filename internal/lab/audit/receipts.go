@@ -80,7 +80,7 @@ func (r *run) faultOf(kept keptReceipt) error {
 	terms := workload.Terms{
 		Kind: workload.Kind(in.Kind.String()), From: from, To: to,
 		ISIN: in.ISIN, Quantity: in.Quantity, Currency: in.Currency, Amount: in.Amount,
-		Due: r.onWorkloadsClock(in.Schedule.Due), GiveUp: r.onWorkloadsClock(in.Schedule.GiveUp),
+		Due: r.onWorkloadsClock(in.Schedule.Due), GiveUp: r.onWorkloadsClock(in.Schedule.GiveUp), Priority: in.Schedule.Priority,
 	}
 	if in.Kind == instruction.Deliver {
 		terms.Kind = workload.Matched

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 
@@ -16,7 +15,7 @@ import (
 type millis = workload.Millis
 
 // never is the time of what did not happen.
-const never millis = math.MaxInt64
+const never = record.Never
 
 // run is a workload and its record, arranged for the checks.
 type run struct {
@@ -29,9 +28,11 @@ type run struct {
 	past uint64
 	// lastEnding is the time by which every row that the run waits for should have been tried for the last time.
 	lastEnding millis
+	nights     workload.Nights
 
 	// answers holds each row's answers, earliest first. A row has several if its desk lost power and sent it again.
 	answers [][]*record.Answer
+	buyers  record.BuyersTimes
 	// orders holds each row's order. Rows that are retries of each other share one order.
 	orders []*order
 	// executed holds the orders that have a receipt, in the chain's order.
@@ -49,7 +50,7 @@ type run struct {
 type order struct {
 	*workload.Transfer
 	row int
-	// first is when its earliest row was due.
+	// first is when it was first to be sent. For a matched row, that is the seller's side.
 	first millis
 	// answer is the order's earliest answer that came with a receipt, or nil. An expired copy leaves the ref unused, so
 	// any other outcome is preferred to "expired", even if it came later.
@@ -77,6 +78,7 @@ func newRun(played *workload.Workload, recorded *record.Record, outside []worklo
 			r.past = max(r.past, statement.Height)
 		}
 	}
+	r.nights, r.buyers = played.Nights(), recorded.BuyersTimes()
 	r.arrangeAnswers()
 	r.arrangeOrders()
 	for index := range recorded.Steps {
@@ -107,6 +109,9 @@ func (r *run) validate() (err error) {
 	}
 	for _, answer := range r.record.Answers {
 		exist("row", rows, answer.Row)
+	}
+	for _, side := range r.record.Buyers {
+		exist("row", rows, side.Row)
 	}
 	for _, step := range r.record.Steps {
 		exist("row", rows, step.Row)
@@ -145,17 +150,12 @@ func (r *run) arrangeAnswers() {
 }
 
 func (r *run) arrangeOrders() {
-	type name struct {
-		sender uint64
-		ref    string
-	}
-	rings := make(map[name]*order, len(r.workload.Transfers))
 	r.orders = make([]*order, len(r.workload.Transfers))
-	for row := range r.workload.Transfers {
+	for row, firstUse := range r.workload.FirstUses() {
 		transfer := &r.workload.Transfers[row]
-		name := name{transfer.From.Member, transfer.Ref}
-		o := join(rings[name], &order{Transfer: transfer, row: row, first: transfer.At})
-		rings[name], r.orders[row], o.first = o, o, min(o.first, transfer.At)
+		sent, _ := transfer.SentAt(r.record.Runs[0].SidesApart)
+		o := join(r.orders[firstUse], &order{Transfer: transfer, row: row, first: sent})
+		r.orders[row], o.first = o, min(o.first, sent)
 		if answer := r.confirmation(row); answer != nil && (o.answer == nil || outranks(answer, o.answer)) {
 			o.answer = answer
 		}

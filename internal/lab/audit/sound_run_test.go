@@ -76,6 +76,7 @@ func (s *soundRun) writeSchedules() {
 	rows[rowLapsed].Quantity, rows[rowLapsed].GiveUp = 1000, rows[rowLapsed].At+500
 	s.Answers[rowLapsed].Outcome, s.Answers[rowLapsed].Reason = record.Refused, "lapsed"
 	step(rowLapsed, "awaiting securities", 20)
+	rows[rowDated].Expected, s.Buyers = instruction.Settled, []record.Answer{s.Answers[rowDated]}
 }
 
 // makeCircle has the netted rows pass a million bonds there and back, which neither could alone.

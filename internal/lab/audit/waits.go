@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	promisedWait   millis = 10_000
+	promisedWait          = workload.PromisedWait
 	promisedResume millis = 5_000
 	// When 70% of stake is connected again, the rows that are waiting get extra time if there are more than
 	// usualBacklog of them: a second for each further backlogPerSecond rows.
@@ -27,9 +27,17 @@ const (
 type wait struct {
 	row int
 	span
-	// allowed is the length at which the wait counts as late. It is set only for a wait that is owed: see
-	// timeline.owed.
+	// allowed is the length at which the wait counts as late.
 	allowed millis
+}
+
+// waitOf returns a row's wait for its ending, as if that never came.
+func waitOf(row int, transfer *workload.Transfer, nights workload.Nights) wait {
+	w := wait{row, span{transfer.WaitsUntil(), never}, promisedWait}
+	if transfer.Scheduled() {
+		w.allowed += nights.Allowance(w.from)
+	}
+	return w
 }
 
 // waits returns the rows' waits, which run from when a row was due, however late it was sent. A row that is told to
@@ -38,14 +46,14 @@ type wait struct {
 func (r *run) waits() (waits []wait) {
 	for row := range r.workload.Transfers {
 		transfer := &r.workload.Transfers[row]
-		w := wait{row: row, span: span{transfer.WaitsUntil(), never}}
+		w := waitOf(row, transfer, r.nights)
 		if answer := r.confirmation(row); answer != nil {
-			w.until = answer.Answered
+			w.until = r.buyers.Complete(answer)
 		} else if !wellFormed(&r.workload.Transfers[row]) {
 			continue
 		}
 		if w.from > transfer.At {
-			waits = append(waits, wait{row: row, span: span{transfer.At, max(transfer.At, min(w.until, r.orders[row].entered()))}})
+			waits = append(waits, wait{row, span{transfer.At, max(transfer.At, min(w.until, r.orders[row].entered()))}, promisedWait})
 		}
 		if w.from <= min(w.until, r.lastEnding) || !transfer.Scheduled() {
 			waits = append(waits, w)
@@ -73,9 +81,9 @@ func (r *run) owedWaits() (calm, attacked []wait) {
 func (r *run) lateRows() (late int) {
 	waits := make([]wait, len(r.answers))
 	for row, answers := range r.answers {
-		waits[row] = wait{row: row, span: span{r.workload.Transfers[row].WaitsUntil(), never}}
+		waits[row] = waitOf(row, &r.workload.Transfers[row], r.nights)
 		if len(answers) > 0 {
-			waits[row].until = answers[0].Answered
+			waits[row].until = r.buyers.Complete(answers[0])
 		}
 	}
 	for _, w := range r.timeline.owed(waits) {
@@ -106,7 +114,7 @@ func (t *timeline) owed(waits []wait) (all []wait) {
 // counted within that span. extra is each span's extra time for a backlog.
 func (w wait) owedIn(connected []span, extra []millis) (owed wait, found bool) {
 	for index, s := range connected {
-		owed = wait{w.row, span{max(w.from, s.from), w.until}, promisedWait}
+		owed = wait{w.row, span{max(w.from, s.from), w.until}, w.allowed}
 		if w.from < s.from {
 			owed.allowed += extra[index]
 		}
@@ -281,12 +289,12 @@ func (r *run) checkAnswered(t *Tally) {
 }
 
 // Deadlines is for a simulator, which has a schedule of faults and no record. The function that it returns
-// says by when a row that is due at some time is owed its receipt, if it ever is. It allows nothing for a backlog.
-func Deadlines(played *workload.Workload) func(due workload.Millis) (deadline workload.Millis, owed bool) {
+// says by when a row is owed its receipt, if it ever is. It allows nothing for the backlog of a stall.
+func Deadlines(played *workload.Workload) func(*workload.Transfer) (deadline workload.Millis, owed bool) {
 	connected := newTimeline(played, played.Faults, nil, nil, nil).spans(func(p period) bool { return isSeventyPercent(p.connected) })
-	extra := make([]millis, len(connected))
-	return func(due workload.Millis) (workload.Millis, bool) {
-		owed, found := wait{span: span{due, never}}.owedIn(connected, extra)
+	extra, nights := make([]millis, len(connected)), played.Nights()
+	return func(row *workload.Transfer) (workload.Millis, bool) {
+		owed, found := waitOf(0, row, nights).owedIn(connected, extra)
 		return owed.from + owed.allowed, found
 	}
 }

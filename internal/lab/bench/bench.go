@@ -30,6 +30,8 @@ type Options struct {
 	// Devnet holds the workload and describes the network to start. If its Dir
 	// is empty, the network's files last only as long as the run.
 	Devnet devnet.Options
+	// WorkloadDir is where the workload was read from. Its holdings are read again when the run needs them.
+	WorkloadDir string
 	// Attach, if set, is the directory of a running network to use instead.
 	Attach string
 	// StartAt is the moment of zero on the workload's clock. A run on many machines needs it. Without it, a run on one
@@ -40,9 +42,12 @@ type Options struct {
 	HostileObservers int
 	// SiegeFrom, if not zero, is when a stranger and a member begin to attack every relay's ports.
 	SiegeFrom time.Duration
-	// Clients is how many clients this machine's members are dealt out among, if more than one. Each client gathers and
-	// signs its own groups.
+	// Clients is how many clients this machine's members are dealt out among. Zero gives each member its own.
 	Clients int
+	// SidesApart is how far apart the two sides of a matched row are sent at most.
+	SidesApart time.Duration
+	// SpentRefs is how many refs the members of all machines use before the load starts.
+	SpentRefs int
 	// Progress is told what is happening.
 	Progress io.Writer
 }
@@ -50,9 +55,11 @@ type Options struct {
 // run is one machine's part in playing a workload.
 type run struct {
 	Options
-	workload *workload.Workload
-	rows     int
-	lastRow  workload.Millis
+	// workload loses its rows and holdings before the load starts. The next fields say what it had.
+	workload       *workload.Workload
+	rows, holdings int
+	everyMember    []uint64
+	lastRow        workload.Millis
 	// lastEnding is later than lastRow if rows are told to wait.
 	lastEnding workload.Millis
 	display    *display
@@ -60,11 +67,14 @@ type run struct {
 	network devnet.Network
 	chain   *chain.Network
 	cluster *devnet.Cluster // has no validators if attached
+	// nodes are those that this machine's clients are given. The one in client sends no rows.
+	nodes   []client.Node
 	client  *client.Client
-	// senders are the clients that send rows, of which client is the first.
-	senders []*client.Client
 	desk    *desk // nil on a machine that sends nothing
 	watched []*watcher
+
+	// plannedStart is the start that the network's calendar was made for, if any.
+	plannedStart time.Time
 
 	// fail ends the run early.
 	fail   context.CancelCauseFunc
@@ -74,11 +84,14 @@ type run struct {
 	begun atomic.Bool
 }
 
-// Run plays this machine's share of the workload, and leaves its record in Out. On a machine that sends nothing, it
-// drops the workload's rows and holdings, to free their memory.
+// Run plays this machine's share of the workload, and leaves its record in Out. It drops the workload's rows and
+// holdings, to free their memory.
 func Run(ctx context.Context, options Options) (err error) {
 	w := options.Devnet.Workload
-	r := &run{Options: options, workload: w, rows: len(w.Transfers), lastRow: w.LastRow(), lastEnding: w.LastEnding(), display: newDisplay(options.Progress)}
+	r := &run{
+		Options: options, workload: w, rows: len(w.Transfers), holdings: len(w.Holdings), everyMember: w.Members(),
+		lastRow: w.LastRow(), lastEnding: w.LastEnding(), display: newDisplay(options.Progress),
+	}
 	ctx, r.fail = context.WithCancelCause(ctx)
 	defer r.fail(nil)
 	if err := errors.Join(r.check(), os.MkdirAll(r.Out, 0o755)); err != nil {
@@ -114,13 +127,15 @@ func Run(ctx context.Context, options Options) (err error) {
 
 func (r *run) check() error {
 	switch {
+	case r.Clients < 0 || r.SidesApart < 0 || r.SpentRefs < 0:
+		return errors.New("--clients, --sides-apart and --spend-refs must not be negative")
 	case r.Attach != "" && len(r.workload.Faults) > 0:
 		return errors.New("faults cannot be played on a network that is already running")
 	case r.Attach != "" && r.Devnet.Hosts != nil:
 		return errors.New("a network that is already running is loaded from one machine, without hosts")
 	case r.Attach != "" && r.Devnet.Observers > 0:
 		return errors.New("observers cannot be added to a network that is already running")
-	case r.workload.Amends() && len(r.workload.Members()) == 0:
+	case r.workload.Amends() && len(r.everyMember) == 0:
 		return errors.New("a workload that changes the table needs a member, to be the operator")
 	case r.SiegeFrom != 0 && (r.Attach != "" || r.Devnet.Hosts != nil):
 		return errors.New("a siege is played only on a network that the bench starts on this machine")
@@ -169,7 +184,7 @@ func (r *run) play(ctx context.Context) {
 func (r *run) linger(ctx context.Context) {
 	end := r.lastEnding + report.Grace
 	if r.desk == nil {
-		r.sleepUntil(ctx, end+workload.MillisOf(statementTime))
+		r.sleepUntil(ctx, end+workload.MillisOf(r.statementTime()))
 	}
 	for r.now() < end && r.anyReturning() && r.sleepUntil(ctx, r.now()+100) == nil {
 	}
@@ -185,6 +200,8 @@ func (r *run) keepLogs() {
 		r.record.Logs.Add(record.Log{Validator: validator.Number, Tail: string(validator.LogTail(limit))})
 	}
 }
+
+func (r *run) apart() workload.Millis { return workload.MillisOf(r.SidesApart) }
 
 func (r *run) now() workload.Millis { return workload.MillisOf(time.Since(r.start)) }
 

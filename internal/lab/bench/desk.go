@@ -2,23 +2,17 @@ package bench
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
-	"slices"
+	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
-	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/report"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
-
-// receiptsKept is about how many whole receipts the record keeps from all desks together, evenly spaced. The first
-// receipt from each block is kept as well.
-const receiptsKept = 200
 
 // desk sends the rows of some members, open-loop: each goes when it is due,
 // whatever became of those before it.
@@ -26,9 +20,17 @@ type desk struct {
 	*run
 	members map[uint64]bool
 	signers map[uint64]instruction.Signer
-	expiry  int64
-	// orders are this desk's rows, by when they are due.
-	orders []order
+	// randomRefs says of each member that has rows whether its refs are random.
+	randomRefs map[uint64]bool
+	expiry     int64
+
+	stamps []int64
+
+	orders  orderFile
+	senders []*sender
+	// senderOf has each member's place in senders.
+	senderOf map[uint64]int
+	awaited  *awaited
 
 	sent, answered, receipts atomic.Int64
 	// newest is the highest height of any receipt, and longest is roughly the longest wait for a receipt in that block.
@@ -38,16 +40,7 @@ type desk struct {
 
 // play sends every row, waits for the answers, and then reads the positions.
 func (d *desk) play(ctx context.Context) {
-	sending, stop := context.WithDeadline(ctx, d.timeOf(d.lastEnding+report.Grace))
-	defer stop()
-	for index := range d.orders {
-		if d.sleepUntil(sending, d.workload.Transfers[d.orders[index].row].At) != nil {
-			break
-		}
-		d.send(sending, &d.orders[index])
-	}
-	for d.answered.Load() < int64(len(d.orders)) && sleep(sending, 20*time.Millisecond) == nil {
-	}
+	d.sendAll(ctx)
 	statements, err := d.readPositions(ctx, false)
 	if err != nil && ctx.Err() == nil {
 		d.display.say("not all final positions could be read: %v", err)
@@ -57,89 +50,78 @@ func (d *desk) play(ctx context.Context) {
 	}
 }
 
-func (d *desk) send(ctx context.Context, order *order) {
-	in := d.instruction(order)
-	var options []client.SubmitOption
-	if order.via >= 0 {
-		options = append(options, client.Via(order.via))
+func (d *desk) sendAll(ctx context.Context) {
+	defer d.disconnectSenders()
+	ctx, stop := context.WithDeadline(ctx, d.timeOf(d.lastEnding+report.Grace))
+	defer stop()
+	var sending sync.WaitGroup
+	for _, sender := range d.senders {
+		sending.Go(func() { d.sendOrders(ctx, sender) })
 	}
-	row, sent, sender := order.row, d.now(), d.senders[in.Sender()%uint64(len(d.senders))]
-	ended := new(atomic.Bool)
-	done := func(ending *receipt.Ending, err error) {
-		ended.Store(true)
-		d.note(record.Answer{Row: row, Sent: sent}, ending.AsReceipt(), err)
+	sending.Wait()
+	for d.awaited.any() && sleep(ctx, 20*time.Millisecond) == nil {
 	}
-	if in.Kind == instruction.Deliver && in.ValidateUnsigned() == nil {
-		defer d.buy(ctx, sender, workload.BuyersSide(in), options, ended)
+}
+
+func (d *desk) sendOrders(ctx context.Context, sender *sender) {
+	err := sender.orders.each(func(order *order) bool {
+		if d.sleepUntil(ctx, order.At) != nil {
+			return false
+		}
+		d.send(ctx, sender.Client, order)
+		return true
+	})
+	if err != nil {
+		d.fail(fmt.Errorf("reading the orders back: %w", err))
 	}
-	if d.workload.Transfers[row].MayStayOpen() {
-		options = append(slices.Clip(options), client.OnStep(func(step receipt.Step) { d.noteStep(row, step.Receipt) }))
+}
+
+// A sentRow is what the desk remembers of a row until it has the answer.
+type sentRow struct {
+	number           int
+	sent, waitsUntil workload.Millis
+	mayStayOpen      bool
+}
+
+func (d *desk) send(ctx context.Context, sender *client.Client, order *order) {
+	in := order.Transfer.Instruction(d.start, d.stamps[order.Row], d.expiry)
+
+	row := sentRow{order.Row, d.now(), order.Transfer.WaitsUntil(), order.Transfer.MayStayOpen()}
+	if order.Buyer {
+		d.buy(ctx, sender, order.Sending, in, func(ending *receipt.Ending, err error) { d.noteBuyer(row, ending.AsReceipt(), err) })
+		return
+	}
+	options := routeOf(order.Sending)
+	if row.mayStayOpen {
+		options = append(options, client.OnStep(func(step receipt.Step) { d.noteStep(row, step.Receipt) }))
 	}
 	d.sent.Add(1)
-	if err := sender.Submit(ctx, &in, done, append(slices.Clip(options), d.signersOf(&in))...); err != nil {
+	d.submit(ctx, sender, &in, func(ending *receipt.Ending, err error) { d.note(row, ending.AsReceipt(), err) }, options...)
+}
+
+func routeOf(sending workload.Sending) []client.SubmitOption {
+	if sending.Via < 0 {
+		return nil
+	}
+	return []client.SubmitOption{client.Via(sending.Via)}
+}
+
+// submit signs and sends an instruction, and calls done exactly once.
+func (d *desk) submit(ctx context.Context, sender *client.Client, in *instruction.Instruction, done func(*receipt.Ending, error), options ...client.SubmitOption) {
+	if err := sender.Submit(ctx, in, done, append(options, d.signersOf(in))...); err != nil {
 		done(nil, err)
 	}
 }
 
-// buy sends the buyer's side of a matched row. It needs no answer of its own: if it fails to reach the ledger, that
-// shows as a row without an ending. But a buyer that is at its quota is refused if it comes before the seller. It then
-// tries again under a new ref, since a side that matches needs no room.
-func (d *desk) buy(ctx context.Context, sender *client.Client, in instruction.Instruction, options []client.SubmitOption, rowEnded *atomic.Bool) {
-	done := func(ending *receipt.Ending, err error) {
-		if err == nil && ending.Outcome == instruction.TooManyOpen && !rowEnded.Load() {
-			go d.buy(ctx, sender, workload.BuyersSide(in), options, rowEnded)
+// buy sends the buyer's side that goes with a seller's. A buyer that is at its quota is refused if it comes first. It
+// then tries again under a new ref, since a side that matches needs no room.
+func (d *desk) buy(ctx context.Context, sender *client.Client, sending workload.Sending, other instruction.Instruction, done func(*receipt.Ending, error)) {
+	in := sending.BuyersSide(other)
+	d.submit(ctx, sender, &in, func(ending *receipt.Ending, err error) {
+		if err == nil && ending.Outcome == instruction.TooManyOpen && !d.awaited.hasEnded(sending.Row) {
+			go d.buy(ctx, sender, sending, in, done)
+		} else {
+			done(ending, err)
 		}
-	}
-	_ = sender.Submit(ctx, &in, done, append(slices.Clip(options), d.signersOf(&in))...)
-}
-
-func (d *desk) noteStep(row int, verified *receipt.Receipt) {
-	d.record.Steps.Add(record.Step{Row: row, Answered: d.now(), Step: verified.Outcome.String(), Place: d.placeOf(row, verified)})
-}
-
-func (d *desk) placeOf(row int, verified *receipt.Receipt) record.Place {
-	place := record.Place{Height: verified.Height, Order: verified.Order, BlockHash: verified.BlockHash}
-	if d.workload.Transfers[row].MayStayOpen() {
-		place.BlockTime, place.Netted = workload.Millis(int64(verified.Time)-d.start.UnixMilli()), verified.Progress.Netted
-	}
-	return place
-}
-
-func (d *desk) note(answer record.Answer, verified *receipt.Receipt, err error) {
-	rejection, rejected := errors.AsType[*client.RejectedError](err)
-	switch {
-	case rejected:
-		answer.Outcome, answer.Reason = record.Rejected, rejection.Field+": "+rejection.Problem
-	case err != nil:
-		answer.Outcome = record.Unknown
-		d.record.Answers.Add(answer)
-		return
-	case verified.Outcome == instruction.Settled:
-		answer.Outcome = record.Settled
-	default:
-		answer.Outcome, answer.Reason = record.Refused, verified.Outcome.String()
-	}
-	answer.Answered = d.now()
-	if !rejected {
-		answer.Place = d.placeOf(answer.Row, verified)
-		newest := d.newest.Load()
-		firstOfBlock := verified.Height > newest && d.newest.CompareAndSwap(newest, verified.Height)
-		if wait := int64(answer.Answered - d.workload.Transfers[answer.Row].WaitsUntil()); firstOfBlock || wait > d.longest.Load() {
-			d.longest.Store(wait)
-		}
-		d.keepSome(answer.Row, verified, firstOfBlock)
-	}
-	d.record.Answers.Add(answer)
-	d.answered.Add(1)
-}
-
-// keepSome saves some receipts whole: the first receiptsKept/2, so that even a short run has enough, then an even
-// sample, and the first of each block.
-func (d *desk) keepSome(row int, verified *receipt.Receipt, firstOfBlock bool) {
-	count := int(d.receipts.Add(1))
-	if firstOfBlock || count <= receiptsKept/2 || count%(d.rows/receiptsKept+1) == 0 {
-		if text, err := json.Marshal(verified); err == nil {
-			d.record.Receipts.Add(record.Receipt{Row: row, Receipt: text})
-		}
-	}
+	}, routeOf(sending)...)
 }

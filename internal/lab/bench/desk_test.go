@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
 func TestAMatchedRowEndsThoughItsBuyerCameFirstAndWasAtItsQuota(t *testing.T) {
@@ -25,14 +25,15 @@ func TestAMatchedRowEndsThoughItsBuyerCameFirstAndWasAtItsQuota(t *testing.T) {
 	seller, buyer := ledgertest.Signer(1, 0), ledgertest.Signer(2, 0)
 	sale := *chain.Transfer("sale", 1)
 	sale.Kind, sale.Currency, sale.Amount, sale.Signatures = instruction.Deliver, "EUR", 1, nil
-	purchase, filler := workload.BuyersSide(sale), workload.BuyersSide(sale)
+	var sending workload.Sending
+	purchase, filler := sending.BuyersSide(sale), sending.BuyersSide(sale)
 	filler.Ref, filler.Quantity = "filler", 2
 	must.Get(c.Instruct(ctx, &filler, buyer))
 	if first := must.Get(c.Transfer(ctx, &purchase, buyer)); first.Outcome != instruction.TooManyOpen {
 		t.Fatalf("the buyer's side is %v", first.Outcome)
 	}
-	d := &desk{signers: map[uint64]instruction.Signer{buyer.Member: buyer}}
-	d.buy(ctx, c, purchase, nil, new(atomic.Bool))
+	d := &desk{signers: map[uint64]instruction.Signer{buyer.Member: buyer}, awaited: newAwaited(1)}
+	d.buy(ctx, c, sending, sale, func(*receipt.Ending, error) {})
 	if ending, err := c.Transfer(ctx, &sale, seller); err != nil || ending.Outcome != instruction.ShortOfCash {
 		t.Errorf("the seller's side is not matched and tried: %+v, %v", ending, err)
 	}

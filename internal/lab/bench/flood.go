@@ -68,7 +68,7 @@ func (f *flooder) flood(ctx context.Context, fault workload.Fault) {
 func (f *flooder) floodRelay(ctx context.Context, relay *client.Connection, fault workload.Fault) {
 	var request v1.SubmitRequest
 	if fault.Waiting {
-		for _, account := range f.accounts() {
+		for _, account := range overdraftAccounts(f.signer.Member) {
 			request.Instructions = append(request.Instructions, f.sign(fault, instruction.Instruction{Kind: instruction.Open, To: account, Unsolicited: true}))
 		}
 	}
@@ -85,22 +85,32 @@ func (f *flooder) floodRelay(ctx context.Context, relay *client.Connection, faul
 	}
 }
 
-// overdraft makes an instruction that must be checked, ordered and executed, and then moves nothing.
 func (f *flooder) overdraft(fault workload.Fault) []byte {
-	accounts := f.accounts()
-	return f.sign(fault, instruction.Instruction{
-		Kind: instruction.FOP, From: accounts[0], To: accounts[1], ISIN: "US0378331005", Quantity: 1, Schedule: instruction.Schedule{Wait: fault.Waiting},
-	})
+	in := overdraftOf(f.signer.Member)
+	in.Schedule.Wait = fault.Waiting
+	return f.sign(fault, in)
 }
 
-// accounts returns the two accounts between which the overdrafts try to move a bond. The first never holds anything. It
-// is opened only for a flood of trades that wait.
-func (f *flooder) accounts() [2]instruction.Account {
-	return [2]instruction.Account{{Member: f.signer.Member, ID: "flood"}, {Member: f.signer.Member, ID: "0"}}
+// overdraftOf makes an instruction that must be checked, ordered and executed, and then moves nothing.
+func overdraftOf(member uint64) instruction.Instruction {
+	accounts := overdraftAccounts(member)
+	return instruction.Instruction{Kind: instruction.FOP, From: accounts[0], To: accounts[1], ISIN: "US0378331005", Quantity: 1}
+}
+
+// overdraftAccounts returns the two accounts between which the overdrafts try to move a bond. The first never holds
+// anything. It is opened only for a flood of trades that wait.
+func overdraftAccounts(member uint64) [2]instruction.Account {
+	return [2]instruction.Account{{Member: member, ID: "flood"}, {Member: member, ID: "0"}}
 }
 
 func (f *flooder) sign(fault workload.Fault, in instruction.Instruction) []byte {
-	in.Ref, in.Stamp, in.Expiry = fmt.Sprintf("flood-%d-%d", fault.At, f.made.Add(1)), time.Now().UnixMilli(), f.expiry
+	in = f.named(in, fmt.Sprintf("flood-%d-%d", fault.At, f.made.Add(1)))
 	in.Sign(f.chain.ID, f.signer)
 	return in.Encode()
+}
+
+// named completes an instruction that is no row's.
+func (d *desk) named(in instruction.Instruction, ref string) instruction.Instruction {
+	in.Ref, in.Stamp, in.Expiry = ref, time.Now().UnixMilli(), d.expiry
+	return in
 }

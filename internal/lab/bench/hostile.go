@@ -28,7 +28,7 @@ const (
 // playHostileObservers has members with good permits fetch the whole chain from one relay over and over, as fast as it
 // lets them. One stream of each member stops reading, and so ties up the relay's buffers.
 func (d *desk) playHostileObservers(ctx context.Context) {
-	members := d.workload.Members()
+	members := d.everyMember
 	members = members[:min(len(members), d.HostileObservers)]
 	victim, began := d.chain.Table.Largest()[0], time.Now()
 	var streams sync.WaitGroup

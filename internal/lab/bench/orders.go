@@ -1,96 +1,69 @@
 package bench
 
 import (
-	"cmp"
+	"encoding/gob"
+	"errors"
+	"io"
+	"os"
 	"slices"
-	"time"
 
-	"github.com/tidewater-clearing/tidewater/client"
-	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/desk/stamps"
-	"github.com/tidewater-clearing/tidewater/internal/node/config"
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 )
 
-// validity keeps any instruction from expiring, even by a clock that is wrong.
-const validity = 24 * time.Hour
+// ordersAtOnce is how many orders a sender holds in memory before they are due.
+const ordersAtOnce = 256
 
-// order is a row that a desk is to send. It holds no pointer, so the garbage collector need not scan millions of
-// orders.
+// An order is an instruction that a desk is to send, with its row.
 type order struct {
-	row int
-	// via is the node to send the row to first, if another row has the same ref. Otherwise it is -1.
-	via   int
-	stamp int64
+	workload.Sending
+	Transfer workload.Transfer
 }
 
-func (d *desk) instruction(order *order) instruction.Instruction {
-	return d.workload.Transfers[order.row].Instruction(d.start, order.stamp, d.expiry)
+// An orderFile keeps the orders on disk until they are nearly due. So a desk's memory, and the garbage collector's
+// work while waits are measured, don't grow with the length of the run.
+type orderFile struct{ *os.File }
+
+// newOrderFile makes a file without a name, which vanishes however the run ends.
+func newOrderFile(dir string) (orderFile, error) {
+	file, err := os.CreateTemp(dir, "orders-")
+	if err != nil {
+		return orderFile{}, err
+	}
+	return orderFile{file}, os.Remove(file.Name())
 }
 
-// prepareOrders reads the keys, sorts the rows, and gives them their signing times. They are signed only when they are due.
-func (d *desk) prepareOrders() error {
-	d.signers = map[uint64]instruction.Signer{}
-	for _, member := range d.workload.Members() {
-		key, err := config.ReadMemberKey(d.network.MemberKeyPath(member))
-		if err != nil {
+// add writes one sender's orders, and returns the means to read them back.
+func (f orderFile) add(rows []workload.Transfer, sendings []workload.Sending) (orderStream, error) {
+	start, err := f.Seek(0, io.SeekCurrent)
+	encoder, orders := gob.NewEncoder(f), make([]order, ordersAtOnce)
+	for some := range slices.Chunk(sendings, ordersAtOnce) {
+		for index, sending := range some {
+			orders[index] = order{sending, rows[sending.Row]}
+		}
+		if err := encoder.Encode(orders[:len(some)]); err != nil {
+			return orderStream{}, err
+		}
+	}
+	end, unknown := f.Seek(0, io.SeekCurrent)
+	return orderStream{gob.NewDecoder(io.NewSectionReader(f, start, end-start))}, errors.Join(err, unknown)
+}
+
+// An orderStream is one sender's orders, by when they are due.
+type orderStream struct{ decoder *gob.Decoder }
+
+// each visits the orders until visit returns false.
+func (s orderStream) each(visit func(*order) bool) error {
+	for {
+		var orders []order
+		if err := s.decoder.Decode(&orders); err == io.EOF {
+			return nil
+		} else if err != nil {
 			return err
 		}
-		d.signers[member] = instruction.Signer{Member: member, KeyVersion: key.Version, Secret: key.Signing.Ed25519()}
-	}
-	d.expiry = time.Now().Add(d.lastRow.Duration() + validity).UnixMilli()
-	d.arrange()
-	return d.stamp()
-}
-
-// signersOf has the client sign for the sender and any cosigner, whose key every desk of the bench holds too.
-func (d *desk) signersOf(in *instruction.Instruction) client.SubmitOption {
-	if cosigner, needed := in.Cosigner(); needed {
-		return client.SignWith(d.signers[in.Sender()], d.signers[cosigner])
-	}
-	return client.SignWith(d.signers[in.Sender()])
-}
-
-// arrange sorts the desk's rows by time. Rows that share a ref are sent to different nodes, one after another.
-func (d *desk) arrange() {
-	transfers := d.workload.Transfers
-	for row := range transfers {
-		if d.members[transfers[row].From.Member] {
-			d.orders = append(d.orders, order{row: row, via: -1})
-		}
-	}
-	slices.SortFunc(d.orders, func(a, b order) int {
-		return cmp.Or(cmp.Compare(transfers[a.row].At, transfers[b.row].At), a.row-b.row)
-	})
-	type name struct {
-		sender uint64
-		ref    string
-	}
-	latest := make(map[name]int, len(d.orders))
-	for index := range d.orders {
-		this := &d.orders[index]
-		name := name{transfers[this.row].From.Member, transfers[this.row].Ref}
-		if before, shared := latest[name]; shared {
-			if d.orders[before].via < 0 {
-				d.orders[before].via = before
+		for index := range orders {
+			if !visit(&orders[index]) {
+				return nil
 			}
-			this.via = d.orders[before].via + 1
 		}
-		latest[name] = index
 	}
-}
-
-// stamp gives each row a signing time, which is about the time at which the row is due. A row that repeats a ref, of
-// this run or of an earlier one on the same network, gets that ref's signing time instead.
-func (d *desk) stamp() error {
-	start := cmp.Or(d.StartAt, time.Now()).UnixMilli()
-	names, times := make([]stamps.Name, len(d.orders)), make([]int64, len(d.orders))
-	for index, order := range d.orders {
-		transfer := &d.workload.Transfers[order.row]
-		names[index], times[index] = stamps.Name{Sender: transfer.From.Member, Ref: transfer.Ref}, start+int64(transfer.At)
-	}
-	err := stamps.In(d.network.Dir, d.chain.ID).Keep(names, times)
-	for index := range d.orders {
-		d.orders[index].stamp = times[index]
-	}
-	return err
 }

@@ -15,18 +15,21 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 )
 
-const (
-	// statementTime is how long a desk has to read all its members' positions.
-	statementTime = 15 * time.Second
-	// statementsAtOnce is how many members' positions are read at once, which bounds the load on the nodes.
-	statementsAtOnce = 4
-)
+// statementsAtOnce is how many members' positions are read at once, which bounds the load on the nodes.
+const statementsAtOnce = 4
+
+// statementTime is how long a desk waits for one member's positions. It is enough to read the whole ledger, which one
+// member may hold.
+func (r *run) statementTime() time.Duration {
+	const least, perPosition = 15 * time.Second, 2 * time.Microsecond
+	return least + perPosition*time.Duration(r.holdings+r.rows)
+}
 
 // warmUp connects to the nodes. If the network has run before, the workload's holdings are out of date, so it returns
 // the positions that the load will start from.
 func (d *desk) warmUp(ctx context.Context) ([]record.AccountStatement, error) {
-	if d.joinsLate() {
-		return nil, nil
+	if err := d.connectSenders(); err != nil || d.joinsLate() {
+		return nil, err
 	}
 	waiting, stop := context.WithDeadline(ctx, d.readyBy())
 	defer stop()
@@ -56,14 +59,17 @@ func (d *desk) readPositions(ctx context.Context, before bool) (statements []rec
 		return nil, err
 	}
 	defer reader.Close()
-	opening := d.openingPositions()
-	ctx, stop := context.WithTimeout(ctx, statementTime)
-	defer stop()
-	var reading errgroup.Group
+	opening, err := d.openingPositions()
+	if err != nil {
+		return nil, err
+	}
+	reading, ctx := errgroup.WithContext(ctx)
 	var mutex sync.Mutex
 	reading.SetLimit(statementsAtOnce)
 	for member := range d.members {
 		reading.Go(func() error {
+			ctx, stop := context.WithTimeout(ctx, d.statementTime())
+			defer stop()
 			read, err := reader.Positions(ctx, d.signers[member])
 			for ; err != nil || read.Height < d.newest.Load(); read, err = reader.Positions(ctx, d.signers[member]) {
 				if sleep(ctx, 100*time.Millisecond) != nil {
@@ -89,14 +95,14 @@ func (d *desk) neverByzantine() []int {
 	})
 }
 
-func (d *desk) openingPositions() map[uint64][]workload.Holding {
+func (d *desk) openingPositions() (map[uint64][]workload.Holding, error) {
 	opening := map[uint64][]workload.Holding{}
-	for _, holding := range d.workload.Holdings {
+	err := workload.EachHolding(d.WorkloadDir, func(holding workload.Holding) {
 		if member := holding.Account.Member; d.members[member] {
 			opening[member] = append(opening[member], holding)
 		}
-	}
-	return opening
+	})
+	return opening, err
 }
 
 // changes returns the positions that differ from the opening ones.

@@ -21,6 +21,7 @@ func (r *run) found() (err error) {
 	if r.Attach == "" {
 		r.display.say("founding a network of %d validators", len(r.workload.Validators))
 		r.Devnet.OnCrash, r.Devnet.OnObserverCrash, r.Devnet.OnFirstVote = r.crashed, r.observerCrashed, r.firstVoted
+		r.planNight()
 		r.cluster, err = devnet.Found(r.Devnet)
 	} else {
 		r.cluster = &devnet.Cluster{Resumed: true}
@@ -65,35 +66,34 @@ func (r *run) connect() (err error) {
 	if err != nil {
 		return err
 	}
-	nodes := r.network.Nodes(r.workload.Everyone())
+	r.nodes = r.network.Nodes(r.workload.Everyone())
 	if share == nil && len(r.cluster.Validators) > 0 && !r.workload.Amends() {
 		// This machine sends nothing, so its client only watches. A client needs at least one relay, and one is enough.
-		nodes = r.network.Nodes(r.relays(r.chain)[:1])
+		r.nodes = r.network.Nodes(r.relays(r.chain)[:1])
 	}
 	if len(r.cluster.Observers) > 0 {
-		nodes = r.cluster.ObserverNodes()
+		r.nodes = r.cluster.ObserverNodes()
 	}
-	for len(r.senders) == 0 || share != nil && len(r.senders) < r.Clients {
-		sender, err := client.New(client.Options{Genesis: r.network.Genesis, Nodes: nodes})
-		if err != nil {
-			return err
-		}
-		r.senders = append(r.senders, sender)
+	if r.client, err = r.newClient(); err != nil {
+		return err
 	}
-	r.client = r.senders[0]
 	if share != nil {
 		r.desk = &desk{run: r, members: share}
-	} else {
-		r.workload.Holdings, r.workload.Transfers = nil, nil
-		debug.FreeOSMemory()
 	}
 	r.watched = r.newWatchers()
 	return nil
 }
 
+func (r *run) newClient() (*client.Client, error) {
+	return client.New(client.Options{Genesis: r.network.Genesis, Nodes: r.nodes})
+}
+
 func (r *run) disconnect() {
-	for _, sender := range r.senders {
-		sender.Close()
+	if r.desk != nil {
+		r.desk.disconnectSenders()
+	}
+	if r.client != nil {
+		r.client.Close()
 	}
 }
 
@@ -133,7 +133,7 @@ func (r *run) shareOfRows() (map[uint64]bool, error) {
 		return nil, nil
 	}
 	share := map[uint64]bool{}
-	for index, member := range r.workload.Members() {
+	for index, member := range r.everyMember {
 		if index%desks == own {
 			share[member] = true
 		}
@@ -148,6 +148,8 @@ func (r *run) prepare(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	r.workload.Holdings, r.workload.Transfers = nil, nil
+	debug.FreeOSMemory()
 	if err := r.cluster.Start(); err != nil {
 		return err
 	}
@@ -160,6 +162,9 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	var before []record.AccountStatement
 	if r.desk != nil {
 		if before, err = r.desk.warmUp(ctx); err != nil {
+			return err
+		}
+		if err := r.desk.spendRefs(ctx); err != nil {
 			return err
 		}
 	}
@@ -182,6 +187,8 @@ func (r *run) begin() (err error) {
 	if !r.StartAt.IsZero() {
 		r.start = r.start.Add(r.StartAt.Sub(r.start))
 		r.display.say("ready, with %v to spare", time.Until(r.start).Round(100*time.Millisecond))
+	} else {
+		r.awaitNight()
 	}
 	var genesisFile []byte
 	if r.desk != nil {
@@ -197,10 +204,10 @@ func (r *run) begin() (err error) {
 func (r *run) describe() record.Run {
 	described := record.Run{
 		Host: r.Devnet.Host, Start: r.start.UnixMilli(), ChainID: r.chain.ID, Commit: commit(),
-		Cores: runtime.NumCPU(), Rows: r.rows, Parameters: r.chain.Parameters,
+		Cores: runtime.NumCPU(), Rows: r.rows, Parameters: r.chain.Parameters, SidesApart: r.apart(),
 	}
 	if r.desk != nil {
-		described.Expiry = r.desk.expiry
+		described.Expiry, described.Clients, described.SpentRefs = r.desk.expiry, len(r.desk.senders), r.SpentRefs
 	}
 	for _, validator := range r.cluster.Validators {
 		described.Validators = append(described.Validators, validator.Number)

@@ -88,7 +88,7 @@ func (d *desk) listens(relay stake.Index) bool {
 }
 
 func (d *desk) assaultsOnCalls(relay stake.Index) []assault {
-	members := d.workload.Members()
+	members := d.everyMember
 	api, member := d.network.Addresses[relay].API, d.signers[members[len(members)-1]]
 	token := access.NewToken(d.chain.ID, member, relay, time.Now().Add(time.Hour))
 	forgery := instruction.Instruction{Kind: instruction.Open, Ref: "forged", Expiry: d.expiry, To: instruction.Account{Member: member.Member, ID: "forged"}}

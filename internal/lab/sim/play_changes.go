@@ -62,7 +62,7 @@ func (p *playing) amend(amendment *epoch.Amendment, sender instruction.Signer) {
 			w.fail("amendment %d was refused: %v", amendment.Serial, ending.Outcome)
 		}
 	}
-	if err := p.rows.clients[0].Submit(context.Background(), &in, done, client.SignWith(sender)); err != nil {
+	if err := p.rows.clients[p.world.network.Genesis.Members[0].ID].Submit(context.Background(), &in, done, client.SignWith(sender)); err != nil {
 		done(nil, err)
 	}
 }

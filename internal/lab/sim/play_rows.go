@@ -39,10 +39,11 @@ type rows struct {
 	assets   map[string]string
 	signers  map[uint64]instruction.Signer
 	verifier sharedVerifier
-	clients  [regions]*client.Client
+	clients  map[uint64]*client.Client
 	// fates has each row's fate. byRef has that of the latest row that was sent with a given sender and ref.
 	fates          []fate
 	byRef          map[refName]*fate
+	firstUses      []int
 	sent, answered int
 	// longest is the longest wait that has ended since the last report of progress.
 	longest time.Duration
@@ -57,10 +58,11 @@ type refName struct {
 
 // A fate is how far a row has come. Its times are the world's, and zero until they have happened.
 type fate struct {
-	stamp                             int64
 	takenAt, replicatedAt, answeredAt time.Duration
 	takenBy, replicatedBy, answeredBy *machine
 	height                            uint64
+	// oneSideEnded says that a matched row waits only for its other side's receipt.
+	oneSideEnded bool
 }
 
 // found gives the genesis the workload's members, and returns the folded opening positions.
@@ -131,7 +133,7 @@ func (r *rows) fold(transfer workload.Transfer) workload.Transfer {
 	return transfer
 }
 
-// open starts a client at each site, and deals the members out among them.
+// open starts a client for each member, and deals the members out among the sites.
 func (r *rows) open(p *playing) (err error) {
 	w, transfers := p.world, p.Workload.Transfers
 	r.playing, r.fates, r.byRef = p, make([]fate, len(transfers)), map[refName]*fate{}
@@ -139,9 +141,10 @@ func (r *rows) open(p *playing) (err error) {
 	for _, m := range w.machines {
 		options.Nodes = append(options.Nodes, client.Node{Address: m.addresses[0], Name: m.name})
 	}
-	for site := range r.clients {
-		desk := &remoteDesk{rows: r, region: site, computer: w.newComputer(1, 1)}
-		r.clients[site], err = client.Simulate(options, client.Simulation{
+	r.clients = map[uint64]*client.Client{}
+	for index, member := range w.network.Genesis.Members {
+		desk := &remoteDesk{rows: r, region: index % regions, computer: w.newComputer(1, 1)}
+		r.clients[member.ID], err = client.Simulate(options, client.Simulation{
 			Now: func() time.Time { return dawn.Add(w.now) }, After: w.after, Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)),
 			Votes: standin.Scheme{}, Dial: desk.dial, Handovers: p.listHandovers,
 		})
@@ -149,47 +152,39 @@ func (r *rows) open(p *playing) (err error) {
 			return err
 		}
 	}
-	clientOf, order := map[uint64]*client.Client{}, make([]int, len(transfers))
-	for index, member := range w.network.Genesis.Members {
-		clientOf[member.ID] = r.clients[index%regions]
-	}
-	for row := range order {
-		order[row] = row
-	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(transfers[a].At, transfers[b].At) })
-	r.keepSending(order, clientOf)
+	r.firstUses = p.Workload.FirstUses()
+	r.keepSending(p.Workload.Sendings(workload.SidesApart))
 	return nil
 }
 
-func (r *rows) keepSending(order []int, clientOf map[uint64]*client.Client) {
-	if len(order) > 0 {
-		transfer := &r.Workload.Transfers[order[0]]
-		r.world.at(r.zero+transfer.At.Duration(), func() {
-			r.send(order[0], clientOf[transfer.From.Member])
-			r.keepSending(order[1:], clientOf)
+func (r *rows) keepSending(sendings []workload.Sending) {
+	if len(sendings) > 0 {
+		r.world.at(r.zero+sendings[0].At.Duration(), func() {
+			r.send(sendings[0])
+			r.keepSending(sendings[1:])
 		})
 	}
 }
 
-// send submits a row. A row that repeats an earlier row's ref gets the same signing time, and starts at another
-// relay.
-func (r *rows) send(row int, desk *client.Client) {
-	transfer, f, zero := r.fold(r.Workload.Transfers[row]), &r.fates[row], dawn.Add(r.zero)
-	name := refName{transfer.From.Member, transfer.Ref}
-	var options []client.SubmitOption
-	f.stamp = zero.UnixMilli() + int64(transfer.At)
-	if earlier := r.byRef[name]; earlier != nil {
-		f.stamp = earlier.stamp
-		options = append(options, client.Via(row))
+// send submits a row, or one side of it.
+func (r *rows) send(sending workload.Sending) {
+	row, zero := sending.Row, dawn.Add(r.zero)
+	transfer := r.fold(r.Workload.Transfers[row])
+	seller, buyer := r.Workload.Transfers[r.firstUses[row]].SentAt(workload.SidesApart)
+	in := transfer.Instruction(zero, zero.UnixMilli()+int64(min(seller, buyer)), zero.Add(24*time.Hour).UnixMilli())
+	if sending.Buyer {
+		in = sending.BuyersSide(in)
+	} else {
+		r.byRef[refName{transfer.From.Member, transfer.Ref}] = &r.fates[row]
+		r.sent++
 	}
-	r.byRef[name] = f
-	r.sent++
-	in := transfer.Instruction(zero, f.stamp, zero.Add(24*time.Hour).UnixMilli())
-	done := func(ending *receipt.Ending, _ error) { r.answer(row, ending) }
-	if err := r.submit(desk, in, done, options); err != nil {
+	var options []client.SubmitOption
+	if sending.Via >= 0 {
+		options = append(options, client.Via(sending.Via))
+	}
+	done := func(ending *receipt.Ending, _ error) { r.answer(sending, ending) }
+	if err := r.submit(r.clients[in.Sender()], in, done, options); err != nil {
 		done(nil, err)
-	} else if in.Kind == instruction.Deliver {
-		_ = r.submit(desk, workload.BuyersSide(in), func(*receipt.Ending, error) {}, options) // If it fails, the row has no ending.
 	}
 }
 
@@ -202,9 +197,15 @@ func (r *rows) submit(desk *client.Client, in instruction.Instruction, done func
 	return desk.Submit(context.Background(), &in, done, append(slices.Clip(options), client.SignWith(signers...))...)
 }
 
-// answer takes a verified ending, or nil for a rejection.
-func (r *rows) answer(row int, ending *receipt.Ending) {
-	f := &r.fates[row]
+// answer takes a verified ending, or nil for a rejection. A matched row that settles is answered once both sides have
+// their receipts.
+func (r *rows) answer(sending workload.Sending, ending *receipt.Ending) {
+	row, f := sending.Row, &r.fates[sending.Row]
+	needsOther := sending.Buyer || r.Workload.Transfers[row].Kind == workload.Matched && ending != nil && ending.Outcome == instruction.Settled
+	if f.answeredAt != 0 || needsOther && !f.oneSideEnded {
+		f.oneSideEnded = true
+		return
+	}
 	f.answeredAt, f.answeredBy, r.answered = r.world.now, r.answering, r.answered+1
 	r.longest = max(r.longest, r.clock()-r.Workload.Transfers[row].WaitsUntil().Duration())
 	if ending != nil {

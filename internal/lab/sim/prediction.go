@@ -173,7 +173,7 @@ func (p *playing) addWaits(prediction *Prediction) {
 		} else if p.clock()-due.Duration() < promisedWait {
 			continue
 		}
-		if deadline, owed := owedBy(due); owed && cmp.Or(f.answeredAt, p.world.now)-p.zero >= deadline.Duration() {
+		if deadline, owed := owedBy(&p.Workload.Transfers[row]); owed && cmp.Or(f.answeredAt, p.world.now)-p.zero >= deadline.Duration() {
 			prediction.Late++
 		}
 		waited = append(waited, SlowRow{Row: row, Due: due.Duration(), Wait: wait})

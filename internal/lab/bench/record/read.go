@@ -19,6 +19,7 @@ type Record struct {
 	Handovers    []byte
 	Tables       []Table
 	Answers      []Answer
+	Buyers       []Answer
 	Steps        []Step
 	Receipts     []Receipt
 	Statements   []AccountStatement
@@ -83,6 +84,7 @@ func (r *Record) add(dir string) error {
 	return errors.Join(
 		readStream(dir, tablesFile, &r.Tables),
 		readStream(dir, answersFile, &r.Answers),
+		readStream(dir, buyersFile, &r.Buyers),
 		readStream(dir, stepsFile, &r.Steps),
 		readStream(dir, receiptsFile, &r.Receipts),
 		readStream(dir, statementsFile, &r.Statements),

@@ -23,6 +23,7 @@ const GenesisFile = "genesis.json"
 const (
 	runFile          = "run.json"
 	answersFile      = "answers.jsonl.gz"
+	buyersFile       = "buyers.jsonl.gz"
 	stepsFile        = "steps.jsonl.gz"
 	receiptsFile     = "receipts.jsonl.gz"
 	statementsFile   = "statements.jsonl.gz"
@@ -45,6 +46,12 @@ type Run struct {
 	Rows int `json:"rows"`
 	// Expiry is the expiry of every instruction that this machine sent, in Unix milliseconds.
 	Expiry int64 `json:"expiry_unix_ms,omitempty"`
+	// Clients is how many clients sent this machine's rows.
+	Clients int `json:"clients,omitempty"`
+	// SidesApart is how far apart the two sides of a matched row were sent at most.
+	SidesApart workload.Millis `json:"sides_apart_ms,omitempty"`
+	// SpentRefs is how many refs were used before the load, by all machines.
+	SpentRefs int `json:"spent_refs,omitempty"`
 	// Validators are those that this machine ran.
 	Validators []int `json:"validators"`
 	Relays     []int `json:"relays"`

@@ -20,6 +20,7 @@ const flushEvery = time.Second
 // Writer is a record being made. It is safe for concurrent use.
 type Writer struct {
 	Answers      Stream[Answer]
+	Buyers       Stream[Answer]
 	Steps        Stream[Step]
 	Receipts     Stream[Receipt]
 	Statements   Stream[AccountStatement]
@@ -42,7 +43,7 @@ type flusher interface {
 
 func (w *Writer) streams() map[string]flusher {
 	return map[string]flusher{
-		answersFile: &w.Answers, stepsFile: &w.Steps, receiptsFile: &w.Receipts, statementsFile: &w.Statements,
+		answersFile: &w.Answers, buyersFile: &w.Buyers, stepsFile: &w.Steps, receiptsFile: &w.Receipts, statementsFile: &w.Statements,
 		observationsFile: &w.Observations, eventsFile: &w.Events, samplesFile: &w.Samples, logsFile: &w.Logs, tablesFile: &w.Tables,
 	}
 }

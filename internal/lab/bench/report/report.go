@@ -76,7 +76,7 @@ type Report struct {
 
 	workload *workload.Workload
 	record   *record.Record
-	// answers has each row's first answer.
+	// answers has each row's first answer. That of a matched row counts from when both sides had it.
 	answers []record.Answer
 	// played is the faults as they happened.
 	played []played
@@ -127,8 +127,10 @@ func (r *Report) sort() {
 	for _, step := range r.record.Steps {
 		r.entered[step.Row] = min(r.entered[step.Row], Wait(step.Answered))
 	}
+	buyers := r.record.BuyersTimes()
 	for _, answer := range r.record.Answers {
 		first := &r.answers[answer.Row]
+		answer.Answered = buyers.Complete(&answer)
 		if answer.Answered <= r.deadline && answer.Outcome != record.Unknown && (first.Outcome == record.Unknown || answer.Answered < first.Answered) {
 			*first, r.end = answer, max(r.end, answer.Answered)
 		}

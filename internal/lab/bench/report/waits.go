@@ -79,10 +79,14 @@ func (r *Report) waitsBetween(from, until workload.Millis) Waits {
 
 func (r *Report) countAnswers() {
 	summary, last := &r.Summary, r.lastRow
-	first := last
+	first, apart := last, r.record.Runs[0].SidesApart
+	for _, side := range r.record.Buyers {
+		_, due := r.workload.Transfers[side.Row].SentAt(apart)
+		summary.SendLag = max(summary.SendLag, side.Sent-due)
+	}
 	for row, answer := range r.answers {
-		due := r.workload.Transfers[row].At
-		first, summary.SendLag = min(first, due), max(summary.SendLag, answer.Sent-due)
+		due, _ := r.workload.Transfers[row].SentAt(apart)
+		first, summary.SendLag = min(first, r.workload.Transfers[row].At), max(summary.SendLag, answer.Sent-due)
 		switch answer.Outcome {
 		case record.Settled:
 			summary.Settled++

@@ -1,0 +1,50 @@
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+)
+
+// checkBothSides compares the buyer's receipt of each matched row with the seller's.
+func (r *run) checkBothSides(t *Tally) {
+	for index := range r.record.Buyers {
+		buyer := &r.record.Buyers[index]
+		seller := r.orders[buyer.Row].answer
+		if seller == nil || !buyer.EndsBothSides() {
+			continue
+		}
+		if t.fails(buyer.Outcome != seller.Outcome || buyer.Outcome == record.Settled && buyer.BlockHash != seller.BlockHash) {
+			t.example("for its seller %s, but for its buyer %s", describeAnswer(seller), describeAnswer(buyer))
+		}
+	}
+}
+
+// checkExpected compares each ending with the one that the workload gives. A workload can be sure of a dated trade's
+// ending only if the trades that it depends on are there when it falls due. So a bond is left out if any of its dated
+// rows with an expected ending was not seen to await its date.
+func (r *run) checkExpected(t *Tally) {
+	unsure, leftOut := map[string]bool{}, 0
+	awaitsDate := func(step *record.Step) bool { return step.Step == "awaiting date" }
+	for _, o := range r.orders {
+		if o.Expected != 0 && o.Due > o.At && o.rival == o && !slices.ContainsFunc(o.steps, awaitsDate) {
+			unsure[o.ISIN] = true
+		}
+	}
+	for _, o := range r.executed {
+		if o.Expected == 0 {
+			continue
+		}
+		differs := cmp.Or(o.answer.Reason, string(o.answer.Outcome)) != o.Expected.String()
+		if differs && unsure[o.ISIN] {
+			leftOut++
+		} else if t.fails(differs) {
+			t.example("%s, but was to end as %v", describeAnswer(o.answer), o.Expected)
+		}
+	}
+	if leftOut > 0 {
+		t.Note = fmt.Sprintf("%d more ended otherwise, in bonds whose trades had not all entered when they fell due", leftOut)
+	}
+}

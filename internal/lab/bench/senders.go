@@ -1,0 +1,102 @@
+package bench
+
+import (
+	"cmp"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
+	"github.com/tidewater-clearing/tidewater/internal/node/config"
+)
+
+// validity keeps any instruction from expiring, even by a clock that is wrong.
+const validity = 24 * time.Hour
+
+// A sender is a client, and the orders that it is to send. Senders share nothing, so one that is stuck delays no other.
+type sender struct {
+	*client.Client
+	orders orderStream
+}
+
+// prepareOrders reads the keys, and deals the orders out among the senders. An order is signed only when it is due.
+func (d *desk) prepareOrders() (err error) {
+	d.signers = map[uint64]instruction.Signer{}
+	for _, member := range d.everyMember {
+		key, err := config.ReadMemberKey(d.network.MemberKeyPath(member))
+		if err != nil {
+			return err
+		}
+		d.signers[member] = instruction.Signer{Member: member, KeyVersion: key.Version, Secret: key.Signing.Ed25519()}
+	}
+	d.expiry = time.Now().Add(d.lastRow.Duration() + validity).UnixMilli()
+	d.randomRefs, d.awaited = d.workload.RandomRefs(), newAwaited(d.rows)
+	if d.orders, err = newOrderFile(d.Out); err != nil {
+		return err
+	}
+	for _, sendings := range d.deal() {
+		orders, err := d.orders.add(d.workload.Transfers, sendings)
+		if err != nil {
+			return err
+		}
+		d.senders = append(d.senders, &sender{orders: orders})
+	}
+	return d.stamp()
+}
+
+// deal returns what each sender is to send, and fills senderOf. A member that sends nothing gets no sender.
+func (d *desk) deal() (hands [][]workload.Sending) {
+	d.senderOf = map[uint64]int{}
+	for _, sending := range d.workload.Sendings(d.apart()) {
+		row := &d.workload.Transfers[sending.Row]
+		member := sending.Sender(row)
+		if !d.members[member] {
+			continue
+		}
+		number, dealt := d.senderOf[member]
+		if !dealt {
+			number = len(d.senderOf) % cmp.Or(d.Clients, len(d.members))
+			d.senderOf[member] = number
+		}
+		if number == len(hands) {
+			hands = append(hands, nil)
+		}
+		hands[number] = append(hands[number], sending)
+		d.awaited.expect(sending)
+	}
+	return hands
+}
+
+// connectSenders gives each sender its client. Each reads the stake table for itself, as a real desk's does.
+func (d *desk) connectSenders() error {
+	var connecting errgroup.Group
+	connecting.SetLimit(runtime.GOMAXPROCS(0))
+	for _, sender := range d.senders {
+		connecting.Go(func() (err error) {
+			sender.Client, err = d.newClient()
+			return err
+		})
+	}
+	return connecting.Wait()
+}
+
+func (d *desk) disconnectSenders() {
+	for _, sender := range d.senders {
+		if sender.Client != nil {
+			sender.Close()
+		}
+	}
+	d.senders = nil
+	d.orders.Close()
+}
+
+// signersOf has the client sign for the sender and any cosigner, whose key every desk of the bench holds too.
+func (d *desk) signersOf(in *instruction.Instruction) client.SubmitOption {
+	if cosigner, needed := in.Cosigner(); needed {
+		return client.SignWith(d.signers[in.Sender()], d.signers[cosigner])
+	}
+	return client.SignWith(d.signers[in.Sender()])
+}
