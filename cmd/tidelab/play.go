@@ -55,6 +55,7 @@ func newPlayCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&directory, "workload", "", "directory of the workload")
 	flags.Uint64Var(&seed, "seed", 1, "decides the computers' speeds, and all else that is random")
+	flags.UintVar(&play.Clients, "clients", 0, "deal the members out among so many clients (default: each has its own)")
 	flags.DurationVar(&play.Until, "until", 0, "stop at this time on the workload's clock (default: when it ends)")
 	flags.StringArrayVar(&changedCosts, "cost", nil, "change an entry in the table of costs, as `NAME=DURATION`; repeatable")
 	flags.StringVar(&parameters, "parameters", "{}", `changes to the default parameters, as in a genesis file: '{"uplinks": 3}'`)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -14,16 +15,21 @@ import (
 
 func newWorkloadCommand() *cobra.Command {
 	var out string
+	var scale float64
 	recipe, table := scenario.DefaultRecipe(), cli.StakeFlags{Validators: 64, Shape: "solana"}
 	command := &cobra.Command{
 		Use:   "workload --out DIR",
 		Short: "Generate a workload for `tidelab bench` from a seed",
 		Long: "Generate a stake table, opening positions, transfers and faults. The same flags always give the same files.\n\n" +
 			"Half of the transfers are DvP. A few accounts and bonds are far busier than the rest, and there are\n" +
-			"bursts, overdrafts, retries and reused refs.\n\nScenarios:\n" + listScenarios(),
+			"bursts, overdrafts, retries and reused refs. The four days, from peak-day to grey-day, have their own\n" +
+			"defaults, which docs/bench.md lists.\n\nScenarios:\n" + listScenarios(),
 		Example: "  tidelab workload --out outage --validators 100 --scenario outage --victims region --means pause",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if err := fitScenario(command.Flags(), &recipe, scale); err != nil {
+				return err
+			}
 			if recipe.Stakes, err = table.Stakes(recipe.Seed); err != nil {
 				return err
 			}
@@ -48,8 +54,25 @@ func newWorkloadCommand() *cobra.Command {
 	flags.StringVar(&out, "out", "", "directory to write")
 	table.Add(flags)
 	addRecipeFlags(flags, &recipe)
+	flags.Float64Var(&scale, "scale", 1, "multiply the rates, and the numbers of accounts, bonds and trades, that no flag gives")
 	cli.Require(command, "out")
 	return command
+}
+
+// fitScenario gives the recipe its scenario's own sizes, wherever no flag has been given.
+func fitScenario(given *pflag.FlagSet, recipe *scenario.Recipe, scale float64) (err error) {
+	if !(scale > 0 && scale <= 1000) {
+		return errors.New("--scale: must be above 0, and at most 1000")
+	}
+	fitted, flags := scenario.RecipeFor(recipe.Scenario, scale), pflag.NewFlagSet("", pflag.ContinueOnError)
+	addRecipeFlags(flags, &fitted)
+	given.Visit(func(flag *pflag.Flag) {
+		if flags.Lookup(flag.Name) != nil {
+			err = errors.Join(err, flags.Set(flag.Name, flag.Value.String()))
+		}
+	})
+	*recipe = fitted
+	return err
 }
 
 func addRecipeFlags(flags *pflag.FlagSet, recipe *scenario.Recipe) {
@@ -63,6 +86,11 @@ func addRecipeFlags(flags *pflag.FlagSet, recipe *scenario.Recipe) {
 	flags.Float64Var(&recipe.Lifecycle, "lifecycle", recipe.Lifecycle, "fraction of transfers that are dated, wait, are matched or are cash alone; it adds circles too")
 	flags.IntVar(&recipe.Waiting, "waiting", recipe.Waiting, "number of trades to enter first, which are short and wait for the whole run")
 	flags.IntVar(&recipe.WaitingRate, "waiting-rate", recipe.WaitingRate, "how many of those to enter a second")
+	flags.IntVar(&recipe.Dated, "dated", recipe.Dated, "number of trades with certain endings, which enter in 80 s and fall due together at 90 s")
+	flags.Float64Var(&recipe.Matched, "matched", recipe.Matched, "fraction of DvP trades that each side instructs by itself")
+	flags.Float64Var(&recipe.RandomRefs, "random-refs", recipe.RandomRefs, "fraction of members whose refs are random UUIDs")
+	flags.Float64Var(&recipe.Cold, "cold", recipe.Cold, "fraction of transfers between accounts that are drawn evenly")
+	flags.BoolVar(&recipe.BusyMembers, "busy-members", recipe.BusyMembers, "make a few members far busier than the rest")
 	flags.StringVar(&recipe.Scenario, "scenario", recipe.Scenario, "one of the scenarios above")
 	flags.Float64Var(&recipe.Share, "share", recipe.Share, "fraction of stake that the victims hold")
 	flags.StringVar(&recipe.Victims, "victims", recipe.Victims, "who is hit first: "+strings.Join(scenario.VictimOrders, ", "))
@@ -70,7 +98,7 @@ func addRecipeFlags(flags *pflag.FlagSet, recipe *scenario.Recipe) {
 	flags.StringVar(&recipe.Starved, "starved", recipe.Starved, "which of the remaining ledger nodes the starve scenario starves: "+strings.Join(scenario.StarvedOrders, ", "))
 	flags.DurationVar(&recipe.FaultAt, "fault-at", recipe.FaultAt, "when trouble starts")
 	flags.DurationVar(&recipe.FaultFor, "fault-for", recipe.FaultFor, "how long it lasts")
-	flags.IntVar(&recipe.BurstRate, "burst-rate", recipe.BurstRate, "transfers a second in the scenarios burst and overload")
+	flags.IntVar(&recipe.BurstRate, "burst-rate", recipe.BurstRate, "transfers a second in the scenarios burst and overload, and in the peak day's peaks")
 	flags.BoolVar(&recipe.FixedPositions, "fixed-positions", recipe.FixedPositions, "sell each bond only to accounts that hold it, so that the ledger doesn't grow")
 }
 

@@ -69,13 +69,13 @@ func RunValidator(ctx context.Context, dir string, control io.Reader, news io.Wr
 	options.Voted = sync.OnceFunc(func() { fmt.Fprintln(news, votedNews) })
 	options.LedgerEnded = func(err error) { fmt.Fprintf(news, "%s %q\n", ledgerEndedNews, err) }
 	options.LedgerCommand = func(ctx context.Context) (*exec.Cmd, error) { return world.ledgerCommand(ctx, dir, news) }
-	if options.FS, err = first.disk(filepath.Join(dir, notesFile)); err != nil {
+	if options.FS, err = world.disk(filepath.Join(dir, notesFile)); err != nil {
 		return err
 	}
 	// An attacker must intercept the messages of both the validator and its ledger node, so both run in this process.
 	if first.MayMisbehave && rig.Corrupt != nil {
 		options.Rewire = func(wiring *node.Wiring) { rig.Corrupt(ctx, wiring, world.plot) }
-		if options.LedgerFS, err = first.disk(filepath.Join(dir, ledgerNotesFile)); err != nil {
+		if options.LedgerFS, err = world.disk(filepath.Join(dir, ledgerNotesFile)); err != nil {
 			return err
 		}
 	}
@@ -95,7 +95,7 @@ func RunLedgerNode(ctx context.Context, dir string, control io.Reader, news io.W
 	if err != nil {
 		return err
 	}
-	if options.FS, err = world.current.Load().disk(filepath.Join(dir, ledgerNotesFile)); err != nil {
+	if options.FS, err = world.disk(filepath.Join(dir, ledgerNotesFile)); err != nil {
 		return err
 	}
 	return node.RunLedgerNode(ctx, options)
@@ -125,11 +125,12 @@ func enter(dir string, control io.Reader, stop func(), rig Rig) (*world, node.Op
 	return w, options, err
 }
 
-func (c conditions) disk(notes string) (disk.FS, error) {
-	if c.MayLosePower {
-		return disk.Track(notes)
+func (w *world) disk(notes string) (_ disk.FS, err error) {
+	slow := &slowDisk{FS: disk.OS{}, figures: func() workload.Grey { return w.current.Load().Disk }}
+	if w.current.Load().MayLosePower {
+		slow.FS, err = disk.Track(notes)
 	}
-	return disk.OS{}, nil
+	return slow, err
 }
 
 // ledgerCommand makes the command that starts this validator's ledger node. The ledger node is sent the same conditions

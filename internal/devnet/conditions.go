@@ -29,6 +29,9 @@ type conditions struct {
 	Upgraded bool `json:"upgraded,omitempty"`
 	// Flaw says in which blocks the child's build computes wrong results.
 	Flaw workload.Flaw `json:"flaw,omitzero"`
+	// Disk says how slow the child's disk is.
+	Disk   workload.Grey `json:"disk,omitzero"`
+	Losses losses        `json:"losses,omitzero"`
 	// MayLosePower makes the child keep track of what it has synced.
 	MayLosePower bool `json:"may_lose_power,omitempty"`
 	// MayMisbehave makes the child hand its node to the Corrupter.
@@ -89,7 +92,7 @@ func (w *world) Outbound(to stake.Index) (delay time.Duration, cut bool) {
 	if int(to) < len(current.Delays) {
 		delay = current.Delays[to].Duration()
 	}
-	return delay, current.unreachable.Has(to)
+	return delay + current.Losses.delay(int(to), 2*delay), current.unreachable.Has(to)
 }
 
 // now returns the time by the validator's clock, which is off by ClockOffset.

@@ -30,7 +30,7 @@ func (c *Cluster) Player(zero time.Time) *Player {
 
 // Play starts this machine's share of a fault. Calling wait waits for its end.
 func (p *Player) Play(fault workload.Fault) (wait func() error) {
-	everyone := fault.Action == workload.Partition || fault.Action == workload.Heal
+	everyone := fault.Action == workload.Partition || fault.Action == workload.Heal || fault.Action == workload.LosePackets
 	return p.start(fault.Validators, everyone, func(v *Validator) error { return v.suffer(fault, p.zero) })
 }
 
@@ -85,6 +85,12 @@ func (v *Validator) suffer(fault workload.Fault, zero time.Time) error {
 		v.steer(func(c *conditions) { c.ClockOffset = fault.Offset })
 	case workload.Starve:
 		v.starve(fault.Cores)
+	case workload.Slow, workload.Stutter:
+		v.stutter(fault.Duty())
+	case workload.SlowDisk:
+		v.steer(func(c *conditions) { c.Disk = fault.Grey })
+	case workload.LosePackets:
+		v.steer(func(c *conditions) { c.Losses = c.Losses.after(fault, v.Number) })
 	default:
 		return fmt.Errorf("action: %q is unknown", fault.Action)
 	}

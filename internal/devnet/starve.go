@@ -79,7 +79,7 @@ func (v *Validator) ledgerNodeTime() (pid int, used time.Duration) {
 func (v *Validator) signalLedgerNode(signal syscall.Signal) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if v.process == nil || v.paused {
+	if v.process == nil || v.paused || v.stopped {
 		return
 	}
 	if pid := v.process.ledgerNode(); pid != 0 {

@@ -53,6 +53,9 @@ type Validator struct {
 	retired    bool
 	// feed lifts the limit on the ledger node's CPU time. It is nil if there is no limit.
 	feed func()
+	// endStutter is nil until the validator is first made to stutter. stopped says that a stutter holds it now.
+	endStutter func()
+	stopped    bool
 	// awake is how long the validator ran, without its pauses, before awakeSince. cpu is the CPU time of its earlier
 	// processes, with their ledger nodes, and ledgerCPU is the ledger nodes' part of that.
 	awake, cpu, ledgerCPU time.Duration
@@ -224,6 +227,7 @@ func (v *Validator) retire() {
 	v.retired = true
 	v.mutex.Unlock()
 	v.starve(0)
+	v.stutter(0, 0)
 	v.kill()
 }
 

@@ -25,6 +25,11 @@ const (
 	Clock            Action = "clock"
 	// Starve limits the CPU time of the validators' ledger nodes.
 	Starve Action = "starve"
+	// The grey faults: see Grey.
+	Slow        Action = "slow"
+	Stutter     Action = "stutter"
+	SlowDisk    Action = "slow_disk"
+	LosePackets Action = "lose_packets"
 	// Flood is the one action of members, not of validators.
 	Flood Action = "flood"
 
@@ -54,6 +59,9 @@ func (a Action) Installs() bool { return a == Upgrade || a == Downgrade || a == 
 
 // LosesDisk reports whether the action restarts validators on an empty disk or an old one.
 func (a Action) LosesDisk() bool { return a == RestartEmptyDisk || a == RestartOldDisk }
+
+// IsGrey reports whether the action is one of those that Grey describes.
+func (a Action) IsGrey() bool { return a == Slow || a == Stutter || a == SlowDisk || a == LosePackets }
 
 // Amends reports whether the action is played by submitting an amendment.
 func (a Action) Amends() bool { return a == SetStake || a == RotateKeys || a == RequestVersion }
@@ -99,6 +107,7 @@ type Fault struct {
 	Offset     Millis    `json:"offset_ms,omitempty"`
 	// Cores is how many cores' worth of CPU time Starve leaves to each ledger node. Zero lifts the limit.
 	Cores float64 `json:"cores,omitempty"`
+	Grey
 	// Disagree gives each validator of Miscompute wrong results of its own. Otherwise all get the same.
 	Disagree bool `json:"disagree,omitempty"`
 	// FlawedFrom is the time of the Miscompute whose results Mend repeats.
@@ -200,6 +209,10 @@ func (f Fault) Check(down []bool) error {
 		if f.Cores < 0 {
 			return errors.New("cores: must not be negative")
 		}
+	case Slow, Stutter, SlowDisk, LosePackets:
+		if err := f.Grey.check(); err != nil {
+			return err
+		}
 	case Kill, Restart, RestartEmptyDisk, Pause, Resume, Clock, RotateKeys, Upgrade, Downgrade, Miscompute:
 	default:
 		return errors.New("action: unknown")
@@ -279,6 +292,8 @@ func (w *Workload) Describe(fault Fault) string {
 		return "ledger nodes no longer starved: " + who(fault.Validators)
 	case fault.Action == Starve:
 		return fmt.Sprintf("ledger nodes starved to %v core: %s", fault.Cores, who(fault.Validators))
+	case fault.Action.IsGrey():
+		return fault.describeGrey() + ": " + who(fault.Validators)
 	case fault.PowerLoss:
 		return "power loss: " + who(fault.Validators)
 	}

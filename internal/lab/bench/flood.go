@@ -104,7 +104,7 @@ func overdraftAccounts(member uint64) [2]instruction.Account {
 }
 
 func (f *flooder) sign(fault workload.Fault, in instruction.Instruction) []byte {
-	in = f.named(in, fmt.Sprintf("flood-%d-%d", fault.At, f.made.Add(1)))
+	in = f.named(in, fmt.Sprintf("flood-%d%09d", f.timeOf(fault.At).UnixMilli(), f.made.Add(1)))
 	in.Sign(f.chain.ID, f.signer)
 	return in.Encode()
 }

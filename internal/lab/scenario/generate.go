@@ -31,6 +31,19 @@ type Recipe struct {
 	Lifecycle float64
 	// Waiting is how many trades are entered first, WaitingRate a second, to wait for the whole run.
 	Waiting, WaitingRate int
+	// Dated is how many trades with certain endings enter in the first 80 s, and fall due together at 90 s.
+	Dated int
+	// Matched is the share of the trades against payment that each side instructs by itself.
+	Matched float64
+	// RandomRefs is the share of the members whose refs are random UUIDs.
+	RandomRefs float64
+	// Cold is the share of the transfers whose accounts are drawn evenly, and not by how busy they are. With any, each
+	// account holds at least three bonds, and every bond has holders.
+	Cold float64
+	// BusyMembers makes a few members far busier than the rest, as real ones are: of 180, the busiest sends a seventh of
+	// the rows. It is on for the four days. It is off for the other scenarios, so that their rows stay comparable with
+	// earlier runs. See journal/four-days.md.
+	BusyMembers bool
 
 	// Scenario names one of Scenarios. The fields below adjust it.
 	Scenario string
@@ -42,7 +55,7 @@ type Recipe struct {
 	Starved string
 	// FaultAt and FaultFor say when trouble starts and how long it lasts.
 	FaultAt, FaultFor time.Duration
-	// BurstRate is the number of transfers a second in the scenarios burst and overload.
+	// BurstRate is the number of transfers a second in the scenarios burst and overload, and in the peak day's peaks.
 	BurstRate int
 	// FixedPositions has every row move only what both its accounts held at the start, so that the ledger doesn't grow.
 	// That tells a slowdown with time from one with size: a run's worst rate was 68%, 41% and 71% of its best without
@@ -65,9 +78,8 @@ type generator struct {
 	Recipe
 	workload.Workload
 	random *rand.Rand
-	// surgeFrom and surgeUntil bound a stretch of time in which rows come at BurstRate, in place of the usual rate.
-	surgeFrom, surgeUntil workload.Millis
-	crowds                []crowd
+	surges []surge
+	crowds []crowd
 }
 
 // Generate makes the workload that the recipe describes.
@@ -90,9 +102,10 @@ func Generate(recipe Recipe) (*workload.Workload, error) {
 	}
 	// The market has its own stream of random numbers, so that all scenarios with one seed have the same traffic.
 	market := openMarket(g.Recipe, rand.New(rand.NewPCG(recipe.Seed, 1)))
+	times := market.arrivals(g.surges)
+	g.Transfers = append(market.trade(times, g.surges), market.circles(times)...)
+	g.Transfers = append(g.Transfers, market.night()...)
 	g.Holdings = market.holdings
-	times := market.arrivals(g.surgeFrom, g.surgeUntil)
-	g.Transfers = append(market.trade(times), market.circles(times)...)
 	for _, crowd := range g.crowds {
 		g.Transfers = append(g.Transfers, market.crowd(crowd)...)
 	}
@@ -100,6 +113,7 @@ func Generate(recipe Recipe) (*workload.Workload, error) {
 	if g.Waiting > 0 {
 		g.precede(market.waiting())
 	}
+	g.randomizeRefs()
 	return &g.Workload, nil
 }
 
@@ -139,8 +153,10 @@ func (r Recipe) check() error {
 		return errors.New("accounts: there must be at least two, and one for each member")
 	case r.Rate < 0 || r.BurstRate < 0:
 		return errors.New("rate: must not be negative")
-	case !(r.Lifecycle >= 0 && r.Lifecycle <= 1):
-		return errors.New("lifecycle: must be from 0 to 1")
+	case !(min(r.Lifecycle, r.Matched, r.RandomRefs, r.Cold) >= 0 && max(r.Lifecycle, r.Matched, r.RandomRefs, r.Cold) <= 1):
+		return errors.New("lifecycle, matched, random-refs, cold: must be from 0 to 1")
+	case r.Dated < 0:
+		return errors.New("dated: must not be negative")
 	case r.Waiting < 0 || r.Waiting > 0 && r.WaitingRate < 1:
 		return errors.New("waiting: must not be negative, and needs a rate")
 	case r.Duration < time.Second || r.FaultAt < 0 || r.FaultFor < 0:

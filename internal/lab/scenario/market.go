@@ -35,9 +35,10 @@ var currencies = []string{"USD", "USD", "USD", "EUR", "EUR", "GBP"}
 // law, so that a few of each are far busier than the rest.
 type market struct {
 	Recipe
-	random      *rand.Rand
-	busyAccount *rand.Zipf
-	holdings    []workload.Holding
+	random *rand.Rand
+	// busyAccount draws among all accounts, and busyOwnAccount among one member's.
+	busyAccount, busyOwnAccount, busyMember *rand.Zipf
+	holdings                                []workload.Holding
 	// firstHolding[rank] is the index in holdings at which an account's holdings start: its cash, then its bonds. An
 	// account's rank is its number in order of busyness, with 0 the busiest.
 	firstHolding []int
@@ -47,6 +48,7 @@ type market struct {
 
 func openMarket(recipe Recipe, random *rand.Rand) *market {
 	m := &market{Recipe: recipe, random: random, busyAccount: rand.NewZipf(random, 1.05, 10, uint64(recipe.Accounts-1))}
+	m.busyMember, m.busyOwnAccount = rand.NewZipf(random, 1.2, 2, uint64(m.Members-1)), rand.NewZipf(random, 1.05, 2, uint64(m.Accounts/m.Members-1))
 	isins := make([]string, m.Bonds)
 	for bond := range isins {
 		body := fmt.Sprintf("XS%09d", bond+1)
@@ -60,6 +62,9 @@ func openMarket(recipe Recipe, random *rand.Rand) *market {
 		m.holdings = append(m.holdings, workload.Holding{Account: account, Asset: currencies[random.IntN(len(currencies))], Quantity: opening})
 		// An account holds consecutive bonds, so none twice. Most hold one or two, and the busiest hold dozens.
 		first, count := int(busyBond.Uint64()), min(1+random.IntN(2)+400/(rank+10), m.Bonds)
+		if m.Cold > 0 {
+			first, count = m.deepen(rank, first, count)
+		}
 		for next := range count {
 			m.holdings = append(m.holdings, workload.Holding{Account: account, Asset: isins[(first+next)%m.Bonds], Quantity: opening})
 		}
@@ -69,6 +74,16 @@ func openMarket(recipe Recipe, random *rand.Rand) *market {
 		m.fixPositions()
 	}
 	return m
+}
+
+// deepen changes the run of bonds that an account holds, for a market with cold positions. The quieter half of the
+// accounts take all the bonds in turn.
+func (m *market) deepen(rank, first, count int) (int, int) {
+	const least = 3
+	if rank >= m.Accounts/2 {
+		first = rank * least
+	}
+	return first, min(max(count, least), m.Bonds)
 }
 
 // fixPositions gives everyone the same currency, and finds who may buy each bond.
@@ -82,9 +97,25 @@ func (m *market) fixPositions() {
 	}
 }
 
+// A surge is a stretch of time in which rows come at BurstRate, in place of the usual rate.
+type surge struct {
+	from, until workload.Millis
+	// ofOneMember has the busiest member send all the rows beyond the usual rate.
+	ofOneMember bool
+}
+
+func surgeAt(surges []surge, at workload.Millis) *surge {
+	for index, s := range surges {
+		if at >= s.from && at < s.until {
+			return &surges[index]
+		}
+	}
+	return nil
+}
+
 // arrivals returns the time of each row: Rate a second on average, with short
-// bursts, and BurstRate a second during the surge.
-func (m *market) arrivals(surgeFrom, surgeUntil workload.Millis) []workload.Millis {
+// bursts, and BurstRate a second during the surges.
+func (m *market) arrivals(surges []surge) []workload.Millis {
 	weights := make([]float64, workload.MillisOf(m.Duration))
 	var total float64
 	var burstEnd workload.Millis
@@ -101,7 +132,7 @@ func (m *market) arrivals(surgeFrom, surgeUntil workload.Millis) []workload.Mill
 	var times []workload.Millis
 	owed := 0.5
 	for at, weight := range weights {
-		if workload.Millis(at) >= surgeFrom && workload.Millis(at) < surgeUntil {
+		if surgeAt(surges, workload.Millis(at)) != nil {
 			owed += float64(m.BurstRate) / 1000
 		} else {
 			owed += weight / total * float64(m.Rate) * m.Duration.Seconds()
@@ -113,7 +144,7 @@ func (m *market) arrivals(surgeFrom, surgeUntil workload.Millis) []workload.Mill
 	return times
 }
 
-func (m *market) trade(times []workload.Millis) []workload.Transfer {
+func (m *market) trade(times []workload.Millis, surges []surge) []workload.Transfer {
 	rows := make([]workload.Transfer, len(times))
 	oldest := 0
 	for row, at := range times {
@@ -121,6 +152,9 @@ func (m *market) trade(times []workload.Millis) []workload.Transfer {
 			oldest++
 		}
 		rows[row] = workload.Transfer{At: at, Ref: "T" + strconv.Itoa(row), Terms: m.plainTerms()}
+		if s := surgeAt(surges, at); s != nil && s.ofOneMember && m.random.IntN(m.BurstRate) >= m.Rate {
+			rows[row].Terms = m.termsBetween(m.drawAccountOf(0), m.drawAccount())
+		}
 		m.schedule(&rows[row])
 		if row > oldest {
 			m.vary(&rows[row], rows[oldest+m.random.IntN(row-oldest)])
@@ -130,20 +164,30 @@ func (m *market) trade(times []workload.Millis) []workload.Transfer {
 }
 
 func (m *market) plainTerms() workload.Terms {
-	seller, buyer := m.busyAccount.Uint64(), m.busyAccount.Uint64()
+	if m.Cold > 0 && m.random.Float64() < m.Cold {
+		return m.termsBetween(m.random.IntN(m.Accounts), m.random.IntN(m.Accounts))
+	}
+	return m.termsBetween(m.drawAccount(), m.drawAccount())
+}
+
+// termsBetween makes up a trade between the accounts of two ranks.
+func (m *market) termsBetween(seller, buyer int) workload.Terms {
 	if buyer == seller {
-		buyer = (buyer + 1) % uint64(m.Accounts)
+		buyer = (buyer + 1) % m.Accounts
 	}
 	bonds := m.holdings[m.firstHolding[seller]+1 : m.firstHolding[seller+1]]
 	sold := bonds[m.random.IntN(len(bonds))]
 	if holders := m.holders[sold.Asset]; m.FixedPositions {
-		buyer = uint64(holders[m.random.IntN(len(holders))])
+		buyer = holders[m.random.IntN(len(holders))]
 	}
 	cash := m.holdings[m.firstHolding[buyer]]
 	terms := workload.Terms{Kind: workload.FOP, From: sold.Account, To: cash.Account, ISIN: sold.Asset, Quantity: 1000 * (1 + m.random.Uint64N(1000))}
 	if m.random.IntN(2) == 0 {
 		pricePerThousand := 900 + m.random.Uint64N(200)
 		terms.Kind, terms.Currency, terms.Amount = workload.DVP, cash.Asset, terms.Quantity/1000*pricePerThousand
+		if m.Matched > 0 && m.random.Float64() < m.Matched {
+			terms.Kind = workload.Matched
+		}
 	}
 	return terms
 }

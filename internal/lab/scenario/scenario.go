@@ -20,6 +20,10 @@ type Scenario struct {
 // Scenarios lists what Recipe.Scenario can name.
 var Scenarios = []Scenario{
 	{"healthy", "no faults", func(*generator) error { return nil }},
+	{"peak-day", "10,000 a second, with peaks of 25,000 as three teams of victims drop out and return", (*generator).peakDay},
+	{"night", "500,000 dated trades with certain endings fall due as the victims drop out", (*generator).night},
+	{"deep-book", "20 million positions and 2 million open trades; most victims return on empty disks, and others drop out", (*generator).deepBook},
+	{"grey-day", "victims are slow, stutter, lose a link, lose packets, have slow disks and miscompute, while a member floods", (*generator).greyDay},
 	{"outage", "the victims drop out by the given means, then return (above a third of stake: a stall)", (*generator).outage},
 	{"absence", "the victims drop out for good", (*generator).absence},
 	{"three-outages", "a region is killed, then the largest validators, then others are cut off silently", (*generator).threeOutages},
@@ -72,6 +76,8 @@ const (
 	// justAfter is the time that a few restarted validators need to vote again.
 	justAfter   workload.Millis = 12_000
 	surgeLength workload.Millis = 15_000
+	// firstFlooder is the lowest number of a member that only floods.
+	firstFlooder = 1 << 40
 )
 
 func (g *generator) span() (from, until workload.Millis) {
@@ -227,11 +233,11 @@ func (g *generator) attacks() error {
 // greedyMembers has ten extra members flood the relays. They have no rows of their own, so every wait that is measured
 // is another member's.
 func (g *generator) greedyMembers() error {
-	const members, firstMember, rate = 10, 1 << 40, 100_000
+	const members, rate = 10, 100_000
 	from, until := g.span()
 	flood := workload.Fault{At: from, Action: workload.Flood, Rate: rate, Until: until}
 	for member := range uint64(members) {
-		flood.Members = append(flood.Members, firstMember+member)
+		flood.Members = append(flood.Members, firstFlooder+member)
 	}
 	g.add(flood)
 	return nil
@@ -239,7 +245,7 @@ func (g *generator) greedyMembers() error {
 
 // siege leaves the attackers' leaves so little stake that the others keep a quorum without them.
 func (g *generator) siege() error {
-	const leavesShare, member, rate = 0.02, 1 << 40, 10_000
+	const leavesShare, rate = 0.02, 10_000
 	from, until := g.span()
 	leaves := g.victims("smallest", leavesShare)
 	victims := g.Take(workload.Without(g.ranked(g.Victims), leaves), g.Units(g.Recipe.Share))
@@ -250,7 +256,7 @@ func (g *generator) siege() error {
 	if len(leaves) > 0 {
 		g.add(workload.Fault{At: from, Action: workload.Byzantine, Validators: leaves, Behaviour: workload.LieAndFlood})
 	}
-	g.add(workload.Fault{At: from, Action: workload.Flood, Members: []uint64{member}, Rate: rate, Until: until})
+	g.add(workload.Fault{At: from, Action: workload.Flood, Members: []uint64{firstFlooder}, Rate: rate, Until: until})
 	return nil
 }
 
@@ -282,6 +288,7 @@ func (g *generator) setClocksWrong(victims []int) {
 }
 
 func (g *generator) burst() error {
-	g.surgeFrom, g.surgeUntil = workload.MillisOf(g.FaultAt), workload.MillisOf(g.FaultAt)+surgeLength
+	from, _ := g.span()
+	g.surges = []surge{{from: from, until: from + surgeLength}}
 	return nil
 }

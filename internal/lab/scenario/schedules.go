@@ -32,7 +32,7 @@ func (m *market) schedule(row *workload.Transfer) {
 	}
 	switch {
 	case m.random.Float64() < payShare:
-		payer, payee := m.holdings[m.firstHolding[m.busyAccount.Uint64()]], row.To
+		payer, payee := m.holdings[m.firstHolding[m.drawAccount()]], row.To
 		row.Terms = workload.Terms{Kind: workload.Pay, From: payer.Account, To: payee, Currency: payer.Asset, Amount: row.Quantity}
 	case row.Kind == workload.DVP && m.random.Float64() < matchedShare:
 		row.Kind = workload.Matched
@@ -81,6 +81,9 @@ func (m *market) waiting() []workload.Transfer {
 func (m *market) shortTerms(number int, giveUp workload.Millis) workload.Terms {
 	terms, seller := m.plainTerms(), number%m.Accounts
 	terms.From, terms.ISIN = m.holdings[m.firstHolding[seller]].Account, m.holdings[m.firstHolding[seller]+1].Asset
+	if terms.Kind == workload.Matched { // Its buyer's side would count too, and take the busiest members over their quotas.
+		terms.Kind = workload.DVP
+	}
 	terms.Quantity, terms.GiveUp = 10*opening*uint64(1+number%1000)+m.random.Uint64N(opening), giveUp
 	return terms
 }

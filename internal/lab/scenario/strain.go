@@ -97,6 +97,7 @@ func (m *market) crowd(c crowd) []workload.Transfer {
 }
 
 func (g *generator) overload() error {
-	g.surgeFrom, g.surgeUntil = g.span()
+	from, until := g.span()
+	g.surges = []surge{{from: from, until: until}}
 	return nil
 }

@@ -19,13 +19,21 @@ var players = map[workload.Action]func(*world, workload.Fault){
 	workload.RestartEmptyDisk: toEach(func(m *machine, _ workload.Fault) { m.restartWith(m.world.newDrive().Memory) }),
 	workload.RestartOldDisk:   toEach(func(m *machine, _ workload.Fault) { m.restartWith(m.backup) }),
 	workload.Pause: toEach(func(m *machine, _ workload.Fault) {
+		m.pausedByFault = true
 		m.pause()
 	}),
 	workload.Resume: toEach(func(m *machine, _ workload.Fault) {
-		if m.process != nil {
+		if m.pausedByFault = false; m.process != nil {
 			m.process.resume()
 		}
 	}),
+	workload.Slow:        toEach((*machine).stutter),
+	workload.Stutter:     toEach((*machine).stutter),
+	workload.SlowDisk:    toEach((*machine).slowDisk),
+	workload.LosePackets: toEach(func(m *machine, fault workload.Fault) { m.packetLoss = fault.Loss }),
+	workload.Clock:       toEach(func(m *machine, fault workload.Fault) { m.clockOffset = fault.Offset.Duration() }),
+	workload.Flood:       playFlood,
+
 	workload.Starve:     toEach((*machine).starve),
 	workload.Miscompute: toEach(func(m *machine, fault workload.Fault) { m.flaw = fault.Flaw(int(m.index), dawn.Add(m.world.play.zero)) }),
 	workload.Upgrade:    toEach((*machine).restartWithBuild),
@@ -84,7 +92,8 @@ func (m *machine) restartWith(other *disk.Memory) {
 	if other != nil {
 		m.loseDisk(other, false)
 	}
-	m.held = 0
+	m.held, m.pausedByFault = 0, false
+	m.followClock()
 	m.start()
 }
 

@@ -133,7 +133,7 @@ func (r *rows) fold(transfer workload.Transfer) workload.Transfer {
 	return transfer
 }
 
-// open starts a client for each member, and deals the members out among the sites.
+// open starts the clients, and deals them out among the sites.
 func (r *rows) open(p *playing) (err error) {
 	w, transfers := p.world, p.Workload.Transfers
 	r.playing, r.fates, r.byRef = p, make([]fate, len(transfers)), map[refName]*fate{}
@@ -143,6 +143,10 @@ func (r *rows) open(p *playing) (err error) {
 	}
 	r.clients = map[uint64]*client.Client{}
 	for index, member := range w.network.Genesis.Members {
+		if shared := int(p.Clients); shared > 0 && index >= shared {
+			r.clients[member.ID] = r.clients[w.network.Genesis.Members[index%shared].ID]
+			continue
+		}
 		desk := &remoteDesk{rows: r, region: index % regions, computer: w.newComputer(1, 1)}
 		r.clients[member.ID], err = client.Simulate(options, client.Simulation{
 			Now: func() time.Time { return dawn.Add(w.now) }, After: w.after, Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)),
@@ -168,10 +172,9 @@ func (r *rows) keepSending(sendings []workload.Sending) {
 
 // send submits a row, or one side of it.
 func (r *rows) send(sending workload.Sending) {
-	row, zero := sending.Row, dawn.Add(r.zero)
+	row := sending.Row
 	transfer := r.fold(r.Workload.Transfers[row])
-	seller, buyer := r.Workload.Transfers[r.firstUses[row]].SentAt(workload.SidesApart)
-	in := transfer.Instruction(zero, zero.UnixMilli()+int64(min(seller, buyer)), zero.Add(24*time.Hour).UnixMilli())
+	in := r.instruction(&transfer, &r.Workload.Transfers[r.firstUses[row]])
 	if sending.Buyer {
 		in = sending.BuyersSide(in)
 	} else {
@@ -186,6 +189,13 @@ func (r *rows) send(sending workload.Sending) {
 	if err := r.submit(r.clients[in.Sender()], in, done, options); err != nil {
 		done(nil, err)
 	}
+}
+
+// instruction gives a row the signing time of the first with its ref.
+func (r *rows) instruction(transfer, firstUse *workload.Transfer) instruction.Instruction {
+	zero := dawn.Add(r.zero)
+	seller, buyer := firstUse.SentAt(workload.SidesApart)
+	return transfer.Instruction(zero, zero.UnixMilli()+int64(min(seller, buyer)), zero.Add(24*time.Hour).UnixMilli())
 }
 
 // submit has the client sign in groups, as the bench does.

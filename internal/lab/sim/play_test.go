@@ -30,7 +30,7 @@ func playOf(validators int, length time.Duration, faults ...workload.Fault) Play
 	played := must.Get(scenario.Generate(recipe))
 	played.Faults = faults
 	deployment := Deployment{Computers: validators, Cores: 2, Slowness: 1, Spread: 1, Tunnelled: true}
-	return Play{Deployment: deployment, Workload: played, Parameters: withRelays(8), Costs: costs.Measured()}
+	return Play{Deployment: deployment, Workload: played, Clients: 3, Parameters: withRelays(8), Costs: costs.Measured()}
 }
 
 func TestAWorkloadIsAnsweredInTimeThroughEveryKindOfOutageAndTheSameTwice(t *testing.T) {
@@ -263,5 +263,15 @@ func TestRelaysThatAreCutOffInTurnKeepThePromisedWait(t *testing.T) {
 		if got := must.Get(play.Run(uint64(seed))); got.Unanswered > 0 || got.Worst >= promisedWait {
 			t.Errorf("paused %t: %d rows are unanswered, and one waited %v", paused, got.Unanswered, got.Worst)
 		}
+	}
+}
+
+func TestTheGreyDayIsAnsweredInTime(t *testing.T) {
+	t.Parallel()
+	play, recipe := playOf(10, time.Second), scenario.RecipeFor("grey-day", 0.002)
+	recipe.Stakes, recipe.Members = play.Workload.Stakes(), 4
+	play.Workload = must.Get(scenario.Generate(recipe))
+	if got := must.Get(play.Run(1)); got.Rows != len(play.Workload.Transfers) || got.Unanswered+got.Late > 0 {
+		t.Errorf("of %d rows, %d are late and %d unanswered", got.Rows, got.Late, got.Unanswered)
 	}
 }

@@ -21,7 +21,7 @@ type Fault struct {
 	Description string          `json:"description"`
 	// Window is the waits of the rows from 10 s before to 30 s after.
 	Window Waits `json:"window"`
-	// During is, for misbehaviour, the waits of the rows from then until the next fault or the end.
+	// During is, for misbehaviour or a grey fault, the waits of the rows from then until the next fault or the end.
 	During *Waits `json:"during,omitempty"`
 	// VotingAfter is, for a restart, how long its validators took to say that they vote.
 	VotingAfter *Waits `json:"voting_after,omitempty"`
@@ -134,7 +134,7 @@ func (r *Report) summarizeFaults() {
 			summary.CaughtUp = r.byReturnGroup(fault.Fault, ready)
 			summary.FirstVote = r.byReturnGroup(fault.Fault, r.firstVotes(fault.Fault, r.played[index+1:]))
 		}
-		if fault.Action == workload.Byzantine || fault.Action == workload.Miscompute {
+		if fault.Action == workload.Byzantine || fault.Action == workload.Miscompute || fault.Grey != (workload.Grey{}) {
 			summary.During = new(r.waitsBetween(fault.At, nextAfter(fault.At, r.played[index+1:])))
 		}
 		r.Summary.Faults = append(r.Summary.Faults, summary)
