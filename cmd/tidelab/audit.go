@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/cli"
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/audit"
+	"github.com/tidewater-clearing/tidewater/internal/lab/bench"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 )
 
@@ -50,6 +51,7 @@ The audit shares no code with the node. The bench's report sums up the same verd
 }
 
 func auditRecords(workloadDir, outsidePath string, records []string) (*audit.Findings, error) {
+	defer bench.SpareMemory()()
 	played, err := workload.Read(workloadDir)
 	if err != nil {
 		return nil, err

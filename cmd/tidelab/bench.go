@@ -104,6 +104,7 @@ func newReportCommand() *cobra.Command {
 }
 
 func writeReport(command *cobra.Command, workloadDir, out string, records ...string) error {
+	defer bench.SpareMemory()()
 	played, err := workload.Read(workloadDir)
 	if err != nil {
 		return err

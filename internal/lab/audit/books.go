@@ -2,7 +2,6 @@ package audit
 
 import (
 	"math"
-	"math/big"
 
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
@@ -21,9 +20,9 @@ type slot struct {
 }
 
 // A position is known to lie between least and most. The two differ only once a row that was never answered may have
-// moved it. They are big.Ints, so that no sum can wrap.
+// moved it.
 type position struct {
-	least, most big.Int
+	least, most units
 	// listed is the position's quantity in holdings.csv. A recorded statement leaves out the positions that still have
 	// that quantity.
 	listed uint64
@@ -34,12 +33,10 @@ type position struct {
 // leg is one of a transfer's movements.
 type leg struct {
 	from, to *position
-	units    *big.Int
+	units    units
 	// shortage is the reason with which the transfer is refused if from lacks the units.
 	shortage string
 }
-
-func whole(units uint64) *big.Int { return new(big.Int).SetUint64(units) }
 
 func (r *run) openBooks() books {
 	b := books{}
@@ -94,17 +91,14 @@ func (b books) legs(terms workload.Terms) []leg {
 	return legs
 }
 
-func (p *position) set(units uint64) {
-	p.least.SetUint64(units)
-	p.most.SetUint64(units)
-}
+func (p *position) set(count uint64) { p.least, p.most = whole(count), whole(count) }
 
-func (p *position) mayHold(units uint64) bool {
-	return units <= maxPosition && p.least.Cmp(whole(units)) <= 0 && p.most.Cmp(whole(units)) >= 0
+func (p *position) mayHold(count uint64) bool {
+	return count <= maxPosition && !whole(count).isBelow(p.least) && !p.most.isBelow(whole(count))
 }
 
 func (p *position) String() string {
-	if p.least.Cmp(&p.most) == 0 {
+	if p.least == p.most {
 		return p.most.String()
 	}
 	return p.least.String() + " to " + p.most.String()
@@ -113,21 +107,19 @@ func (p *position) String() string {
 func (l leg) move(height uint64) {
 	l.to.credited = height
 	l.mayMove()
-	l.from.most.Sub(&l.from.most, l.units)
-	l.to.least.Add(&l.to.least, l.units)
+	l.from.most, l.to.least = l.from.most.minus(l.units), l.to.least.plus(l.units)
 }
 
 func (l leg) mayMove() {
-	l.from.least.Sub(&l.from.least, l.units)
-	l.to.most.Add(&l.to.most, l.units)
+	l.from.least, l.to.most = l.from.least.minus(l.units), l.to.most.plus(l.units)
 }
 
-func (l leg) mayBeShort() bool  { return l.from.least.Cmp(l.units) < 0 }
-func (l leg) mustBeShort() bool { return l.from.most.Cmp(l.units) < 0 }
+func (l leg) mayBeShort() bool  { return l.from.least.isBelow(l.units) }
+func (l leg) mustBeShort() bool { return l.from.most.isBelow(l.units) }
 
-func (l leg) mayOverflow() bool  { return l.overflows(&l.to.most) }
-func (l leg) mustOverflow() bool { return l.overflows(&l.to.least) }
+func (l leg) mayOverflow() bool  { return l.overflows(l.to.most) }
+func (l leg) mustOverflow() bool { return l.overflows(l.to.least) }
 
-func (l leg) overflows(held *big.Int) bool {
-	return l.from != l.to && new(big.Int).Add(held, l.units).Cmp(whole(maxPosition)) > 0
+func (l leg) overflows(held units) bool {
+	return l.from != l.to && whole(maxPosition).isBelow(held.plus(l.units))
 }

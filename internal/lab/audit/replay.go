@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"math/big"
 	"slices"
 	"strings"
 
@@ -51,6 +50,7 @@ func (r *run) replay() *replay {
 	p.closeSet()
 	p.admitDoubts(never)
 	p.compareStatements(math.MaxUint64)
+	p.books = nil // Only the tallies are needed from here on.
 	return p
 }
 
@@ -152,18 +152,14 @@ func (r *run) checkConservation(t *Tally) {
 	if why != "" {
 		return
 	}
-	books, growth := r.openBooks(), map[string]*big.Int{}
+	books, growth := r.openBooks(), map[string]units{}
 	for _, statement := range closing {
 		books.read(statement, func(slot slot, opening *position, stated uint64) {
-			if growth[slot.asset] == nil {
-				growth[slot.asset] = new(big.Int)
-			}
-			sum := growth[slot.asset]
-			sum.Add(sum, whole(stated)).Sub(sum, &opening.most)
+			growth[slot.asset] = growth[slot.asset].plus(whole(stated)).minus(opening.most)
 		})
 	}
 	for _, asset := range slices.Sorted(maps.Keys(growth)) {
-		if t.fails(growth[asset].Sign() != 0) {
+		if t.fails(growth[asset] != whole(0)) {
 			t.example("the supply of %s changed by %v", asset, growth[asset])
 		}
 	}

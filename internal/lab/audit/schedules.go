@@ -117,7 +117,7 @@ func (p *replay) closeSet() {
 	for _, o := range p.set {
 		for _, leg := range p.books.legs(o.Terms) {
 			for _, t := range []*Tally{&p.netted, &p.overdrafts} {
-				if t.fails(leg.from.most.Sign() < 0 || leg.to.least.Cmp(whole(maxPosition)) > 0) {
+				if t.fails(leg.from.most.isBelow(whole(0)) || whole(maxPosition).isBelow(leg.to.least)) {
 					t.example("%s in a set of %d, which leaves positions of %v and %v", describeAnswer(o.answer), len(p.set), leg.from, leg.to)
 				}
 			}

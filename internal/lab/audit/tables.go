@@ -35,7 +35,7 @@ func shareIn(stakes []uint64, numbers []int) share {
 	for _, number := range numbers {
 		held += stakes[number]
 	}
-	return new(big.Rat).SetFrac(whole(held), whole(total))
+	return new(big.Rat).SetFrac(whole(held).big(), whole(total).big())
 }
 
 func (w *world) hasStake(number int) bool {

@@ -43,7 +43,8 @@ func waitOf(row int, transfer *workload.Transfer, nights workload.Nights) wait {
 // waits returns the rows' waits, which run from when a row was due, however late it was sent. A row that is told to
 // wait has two waits. One is for its first receipt. The other is for its ending, from the time at which it was to wait
 // no longer.
-func (r *run) waits() (waits []wait) {
+func (r *run) waits() []wait {
+	waits := make([]wait, 0, len(r.orders))
 	for row := range r.workload.Transfers {
 		transfer := &r.workload.Transfers[row]
 		w := waitOf(row, transfer, r.nights)
@@ -65,7 +66,9 @@ func (r *run) waits() (waits []wait) {
 // owedWaits returns the waits that are owed, in two lists: those with no attack under way, and those with one.
 func (r *run) owedWaits() (calm, attacked []wait) {
 	attacks := r.timeline.spans(func(p period) bool { return p.attacked })
-	for _, w := range r.timeline.owed(r.waits()) {
+	owed := r.timeline.owed(r.waits())
+	calm = owed[:0]
+	for _, w := range owed {
 		if slices.ContainsFunc(attacks, span{w.from, w.from + w.allowed}.overlaps) {
 			attacked = append(attacked, w)
 		} else {
@@ -95,13 +98,15 @@ func (r *run) lateRows() (late int) {
 }
 
 // owed returns the waits to which the 10 s promise applies: those for which 70% of stake stayed connected for the whole
-// time allowed. If a row was due before 70% was connected, its wait is counted from when 70% was.
-func (t *timeline) owed(waits []wait) (all []wait) {
+// time allowed. If a row was due before 70% was connected, its wait is counted from when 70% was. The result
+// takes the place of waits in memory.
+func (t *timeline) owed(waits []wait) []wait {
 	connected := t.spans(func(p period) bool { return isSeventyPercent(p.connected) })
 	extra := make([]millis, len(connected))
 	for index, s := range connected {
 		extra[index] = backlogAllowance(waits, s.from)
 	}
+	all := waits[:0]
 	for _, w := range waits {
 		if owed, found := w.owedIn(connected, extra); found {
 			all = append(all, owed)
@@ -173,6 +178,9 @@ func tallyWaits(t *Tally, waits []wait) {
 func (r *run) checkKeepsConfirming(t *Tally) {
 	line := r.timeline
 	narrow := line.spans(func(p period) bool { return isQuorum(p.voting) && !isSeventyPercent(p.connected) })
+	if len(narrow) == 0 {
+		return
+	}
 	confirmations := r.newConfirmations()
 	for _, w := range r.waits() {
 		from := firstRoom(narrow, w.from, promisedWait)

@@ -105,6 +105,8 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 		defer os.RemoveAll(r.Devnet.Dir)
 	}
+	restore := SpareMemory()
+	defer restore()
 	if err := r.found(); err != nil {
 		return err
 	}
@@ -116,6 +118,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err := r.prepare(ctx); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
+	restore()
 	before := r.observersUsage()
 	r.play(ctx)
 	unsaved := r.saveObservers(ctx, before)

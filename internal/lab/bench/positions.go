@@ -50,6 +50,7 @@ func (d *desk) warmUp(ctx context.Context) ([]record.AccountStatement, error) {
 // readPositions reads the positions of this desk's members. It asks only nodes that are never told to misbehave, since
 // the answer comes with no proof, and so it can believe any one of them.
 func (d *desk) readPositions(ctx context.Context, before bool) (statements []record.AccountStatement, err error) {
+	defer SpareMemory()()
 	honest := d.network.Nodes(d.neverByzantine())
 	for i := range honest {
 		honest[i].Own = true

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/klauspost/compress/gzip"
 )
@@ -122,11 +123,17 @@ func decodeStream[Entry any](compressed io.Reader, entries *[]Entry) error {
 	if err != nil {
 		return err
 	}
+	// The entries are gathered in chunks and copied once. Appending would copy millions of them five times over.
+	const chunkSize = 1024
+	chunks := [][]Entry{*entries}
 	for lines := json.NewDecoder(text); ; {
-		var entry Entry
-		if err := lines.Decode(&entry); err != nil {
-			return err
+		chunk := make([]Entry, chunkSize)
+		for count := range chunk {
+			if err := lines.Decode(&chunk[count]); err != nil {
+				*entries = slices.Concat(append(chunks, chunk[:count])...)
+				return err
+			}
 		}
-		*entries = append(*entries, entry)
+		chunks = append(chunks, chunk)
 	}
 }

@@ -149,8 +149,27 @@ func (r *Report) measureSpans() {
 	}
 	for index, until := range append(edges[1:], r.lastRow) {
 		from := edges[index]
-		r.Summary.Spans = append(r.Summary.Spans, Span{from, until, r.waitsBetween(from, until), r.costsBetween(from, until, liars)})
+		costs := r.costsBetween(from, until, liars)
+		if len(costs) == 0 {
+			before, after := r.samplesAround(from, until)
+			costs = r.costsBetween(before, after, liars)
+		}
+		r.Summary.Spans = append(r.Summary.Spans, Span{from, until, r.waitsBetween(from, until), costs})
 	}
+}
+
+// samplesAround widens a span to the nearest samples outside it. That is for a short span of a long run, which may not
+// have two samples within it.
+func (r *Report) samplesAround(from, until workload.Millis) (before, after workload.Millis) {
+	after = record.Never
+	for _, sample := range r.record.Samples {
+		if sample.At <= from {
+			before = max(before, sample.At)
+		} else if sample.At >= until {
+			after = min(after, sample.At)
+		}
+	}
+	return before, after
 }
 
 func (r *Report) costsBetween(from, until workload.Millis, except []int) map[string]Costs {

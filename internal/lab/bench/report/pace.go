@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
-	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 )
 
 // paceWindow is long enough to hold several blocks, however large.
@@ -47,11 +46,9 @@ type settledBy struct {
 }
 
 func (r *Report) settledCurve() settledCurve {
-	answered, counted := map[uint64][]workload.Millis{}, map[record.Place]bool{}
-	for _, answer := range r.answers {
-		if answer.Outcome == record.Settled && !counted[answer.Place] {
-			answered[answer.Height], counted[answer.Place] = append(answered[answer.Height], answer.Answered), true
-		}
+	answered := map[uint64][]workload.Millis{}
+	for _, answer := range r.settled {
+		answered[answer.Height] = append(answered[answer.Height], answer.Answered)
 	}
 	curve := settledCurve{{}}
 	for _, height := range slices.Sorted(maps.Keys(answered)) {

@@ -14,13 +14,14 @@ func queued(room func(second int) int) *Report {
 	for at := workload.Millis(0); at < r.lastRow; at += 25 {
 		if at%100 == 0 || at >= 10_000 && at < 40_000 {
 			r.workload.Transfers = append(r.workload.Transfers, workload.Transfer{At: at})
-			r.answers = append(r.answers, record.Answer{Outcome: record.Unknown})
+			r.answers = append(r.answers, &record.Answer{Outcome: record.Unknown})
 		}
 	}
 	row := 0
 	for second := 1; second <= 150; second++ {
 		for order := 0; order < room(second) && row < len(r.answers) && r.workload.Transfers[row].At < workload.Millis(1000*second); order++ {
-			r.answers[row] = record.Answer{Outcome: record.Settled, Answered: workload.Millis(1000 * second), Place: place(uint64(second), uint32(order))}
+			r.answers[row] = &record.Answer{Outcome: record.Settled, Answered: workload.Millis(1000 * second), Place: place(uint64(second), uint32(order))}
+			r.settled = append(r.settled, r.answers[row])
 			row++
 		}
 	}

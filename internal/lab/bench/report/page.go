@@ -94,7 +94,7 @@ func (r *Report) throughputChart() *chart {
 	// Receipts come a block at a time. Centring the buckets on the first block
 	// keeps a little jitter from putting two blocks in one and none in the next.
 	var shift workload.Millis
-	if first := slices.IndexFunc(r.answers, record.Answer.Proven); first >= 0 {
+	if first := slices.IndexFunc(r.answers, (*record.Answer).Proven); first >= 0 {
 		shift = (r.answers[first].Answered+bucket/2)%bucket - bucket
 	}
 	each := 1 / bucket.Duration().Seconds()

@@ -77,7 +77,9 @@ type Report struct {
 	workload *workload.Workload
 	record   *record.Record
 	// answers has each row's first answer. That of a matched row counts from when both sides had it.
-	answers []record.Answer
+	answers []*record.Answer
+	// settled has the answers that say so, in the chain's order. It leaves out retries, which repeat an earlier answer.
+	settled []*record.Answer
 	// played is the faults as they happened.
 	played []played
 	terms  []term
@@ -118,23 +120,13 @@ func New(w *workload.Workload, recorded *record.Record) (*Report, error) {
 func (r *Report) sort() {
 	slices.SortStableFunc(r.record.Observations, func(a, b record.Observation) int { return cmp.Compare(a.At, b.At) })
 	slices.SortStableFunc(r.record.Events, func(a, b record.Event) int { return cmp.Compare(a.At, b.At) })
-	r.answers = make([]record.Answer, len(r.workload.Transfers))
-	for row := range r.answers {
-		r.answers[row] = record.Answer{Row: row, Outcome: record.Unknown}
-	}
+	r.answers = slices.Repeat([]*record.Answer{{Outcome: record.Unknown}}, len(r.workload.Transfers))
 	r.end = r.lastRow
 	r.deadline, r.entered = r.workload.LastEnding()+Grace, slices.Repeat([]Wait{Forever}, len(r.answers))
 	for _, step := range r.record.Steps {
 		r.entered[step.Row] = min(r.entered[step.Row], Wait(step.Answered))
 	}
-	buyers := r.record.BuyersTimes()
-	for _, answer := range r.record.Answers {
-		first := &r.answers[answer.Row]
-		answer.Answered = buyers.Complete(&answer)
-		if answer.Answered <= r.deadline && answer.Outcome != record.Unknown && (first.Outcome == record.Unknown || answer.Answered < first.Answered) {
-			*first, r.end = answer, max(r.end, answer.Answered)
-		}
-	}
+	r.chooseAnswers()
 	seen := map[uint64]bool{}
 	for _, observation := range r.record.Observations {
 		r.end = max(r.end, observation.At)
@@ -144,6 +136,27 @@ func (r *Report) sort() {
 		}
 	}
 	slices.SortFunc(r.finals, func(a, b record.Observation) int { return cmp.Compare(a.Height, b.Height) })
+}
+
+// chooseAnswers fills answers and settled.
+func (r *Report) chooseAnswers() {
+	buyers := r.record.BuyersTimes()
+	for index := range r.record.Answers {
+		answer := &r.record.Answers[index]
+		if complete := buyers.Complete(answer); complete != answer.Answered {
+			answer = new(*answer)
+			answer.Answered = complete
+		}
+		first := r.answers[answer.Row]
+		if answer.Answered <= r.deadline && answer.Outcome != record.Unknown && (first.Outcome == record.Unknown || answer.Answered < first.Answered) {
+			r.answers[answer.Row], r.end = answer, max(r.end, answer.Answered)
+		}
+	}
+	r.settled = slices.DeleteFunc(slices.Clone(r.answers), func(a *record.Answer) bool { return a.Outcome != record.Settled })
+	slices.SortFunc(r.settled, func(a, b *record.Answer) int {
+		return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Order, b.Order), a.Row-b.Row)
+	})
+	r.settled = slices.CompactFunc(r.settled, func(a, b *record.Answer) bool { return a.Place == b.Place })
 }
 
 func (r *Report) describeMachines() {

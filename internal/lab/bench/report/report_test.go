@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -206,5 +207,29 @@ func TestAValidatorThatRetiresWhileItRestartsOwesNoVote(t *testing.T) {
 		if got := run.report(t).Summary.Faults[0].VotingAfter; got.Unknown != unknown {
 			t.Errorf("retired: %t, and the waits are %+v", retired, got)
 		}
+	}
+}
+
+func TestASpanBetweenTwoSamplesHasCosts(t *testing.T) {
+	r := soundRun()
+	r.Transfers[3].At, r.Answers[3].Answered = 40_000, 41_000
+	r.Samples = []record.Sample{{}, {At: 20_000, Awake: 20_000, CPU: 2_000}, {At: 40_000, Awake: 40_000, CPU: 8_000}}
+	r.play(workload.Fault{At: 12_000, Action: workload.Heal})
+	r.play(workload.Fault{At: 27_000, Action: workload.Heal})
+	var cores []float64
+	for _, span := range r.report(t).Summary.Spans {
+		cores = append(cores, span.Costs[all].Cores.Mean)
+	}
+	if !slices.Equal(cores, []float64{0.1, 0.2, 0.3}) {
+		t.Errorf("the spans took %v cores", cores)
+	}
+}
+
+func TestAMatchedRowWaitsForItsBuyersReceiptUnlessOnlyItsSellerIsRefused(t *testing.T) {
+	r := soundRun()
+	r.Buyers = []record.Answer{r.Answers[1], {Row: 2, Outcome: record.Unknown}, {Row: 3, Outcome: record.Unknown}}
+	r.Buyers[0].Answered = 4500
+	if got := r.report(t); got.wait(1) != 4500 || got.wait(2) != Forever || got.wait(3) != 4000 || got.Summary.Settled != 1 {
+		t.Errorf("the waits are %v, %v and %v, and %d rows settled", got.wait(1), got.wait(2), got.wait(3), got.Summary.Settled)
 	}
 }

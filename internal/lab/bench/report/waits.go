@@ -96,13 +96,7 @@ func (r *Report) countAnswers() {
 			summary.Rejected++
 		}
 	}
-	distinct := map[record.Place]bool{} // A retry has the same Place as the first try, so counts once.
-	for _, answer := range r.answers {
-		if answer.Outcome == record.Settled {
-			distinct[answer.Place] = true
-		}
-	}
-	summary.SettledPerSecond = round(float64(len(distinct))/max(1, (last-first).Duration().Seconds()), 1)
+	summary.SettledPerSecond = round(float64(len(r.settled))/max(1, (last-first).Duration().Seconds()), 1)
 	summary.Ordinary = r.waitsBetween(0, last)
 	r.summarizeSchedules()
 }
