@@ -162,6 +162,19 @@ var doctorings = []struct {
 		s.Statements = nil
 	}},
 	{"a row that waits for a day, as it was told", "", func(s *soundRun) { s.workload.Transfers[rowLapsed].GiveUp = 86_400_000; s.forget(rowLapsed) }},
+	{"a waiting row settled, but its ending was not heard", "", func(s *soundRun) { s.missEnding() }},
+	{"an ending that was read back", "", func(s *soundRun) { s.Endings = []record.Answer{s.missEnding()} }},
+	{"an ending that was read back leaves no doubt", "positions", func(s *soundRun) {
+		s.Endings = []record.Answer{s.missEnding()}
+		s.Statements[0].Changed[0].Quantity++
+		s.Statements[1].Changed[0].Quantity--
+	}},
+	{"a row moved assets, though the chain has no ending for it", "positions", func(s *soundRun) {
+		s.Endings = []record.Answer{{Row: s.missEnding().Row, Outcome: record.Unknown, Place: record.Place{Height: 99}}}
+	}},
+	{"a row may have settled after the chain was read", "", func(s *soundRun) {
+		s.Endings = []record.Answer{{Row: s.missEnding().Row, Outcome: record.Unknown, Place: record.Place{Height: 20}}}
+	}},
 	{"a row that was told to wait, and never entered", "ten-seconds", func(s *soundRun) {
 		s.workload.Transfers[rowLapsed].GiveUp, s.Steps = 86_400_000, s.Steps[:4]
 		s.forget(rowLapsed)
@@ -263,6 +276,13 @@ func (s *soundRun) expireAndReuse() *record.Answer {
 	s.Answers[rowOverdrawn].Reason, s.Runs[0].Expiry = "expired", 1
 	s.workload.Transfers[rowUnpaid].Ref = s.workload.Transfers[rowOverdrawn].Ref
 	return &s.Answers[rowUnpaid]
+}
+
+// missEnding has a row that settled wait for a day, and takes its answer out of the record.
+func (s *soundRun) missEnding() record.Answer {
+	defer s.forget(rowNetted)
+	s.workload.Transfers[rowNetted].GiveUp = 86_400_000
+	return s.Answers[rowNetted]
 }
 
 // split cuts the network from 70 s to 80 s, which the story takes no notice of.

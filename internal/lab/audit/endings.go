@@ -48,3 +48,27 @@ func (r *run) checkExpected(t *Tally) {
 		t.Note = fmt.Sprintf("%d more ended otherwise, in bonds whose trades had not all entered when they fell due", leftOut)
 	}
 }
+
+// addEndingsReadBack gives the orders that had no answer what the chain said of them after the run. The books need
+// those endings, but no wait ends by them.
+func (r *run) addEndingsReadBack() {
+	for index := range r.record.Endings {
+		ending := &r.record.Endings[index]
+		if o := r.orders[ending.Row]; !ending.Proven() {
+			o.openUntil = max(o.openUntil, ending.Height)
+		} else if o.answer == nil {
+			o.answer = ending
+		}
+	}
+}
+
+// isStillOpen reports whether an order is known to have had no ending that the rest of the record could show. That a
+// desk heard none proves nothing: the chain must have been read. Another machine may have read its statements later
+// still. That is no doubt if the order had entered, and nothing had ended for as long as a covered trade may wait.
+func (r *run) isStillOpen(o *order) bool {
+	var lastEnding uint64
+	if count := len(r.executed); count > 0 {
+		lastEnding = r.executed[count-1].answer.Height
+	}
+	return o.openUntil >= max(1, lastEnding, r.stated) || len(o.steps) > 0 && o.openUntil > lastEnding+retryHeights
+}

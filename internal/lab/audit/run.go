@@ -26,6 +26,8 @@ type run struct {
 	faults []workload.Fault
 	// past is the height that the chain had before the load began, if the network had run before. Otherwise it is 0.
 	past uint64
+	// stated is the highest height of any statement.
+	stated uint64
 	// lastEnding is the time by which every row that the run waits for should have been tried for the last time.
 	lastEnding millis
 	nights     workload.Nights
@@ -55,6 +57,8 @@ type order struct {
 	// answer is the order's earliest answer that came with a receipt, or nil. An expired copy leaves the ref unused, so
 	// any other outcome is preferred to "expired", even if it came later.
 	answer *record.Answer
+	// openUntil is a height up to which the chain was found to hold no ending for the order, or 0.
+	openUntil uint64
 	// steps are the order's receipts that were not endings, from any of its rows.
 	steps []*record.Step
 	// rival is the next order with the same sender and ref, but other terms. All such orders form a ring, and an order
@@ -77,6 +81,7 @@ func newRun(played *workload.Workload, recorded *record.Record, outside []worklo
 		if statement.Before {
 			r.past = max(r.past, statement.Height)
 		}
+		r.stated = max(r.stated, statement.Height)
 	}
 	r.nights, r.buyers = played.Nights(), recorded.BuyersTimes()
 	r.arrangeAnswers()
@@ -107,11 +112,10 @@ func (r *run) validate() (err error) {
 	for _, machine := range r.record.Runs {
 		exist("validator", validators, machine.Validators...)
 	}
-	for _, answer := range r.record.Answers {
-		exist("row", rows, answer.Row)
-	}
-	for _, side := range r.record.Buyers {
-		exist("row", rows, side.Row)
+	for _, answers := range [][]record.Answer{r.record.Answers, r.record.Buyers, r.record.Endings} {
+		for _, answer := range answers {
+			exist("row", rows, answer.Row)
+		}
 	}
 	for _, step := range r.record.Steps {
 		exist("row", rows, step.Row)
@@ -160,6 +164,7 @@ func (r *run) arrangeOrders() {
 			o.answer = answer
 		}
 	}
+	r.addEndingsReadBack()
 	for row, o := range r.orders {
 		if o.row == row && o.answer != nil {
 			r.executed = append(r.executed, o)

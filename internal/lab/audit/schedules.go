@@ -19,13 +19,6 @@ func (o *order) entered() millis {
 	return first
 }
 
-// isStillOpen reports whether an order has been in the ledger, and was told to wait beyond the run. The desk listened
-// for its ending until the end, so the audit takes it that the order did not settle. If it did, the check of positions
-// will fail.
-func (r *run) isStillOpen(o *order) bool {
-	return o.answer == nil && len(o.steps) > 0 && o.WaitsUntil() > r.lastEnding
-}
-
 // onWorkloadsClock converts a time in Unix milliseconds, from an instruction or a block, to the workload's clock. Zero
 // means no time, and stays zero.
 func (r *run) onWorkloadsClock(unixMilli int64) millis {

@@ -15,12 +15,16 @@ import (
 
 // Record is one or more machines' records of a run, one after the other.
 type Record struct {
-	Runs         []Run
-	Genesis      []byte
-	Handovers    []byte
-	Tables       []Table
-	Answers      []Answer
-	Buyers       []Answer
+	Runs      []Run
+	Genesis   []byte
+	Handovers []byte
+	Tables    []Table
+	Answers   []Answer
+	// Buyers are the answers to the buyers' sides of matched rows.
+	Buyers []Answer
+	// Endings are what the chain said afterwards of the rows that had no answer. Unknown there means that the row had
+	// no ending up to that Height.
+	Endings      []Answer
 	Steps        []Step
 	Receipts     []Receipt
 	Statements   []AccountStatement
@@ -86,6 +90,7 @@ func (r *Record) add(dir string) error {
 		readStream(dir, tablesFile, &r.Tables),
 		readStream(dir, answersFile, &r.Answers),
 		readStream(dir, buyersFile, &r.Buyers),
+		readStream(dir, endingsFile, &r.Endings),
 		readStream(dir, stepsFile, &r.Steps),
 		readStream(dir, receiptsFile, &r.Receipts),
 		readStream(dir, statementsFile, &r.Statements),

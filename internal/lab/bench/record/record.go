@@ -24,6 +24,7 @@ const (
 	runFile          = "run.json"
 	answersFile      = "answers.jsonl.gz"
 	buyersFile       = "buyers.jsonl.gz"
+	endingsFile      = "endings.jsonl.gz"
 	stepsFile        = "steps.jsonl.gz"
 	receiptsFile     = "receipts.jsonl.gz"
 	statementsFile   = "statements.jsonl.gz"

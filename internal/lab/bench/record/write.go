@@ -21,6 +21,7 @@ const flushEvery = time.Second
 type Writer struct {
 	Answers      Stream[Answer]
 	Buyers       Stream[Answer]
+	Endings      Stream[Answer]
 	Steps        Stream[Step]
 	Receipts     Stream[Receipt]
 	Statements   Stream[AccountStatement]
@@ -43,7 +44,8 @@ type flusher interface {
 
 func (w *Writer) streams() map[string]flusher {
 	return map[string]flusher{
-		answersFile: &w.Answers, buyersFile: &w.Buyers, stepsFile: &w.Steps, receiptsFile: &w.Receipts, statementsFile: &w.Statements,
+		answersFile: &w.Answers, buyersFile: &w.Buyers, endingsFile: &w.Endings,
+		stepsFile: &w.Steps, receiptsFile: &w.Receipts, statementsFile: &w.Statements,
 		observationsFile: &w.Observations, eventsFile: &w.Events, samplesFile: &w.Samples, logsFile: &w.Logs, tablesFile: &w.Tables,
 	}
 }
