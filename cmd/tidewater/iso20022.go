@@ -133,7 +133,7 @@ func (c *messageCheck) check(data []byte) (terms []receipt.Field, _ iso20022.Fau
 		in, faults, _ := c.ReadInstruction(message)
 		return receipt.Describe(&in), faults
 	case message.Kind == iso20022.StatementQuery:
-		query, faults := message.ReadQuery()
+		query, faults, _ := c.ReadQuery(message)
 		return []receipt.Field{{Name: "statement", Value: string(query.Report)}, {Name: "account", Value: query.Account}}, faults
 	}
 	requests, _ := c.ReadRequests(message)

@@ -220,7 +220,11 @@ func (g *Gateway) objectTo(request iso20022.Request, e, target *entry) iso20022.
 	case slices.Contains(g.requestsAbout(e.Target), e.RequestID):
 		return faultOf("REFE", "This message repeats the BizMsgIdr of an earlier request, which is unaffected.")
 	}
-	return g.desk.CheckQuantities(request, target.instruction())
+	if target.Signed == nil {
+		return nil
+	}
+	faults, _ := g.desk.Contradictions(request, target.instruction(), target.source())
+	return faults
 }
 
 // enterTrade enters a trade whose TxId is free. The earlier entry is that of a rejected try, or nil.

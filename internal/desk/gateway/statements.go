@@ -54,7 +54,7 @@ func (g *Gateway) post(r *receipt.Receipt, source *iso20022.Message) {
 }
 
 func (g *Gateway) takeQuery(a arrival) {
-	if _, faults := a.ReadQuery(); faults != nil {
+	if _, faults, _ := g.desk.ReadQuery(a.Message); faults != nil {
 		g.reject(a, 0, faults)
 		return
 	}
@@ -136,7 +136,7 @@ func (g *Gateway) periodUntil(last int64, id string, proven *receipt.Statement) 
 
 func (g *Gateway) answerQuery(owed *query, proven *receipt.Statement) {
 	source, _ := iso20022.Parse(owed.Message)
-	wanted, _ := source.ReadQuery()
+	wanted, _, _ := g.desk.ReadQuery(source)
 	period := g.periodUntil(int64(proven.Time), strconv.FormatUint(proven.Height, 10), proven)
 	g.reply(owed.Label, g.desk.Statements(wanted, source, period)...)
 	g.keepProof(owed.Label, wanted.Report, proven)

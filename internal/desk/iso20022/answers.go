@@ -14,7 +14,9 @@ func (m *Message) Reject(request int, faults Faults) Reply {
 		faults = slices.Clone(faults)
 		for i := range faults {
 			// The advices that answer requests allow fewer reason codes than the advice for an instruction does.
-			if !slices.Contains([]string{"SAFE", "LATE", "NRGN", "REFE", "INVM"}, faults[i].Code) {
+			if faults[i].Code == "SETS" && m.Kind == ModificationRequest {
+				faults[i].Code = "INVM"
+			} else if !slices.Contains([]string{"SAFE", "LATE", "NRGN", "REFE", "INVM"}, faults[i].Code) {
 				faults[i].Code = "OTHR"
 			}
 		}

@@ -24,17 +24,19 @@ type element struct {
 	text            string
 	// currency is the attribute Ccy, which is the only one that the messages use.
 	currency string
-	children []*element
+	// strayAttribute is the name of any other that is not XML's own.
+	strayAttribute string
+	children       []*element
 }
 
 // at returns the first element at a path such as SttlmAmt/Amt.
 func (e *element) at(path string) *element {
 	for name := range strings.SplitSeq(path, "/") {
-		named := e.all(name)
-		if len(named) == 0 {
+		first := slices.IndexFunc(e.parts(), func(child *element) bool { return child.name == name })
+		if first < 0 {
 			return nil
 		}
-		e = named[0]
+		e = e.children[first]
 	}
 	return e
 }
@@ -160,8 +162,11 @@ func parse(data []byte) (*element, error) {
 func newElement(start xml.StartElement) *element {
 	e := &element{name: start.Name.Local, namespace: start.Name.Space}
 	for _, attribute := range start.Attr {
-		if attribute.Name == (xml.Name{Local: "Ccy"}) {
+		switch name := attribute.Name; {
+		case name == xml.Name{Local: "Ccy"}:
 			e.currency += attribute.Value // Two Ccy attributes are joined, which makes an invalid currency.
+		case name.Space != "xmlns" && name.Local != "xmlns" && !strings.HasPrefix(name.Space, "http://www.w3.org/"):
+			e.strayAttribute = name.Local
 		}
 	}
 	return e

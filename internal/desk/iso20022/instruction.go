@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
@@ -20,7 +19,7 @@ func (m *Message) TransactionID() string {
 	return id
 }
 
-// ReadInstruction returns the terms of a sese.023, which still need a signing time and an expiry, or else every reason
+// ReadInstruction returns the terms of a sese.023, which still need an expiry, or else every reason
 // to reject it. An error means that the Directory failed: try again later.
 func (d *Desk) ReadInstruction(m *Message) (instruction.Instruction, Faults, error) {
 	r := &reader{Desk: d, body: m.body}
@@ -34,9 +33,11 @@ func (d *Desk) ReadInstruction(m *Message) (instruction.Instruction, Faults, err
 	r.readPayment()
 	r.readParties()
 	r.readHandling()
-	r.refuseWhatCannotBeHonoured()
+	r.checkConditions()
+	r.checkProcessingDate(m)
 	r.omitNeedlessMatching()
 	r.readMatching()
+	r.screen(string(m.Kind))
 	return r.in, r.faults, r.err
 }
 
@@ -73,41 +74,10 @@ func (r *reader) readKind() {
 	}
 }
 
-// dateOf reads a choice of a date, or a date and time. The date is taken as written, whatever its zone.
-func dateOf(choice *element) (instruction.Date, bool) {
-	text := choice.textAt("Dt", "DtTm")
-	date, err := instruction.ParseDate(text[:min(len(text), len(time.DateOnly))])
-	return date, err == nil && choice.chosen() != nil
-}
-
-func (r *reader) readDates() {
-	calendar := r.Network.Calendar()
-	due, valid := dateOf(r.body.at("TradDtls/SttlmDt/Dt"))
-	r.in.Schedule.Due = calendar.Start(due)
-	switch {
-	case !valid || r.in.Schedule.Due <= 0 || r.in.Schedule.Due > instruction.MaxTime:
-		r.fail("DDAT", "SttlmDt must be a date such as 2027-01-05.")
-	case !calendar.IsBusinessDay(due):
-		r.fail("DDAT", "The settlement date %v is not a business day. The next is %v.", due, calendar.AddBusinessDays(due, 0))
-	}
-	if value := r.body.at("SttlmAmt/ValDt"); value != nil && !r.free {
-		if paid, _ := dateOf(value); paid != due {
-			r.fail("DDAT", "ValDt differs from SttlmDt, but the cash moves together with the securities.")
-		}
-	}
-	if traded := r.body.at("TradDtls/TradDt/Dt"); traded != nil {
-		date, readable := dateOf(traded)
-		if !readable || valid && date > due {
-			r.fail("DTRD", "TradDt must be a date that is no later than SttlmDt.")
-		}
-		r.in.Schedule.Traded = date
-	}
-}
-
-// quantityOf returns the element that holds an instruction's quantity. If the message gives both an original and a
+// quantityIn returns the element that holds the quantity of a SttlmQty. If the message gives both an original and a
 // current face amount, it returns the original, since positions are kept in that.
-func quantityOf(body *element) *element {
-	choice := body.at("QtyAndAcctDtls/SttlmQty").chosen()
+func quantityIn(given *element) *element {
+	choice := given.chosen()
 	if choice != nil && choice.name == "OrgnlAndCurFace" {
 		return choice.at("FaceAmt")
 	}
@@ -121,7 +91,7 @@ func (r *reader) readSecurities() {
 	} else if instruction.CheckISIN(r.in.ISIN) != nil {
 		r.fail("DSEC", "The ISIN %.16s is malformed, or has the wrong check digit.", r.in.ISIN)
 	}
-	quantity := quantityOf(r.body)
+	quantity := quantityIn(r.body.at("QtyAndAcctDtls/SttlmQty"))
 	if !isQuantity(quantity) {
 		r.fail("DQUA", "SttlmQty must be one FaceAmt or Unit. An amortised value alone does not say how much is to move.")
 		return
@@ -192,11 +162,7 @@ func (r *reader) readHandling() {
 	parameters, schedule := r.body.at("SttlmParams"), &r.in.Schedule
 	schedule.Wait = true
 	if hold := parameters.at("HldInd"); hold != nil {
-		held, valid := indicator(cmp.Or(hold.textAt("Ind"), hold.text))
-		if !valid {
-			r.fail("OTHR", "HldInd/Ind must be true or false.")
-		}
-		schedule.Hold = held
+		schedule.Hold = r.readHold(hold, "OTHR")
 	}
 	switch parameters.textAt("Prty/Nmrc") {
 	case "0001", "0002":
@@ -218,7 +184,7 @@ func (r *reader) readHandling() {
 func (r *reader) omitNeedlessMatching() {
 	internal := r.in.From.Member == r.in.To.Member
 	alreadyMatched := internal && r.body.textAt("TradDtls/MtchgSts/Cd") == "MACH"
-	switch withoutMatching := slices.Contains(conditionsOf(r.body), "DLWM"); {
+	switch withoutMatching := r.hasCondition("DLWM"); {
 	case len(r.faults) > 0 || !alreadyMatched && !withoutMatching:
 	case r.free && (internal || !r.receives):
 		r.in.Kind = instruction.FOP

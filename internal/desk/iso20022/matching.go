@@ -33,14 +33,18 @@ func (r *reader) readClient(of side, isOwn bool) string {
 			r.fail("ICAG", "The gateway can't tell whether %.11s in %s/Pty1 is you or your client, since the nodes have pruned your admission. Name yourself there by number.", bicOf(first), of.chain)
 		}
 	}
-	name := bicOf(client)
-	if id := client.textAt("Id/PrtryId/Id"); id != "" {
-		name = client.textAt("Id/PrtryId/Issr") + "/" + id
-	}
+	name := clientName(client)
 	if len(name) > instruction.MaxClientSize {
 		r.fail("ICUS", "The client in %s must be named in at most %d bytes, with its issuer.", of.chain, instruction.MaxClientSize)
 	}
 	return name
+}
+
+func clientName(client *element) string {
+	if id := client.textAt("Id/PrtryId/Id"); id != "" {
+		return client.textAt("Id/PrtryId/Issr") + "/" + id
+	}
+	return bicOf(client)
 }
 
 // commonReference returns the CmonId for a reply: the one in the source message, or else the one in the instruction's

@@ -2,9 +2,7 @@
 // instructions and receipts. docs/iso20022.md is the same for a back office. The package
 // keeps no state, and has no clock, disk or network: package gateway supplies those.
 //
-// Each field of an instruction is one of three things. It is honoured, and becomes a term.
-// It is information, which is accepted, and returned where a reply has a place for it. Or
-// it would change the settlement in a way that the ledger can't honour, and is a Fault.
+// Each element and code of a message is acted on, harmless or refused, as vocabulary.txt says. Any other is refused too.
 package iso20022
 
 import (
@@ -13,7 +11,6 @@ import (
 	"encoding/xml"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 )
@@ -69,15 +66,12 @@ const (
 // own before it.
 var definitionPattern = regexp.MustCompile(`([a-z]{4}\.[0-9]{3})\.(00[12])\.[0-9]{2}$`)
 
-// repeatable are the elements that may appear more than once. If any other element is repeated, the message is
-// ambiguous.
-var repeatable = strings.Fields(`Lnkgs TradId CollTxId Rptg TradTxCond OthrId UndrlygFinInstrmId QtyBrkdwn Rsn SttlmTxCond
-	AdrLine Invstr CertNb DgtlPmtSttlm SplmtryData ReqDtls RstrctnRef OthrPrcg AddtlInf AddtlQryParams`)
-
 // A Message is one that a back office has sent. The zero Message stands for none at all.
 type Message struct {
 	// Kind is empty if the file is not one of the kinds of message that are read.
 	Kind Kind
+	// PossibleDuplicate means that the message says that it may have been sent before.
+	PossibleDuplicate bool
 
 	definition string
 	restricted bool
@@ -106,13 +100,11 @@ func Parse(data []byte) (*Message, Faults) {
 		return m, fault("OTHR", "The Document's namespace is '%.70s', and only sese.020, sese.023, sese.030 and semt.021 are read.", documents[0].namespace)
 	}
 	m.Kind, m.definition, m.restricted, m.body = Kind(parts[1]), parts[0], parts[2] == "002", body
-	if mark := m.header.textAt("CpyDplct"); mark == "COPY" || mark == "CODU" {
-		return m, fault("OTHR", "The header marks this as a copy (CpyDplct %s), and a copy is not acted on.", mark)
-	}
+	m.PossibleDuplicate = file.marksPossibleDuplicate()
 	if len(body.all("ReqDtls")) > maxRequests {
 		return m, fault("OTHR", "A message may hold at most %d requests, so none of these has been acted on.", maxRequests)
 	}
-	return m, body.findAmbiguity()
+	return m, m.screenHeader()
 }
 
 // find returns the outermost elements of a name.
@@ -125,26 +117,6 @@ func (e *element) find(name string) (found []*element) {
 		}
 	}
 	return found
-}
-
-func (e *element) findAmbiguity() Faults {
-	seen := map[string]bool{}
-	for _, child := range e.children {
-		if seen[child.name] && !slices.Contains(repeatable, child.name) {
-			return fault("OTHR", "%.35s appears twice in %.35s, so the message is ambiguous.", child.name, e.name)
-		}
-		seen[child.name] = true
-		if faults := child.findAmbiguity(); faults != nil && child.name != "SplmtryData" {
-			return faults
-		}
-	}
-	return nil
-}
-
-// ID is the header's name for the message, if it has a valid one.
-func (m *Message) ID() string {
-	id := m.header.textAt("BizMsgIdr")
-	return pick(isText(id, 35), id, "")
 }
 
 // A Fault is a reason to reject a message: one of ISO's codes, and a sentence.
@@ -191,12 +163,12 @@ func (d *Desk) Encode(r Reply, id string, now time.Time) []byte {
 
 // related repeats the header of the message that is answered.
 func (d *Desk) related(cause *Message) *element {
-	created, err := time.Parse(time.RFC3339, cause.header.textAt("CreDt"))
-	if err != nil || created.UTC().Year() < 1 || cause.Kind == "" || cause.ID() == "" {
+	created, valid := cause.created()
+	if year := created.instant.UTC().Year(); !valid || year < 1 || year > 9999 || cause.Kind == "" || cause.ID() == "" {
 		return nil
 	}
 	return group("Rltd", group("Fr", d.Owner.inHeader()), group("To", d.depositoryInHeader()),
-		leaf("BizMsgIdr", cause.ID()), leaf("MsgDefIdr", cause.definition), leaf("CreDt", dateTime(created)))
+		leaf("BizMsgIdr", cause.ID()), leaf("MsgDefIdr", cause.definition), leaf("CreDt", strings.TrimSuffix(dateTime(created.instant), pick(created.zoned, "", "Z"))))
 }
 
 var plainName = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9]{0,34}$`)

@@ -22,18 +22,27 @@ func (r *reader) readParties() {
 	if r.receives {
 		own, other, ownAccount, otherAccount = other, own, otherAccount, ownAccount
 	}
-	for _, each := range []side{own, other} {
-		if bic := bicOf(r.body.at(each.chain + "/Dpstry")); bic != "" && !r.isDepository(bic) {
-			r.fail("DEPT", "The place of settlement in %s is %.11s, but this depository is %s and has no links to others.",
-				each.chain, bic, cmp.Or(r.Network.BIC, "one without a BIC"))
-		}
-	}
+	r.checkDepository(r.body.at(own.chain))
+	r.checkDepository(r.body.at(other.chain))
 	*ownAccount, *otherAccount = r.readOwnAccount(r.body.at(own.chain+"/Pty1")), r.readOtherAccount(other)
 	if !r.free {
 		r.checkCashAccounts(own, ownAccount.ID)
 		r.checkCashParties(own, r.Owner.Member)
 		r.checkCashParties(other, otherAccount.Member)
 	}
+}
+
+// checkDepository refuses a chain whose place of settlement, given by its BIC or its country, is not this network.
+func (r *reader) checkDepository(chain *element) {
+	bic, country := bicOf(chain.at("Dpstry")), chain.textAt("Dpstry/Id/Ctry")
+	if bic != "" && !r.isDepository(bic) || country != "" && (r.Network.BIC == "" || country != r.Network.BIC[4:6]) {
+		r.fail("DEPT", "The place of settlement in %s is %.11s, but this depository is %s and has no links to others.",
+			chain.name, cmp.Or(bic, country), cmp.Or(r.Network.BIC, "one without a BIC"))
+	}
+}
+
+func namesAccount(holder *element) bool {
+	return holder.has("SfkpgAcct") || holder.has("BlckChainAdrOrWllt")
 }
 
 func accountOf(holder *element) string { return holder.textAt("SfkpgAcct/Id", "BlckChainAdrOrWllt/Id") }

@@ -43,7 +43,7 @@ func everyReplyTo(data []byte) (files [][]byte) {
 		settled := receiptOf(in, instruction.Settled, instruction.Progress{})
 		replies = append(d.Report(settled, m, 0), d.Statements(Query{Report: PostingReport}, new(Message), &Period{Postings: d.Postings(settled, m)})...)
 	case m.Kind == StatementQuery:
-		if query, faults := m.ReadQuery(); faults == nil {
+		if query, faults, _ := d.ReadQuery(m); faults == nil {
 			replies = d.Statements(query, m, &Period{})
 		}
 	default:

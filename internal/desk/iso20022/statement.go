@@ -150,8 +150,12 @@ func (r *report) holdings() (replies []Reply) {
 // balance returns the element for a balance. A balance can be negative (SHOR) only where a page breaks off in the
 // middle of a set of trades that were netted.
 func (r *report) balance(name, path, isin string, quantity int64) *element {
-	return group(name, leaf("ShrtLngInd", pick(quantity < 0, "SHOR", "LONG")),
-		leaf(path+"/FaceAmt", r.faceAmount(isin, uint64(max(quantity, -quantity)))))
+	units := uint64(max(quantity, -quantity))
+	size := leaf(path+"/FaceAmt", r.faceAmount(isin, units))
+	if units > instruction.MaxQuantity { // Several issues can add up to more than FaceAmt's 18 digits.
+		size = leaf(path+"/DgtlTknUnit", strconv.FormatUint(units, 10))
+	}
+	return group(name, leaf("ShrtLngInd", pick(quantity < 0, "SHOR", "LONG")), size)
 }
 
 // movements returns the pages of a statement of postings. It works each opening balance back from the closing one. A

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
@@ -87,7 +88,7 @@ func (t *trade) instrument() *element {
 
 // quantity returns the element for a quantity. It is a face amount, unless the source message counted in units.
 func (t *trade) quantity(path string, units uint64) *element {
-	if given := quantityOf(t.source.body); given != nil && given.name != "FaceAmt" {
+	if given := quantityIn(t.source.body.at("QtyAndAcctDtls/SttlmQty")); given != nil && given.name != "FaceAmt" {
 		return leaf(path+"/"+given.name, strconv.FormatUint(units, 10))
 	}
 	return leaf(path+"/FaceAmt", t.faceAmount(t.in.ISIN, units))
@@ -109,6 +110,9 @@ func (t *trade) tradeDate() *element {
 // settlementDate returns the element for the settlement date. For an instruction that has none, it gives the date at
 // the time now.
 func (t *trade) settlementDate(now int64) *element {
+	if due := t.in.Schedule.Due; due != 0 && t.Network.Settlement.DayLength == 0 && !t.Network.Calendar().IsEndOfDay(due) {
+		return leaf("SttlmDt/Dt/DtTm", dateTime(time.UnixMilli(due)))
+	}
 	return leaf("SttlmDt/Dt/Dt", t.dateAt(cmp.Or(t.in.Schedule.Due, now)).String())
 }
 

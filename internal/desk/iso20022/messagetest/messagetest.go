@@ -65,12 +65,18 @@ func Validate(t *testing.T, messages ...[]byte) {
 	})
 }
 
-// Complaints returns what xmllint finds wrong with the messages, or skips the test.
-func Complaints(t *testing.T, messages ...[]byte) string {
+// Schemas returns the directory of ISO's schemas, or skips the test.
+func Schemas(t *testing.T) string {
 	schemas := InRepository("../shared/iso20022")
 	if _, err := os.Stat(schemas); err != nil {
 		t.Skip("skipped: ISO's schemas are not in ../shared/iso20022, beside the repository")
 	}
+	return schemas
+}
+
+// Complaints returns what xmllint finds wrong with the messages, or skips the test.
+func Complaints(t *testing.T, messages ...[]byte) string {
+	schemas := Schemas(t)
 	if _, err := exec.LookPath("xmllint"); err != nil {
 		t.Skip("skipped: xmllint is not installed")
 	}
