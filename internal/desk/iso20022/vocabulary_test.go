@@ -90,7 +90,7 @@ func TestEachVerdictHasAReasonOrCodeThatActs(t *testing.T) {
 	for _, name := range strings.Fields("conditions contradictions dates desk header instruction matching parties query request") {
 		source += string(must.Get(os.ReadFile(name + ".go")))
 	}
-	source += "NMAT SchmeNm" // The first is the default, and the second is part of a form.
+	source += "NMAT AmtsdVal SchmeNm" // The first two are each the case that is left over, and the last is part of a form.
 	var check func(name string, v verdict, c *content)
 	check = func(name string, v verdict, c *content) {
 		if v.treatment != isActedOn {
