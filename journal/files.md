@@ -16,6 +16,7 @@
 | Accounts `MAIN` and `main` | Two accounts | The ledger compares bytes. |
 
 Of 76 variants of a file for `submit`, 20 gave the expected result before, and 44 after the first version of this reader.
+Of 241 variants of four other files, for `submit` and `genesis`, the last version misreads none. It refuses one ordinary form, on purpose: the last figure without a line end.
 
 **What we had wrong.** Allowing a last separator on a row looked harmless. But an unquoted `1,497.50` before an empty last column also makes one empty field too many, and would have paid 1.00 with the client `497.50`.
 The old reader caught that by counting fields. So a number is refused if its line is longer than the header and the next field could be its rest.

@@ -260,12 +260,3 @@ func TestAnUpgradeThatIsMadeJustAsTheLastStartsIsAccepted(t *testing.T) {
 		return p.signAndDeliver(command, must.Get(governance.ProposeUpgrade(ctx, c, upgrade{settings: []string{"max_block_batches=2048"}}.onTopOf)))
 	}))
 }
-
-func newBook(t *testing.T) string { return " --stamps " + t.TempDir() }
-
-// untilDone runs a command until it succeeds.
-func untilDone(t *testing.T, line func() string) {
-	t.Helper()
-	var err error
-	waitFor(t, func() bool { _, err = runLine(t.Context(), line()); return err == nil }, func() string { return err.Error() })
-}

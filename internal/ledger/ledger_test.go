@@ -263,11 +263,6 @@ func (r *trial) compareFinalState() {
 	}
 }
 
-func delivery(member uint64, ref int) instruction.Instruction {
-	return instruction.Instruction{Kind: instruction.Deliver, Ref: fmt.Sprint(ref), Expiry: 10, From: instruction.Account{Member: member, ID: "0"},
-		To: instruction.Account{Member: 77, ID: "0"}, ISIN: ledgertest.Bonds[0], Quantity: 1, Currency: "USD", Amount: 1}
-}
-
 func tally(l *Ledger, block Block) map[instruction.Outcome]int {
 	counts := map[instruction.Outcome]int{}
 	for _, leaf := range l.Apply(block).Leaves {
