@@ -118,6 +118,11 @@ func readValidators(source io.Reader) ([]Validator, error) {
 	return validators, nil
 }
 
+// ReadHoldings reads opening positions from a file in the format of holdings.csv.
+func ReadHoldings(path string) ([]Holding, error) {
+	return csvfile.CollectFile(path, holdingColumns, readHolding)
+}
+
 // EachHolding visits the opening positions of the workload in a directory, and keeps none of them.
 func EachHolding(dir string, visit func(Holding)) error {
 	_, err := readFile(os.DirFS(dir), HoldingsFile, func(source io.Reader) ([]Holding, error) {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -61,7 +62,11 @@ func readMembers(path string) ([]genesis.Member, genesis.Roles, error) {
 
 // readName spells a name in one way, since the chain id covers it: with composed accents, and with plain spaces.
 func readName(row *csvfile.Row) string {
-	return norm.NFC.String(strings.Join(strings.Fields(row.Word("name")), " "))
+	name := norm.NFC.String(strings.Join(strings.Fields(row.Word("name")), " "))
+	if strings.ContainsFunc(name, unicode.IsControl) {
+		row.Fail("name", "has a control character")
+	}
+	return name
 }
 
 func readWeight(row *csvfile.Row) uint32 {
