@@ -56,7 +56,7 @@ const layers = `
 	p2p/gate p2p/gate/gatetest p2p/health
 
 	ledger ledger/ledgertest ledger/naive
-	ledger/amendments ledger/payouts ledger/trades
+	ledger/amendments ledger/payouts ledger/trades ledger/users
 	ledger/state
 	ledger/btree ledger/codec ledger/hashtable ledger/netting ledger/refs
 

@@ -184,7 +184,7 @@ func (in *Instruction) validateGovernance() error {
 		return invalid("by", "a member sends an %v, not a %v", Amend, Petition)
 	case in.Kind == Admit && IsPetitioner(in.Subject):
 		return invalid("subject", "numbers from %d to %d are kept for validators", firstPetitioner, Anyone)
-	case uses&hasVersion != 0 && in.Version == 0:
+	case uses&hasVersion != 0 && in.Version == 0 && in.Kind != RevokeUser:
 		return invalid("version", "must be one more than that of the key that was lost")
 	case uses&hasRole != 0 && in.Role != Issuer && in.Role != CashAgent:
 		return invalid("role", "is neither %v nor %v", Issuer, CashAgent)

@@ -61,7 +61,7 @@ type Key [ed25519.PublicKeySize]byte
 // Signature is one member's consent to an instruction.
 type Signature struct {
 	Member uint64
-	// KeyVersion is 0 until the member first replaces its key.
+	// KeyVersion is 0 until the member first replaces its key. For a user it is the user's number.
 	KeyVersion uint64
 	// SignedAt is the time by the signer's own clock, in Unix milliseconds, or 0 if the signer gave none. It keeps a block
 	// that is dated long before from carrying the instruction out.
@@ -118,6 +118,11 @@ type Instruction struct {
 	// operator could put its signature in another's place on the way, and then end the repayment by revoking its key.
 	OtherOperators []uint64
 
+	// Rights are an AddUser's, Policy is a SetPolicy's, and TermsHash is an Approve's.
+	Rights    *Rights
+	Policy    Policy
+	TermsHash [32]byte
+
 	// Signatures holds the sender's signature first, then the others in ascending order of member.
 	Signatures []Signature
 }
@@ -171,6 +176,11 @@ func (in *Instruction) IsSignedBy(member uint64) bool {
 	return slices.ContainsFunc(in.Signatures, func(s Signature) bool { return s.Member == member })
 }
 
+// IsSignedWith reports whether that version of a member's key, or that user, is among the signers.
+func (in *Instruction) IsSignedWith(member, keyVersion uint64) bool {
+	return slices.ContainsFunc(in.Signatures, func(s Signature) bool { return s.Member == member && s.KeyVersion == keyVersion })
+}
+
 // Concerns reports whether member is a party to the instruction.
 func (in *Instruction) Concerns(member uint64) bool {
 	if in.Kind.IsProceeds() {
@@ -184,11 +194,11 @@ func (in *Instruction) Concerns(member uint64) bool {
 
 // MayRead reports whether whoever presents this signed instruction may see the receipt of executed, which has the same
 // terms. At least one member must have signed both, and this instruction with the same version of its key or a newer
-// one. An older key is not enough, since a key that was replaced may have been stolen.
+// one. An older key is not enough, since a key that was replaced may have been stolen. Nor is another user's.
 func (in *Instruction) MayRead(executed *Instruction) bool {
 	for _, held := range in.Signatures {
 		for _, signer := range executed.Signatures {
-			if held.Member == signer.Member && held.KeyVersion >= signer.KeyVersion {
+			if held.Member == signer.Member && held.KeyVersion >= signer.KeyVersion && (held.KeyVersion < FirstUser || held.KeyVersion == signer.KeyVersion) {
 				return true
 			}
 		}
@@ -249,6 +259,11 @@ var kinds = [...]struct {
 	Object:      {"OBJECT", hasBy},
 	RestoreKey:  {"RESTORE_KEY", hasBy | hasSubject | hasKey | hasVersion | byOperators},
 	RevokeKey:   {"REVOKE_KEY", hasBy | hasKey},
+
+	Approve:    {"APPROVE", hasBy | hasTarget | hasTermsHash},
+	AddUser:    {"ADD_USER", hasBy | hasKey | hasRights},
+	RevokeUser: {"REVOKE_USER", hasBy | hasVersion},
+	SetPolicy:  {"SET_POLICY", hasBy | hasPolicy},
 
 	Open:      {"OPEN", hasTo | hasUnsolicited},
 	Pay:       {"PAY", hasFrom | hasTo | hasCash},

@@ -86,6 +86,12 @@ var outcomeNames = [...]string{
 	NotOpen:           "not open",
 	AlreadyRequested:  "cancellation already requested",
 
+	TermsDiffer:      "the terms differ",
+	UserTaken:        "the user's name or key is taken",
+	NoSuchUser:       "no such user",
+	TooFewRoots:      "too few root keys",
+	AwaitingApproval: "awaiting approval",
+
 	AmendmentRefused: "amendment refused",
 	TooManyChanges:   "too many changes at once",
 	NothingToRetract: "nothing to retract",

@@ -71,6 +71,9 @@ func (in *Instruction) ValidateUnsigned() error {
 		{"unsolicited", hasUnsolicited, in.Unsolicited},
 		{"record", hasRecord, in.Record != 0},
 		{"until", hasUntil, in.Until != 0},
+		{"rights", hasRights, in.Rights != nil},
+		{"policy", hasPolicy, in.Policy != Policy{}},
+		{"terms_hash", hasTermsHash, in.TermsHash != [32]byte{}},
 	} {
 		if field.set && uses&field.bit == 0 {
 			return invalid(field.name, "has no place in a %v", in.Kind)
@@ -98,6 +101,11 @@ func (in *Instruction) validateUsedFields() error {
 	}
 	if err := in.validateAssets(); err != nil {
 		return err
+	}
+	if uses&hasUserFields != 0 || isApprovalRef(in.Ref) {
+		if err := in.validateUserFields(); err != nil {
+			return err
+		}
 	}
 	if uses&hasRecord != 0 {
 		return in.validatePayout()

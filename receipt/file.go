@@ -55,7 +55,7 @@ func Describe(in *instruction.Instruction) []Field {
 	add(len(in.OtherOperators) > 0, Field{"other_operators", strings.Trim(fmt.Sprint(in.OtherOperators), "[]")})
 	add(in.Key != instruction.Key{}, Field{"key", hex.EncodeToString(in.Key[:])})
 	add(in.BIC != "", Field{"bic", in.BIC})
-	add(in.Version != 0, Field{"version", decimal(in.Version)})
+	add(in.Version != 0 || in.Kind == instruction.RevokeUser, Field{"version", decimal(in.Version)})
 	add(in.Kind == instruction.Retract, Field{"serial", decimal(in.Serial)})
 	add(in.Role != 0, Field{"role", in.Role.String()})
 	add(in.Asset != "", Field{"asset", in.Asset})
@@ -63,6 +63,7 @@ func Describe(in *instruction.Instruction) []Field {
 	add(in.Kind == instruction.Open, Field{"unsolicited", strconv.FormatBool(in.Unsolicited)})
 	add(in.Record != 0, Field{"record", formatTime(in.Record)})
 	add(in.Kind == instruction.Reserve, Field{"until", formatTime(in.Until)})
+	add(true, describeUserFields(in)...)
 	return append(fields, describeSchedule(in.Schedule)...)
 }
 

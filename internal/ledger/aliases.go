@@ -4,6 +4,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/payouts"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/trades"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/users"
 )
 
 // What callers need of the ledger's parts, so that they import only this package.
@@ -14,6 +15,8 @@ type (
 	Notice         = state.Notice
 	OpenTrade      = state.OpenTrade
 	Ref            = state.Ref
+	User           = users.User
+	View           = users.View
 	ImportedTrade  = trades.ImportedTrade
 	ImportedPayout = payouts.ImportedPayout
 	ImportedHolder = payouts.ImportedHolder

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -50,7 +51,7 @@ func (p presentMembers) IsPresentKey(id uint64, key genesis.Key) bool {
 // means that it is signed with the validator's network key.
 func (r *registry) authorise(in *instruction.Instruction) error {
 	if in.Kind != instruction.Petition {
-		return r.Members.Authorise(in)
+		return cmp.Or(r.Members.Authorise(in), r.users.Authorise(in, r.Time))
 	}
 	return r.amendments.Authorise(in)
 }

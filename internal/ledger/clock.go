@@ -39,6 +39,7 @@ func (at *layer) describeClock() Clock {
 
 // endBlock is what a block does after its instructions.
 func (x *execution) endBlock() {
+	x.vetting.EndExpired()
 	x.trading.PassOnRevocations()
 	if len(x.block.Bodies) > 0 {
 		x.runClockTo(state.Tick)

@@ -6,6 +6,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/payouts"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/trades"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/users"
 )
 
 // execution is one block being applied to the top layer.
@@ -14,6 +15,7 @@ type execution struct {
 	*layer
 	trading  *trades.Run
 	paying   *payouts.Run
+	vetting  *users.Run
 	amending amendments.Block
 	ledger   *Ledger
 	block    Block
@@ -27,6 +29,7 @@ func (l *Ledger) begin(block Block) *execution {
 	u := l.store.Begin(&parent.Version, &top.Version, &top.undo, &l.Limits, len(block.Bodies))
 	x := &execution{Update: u, layer: top, ledger: l, block: block, trading: trades.Begin(u, top.register, l.queues, &top.tradeLog)}
 	x.paying, top.payouts = payouts.Begin(u, parent.payouts)
+	x.vetting, top.users = users.Begin(u, parent.users, x)
 	u.BondWatcher, u.CreditWatcher = x.paying, x.trading
 	return x
 }
@@ -64,7 +67,7 @@ func (x *execution) decide(p *state.Prepared, body []byte) instruction.Outcome {
 	case instruction.Open:
 		return x.Open(p)
 	case instruction.Cancel:
-		if p.TargetSender == nil && x.paying.Cancel(instruction.KeyOfRef(p.By, p.Target)) {
+		if x.vetting.Cancel(p) || p.TargetSender == nil && x.paying.Cancel(instruction.KeyOfRef(p.By, p.Target)) {
 			return instruction.Settled
 		}
 		return x.trading.Cancel(p, body)
@@ -80,6 +83,14 @@ func (x *execution) decide(p *state.Prepared, body []byte) instruction.Outcome {
 		return x.suspend(p.Subject)
 	case instruction.Reinstate:
 		return x.reinstate(p.Subject)
+	case instruction.Approve:
+		return x.vetting.Approve(p)
+	case instruction.AddUser:
+		return x.vetting.Add(p)
+	case instruction.RevokeUser:
+		return x.vetting.Revoke(p.By, p.Version)
+	case instruction.SetPolicy:
+		return x.vetting.SetPolicy(p.By, p.Policy)
 	case instruction.ReplaceKey:
 		return x.addKey(p.By, p)
 	}

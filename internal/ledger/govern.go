@@ -67,7 +67,7 @@ func (x *execution) addKey(id uint64, p *state.Prepared) instruction.Outcome {
 	switch {
 	case len(holder.Keys) >= x.ledger.Limits.KeyVersions:
 		return instruction.LimitReached
-	case slices.ContainsFunc(holder.Keys, func(earlier state.MemberKey) bool { return earlier.Key == p.Key }):
+	case slices.ContainsFunc(holder.Keys, func(earlier state.MemberKey) bool { return earlier.Key == p.Key }), x.users.HasKey(id, p.Key):
 		return instruction.NotPermitted
 	}
 	holder.Keys, holder.Notice = append(slices.Clip(holder.Keys), state.MemberKey{Key: p.Key, Origin: p.OwnKey, Height: x.Height}), nil

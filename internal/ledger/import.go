@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/trades"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/users"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
 
@@ -30,7 +31,7 @@ func NewImporter(file *genesis.File, height uint64, time int64, roles genesis.Ro
 	parts := registry{
 		Version:  state.Version{Height: height, Time: time, Clock: time, Members: &state.Members{Roles: roles}, Assets: new(state.Assets)},
 		register: trades.NewRegister(), payouts: payouts.NewRegister(),
-		refs: used, amendments: amendments.New(epoch.First(file)),
+		refs: used, users: new(users.Register), amendments: amendments.New(epoch.First(file)),
 	}
 	return &Importer{file: file, at: &layer{registry: parts}}
 }

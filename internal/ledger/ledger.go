@@ -24,6 +24,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/trades"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/users"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -68,6 +69,7 @@ type registry struct {
 	payouts    *payouts.Register
 	amendments *amendments.Pending
 	refs       *refs.Memory
+	users      *users.Register
 }
 
 // Block is what the ledger needs to know of a block.

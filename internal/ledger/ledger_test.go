@@ -85,6 +85,9 @@ const netted, proceeds instruction.Outcome = 0, 2
 func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
 	seen := runTrials(t, state.StandardLimits)
 	for _, outcome := range append(instruction.Outcomes(), netted, proceeds) {
+		if outcome >= instruction.TermsDiffer && outcome <= instruction.TooFewRoots || outcome == instruction.AwaitingApproval {
+			continue // The naive ledger has no users.
+		}
 		if expected := outcome <= instruction.BeingRepaid || !outcome.Ended(); expected && seen[outcome] == 0 && outcome != instruction.RefUsed && outcome != instruction.TooManyOpen && outcome != instruction.LimitReached {
 			t.Errorf("the trials never produced %q", outcome)
 		}

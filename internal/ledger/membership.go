@@ -1,9 +1,12 @@
 package ledger
 
 import (
+	"cmp"
+
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/amendments"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/users"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
@@ -12,6 +15,7 @@ import (
 // is safe for concurrent use.
 type Membership struct {
 	members    *state.Members
+	users      *users.Register
 	amendments *amendments.Pending
 	clock      Clock
 	height     uint64
@@ -25,7 +29,7 @@ func (l *Ledger) Membership() *Membership { return l.membership.Load() }
 
 func (l *Ledger) publishMembership(final *layer) {
 	l.membership.Store(&Membership{
-		members: final.Members, amendments: final.amendments, clock: final.describeClock(), height: final.Height, time: final.Time, scheme: &l.Scheme,
+		members: final.Members, users: final.users, amendments: final.amendments, clock: final.describeClock(), height: final.Height, time: final.Time, scheme: &l.Scheme,
 	})
 }
 
@@ -34,7 +38,7 @@ func (m *Membership) Authorise(in *instruction.Instruction) error {
 	if in.Kind == instruction.Petition {
 		return nil // Anyone may sign one.
 	}
-	return m.members.Authorise(in)
+	return cmp.Or(m.members.Authorise(in), m.users.Authorise(in, m.time))
 }
 
 // CheckParties tells the admission check whether a valid instruction names only
@@ -56,7 +60,7 @@ func (m *Membership) CheckParties(in *instruction.Instruction) error {
 			return instruction.UnknownKey.At(party.field, "%d is not a member", party.member)
 		}
 	}
-	if err := m.members.Authorise(in); err != nil || in.Kind != instruction.Amend {
+	if err := m.Authorise(in); err != nil || in.Kind != instruction.Amend {
 		return err
 	}
 	return m.checkAmendment(in)
@@ -74,10 +78,13 @@ func (m *Membership) KeyOrigin(member, version uint64) (origin RefKey, height ui
 	return found.Origin, found.Height, found.Origin != RefKey{}
 }
 
-// StandingEnded returns the height at which a version of a member's key was replaced or the member's present suspension
-// began, whichever came first. ended is false if the key is current and the member is not suspended.
+// StandingEnded returns the height at which a version of a member's key was replaced or revoked, or the member's present
+// suspension began, whichever came first. ended is false if the key is current and the member is not suspended.
 func (m *Membership) StandingEnded(member, version uint64) (height uint64, ended bool) {
 	next, replaced := m.key(member, version+1)
+	if revokedAt := m.users.RevokedAt(member, version); revokedAt != 0 || version+1 >= instruction.FirstUser {
+		next.Height, replaced = revokedAt, revokedAt != 0
+	}
 	if holder := m.members.Find(member); holder != nil && holder.Suspended && (!replaced || holder.SuspendedAt < next.Height) {
 		return holder.SuspendedAt, true
 	}
@@ -87,6 +94,9 @@ func (m *Membership) StandingEnded(member, version uint64) (height uint64, ended
 func (m *Membership) key(member, version uint64) (state.MemberKey, bool) {
 	if holder := m.members.Find(member); holder != nil && version < uint64(len(holder.Keys)) {
 		return holder.Keys[version], true
+	}
+	if user := m.users.Find(member, version); user != nil {
+		return user.MemberKey, true
 	}
 	return state.MemberKey{}, false
 }

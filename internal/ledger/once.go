@@ -38,7 +38,10 @@ func (x *execution) execute(p *state.Prepared, index int) {
 	case p.Kind == instruction.Reserve:
 		leaf.Outcome = x.reserveRef(p)
 	default:
-		leaf.Outcome = x.decide(p, leaf.Body)
+		var stopped bool
+		if leaf.Outcome, stopped = x.vetting.Admit(p, leaf.Body); !stopped {
+			leaf.Outcome = x.decide(p, leaf.Body)
+		}
 	}
 	if leaf.Outcome != state.Reported {
 		x.Emit(leaf, p.OwnKey)

@@ -36,7 +36,11 @@ func (x *execution) restoreKey(p *state.Prepared) instruction.Outcome {
 	case x.block.Time <= notice.Until:
 		return instruction.TooSoon
 	}
-	return x.addKey(p.Subject, p)
+	outcome := x.addKey(p.Subject, p)
+	if outcome == instruction.Settled {
+		x.vetting.OwnKeyRestored(p.Subject)
+	}
+	return outcome
 }
 
 // revokeKey replaces a key that was stolen. It also stops whatever the thief may have signed and left waiting: the
@@ -44,6 +48,7 @@ func (x *execution) restoreKey(p *state.Prepared) instruction.Outcome {
 func (x *execution) revokeKey(p *state.Prepared) instruction.Outcome {
 	outcome := x.addKey(p.By, p)
 	if outcome == instruction.Settled {
+		x.vetting.OwnKeyStolen(p.By)
 		x.paying.CancelSignedBy(p.By)
 		x.trading.DisownAllOf(p.By)
 		x.amending.Disown(p.By)

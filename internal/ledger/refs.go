@@ -101,5 +101,5 @@ func decodeRefs(d *codec.Decoder) *refs.Memory {
 
 // OpenUnder returns the open instruction that has a ref, or nil.
 func (r *registry) openUnder(key RefKey) *state.OpenInstruction {
-	return cmp.Or(r.payouts.OpenUnder(key), r.register.OpenUnder(key))
+	return cmp.Or(r.payouts.OpenUnder(key), r.register.OpenUnder(key), r.users.OpenUnder(key))
 }

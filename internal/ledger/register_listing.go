@@ -4,8 +4,8 @@ import (
 	"math"
 )
 
-// ListOpenTrades lists the open trades that a member is a party to, oldest first, and then its payouts. Of a matched
-// trade it gives the member's own instruction. A page covers at most Limit instructions, or one trade.
+// ListOpenTrades lists the open trades that a member is a party to, oldest first, then its payouts, and then what it
+// has signed that awaits approval. Of a matched trade it gives the member's own instruction. A page covers at most Limit instructions, or one trade.
 func (l *Ledger) ListOpenTrades(listing Listing) (Page[OpenTrade], error) {
 	at, start, err := l.resume(listing.Token)
 	if err != nil {
@@ -16,7 +16,8 @@ func (l *Ledger) ListOpenTrades(listing Listing) (Page[OpenTrade], error) {
 }
 
 // afterTrades is added to a payout's number in a bookmark, since a member's payouts follow its trades.
-const afterTrades = 1 << 63
+// afterPayouts does the same for what awaits approval.
+const afterTrades, afterPayouts = 2 << 62, 3 << 62
 
 // OpenTrades returns every page of ListOpenTrades at once, and the height that they are as of.
 func (l *Ledger) OpenTrades(member uint64) (uint64, []OpenTrade) {
@@ -32,8 +33,12 @@ func (at *layer) listOpen(listing Listing, start bookmark) ([]OpenTrade, *bookma
 		return items, &bookmark{number: next}
 	}
 	if listing.Only == nil {
+		trades := len(items)
 		if items, next = at.payouts.AppendListed(items, member, max(start.number, afterTrades)-afterTrades, left); next != 0 {
 			return items, &bookmark{number: afterTrades + next}
+		}
+		if items, next = at.users.AppendListed(items, listing.Member, max(start.number, afterPayouts)-afterPayouts, left-(len(items)-trades)); next != 0 {
+			return items, &bookmark{number: afterPayouts + next}
 		}
 	}
 	return items, nil

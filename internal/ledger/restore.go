@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/trades"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/users"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
 
@@ -33,7 +34,7 @@ func Open(file *genesis.File, opening io.Reader, size int64) (*Ledger, error) {
 	sum := sha256.New()
 	d := codec.NewDecoder(io.TeeReader(opening, sum), size)
 	parts := registry{Version: state.Version{Members: founders, Assets: state.DecodeAssets(d)}, register: trades.NewRegister(), payouts: payouts.NewRegister(), refs: new(refs.Memory)}
-	parts.amendments = amendments.New(epoch.First(file))
+	parts.amendments, parts.users = amendments.New(epoch.First(file)), new(users.Register)
 	parts.Assets.AssignOpeningOwners(file.Roles)
 	books := state.DecodeBooks(d, &parts.Version)
 	if err := d.Finish(); err != nil {
@@ -60,6 +61,7 @@ func Restore(file *genesis.File, height uint64, snapshot io.Reader, size int64) 
 	books := state.DecodeBooks(d, &parts.Version)
 	parts.register = trades.Decode(d, parts.Members, books, file.Calendar())
 	parts.payouts = payouts.Decode(d, &parts.Version, books)
+	parts.users = users.Decode(d, parts.Members)
 	parts.Agenda = state.DecodeAgenda(d, &parts.Version)
 	contents := decodeContents(d)
 	if err := d.Finish(); err != nil {

@@ -64,19 +64,24 @@ func parseOpening(input string) (holdings []Holding, accounts []Account) {
 	return holdings, accounts
 }
 
-func parseInstruction(words []string, now int64) (body []byte) {
+func (s *script) parseInstruction(words []string, now int64) (body []byte) {
 	in := instruction.Instruction{Ref: words[0], Kind: must.Get(instruction.ParseKind(words[1])), Expiry: now + 60_000}
+	var keys [2]uint64
 	for _, word := range words[2:] {
 		if from, to, isRoute := strings.Cut(word, ">"); isRoute {
 			setRoute(&in, from, to)
-		} else if name, value, _ := strings.Cut(word, "="); !setSchedule(&in.Schedule, name, value) {
+		} else if name, value, _ := strings.Cut(word, "="); !setSchedule(&in.Schedule, name, value) && !setUsers(&in, &keys, name, value) {
 			setField(&in, name, value)
 		}
 	}
+	cosigner, _ := in.Cosigner()
+	versions := map[uint64]uint64{cosigner: keys[1]}
+	versions[in.Sender()] = keys[0]
+	s.findTarget(&in, keys[0])
 	if in.Kind == instruction.Repay {
-		return ledgertest.Body(in, nil, 0, 3)
+		return ledgertest.Body(in, versions, 0, 3)
 	}
-	return ledgertest.Body(in, nil)
+	return ledgertest.Body(in, versions)
 }
 
 func setRoute(in *instruction.Instruction, from, to string) {

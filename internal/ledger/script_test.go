@@ -37,6 +37,8 @@ type script struct {
 	// blocks are all so far. place is where the case begins in its file.
 	blocks []Block
 	place  string
+	// sent has the instructions so far, by their refs.
+	sent map[string]sent
 }
 
 func (s *script) run(t *testing.T, command *datadriven.TestData) string {
@@ -44,14 +46,14 @@ func (s *script) run(t *testing.T, command *datadriven.TestData) string {
 	case "ledger":
 		s.replayAtOtherBudgets()
 		s.found, s.blocks, s.place = foundingOf(t, *command), nil, command.Pos
-		s.play = newPlay(s.found())
+		s.play, s.sent = newPlay(s.found()), map[string]sent{}
 		return ""
 	case "block":
 		var at time.Duration
 		command.ScanArgs(t, "at", &at)
 		block := Block{Time: scriptStart + at.Milliseconds()}
 		for _, words := range linesOf(command.Input) {
-			block.Bodies = append(block.Bodies, parseInstruction(words, block.Time))
+			block.Bodies = append(block.Bodies, s.parseInstruction(words, block.Time))
 		}
 		s.blocks = append(s.blocks, block)
 		return s.play.describe(s.play.apply(block))
@@ -157,6 +159,9 @@ func describeLeaf(leaf Leaf) (name, text string) {
 	text = leaf.Outcome.String()
 	if moved := leaf.Said().Moved; moved != (instruction.Movement{}) && moved != (instruction.Movement{Quantity: in.Quantity, Amount: in.Amount}) {
 		text += fmt.Sprintf(" %d for %d", moved.Quantity, moved.Amount)
+	}
+	if in.Kind == instruction.Approve {
+		return "approval of " + in.Target, text
 	}
 	return in.Ref, text
 }

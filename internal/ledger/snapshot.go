@@ -8,10 +8,11 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/payouts"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/trades"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/users"
 )
 
 // A snapshot is its block's time, the pending amendments, the members, what the ledger remembers of refs, the assets,
-// their owners, the books, the open trades, the payouts and its table of contents, in that order. The file of opening
+// their owners, the books, the open trades, the payouts, the users and its table of contents, in that order. The file of opening
 // positions has the assets and the books alone. A book is a member's accounts, and then its positions. Equal states
 // have equal bytes, since validators agree on their hash.
 
@@ -68,6 +69,7 @@ func (s *Snapshot) Write(w io.Writer) error {
 	}
 	trades.Encode(e, s.at.register)
 	payouts.Encode(e, s.at.payouts)
+	users.Encode(e, s.at.users)
 	state.EncodeAgenda(e, s.at.Agenda)
 	encodeContents(e, s.Contents, offset())
 	return e.Flush()

@@ -639,7 +639,7 @@ var mutants = []mutant{
 	{"an issuer may issue another's bond", ledger + "/state/supply.go",
 		` || !u.Assets.mayChange(sender, s.code)`, ``, []string{ledger}},
 	{"a replaced key still signs", ledger + "/state/members.go",
-		`signature.KeyVersion != uint64(len(signer.Keys)-1)`, `false`, []string{ledger}},
+		`version != uint64(len(signer.Keys)-1)`, `false`, []string{ledger}},
 	{"an expired instruction is still matched", ledger + "/trades/matching.go",
 		`key.number()); x.isLive(t) {`, `key.number()); t != nil {`, []string{ledger}},
 	{"trades for different clients match", ledger + "/trades/matching_keys.go",

@@ -20,9 +20,9 @@ import (
 
 // Names lists the fields that an instruction's terms can have. A stamp is ignored: files that were written for format 1
 // may have that column.
-var Names = append([]string{"ref", "stamp", "kind", "sender", "from_member", "from_account", "to_member", "to_account",
+var Names = slices.Concat([]string{"ref", "stamp", "kind", "sender", "from_member", "from_account", "to_member", "to_account",
 	"isin", "quantity", "currency", "amount", "target", "subject", "key", "bic", "version", "serial", "role", "asset", "amendment", "unsolicited", "record", "target_sender",
-	"other_operators"}, scheduleNames...)
+	"other_operators"}, scheduleNames, userNames)
 
 // Parse returns a valid, unsigned instruction. An empty field is an absent one. A transfer's sender follows from its
 // accounts. A kind that names its sender in By takes it from the field called sender, or from the sender argument if
@@ -40,8 +40,9 @@ func Parse(fields map[string]string, sender uint64, expiry int64) (instruction.I
 		ISIN: fields["isin"], Quantity: r.number("quantity"), Currency: fields["currency"], Amount: r.number("amount"),
 		Subject: r.number("subject"), Key: r.key(), BIC: fields["bic"], Unsolicited: r.flag("unsolicited"), Record: r.time("record"),
 		OtherOperators: r.members("other_operators"),
-		Governance:     instruction.Governance{Version: r.number("version"), Serial: r.number("serial"), Role: r.role(), Asset: fields["asset"], Amendment: r.amendment()},
+		Governance:     instruction.Governance{Version: r.number("version"), Serial: r.number("serial"), Role: r.role(kind), Asset: fields["asset"], Amendment: r.amendment()},
 	}
+	r.userFields(&in)
 	if fields["sender"] != "" {
 		sender = r.number("sender")
 	}
@@ -131,7 +132,10 @@ func (r *reader) amendment() string {
 	return string(encoded)
 }
 
-func (r *reader) role() instruction.Role {
+func (r *reader) role(kind instruction.Kind) instruction.Role {
+	if kind == instruction.AddUser { // Its role is among the rights.
+		return 0
+	}
 	role, err := instruction.ParseRole(r.fields["role"])
 	if r.fields["role"] != "" {
 		r.err = cmp.Or(r.err, err)

@@ -131,7 +131,9 @@ func (t *tally) follow(o receipt.FeedOutcome) {
 	default:
 		open.Step = o.Outcome
 	}
-	if o.Outcome.Ended() || isOthersSide(in, t.statement.Member) && open.Step != instruction.Unmatched {
+	member := t.statement.Member
+	awaitsOthers := open.Step == instruction.AwaitingApproval && (!in.IsSignedBy(member) || in.Kind.IsPayout() && in.Sender() != member)
+	if o.Outcome.Ended() || awaitsOthers || isOthersSide(in, member) && open.Step != instruction.Unmatched {
 		delete(t.open, name)
 	} else {
 		t.open[name] = open

@@ -249,10 +249,22 @@ func (x *Run) Cancel(key instruction.RefKey) bool {
 
 // CancelSignedBy cancels the payouts that a member has sent, or has approved as an operator.
 func (x *Run) CancelSignedBy(id uint64) {
-	if member, _ := x.Members.Index(id); x.payouts.counts[member] == 0 && !slices.Contains(x.Members.Roles.Operators, id) {
+	if !x.mayHaveSigned(id) {
 		return
 	}
 	x.endPayouts(instruction.Cancelled, func(in *instruction.Instruction) bool { return in.IsSignedBy(id) })
+}
+
+// CancelSignedWith cancels the payouts that one key has signed.
+func (x *Run) CancelSignedWith(id, version uint64) {
+	if x.mayHaveSigned(id) {
+		x.endPayouts(instruction.Cancelled, func(in *instruction.Instruction) bool { return in.IsSignedWith(id, version) })
+	}
+}
+
+func (x *Run) mayHaveSigned(id uint64) bool {
+	member, _ := x.Members.Index(id)
+	return x.payouts.counts[member] > 0 || slices.Contains(x.Members.Roles.Operators, id)
 }
 
 // EndOutOfOffice ends the payouts whose issuer or approvers have just lost their say. This can't wait

@@ -17,9 +17,7 @@ func EncodeMembers(e codec.Encoder, m *Members) {
 		e.Write(wire.AppendBool(e.AvailableBuffer(), member.Suspended))
 		e.Write(wire.AppendBytes(e.AvailableBuffer(), member.BIC))
 		for _, version := range member.Keys {
-			e.Write(version.Key[:])
-			e.Write(version.Origin[:])
-			e.Numbers(version.Height)
+			EncodeKey(e, version)
 		}
 		encodeNotice(e, member.Notice)
 	}
@@ -34,9 +32,7 @@ func DecodeMembers(d *codec.Decoder) *Members {
 		next.Suspended = d.Take(1)[0] != 0
 		next.BIC = string(d.Take(d.Count(instruction.MaxSize)))
 		for version := range next.Keys {
-			next.Keys[version].Key = instruction.Key(d.Take(len(instruction.Key{})))
-			next.Keys[version].Origin = instruction.RefKey(d.Take(len(instruction.RefKey{})))
-			next.Keys[version].Height = d.Number()
+			next.Keys[version] = DecodeKey(d)
 		}
 		if len(next.Keys) == 0 || m.Find(next.ID) != nil {
 			d.Fail("member %d has no key or is repeated", next.ID)
@@ -46,6 +42,18 @@ func DecodeMembers(d *codec.Decoder) *Members {
 	}
 	m.Roles = decodeRoles(d)
 	return m
+}
+
+// EncodeKey writes a member's or a user's key.
+func EncodeKey(e codec.Encoder, k MemberKey) {
+	e.Write(k.Key[:])
+	e.Write(k.Origin[:])
+	e.Numbers(k.Height)
+}
+
+// DecodeKey reads what EncodeKey has written.
+func DecodeKey(d *codec.Decoder) MemberKey {
+	return MemberKey{instruction.Key(d.Take(len(instruction.Key{}))), instruction.RefKey(d.Take(len(instruction.RefKey{}))), d.Number()}
 }
 
 func encodeRoles(e codec.Encoder, roles genesis.Roles) {

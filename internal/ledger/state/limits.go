@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
 // MaxPosition is the most of one asset that one account can hold.
@@ -54,7 +55,7 @@ const mostAssetsMade = 1 << 15
 var StandardLimits = Limits{
 	Members: 1 << 16, Assets: UnknownAsset, AssetsMade: mostAssetsMade, SpareAssets: UnknownAsset - allAssetsMade,
 	Accounts: genesis.MostAccounts, Positions: genesis.MostPositions, Unsolicited: genesis.MostPositions / 2,
-	KeyVersions: 1 << 10, Open: genesis.DefaultMaxOpen, Unagreed: genesis.DefaultMaxOpen / UnagreedParts,
+	KeyVersions: instruction.FirstUser, Open: genesis.DefaultMaxOpen, Unagreed: genesis.DefaultMaxOpen / UnagreedParts,
 	Payouts: 4096, Work: 4096, Window: 1 << 15, Budget: standardBudget,
 }
 

@@ -97,13 +97,8 @@ func (m *Members) Authorise(in *instruction.Instruction) error {
 		return instruction.SignersMissing.At("signatures", "there are none")
 	}
 	for i := range in.Signatures {
-		signature := &in.Signatures[i]
-		signer := m.Find(signature.Member)
-		switch {
-		case signer == nil || signature.KeyVersion >= uint64(len(signer.Keys)):
-			return fmt.Errorf("%w: member %d, version %d", instruction.ErrUnknownKey, signature.Member, signature.KeyVersion)
-		case signature.KeyVersion != uint64(len(signer.Keys)-1):
-			return fmt.Errorf("%w: member %d now signs with version %d", ErrKeyReplaced, signer.ID, len(signer.Keys)-1)
+		if err := m.CheckKey(in.Signatures[i].Member, in.Signatures[i].KeyVersion); err != nil {
+			return err
 		}
 	}
 	switch {
@@ -111,6 +106,18 @@ func (m *Members) Authorise(in *instruction.Instruction) error {
 		return cmp.Or(m.CheckOperators(in.Signatures), checkThreshold(in, int(m.Roles.OperatorThreshold)))
 	case in.Kind == instruction.Repay:
 		return cmp.Or(m.CheckOperators(in.Signatures[1:]), m.checkApprovers(in))
+	}
+	return nil
+}
+
+// CheckKey fails unless a version is that of a member's current key, or is a number that package users must judge.
+func (m *Members) CheckKey(member, version uint64) error {
+	switch signer := m.Find(member); {
+	case signer != nil && version >= instruction.FirstUser:
+	case signer == nil || version >= uint64(len(signer.Keys)):
+		return fmt.Errorf("%w: member %d, version %d", instruction.ErrUnknownKey, member, version)
+	case version != uint64(len(signer.Keys)-1):
+		return fmt.Errorf("%w: member %d now signs with version %d", ErrKeyReplaced, signer.ID, len(signer.Keys)-1)
 	}
 	return nil
 }

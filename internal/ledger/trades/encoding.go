@@ -18,6 +18,10 @@ func Encode(e codec.Encoder, r *Register) {
 	for _, s := range r.shares {
 		e.Numbers(uint64(s.revocations), s.revoking, uint64(s.misses), uint64(s.places))
 	}
+	e.Number(r.revokedKeys.Len())
+	for key, number := range r.revokedKeys.All() {
+		e.Numbers(key[0], key[1], uint64(number))
+	}
 	encodeClock(e, r)
 	e.Number(r.byNumber.Len())
 	for _, t := range r.byNumber.All() {
@@ -77,6 +81,9 @@ func (d *registerDecoder) register() *Register {
 	r.shares = make([]share, d.Count(len(d.books)))
 	for i := range r.shares {
 		r.shares[i] = share{revocations: uint32(d.Number()), revoking: d.Number(), misses: int(d.Number()), places: int(d.Number())}
+	}
+	for range d.Count(codec.Unlimited) {
+		r.revokedKeys.Put([2]uint64{d.Number(), d.Number()}, uint32(d.Number()))
 	}
 	d.clock(r)
 	var last uint64

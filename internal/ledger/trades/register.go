@@ -26,6 +26,8 @@ type Register struct {
 	numbered uint64
 	// revocationTurn is the member with whom the next block's work on revocations starts.
 	revocationTurn uint32
+	// revokedKeys has the number of the last revocation that named a key, by member index and version.
+	revokedKeys btree.Tree[[2]uint64, uint32]
 
 	moment
 	ready
@@ -105,6 +107,7 @@ func (r *Register) count(t *trade, change int) {
 // Fork returns a version that may be changed. The original must never change again.
 func (r Register) Fork() *Register {
 	r.byNumber, r.stirred, r.offers = r.byNumber.Fork(), r.stirred.Fork(), r.offers.Fork()
+	r.revokedKeys = r.revokedKeys.Fork()
 	r.byMember, r.shares = slices.Clone(r.byMember), slices.Clone(r.shares)
 	return &r
 }

@@ -66,19 +66,10 @@ func (x *Run) Cancel(p *state.Prepared, body []byte) instruction.Outcome {
 	return state.Reported
 }
 
-// DisownAllOf stops every trade that a member has agreed to so far, because its key was stolen. Those trades can't
-// settle from now on, and get their outcomes as blocks have time: see PassOnRevocations.
-func (x *Run) DisownAllOf(id uint64) {
-	member, _ := x.Members.Index(id)
-	share := x.register.ownShare(member)
-	share.revocations++
-	share.revoking = 1
-}
-
 // revokedSides returns the sides of a trade whose member has revoked a key since agreeing to the trade.
 func (x *Run) revokedSides(t *trade) (sides instruction.Sides) {
 	for i, member := range t.members {
-		if t.revocations[i] != x.register.shareOf(member).revocations {
+		if t.revocations[i] != x.register.shareOf(member).revocations && x.isRevokedSince(t, member, t.revocations[i]) {
 			sides |= t.sidesOf(member)
 		}
 	}

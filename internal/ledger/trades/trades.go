@@ -3,6 +3,7 @@
 package trades
 
 import (
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
@@ -12,6 +13,8 @@ type Run struct {
 	register *Register
 	queues   *Queues
 	log      *UndoLog
+	// signed is memory for reading who has signed an open instruction.
+	signed instruction.Instruction
 	// fetched keeps the compiler from dropping the loads that warm the cache.
 	fetched byte
 }

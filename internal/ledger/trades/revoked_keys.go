@@ -1,0 +1,41 @@
+package trades
+
+import "math"
+
+// A member's revocations are numbered, and each trade notes the last that it has allowed for. While that is the member's
+// latest, as nearly always, there is nothing to look up. Otherwise the register says which keys the later ones named.
+
+// allKeys stands for a revocation that stops all of a member's trades, whichever key has signed them.
+const allKeys = math.MaxUint64
+
+// DisownAllOf is DisownSignedWith for all of a member's keys.
+func (x *Run) DisownAllOf(id uint64) { x.DisownSignedWith(id, allKeys) }
+
+// DisownSignedWith stops every trade that a key has signed so far, because it may have been stolen. Those trades can't
+// settle from now on, and get their outcomes as blocks have time: see PassOnRevocations.
+func (x *Run) DisownSignedWith(id, version uint64) {
+	member, _ := x.Members.Index(id)
+	share := x.register.ownShare(member)
+	share.revocations++
+	share.revoking = 1
+	x.register.revokedKeys.Put([2]uint64{uint64(member), version}, share.revocations)
+}
+
+// isRevokedSince reports whether one of a member's revocations after the one that a trade has seen applies to that trade.
+// A trade that was revoked before a migration has seen more than there are.
+func (x *Run) isRevokedSince(t *trade, member, seen uint32) bool {
+	r := x.register
+	names := func(version uint64) bool { return r.revokedKeys.Get([2]uint64{uint64(member), version}) > seen }
+	if seen > r.shareOf(member).revocations || names(allKeys) {
+		return true
+	}
+	for open := range t.withRequest {
+		_ = x.signed.ParseBody(open.Body) // It has parsed before.
+		for i := range x.signed.Signatures {
+			if s := &x.signed.Signatures[i]; s.Member == x.Members.List[member].ID && names(s.KeyVersion) {
+				return true
+			}
+		}
+	}
+	return false
+}

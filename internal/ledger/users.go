@@ -1,0 +1,49 @@
+package ledger
+
+import (
+	"cmp"
+	"iter"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// OpenTerms implements users.Rest.
+func (x *execution) OpenTerms(key RefKey) []byte {
+	if open := cmp.Or(x.payouts.OpenUnder(key), x.register.OpenUnder(key)); open != nil {
+		return open.Body
+	}
+	return nil
+}
+
+// CarryOut implements users.Rest.
+func (x *execution) CarryOut(body []byte) {
+	approved, approval := make([]state.Prepared, 1), x.Source
+	state.Prepare(approved, [][]byte{body})
+	x.Source = Earlier
+	if outcome := x.decide(&approved[0], body); outcome != state.Reported {
+		x.Emit(Leaf{Body: body, Source: Earlier, Outcome: outcome}, approved[0].OwnKey)
+	}
+	x.Source = approval
+}
+
+// StopSignedWith implements users.Rest.
+func (x *execution) StopSignedWith(member, version uint64) {
+	x.paying.CancelSignedWith(member, version)
+	x.trading.DisownSignedWith(member, version)
+}
+
+// View returns what a key may read at a time, or why it may read nothing.
+func (m *Membership) View(member, version uint64, now int64) (View, error) {
+	if err := m.members.CheckKey(member, version); err != nil {
+		return View{}, err
+	}
+	rights, err := m.users.Rights(member, version, max(now, m.time))
+	return View{Member: member, KeyVersion: version, Rights: rights}, err
+}
+
+// Users yields all the users that a member has ever had. They must not be changed.
+func (m *Membership) Users(member uint64) iter.Seq[*User] { return m.users.Of(member) }
+
+// Policy returns what a member asks of its keys.
+func (m *Membership) Policy(member uint64) instruction.Policy { return m.users.Policy(member) }

@@ -1,0 +1,150 @@
+package users
+
+import (
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// A member may have sent maxWaiting instructions that await approval. Each of its keys may have sent sureWaiting even
+// beyond that, so that one user can't keep its colleagues from asking, or the roots from acting.
+const maxWaiting, sureWaiting = 4096, 4
+
+func (x *Run) await(p *state.Prepared, body []byte, lacking []consent) instruction.Outcome {
+	r, sender := x.register, p.Signatures[0]
+	if r.sent.Get([2]uint64{sender.Member, allKeys}) >= maxWaiting && r.sent.Get([2]uint64{sender.Member, sender.KeyVersion}) >= sureWaiting {
+		return instruction.TooManyOpen
+	}
+	index, _ := x.Members.Index(sender.Member)
+	r.numbered++
+	w := &waiter{OpenInstruction: state.NewOpenInstruction(&p.Instruction, body, index), number: r.numbered, lacking: lacking}
+	w.terms = parsed(w.Body)
+	x.EmitFor(&w.OpenInstruction, instruction.AwaitingApproval, nil)
+	r.add(w)
+	return state.Reported
+}
+
+func (x *Run) targetOf(p *state.Prepared) *waiter {
+	if w := x.register.byRef.Get(wordsOf(instruction.KeyOfRef(p.TargetName()))); w != nil && x.Time <= w.terms.Expiry {
+		return w
+	}
+	return nil
+}
+
+// Approve is Approve. If no other approval is lacking, it also carries out the target.
+func (x *Run) Approve(p *state.Prepared) instruction.Outcome {
+	w, approver := x.targetOf(p), p.Signatures[0].KeyVersion
+	if w == nil || p.Ref != instruction.ApprovalRef(p.TermsHash, w.Newest.Height, approver) {
+		return instruction.NotOpen
+	}
+	at := slices.IndexFunc(w.lacking, func(c consent) bool { return c.member == p.By })
+	switch {
+	case at < 0 || !x.hasAccountsOf(w, p.By, approver):
+		return instruction.NotOpen
+	case p.TermsHash != w.terms.HashTerms():
+		return instruction.TermsDiffer
+	case !x.mayApprove(w, p.By, w.lacking[at].signer, approver):
+		return instruction.NotPermitted
+	}
+	if user := x.register.Find(p.By, approver); user != nil {
+		x.own(p.By, user).HasApproved = true
+	}
+	w = new(*w)
+	w.lacking = slices.Clone(w.lacking)
+	if given := &w.lacking[at].approvers; !slices.Contains(*given, approver) { // It could repeat itself by a false Checked.
+		*given = append(slices.Clip(*given), approver)
+	}
+	if x.register.file(w); !slices.ContainsFunc(w.lacking, func(c consent) bool { return !x.isGiven(w, c) }) {
+		x.release(w)
+	}
+	return instruction.Settled
+}
+
+// hasAccountsOf reports whether a key still counts, and may use the accounts for which its member has signed.
+func (x *Run) hasAccountsOf(w *waiter, member, version uint64) bool {
+	rights := x.rights(member, version)
+	return rights != nil && stakeOf(x.termsAtStake(w.terms), member).isWithin(rights)
+}
+
+// mayApprove reports whether one key of a member may now approve what another has signed. Only a root approves for a root.
+func (x *Run) mayApprove(w *waiter, member, signer, approver uint64) bool {
+	least := instruction.Approver
+	if x.signedAsRoot(member, signer) {
+		least = instruction.Root
+	}
+	return approver != signer && x.hasAccountsOf(w, member, approver) && x.rights(member, approver).Role >= least
+}
+
+func (x *Run) signedAsRoot(member, version uint64) bool {
+	return version < instruction.FirstUser || x.register.Find(member, version).Role == instruction.Root
+}
+
+// isGiven counts only the approvals of keys that could still give them.
+func (x *Run) isGiven(w *waiter, c consent) bool {
+	needed := 1
+	if x.signedAsRoot(c.member, c.signer) {
+		needed = max(int(x.register.Policy(c.member).Roots)-1, 1)
+	}
+	for _, approver := range c.approvers {
+		if x.mayApprove(w, c.member, c.signer, approver) {
+			needed--
+		}
+	}
+	return needed <= 0
+}
+
+// release carries out an approved instruction, if its signers could still sign it.
+func (x *Run) release(w *waiter) {
+	hasLostAccounts := func(s instruction.Signature) bool { return !x.hasAccountsOf(w, s.Member, s.KeyVersion) }
+	if x.Members.Authorise(w.terms) != nil || x.register.Authorise(w.terms, x.Time) != nil || slices.ContainsFunc(w.terms.Signatures, hasLostAccounts) {
+		x.end(w, instruction.NotPermitted)
+		return
+	}
+	x.register.remove(w)
+	x.rest.CarryOut(w.Body)
+}
+
+func (x *Run) end(w *waiter, ending instruction.Outcome) {
+	x.register.remove(w)
+	x.EmitFor(new(w.OpenInstruction), ending, nil)
+}
+
+// Cancel cancels the target if it awaits approval, and the key has signed it or could approve it for one that has. It
+// reports whether it did. What a root has signed, no other key may cancel, or a stolen root could put off its own revoking.
+func (x *Run) Cancel(p *state.Prepared) bool {
+	if x.register.byRef.Len() == 0 {
+		return false
+	}
+	w, version := x.targetOf(p), p.Signatures[0].KeyVersion
+	mayCancel := func(s instruction.Signature) bool {
+		return s.Member == p.By && (s.KeyVersion == version || !x.signedAsRoot(p.By, s.KeyVersion) && x.mayApprove(w, p.By, s.KeyVersion, version))
+	}
+	if w == nil || !slices.ContainsFunc(w.terms.Signatures, mayCancel) {
+		return false
+	}
+	x.end(w, instruction.Cancelled)
+	return true
+}
+
+// cancelSigned cancels what a member has signed with the keys from one version to another.
+func (x *Run) cancelSigned(member, first, last uint64) {
+	for {
+		key, found := x.register.byKey.Seek([3]uint64{member, first})
+		if !found || key[0] != member || key[1] > last {
+			return
+		}
+		x.end(x.register.byKey.Get(key), instruction.Cancelled)
+	}
+}
+
+// EndExpired ends the next few instructions that nobody has approved by their expiry.
+func (x *Run) EndExpired() {
+	for range x.Limits.Work {
+		_, w, found := x.register.byExpiry.First()
+		if !found || x.Time <= w.terms.Expiry {
+			return
+		}
+		x.end(w, instruction.Expired)
+	}
+}

@@ -1,0 +1,105 @@
+package users
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// A waiter is an instruction that awaits approval. It never changes: a changed copy takes its place.
+type waiter struct {
+	state.OpenInstruction
+	terms *instruction.Instruction
+	// number orders waiters by their arrival.
+	number  uint64
+	lacking []consent
+}
+
+// A consent is that of one member that has signed.
+type consent struct {
+	// signer is the version of the key that signed, and approvers are those of the keys that have approved.
+	member, signer uint64
+	approvers      []uint64
+}
+
+// A queue is the waiters of all members.
+type queue struct {
+	byRef btree.Tree[[2]uint64, *waiter]
+	// byExpiry is by expiry and number, and byMember by each signer's member and number. byKey has that signer's
+	// version in between.
+	byExpiry, byMember btree.Tree[[2]uint64, *waiter]
+	byKey              btree.Tree[[3]uint64, *waiter]
+	// sent counts the waiters by their sender and its key's version, and under allKeys by their sender alone.
+	sent     btree.Tree[[2]uint64, int]
+	numbered uint64
+}
+
+const allKeys = math.MaxUint64
+
+func (q *queue) fork() queue {
+	return queue{q.byRef.Fork(), q.byExpiry.Fork(), q.byMember.Fork(), q.byKey.Fork(), q.sent.Fork(), q.numbered}
+}
+
+func wordsOf(key instruction.RefKey) [2]uint64 {
+	return [2]uint64{binary.BigEndian.Uint64(key[:]), binary.BigEndian.Uint64(key[8:])}
+}
+
+// file puts a waiter in every index, in place of any earlier copy.
+func (q *queue) file(w *waiter) {
+	q.byRef.Put(wordsOf(w.Newest.Key), w)
+	q.byExpiry.Put([2]uint64{uint64(w.terms.Expiry), w.number}, w)
+	for _, s := range w.terms.Signatures {
+		if !w.terms.Kind.IsPayout() || s.Member == w.terms.Sender() { // A payout is listed only for its issuer.
+			q.byMember.Put([2]uint64{s.Member, w.number}, w)
+		}
+		q.byKey.Put([3]uint64{s.Member, s.KeyVersion, w.number}, w)
+	}
+}
+
+func (q *queue) add(w *waiter) {
+	q.file(w)
+	q.count(w, +1)
+}
+
+func (q *queue) remove(w *waiter) {
+	q.byRef.Remove(wordsOf(w.Newest.Key))
+	q.byExpiry.Remove([2]uint64{uint64(w.terms.Expiry), w.number})
+	for _, s := range w.terms.Signatures {
+		q.byMember.Remove([2]uint64{s.Member, w.number})
+		q.byKey.Remove([3]uint64{s.Member, s.KeyVersion, w.number})
+	}
+	q.count(w, -1)
+}
+
+func (q *queue) count(w *waiter, change int) {
+	sender := w.terms.Signatures[0]
+	for _, key := range [...][2]uint64{{sender.Member, sender.KeyVersion}, {sender.Member, allKeys}} {
+		q.sent.Put(key, q.sent.Get(key)+change)
+	}
+}
+
+// OpenUnder returns the instruction that awaits approval under a ref, or nil.
+func (q *queue) OpenUnder(key instruction.RefKey) *state.OpenInstruction {
+	if w := q.byRef.Get(wordsOf(key)); w != nil {
+		return &w.OpenInstruction
+	}
+	return nil
+}
+
+// AppendListed appends up to limit of the waiting instructions that a member has signed, from a number on. It also
+// returns the number of the next, or 0.
+func (q *queue) AppendListed(items []state.OpenTrade, member, first uint64, limit int) (_ []state.OpenTrade, next uint64) {
+	for key, w := range q.byMember.From([2]uint64{member, first}) {
+		if key[0] != member {
+			break
+		}
+		if limit--; limit < 0 {
+			return items, w.number
+		}
+		items = append(items, state.OpenTrade{Body: w.Body, Step: instruction.AwaitingApproval, Lapse: w.terms.Expiry})
+	}
+	return items, 0
+}

@@ -1,0 +1,184 @@
+// Package users is the part of the ledger that knows who may act for a member: its users and their rights, its policy,
+// and the instructions that await a second person's approval. docs/users.md has the rules.
+//
+// It stands in front of the other parts. An instruction reaches them only once it has all the consent that it needs,
+// and is then carried out as if it had just arrived. So matching, netting and the settlement clock know nothing of limits.
+package users
+
+import (
+	"fmt"
+	"iter"
+	"strings"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+)
+
+// A Register is the users of all members after one block. The zero value has none. It never changes once its block has
+// been executed, and later blocks' registers share its memory.
+type Register struct {
+	// firms has, by their ids, only the members that have ever had a user or a policy.
+	firms btree.Tree[[1]uint64, firm]
+	// users is by member and number.
+	users btree.Tree[[2]uint64, *User]
+	// names has the numbers of the users that are not revoked, by nameKey.
+	names btree.Tree[[2]uint64, uint64]
+	queue
+}
+
+// A firm is what the register knows of one member.
+type firm struct {
+	policy instruction.Policy
+	// added counts its users, and rootUsers those that are roots and not revoked.
+	added, rootUsers int
+	// revokedVersion is the last version of the member's own key that a RevokeUser has named, and revokedAt the height
+	// at which it did, or 0.
+	revokedVersion, revokedAt uint64
+}
+
+// A User is a key that a member has added. It is kept when it is revoked, since old signatures must still be checked.
+type User struct {
+	state.MemberKey
+	*instruction.Rights
+	// RevokedAt is the height at which it was revoked, or 0.
+	RevokedAt uint64
+	// HasApproved says that it has ever given an approval.
+	HasApproved bool
+	totals      totals
+	// copiedAt is the height of the block that may still change this copy.
+	copiedAt uint64
+}
+
+// Find returns a member's user with a number, or nil.
+func (r *Register) Find(member, number uint64) *User { return r.users.Get([2]uint64{member, number}) }
+
+// Of yields all the users that a member has ever had, by number.
+func (r *Register) Of(member uint64) iter.Seq[*User] {
+	return func(yield func(*User) bool) {
+		for key, user := range r.users.From([2]uint64{member}) {
+			if key[0] != member || !yield(user) {
+				return
+			}
+		}
+	}
+}
+
+func (r *Register) firm(member uint64) firm {
+	f := r.firms.Get([1]uint64{member})
+	f.policy.Roots = max(f.policy.Roots, 1)
+	return f
+}
+
+// Policy returns a member's policy.
+func (r *Register) Policy(member uint64) instruction.Policy { return r.firm(member).policy }
+
+// RevokedAt returns the height at which a RevokeUser ended a key, or 0.
+func (r *Register) RevokedAt(member, version uint64) uint64 {
+	if user := r.Find(member, version); user != nil {
+		return user.RevokedAt
+	}
+	if f := r.firm(member); f.revokedVersion == version {
+		return f.revokedAt
+	}
+	return 0
+}
+
+var ownKeysRights = &instruction.Rights{Role: instruction.Root}
+
+// Rights returns what a key may do at a time, or why it may do nothing. The caller must see to it that a version of
+// the member's own key is the current one.
+func (r *Register) Rights(member, version uint64, now int64) (*instruction.Rights, error) {
+	if version < instruction.FirstUser {
+		if f := r.firm(member); f.revokedAt != 0 && f.revokedVersion == version {
+			return nil, fault(instruction.KeyReplaced, member, version, "has been revoked")
+		}
+		return ownKeysRights, nil
+	}
+	switch user := r.Find(member, version); {
+	case user == nil:
+		return nil, fmt.Errorf("%w: there is no %s", instruction.ErrUnknownKey, instruction.DescribeKey(member, version))
+	case user.RevokedAt != 0:
+		return nil, fault(instruction.KeyReplaced, member, version, "has been revoked")
+	case user.Until != 0 && now > user.Until:
+		return nil, fault(instruction.KeyReplaced, member, version, "has expired")
+	default:
+		return user.Rights, nil
+	}
+}
+
+func fault(reason instruction.Reason, member, version uint64, problem string) error {
+	return reason.At("signatures", "%s %s", instruction.DescribeKey(member, version), problem)
+}
+
+// Authorise decides whether each signer's key may sign such an instruction at all. If not, the instruction gets no
+// outcome and leaves its ref unused.
+func (r *Register) Authorise(in *instruction.Instruction, now int64) error {
+	for i := range in.Signatures {
+		s := &in.Signatures[i]
+		rights, err := r.Rights(s.Member, s.KeyVersion, now)
+		switch {
+		case err != nil:
+			return err
+		case rights == ownKeysRights:
+		case rights.Role < leastRole(in, i):
+			return fault(instruction.SignerNotPermitted, s.Member, s.KeyVersion, fmt.Sprintf("has the role %v, which may not sign this %v", rights.Role, in.Kind))
+		case i == 0 && !strings.HasPrefix(in.Ref, rights.Prefix) && !isMadeUp(in.Ref):
+			return instruction.SignerNotPermitted.At("ref", "this user's refs must begin with %q", rights.Prefix)
+		}
+	}
+	return nil
+}
+
+// isMadeUp reports whether a ref is of the kind that clients make up, which nobody can guess.
+func isMadeUp(ref string) bool { return strings.HasPrefix(ref, "~") }
+
+// leastRole returns the role that it takes to be one of an instruction's signers. A kind that is not named here takes the
+// member's own key, as the operators' kinds do.
+func leastRole(in *instruction.Instruction, signer int) instruction.UserRole {
+	const ownKeyOnly = instruction.Root + 1
+	switch in.Kind {
+	case instruction.FOP, instruction.DVP, instruction.Pay, instruction.Deliver, instruction.Receive, instruction.DeliverFree, instruction.ReceiveFree,
+		instruction.Hold, instruction.Release, instruction.Cancel, instruction.Void, instruction.Reserve, instruction.Open,
+		instruction.Issue, instruction.Redeem, instruction.Fund, instruction.Withdraw, instruction.Coupon:
+		return instruction.Instructor
+	case instruction.Repay:
+		if signer == 0 {
+			return instruction.Instructor
+		}
+	case instruction.Approve:
+		return instruction.Approver
+	case instruction.RevokeUser:
+		if in.Version == in.Signatures[0].KeyVersion && isMadeUp(in.Ref) {
+			return instruction.Reader
+		}
+		return instruction.Root
+	case instruction.AddUser, instruction.SetPolicy, instruction.Object, instruction.Amend:
+		return instruction.Root
+	}
+	return ownKeyOnly
+}
+
+// A View is what one key may read of its member's affairs.
+type View struct {
+	Member, KeyVersion uint64
+	*instruction.Rights
+}
+
+// Shows reports whether the key may read the outcomes of an instruction that concerns its member.
+func (v View) Shows(in *instruction.Instruction) bool {
+	if v.HasAllAccounts() {
+		return true
+	}
+	isOurs := func(account instruction.Account) bool { return account.Member == v.Member && v.HasAccount(account.ID) }
+	return in.IsSignedWith(v.Member, v.KeyVersion) || in.Kind.HasFrom() && isOurs(in.From) || in.Kind.HasTo() && isOurs(in.To)
+}
+
+// ShowsBody is Shows for the body of an instruction that the ledger has executed.
+func (v View) ShowsBody(body []byte) bool {
+	if v.HasAllAccounts() {
+		return true
+	}
+	var in instruction.Instruction
+	return in.ParseBody(body) == nil && v.Shows(&in)
+}

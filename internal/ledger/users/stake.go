@@ -1,0 +1,111 @@
+package users
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// A stake is what one member puts into an instruction by signing it.
+type stake struct {
+	in *instruction.Instruction
+	// from and to say which accounts it signs for. whole says that it signs as an issuer or a cash agent, which takes
+	// a user that has all accounts.
+	from, to, whole bool
+	// bonds and cash say which legs it gives, or brings into being or destroys.
+	bonds, cash bool
+}
+
+func stakeOf(in *instruction.Instruction, member uint64) stake {
+	s := stake{in: in}
+	isFrom, isTo := in.From.Member == member, in.To.Member == member
+	switch in.Kind {
+	case instruction.FOP:
+		s.from, s.bonds = isFrom, isFrom
+	case instruction.Pay:
+		s.from, s.cash = isFrom, isFrom
+	case instruction.Deliver, instruction.DeliverFree, instruction.Receive, instruction.ReceiveFree, instruction.DVP:
+		if isFrom && isTo && in.Kind.OneSided() { // Between two of the member's accounts, each side has its own instruction.
+			isFrom, isTo = !in.Kind.Receives(), in.Kind.Receives()
+		}
+		s.from, s.bonds, s.to, s.cash = isFrom, isFrom, isTo, isTo && in.Amount > 0
+	case instruction.Open:
+		s.to = true
+	case instruction.Issue, instruction.Fund, instruction.Redeem, instruction.Withdraw:
+		s.from, s.whole, s.bonds, s.cash = in.By != member, in.By == member, in.Quantity > 0, in.Amount > 0
+	case instruction.Coupon, instruction.Repay:
+		s.whole = true
+	}
+	return s
+}
+
+func (s stake) isWithin(rights *instruction.Rights) bool {
+	return rights.HasAllAccounts() || !s.whole && (!s.from || rights.HasAccount(s.in.From.ID)) && (!s.to || rights.HasAccount(s.in.To.ID))
+}
+
+func (s stake) isFreeDeliveryToAnother() bool {
+	return s.from && s.bonds && s.in.Kind.HasTo() && s.in.Amount == 0 && s.in.From.Member != s.in.To.Member
+}
+
+// totals are how much a user has given without approval on one day, under each of its limits. They go by the limit's
+// asset, so that a change of the user's rights doesn't start the day afresh.
+type totals struct {
+	day  instruction.Date
+	sums []sum
+}
+
+type sum struct {
+	asset string
+	given uint64
+}
+
+// limitOn returns a user's limit on an asset, or nil.
+func limitOn(rights *instruction.Rights, asset string) *instruction.Limit {
+	for i := range rights.Limits {
+		if rights.Limits[i].Asset == asset {
+			return &rights.Limits[i]
+		}
+	}
+	return nil
+}
+
+// under returns the index of a limit's sum, if an amount is within that limit.
+func (t *totals) under(limit *instruction.Limit, amount uint64) (at int, fits bool) {
+	if limit == nil {
+		return 0, false
+	}
+	if at = slices.IndexFunc(t.sums, func(s sum) bool { return s.asset == limit.Asset }); at < 0 {
+		at, t.sums = len(t.sums), append(t.sums, sum{asset: limit.Asset})
+	}
+	return at, amount <= limit.Each && t.sums[at].given+amount <= limit.Daily
+}
+
+// take adds a stake to the day's totals, if all of it is within the limits, and reports whether it did. extraCash is how
+// much more than its amount the instruction may come to pay.
+func (t *totals) take(s stake, rights *instruction.Rights, today instruction.Date, extraCash uint64) (fits bool) {
+	if t.day != today {
+		t.day, t.sums = today, nil
+	}
+	var bonds, cash int
+	if s.bonds {
+		if bonds, fits = t.under(cmp.Or(limitOn(rights, s.in.ISIN), limitOn(rights, instruction.OtherBonds)), s.in.Quantity); !fits {
+			return false
+		}
+	}
+	if s.cash {
+		if cash, fits = t.under(limitOn(rights, s.in.Currency), s.in.Amount); !fits {
+			return false
+		}
+		t.sums[cash].given += s.in.Amount + extraCash
+	}
+	if s.bonds {
+		t.sums[bonds].given += s.in.Quantity
+	}
+	return true
+}
+
+// keepOnly drops the sums for which some rights have no limit.
+func (t *totals) keepOnly(rights *instruction.Rights) {
+	t.sums = slices.DeleteFunc(t.sums, func(s sum) bool { return limitOn(rights, s.asset) == nil })
+}
