@@ -85,6 +85,9 @@ const netted, proceeds instruction.Outcome = 0, 2
 func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
 	seen := runTrials(t, state.StandardLimits)
 	for _, outcome := range append(instruction.Outcomes(), netted, proceeds) {
+		if outcome >= instruction.TermsDiffer && outcome <= instruction.TooFewRoots || outcome == instruction.AwaitingApproval {
+			continue // The naive ledger has no users.
+		}
 		if expected := outcome <= instruction.BeingRepaid || !outcome.Ended(); expected && seen[outcome] == 0 && outcome != instruction.RefUsed && outcome != instruction.TooManyOpen && outcome != instruction.LimitReached {
 			t.Errorf("the trials never produced %q", outcome)
 		}
@@ -261,11 +264,6 @@ func (r *trial) compareFinalState() {
 			r.Fatalf("got %+v, want %+v", got, final.naive.Members[id])
 		}
 	}
-}
-
-func delivery(member uint64, ref int) instruction.Instruction {
-	return instruction.Instruction{Kind: instruction.Deliver, Ref: fmt.Sprint(ref), Expiry: 10, From: instruction.Account{Member: member, ID: "0"},
-		To: instruction.Account{Member: 77, ID: "0"}, ISIN: ledgertest.Bonds[0], Quantity: 1, Currency: "USD", Amount: 1}
 }
 
 func tally(l *Ledger, block Block) map[instruction.Outcome]int {
