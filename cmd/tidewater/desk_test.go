@@ -154,7 +154,7 @@ func TestSupplyAndStatements(t *testing.T) {
 
 func TestMembership(t *testing.T) {
 	_, expect := openDesk(t)
-	admit := "admit --ref A --member 9 --bic ALDRGB2L --public-key " + expect("keygen member --member 9 --out 9.key", "", "")
+	admit := "admit --ref A --member 9 --bic ALDRGB2L --public-key " + expect("keygen member --plain --member 9 --out 9.key", "", "")
 	expect(admit+" --key 2.key", "", "not an operator")
 	expect(admit+" --key 1.key", "", "1 more of the operators")
 	expect(admit+" --key 1.key --draft A", "signed_by 1", "")
@@ -176,7 +176,7 @@ func TestMembership(t *testing.T) {
 	expect(gift+" --ref C", "outcome settled", "")
 
 	expect("replace-key --key 9.key --new-key 1.key --ref K", "", "--member 9 --version 1")
-	expect("keygen member --member 9 --version 1 --out new.key", "", "")
+	expect("keygen member --plain --member 9 --version 1 --out new.key", "", "")
 	expect("replace-key --key 9.key --new-key new.key --ref K", "outcome settled", "")
 	expect("status K --key new.key", "outcome settled", "")
 	expect("positions --key 9.key", "", "not its current key")
@@ -200,16 +200,16 @@ func TestAFileCanBeSentAgain(t *testing.T) {
 		chain.Offer(chain.Transfer(fmt.Sprint("r", i), 1).Encode())
 	}
 	clitest.WriteText(t, ".", "good.csv", file+"short,FOP,1,5,2,7,"+apitest.Bond+",1\nstranger,FOP,1,0,44,7,"+apitest.Bond+",1\n")
-	expect("submit good.csv --key 1.key --receipts kept", "line 302 (short): short of securities line 303 (stranger): unknown: undecided (UNKNOWN_KEY): to_member", "1 of 302 lines did not settle\n1 of 302 lines are undecided")
-	expect("submit good.csv --key 1.key --json", `"settled": 300, "open": 0, "refused": 1, "rejected": 0, "unknown": 1`, "1 of 302")
+	expect("submit good.csv --key 1.key --receipts kept", "line 302 (short): short of securities line 303 (stranger): unknown member", "2 of 302 lines did not settle")
+	expect("submit good.csv --key 1.key --json", `"settled": 300, "open": 0, "refused": 2, "rejected": 0, "unknown": 0`, "2 of 302")
 	expect("positions --key 2.key --account 7", apitest.Bond+" 300", "")
 	expect("verify kept/line-3.json", "ref r1 ", "")
 	for range 2 {
-		expect("submit good.csv --key 1.key --receipts all.jsonl", "300 settled", "1 of 302")
-		expect("verify --quiet all.jsonl", "301 verified", "")
+		expect("submit good.csv --key 1.key --receipts all.jsonl", "300 settled", "2 of 302")
+		expect("verify --quiet all.jsonl", "302 verified", "")
 	}
 	clitest.WriteText(t, ".", "edited.jsonl", strings.Replace(string(must.Get(os.ReadFile("all.jsonl"))), `"ref":"r7"`, `"ref":"r8"`, 1))
-	expect("verify --quiet edited.jsonl", `NOT VERIFIED error ref: the file says "r8"`, "1 of 301")
+	expect("verify --quiet edited.jsonl", `NOT VERIFIED error ref: the file says "r8"`, "1 of 302")
 
 	clitest.WriteText(t, ".", "chain.csv", "ref,kind,from_member,from_account,to_member,to_account,isin,quantity\n"+
 		"new,ISSUE,,,1,8,GB0002634946,3\nsell,FOP,1,8,2,0,GB0002634946,3\n")
