@@ -22,6 +22,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [forwarders](forwarders.md) | Two hops for batches, so that what a batcher sends doesn't grow with the table |
 | [encoding](encoding.md) | Why peers' messages are not protobuf |
 | [failover](failover.md) | How the client avoids waiting on a bad relay |
+| [door](door.md) | Envelopes and shared proofs between a desk and a relay, and what they cost |
 | [roles](roles.md) | Leaves without a ledger, against every validator with one |
 | [order-first](order-first.md) | Votes that wait for no ledger, against relays that check and execute before they vote |
 | [two-processes](two-processes.md) | The validator and its ledger node as parent and child, and what the second process costs |

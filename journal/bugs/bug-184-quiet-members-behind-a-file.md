@@ -1,6 +1,6 @@
 # Bug 184: quiet members waited behind another member's file in the Go client
 
-**Known issue.** If several members use one Go client, quiet ones still wait behind large files while no member has half of that client's backlog, as when three send files at once. No answer is wrong. Give a member that sends large files a client of its own.
+**Mended by envelopes.** A submission now has one sender, so nothing needs parting, and nothing is split. The rule of a half went, and any member with under 1,024 outstanding goes first. That is how members with their own clients fare anyway. See [door.md](../door.md). The rest of this page is from before.
 
 **Found by.** A tester of the core, on real processes, and then a review of that lead with controls.
 
@@ -32,4 +32,4 @@ The row that waited 10.3 s was sent half way between two bursts. We did not trac
 
 **What is left.** Nobody is kept apart unless one member has half of the backlog. The two tries above show what a lower bar costs.
 
-**Test.** `TestAQuietMemberDoesNotWaitBehindAnothersFile`, `TestAQuietMembersGroupLeavesOnTimeBesideAnothersFile`, `TestMembersShareSubmissionsUnlessOneHasMuchOfABacklog`, `TestAQuietMemberIsPartedFromAFileThatBeginsInItsSubmission`, `TestAQuietMemberLeavesASharedSubmissionOnceThatIsRefusedAndIsAnsweredOnce`. `TestAQuietMemberDoesNotWaitBehindThreeMembersFiles` is expected to fail.
+**Test.** `TestAQuietMemberDoesNotWaitBehindOthersFiles`.
