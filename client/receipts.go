@@ -61,6 +61,9 @@ func (c *Client) onFinal(ctx context.Context, l *link, final *v1.FinalReceipts) 
 		switch it := claim.item; {
 		case claim.receipt == nil || it.answered.Load():
 		case !c.doubts(claim.receipt, it):
+			if s, r := claim.submission, claim.receipt; !r.Outcome.Ended() && r.Height > s.newestStep {
+				s.newestStep, s.stepFrom = r.Height, l
+			}
 			answers = c.accept(answers, claim, now)
 		case !it.awaitingSettlement:
 			answers = c.onDoubt(answers, l, claim)

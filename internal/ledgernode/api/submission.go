@@ -107,7 +107,7 @@ func isPending(v replica.Verdict) bool { return !v.Answered && v.Rejection == ni
 func (a *arrival) open(isNew func(*instruction.Instruction) bool) {
 	a.watches = make([]watch, len(a.sealed.Bodies))
 	a.envelope, a.fault = a.sealed.Open(func(i int, in *instruction.Instruction) {
-		a.watches[i] = watch{name: nameOf(in), body: a.sealed.Bodies[i], checked: in.Checked}
+		a.watches[i] = watch{chainLink: chainLink{hash: nameOf(in).hash()}, name: nameOf(in), body: a.sealed.Bodies[i], checked: in.Checked}
 		if !isNew(in) {
 			a.doubtful = append(a.doubtful, i)
 		}

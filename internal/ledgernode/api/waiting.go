@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -79,7 +81,7 @@ func (l *waitingList) remove(watches []*watch, isOpen func(index uint32) bool) (
 func (l *waitingList) has(of name) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.watches.byName[of] != nil
+	return l.watches.byName.has(of)
 }
 
 func (l *waitingList) join(s *session) {
@@ -131,6 +133,7 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 	defer l.mutex.Unlock()
 	matches := map[*session][]match{}
 	var unanswered []follower
+	var watches []*watch
 	for leaf := 0; leaf < outcomes.Len() && l.watches.weight+l.followers.count > 0; leaf++ {
 		body, outcome := outcomes.Leaf(leaf)
 		// A holder's proceeds have their payout's sender and ref, but only the holder may see them.
@@ -140,9 +143,11 @@ func (l *waitingList) resolve(outcomes *replica.Outcomes) {
 		var of name
 		of.member, of.ref = instruction.NameOf(body)
 		l.followers.tell(of, outcome, leaf, matches)
-		for w := range l.watches.take(of) {
+		watches = l.watches.byName.find(watches[:0], of, math.MaxInt)
+		for _, w := range slices.Backward(watches) {
 			l.comparisons++
 			told := w.follower()
+			l.watches.remove(w)
 			answered := l.sessions[told.session] && w.isAnsweredBy(body)
 			if answered {
 				matches[told.session] = append(matches[told.session], match{told.slot, leaf})

@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"iter"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -26,13 +25,12 @@ type watchedEnvelope struct {
 
 // A watch is one instruction of a watchedEnvelope.
 type watch struct {
+	chainLink
 	name    name
 	body    []byte
 	checked uint64
-	index   uint32 // in its submission
-	// of is nil unless the watch is in the index. previous and next link the watches of one name.
-	of             *watchedEnvelope
-	previous, next *watch
+	index   uint32           // in its submission
+	of      *watchedEnvelope // nil unless the watch is in the index
 }
 
 func (w *watch) follower() follower { return follower{w.of.session, slot{w.of.submission, w.index}} }
@@ -50,7 +48,7 @@ func mayReadCopy(held, executed []byte) bool {
 // A watchIndex finds the watches of a name. A ref is used once, so its first leaf ends them all, answered or not. Each
 // watch is therefore compared with one leaf, however many share its name.
 type watchIndex struct {
-	byName map[name]*watch
+	byName watchTable
 	// envelopes are oldest first. Those with nothing pending stay until the next sweep.
 	envelopes []*watchedEnvelope
 	// These three are weights. bySender leaves out what is common.
@@ -60,7 +58,7 @@ type watchIndex struct {
 }
 
 func newWatchIndex() watchIndex {
-	return watchIndex{byName: map[name]*watch{}, bySender: map[uint64]int{}, bySession: sessionCounts{}}
+	return watchIndex{byName: newWatchTable(), bySender: map[uint64]int{}, bySession: sessionCounts{}}
 }
 
 // add watches the wanted instructions of an envelope, and reports whether there was room.
@@ -71,7 +69,8 @@ func (x *watchIndex) add(e *watchedEnvelope, wanted func(index int) bool) bool {
 	for i := range e.watches {
 		if w := &e.watches[i]; wanted(e.first + i) {
 			w.of, w.index = e, uint32(e.first+i)
-			x.link(w)
+			e.pending++
+			x.byName.add(w)
 		}
 	}
 	if len(x.envelopes) > 2*x.weight { // In a stall no block sweeps them.
@@ -92,7 +91,7 @@ func (x *watchIndex) add(e *watchedEnvelope, wanted func(index int) bool) bool {
 // free, so n members that flood get 1/(n+1) of the room each, and some is always left.
 func (x *watchIndex) hasRoomFor(e *watchedEnvelope) bool {
 	for i := 0; i < len(e.watches) && !e.common; i++ {
-		e.common = x.byName[e.watches[i].name] != nil || instruction.IsPetitioner(e.sender)
+		e.common = x.byName.has(e.watches[i].name) || instruction.IsPetitioner(e.sender)
 	}
 	if e.common {
 		return x.common < maxCommonWatches
@@ -111,44 +110,14 @@ func (x *watchIndex) charge(e *watchedEnvelope, weight int) {
 	}
 }
 
-// link puts a watch last in its name's ring.
-func (x *watchIndex) link(w *watch) {
-	w.of.pending++
-	first := x.byName[w.name]
-	if first == nil {
-		x.byName[w.name], w.previous, w.next = w, w, w
-		return
-	}
-	w.previous, w.next = first.previous, first
-	first.previous.next, first.previous = w, w
-}
-
 // remove takes out a watch that is in the index.
 func (x *watchIndex) remove(w *watch) {
-	if w.next == w {
-		delete(x.byName, w.name)
-	} else if w.previous.next, w.next.previous = w.next, w.previous; x.byName[w.name] == w {
-		delete(x.byName, w.name) // The key points into this watch's envelope.
-		x.byName[w.next.name] = w.next
-	}
+	x.byName.remove(w)
 	if w.of.pending--; w.of.pending == 0 {
 		x.charge(w.of, -w.of.weight)
 		w.of.watches = nil
 	}
-	w.of, w.previous, w.next = nil, nil, nil
-}
-
-// take yields each watch of a name, oldest first, and then removes it.
-func (x *watchIndex) take(of name) iter.Seq[*watch] {
-	return func(yield func(*watch) bool) {
-		for w := x.byName[of]; w != nil && yield(w); {
-			next := w.next
-			if x.remove(w); next == w {
-				return
-			}
-			w = next
-		}
-	}
+	w.of = nil
 }
 
 // sweep returns the envelopes that have pending instructions, and forgets the others.
