@@ -3,8 +3,8 @@ package replica
 import "slices"
 
 const (
-	// The readers together hold about maxReaderBytes at most. That is half a minute of blocks at 30,000 transfers a second.
-	maxReaders, maxReaderBytes = 32, 128 << 20
+	// The readers together hold about maxReaderBytes at most. That is half a minute of blocks at 15,000 transfers a second.
+	maxReaders, maxReaderBytes = 16, 64 << 20
 	// groupBytes is what a group's leaves and tree take, without their bodies.
 	groupBytes = groupSize * 112
 )
