@@ -174,7 +174,9 @@ func playDay(b *testing.B, d *day) (percentSettled float64) {
 	for _, in := range d.trades {
 		value += in.Amount
 	}
+	before := liveBytes()
 	b.ReportMetric(m.enter(d.trades).Seconds()*1e6/float64(count), "µs/entry")
+	b.ReportMetric((liveBytes()-before)/float64(len(d.trades)), "B/open")
 	d.trades, d.needs, m.now = nil, nil, midnight-interval
 	runtime.GC()
 	answered, unanswered := make([]bool, count), count

@@ -3,8 +3,10 @@ package settlement
 import (
 	"bytes"
 	"fmt"
+	"runtime"
 	"slices"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -41,21 +43,43 @@ func openMarket(holdings []ledger.Holding, accounts []ledger.Account) *market {
 
 // pair executes the next block of instructions and its closing block, and returns their leaves.
 func (m *market) pair(instructions ...instruction.Instruction) (leaves []ledger.Leaf) {
-	m.now += interval
-	var bodies [][]byte
-	for _, in := range instructions {
-		in.Checked, in.Expiry = m.height, m.now
-		bodies = append(bodies, ledgertest.Body(in, nil))
-	}
-	for i, block := range []ledger.Block{{Time: m.now, Bodies: bodies}, {Time: m.now}} {
+	for i, block := range m.draft(instructions) {
 		start := time.Now()
 		effects := m.Apply(block)
 		m.Commit()
-		m.height++
 		took := time.Since(start)
 		m.took, m.longest[i], leaves = m.took+took, max(m.longest[i], took), append(leaves, effects.Leaves...)
 	}
 	return leaves
+}
+
+// draft returns the next block of instructions and its closing block. The bodies lie together, as in a node.
+func (m *market) draft(instructions []instruction.Instruction) []ledger.Block {
+	const usualSize = 128
+	m.now += interval
+	bodies, all := make([][]byte, len(instructions)), make([]byte, 0, usualSize*len(instructions))
+	for i, in := range instructions {
+		in.Checked, in.Expiry = m.height, m.now
+		body := ledgertest.Body(in, nil)
+		all = append(all, body...)
+		bodies[i] = all[len(all)-len(body):]
+	}
+	m.height += 2
+	return []ledger.Block{{Time: m.now, Bodies: bodies}, {Time: m.now}}
+}
+
+// processorTime includes the garbage collector's.
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	must.Do(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func liveBytes() float64 {
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	return float64(memory.HeapAlloc)
 }
 
 // enter returns how long the ledger takes to enter some trades.
