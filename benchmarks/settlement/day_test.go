@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"runtime"
 	"strconv"
 	"testing"
 
@@ -169,43 +168,26 @@ func BenchmarkDay(b *testing.B) {
 }
 
 func playDay(b *testing.B, d *day) (percentSettled float64) {
-	m, count := openMarket(d.holdings(), d.accounts), len(d.trades)
+	m, count := openMarket(d.holdings(), d.accounts, defaultQuotas), len(d.trades)
 	var value, moved uint64
 	for _, in := range d.trades {
 		value += in.Amount
 	}
-	before := liveBytes()
-	b.ReportMetric(m.enter(d.trades).Seconds()*1e6/float64(count), "µs/entry")
-	b.ReportMetric((liveBytes()-before)/float64(len(d.trades)), "B/open")
-	d.trades, d.needs, m.now = nil, nil, midnight-interval
-	runtime.GC()
+	m.enterForMidnight(b, d.trades, count)
 	answered, unanswered := make([]bool, count), count
-	pair := func() {
-		for _, leaf := range m.pair(instruction.Instruction{Kind: instruction.FOP, Ref: fmt.Sprint(m.now), From: issuer, To: issuer, ISIN: isin(0), Quantity: 1}) {
-			if number, numbered := numberOf(leaf); numbered && !answered[number] {
-				answered[number], unanswered = true, unanswered-1
-			}
-			moved += leaf.Said().Moved.Amount
+	follow := func(leaf ledger.Leaf) (done bool) {
+		if number, numbered := numberOf(leaf); numbered && !answered[number] {
+			answered[number], unanswered = true, unanswered-1
 		}
+		moved += leaf.Said().Moved.Amount
+		return unanswered == 0
 	}
-	for unanswered > 0 {
-		if pair(); m.now > midnight+hour {
-			b.Fatalf("%d trades have had no outcome in an hour", unanswered)
-		}
-	}
-	b.ReportMetric(float64(m.now-midnight+interval)/1000, "s-of-blocks")
-	b.ReportMetric(m.took.Seconds()*1e6/float64(count), "µs/trade")
+	m.playUntil(b, count, follow)
 	for range 3 {
-		pair()
+		m.playQuietly(follow)
 	}
 	percentSettled = 100 * float64(moved) / float64(value)
 	b.ReportMetric(percentSettled, "%-of-value")
 	m.reportLongest(b)
 	return percentSettled
-}
-
-func (m *market) reportLongest(b *testing.B) {
-	b.ReportMetric(float64(m.longest[0].Milliseconds()), "ms-longest-transfers")
-	b.ReportMetric(float64(m.longest[1].Milliseconds()), "ms-longest-closing")
-	b.ReportMetric(0, "ns/op")
 }

@@ -57,7 +57,7 @@ func (h *hostile) openMarket() *market {
 			hold(member, id, isin(0), 100)
 		}
 	}
-	return openMarket(holdings, accounts)
+	return openMarket(holdings, accounts, defaultQuotas)
 }
 
 // draw returns trades of the hostile members in turn.

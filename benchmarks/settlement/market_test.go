@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"syscall"
+	"testing"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
@@ -23,7 +24,7 @@ const (
 	interval = 2000
 )
 
-// A market is a ledger of 180 members with the default quotas.
+// A market is a ledger of 180 members.
 type market struct {
 	*ledger.Ledger
 	now    int64
@@ -33,9 +34,11 @@ type market struct {
 	longest [2]time.Duration
 }
 
-func openMarket(holdings []ledger.Holding, accounts []ledger.Account) *market {
+var defaultQuotas genesis.Settlement
+
+func openMarket(holdings []ledger.Holding, accounts []ledger.Account, quotas genesis.Settlement) *market {
 	var opening bytes.Buffer
-	file := &genesis.File{Opening: must.Get(ledger.WriteOpening(&opening, holdings, accounts...))}
+	file := &genesis.File{Opening: must.Get(ledger.WriteOpening(&opening, holdings, accounts...)), Settlement: quotas}
 	ledgertest.NewMarket(1).Found(file)
 	file.Parameters, file.Validators = genesis.DefaultParameters(), []genesis.Validator{{Stake: 1}}
 	return &market{Ledger: must.Get(ledger.Open(file, &opening, int64(opening.Len()))), now: midnight - hour}
@@ -89,6 +92,41 @@ func (m *market) enter(trades []instruction.Instruction) (took time.Duration) {
 	}
 	took, m.took, m.longest = m.took, 0, [2]time.Duration{}
 	return took
+}
+
+// enterForMidnight enters the instructions of so many trades, and goes on to the last block before midnight.
+func (m *market) enterForMidnight(b *testing.B, instructions []instruction.Instruction, trades int) {
+	before := liveBytes()
+	b.ReportMetric(m.enter(instructions).Seconds()*1e6/float64(trades), "µs/entry")
+	b.ReportMetric((liveBytes()-before)/float64(trades), "B/open")
+	runtime.KeepAlive(instructions)
+	runtime.GC()
+	m.now = midnight - interval
+}
+
+// playQuietly plays a pair of blocks with one transfer, and shows follow their leaves. It returns what that last said.
+func (m *market) playQuietly(follow func(ledger.Leaf) (done bool)) (done bool) {
+	for _, leaf := range m.pair(instruction.Instruction{Kind: instruction.FOP, Ref: fmt.Sprint(m.now), From: issuer, To: issuer, ISIN: isin(0), Quantity: 1}) {
+		done = follow(leaf)
+	}
+	return done
+}
+
+// playUntil plays on from midnight until follow is done, and reports what that took for so many trades.
+func (m *market) playUntil(b *testing.B, trades int, follow func(ledger.Leaf) (done bool)) {
+	for !m.playQuietly(follow) {
+		if m.now > midnight+hour {
+			b.Fatal("some trades have had no outcome in an hour")
+		}
+	}
+	b.ReportMetric(float64(m.now-midnight+interval)/1000, "s-of-blocks")
+	b.ReportMetric(m.took.Seconds()*1e6/float64(trades), "µs/trade")
+}
+
+func (m *market) reportLongest(b *testing.B) {
+	b.ReportMetric(float64(m.longest[0].Milliseconds()), "ms-longest-transfers")
+	b.ReportMetric(float64(m.longest[1].Milliseconds()), "ms-longest-closing")
+	b.ReportMetric(0, "ns/op")
 }
 
 func isin(i int) string {

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
@@ -47,7 +48,7 @@ func marketOf(traders *ledgertest.Market) *market {
 			accounts = append(accounts, ledger.Account{Account: account, Unsolicited: true})
 		}
 	})
-	return openMarket(holdings, accounts)
+	return openMarket(holdings, accounts, genesis.Settlement{MaxPositions: genesis.MostPositions})
 }
 
 func (m *market) playTransfers(b *testing.B, traders *ledgertest.Market, manner manner) {

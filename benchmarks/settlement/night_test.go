@@ -1,0 +1,70 @@
+package settlement
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
+	"github.com/tidewater-clearing/tidewater/internal/lab/scenario"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
+
+// BenchmarkNight plays the dated trades of the scenario night, and fails unless each ends as its workload says.
+func BenchmarkNight(b *testing.B) {
+	for _, trades := range []int{500_000, 2_000_000} {
+		b.Run(fmt.Sprint(trades), func(b *testing.B) {
+			recipe := scenario.RecipeFor("night", 1)
+			recipe.Dated, recipe.Rate, recipe.Stakes = trades, 1, []uint64{30, 24, 23, 23}
+			for b.Loop() {
+				playNight(b, must.Get(scenario.Generate(recipe)))
+			}
+		})
+	}
+}
+
+func marketFor(w *workload.Workload) *market {
+	holdings, accounts := []ledger.Holding{{Account: issuer, Asset: isin(0), Quantity: 1}}, []ledger.Account(nil)
+	for _, held := range w.Holdings {
+		holdings = append(holdings, ledger.Holding{Account: held.Account.OnLedger(), Asset: held.Asset, Quantity: held.Quantity})
+	}
+	for _, account := range w.Accounts() {
+		accounts = append(accounts, ledger.Account{Account: account.OnLedger(), Unsolicited: true})
+	}
+	return openMarket(holdings, accounts, defaultQuotas)
+}
+
+// datedIn returns the instructions of the rows that have a certain ending, and those endings by the number in the ref.
+func datedIn(w *workload.Workload) (instructions []instruction.Instruction, endings []instruction.Outcome) {
+	for _, row := range w.Transfers {
+		if row.Expected == 0 {
+			continue
+		}
+		row.Ref, endings = numberedRef(len(endings)), append(endings, row.Expected)
+		in := row.Instruction(time.UnixMilli(midnight-int64(row.Due)), midnight)
+		if instructions = append(instructions, in); row.Kind == workload.Matched {
+			instructions = append(instructions, workload.Sending{Serial: workload.Millis(len(endings))}.BuyersSide(in))
+		}
+	}
+	return instructions, endings
+}
+
+func playNight(b *testing.B, w *workload.Workload) {
+	m := marketFor(w)
+	instructions, endings := datedIn(w)
+	open, wrong := len(endings), 0
+	m.enterForMidnight(b, instructions, open)
+	m.playUntil(b, len(endings), func(leaf ledger.Leaf) (done bool) {
+		if number, numbered := numberOf(leaf); numbered && leaf.Outcome.Ended() {
+			if open--; leaf.Outcome != endings[number] {
+				wrong++
+			}
+		}
+		return open == 0
+	})
+	if m.reportLongest(b); wrong > 0 {
+		b.Errorf("%d trades have not ended as the workload says", wrong)
+	}
+}
