@@ -4,6 +4,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/amendments"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/payouts"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/refs"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/trades"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/users"
@@ -19,6 +20,8 @@ type execution struct {
 	amending amendments.Block
 	ledger   *Ledger
 	block    Block
+	// fetched keeps the compiler from dropping the loads that warm the cache.
+	fetched byte
 }
 
 func (l *Ledger) begin(block Block) *execution {
@@ -43,6 +46,7 @@ func (x *execution) run() {
 		state.Prepare(window, x.block.Bodies[first:])
 		x.Prefetch(window)
 		x.trading.PrefetchFor(window)
+		x.fetched = x.refs.Prefetch(len(window), func(i int) refs.Name { return window[i].Name() })
 		for i := range window {
 			x.execute(&window[i], first+i)
 		}

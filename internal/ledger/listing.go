@@ -176,7 +176,7 @@ func (l *Ledger) entriesAt(at *layer, member uint64, within state.Span, limit in
 	for p, quantity := range earlier {
 		entries = append(entries, state.Entry{Position: p, Quantity: quantity})
 	}
-	slices.SortFunc(entries, func(a, b state.Entry) int { return a.Precedes(b.Position) - b.Precedes(a.Position) })
+	slices.SortFunc(entries, func(a, b state.Entry) int { return a.Compare(b.Position) })
 	entries = within.Cut(entries, limit)
 	return entries, within
 }

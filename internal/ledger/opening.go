@@ -96,7 +96,7 @@ func (f *founder) book(known *state.Assets) (*state.Book, error) {
 		account, _ := b.Accounts.Find(holding.Account.ID)
 		entries[i] = state.Entry{Position: state.Position{Account: account, Asset: known.Index(state.AssetCode(holding.Asset))}, Quantity: holding.Quantity}
 	}
-	slices.SortFunc(entries, func(a, b state.Entry) int { return a.Precedes(b.Position) - b.Precedes(a.Position) })
+	slices.SortFunc(entries, func(a, b state.Entry) int { return a.Compare(b.Position) })
 	summed := entries[:0]
 	for _, e := range slices.DeleteFunc(entries, func(e state.Entry) bool { return e.Quantity == 0 }) {
 		if last := len(summed) - 1; last >= 0 && summed[last].Position == e.Position && e.Quantity <= MaxPosition {

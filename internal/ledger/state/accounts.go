@@ -46,23 +46,16 @@ func (u *Update) LocateBoth(p *Prepared) (from, to Place, refusal instruction.Ou
 	return from, to, refusal
 }
 
-// A guess is where prefetch expects an account and its position to be. It is checked before use, so a wrong guess only
-// costs time.
-type guess struct {
-	Party
-	hint Hint
-}
-
 func (u *Update) find(member uint32, id string, g *guess) (Place, instruction.Outcome) {
 	accounts := &u.Books[member].Accounts
-	if accounts.isNamed(g.Account, id) {
-		return Place{member, Position{Account: g.Account}, g.hint}, Unrefused
+	if g.found && (len(id) <= inSlot || accounts.isNamed(g.Account, id)) {
+		return g.Place(), Unrefused
 	}
 	account, open := accounts.Find(id)
 	if !open {
 		return Place{}, instruction.UnknownAccount
 	}
-	return Place{Member: member, Position: Position{Account: account}}, Unrefused
+	return Party{member, account}.Place(), Unrefused
 }
 
 // admitGift applies AdmitUnsolicited to a FOP or a Pay between two members. Only the giver signs those kinds.

@@ -21,20 +21,25 @@ func expectPositions(t *testing.T, b *Book, reference map[Position]uint64) {
 	if b.Size != len(want) || !slices.Equal(got, want) {
 		t.Fatal("the book's contents differ from the map's")
 	}
+	for skipped := 0; skipped < len(want); skipped += 1 + skipped/2 {
+		if got := b.Read(Span{want[skipped].Position, Position{Account: 1 << 20}}, 200); !slices.Equal(got, want[skipped:min(skipped+201, len(want))]) {
+			t.Fatalf("the book's contents from %v on differ from the map's", want[skipped])
+		}
+	}
 }
 
-// Fields of every width make pages widen, and the book fills and empties by turns.
+// Accounts hold anything from one asset to a thousand, and the book fills and empties by turns.
 func TestBookAgreesWithMap(t *testing.T) {
 	random, reference := rand.New(rand.NewPCG(1, 1)), map[Position]uint64{}
 	subject, copied := NewBook(), NewBook()
-	var near Hint
 	for step := range 400_000 {
-		p := Position{random.Uint64N(256) << (8 * random.UintN(8)), random.Uint32N(3) << (9 * random.UintN(3))}
+		account := random.Uint64N(32)
+		p := Position{3 * account, 977 * random.Uint32N(1+uint32(account*account))}
 		quantity := random.Uint64() >> (1 + random.UintN(63))
 		if random.IntN(100) < []int{10, 99}[step/100_000%2] {
 			quantity = 0
 		}
-		if got := subject.set(p, near, quantity); got != reference[p] || subject.get(p, &near) != quantity {
+		if got := subject.set(p, quantity); got != reference[p] || subject.get(p) != quantity {
 			t.Fatalf("step %d: %v held %d, want %d", step, p, got, reference[p])
 		}
 		reference[p] = quantity
@@ -46,13 +51,13 @@ func TestBookAgreesWithMap(t *testing.T) {
 			changed := maps.Clone(reference)
 			for asset := range uint32(100) {
 				changed[Position{p.Account, asset}] = 7
-				copied.set(Position{p.Account, asset}, near, 7)
+				copied.set(Position{p.Account, asset}, 7)
 			}
 			expectPositions(t, copied, changed)
 			expectPositions(t, subject, reference)
 		}
 	}
-	if len(subject.index) > 1+subject.Size/3 || len(subject.index)+len(subject.free) != slabPages*len(subject.slabs) {
-		t.Errorf("%d pages in use and %d free, for %d positions", len(subject.index), len(subject.free), subject.Size)
+	if used := len(subject.cells) - subject.gaps; used > 4*(subject.Size+len(subject.extents)) {
+		t.Errorf("%d cells are in use, for %d positions", used, subject.Size)
 	}
 }

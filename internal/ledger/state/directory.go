@@ -1,6 +1,7 @@
 package state
 
 import (
+	"encoding/binary"
 	"hash/maphash"
 	"math/bits"
 	"slices"
@@ -10,11 +11,10 @@ import (
 )
 
 // Directory numbers one member's accounts in the order in which they were opened. A position names its account by that
-// number, so an identifier is stored once however much the account holds, and a page stays as small as if members had
-// chosen dense numbers.
+// number, so an identifier is stored once however much the account holds.
 //
 // A member's identifiers mostly begin alike, so they are front-coded: each is stored as the count of characters that it
-// shares with the one before, and then the rest. An account takes that code and about 7 more bytes, in slices without
+// shares with the one before, and then the rest. An account takes that code and about 25 more bytes, in slices without
 // pointers. A Go map of strings would take 60 bytes, and be scanned by the collector.
 type Directory struct {
 	count int
@@ -24,9 +24,8 @@ type Directory struct {
 	starts []uint32
 	// unsolicited has a byte for each group, and in it a bit for each account that takes bonds from others.
 	unsolicited []byte
-	// slots is a hash table with linear probing. An empty slot is zero. Any other has an account's number plus one in
-	// its low 24 bits, and eight bits of the identifier's hash above them.
-	slots []uint32
+	// slots is a hash table with linear probing.
+	slots []slot
 }
 
 const (
@@ -46,7 +45,34 @@ type idBuffer [instruction.MaxAccountIDLength]byte
 // Members choose the identifiers, so they must not be able to predict which ones collide.
 var directorySeed = maphash.MakeSeed()
 
-func hashID(id string) uint64 { return maphash.String(directorySeed, id) }
+// inSlot is the length of the longest identifier that a slot holds whole. Finding one of those reads no text.
+const inSlot = 12
+
+// A slot has an identifier in 12 bytes, or a hash of it if it is longer. Then come its length in one byte, and its
+// account's number plus one in three. An empty slot is zero.
+type slot struct{ head, tail uint64 }
+
+func (s slot) isEmpty() bool   { return s.tail == 0 }
+func (s slot) isWhole() bool   { return uint8(s.tail>>slotNumberBits) <= inSlot }
+func (s slot) account() uint64 { return s.tail&MaxAccounts - 1 }
+
+// A name is an identifier's slot without a number, and its hash.
+type name struct {
+	slot
+	hash uint64
+}
+
+func nameOf(id string) name {
+	hash, length := maphash.String(directorySeed, id), uint64(min(len(id), 255))<<slotNumberBits
+	if len(id) > inSlot {
+		return name{slot{hash, length}, hash}
+	}
+	var text [inSlot]byte
+	copy(text[:], id)
+	return name{slot{binary.LittleEndian.Uint64(text[:]), uint64(binary.LittleEndian.Uint32(text[8:]))<<32 | length}, hash}
+}
+
+func (n *name) slotFor(account uint64) slot { return slot{n.head, n.tail | (account + 1)} }
 
 func GroupsOf(accounts int) int { return (accounts + GroupSize - 1) / GroupSize }
 
@@ -96,59 +122,54 @@ func (d *Directory) SetUnsolicited(account uint64, takes bool) {
 	}
 }
 
-func slotsFor(accounts int) []uint32 { return make([]uint32, accounts+accounts/4+8) }
-
-func slotFor(account, hash uint64) uint32 { return uint32(hash)<<slotNumberBits | uint32(account+1) }
+func slotsFor(accounts int) []slot { return make([]slot, accounts+accounts/2+8) }
 
 func (d *Directory) home(hash uint64) int {
 	home, _ := bits.Mul64(hash, uint64(len(d.slots)))
 	return int(home)
 }
 
-// candidate probes from a slot on, and returns the first slot that is empty or has the hash's eight bits.
-func (d *Directory) candidate(at int, hash uint64) int {
+// candidate probes from a slot on, and returns the first slot that is empty or has the name.
+func (d *Directory) candidate(at int, wanted *name) int {
 	for ; ; at++ {
 		if at == len(d.slots) {
 			at = 0
 		}
-		if slot := d.slots[at]; slot == 0 || uint8(slot>>slotNumberBits) == uint8(hash) {
+		if slot := d.slots[at]; slot.isEmpty() || slot.head == wanted.head && slot.tail&^MaxAccounts == wanted.tail {
 			return at
 		}
 	}
 }
 
-func (d *Directory) accountIn(at int) uint64 { return uint64(d.slots[at]&MaxAccounts) - 1 }
-
-// slotOf returns where an identifier is in the table, or where it belongs.
-func (d *Directory) slotOf(id string, hash uint64) int {
-	at := d.candidate(d.home(hash), hash)
-	for d.slots[at] != 0 && !d.isNamed(d.accountIn(at), id) {
-		at = d.candidate(at+1, hash)
+// slotOf returns the slot that has an identifier, or in which it belongs, and its name.
+func (d *Directory) slotOf(id string) (*slot, name) {
+	wanted := nameOf(id)
+	at := d.candidate(d.home(wanted.hash), &wanted)
+	for !d.slots[at].isEmpty() && !wanted.isWhole() && !d.isNamed(d.slots[at].account(), id) {
+		at = d.candidate(at+1, &wanted)
 	}
-	return at
+	return &d.slots[at], wanted
 }
 
 func (d *Directory) Find(id string) (account uint64, open bool) {
 	if d.count == 0 {
 		return 0, false
 	}
-	at := d.slotOf(id, hashID(id))
-	return d.accountIn(at), d.slots[at] != 0
+	slot, _ := d.slotOf(id)
+	return slot.account(), !slot.isEmpty()
 }
 
 // Add opens an account, unless it is open already, and returns its number. The identifier must be valid.
 func (d *Directory) Add(id string) (account uint64, added bool) {
-	if 8*d.count >= 7*len(d.slots) {
+	if 4*d.count >= 3*len(d.slots) {
 		d.Reserve(d.count + d.count/2)
 	}
-	hash := hashID(id)
-	at := d.slotOf(id, hash)
-	if d.slots[at] != 0 {
-		return d.accountIn(at), false
+	slot, name := d.slotOf(id)
+	if added = slot.isEmpty(); added {
+		d.appendID(id)
+		*slot = name.slotFor(uint64(d.count - 1))
 	}
-	d.appendID(id)
-	d.slots[at] = slotFor(uint64(d.count-1), hash)
-	return uint64(d.count - 1), true
+	return slot.account(), added
 }
 
 func (d *Directory) appendID(id string) {
@@ -172,14 +193,9 @@ func (d *Directory) Reserve(count int) {
 	more := GroupsOf(count) - len(d.starts)
 	d.starts, d.unsolicited = slices.Grow(d.starts, more), slices.Grow(d.unsolicited, more)
 	d.slots = slotsFor(count)
-	var room idBuffer
 	for account := range uint64(d.count) {
-		hash := maphash.Bytes(directorySeed, d.spell(account, &room))
-		at := d.home(hash)
-		for d.slots[at] != 0 {
-			at = (at + 1) % len(d.slots)
-		}
-		d.slots[at] = slotFor(account, hash)
+		slot, name := d.slotOf(d.ID(account))
+		*slot = name.slotFor(account)
 	}
 }
 
@@ -188,8 +204,8 @@ func (d *Directory) Reserve(count int) {
 func (d *Directory) removeNewest() {
 	newest, end := uint64(d.count-1), 0
 	if d.slots != nil {
-		id := d.ID(newest)
-		d.slots[d.slotOf(id, hashID(id))] = 0
+		emptied, _ := d.slotOf(d.ID(newest))
+		*emptied = slot{}
 	}
 	if newest > 0 {
 		_, end = d.decode(newest-1, new(idBuffer))
@@ -225,14 +241,13 @@ func decodeAccounts(d *codec.Decoder, into *Directory) {
 	into.slots = slotsFor(into.count)
 	for account := range uint64(into.count) {
 		id := into.ID(account)
-		hash := hashID(id)
-		at := into.slotOf(id, hash)
-		if into.slots[at] != 0 || instruction.CheckAccountID(id) != nil {
+		slot, name := into.slotOf(id)
+		if !slot.isEmpty() || instruction.CheckAccountID(id) != nil {
 			d.Fail("bad account")
 			*into = Directory{}
 			return
 		}
-		into.slots[at] = slotFor(account, hash)
+		*slot = name.slotFor(account)
 	}
 }
 

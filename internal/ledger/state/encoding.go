@@ -118,7 +118,7 @@ type Mark struct {
 // EncodeBook returns the marks from which what it has written can be read.
 func EncodeBook(e codec.Encoder, member uint64, b *Book) (marks []Mark, _ error) {
 	var account, count, written uint64
-	out := make([]byte, 0, maxPageEntries*3*binary.MaxVarintLen64)
+	var out []byte
 	e.Numbers(member)
 	encodeAccounts(e, &b.Accounts)
 	e.Number(b.Size)
@@ -157,8 +157,7 @@ func DecodeBooks(d *codec.Decoder, at *Version) []*Book {
 	return books
 }
 
-// EntriesAtOnce is how many entries are added to a book at a time. They fill several pages, so little is wasted by
-// rounding up to whole pages.
+// EntriesAtOnce is how many entries are added to a book at a time.
 const EntriesAtOnce = 256
 
 // decodeBook reads one member's accounts and positions, and adds the positions to their assets' supplies.
@@ -166,11 +165,12 @@ func decodeBook(d *codec.Decoder, supplies []Supply) *Book {
 	b, entries := NewBook(), make([]Entry, 0, EntriesAtOnce)
 	decodeAccounts(d, &b.Accounts)
 	var last Position
-	for count := d.Count(codec.Unlimited); count > 0; count-- {
+	count := d.Count(codec.Unlimited)
+	for b.reserve(count); count > 0; count-- {
 		account, asset, quantity := last.Account+d.Number(), d.Number(), d.Number()
 		next := Position{account, uint32(asset)}
 		known := account < uint64(b.Accounts.Size()) && asset < uint64(len(supplies))
-		if !known || quantity == 0 || quantity > MaxPosition || b.Size+len(entries) > 0 && last.Precedes(next) == 0 {
+		if !known || quantity == 0 || quantity > MaxPosition || b.Size+len(entries) > 0 && last.Compare(next) >= 0 {
 			d.Fail("bad position")
 			break
 		}

@@ -23,8 +23,8 @@ type PositionKey struct {
 	Asset uint64 // its code
 }
 
-// Near returns the account's place, with no asset chosen yet, and with a hint of where its position is.
-func (p Party) Near(h Hint) Place { return Place{p.Member, Position{Account: p.Account}, h} }
+// Place returns the account's place, with no asset chosen yet.
+func (p Party) Place() Place { return Place{p.Member, Position{Account: p.Account}} }
 
 func (u *Update) PlaceOf(key PositionKey) Place {
 	return Place{Member: key.Member, Position: Position{key.Account, u.Assets.Index(key.Asset)}}
@@ -38,7 +38,7 @@ func (u *Update) Balance(key PositionKey) uint64 {
 
 // Write is the only way in which a block changes a position.
 func (u *Update) Write(at Place, quantity uint64) {
-	before := u.Books[at.Member].set(at.Position, at.Hint, quantity)
+	before := u.Books[at.Member].set(at.Position, quantity)
 	u.undo.record(at.Member, at.Position, before)
 	u.BondWatcher.PositionChanged(at, before, quantity)
 	if !u.noteChange(at.Figure(), int64(quantity-before)) && quantity > before {

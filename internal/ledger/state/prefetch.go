@@ -1,19 +1,20 @@
 package state
 
-import (
-	"cmp"
+import "github.com/tidewater-clearing/tidewater/instruction"
 
-	"github.com/tidewater-clearing/tidewater/instruction"
-)
+// A guess is the account that Prefetch has found for one side of an instruction. It is sure if the identifier fits in a
+// slot. One that was not found may yet be opened by an earlier instruction of the stride.
+type guess struct {
+	Party
+	found bool
+}
 
-// search finds the account and the page of one side of an instruction, ahead of its turn.
+// A search finds the account and the positions of one side of an instruction, ahead of its turn.
 type search struct {
-	bisection
-	book *Book
-	hash uint64 // of the account's identifier
-	// account and hint are where the results go.
-	account *uint64
-	hint    *Hint
+	book       *Book
+	name       name
+	bond, cash uint32
+	result     *guess
 }
 
 // Prefetch brings the memory that a stride will use into the cache, and changes no
@@ -25,78 +26,88 @@ func (u *Update) Prefetch(window []Prepared) {
 		fetched += u.Assets.indexes.Touch(window[i].Bond)
 	}
 	searches := u.searchesFor(window)
-	fetched += guessAccounts(searches)
-	u.scratch.fetched = fetched + findPages(searches)
-}
-
-// PrefetchPlaces is prefetch for at most two strides of places. It sets their hints.
-func (u *Update) PrefetchPlaces(places []Place) {
-	searches := u.scratch.searches[:0]
-	for i := range places {
-		book := u.Books[places[i].Member]
-		searches = append(searches, search{bisection: book.bisect(places[i].Position), book: book, hint: &places[i].Hint})
-	}
-	u.scratch.fetched = findPages(searches)
-}
-
-func findPages(searches []search) (fetched byte) {
-	longest := 0
 	for i := range searches {
-		longest = max(longest, searches[i].rest)
+		accounts := &searches[i].book.Accounts
+		fetched += byte(accounts.slots[accounts.home(searches[i].name.hash)].head)
 	}
-	for ; longest > 1; longest -= longest / 2 {
-		for i := range searches {
-			searches[i].step()
+	found := searches[:0]
+	for _, s := range searches {
+		accounts := &s.book.Accounts
+		if slot := accounts.slots[accounts.candidate(accounts.home(s.name.hash), &s.name)]; !slot.isEmpty() {
+			s.result.Account, s.result.found, found = slot.account(), true, append(found, s)
 		}
 	}
-	for i := range searches {
-		s := &searches[i]
-		s.hint.page = s.page
-		fetched += s.book.page(&s.index[s.page]).touch()
-	}
-	return fetched
+	u.scratch.fetched = fetched + touchIdentifiers(found) + u.touchPositions(found)
 }
 
-// searchesFor sets up a search for the From and the To account of each instruction. Each looks for the position in the
-// bond, or in the currency if there is no bond. An account's cash is in the same page as its bonds, unless the account
-// has very many positions.
+// searchesFor sets up a search for the From and the To account of each instruction.
 func (u *Update) searchesFor(window []Prepared) []search {
 	searches := u.scratch.searches[:0]
-	aim := func(account instruction.Account, asset uint32, result *guess) {
-		if member, known := u.Members.Index(account.Member); known && u.Books[member].Accounts.Size() > 0 {
-			book := u.Books[member]
-			searches = append(searches, search{book.bisect(Position{Asset: asset}), book, hashID(account.ID), &result.Account, &result.hint})
-			result.Member = member
+	var bond, cash uint32
+	aim := func(account instruction.Account, result *guess) {
+		member, known := u.Members.Index(account.Member)
+		if *result = (guess{Party: Party{Member: member}}); known && u.Books[member].Accounts.Size() > 0 {
+			searches = append(searches, search{u.Books[member], nameOf(account.ID), bond, cash, result})
 		}
 	}
 	for i := range window {
 		p := &window[i]
-		asset := u.Assets.Index(cmp.Or(p.Bond, p.Cash))
-		aim(p.From, asset, &p.FromGuess)
-		aim(p.To, asset, &p.ToGuess)
+		bond, cash = u.indexesOf(p.Bond, p.Cash)
+		aim(p.From, &p.FromGuess)
+		aim(p.To, &p.ToGuess)
 	}
 	return searches
 }
 
-// guessAccounts guesses each search's account number, by taking the first slot that has the right eight bits of the
-// hash. It doesn't compare identifiers, so a guess may be wrong.
-func guessAccounts(searches []search) (fetched byte) {
+// indexesOf returns the indexes of a trade's two assets, or that of its only one twice.
+func (u *Update) indexesOf(bond, cash uint64) (uint32, uint32) {
+	if bond == 0 || cash == 0 {
+		only := u.Assets.Index(bond | cash)
+		return only, only
+	}
+	return u.Assets.Index(bond), u.Assets.Index(cash)
+}
+
+// PrefetchExchanges is Prefetch for at most a stride of exchanges, whose accounts are known.
+func (u *Update) PrefetchExchanges(count int, exchange func(int) Exchange) {
+	searches := u.scratch.searches[:0]
+	for i := range count {
+		e := exchange(i)
+		bond, cash := u.indexesOf(e.Bond, e.Cash)
+		for _, at := range [...]Place{e.Seller, e.Buyer} {
+			known := &u.scratch.known[len(searches)]
+			known.Account, searches = at.Account, append(searches, search{book: u.Books[at.Member], bond: bond, cash: cash, result: known})
+		}
+	}
+	u.scratch.fetched = u.touchPositions(searches)
+}
+
+func (u *Update) touchPositions(searches []search) (fetched byte) {
+	tables := u.scratch.tables[:len(searches)]
 	for i := range searches {
-		accounts := &searches[i].book.Accounts
-		fetched += byte(accounts.slots[accounts.home(searches[i].hash)])
+		book, account := searches[i].book, searches[i].result.Account
+		tables[i], fetched = book.table(account), fetched+book.Accounts.unsolicited[account/GroupSize]
+	}
+	for i, t := range tables {
+		if fetched += t.touch(searches[i].bond); len(t) > listSize {
+			fetched += t.touch(searches[i].cash)
+		}
+	}
+	clear(tables) // They would keep an array alive that its book has left.
+	return fetched
+}
+
+// touchIdentifiers loads the text of the identifiers that are too long for a slot.
+func touchIdentifiers(searches []search) (fetched byte) {
+	for i := range searches {
+		if s := &searches[i]; !s.name.isWhole() {
+			fetched += byte(s.book.Accounts.starts[s.result.Account/GroupSize])
+		}
 	}
 	for i := range searches {
-		s, accounts := &searches[i], &searches[i].book.Accounts
-		found := accounts.accountIn(accounts.candidate(accounts.home(s.hash), s.hash))
-		s.wanted.Account = min(found, uint64(accounts.Size()-1))
-		*s.account = s.wanted.Account
-	}
-	for i := range searches {
-		accounts, group := &searches[i].book.Accounts, searches[i].wanted.Account/GroupSize
-		fetched += byte(accounts.starts[group]) + accounts.unsolicited[group]
-	}
-	for i := range searches {
-		fetched += searches[i].book.Accounts.touch(searches[i].wanted.Account)
+		if s := &searches[i]; !s.name.isWhole() {
+			fetched += s.book.Accounts.touch(s.result.Account)
+		}
 	}
 	return fetched
 }

@@ -9,7 +9,6 @@ const Unrefused instruction.Outcome = 0
 type Place struct {
 	Member uint32
 	Position
-	Hint Hint
 }
 
 // leg is a movement of one asset, with the quantities that it starts from.
@@ -25,7 +24,7 @@ func legOf(asset uint32, from, to Place) leg {
 }
 
 func (u *Update) Read(at *Place) uint64 {
-	return u.Books[at.Member].get(at.Position, &at.Hint)
+	return u.Books[at.Member].get(at.Position)
 }
 
 // parties returns the indexes of two members, if both may trade.
@@ -68,7 +67,6 @@ func (u *Update) Settle(e *Exchange) instruction.Outcome {
 	if e.Kind != instruction.Pay {
 		securities = legOf(u.Assets.Index(e.Bond), seller, buyer)
 		u.plan(&securities, e.Quantity)
-		seller.Hint, buyer.Hint = securities.from.Hint, securities.to.Hint
 	}
 	if e.Quantity > 0 && u.BondWatcher.IsFrozen(securities.from.Asset) {
 		return instruction.BeingRepaid

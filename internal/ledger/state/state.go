@@ -34,6 +34,8 @@ type Store struct {
 // scratch is memory that one block hands on to the next.
 type scratch struct {
 	searches [2 * Stride]search
+	known    [2 * Stride]guess
+	tables   [2 * Stride]table
 	written  []byte
 	changes  []change
 	// fetched keeps the compiler from dropping the loads that warm the cache.

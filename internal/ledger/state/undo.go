@@ -55,7 +55,7 @@ func (u *UndoLog) Overwritten(member uint32) iter.Seq2[Position, uint64] {
 
 func (u *UndoLog) Revert(member uint32, b *Book) {
 	for p, before := range u.Overwritten(member) {
-		b.set(p, Hint{}, before)
+		b.set(p, before)
 	}
 	for _, change := range slices.Backward(u.accounts[member]) {
 		b.Accounts.SetUnsolicited(uint64(change.account), change.wasUnsolicited)

@@ -38,11 +38,7 @@ func (x *Run) Enter(p *state.Prepared, body []byte) instruction.Outcome {
 	t.number, t.partial = x.register.numbered+1, t.partial && !full
 	t.revocations = [2]uint32{x.register.shareOf(from.Member).revocations, x.register.shareOf(to.Member).revocations}
 	t.setDay(x.Calendar.DateAt(max(t.due, x.Time)), x.Calendar)
-	near := hints{from.Hint, to.Hint}
-	if p.Kind == instruction.Pay {
-		near = hints{to.Hint, from.Hint}
-	}
-	outcome, moved := x.advance(&t, near)
+	outcome, moved := x.advance(&t)
 	if !outcome.Ended() {
 		if full {
 			return instruction.TooManyOpen

@@ -169,6 +169,6 @@ func (x *Run) TryDeferred(number uint64, time int64) {
 }
 
 func (x *Run) tryInEarnest(old, t *trade) {
-	outcome, progress := x.try(t, x.deliverable(t), hints{}, t.wait)
+	outcome, progress := x.try(t, x.deliverable(t), t.wait)
 	x.reportIfNew(old, t, outcome, progress)
 }

@@ -40,12 +40,11 @@ func (x *Run) newNetSet(candidates []*trade) *netSet {
 	count := len(candidates)
 	set := &netSet{trades: make([]*trade, 0, count), legs: make([]netting.Trade, 0, count),
 		positions: make([]netPosition, 0, 3*count), balances: make([]int64, 0, 3*count), numbers: hashtable.New(3 * count), starting: map[uint32]int{}}
-	near := make([]hints, min(count, state.Stride))
 	for some := range slices.Chunk(candidates, state.Stride) {
-		x.prefetchTrades(some, near)
-		for i, t := range some {
+		x.prefetchTrades(some)
+		for _, t := range some {
 			if x.mayNet(t) {
-				x.addTo(set, t, near[i])
+				x.addTo(set, t)
 			}
 		}
 	}
@@ -125,14 +124,13 @@ func (x *Run) mayNet(t *trade) bool {
 
 // addTo adds a trade to the set, unless its receiver doesn't accept it, or it credits an empty position that the receiver's quota
 // may have no room for. It assumes that every earlier candidate will settle, so the quota holds whichever of them netting takes.
-func (x *Run) addTo(set *netSet, t *trade, near hints) {
+func (x *Run) addTo(set *netSet, t *trade) {
 	var legs [2]netting.Leg
-	from, to := [2]state.Hint{near.seller, near.buyer}, [2]state.Hint{near.buyer, near.seller}
 	for i, leg := range t.legs() {
 		if leg.quantity == 0 {
 			continue
 		}
-		legs[i] = netting.Leg{From: x.numberIn(set, leg.from, from[i]), To: x.numberIn(set, leg.to, to[i]), Quantity: int64(leg.quantity)}
+		legs[i] = netting.Leg{From: x.numberIn(set, leg.from), To: x.numberIn(set, leg.to), Quantity: int64(leg.quantity)}
 		credited, held := &set.positions[legs[i].To], uint64(set.balances[legs[i].To])
 		if held += credited.ahead; credited.ahead > 0 && held > state.MaxPosition/4 {
 			return // Netting guards against an overflow only in what it sees.
@@ -156,9 +154,8 @@ func (x *Run) addTo(set *netSet, t *trade, near hints) {
 	set.trades, set.legs = append(set.trades, t), append(set.legs, netting.Trade{Securities: legs[0], Cash: legs[1]})
 }
 
-func (x *Run) numberIn(set *netSet, key state.PositionKey, near state.Hint) int32 {
+func (x *Run) numberIn(set *netSet, key state.PositionKey) int32 {
 	at := x.PlaceOf(key)
-	at.Hint = near
 	name := uint64(at.Figure())
 	if known := set.numbers.Get(name); known != 0 {
 		return int32(known - 1)

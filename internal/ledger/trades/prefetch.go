@@ -1,8 +1,6 @@
 package trades
 
 import (
-	"cmp"
-
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
@@ -24,15 +22,7 @@ func (x *Run) PrefetchFor(window []state.Prepared) {
 	x.fetched = fetched
 }
 
-// prefetchTrades loads the positions of at most a stride of open trades, and notes where they are.
-func (x *Run) prefetchTrades(trades []*trade, near []hints) {
-	places := make([]state.Place, 0, 2*len(trades))
-	for _, t := range trades {
-		asset := cmp.Or(t.bond, t.cash)
-		places = append(places, x.PlaceOf(state.PositionKey{Party: t.seller, Asset: asset}), x.PlaceOf(state.PositionKey{Party: t.buyer, Asset: asset}))
-	}
-	x.PrefetchPlaces(places)
-	for i := range trades {
-		near[i] = hints{places[2*i].Hint, places[2*i+1].Hint}
-	}
+// prefetchTrades loads the positions of at most a stride of open trades.
+func (x *Run) prefetchTrades(trades []*trade) {
+	x.PrefetchExchanges(len(trades), func(i int) state.Exchange { return trades[i].exchange(trades[i].whole) })
 }

@@ -39,7 +39,7 @@ func (x *Run) SetHeld(p *state.Prepared) instruction.Outcome {
 		t.held |= sides
 	}
 	if t.held != old.held {
-		outcome, progress := x.advance(t, hints{})
+		outcome, progress := x.advance(t)
 		x.report(old, t, outcome, progress)
 	}
 	return instruction.Settled

@@ -127,7 +127,7 @@ func (x *Run) retryNext(least instruction.Priority) bool {
 // retry tries a queued trade. One that has fallen due in this cycle is told nothing of a shortage yet.
 func (x *Run) retry(old *trade) {
 	t := *old
-	outcome, progress := x.try(&t, x.deliverable(&t), hints{}, true)
+	outcome, progress := x.try(&t, x.deliverable(&t), true)
 	if !outcome.Ended() {
 		x.countMiss(&t)
 	}

@@ -8,11 +8,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
-// hints are where the positions of a trade's seller and buyer are likely to be.
-type hints struct{ seller, buyer state.Hint }
-
 // advance takes a changed copy of a trade as far as an instruction can, and returns its outcome.
-func (x *Run) advance(t *trade, near hints) (instruction.Outcome, instruction.Progress) {
+func (x *Run) advance(t *trade) (instruction.Outcome, instruction.Progress) {
 	t.leaveQueue()
 	switch {
 	case t.step == instruction.Unmatched:
@@ -21,19 +18,19 @@ func (x *Run) advance(t *trade, near hints) (instruction.Outcome, instruction.Pr
 	case t.due > x.Now:
 		t.awaitDate()
 	case x.Overtaking && !t.immediate:
-		return x.settleOrDefer(t, near)
+		return x.settleOrDefer(t)
 	default:
 		t.fresh = true
-		return x.try(t, x.deliverable(t), near, t.wait)
+		return x.try(t, x.deliverable(t), t.wait)
 	}
 	return t.step, t.progress()
 }
 
 // settleOrDefer leaves a trade to the clock unless it can settle whole. The backlog may bring what it lacks, or end the
 // repayment that has frozen its bond.
-func (x *Run) settleOrDefer(t *trade, near hints) (instruction.Outcome, instruction.Progress) {
+func (x *Run) settleOrDefer(t *trade) (instruction.Outcome, instruction.Progress) {
 	t.deferredTo = x.Now
-	outcome, progress := x.try(t, t.remaining(), near, true)
+	outcome, progress := x.try(t, t.remaining(), true)
 	if outcome == instruction.BeingRepaid {
 		t.lack(instruction.AwaitingSecurities, t.leastPart())
 		return t.step, progress
@@ -43,7 +40,7 @@ func (x *Run) settleOrDefer(t *trade, near hints) (instruction.Outcome, instruct
 
 // try settles a part of a due trade, which may be all that is left. If the trade is short and may wait, try notes what it
 // lacks.
-func (x *Run) try(t *trade, part instruction.Movement, near hints, wait bool) (instruction.Outcome, instruction.Progress) {
+func (x *Run) try(t *trade, part instruction.Movement, wait bool) (instruction.Outcome, instruction.Progress) {
 	if invariant.Enabled {
 		invariant.Check(t.due <= x.Now && x.Now <= t.lapse, "trade %d is tried at %d, outside %d to %d", t.number, x.Now, t.due, t.lapse)
 	}
@@ -51,7 +48,7 @@ func (x *Run) try(t *trade, part instruction.Movement, near hints, wait bool) (i
 	if x.Members.List[t.seller.Member].Suspended || x.Members.List[t.buyer.Member].Suspended {
 		return instruction.MemberSuspended, t.progress()
 	}
-	switch outcome := x.Settle(&state.Exchange{Kind: t.kind, Seller: t.seller.Near(near.seller), Buyer: t.buyer.Near(near.buyer), Bond: t.bond, Cash: t.cash, Movement: part}); {
+	switch outcome := x.Settle(new(t.exchange(part))); {
 	case outcome == instruction.Settled:
 		return t.book(part)
 	case outcome == instruction.ShortOfSecurities && wait:
@@ -62,6 +59,10 @@ func (x *Run) try(t *trade, part instruction.Movement, near hints, wait bool) (i
 		return outcome, t.progress()
 	}
 	return t.step, t.progress()
+}
+
+func (t *trade) exchange(part instruction.Movement) state.Exchange {
+	return state.Exchange{Kind: t.kind, Seller: t.seller.Place(), Buyer: t.buyer.Place(), Bond: t.bond, Cash: t.cash, Movement: part}
 }
 
 // deliverable returns what a try would settle: all that is left, or the part that the seller holds if the trade allows that.
