@@ -150,13 +150,13 @@ func (c Calendar) IsEndOfDay(time int64) bool { return c.Start(c.DateAt(time)) =
 // IsBusinessDay reports whether dated trades fall due on a date.
 func (c Calendar) IsBusinessDay(date instruction.Date) bool {
 	_, holiday := slices.BinarySearch(c.holidays, date)
-	weekend := date.Weekday() == time.Saturday || date.Weekday() == time.Sunday
-	return !holiday && !(weekend && c.closedAtWeekends)
+	return !holiday && !c.isClosedWeekend(date)
 }
 
 // AddBusinessDays returns the business day that is so many after a date: T+1 is AddBusinessDays(T, 1).
 // With a count of 0 it returns the date itself if that is a business day, and otherwise the next.
 func (c Calendar) AddBusinessDays(date instruction.Date, count int) instruction.Date {
+	date, count = c.skipWeeks(date, count)
 	for count > 0 || !c.IsBusinessDay(date) {
 		date++
 		if c.IsBusinessDay(date) {
@@ -164,4 +164,24 @@ func (c Calendar) AddBusinessDays(date instruction.Date, count int) instruction.
 		}
 	}
 	return date
+}
+
+// skipWeeks goes on by the whole weeks that have fewer than count business days, and returns how many are left.
+func (c Calendar) skipWeeks(date instruction.Date, count int) (_ instruction.Date, left int) {
+	perWeek := 7
+	if c.closedAtWeekends {
+		perWeek = 5
+	}
+	weeks := max(count-1, 0) / perWeek
+	end, left := date+instruction.Date(7*weeks), count-perWeek*weeks
+	for next, _ := slices.BinarySearch(c.holidays, date+1); next < len(c.holidays) && c.holidays[next] <= end; next++ {
+		if isRepeat := next > 0 && c.holidays[next-1] == c.holidays[next]; !isRepeat && !c.isClosedWeekend(c.holidays[next]) {
+			left++
+		}
+	}
+	return end, left
+}
+
+func (c Calendar) isClosedWeekend(date instruction.Date) bool {
+	return c.closedAtWeekends && (date.Weekday() == time.Saturday || date.Weekday() == time.Sunday)
 }

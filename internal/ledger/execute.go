@@ -53,7 +53,7 @@ func (x *execution) run() {
 		x.HashWritten()
 	}
 	x.endBlock()
-	x.HashWritten()
+	x.End(len(x.block.Bodies))
 	x.proposeChange()
 }
 

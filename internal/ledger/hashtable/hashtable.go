@@ -7,80 +7,114 @@ import (
 	"slices"
 )
 
-// Table maps 64-bit keys to non-zero 64-bit values, with linear probing. It is
-// here instead of a Go map because a key's slot can be fetched into the cache
-// ahead of its use.
-type Table struct {
-	slots []slot
+// A Map maps 64-bit keys to values that are not zero, with linear probing. It is here instead of a Go map because a key's
+// slot can be fetched into the cache ahead of its use.
+type Map[Value comparable] struct {
+	slots []slot[Value]
 	used  int
 }
 
-// slot is empty when its value is zero.
-type slot struct{ key, value uint64 }
+// A Table is a Map of numbers.
+type Table = Map[uint64]
+
+type slot[Value comparable] struct {
+	key   uint64
+	value Value
+}
+
+func (s *slot[Value]) isEmpty() bool { return s.value == *new(Value) }
 
 // Members choose the keys, so they must not be able to predict which ones
 // collide. The order of slots never reaches an outcome or a snapshot.
 var tableSecret = maphash.String(maphash.MakeSeed(), "")
 
-func New(entries int) Table { return Table{slots: make([]slot, 2*entries+8)} }
+func New(entries int) Table { return Table{slots: make([]slot[uint64], 2*entries+8)} }
 
 func Scramble(key uint64) uint64 {
 	high, low := bits.Mul64(key^tableSecret, 0x9e3779b97f4a7c15)
 	return (high ^ low) * 0xd6e8feb86659fd93
 }
 
-func (t *Table) home(key uint64) int {
+func (t *Map[Value]) home(key uint64) int {
 	home, _ := bits.Mul64(Scramble(key), uint64(len(t.slots)))
 	return int(home)
 }
 
-func (t *Table) find(key uint64) int {
+func (t *Map[Value]) after(at int) int {
+	if at+1 == len(t.slots) {
+		return 0
+	}
+	return at + 1
+}
+
+func (t *Map[Value]) find(key uint64) int {
 	at := t.home(key)
-	for t.slots[at].key != key && t.slots[at].value != 0 {
-		at++
-		if at == len(t.slots) {
-			at = 0
-		}
+	for t.slots[at].key != key && !t.slots[at].isEmpty() {
+		at = t.after(at)
 	}
 	return at
 }
 
+// Len counts the keys.
+func (t *Map[Value]) Len() int { return t.used }
+
 // Get returns zero for a key that is absent.
-func (t *Table) Get(key uint64) uint64 {
+func (t *Map[Value]) Get(key uint64) (value Value) {
 	if t.used == 0 {
-		return 0
+		return value
 	}
 	return t.slots[t.find(key)].value
 }
 
-// Set stores a value, which must not be zero.
-func (t *Table) Set(key, value uint64) {
+// Set stores a value. Zero removes the key.
+func (t *Map[Value]) Set(key uint64, value Value) {
 	if t.used*2 >= len(t.slots) {
-		t.grow()
+		t.resize(2*len(t.slots) + 8)
 	}
-	at := t.find(key)
-	if t.slots[at].value == 0 {
-		t.used++
+	at, next := t.find(key), slot[Value]{key, value}
+	switch was := &t.slots[at]; {
+	case !next.isEmpty():
+		if was.isEmpty() {
+			t.used++
+		}
+		*was = next
+	case !was.isEmpty():
+		t.remove(at)
 	}
-	t.slots[at] = slot{key, value}
 }
 
-func (t *Table) grow() {
+// remove empties a slot, and moves back the later ones whose searches would now stop there.
+func (t *Map[Value]) remove(hole int) {
+	for at := t.after(hole); !t.slots[at].isEmpty(); at = t.after(at) {
+		if Passes(t.home(t.slots[at].key), hole, at) {
+			t.slots[hole], hole = t.slots[at], at
+		}
+	}
+	t.slots[hole] = slot[Value]{}
+	if t.used--; len(t.slots) > 16*(t.used+8) {
+		t.resize(4 * (t.used + 8))
+	}
+}
+
+// Passes reports whether a linear probe from home, which goes round the table's end, comes to a hole before another slot.
+func Passes(home, hole, other int) bool { return uint(hole-home) < uint(other-home) }
+
+func (t *Map[Value]) resize(slots int) {
 	old := t.slots
-	t.slots = make([]slot, 2*len(old)+8)
-	for _, entry := range old {
-		if entry.value != 0 {
-			t.slots[t.find(entry.key)] = entry
+	t.slots = make([]slot[Value], slots)
+	for i := range old {
+		if !old[i].isEmpty() {
+			t.slots[t.find(old[i].key)] = old[i]
 		}
 	}
 }
 
-func (t *Table) Clone() Table { return Table{slices.Clone(t.slots), t.used} }
+func (t *Map[Value]) Clone() Map[Value] { return Map[Value]{slices.Clone(t.slots), t.used} }
 
 // Touch loads a key's slot into the cache. The caller must use the result, or the compiler drops the load.
-func (t *Table) Touch(key uint64) byte {
+func (t *Map[Value]) Touch(key uint64) byte {
 	if t.used == 0 {
 		return 0
 	}
-	return byte(t.slots[t.home(key)].value)
+	return byte(t.slots[t.home(key)].key)
 }

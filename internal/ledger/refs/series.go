@@ -3,6 +3,7 @@ package refs
 import (
 	"math/bits"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -94,7 +95,7 @@ func (t *top) ref() []byte { return t.text[:t.series.length()] }
 type tops []top
 
 func (t tops) search(of series) (at int, found bool) {
-	return slices.BinarySearchFunc(t, of, func(listed top, of series) int { return int(listed.series) - int(of) })
+	return sort.Find(len(t), func(i int) int { return int(of) - int(t[i].series) })
 }
 
 // reaches reports whether a ref is at or below the top of its series.

@@ -91,7 +91,11 @@ func (u *Update) Said(progress instruction.Progress) *instruction.Progress {
 	if progress == (instruction.Progress{}) {
 		return nil
 	}
-	return new(progress)
+	if len(u.said) == cap(u.said) {
+		u.said = make([]instruction.Progress, 0, min(2*cap(u.said)+4, Stride))
+	}
+	u.said = append(u.said, progress)
+	return &u.said[len(u.said)-1]
 }
 
 // An OpenTrade is an open instruction, and how its trade stands.

@@ -8,7 +8,7 @@ import (
 // Stride is how many instructions are prepared together. Execution mostly waits
 // for memory, so we load what a whole stride needs before executing any of it, and
 // the cache misses overlap.
-const Stride = 256
+const Stride = 32
 
 // Prepared is an instruction with all that can be worked out before its turn.
 type Prepared struct {

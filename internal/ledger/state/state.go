@@ -7,6 +7,7 @@ import (
 	"hash"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
 // A Version is the state after one block, apart from the positions. Its parts are never changed once their block has
@@ -38,6 +39,8 @@ type scratch struct {
 	tables   [2 * Stride]table
 	written  []byte
 	changes  []change
+	// moreLeaves is how many more leaves than instructions the last block with any instructions had.
+	moreLeaves int
 	// fetched keeps the compiler from dropping the loads that warm the cache.
 	fetched byte
 }
@@ -99,6 +102,8 @@ type Update struct {
 	undo         *UndoLog
 	positions    hash.Hash
 	ownsSupplies bool
+	// said is where the newest leaves have their Progress, which saves allocating each.
+	said []instruction.Progress
 }
 
 // Begin starts a block of so many instructions. The block changes next, which must start as a copy of parent with the
@@ -106,15 +111,21 @@ type Update struct {
 func (s *Store) Begin(parent, next *Version, undo *UndoLog, limits *Limits, count int) *Update {
 	*undo = UndoLog{changes: s.scratch.changes, newest: make([]uint32, len(s.Books))}
 	// The recycled slice is too small, or is far too large after a backlog.
-	if room := cap(undo.changes); room < 3*count || count > 0 && room > 16*max(count, Stride) {
+	if room := cap(undo.changes); room < 3*count || count > 0 && room > 16*max(count, 256) {
 		undo.changes = make([]change, 0, 4*count)
 	}
 	s.scratch.changes, s.scratch.written = nil, s.scratch.written[:0]
-	// The extra eighth is for the outcomes of open trades from earlier blocks, which this block's instructions may match
-	// or let settle.
-	room := count + count/8
+	// Instructions may match open trades or let them settle, which takes about as many more leaves as it did last time.
+	room := count + min(s.scratch.moreLeaves+count/8, count)
 	return &Update{Version: next, Store: s, Limits: limits, parent: parent, undo: undo, positions: sha256.New(),
 		Leaves: make([]Leaf, 0, room), Places: make([]Ref, 0, room), Now: next.Time, Budget: budgetFor(count, limits.Budget)}
+}
+
+// End ends a block of so many instructions.
+func (u *Update) End(count int) {
+	if u.HashWritten(); count > 0 {
+		u.scratch.moreLeaves = max(len(u.Leaves)-count, 0)
+	}
 }
 
 // EnterClock has all that follows happen as of the settlement clock's time.

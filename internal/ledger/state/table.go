@@ -75,10 +75,9 @@ func (t table) put(c cell) {
 
 // remove empties a cell, and moves back the later ones whose searches would now stop there.
 func (t table) remove(hole int) {
-	distance := func(from, to int) int { return (to - from + len(t)) % len(t) }
 	t[hole] = cell{}
 	for at := t.after(hole); !t[at].isEmpty(); at = t.after(at) {
-		if distance(t.home(t[at].asset()), at) >= distance(hole, at) {
+		if hashtable.Passes(t.home(t[at].asset()), hole, at) {
 			t[hole], t[at], hole = t[at], cell{}, at
 		}
 	}

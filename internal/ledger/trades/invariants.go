@@ -1,15 +1,13 @@
 package trades
 
 import (
-	"maps"
-
 	"github.com/tidewater-clearing/tidewater/internal/invariant"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
 )
 
 // Keys counts the keys in all the queues.
 func (q *Queues) Keys() int {
-	return q.unmatched.Len() + q.dated.Len() + q.alarms.Len() + q.fresh.Len() + q.short.Len() + q.otherLegs.Len()
+	return q.unmatched.byTerms.Len() + q.unmatched.others.Len() + q.dated.Len() + q.alarms.Len() + q.fresh.Len() + q.short.Len() + q.otherLegs.Len()
 }
 
 // mostChecked keeps CheckInvariants from making a large day's tests quadratic.
@@ -22,8 +20,11 @@ func (x *Run) CheckInvariants() {
 	}
 	q, rebuilt := x.queues, QueuesOf(x.register)
 	invariant.Check(haveSameKeys(&q.dated, &rebuilt.dated) && haveSameKeys(&q.alarms, &rebuilt.alarms) && haveSameKeys(&q.fresh, &rebuilt.fresh) &&
-		haveSameKeys(&q.short, &rebuilt.short) && haveSameKeys(&q.otherLegs, &rebuilt.otherLegs) && q.urgent == rebuilt.urgent && maps.Equal(q.unagreed, rebuilt.unagreed),
+		haveSameKeys(&q.short, &rebuilt.short) && haveSameKeys(&q.otherLegs, &rebuilt.otherLegs) && q.urgent == rebuilt.urgent && q.unagreed.Len() == rebuilt.unagreed.Len(),
 		"the queues differ from those that the open trades make")
+	for _, t := range x.register.byNumber.All() {
+		invariant.Check(q.unagreed.Get(t.pair()) == rebuilt.unagreed.Get(t.pair()), "the unagreed trades beside trade %d are miscounted", t.number)
+	}
 	if x.Overtaking {
 		return
 	}

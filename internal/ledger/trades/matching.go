@@ -53,7 +53,7 @@ func (x *Run) Enter(p *state.Prepared, body []byte) instruction.Outcome {
 // room if it may, so that a member's night leaves it its whole share for the day.
 func (x *Run) findRoom(t *trade) bool {
 	limits, own := x.Limits, x.register.shareOf(t.sides[0].Sender)
-	isWelcome := func(most int) bool { return !t.isUnagreed() || x.queues.unagreed[t.pair()] < most }
+	isWelcome := func(most int) bool { return !t.isUnagreed() || x.queues.unagreed.Get(t.pair()) < most }
 	t.borrowed = t.due > x.Now && x.Calendar.IsEndOfDay(t.due)
 	t.borrowed = t.borrowed && own.borrowed < limits.Borrowed && x.register.borrowed < limits.SpareOpen && isWelcome(limits.Borrowed/state.UnagreedParts)
 	return t.borrowed || own.open < limits.Open && isWelcome(limits.Unagreed)
@@ -67,32 +67,47 @@ func (x *Run) matchFor(in *instruction.Instruction, own *trade) (best *trade) {
 		return nil
 	}
 	first := own.matchKey(side)
-	for group := termSet(0); group <= allTerms; group++ {
-		next, found := x.queues.unmatched.Seek(first.in(group, 0))
+	like := x.queues.unmatched.like(first)
+	if t := like.first; t != nil && t.hasTerms(own.wanted(first, t.optional.given())) && x.isLive(t) {
+		best = x.ifTolerated(t, in)
+	}
+	for group := termSet(0); group <= allTerms && like.others > 0; group++ {
+		next, found := x.queues.unmatched.others.Seek(first.in(group, 0))
 		if !found || next.mandatory() != first.mandatory() {
 			break
 		}
 		group = next.group() // The groups that the seek skipped are empty.
-		wanted := first.in(group, own.optional.digest(group)).with(in.Amount, 0)
-		best = nearer(best, x.matchUnder(wanted, in), in.Amount)
+		best = nearer(best, x.matchUnder(own.wanted(first, group), in), in.Amount)
 	}
 	return best
 }
 
-// matchUnder returns the best match among the trades whose keys have the wanted terms, or nil.
-func (x *Run) matchUnder(wanted matchKey, in *instruction.Instruction) *trade {
-	var tolerance genesis.Tolerance
-	if in.Schedule.Dated() {
-		tolerance = x.Settlement.Tolerance(in.Currency)
+func (x *Run) toleranceFor(in *instruction.Instruction) genesis.Tolerance {
+	if !in.Schedule.Dated() {
+		return genesis.Tolerance{}
 	}
-	ifAllowed := func(t *trade) *trade {
-		switch {
-		case t == nil:
-		case in.Kind.Receives() && tolerance.Allows(t.whole.Amount, in.Amount), !in.Kind.Receives() && tolerance.Allows(in.Amount, t.whole.Amount):
-			return t
-		}
+	return x.Settlement.Tolerance(in.Currency)
+}
+
+// ifTolerated returns a trade, which may be nil, if its amount is near enough to that of its other side.
+func (x *Run) ifTolerated(t *trade, in *instruction.Instruction) *trade {
+	if t == nil || t.whole.Amount == in.Amount {
+		return t
+	}
+	sellers, buyers := in.Amount, t.whole.Amount
+	if in.Kind.Receives() {
+		sellers, buyers = buyers, sellers
+	}
+	if !x.toleranceFor(in).Allows(sellers, buyers) {
 		return nil
 	}
+	return t
+}
+
+// matchUnder returns the best match among the trades whose keys have the wanted terms, or nil.
+func (x *Run) matchUnder(wanted matchKey, in *instruction.Instruction) *trade {
+	tolerance := x.toleranceFor(in)
+	ifAllowed := func(t *trade) *trade { return x.ifTolerated(t, in) }
 	above := ifAllowed(x.firstLive(wanted))
 	if above != nil && above.whole.Amount == in.Amount {
 		return above
@@ -120,7 +135,7 @@ func nearer(a, b *trade, amount uint64) *trade {
 // firstLive returns the live unmatched trade with the wanted terms whose amount is the lowest at or above the wanted
 // amount. If several have that amount, it returns the oldest.
 func (x *Run) firstLive(wanted matchKey) *trade {
-	return x.firstLiveAmong(x.queues.unmatched.From(wanted), wanted)
+	return x.firstLiveAmong(x.queues.unmatched.others.From(wanted), wanted)
 }
 
 // firstLiveBelow is like firstLive, for the highest amount that is below the wanted amount.
@@ -128,7 +143,7 @@ func (x *Run) firstLiveBelow(wanted matchKey) *trade {
 	if wanted.amount() == 0 {
 		return nil
 	}
-	newest := x.firstLiveAmong(x.queues.unmatched.DownFrom(wanted.with(wanted.amount()-1, math.MaxUint64)), wanted)
+	newest := x.firstLiveAmong(x.queues.unmatched.others.DownFrom(wanted.with(wanted.amount()-1, math.MaxUint64)), wanted)
 	if newest == nil {
 		return nil
 	}
@@ -151,7 +166,7 @@ func (x *Run) firstLiveAmong(keys iter.Seq2[matchKey, struct{}], wanted matchKey
 		x.log.passed = append(x.log.passed, key)
 	}
 	for _, key := range x.log.passed[before:] {
-		x.queues.unmatched.Remove(key)
+		x.queues.unmatched.change(key, x.queues.unmatched.others.Remove)
 	}
 	return live
 }

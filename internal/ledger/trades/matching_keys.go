@@ -1,10 +1,12 @@
 package trades
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
 // An optional matching term is compared only if both sides give it, so no one order of the unmatched trades puts all of
@@ -22,8 +24,8 @@ type termSet uint64
 const (
 	optionalCount         = 3
 	allTerms      termSet = 1<<optionalCount - 1
-	// digestBits is the length of a digest of optional terms: what is left of a key's 64-bit word beside a termSet. So
-	// short a digest could be forged, but the forger would gain only a match that it could also get by leaving the term
+	// digestBits is the length of a digest of optional terms: what is left of a key's 64-bit word beside a termSet. A
+	// digest can be forged, but the forger would gain only a match that it could also get by leaving the term
 	// out.
 	digestBits = 64 - optionalCount
 )
@@ -34,9 +36,8 @@ type optionalTerms [optionalCount]uint64
 func optionalTermsOf(matching instruction.Matching) (digests optionalTerms) {
 	for i, term := range matching.Terms() {
 		if term != "" {
-			var buffer [128]byte
-			sum := sha256.Sum256(append(append(buffer[:0], byte(i)), term...))
-			digests[i] = max(binary.BigEndian.Uint64(sum[:])>>optionalCount, 1)
+			// Turning each differently keeps two equal terms from cancelling out in a combined digest.
+			digests[i] = max(bits.RotateLeft64(xxhash.Sum64String(term), 21*i)>>optionalCount, 1)
 		}
 	}
 	return digests
@@ -66,8 +67,21 @@ type matchKey [8]uint64
 
 // matchKey returns the first possible key of one side of this trade.
 func (t *trade) matchKey(side instruction.Kind) matchKey {
+	return mandatoryTerms{side, t.seller, t.buyer, t.bond, t.cash, t.whole.Quantity, t.traded, t.askedDue}.key()
+}
+
+// mandatoryTerms are those that two sides must share, with the kind of one of them.
+type mandatoryTerms struct {
+	side                 instruction.Kind
+	seller, buyer        state.Party
+	bond, cash, quantity uint64
+	traded               uint32
+	due                  int64
+}
+
+func (m mandatoryTerms) key() matchKey {
 	// A party takes 40 bits, a currency 16 and a date 22.
-	return matchKey{t.seller.Word()<<24 | t.cash<<8 | uint64(side), t.buyer.Word()<<24 | uint64(t.traded), t.bond, t.whole.Quantity, uint64(t.askedDue)}
+	return matchKey{m.seller.Word()<<24 | m.cash<<8 | uint64(m.side), m.buyer.Word()<<24 | uint64(m.traded), m.bond, m.quantity, uint64(m.due)}
 }
 
 // matchKeys yields all the keys of an unmatched trade.
@@ -78,6 +92,21 @@ func (t *trade) matchKeys(yield func(matchKey) bool) {
 			return
 		}
 	}
+}
+
+// wanted returns the key under which a trade's other side is in a group, given that side's first possible key.
+func (t *trade) wanted(first matchKey, group termSet) matchKey {
+	return first.in(group, t.optional.digest(group)).with(t.whole.Amount, 0)
+}
+
+// hasTerms reports whether one of an unmatched trade's keys has the wanted terms.
+func (t *trade) hasTerms(wanted matchKey) bool {
+	for key := range t.matchKeys {
+		if key.terms() == wanted.terms() {
+			return true
+		}
+	}
+	return false
 }
 
 func (k matchKey) mandatory() [5]uint64 { return [5]uint64(k[:5]) }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/btree"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/hashtable"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
 
@@ -16,7 +18,7 @@ import (
 // Each key ends with the trade's number. Wherever the rules allow, keys start with the asset. The clock goes through
 // a large day by bond, and so works in one corner of each tree at a time, which stays in the processor's cache.
 type Queues struct {
-	unmatched btree.Set[matchKey]
+	unmatched unmatched
 	// dated has the trades that the clock has yet to admit. alarms has the others, by when they wake or lapse.
 	dated  btree.Tree[datedKey, datedTrade]
 	alarms btree.Set[alarmKey]
@@ -30,7 +32,7 @@ type Queues struct {
 	// urgent counts the queued trades with priority.
 	urgent int
 	// unagreed counts the trades of each pair that only the sender has signed for, if there are any.
-	unagreed map[pair]int
+	unagreed hashtable.Map[int]
 }
 
 // QueuesOf returns the queues of a register that has been restored.
@@ -42,15 +44,11 @@ func QueuesOf(r *Register) *Queues {
 	return q
 }
 
-// A pair is the sender of a trade's first instruction, and the other member that it names. Trades in spare room are
+// pair packs the sender of a trade's first instruction, and the other member that it names. Trades in spare room are
 // counted apart.
-type pair struct {
-	sender, other uint32
-	borrowed      bool
-}
-
-func (t *trade) pair() pair {
-	return pair{t.sides[0].Sender, t.members[0] ^ t.members[1] ^ t.sides[0].Sender, t.borrowed}
+func (t *trade) pair() uint64 {
+	sender := t.sides[0].Sender
+	return uint64(sender)<<32 | uint64(t.members[0]^t.members[1]^sender)<<1 | codec.PackFlags(t.borrowed)
 }
 
 // isUnagreed reports whether a trade names a member that has not signed for it.
@@ -95,7 +93,7 @@ func (x *Run) refile(old, next filing) {
 // Revert undoes a block. The passed keys come back first, since some may be of trades that the block itself entered.
 func (q *Queues) Revert(undo *UndoLog) {
 	for _, key := range undo.passed {
-		q.unmatched.Add(key)
+		q.unmatched.change(key, q.unmatched.others.Add)
 	}
 	for _, made := range slices.Backward(undo.replacements) {
 		q.replace(made.next, made.old)
@@ -152,14 +150,10 @@ func (q *Queues) replace(old, next filing) {
 	q.count(old.trade, was.short, -1)
 	q.count(next.trade, is.short, 1)
 	if old.trade != nil && old.step == instruction.Unmatched {
-		for key := range old.matchKeys {
-			q.unmatched.Remove(key)
-		}
+		q.unmatched.remove(old.trade)
 	}
 	if next.trade != nil && next.step == instruction.Unmatched {
-		for key := range next.matchKeys {
-			q.unmatched.Add(key)
-		}
+		q.unmatched.add(next.trade)
 	}
 }
 
@@ -185,14 +179,8 @@ func (q *Queues) count(t *trade, queued shortKey, change int) {
 	if queued != (shortKey{}) && t.priority > instruction.Normal {
 		q.urgent += change
 	}
-	if t == nil || !t.isUnagreed() {
-		return
-	}
-	if q.unagreed == nil {
-		q.unagreed = map[pair]int{}
-	}
-	if q.unagreed[t.pair()] += change; q.unagreed[t.pair()] == 0 {
-		delete(q.unagreed, t.pair())
+	if t != nil && t.isUnagreed() {
+		q.unagreed.Set(t.pair(), q.unagreed.Get(t.pair())+change)
 	}
 }
 
