@@ -227,7 +227,7 @@ func (r *trial) apply() {
 	}
 	block := Block{Time: 1_000_000 + 2000*int64(parent.height)}
 	r.source.Height = parent.height + 1
-	block.Bodies = r.source.Block([]int{10, 40, 40, state.Stride + 50}[r.source.IntN(4)], block.Time, versions)
+	block.Bodies = r.source.Block([]int{10, 40, 40, 306}[r.source.IntN(4)], block.Time, versions)
 	want, effects := parent.naive.After(block.Time, block.Bodies), r.ledger.Apply(block)
 	var got []naive.Leaf
 	for i, leaf := range effects.Leaves {
