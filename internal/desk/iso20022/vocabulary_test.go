@@ -125,7 +125,7 @@ func TestWhatSaysNotToDeliverIsRefusedHoweverItIsWritten(t *testing.T) {
 		{"</SctiesTxTp>", "$0<SttlmTxCond><Cd>FRCL</Cd></SttlmTxCond>", "SETS"},
 		{"APMT(.*</SctiesTxTp>)", "FREE$1<SttlmTxCond><Cd>UNEX</Cd></SttlmTxCond>", "SETS"},
 		{"</SttlmParams>", "<RpTp><Cd>RATE</Cd></RpTp>$0", "SETS"},
-		{"</SttlmParams>", "<BlckTrad><Cd>BLCH</Cd></BlckTrad>$0", "SETS"},
+		{"</SttlmParams>", "<BlckTrad><Cd>BLPA</Cd></BlckTrad>$0", "SETS"},
 		{"</CmonId>", "$0<RcncltnInd>TRUE</RcncltnInd>", "OTHR"},
 		{"</OthrAmts>", "<HldInd>true</HldInd>$0", "OTHR"},
 		{"</ISIN>", "<Not/>$0", "OTHR"},
