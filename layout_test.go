@@ -28,7 +28,7 @@ const layers = `
 	desk/bulk desk/drafts
 	lab/bench lab/bench/report lab/adversary/live
 	migration
-	desk/gateway desk/iso20022 desk/iso20022/messagetest desk/stamps
+	desk/gateway desk/iso20022 desk/iso20022/messagetest
 	desk/statement desk/receiptfile
 	devnet desk/governance
 	lab/sim lab/sim/cores lab/sim/costs lab/sim/pooled lab/sim/standin

@@ -3,7 +3,10 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"net"
+	"net/http"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,7 +20,8 @@ import (
 func newGatewayCommand() *cobra.Command {
 	var d memberDesk
 	var settings iso20022.Settings
-	var newSince time.Time
+	var replayFrom instruction.Date
+	var admin string
 	command := &cobra.Command{
 		Use:   "gateway DIR --key FILE",
 		Short: "Act on the messages in DIR/inbox, and write replies in DIR/outbox",
@@ -25,8 +29,7 @@ func newGatewayCommand() *cobra.Command {
 status, until interrupted. Write a message under another name, and rename it to end in .xml.
 
 It may be killed at any moment: started again, it loses nothing and settles nothing twice. Its
-record is DIR/state, which must never be deleted, copied to a second gateway or set back. It also asks
-nodes whether each TxId is new, which for its first 92 days takes an archive on a busy network.`,
+record is DIR/state. If that is lost, --replay-from writes the confirmations and statements again.`,
 		Example: "  tidewater iso20022 gateway /srv/settlement --key desk.key --their-account BRCHUS33=BIRCH-MAIN",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
@@ -36,20 +39,37 @@ nodes whether each TxId is new, which for its first 92 days takes an archive on 
 			}
 			return d.run(command, func(_ context.Context, c *client.Client, signer instruction.Signer) error {
 				log := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-				g, err := gateway.Open(gateway.Options{Directory: paths[0], Genesis: file, Signer: signer, Settings: settings, Network: c, Log: log, NewSince: newSince})
+				g, err := gateway.Open(gateway.Options{Directory: paths[0], Genesis: file, Signer: signer, Settings: settings, Network: c, Log: log, ReplayFrom: replayFrom})
 				if err != nil {
 					return err
 				}
-				return errors.Join(g.Run(command.Context()), g.Close())
+				return errors.Join(runGateway(command.Context(), g, admin), g.Close())
 			})
 		},
 	}
 	d.addFlags(command)
 	addStandingData(command, &settings)
 	command.Flags().BoolVar(&settings.Headers, "headers", false, "put a head.001 header on the messages that answer none, such as allegements")
-	command.Flags().TimeVar(&newSince, "new-since", time.Time{}, []string{time.RFC3339}, "your word that no TxId was sent before this `TIME`; if the first start was no later, it takes no archive to show that one is new")
+	command.Flags().Func("replay-from", "if DIR has no state, report all that has happened since the start of this `DATE`", func(text string) (err error) {
+		replayFrom, err = instruction.ParseDate(text)
+		return err
+	})
+	command.Flags().StringVar(&admin, "admin", "", "serve /health and /metrics, in plain HTTP, at this `HOST:PORT`")
 	for _, unused := range []string{"timeout", "json"} {
 		command.Flags().MarkHidden(unused)
 	}
 	return command
+}
+
+func runGateway(ctx context.Context, g *gateway.Gateway, admin string) error {
+	if admin != "" {
+		listener, err := net.Listen("tcp", admin)
+		if err != nil {
+			return fmt.Errorf("--admin: %w", err)
+		}
+		server := &http.Server{Handler: g.Monitoring(), ReadTimeout: time.Minute, WriteTimeout: time.Minute}
+		defer server.Close()
+		go server.Serve(listener)
+	}
+	return g.Run(ctx)
 }

@@ -204,13 +204,13 @@ func TestADayBetweenTwoCustodiansInISO20022Alone(t *testing.T) {
 	deliverWhileBeingKilled(alder, birch, birch.opening-150+sold)
 }
 
-func TestACorrectedTradeSettlesUnderItsTxIdAndOnlyForItsOwnClient(t *testing.T) {
+func TestACorrectedTradeSettlesOnceAndOnlyForItsOwnClient(t *testing.T) {
 	t.Parallel()
 	alder, birch := openCustodians(t)
 	alder.askForHoldings()
 	alder.opening = alder.holdings()
-	alder.instruct("DELI", "SALE-1", 5, "<Id>1</Id>", "<Id>NOPE</Id>")
-	alder.expect("sese.024", ">SALE-1<", "Rjctd", "SAFE")
+	alder.instruct("DELI", "SALE-0", 5, "<Id>1</Id>", "<Id>NOPE</Id>")
+	alder.expect("sese.024", ">SALE-0<", "Rjctd", "SAFE")
 	alder.instruct("DELI", "SALE-1", 5)
 	alder.expect("sese.024", ">SALE-1<", "AckdAccptd", "CMIS")
 	birch.expect("sese.028", "<CmonId>DEAL-77<", "FUNDZZ22XXX")

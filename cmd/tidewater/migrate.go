@@ -63,6 +63,9 @@ func (m *migrationFlags) run(ctx context.Context, out io.Writer, dir string) err
 		}
 		return err
 	}
+	if isGateway, err := migrateGateway(out, dir); err != nil || isGateway && !migration.HasGenesis(dir) {
+		return err
+	}
 	report, err := migration.Run(ctx, dir, m.bundle, m.Options)
 	if errors.Is(err, migration.ErrNothingToDo) {
 		fmt.Fprintf(out, "%s is in format 2 already.\n", dir)
@@ -77,6 +80,21 @@ func (m *migrationFlags) run(ctx context.Context, out io.Writer, dir string) err
 		fmt.Fprintf(out, "The permit %s is for the old chain. Have its member sign another with `tidewater permit`.\n", permit)
 	}
 	return nil
+}
+
+func migrateGateway(out io.Writer, dir string) (isGateway bool, _ error) {
+	done, err := migration.RunOnGateway(dir)
+	switch {
+	case err != nil:
+	case done.Converted:
+		fmt.Fprintf(out, "Migrated the gateway in %s to format 2. Start it as before, with the new genesis file.\n", dir)
+	case done.IsGateway:
+		fmt.Fprintf(out, "The gateway in %s is in format 2 already.\n", dir)
+	}
+	if done.RepeatedHeight > 0 {
+		fmt.Fprintf(out, "It was stopped within block %d, and will report all of that block again. Book none of its confirmations twice.\n", done.RepeatedHeight)
+	}
+	return done.IsGateway, err
 }
 
 func printContinuation(out io.Writer, file *genesis.File) {

@@ -79,6 +79,7 @@ func TestTheRecordedDevnetAndGatewayAreMigratedAndGoOn(t *testing.T) {
 	m.checkOldStatements()
 	m.checkOpenTrades()
 	m.checkAuthorisations()
+	m.checkGateway()
 
 	tell("restart_empty_disk 1")
 	waitFor(t, func() bool {
@@ -163,6 +164,31 @@ func (m migrated) checkAuthorisations() {
 		clitest.Self.Succeed(m.T, m.dir, "verify --genesis devnet/genesis.json fetched.json")
 		must.Do(os.RemoveAll(m.dir + "/fetched.json"))
 	}
+}
+
+// checkGateway goes on with the recorded gateway. It had confirmed one trade, had one on hold, and had missed the settlement
+// of a third. A fourth was in its inbox.
+func (m migrated) checkGateway() {
+	clitest.Self.Fail(m.T, m.dir, "iso20022 gateway gateway --genesis devnet/genesis.json --key devnet/members/1.key", "tidewater migrate")
+	m.migrateWhileBeingKilled("gateway")
+	c := &custodian{T: m.T, dir: m.dir, name: "gateway", member: 1, seen: map[string]bool{}}
+	c.start()
+	c.expect("sese.025.4", ">ISO-UNSEEN<", ">MSG-4<")
+	c.expect("sese.024.5", ">ISO-WAITING<", "AckdAccptd")
+	c.instruct("DELI", "ISO-SETTLED", 500)
+	c.expect("sese.024", ">ISO-SETTLED<", "REFE", "'settled'")
+	c.killAndRestart()
+	c.send(holdRequest, "SALE-1", "ISO-OPEN", "true<", "false<")
+	c.send(cancelRequest, "SALE-1", "ISO-OPEN")
+	c.expect("sese.031", ">ISO-OPEN<", ">false<", "Cmpltd")
+	c.expect("sese.024.2", ">ISO-OPEN<", ">MSG-2<", "CANI")
+	c.send("query.semt.021.xml", ">semt.002.001.12", ">semt.017.001.14")
+	c.expect("semt.017", ">ISO-SETTLED<", ">ISO-UNSEEN<")
+	if paths, _ := c.outbox("sese.025.[14]"); len(paths) != 2 {
+		m.Errorf("two trades have the confirmations %v", paths)
+	}
+	proof := must.Get(filepath.Glob(m.dir + "/gateway/receipts/*.sese.025.4.json"))[0]
+	clitest.Self.Succeed(m.T, m.dir, "verify --genesis devnet/genesis.json "+proof)
 }
 
 func (m migrated) awaitHeight(home config.Home, height uint64) {

@@ -116,6 +116,13 @@ func readSchedule(r *wire.Reader) instruction.Schedule {
 	return s
 }
 
+// ParseStart reads the body with which an encoded instruction starts, and ignores any signatures after it.
+func ParseStart(encoded []byte) (*Instruction, error) {
+	r := wire.NewReader(encoded)
+	new(Instruction).read(r)
+	return ParseBody(encoded[:len(encoded)-r.Remaining()])
+}
+
 // ParseBody reads an instruction without its signatures. The result shares the body's memory.
 func ParseBody(body []byte) (*Instruction, error) {
 	in, r := new(Instruction), wire.NewReader(body)

@@ -1,14 +1,15 @@
 package gateway
 
 import (
+	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
-	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022/messagetest"
-	"github.com/tidewater-clearing/tidewater/receipt"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 // unopened changes a sale so that the ledger refuses it.
@@ -23,91 +24,8 @@ func (o *office) sendAndSettle(name string, message []byte) {
 	o.settle()
 }
 
-func TestAHoldThatWasRejectedCanBeSentAgain(t *testing.T) {
-	o := inMemory(t)
-	request := o.request(hold, "S", withID("H")...)
-	o.sendAndSettle("a", o.sale("S"))
-	o.turnAway = &client.RejectedError{Field: "stamp"}
-	o.sendAndSettle("rejected", request)
-	o.turnAway = nil
-	o.restart()
-	o.sendAndSettle("again", request)
-	o.sendAndSettle("repeat", request)
-	o.offer(o.purchase("P", 500))
-	o.settle()
-	o.expect(`
-		sese.024.a CMIS
-		sese.031.rejected OTHR
-		sese.024.a CMIS PREA
-		sese.031.again Cmpltd
-		sese.031.repeat REFE
-		sese.024.a Mtchd PREA`)
-}
-
-// A node that has rejected a request may pass it on after all.
-func TestARejectedReleaseThatTookEffectIsNotSentAgain(t *testing.T) {
-	o := inMemory(t)
-	release := o.request(hold, "S", append(withID("R"), "true<", "false<")...)
-	o.sendAndSettle("a", o.sale("S", "<Ind>false", "<Ind>true"))
-	o.turnAway = &client.RejectedError{Field: "stamp"}
-	o.send("release", release)
-	o.turn()
-	o.turn()
-	kept := submission{*o.gateway.unanswered[0].instruction(), func(*receipt.Receipt, error) {}}
-	o.settle()
-	o.turnAway, o.pool = nil, append(o.pool, kept)
-	o.settle()
-	o.sendAndSettle("again", release)
-	o.expect(`
-		sese.024.a CMIS PREA
-		sese.031.release OTHR
-		sese.024.a CMIS
-		sese.031.release Cmpltd
-		sese.031.again REFE`)
-}
-
-func TestATxIdThatTheLedgerRejectedIsFreeForTheCorrectedMessage(t *testing.T) {
-	o := inMemory(t)
-	const id = "A-TXID-OF-THE-FULL-35-CHARACTERS-00"
-	o.sendAndSettle("typo", o.sale(id, unopened...))
-	o.sendAndSettle("typo2", o.sale(id, unopened...))
-	o.turnAway = client.ErrTooOld
-	o.sendAndSettle("late", o.sale(id))
-	o.turnAway = nil
-	o.send("right", o.sale(id))
-	o.send("stop", o.request(hold, id))
-	o.send("twice", o.sale(id))
-	o.settle()
-	o.restart()
-	o.offer(o.purchase("P", 500))
-	o.settle()
-	o.sendAndSettle("go", o.request(hold, id, "true<", "false<"))
-	o.sendAndSettle("undo", o.request(cancel, id))
-	o.sendAndSettle("thrice", o.sale(id))
-	o.sendAndSettle("query", messagetest.Example(t, "query.semt.021.xml", ">semt.002.001.12", ">semt.017.001.14"))
-	o.expect(`
-		sese.024.typo SAFE
-		sese.024.typo2 SAFE
-		sese.024.late LATE
-		sese.024.twice REFE
-		sese.024.right CMIS
-		sese.024.right CMIS PREA
-		sese.031.stop Cmpltd
-		sese.024.right Mtchd PREA
-		sese.025.right 500
-		sese.031.go Cmpltd
-		sese.027.undo Dnd DSET
-		sese.024.thrice REFE
-		semt.017.query 1000 500 500`)
-	for _, reply := range o.received {
-		if !strings.Contains(string(reply.data), ">"+id+"<") {
-			t.Errorf("%s does not give the TxId:\n%s", reply.name, reply.data)
-		}
-	}
-}
-
 func TestATxIdThatWasUsedSomeOtherWayStaysInUse(t *testing.T) {
-	o := vouchedFor(t)
+	o := inMemory(t)
 	o.offer(pay("S"))
 	o.settle()
 	o.sendAndSettle("a", o.sale("S"))
@@ -165,7 +83,6 @@ func TestATxIdThatTheLedgerSaysIsUsedStaysInUse(t *testing.T) {
 	o.turn()
 	o.turn()
 	o.offer(pay("S"))
-	o.forgetful = true
 	o.settle()
 	o.sendAndSettle("b", o.sale("S"))
 	o.expect(`
@@ -173,28 +90,9 @@ func TestATxIdThatTheLedgerSaysIsUsedStaysInUse(t *testing.T) {
 		sese.024.b REFE`)
 }
 
-// vouchedFor is a gateway that relies on its entries for all but the newest blocks.
-func vouchedFor(t *testing.T) *office {
-	o := inMemory(t)
-	o.gateway.NewSince = time.UnixMilli(o.gateway.Progress.Began)
-	return o
-}
-
-func TestARefOfAnotherKindOfInstructionIsNoNewTxIdOnceTheNodesHaveForgottenIt(t *testing.T) {
-	o := vouchedFor(t)
-	o.offer(pay("S"))
-	o.settle()
-	o.horizon = o.now
-	o.sendAndSettle("a", o.delivery("S"))
-	o.expect(`sese.024.a REFE`)
-	if len(o.terms["S"]) > 0 {
-		t.Error("it was sent, and a ledger that had forgotten the ref would have settled it")
-	}
-}
-
 func TestATxIdThatAnotherMachineUsesWhileTheMessageIsOnItsWayIsNotSetFree(t *testing.T) {
-	o := vouchedFor(t)
-	o.turnAway = client.ErrTooOld
+	o := inMemory(t)
+	o.turnAway = errNoArchive
 	o.send("a", o.delivery("S"))
 	o.turn()
 	o.turn()
@@ -202,7 +100,7 @@ func TestATxIdThatAnotherMachineUsesWhileTheMessageIsOnItsWayIsNotSetFree(t *tes
 	same.From, same.To = same.To, same.From
 	o.offer(same)
 	o.settle()
-	o.turnAway, o.horizon = nil, o.now
+	o.turnAway = nil
 	o.sendAndSettle("again", o.delivery("S"))
 	o.expect(`
 		sese.024.a REFE
@@ -211,15 +109,124 @@ func TestATxIdThatAnotherMachineUsesWhileTheMessageIsOnItsWayIsNotSetFree(t *tes
 		sese.024.again REFE`)
 }
 
-// Whoever sent it may have corrected it since, under another ref.
-func TestATxIdThatTheLedgerRejectedIsNotFreeIfTheGatewayDidNotSendIt(t *testing.T) {
-	o := inMemory(t)
-	mistake := o.gift("S", 5)
-	mistake.From, mistake.To = mistake.To, instruction.Account{Member: 2, ID: "NOPE"}
-	o.offer(mistake)
-	o.settle()
-	o.sendAndSettle("again", o.delivery("S"))
-	if got := o.summary(); !strings.HasSuffix(got, "sese.024.again REFE") {
-		t.Error(got)
+// delivery settles without another side.
+func (o *office) delivery(ref string) []byte {
+	return o.sale(ref, "500.00", "1", "APMT", "FREE", "</SctiesTxTp>", "$0<SttlmTxCond><Cd>DLWM</Cd></SttlmTxCond>")
+}
+
+func (o *office) expectLast(want string) {
+	o.Helper()
+	if got := o.summary(); !strings.HasSuffix(got, want) {
+		o.Fatalf("got\n%s\nwant it to end in\n%s", got, want)
 	}
+}
+
+func TestATxIdIsUsedOnceForEverAndTakesNoMemoryOnceItHasEnded(t *testing.T) {
+	o := inMemory(t)
+	o.sendAndSettle("a", o.delivery("S"))
+	o.now = o.now.Add(400 * 24 * time.Hour)
+	o.loseState()
+	for name, message := range map[string][]byte{"same": o.delivery("S"), "other": o.sale("S"), "spoilt": o.sale("S", "M002", "STRG")} {
+		o.sendAndSettle(name, message)
+		o.expectLast("sese.024." + name + " REFE")
+		o.expectIn(len(o.received), "its status is 'settled'")
+	}
+	o.sendAndSettle("hold", o.request(hold, "S"))
+	o.expectLast("sese.031.hold Dnd DSET")
+	if len(o.gateway.Entries.rows) > 0 {
+		t.Errorf("with nothing open, it holds %v", o.gateway.Entries.keys())
+	}
+}
+
+func TestOnlyARejectionByTheGatewayLeavesTheTxIdFree(t *testing.T) {
+	o := inMemory(t)
+	o.sendAndSettle("a", o.sale("S", "M002", "STRG"))
+	o.sendAndSettle("b", o.sale("S", unopened...))
+	o.sendAndSettle("c", o.sale("S"))
+	o.expect("sese.024.a ICAG\nsese.024.b SAFE\nsese.024.c REFE")
+	o.expectIn(2, "needs a new TxId")
+}
+
+func TestWhatIsUndecidedIsSentAgainAndNeverRejected(t *testing.T) {
+	o := inMemory(t)
+	o.send("a", o.sale("S"))
+	for _, o.turnAway = range []error{errNoArchive, &client.UndecidedError{Reason: instruction.KeyReplaced}, instruction.ErrCannotSign} {
+		o.run(4)
+		if o.expect(""); o.gateway.Health() == nil {
+			t.Errorf("it is healthy after %v", o.turnAway)
+		}
+	}
+	o.turnAway = nil
+	o.settle()
+	o.expect("sese.024.a CMIS")
+	must.Do(o.gateway.Health())
+}
+
+func TestARejectionSaysSoIfTheTxIdMayHaveSettledBefore(t *testing.T) {
+	o := inMemory(t)
+	o.needArchive = []string{"S"}
+	o.sendAndSettle("a", o.sale("S", "M002", "STRG"))
+	o.expectIn(1, "ICAG", "can't say whether an earlier one")
+}
+
+func TestNoDuplicateOfAReleaseLiftsALaterHold(t *testing.T) {
+	const first = "<BizMsgIdr>R</BizMsgIdr>"
+	for _, headers := range [][2]string{
+		{first, first},
+		{"<MsgRef>R</MsgRef>", "<MsgRef>R</MsgRef>"},
+		{"<MsgRef>R</MsgRef>", "<MsgRef>N</MsgRef><Dplct><Ref>R</Ref></Dplct>"},
+		{first, "<BizMsgIdr>N</BizMsgIdr><CpyDplct>DUPL</CpyDplct><Rltd>" + first + "</Rltd>"},
+		{first, "<BizMsgIdr>N</BizMsgIdr><PssblDplct>true</PssblDplct><Rltd>" + first + "</Rltd>"},
+		{first + "<PssblDplct>true</PssblDplct>", "<BizMsgIdr>N</BizMsgIdr><PssblDplct>true</PssblDplct>"},
+		{"<BizMsgIdr>N</BizMsgIdr><PssblDplct>true</PssblDplct><Rltd>" + first + "</Rltd>", first},
+	} {
+		for _, mishap := range []func(*office){(*office).restart, (*office).loseState} {
+			o := inMemory(t)
+			release := func(header string) []byte {
+				return o.request(hold, "S", "true<", "false<", "<Document", "<AppHdr>"+header+"</AppHdr>$0")
+			}
+			o.send("a", o.sale("S", "<Ind>false", "<Ind>true"))
+			o.sendAndSettle("b", release(headers[0]))
+			o.expectLast("sese.031.b Cmpltd")
+			o.sendAndSettle("c", o.request(hold, "S", withID("H")...))
+			mishap(o)
+			o.sendAndSettle("d", release(headers[1]))
+			o.expectLast("sese.031.d REFE")
+			o.offer(o.purchase("P", 500))
+			o.settle()
+			o.expectLast("Mtchd PREA")
+		}
+	}
+}
+
+func TestARequestThatContradictsItsTradeIsRefusedHoweverTheGatewayKnowsThat(t *testing.T) {
+	for _, mishap := range []func(*office){(*office).restart, (*office).loseState, func(o *office) { o.unlisted = []string{"S"}; o.loseState() }} {
+		o := inMemory(t)
+		o.sendAndSettle("a", o.sale("S", "<Ind>false", "<Ind>true"))
+		mishap(o)
+		o.send("b", o.request(hold, "S", "true<", "false<", "<ReqDtls>", "<SfkpgAcct><Id>9</Id></SfkpgAcct>$0"))
+		o.sendAndSettle("c", o.request(cancel, "S", "DELI", "RECE"))
+		o.expectLast("sese.031.b SAFE\nsese.027.c OTHR")
+	}
+}
+
+func TestAReplayWritesWhatWasMissedAndGivesEachConfirmationItsOldNumber(t *testing.T) {
+	o := newOffice(t, sharedDisk{}, t.TempDir())
+	o.sendAndSettle("a", o.delivery("D"))
+	number := regexp.MustCompile("<AcctSvcrTxId>[0-9]+<").FindAllString(string(o.received[1].data), 1)[0]
+	o.send("b", o.sale("S"))
+	o.send("c", o.sale("T", "500.00", "3"))
+	o.send("d", o.request(hold, "T", withID("H")...))
+	o.sendAndSettle("e", o.request(hold, "T", "true<", "false<"))
+	const before = 2 // The outbox is empty, so the last number that is left is the receipt's.
+	o.received = o.received[:before]
+	o.settleAt(midnight, o.purchase("P", 500))
+	must.Do(os.RemoveAll(o.root + "/state"))
+	o.replayFrom = must.Get(instruction.ParseDate("2026-12-31"))
+	o.restart()
+	o.settle()
+	o.restart()
+	o.sendAndSettle("f", o.request(hold, "T", withID("H")...))
+	o.expectIn(before+2, "sese.025", ">D<", number)
+	o.expectLast("sese.025 500\nsemt.017 1000 999 1\nsemt.002 999\nsese.031.f REFE")
 }

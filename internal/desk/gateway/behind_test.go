@@ -14,40 +14,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// A staleArchive is a network in which the only node that remembers enough has stopped at some time.
-type staleArchive struct {
-	*network
-	stopped time.Time
-}
-
-func (n staleArchive) Uses(_ context.Context, _ instruction.Signer, refs []string, _ time.Time) (map[string]client.StampedUse, error) {
-	uses := map[string]client.StampedUse{}
-	for _, ref := range refs {
-		uses[ref] = client.StampedUse{NewUntil: n.stopped}
-	}
-	return uses, nil
-}
-
-func TestATxIdIsNotNewOnTheWordOfAnArchiveThatIsBehind(t *testing.T) {
-	o := inMemory(t)
-	stale := staleArchive{o.network, o.now}
-	o.sendAndSettle("first", o.delivery("S"))
-	o.root, o.received = "afresh", nil
-	o.restart()
-	o.gateway.Network = stale
-	o.send("again", o.delivery("S"))
-	for range 5 {
-		o.step()
-		o.turn()
-	}
-	if len(o.terms["S"]) != 1 {
-		t.Fatalf("it was stamped %d times", len(o.terms["S"]))
-	}
-	o.gateway.Network = o.network
-	o.settle()
-	o.expect(`sese.024.again REFE`)
-}
-
 // An outage is a network of which the newest block that the gateway can find is old, until it next asks for receipts.
 type outage struct {
 	*network
@@ -62,12 +28,12 @@ func (n *outage) Final(ctx context.Context) (*receipt.Block, error) {
 	return n.network.Final(ctx)
 }
 
-func (n *outage) History(ctx context.Context, signer instruction.Signer, from client.Cursor, last uint64, each func(*receipt.Receipt, client.Cursor) error) error {
+func (n *outage) Feed(ctx context.Context, signer instruction.Signer, request client.FeedRequest, each func(*receipt.FeedPage) error) error {
 	if n.stale != nil {
 		n.stale = nil
 		n.onReturn()
 	}
-	return n.network.History(ctx, signer, from, last, each)
+	return n.network.Feed(ctx, signer, request, each)
 }
 
 func TestANewGatewayDoesNotStartFromAnOldBlock(t *testing.T) {
@@ -85,21 +51,7 @@ func TestANewGatewayDoesNotStartFromAnOldBlock(t *testing.T) {
 	o.expect(``)
 }
 
-// The member says truly that it signed nothing before some time. The blocks are dated a little earlier than that.
-func TestANewGatewayAsksAboutWhatWasSignedAfterTheTimeOfItsFirstBlock(t *testing.T) {
-	o := inMemory(t)
-	o.sendAndSettle("first", o.delivery("S"))
-	began := o.now.Add(time.Second)
-	o.root = "afresh"
-	o.restart()
-	o.gateway.now = func() time.Time { return began }
-	o.turn()
-	if got := o.gateway.Progress.Began; got < began.UnixMilli() {
-		t.Errorf("it takes its entries to cover the %d ms before its start", began.UnixMilli()-got)
-	}
-}
-
-// Deliveries settle just as the gateway is cut off. After the window it is back, and the nodes call its copies too old.
+// Deliveries settle just as the gateway is cut off. When it is back, the nodes have forgotten them.
 func TestWhatSettledDuringAnOutageIsNotCalledLate(t *testing.T) {
 	o := inMemory(t)
 	const count = 200
@@ -113,7 +65,7 @@ func TestWhatSettledDuringAnOutageIsNotCalledLate(t *testing.T) {
 	o.step()
 	returning := &outage{network: o.network, stale: o.blocks[len(o.blocks)-1].Block, onReturn: func() {
 		for _, s := range sent {
-			s.done(nil, client.ErrTooOld)
+			s.done(nil, errNoArchive)
 		}
 	}}
 	o.step()
@@ -154,13 +106,13 @@ type slowLine struct {
 	arrived chan struct{}
 }
 
-func (n slowLine) History(ctx context.Context, signer instruction.Signer, from client.Cursor, last uint64, each func(*receipt.Receipt, client.Cursor) error) error {
+func (n slowLine) Feed(ctx context.Context, signer instruction.Signer, request client.FeedRequest, each func(*receipt.FeedPage) error) error {
 	n.asked <- ctx
 	if _, limited := ctx.Deadline(); limited {
 		return context.DeadlineExceeded
 	}
 	<-n.arrived
-	return n.network.History(ctx, signer, from, last, each)
+	return n.network.Feed(ctx, signer, request, each)
 }
 
 func TestReceiptsThatTakeLongerThanATurnAreFetchedOnceWhileMessagesGoOn(t *testing.T) {
@@ -184,26 +136,6 @@ func TestReceiptsThatTakeLongerThanATurnAreFetchedOnceWhileMessagesGoOn(t *testi
 	o.expect(`sese.025 100`)
 }
 
-// To send a TxId before the time of --new-since would make the member's word false for the next gateway.
-func TestAGatewayWaitsForANewSinceThatHasYetToCome(t *testing.T) {
-	o := inMemory(t)
-	newSince := o.now.Add(20 * time.Second)
-	for _, root := range []string{"first", "afresh"} {
-		o.root, o.horizon = root, o.now
-		o.restart()
-		o.gateway.NewSince = newSince
-		o.send("a", o.delivery("S"))
-		for range 5 {
-			o.step()
-			o.turn()
-		}
-	}
-	o.settle()
-	if stamped := len(o.terms["S"]); stamped != 1 {
-		t.Errorf("it was stamped %d times", stamped)
-	}
-}
-
 func TestInstructionsWhoseRepliesWaitBehindAFloodDoNotCloseTheInbox(t *testing.T) {
 	o := inMemory(t)
 	for i := range 3*turnSize + 1 {
@@ -223,87 +155,53 @@ func TestInstructionsWhoseRepliesWaitBehindAFloodDoNotCloseTheInbox(t *testing.T
 	}
 }
 
-// The flood has put the gateway behind by more than the nodes in reach remember.
-func TestALongFloodDoesNotHoldUpTheInboxOfAGatewayWithoutAnArchive(t *testing.T) {
-	o := vouchedFor(t)
-	for i := range 3*turnSize + 1 {
-		o.offer(o.purchase(fmt.Sprint("P", i), 1))
-	}
-	o.step()
-	o.step()
-	o.horizon = o.now
-	o.send("a", o.sale("S"))
-	for range 3 {
+// run takes some blocks and turns, whether or not the gateway finishes.
+func (o *office) run(blocks int) {
+	for range blocks {
 		o.step()
 		o.turn()
-	}
-	if len(o.terms) != 1 {
-		t.Error("the sale is still in the inbox")
+		o.collect()
 	}
 }
 
-// The ref was used behind the flood, in a block that the gateway has not read and the nodes have forgotten.
-func TestARefThatIsUsedBehindALongFloodIsNoNewTxId(t *testing.T) {
-	for turnsBefore := range 5 {
-		o := vouchedFor(t)
-		for i := range 3*turnSize + 1 {
-			o.offer(o.purchase(fmt.Sprint("P", i), 1))
-		}
-		o.step()
-		o.offer(pay("S"))
-		o.step()
-		o.step()
-		o.horizon = o.now
-		o.send("a", o.sale("other"))
-		for range turnsBefore {
-			o.step()
-			o.turn()
-		}
-		o.sendAndSettle("b", o.sale("S"))
-		if len(o.terms["S"]) > 0 || len(o.terms["other"]) != 1 {
-			t.Errorf("after %d turns, it sent the used ref %d times and a new one %d times", turnsBefore, len(o.terms["S"]), len(o.terms["other"]))
-		}
-	}
+// A slowDirectory is a network that never says who has a BIC.
+type slowDirectory struct{ *network }
+
+func (slowDirectory) AdmissionOfBIC(context.Context, instruction.Signer, string) (*receipt.Receipt, error) {
+	return nil, context.DeadlineExceeded
 }
 
-// A slowLook is a slow line on which it is the member's own receipts that wait.
-type slowLook slowLine
-
-func (n slowLook) SentHistory(ctx context.Context, signer instruction.Signer, from client.Cursor, last uint64, each func(*receipt.Receipt, client.Cursor) error) error {
-	n.asked <- ctx
-	if _, limited := ctx.Deadline(); limited {
-		return context.DeadlineExceeded
-	}
-	<-n.arrived
-	return n.network.SentHistory(ctx, signer, from, last, each)
-}
-
-func TestALookAheadMayTakeLongerThanATurn(t *testing.T) {
-	o := vouchedFor(t)
-	for i := range 3 * turnSize {
-		o.offer(o.gift(fmt.Sprint("G", i), 1))
-		o.offer(o.purchase(fmt.Sprint("P", i), 1))
-	}
-	o.step()
-	o.offer(pay("S"))
-	o.step()
-	o.step()
-	o.horizon = o.now
-	o.send("a", o.sale("S"))
-	o.send("b", o.sale("other"))
-	o.turn()
-	line := slowLook{o.network, make(chan context.Context, 10), make(chan struct{})}
-	o.gateway.Network, o.gateway.start = line, o.gateway.workers.Go
-	o.gateway.turn(t.Context())
-	o.gateway.turn(t.Context())
-	close(line.arrived)
-	o.gateway.workers.Wait()
-	o.gateway.start = func(work func()) { work() }
-	o.gateway.turn(t.Context())
-	if o.gateway.Progress.Cursor.Height == o.gateway.final.Height+1 {
-		t.Fatal("the flood is too short")
-	}
-	if len(line.asked) != 1 || len(o.terms["S"]) > 0 || len(o.terms["other"]) != 1 {
-		t.Errorf("it looked %d times, and sent the used ref %d times and a new one %d times", len(line.asked), len(o.terms["S"]), len(o.terms["other"]))
+func TestAHoldWaitsForNothingButItsOwnTrade(t *testing.T) {
+	for name, obstruct := range map[string]func(o *office){
+		"an archive": func(o *office) { o.needArchive = []string{"LATER"}; o.send("b", o.sale("LATER")) },
+		"a BIC": func(o *office) {
+			o.gateway.Network = slowDirectory{o.network}
+			o.send("b", o.sale("LATER", "M002", "NEWC"))
+		},
+		"room": func(o *office) {
+			o.needArchive = []string{"STUCK"}
+			o.send("stuck", o.sale("STUCK", "500.00", "1"))
+			o.run(2)
+			o.gateway.unanswered = slices.Repeat(o.gateway.unanswered, maxUnanswered)
+			o.send("b", o.sale("LATER"))
+		},
+	} {
+		t.Run("behind one that waits for "+name, func(t *testing.T) {
+			o := inMemory(t)
+			o.sendAndSettle("a", o.sale("S"))
+			obstruct(o)
+			o.send("c", o.request(cancel, "LATER"))
+			o.send("d", o.request(hold, "S"))
+			o.run(3)
+			o.offer(o.purchase("P", 500))
+			o.run(2)
+			o.expect("sese.024.a CMIS\nsese.024.a CMIS PREA\nsese.031.d Cmpltd\nsese.024.a Mtchd PREA")
+			o.needArchive = nil
+			o.restart()
+			o.settle()
+			if got := o.summary(); !strings.Contains(got, "sese.024.b") || !strings.Contains(got, "sese.027.c") || strings.Count(got, "sese.031") != 1 {
+				t.Errorf("after a restart it has replied\n%s", got)
+			}
+		})
 	}
 }

@@ -30,7 +30,7 @@ const (
 	receiptsFolder = "receipts"
 	stateFolder    = "state"
 	stagedFolder   = "state/staged"
-	endedFolder    = "state/ended"
+	journalFile    = "state/journal"
 
 	claimedPrefix = ".claimed-"
 	messageSuffix = ".xml"
@@ -87,56 +87,62 @@ func (f folders) prepare() (io.Closer, error) {
 func (f folders) checkCounts(p progress) error {
 	counts := map[string]uint64{outboxFolder: p.Written, receiptsFolder: p.Written, readFolder: p.Read}
 	if p.Owner == "" {
-		counts[stagedFolder], counts[endedFolder] = 0, 0
+		counts[stagedFolder] = 0
 	}
 	for _, folder := range slices.Sorted(maps.Keys(counts)) {
-		names, err := f.fs.List(f.path(folder))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if highest, err := f.highest(folder); err != nil {
 			return err
-		}
-		for _, name := range names {
-			if number, _ := splitName(name); folder == endedFolder || number > counts[folder] && strings.HasPrefix(name, numbered(number)) {
-				return fmt.Errorf("the journal in %s has been lost or set back, since it knows nothing of %s: start a gateway afresh in a new directory",
-					f.path(stateFolder), f.path(folder, name))
-			}
+		} else if highest > counts[folder] {
+			return fmt.Errorf("the journal in %s has been lost or set back, since it knows nothing of number %d in %s: "+
+				"remove %[1]s, and start with --replay-from", f.path(stateFolder), highest, f.path(folder))
 		}
 	}
 	return nil
 }
 
-// recover finishes the moves of files that a crash interrupted. written and read are the journal's counts of replies
-// and of messages. Staged replies up to written are delivered, and later ones are deleted, since their turn had no
-// commit. Claimed messages up to read move to the folder read.
-func (f folders) recover(written, read uint64) error {
-	committed, abandoned, err := f.list(stagedFolder, "", written)
+// highest returns the highest number among the gateway's files in a folder.
+func (f folders) highest(folder string) (highest uint64, _ error) {
+	names, err := f.fs.List(f.path(folder))
+	for _, name := range names {
+		if number, _ := splitName(name); number > highest && strings.HasPrefix(name, numbered(number)) {
+			highest = number
+		}
+	}
+	return highest, err
+}
+
+// recover finishes the moves of files that a crash interrupted. Staged replies up to the number written are delivered, and
+// later ones are deleted, since their turn had no commit. Claimed messages that were acted on move to the folder read,
+// and it returns the others.
+func (f folders) recover(written uint64, wasActedOn func(number uint64) bool) (unread []string, _ error) {
+	committed, abandoned, err := f.list(stagedFolder, "", upTo(written))
 	for _, name := range abandoned {
 		err = errors.Join(err, f.fs.Remove(f.path(stagedFolder, name)))
 	}
-	done, unread, listErr := f.list(inboxFolder, claimedPrefix, read)
+	done, unread, listErr := f.list(inboxFolder, claimedPrefix, wasActedOn)
 	if err := errors.Join(err, listErr); err != nil {
-		return err
+		return nil, err
 	}
-	if err := errors.Join(f.deliver(committed), f.retire(done), f.sync(inboxFolder)); err != nil || len(unread) == 0 {
-		return err
-	}
-	return f.claim(read) // Finish the last claim, so that messages which arrived together are read together.
+	return unread, errors.Join(f.deliver(committed), f.retire(done), f.sync(inboxFolder))
 }
 
+func upTo(last uint64) func(uint64) bool { return func(number uint64) bool { return number <= last } }
+
 // list returns the names in a folder that start with a prefix, in order and without the prefix. Names whose numbers are
-// at most last are in upTo, and the others in rest.
-func (f folders) list(folder, prefix string, last uint64) (upTo, rest []string, _ error) {
+// chosen come first, and the others in rest.
+func (f folders) list(folder, prefix string, isChosen func(number uint64) bool) (chosen, rest []string, _ error) {
 	names, err := f.fs.List(f.path(folder))
 	for _, name := range names {
 		name, prefixed := strings.CutPrefix(name, prefix)
 		switch number, _ := splitName(name); {
 		case !prefixed:
-		case number <= last:
-			upTo = append(upTo, name)
+		case isChosen(number):
+			chosen = append(chosen, name)
 		default:
 			rest = append(rest, name)
 		}
 	}
-	return upTo, rest, err
+	return chosen, rest, err
 }
 
 func (f folders) sync(names ...string) error {
@@ -148,26 +154,21 @@ func (f folders) sync(names ...string) error {
 	return nil
 }
 
-// claim renames the next messages in the inbox with their numbers, until a turn's worth are claimed and unread. A file
+// claim renames messages in the inbox with the numbers after last, and returns their new names, less the prefix. A file
 // is renamed before it is read, so the back office can use the same name again at any moment.
-func (f folders) claim(read uint64) error {
-	_, unread, claimedErr := f.list(inboxFolder, claimedPrefix, read)
-	names, err := f.arrived()
-	names = names[:min(len(names), max(0, turnSize-len(unread)))]
-	if err := errors.Join(claimedErr, err); err != nil || len(names) == 0 {
-		return err
-	}
-	last := read
-	if len(unread) > 0 {
-		last, _ = splitName(unread[len(unread)-1])
-	}
+func (f folders) claim(names []string, last uint64) (claimed []string, _ error) {
 	for i, name := range names {
-		claimed := numbered(last+1+uint64(i), strings.TrimSuffix(name, filepath.Ext(name))) + messageSuffix
-		if err := f.fs.Rename(f.path(inboxFolder, name), f.path(inboxFolder, claimedPrefix+claimed)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+		renamed := numbered(last+1+uint64(i), strings.TrimSuffix(name, filepath.Ext(name))) + messageSuffix
+		if err := f.fs.Rename(f.path(inboxFolder, name), f.path(inboxFolder, claimedPrefix+renamed)); err == nil {
+			claimed = append(claimed, renamed)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
 		}
 	}
-	return f.sync(inboxFolder)
+	if len(claimed) == 0 {
+		return nil, nil
+	}
+	return claimed, f.sync(inboxFolder)
 }
 
 // arrived returns the first messages in the inbox, in order, with none missing that came before one of them.

@@ -10,6 +10,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -32,29 +33,29 @@ import (
 const (
 	// turnInterval is how soon a message or a block is noticed. It is small beside a block's 2 s.
 	turnInterval = 100 * time.Millisecond
-	// turnTimeout bounds a turn's wait for the network, after which what it has done is committed. It doesn't bound the
-	// reading of receipts, which goes on from turn to turn.
-	turnTimeout = 10 * time.Second
+	// turnPatience bounds a turn's wait for the answers to its questions, and so how long those can delay a hold.
+	turnPatience = 500 * time.Millisecond
+	// networkTimeout bounds one question to the network.
+	networkTimeout = 10 * time.Second
+	// retryPause comes before an undecided instruction is sent again, or a feed that has failed is read again.
+	retryPause = time.Second
 	// statementRetry is the pause after nodes have failed to give a statement. Each request makes a node list the
 	// member's positions, so it is not repeated at every turn.
 	statementRetry = 5 * time.Second
-	// listingRetry is the same for the member's open trades. It is shorter, since releases wait for those.
-	listingRetry = time.Second
-	// instructionLife is the time to an instruction's expiry. It is long enough never to matter: the
-	// network's window on refs decides how late an instruction can get in.
-	instructionLife = remembered
-	// remembered is how long a TxId is refused after its instruction has ended. It is T2S's three months.
-	remembered = 92 * 24 * time.Hour
+	// instructionLife is the time to an instruction's expiry. It outlasts any stall, since an expiry would use up the TxId.
+	instructionLife = 32 * 24 * time.Hour
 )
 
 const (
 	// turnSize bounds the messages that one turn takes and the replies that it writes, and so its memory.
 	turnSize = 256
-	// maxUnanswered bounds the instructions that have been sent and have no receipt yet. Further messages wait in the
+	// maxUnanswered bounds the instructions that have been sent and have no receipt yet. Further ones wait in the
 	// inbox.
 	maxUnanswered = 4096
-	// readAhead bounds the receipts that have been read and wait for a turn, and those that one turn takes.
-	readAhead = 4096
+	// claimSize bounds the messages that one turn claims, and so those that the next looks through.
+	claimSize = 2048
+	// maxNoted bounds the outcomes that one turn takes, and pagesAhead the pages of them that wait for a turn.
+	maxNoted, pagesAhead = 4096, 4
 	// startIntervals is by how many block intervals the block that a new gateway starts from may be older than its
 	// start. On a healthy chain the newest final block is up to two intervals old.
 	startIntervals = 3
@@ -63,10 +64,10 @@ const (
 // Network is the part of client.Client that a gateway uses.
 type Network interface {
 	Final(context.Context) (*receipt.Block, error)
-	History(ctx context.Context, signer instruction.Signer, from client.Cursor, last uint64, each func(*receipt.Receipt, client.Cursor) error) error
-	SentHistory(ctx context.Context, signer instruction.Signer, from client.Cursor, last uint64, each func(*receipt.Receipt, client.Cursor) error) error
+	Feed(context.Context, instruction.Signer, client.FeedRequest, func(*receipt.FeedPage) error) error
+	Books(ctx context.Context, signer instruction.Signer, maxHeight, before uint64) (*receipt.Books, error)
 	SubmitForFirst(context.Context, *instruction.Instruction, func(*receipt.Receipt, error), ...client.SubmitOption) error
-	Uses(ctx context.Context, signer instruction.Signer, refs []string, since time.Time) (map[string]client.StampedUse, error)
+	Status(ctx context.Context, signer instruction.Signer, ref string) (client.Status, error)
 	Statement(ctx context.Context, signer instruction.Signer, atLeast uint64) (*receipt.Statement, error)
 	OpenTrades(ctx context.Context, signer instruction.Signer, counterparty *uint64) (client.OpenTrades, error)
 	Admission(ctx context.Context, signer instruction.Signer, member uint64) (*receipt.Receipt, error)
@@ -82,8 +83,8 @@ type Options struct {
 	Settings  iso20022.Settings
 	Network   Network
 	Log       *slog.Logger
-	// NewSince is the member's word that no TxId in the inbox was sent before this time.
-	NewSince time.Time
+	// ReplayFrom, if not zero, has a gateway without a state begin at the start of that day, and not at the present.
+	ReplayFrom instruction.Date
 }
 
 // A Gateway serves one member.
@@ -92,17 +93,27 @@ type Gateway struct {
 	folders folders
 	lock    io.Closer
 	journal *journal
-	ended   *endedTrades
 	*state
-	chainID genesis.Hash
-	desk    *iso20022.Desk
+	desk *iso20022.Desk
 	// final is the newest block that is known to be final.
 	final   *receipt.Block
 	reading reading
-	ahead   lookahead
-	// opened is when this process took its first turn. firstSeen is when it first read each message that still waits.
-	opened    time.Time
-	firstSeen map[uint64]time.Time
+	// opened is when this process took its first turn.
+	opened time.Time
+
+	// listed are the messages that have been seen in the inbox, and queue those that have been claimed.
+	listed       []string
+	queue        []*queued
+	sinceListing int
+
+	// running ends with the gateway, and patience when this turn has waited long enough. hasAsked says that this turn
+	// has posed a question.
+	running, patience context.Context
+	hasAsked          bool
+	statuses          questions[string, client.Status]
+	admissions        questions[iso20022.Party, *receipt.Receipt]
+	openings          questions[string, bool]
+	accounts          openedAccounts
 
 	// unanswered are the entries that have no receipt yet, oldest first.
 	unanswered []*entry
@@ -111,8 +122,9 @@ type Gateway struct {
 	replies []file
 	read    []string
 	drawing drawing
-	// listing is set while the member's open trades are being fetched.
-	listing atomic.Bool
+
+	rejections int
+	condition  atomic.Pointer[condition]
 
 	now     func() time.Time
 	start   func(func())
@@ -120,11 +132,12 @@ type Gateway struct {
 }
 
 // Open locks a gateway's directory, which it makes if need be, and finishes what a crash left undone.
-func Open(options Options) (*Gateway, error) { return open(options, sharedDisk{}) }
+func Open(options Options) (*Gateway, error) { return open(options, sharedDisk{}, time.Now) }
 
-func open(options Options, fs disk.FS) (_ *Gateway, err error) {
-	g := &Gateway{Options: options, folders: folders{fs, options.Directory}, chainID: options.Genesis.ChainID(), now: time.Now}
-	g.start, g.firstSeen = g.workers.Go, map[uint64]time.Time{}
+func open(options Options, fs disk.FS, now func() time.Time) (_ *Gateway, err error) {
+	g := &Gateway{Options: options, folders: folders{fs, options.Directory}, now: now}
+	g.start = g.workers.Go
+	g.statuses, g.admissions, g.openings = questions[string, client.Status]{}, questions[iso20022.Party, *receipt.Receipt]{}, questions[string, bool]{}
 	if g.lock, err = g.folders.prepare(); err != nil {
 		return nil, err
 	}
@@ -135,32 +148,70 @@ func open(options Options, fs disk.FS) (_ *Gateway, err error) {
 }
 
 func (g *Gateway) recover() (err error) {
-	if g.journal, g.state, err = openJournal(g.folders.fs, g.folders.path(stateFolder, "journal")); err != nil {
+	if g.journal, g.state, err = openJournal(g.folders.fs, g.folders.path(journalFile)); err != nil {
 		return err
 	}
-	if err := g.folders.checkCounts(g.Progress); err != nil {
+	owner := ownerName(g.Signer.Member, g.Genesis.ChainID())
+	if g.Progress.Owner == "" && g.ReplayFrom != 0 {
+		err = g.prepareReplay()
+	} else {
+		err = g.folders.checkCounts(g.Progress)
+	}
+	switch old := g.Genesis.Predecessor; {
+	case err != nil:
 		return err
-	}
-	owner := fmt.Sprintf("member %d on the chain %v", g.Signer.Member, g.chainID)
-	if g.Progress.Owner == "" {
-		g.Progress.Owner, g.Progress.ID = owner, rand.Text()[:10]
-		if err := g.journal.save(g.state); err != nil {
-			return err
-		}
-	}
-	if g.Progress.Owner != owner {
+	case g.Progress.Owner == "":
+		g.Progress.Format, g.Progress.Owner, g.Progress.ID = format, owner, rand.Text()[:10]
+	case old != nil && g.Progress.Owner == ownerName(g.Signer.Member, old.ChainID):
+		// The old chain's last blocks, which had no outcomes, may have been left out of the new one.
+		g.Progress.Owner, g.Progress.Cursor.Height = owner, min(g.Progress.Cursor.Height, old.Height+1)
+	case g.Progress.Owner != owner:
 		return fmt.Errorf("%s is the gateway of %s, and not of %s", g.Directory, g.Progress.Owner, owner)
 	}
-	if g.ended, err = openEndedTrades(g.folders.fs, g.folders.path(endedFolder), &g.Progress.Ended); err != nil {
+	if g.ReplayFrom != 0 && g.ReplayFrom != g.Progress.ReplayedFrom {
+		return fmt.Errorf("%s has its state, and so has missed nothing: to replay from %v all the same, use a new directory", g.Directory, g.ReplayFrom)
+	}
+	if err := g.journal.save(g.state); err != nil {
 		return err
 	}
 	g.unanswered = g.state.unanswered()
-	return g.folders.recover(g.Progress.Written, g.Progress.Read)
+	unread, err := g.folders.recover(g.Progress.Written, func(number uint64) bool { return number <= g.Progress.Read && g.Waiting.rows[number] == nil })
+	if g.enqueue(unread); err != nil || len(unread) == 0 {
+		return err
+	}
+	return g.claim() // Finish the last claim, so that messages which arrived together are read together.
+}
+
+func ownerName(member uint64, chain genesis.Hash) string {
+	return fmt.Sprintf("member %d on the chain %v", member, chain)
+}
+
+// prepareReplay sets up a new state that begins in the past. It numbers its files on from any that a lost state has left,
+// and takes each message that is still in the inbox as unread.
+func (g *Gateway) prepareReplay() error {
+	start := max(g.Genesis.Calendar().Start(g.ReplayFrom), int64(g.Genesis.Time), 1)
+	if start > g.now().UnixMilli() {
+		return fmt.Errorf("there is nothing to replay, since %v has not begun", g.ReplayFrom)
+	}
+	g.Progress.ReplayedFrom, g.Progress.Cursor.Time, g.Progress.PeriodStart = g.ReplayFrom, uint64(start), start
+	for folder, count := range map[string]*uint64{outboxFolder: &g.Progress.Written, receiptsFolder: &g.Progress.Written, readFolder: &g.Progress.Read} {
+		highest, err := g.folders.highest(folder)
+		if err != nil {
+			return err
+		}
+		*count = max(*count, highest)
+	}
+	_, claimed, err := g.folders.list(inboxFolder, claimedPrefix, upTo(0))
+	for _, name := range claimed {
+		number, _ := splitName(name)
+		g.Waiting.set(number, &struct{}{})
+	}
+	return err
 }
 
 // Close releases the directory. Run must have returned.
 func (g *Gateway) Close() error {
-	return errors.Join(g.journal.close(), g.ended.close(), g.lock.Close())
+	return errors.Join(g.journal.close(), g.lock.Close())
 }
 
 // Run serves until ctx ends or the disk fails. It waits out any failure of the network.
@@ -168,18 +219,16 @@ func (g *Gateway) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer g.workers.Wait()
 	defer cancel()
-	for troubled := false; ctx.Err() == nil; {
+	for ctx.Err() == nil {
+		before := g.Progress
 		trouble, err := g.turn(ctx)
-		switch {
-		case err != nil:
+		if err != nil || ctx.Err() != nil {
 			return err
-		case trouble != nil && !troubled && ctx.Err() == nil:
-			g.Log.Warn("messages wait in the inbox for an answer from the network", "error", trouble)
-		case trouble == nil && troubled:
-			g.Log.Info("the network answers again")
 		}
-		troubled = trouble != nil
-		pause(ctx, turnInterval)
+		g.noteCondition(trouble)
+		if g.Progress == before && len(g.listed) == 0 {
+			pause(ctx, turnInterval)
+		}
 	}
 	return nil
 }
@@ -195,39 +244,33 @@ func pause(ctx context.Context, length time.Duration) {
 // meet. err is a failure of the disk, after which what is in memory no longer matches the journal, and the gateway must
 // stop.
 func (g *Gateway) turn(ctx context.Context) (trouble, err error) {
-	asking, cancel := context.WithTimeout(ctx, turnTimeout)
+	if trouble := g.findFinal(ctx); trouble != nil {
+		return trouble, nil
+	}
+	patience, cancel := context.WithTimeout(ctx, turnPatience)
 	defer cancel()
-	if trouble := g.introduce(asking); trouble != nil {
+	g.running, g.patience, g.hasAsked = ctx, patience, false
+	defer g.statuses.endTurn()
+	defer g.admissions.endTurn()
+	defer g.openings.endTurn()
+	if trouble := g.introduce(); trouble != nil {
 		return trouble, nil
 	}
-	if trouble := g.findFinal(asking); trouble != nil {
-		return trouble, nil
-	}
-	trouble = g.follow(ctx)
-	g.collectAnswers()
+	trouble = cmp.Or(g.follow(ctx), g.collectAnswers())
 	g.writeStatements()
-	// Messages don't wait for the receipts that are still to be read: another member can add to those without end. But
-	// they do wait while none can be read, since they would get no reply.
-	if trouble == nil {
-		trouble, err = g.readMessages(ctx, asking)
-	}
-	if err == nil {
-		err = g.commit()
-	}
-	if err != nil {
+	// Messages don't wait for the outcomes that are still to be read: another member can add to those without end.
+	trouble = cmp.Or(trouble, g.readMessages())
+	if err = g.commit(); err != nil {
 		return trouble, err
 	}
-	g.lookUpTrades(ctx)
 	g.send(ctx)
 	g.askForStatement(ctx)
-	return trouble, g.folders.claim(g.Progress.Read)
+	return trouble, g.claim()
 }
 
 // commit is the only way for a turn's work to reach the disk.
 func (g *Gateway) commit() error {
-	if err := g.storeEnded(); err != nil {
-		return err
-	}
+	g.dropEnded()
 	if err := g.folders.stage(g.replies); err != nil {
 		return err
 	}
@@ -236,7 +279,7 @@ func (g *Gateway) commit() error {
 	}
 	replies, read := g.replies, g.read
 	g.replies, g.read = nil, nil
-	return errors.Join(g.folders.deliver(namesOf(replies)), g.folders.retire(read), g.ended.tidy())
+	return errors.Join(g.folders.deliver(namesOf(replies)), g.folders.retire(read))
 }
 
 // reply adds messages for the outbox. The label is the name of the file that they answer, if there is one.

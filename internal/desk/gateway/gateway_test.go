@@ -26,27 +26,6 @@ import (
 
 func inMemory(t *testing.T) *office { return newOffice(t, disk.NewMemory(), "gateway") }
 
-func TestATxIdIsRefusedForThreeMonthsAfterItsEnding(t *testing.T) {
-	o := inMemory(t)
-	o.offer(o.purchase("P", 500))
-	o.send("a", o.sale("S"))
-	o.send("b", o.sale("S"))
-	o.settle()
-	for i, days := range []time.Duration{91, 2} {
-		o.now = o.now.Add(days * 24 * time.Hour)
-		o.settle()
-		o.restart()
-		o.send(fmt.Sprint("after", int(days)), o.sale("S", "2026-12-31", "2027-06-01"))
-		o.settle()
-		if sent := len(o.terms["S"]); sent != 1+i {
-			t.Errorf("%d more days on, the ledger has been sent %d instructions", days, sent)
-		}
-	}
-	if got := o.summary(); !strings.Contains(got, "sese.024.b REFE") || !strings.Contains(got, "after91 REFE") {
-		t.Error(got)
-	}
-}
-
 func TestRequestsKeepTheirOrderAndAreNotRepeated(t *testing.T) {
 	o := inMemory(t)
 	release := o.request(hold, "S", append(withID("R"), "true<", "false<")...)
@@ -134,7 +113,7 @@ func TestAHoldIsNotOvertakenByTheReleaseOfItsTradesOtherSide(t *testing.T) {
 	}
 }
 
-func TestAHoldThatGrewTooOldInAnOutageStillComesBeforeTheReleaseOfTheOtherSide(t *testing.T) {
+func TestAHoldThatWaitedOutAnOutageStillComesBeforeTheReleaseOfTheOtherSide(t *testing.T) {
 	o := inMemory(t)
 	deliver, receive := o.ownTrade("true")
 	o.sendAndSettle("d", deliver)
@@ -144,28 +123,10 @@ func TestAHoldThatGrewTooOldInAnOutageStillComesBeforeTheReleaseOfTheOtherSide(t
 	o.turn()
 	o.turn()
 	o.step()
-	o.oldestStamp = o.now.UnixMilli()
+	o.now = o.now.Add(time.Hour)
 	o.restart()
 	o.send("c", o.request(hold, "D", "true<", "false<"))
 	o.expectHeldUntil("R")
-}
-
-func TestAReleaseThatGrewTooOldIsLateAndMayBeSentAgain(t *testing.T) {
-	o := inMemory(t)
-	release := o.request(hold, "S", append(withID("R"), "true<", "false<")...)
-	o.sendAndSettle("a", o.sale("S", "<Ind>false", "<Ind>true"))
-	o.turnAway = client.ErrTooOld
-	o.sendAndSettle("late", release)
-	o.turnAway = nil
-	o.restart()
-	o.sendAndSettle("again", release)
-	o.sendAndSettle("repeat", release)
-	o.expect(`
-		sese.024.a CMIS PREA
-		sese.031.late LATE
-		sese.024.a CMIS
-		sese.031.again Cmpltd
-		sese.031.repeat REFE`)
 }
 
 // R matches the older delivery, which is on hold. If that were cancelled first, R would match the other, and settle.
@@ -232,8 +193,7 @@ func TestReleasingAndThenHoldingEachOfManyOldTradesTakesFewRounds(t *testing.T) 
 		o.send(id, o.sale(id))
 	}
 	o.settle()
-	o.root, o.received = "afresh", nil
-	o.restart()
+	o.loseState()
 	o.settle()
 	o.expectFewRoundsToReleaseAndHold(trades)
 }
@@ -292,8 +252,8 @@ func TestNoTradeSettlesWhileItsHoldWaitsForRequestsAboutEqualTrades(t *testing.T
 			}
 			o.offer(o.gift("G", 100))
 			o.settle()
-			if got := o.summary(); strings.Count(got, "sese.025") != 1 || o.listings > 2 {
-				t.Errorf("after %d listings it has replied\n%s", o.listings, got)
+			if got := o.summary(); strings.Count(got, "sese.025") != 1 {
+				t.Errorf("it has replied\n%s", got)
 			}
 		})
 	}
@@ -359,57 +319,16 @@ func TestMessagesWaitInTheInboxWhileTheNetworkIsDown(t *testing.T) {
 	o.expect(`sese.024.a CMIS`)
 }
 
-func TestWhatIsTurnedAwayIsRejectedAndNeverStampedAfresh(t *testing.T) {
-	o := inMemory(t)
-	for name, failure := range []error{client.ErrTooOld, &client.RejectedError{Field: "to_account"}, nil} {
-		o.turnAway = failure
-		o.send(fmt.Sprint(name), o.sale("S"))
-		o.settle()
-	}
-	o.expect(`
-		sese.024.0 LATE
-		sese.024.1 SAFE
-		sese.024.2 CMIS`)
-}
-
-// A faulty node may keep what it has rejected, and have it settle once the ledger has forgotten the second try.
-func TestASecondTryIsRememberedForAsLongAsTheFirstCouldSettle(t *testing.T) {
-	o := inMemory(t)
-	o.turnAway = &client.RejectedError{Field: "stamp", Problem: "is ahead of the chain"}
-	o.send("fast", o.sale("S"))
-	o.settle()
-	first := o.gateway.Entries.rows["S"].instruction().Stamp
-	o.restart()
-	o.gateway.now = func() time.Time { return o.now.Add(-time.Hour) } // Its clock has been put back.
-	o.turnAway = nil
-	o.send("again", o.sale("S"))
-	o.settle()
-	if second := o.gateway.Entries.rows["S"].instruction().Stamp; second < first {
-		t.Errorf("the second try is stamped %d ms before the first", first-second)
-	}
-	o.expect(`
-		sese.024.fast OTHR
-		sese.024.again CMIS`)
-}
-
 func TestAnInstructionThatGotInBeforeALongCrashIsNotCalledLate(t *testing.T) {
 	o := inMemory(t)
 	o.send("a", o.sale("S"))
 	o.turn()
 	o.turn()
 	o.restart()
-	o.turnAway = client.ErrTooOld // The nodes are a block ahead of the gateway, and that block has the first try.
+	o.turnAway = errNoArchive // The nodes are a block ahead of the gateway, and that block has the first try.
 	for range 5 {
 		o.turn()
 	}
-	o.settle()
-	o.expect(`sese.024.a CMIS`)
-}
-
-func TestAFirstReceiptThatTheHistoryLeavesOutIsStillReported(t *testing.T) {
-	o := inMemory(t)
-	o.forgetful = true
-	o.send("a", o.sale("S"))
 	o.settle()
 	o.expect(`sese.024.a CMIS`)
 }
@@ -464,41 +383,14 @@ func TestHostileFilesAreRejectedAndHarmNothing(t *testing.T) {
 func TestADirectoryServesOneGatewayOfOneMember(t *testing.T) {
 	o := inMemory(t)
 	options := o.gateway.Options
-	if _, err := open(options, o.fs); !errors.Is(err, disk.ErrLocked) {
+	if _, err := open(options, o.fs, time.Now); !errors.Is(err, disk.ErrLocked) {
 		t.Errorf("a second gateway: %v", err)
 	}
 	must.Do(o.gateway.Close())
 	options.Signer = ledgertest.Signer(2, 0)
-	if _, err := open(options, o.fs); err == nil || !strings.Contains(err.Error(), "not of member 2") {
+	if _, err := open(options, o.fs, time.Now); err == nil || !strings.Contains(err.Error(), "not of member 2") {
 		t.Errorf("another member's: %v", err)
 	}
-}
-
-func TestAGatewayThatHasLostItsStateSendsOnlyWhatIsShownToBeNew(t *testing.T) {
-	o := inMemory(t)
-	o.send("first", o.sale("S"))
-	o.settle()
-	o.root, o.received, o.horizon = "afresh", nil, o.now.Add(time.Second)
-	o.restart()
-	o.send("again", o.sale("S"))
-	o.send("new", o.sale("T"))
-	var trouble error
-	for range 3 {
-		o.step()
-		trouble = must.Get(o.gateway.turn(t.Context()))
-	}
-	if len(o.terms["S"]) != 1 || trouble == nil {
-		t.Fatalf("with no archive in reach it was stamped %d times, and the trouble is %v", len(o.terms["S"]), trouble)
-	}
-	o.horizon = time.Time{}
-	o.settle()
-	o.horizon, o.gateway.NewSince = o.now, time.UnixMilli(o.gateway.Progress.Began)
-	o.send("vouched", o.sale("U"))
-	o.settle()
-	o.expect(`
-		sese.024.again REFE
-		sese.024.new CMIS
-		sese.024.vouched CMIS`)
 }
 
 func TestTradesForDifferentClientsDoNotMatchAndTheAllegementSaysWhose(t *testing.T) {
@@ -549,7 +441,7 @@ func TestAMemberWhoseAdmissionIsPrunedIsNotTakenForItsOwnClient(t *testing.T) {
 	options := o.gateway.Options
 	options.Directory, options.Signer, options.Network = o.root, ledgertest.Signer(9, 0), prunedAdmissions{o.network}
 	old := o.gateway
-	o.gateway = must.Get(open(options, o.fs))
+	o.gateway = must.Get(open(options, o.fs, time.Now))
 	o.gateway.now, o.gateway.start = old.now, old.start
 	sale := o.sale("S", "</DlvrgSttlmPties>", "<Pty2><Id><AnyBIC>CLNTZZ22XXX</AnyBIC></Id></Pty2>$0", "M001", "NEWC")
 	o.sendAndSettle("bic", sale)
@@ -566,8 +458,7 @@ func TestARepeatedReleaseUndoesNoHoldOfATradeFromBeforeTheFirstStart(t *testing.
 	o := inMemory(t)
 	o.send("first", o.sale("S"))
 	o.settle()
-	o.root, o.received = "afresh", nil
-	o.restart()
+	o.loseState()
 	release := o.request(hold, "S", append(withID("R"), "true<", "false<")...)
 	o.send("a", release)
 	o.settle()
@@ -577,8 +468,8 @@ func TestARepeatedReleaseUndoesNoHoldOfATradeFromBeforeTheFirstStart(t *testing.
 	o.send("c", release)
 	o.send("d", o.request(cancel, "S", withID("C")...))
 	o.settle()
-	if got := o.summary(); !strings.Contains(got, "sese.031.c REFE") || len(o.gateway.Requests.rows) > 0 {
-		t.Errorf("it remembers requests about %d trades, and has replied\n%s", len(o.gateway.Requests.rows), got)
+	if got := o.summary(); !strings.Contains(got, "sese.031.c REFE") || len(o.gateway.Entries.rows) > 0 {
+		t.Errorf("it remembers requests about %d trades, and has replied\n%s", len(o.gateway.Entries.rows), got)
 	}
 }
 
@@ -590,7 +481,7 @@ func TestAReleaseOfAPartOrForALaterDateReleasesNothing(t *testing.T) {
 		"<FctvDt><Dt>2030-01-02</Dt></FctvDt>":                            "INVM",
 		"<XpryDt><Dt>2030-01-02</Dt></XpryDt>":                            "INVM",
 		"<Qty><FaceAmt>500</FaceAmt></Qty>":                               "Cmpltd",
-		"<AcctOwnrTxId>T</AcctOwnrTxId><Qty><FaceAmt>100</FaceAmt></Qty>": "INVM",
+		"<AcctOwnrTxId>T</AcctOwnrTxId><Qty><FaceAmt>100</FaceAmt></Qty>": "OTHR INVM",
 	} {
 		o := inMemory(t)
 		o.send("a", o.sale("S", "<Ind>false", "<Ind>true"))

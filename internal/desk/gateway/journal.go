@@ -18,6 +18,8 @@ import (
 const seal = "\n\n"
 
 const (
+	// format is that of the state. Format 1 did not name itself.
+	format = 2
 	// slack is in bytes. The journal is written afresh once it is larger than twice the state's size, plus slack.
 	slack = 1 << 20
 	// idleHeights is how many blocks with nothing for the member pass before the cursor alone is saved.
@@ -43,14 +45,26 @@ func openJournal(fileSystem disk.FS, path string) (*journal, *state, error) {
 	}
 	s, err := replay(data)
 	if err != nil {
-		return nil, nil, fmt.Errorf("%s is damaged, and without it an instruction might be sent twice: %w", path, err)
+		return nil, nil, fmt.Errorf("%s is damaged, so remove its directory and start with --replay-from: %w", path, err)
+	}
+	if s.Progress.Owner != "" && s.Progress.Format != format {
+		return nil, nil, fmt.Errorf("%s is not in format %d: if it is of release 0.1, run `tidewater migrate` on the gateway's directory", path, format)
 	}
 	j := &journal{fs: fileSystem, path: path}
 	return j, s, j.rewrite(s)
 }
 
 func replay(data []byte) (*state, error) {
-	s := new(state)
+	s, err := readRecords[state](data)
+	if err == nil {
+		s.countRequests()
+	}
+	return s, err
+}
+
+// readRecords reads each of a journal's records into one value.
+func readRecords[State any](data []byte) (*State, error) {
+	s := new(State)
 	for number := 1; len(data) > 0; number++ {
 		var line []byte
 		line, data, _ = bytes.Cut(data, []byte("\n"))

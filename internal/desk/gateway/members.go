@@ -12,23 +12,25 @@ import (
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// introduce sets g.desk up for one turn. The desk's look-ups of members use this turn's context.
-func (g *Gateway) introduce(ctx context.Context) (trouble error) {
-	find := func(sought iso20022.Party) (iso20022.Party, error) { return g.find(ctx, sought) }
-	owner, err := find(iso20022.Party{Member: g.Signer.Member})
+// introduce sets g.desk up.
+func (g *Gateway) introduce() (trouble error) {
+	if g.desk != nil {
+		return nil
+	}
+	owner, err := g.find(iso20022.Party{Member: g.Signer.Member})
 	if err != nil {
 		return fmt.Errorf("looking for the admission of member %d: %w", g.Signer.Member, err)
 	}
 	_, notFounder := iso20022.Founders(g.Genesis)(owner)
 	unproven := notFounder != nil && g.Admitted.rows[owner.Member] == nil
-	g.desk = &iso20022.Desk{Network: g.Genesis, Owner: owner, OwnerUnproven: unproven, Find: find, Settings: g.Settings}
+	g.desk = &iso20022.Desk{Network: g.Genesis, Owner: owner, OwnerUnproven: unproven, Find: g.find, Settings: g.Settings}
 	return nil
 }
 
 // find completes a party: it finds the member with a BIC, or the BIC of a member. It believes only the genesis file and
 // verified receipts of admissions. If it took a node's word, the node could claim another firm's BIC for its own
 // member, and have bonds delivered there.
-func (g *Gateway) find(ctx context.Context, sought iso20022.Party) (iso20022.Party, error) {
+func (g *Gateway) find(sought iso20022.Party) (iso20022.Party, error) {
 	if founder, err := iso20022.Founders(g.Genesis)(sought); err == nil {
 		return founder, nil
 	}
@@ -37,7 +39,7 @@ func (g *Gateway) find(ctx context.Context, sought iso20022.Party) (iso20022.Par
 			return known, nil
 		}
 	}
-	admission, err := g.admissionOf(ctx, sought)
+	admission, err := g.admissions.answer(g, sought, g.admissionOf)
 	switch {
 	case err == nil:
 		g.Admitted.set(admission.Instruction.Subject, &admission.Instruction.BIC)
@@ -57,6 +59,8 @@ func (g *Gateway) find(ctx context.Context, sought iso20022.Party) (iso20022.Par
 }
 
 func (g *Gateway) admissionOf(ctx context.Context, sought iso20022.Party) (*receipt.Receipt, error) {
+	ctx, cancel := context.WithTimeout(ctx, networkTimeout)
+	defer cancel()
 	if sought.BIC != "" {
 		return g.Network.AdmissionOfBIC(ctx, g.Signer, sought.BIC)
 	}

@@ -18,9 +18,10 @@ import (
 const bond = "XS0000000017"
 
 var (
-	morning = time.Date(2026, 12, 31, 9, 0, 0, 0, time.UTC)
-	roomy   = naive.Limits{Members: 99, Assets: 99, AssetsMade: 99, Accounts: 99, Positions: 99, KeyVersions: 99, Open: 999, Unagreed: 999, Unsolicited: 99, Work: 999, Window: 999}
-	errDown = errors.New("no node is serving")
+	morning      = time.Date(2026, 12, 31, 9, 0, 0, 0, time.UTC)
+	roomy        = naive.Limits{Members: 99, Assets: 99, AssetsMade: 99, Accounts: 99, Positions: 99, KeyVersions: 99, Open: 999, Unagreed: 999, Unsolicited: 99, Work: 999, Window: 999}
+	errNoArchive = &client.UndecidedError{Reason: instruction.CheckHistory, Cause: client.ErrPruned}
+	errDown      = errors.New("no node is serving")
 )
 
 // A network is the naive ledger, which makes a block when told to. What it has been sent stays
@@ -34,16 +35,15 @@ type network struct {
 	// terms are all that have ever been submitted, by ref.
 	terms map[string][]string
 
-	// down fails every question, turnAway every submission, and forgetful leaves everything out of the history.
-	down, forgetful bool
-	turnAway        error
-	// oldestStamp is the earliest signing time that is not too old.
-	oldestStamp int64
-	// horizon is how far back the nodes in reach remember refs.
-	horizon time.Time
-	// unlisted are left out of the open trades, so that their terms stay unknown. listings counts the calls for those.
+	// down fails every question, and turnAway every submission.
+	down     bool
+	turnAway error
+	// needArchive are the refs of which the nodes in reach can say nothing.
+	needArchive []string
+	// unlisted are left out of the open trades, so that they get no entry.
 	unlisted []string
-	listings int
+	// histories has each member's outcomes.
+	histories map[uint64][]receipt.FeedOutcome
 }
 
 type block struct {
@@ -66,14 +66,14 @@ func newNetwork() *network {
 		account := instruction.Account{Member: member, ID: "1"}
 		holdings = append(holdings, naive.Holding{Account: account, Asset: bond, Quantity: 1000}, naive.Holding{Account: account, Asset: "USD", Quantity: 10_000_00})
 	}
-	n := &network{file: file, ledger: naive.New(file, holdings, roomy), now: morning, terms: map[string][]string{}}
+	n := &network{file: file, ledger: naive.New(file, holdings, roomy), now: morning, terms: map[string][]string{}, histories: map[uint64][]receipt.FeedOutcome{}}
 	n.step()
 	return n
 }
 
 // offer sends another member's instruction.
 func (n *network) offer(in instruction.Instruction, cosigners ...uint64) {
-	in.Stamp, in.Expiry = n.now.UnixMilli(), n.now.Add(time.Hour).UnixMilli()
+	in.Expiry = n.now.Add(time.Hour).UnixMilli()
 	signed := must.Get(instruction.DecodeBody(ledgertest.Body(in, nil, cosigners...)))
 	n.pool = append(n.pool, submission{signed, func(*receipt.Receipt, error) {}})
 }
@@ -91,9 +91,18 @@ func (n *network) step() {
 		b.receipts = append(b.receipts, &receipt.Receipt{Block: b.Block, Instruction: in, Outcome: leaf.Outcome, Progress: leaf.Progress, Order: uint32(order)})
 	}
 	n.blocks = append(n.blocks, b)
+	for _, r := range b.receipts {
+		for member := range n.ledger.Members {
+			if r.Instruction.Concerns(member) {
+				n.histories[member] = append(n.histories[member], receipt.FeedOutcome{Number: uint64(len(n.histories[member])), Receipt: r})
+			}
+		}
+	}
 	for _, s := range n.pool {
-		if r := n.newest(s.in.SameTerms); r != nil {
+		if r := n.useOf(s.in.Sender(), s.in.Ref); r != nil && r.Instruction.SameTerms(&s.in) {
 			s.done(r, nil)
+		} else if r != nil {
+			s.done(nil, &client.RefUsedError{First: r})
 		}
 	}
 	n.pool = nil
@@ -117,36 +126,31 @@ func (n *network) Final(context.Context) (*receipt.Block, error) {
 	return n.blocks[len(n.blocks)-1].Block, nil
 }
 
-func (n *network) History(_ context.Context, signer instruction.Signer, from client.Cursor, last uint64, each func(*receipt.Receipt, client.Cursor) error) error {
-	for _, b := range n.blocks[from.Height-1 : last] {
-		for _, r := range b.receipts {
-			if n.forgetful || !r.Instruction.Concerns(signer.Member) || r.Height == from.Height && r.Order < from.Order {
-				continue
-			}
-			if err := each(r, client.Cursor{Height: r.Height, Order: r.Order + 1}); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+func (n *network) useOf(sender uint64, ref string) *receipt.Receipt {
+	return n.newest(func(in *instruction.Instruction) bool { return in.Ref == ref && in.Sender() == sender })
 }
 
-func (n *network) SentHistory(ctx context.Context, signer instruction.Signer, from client.Cursor, last uint64, each func(*receipt.Receipt, client.Cursor) error) error {
-	return n.History(ctx, signer, from, last, func(r *receipt.Receipt, after client.Cursor) error {
-		if r.Instruction.Sender() != signer.Member || !r.Outcome.Ended() {
-			return nil
-		}
-		return each(r, after)
-	})
+func (n *network) Feed(_ context.Context, signer instruction.Signer, request client.FeedRequest, each func(*receipt.FeedPage) error) error {
+	all, from, head := n.histories[signer.Member], request.From, n.blocks[len(n.blocks)-1]
+	passed := func(o receipt.FeedOutcome) bool {
+		return o.Number < from.Number || o.Height < from.Height || o.Time < from.Time
+	}
+	return each(&receipt.FeedPage{Outcomes: slices.DeleteFunc(slices.Clone(all), passed), Next: receipt.Cursor{Number: uint64(len(all))},
+		Complete: receipt.Completeness{Height: head.Height, Time: head.Time, Clock: head.Time}})
+}
+
+func (n *network) Books(context.Context, instruction.Signer, uint64, uint64) (*receipt.Books, error) {
+	return &receipt.Books{Positions: []receipt.Position{{Account: "1", Asset: bond, Quantity: 1000}}}, nil
 }
 
 func (n *network) SubmitForFirst(_ context.Context, in *instruction.Instruction, done func(*receipt.Receipt, error), _ ...client.SubmitOption) error {
 	if n.turnAway != nil {
 		return n.turnAway
 	}
-	if in.Stamp < n.oldestStamp {
-		return client.ErrTooOld
+	if slices.Contains(n.needArchive, in.Ref) {
+		return errNoArchive
 	}
+	in.Checked, in.Signatures = client.MadeUpAt(in.Ref), []instruction.Signature{{Member: in.Sender()}}
 	if terms := string(in.AppendTerms(nil)); !slices.Contains(n.terms[in.Ref], terms) {
 		n.terms[in.Ref] = append(n.terms[in.Ref], terms)
 	}
@@ -154,21 +158,15 @@ func (n *network) SubmitForFirst(_ context.Context, in *instruction.Instruction,
 	return nil
 }
 
-func (n *network) Uses(_ context.Context, signer instruction.Signer, refs []string, since time.Time) (map[string]client.StampedUse, error) {
-	uses := map[string]client.StampedUse{}
-	for _, ref := range refs {
-		r := n.newest(func(in *instruction.Instruction) bool { return in.Sender() == signer.Member && in.Ref == ref })
-		if r != nil && (int64(r.Time) >= n.horizon.UnixMilli() || !r.Outcome.Ended()) {
-			uses[ref] = client.StampedUse{By: &r.Instruction}
-		} else if !n.horizon.After(since) {
-			uses[ref] = client.StampedUse{NewUntil: n.now}
-		}
+func (n *network) Status(_ context.Context, signer instruction.Signer, ref string) (client.Status, error) {
+	if slices.Contains(n.needArchive, ref) {
+		return client.Status{}, client.ErrPruned
 	}
-	return uses, nil
+	return client.Status{Receipt: n.useOf(signer.Member, ref)}, nil
 }
 
 func (n *network) OpenTrades(_ context.Context, signer instruction.Signer, _ *uint64) (open client.OpenTrades, _ error) {
-	n.listings++
+	open.Height = uint64(len(n.blocks))
 	for _, trade := range n.ledger.OpenTrades(signer.Member) {
 		if in := must.Get(instruction.DecodeBody(trade.Body)); !slices.Contains(n.unlisted, in.Ref) {
 			open.Trades = append(open.Trades, client.OpenTrade{Instruction: in, Step: trade.Step})

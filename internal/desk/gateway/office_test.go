@@ -19,9 +19,10 @@ import (
 type office struct {
 	*testing.T
 	*network
-	fs      disk.FS
-	root    string
-	gateway *Gateway
+	fs         disk.FS
+	root       string
+	gateway    *Gateway
+	replayFrom instruction.Date
 	// received are the files taken from the outbox, and repeats counts those that came again.
 	received []file
 	repeats  int
@@ -31,7 +32,7 @@ type office struct {
 
 func newOffice(t *testing.T, fs disk.FS, root string) *office {
 	o := &office{T: t, network: newNetwork(), fs: fs, root: root}
-	o.turn = func() { must.Get(o.gateway.turn(t.Context())) }
+	o.turn = func() { o.gateway.noteCondition(must.Get(o.gateway.turn(t.Context()))) }
 	must.Do(o.start())
 	o.turn()
 	return o
@@ -39,9 +40,10 @@ func newOffice(t *testing.T, fs disk.FS, root string) *office {
 
 func (o *office) start() (err error) {
 	options := Options{Directory: o.root, Genesis: o.network.file, Signer: ledgertest.Signer(1, 0), Network: o.network, Log: slog.New(slog.DiscardHandler)}
-	o.gateway, err = open(options, o.fs)
+	options.ReplayFrom = o.replayFrom
+	o.gateway, err = open(options, o.fs, func() time.Time { return o.now })
 	if err == nil {
-		o.gateway.now, o.gateway.start = func() time.Time { return o.now }, func(work func()) { work() }
+		o.gateway.start = func(work func()) { work() }
 	}
 	return err
 }
@@ -49,6 +51,12 @@ func (o *office) start() (err error) {
 func (o *office) restart() {
 	must.Do(o.gateway.Close())
 	must.Do(o.start())
+}
+
+// loseState starts a new gateway, in a new directory.
+func (o *office) loseState() {
+	o.root, o.received = o.root+"-afresh", nil
+	o.restart()
 }
 
 func (o *office) send(name string, message []byte) {
@@ -118,7 +126,7 @@ func (o *office) sale(ref string, changes ...string) []byte {
 }
 
 func (o *office) request(example, ref string, changes ...string) []byte {
-	return messagetest.Example(o, example, append([]string{"SALE-1", ref}, changes...)...)
+	return messagetest.Example(o, example, append([]string{"SALE-1", ref, "<SfkpgAcct>.*</SfkpgAcct>", ""}, changes...)...)
 }
 
 // purchase is member 2's side of a sale.

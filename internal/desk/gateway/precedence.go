@@ -12,7 +12,7 @@ type subject struct {
 	kind instruction.Kind
 	// twoSided means that the member may have instructed the trade's other side too, under another TxId.
 	twoSided bool
-	// side is zero if the trade's terms are not known, as at first when it is older than the gateway.
+	// side is zero if the trade's terms are not known, as when it has no entry.
 	side side
 	// target is the ref of the side that a request is about. matchedWith is that of the other side, if it is known.
 	target, matchedWith string
@@ -52,25 +52,44 @@ func (all sides) mayMatch(s side) bool {
 func (s *state) subjectOf(e *entry) subject {
 	in := e.instruction()
 	about := subject{txID: cmp.Or(e.Target, s.nameOf(in.Ref)), kind: in.Kind, twoSided: true, target: in.Target}
-	var t *instruction.Instruction
-	if listed := e.listed.Load(); listed != nil {
-		t, about.matchedWith = &listed.Instruction, listed.matchedWith
-	}
-	if trade := s.Entries.rows[about.txID]; trade != nil && trade.Signed != nil {
-		t = trade.instruction()
-	}
-	if t != nil && t.Kind.IsTrade() {
-		about.twoSided = t.Kind.OneSided() && t.From.Member == t.To.Member
-		about.side = sideOf(t)
+	if trade := s.Entries.rows[about.txID]; trade != nil && trade.Body != nil {
+		about.twoSided, about.side, about.matchedWith = isTwoSided(trade.instruction()), sideOf(trade.instruction()), trade.MatchedWith
 	}
 	return about
+}
+
+// isTwoSided reports whether an instruction is one side of a trade whose other side is the same member's.
+func isTwoSided(in *instruction.Instruction) bool {
+	return in.Kind.OneSided() && in.From.Member == in.To.Member
+}
+
+func isMatched(step instruction.Outcome) bool {
+	return step != 0 && step != instruction.AwaitingApproval && step != instruction.Unmatched
+}
+
+// advance gives an entry its next outcome, and notes which of the member's own sides have matched each other. The outcomes
+// of a match follow each other directly, as its sides do in a list of open trades.
+func (s *state) advance(e *entry, outcome instruction.Outcome) {
+	in, wasMatched := e.instruction(), isMatched(e.Outcome)
+	first, firstName := s.Entries.rows[s.Progress.HalfMatched], s.Progress.HalfMatched
+	e.Outcome, s.Progress.HalfMatched = outcome, ""
+	switch {
+	case outcome.Ended():
+		e.Message, e.Body = nil, nil
+	case wasMatched || !isMatched(outcome) || !isTwoSided(in):
+	case first != nil && sideOf(first.instruction()) == sideOf(in).other():
+		e.MatchedWith, first.MatchedWith = first.instruction().Ref, in.Ref
+		s.Entries.set(firstName, first)
+	default:
+		s.Progress.HalfMatched = s.nameOf(in.Ref)
+	}
 }
 
 // A precedence has the subjects of the entries that have no receipt yet, and says which later ones must wait for them.
 //
 // Those about the same TxId must. But a trade between the member's own accounts may have two TxIds, D and R. If the back
 // office instructs D, holds D and instructs R, then R must wait too, or the trade would settle before its hold came.
-// Until nodes have listed which two sides have matched, any two that could are taken for one trade. That may take in many
+// Until it is known which two sides have matched, any two that could are taken for one trade. That may take in many
 // trades, so what could set one free waits only for what would stop it. A hold that comes early frees nothing, and one
 // that waited for other trades might come too late. A cancellation does wait for the other side's instruction, which
 // would otherwise match some other trade. A match is for good, so once it is known, no third side matters.

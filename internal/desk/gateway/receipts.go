@@ -1,145 +1,41 @@
 package gateway
 
 import (
-	"context"
+	"cmp"
 	"encoding/json"
 	"fmt"
-	"time"
 
-	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
 
-// A reading is the one request for the member's receipts that is under way. It runs beside the turns, since a few full
-// blocks may take longer to fetch than any turn may last.
-type reading struct {
-	// items is nil while no request is under way.
-	items chan readItem
-	// until is a block's time. The receipts of all blocks that are dated before it have been noted.
-	until int64
-	// failure is why the last request ended early. It stands until another makes progress.
-	failure error
-	// progressed is when the request began or last gave something.
-	progressed time.Time
-}
-
-// A readItem is a receipt, or else the end of a request: its last block, or its failure.
-type readItem struct {
-	receipt *receipt.Receipt
-	after   client.Cursor
-	last    *receipt.Block
-	err     error
-}
-
-// findFinal learns the newest final block. A new gateway starts after that block, so it waits for one that is recent:
-// even the member's own node may be far behind, and what an earlier gateway has confirmed would be confirmed again.
-func (g *Gateway) findFinal(ctx context.Context) (trouble error) {
-	if g.opened.IsZero() {
-		g.opened = g.now()
-	}
-	final, err := g.Network.Final(ctx)
-	if err != nil {
-		return err
-	}
-	if dated := int64(final.Time); g.Progress.Cursor.Height == 0 {
-		if dated < g.opened.UnixMilli()-startIntervals*int64(g.Genesis.Parameters.BlockInterval) {
-			return fmt.Errorf("a new gateway starts from a recent block, and the newest in reach is of %s", time.UnixMilli(dated).UTC().Format(time.RFC3339))
-		}
-		g.Progress.Cursor.Height, g.Progress.Began, g.Progress.PeriodStart = final.Height+1, max(dated, g.now().UnixMilli()), dated
-	}
-	g.final = final
-	return nil
-}
-
-// follow notes a turn's worth of the member's receipts, of those that have been read.
-func (g *Gateway) follow(ctx context.Context) (trouble error) {
-	for noted := 0; noted < readAhead && len(g.replies) < turnSize; noted++ {
-		if g.reading.items == nil && g.Progress.Cursor.Height > g.final.Height {
-			g.reading.until = max(g.reading.until, int64(g.final.Time))
-			break
-		}
-		if g.reading.items == nil {
-			g.startReading(ctx)
-		}
-		if len(g.reading.items) == 0 {
-			break
-		}
-		if g.takeRead(<-g.reading.items); g.reading.failure != nil {
-			break
-		}
-	}
-	if r := &g.reading; r.items != nil && g.now().Sub(r.progressed) > turnTimeout {
-		r.progressed = g.now()
-		g.Log.Warn("the member's receipts are slow to come", "height", g.Progress.Cursor.Height)
-	}
-	return g.reading.failure
-}
-
-// startReading asks for the receipts from the cursor up to the newest final block.
-func (g *Gateway) startReading(ctx context.Context) {
-	items, from, last := make(chan readItem, readAhead), g.Progress.Cursor, g.final
-	g.reading.items, g.reading.progressed = items, g.now()
-	pass := func(item readItem) error {
-		select {
-		case items <- item:
-			return nil
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	g.start(func() {
-		err := g.Network.History(ctx, g.Signer, from, last.Height, func(r *receipt.Receipt, after client.Cursor) error {
-			return pass(readItem{receipt: r, after: after})
-		})
-		pass(readItem{last: last, err: err})
-	})
-}
-
-func (g *Gateway) takeRead(item readItem) {
-	r := &g.reading
-	r.failure, r.progressed = nil, g.now()
-	switch {
-	case item.receipt != nil:
-		g.note(item.receipt)
-		g.Progress.Cursor, r.until = item.after, int64(item.receipt.Time)
-	case item.err != nil:
-		r.items, r.failure = nil, fmt.Errorf("reading the receipts of block %d: %w", g.Progress.Cursor.Height, item.err)
-	default:
-		g.Progress.Cursor, r.until, r.items = client.Cursor{Height: item.last.Height + 1}, int64(item.last.Time), nil
-	}
-}
-
-// note handles one of the member's receipts: it writes the replies, records the postings, and updates the instruction's
+// note handles one of the member's outcomes: it writes the replies, records the postings, and updates the instruction's
 // entry. It reports whatever moves the member's bonds, whether or not the instruction came through the gateway.
-func (g *Gateway) note(r *receipt.Receipt) {
-	in, e := &r.Instruction, new(entry)
-	own, isTrade := in.Sender() == g.Signer.Member, in.Kind.IsTrade() && in.ISIN != ""
+func (g *Gateway) note(outcome receipt.FeedOutcome) {
+	r, in, e := outcome.Receipt, &outcome.Instruction, new(entry)
+	if migratedAt, _ := g.Genesis.Origin(); r.Height <= migratedAt && (r.Outcome == instruction.RefUsed || r.Outcome == instruction.Expired) {
+		return // In format 1 these used no ref, and so ended no instruction.
+	}
+	own, isTrade := in.Sender() == g.Signer.Member && !in.Kind.IsProceeds(), in.Kind.IsTrade() && in.ISIN != ""
 	if own {
 		e = g.entryOf(r)
 	}
 	source := e.source()
 	switch {
 	case source.Kind != "" && !isTrade:
-		g.reply(e.Label, source.Answer(e.Request, r.Outcome, g.outcomeOf(e.Target)))
-		g.noteRequest(e, !r.Outcome.Refused() && !g.outcomeOf(e.Target).Ended())
-	case !isTrade, source.Kind == "" && (r.Outcome == instruction.RefUsed || r.Outcome == instruction.Expired):
+		g.reply(e.Label, source.Answer(e.Request, r.Outcome, cmp.Or(g.Entries.rows[e.Target], new(entry)).Outcome))
+	case !isTrade:
 	case !own && in.Kind.OneSided():
 		g.noteAllegement(r)
 	case own || r.Moved().Quantity > 0:
-		g.report(r, e, source)
+		g.report(outcome, e, source)
 	}
 	g.post(r, source)
-	if own && r.Outcome.Ended() && usesRef(r) {
-		g.Requests.set(g.nameOf(in.Ref), nil)
+	if own && (stops(in.Kind) || in.Kind == instruction.Release) && !r.Outcome.Refused() {
+		g.noteRequest(in)
 	}
-	// A trade that was sent some other way may have been corrected already, under a ref that we know nothing of.
-	e.Correctable = isTrade && source.Kind != "" && iso20022.IsRejection(r, source, e.Outcome) && r.Outcome != instruction.RefUsed
-	e.Outcome, e.Rejected, e.Ended = r.Outcome, false, 0
-	if r.Outcome.Ended() {
-		e.Message, e.Signed, e.Ended = nil, nil, int64(r.Time)
-	}
+	g.advance(e, r.Outcome)
 }
 
 // underTxID returns a copy of a receipt with the trade's TxId in place of its ref, since the back office knows a trade
@@ -153,51 +49,31 @@ func (g *Gateway) underTxID(r *receipt.Receipt) *receipt.Receipt {
 }
 
 // entryOf returns the entry for a receipt of an instruction that the member sent, and marks the entry as changed. If
-// the receipt is of one that was sent without the gateway, it makes an entry, so that the ref is never taken for a new
-// TxId. That entry is not stored if the receipt left the ref unused, or if the name belongs to an entry with another
-// ref that has not ended.
+// the instruction was sent without the gateway, it makes one.
 func (g *Gateway) entryOf(r *receipt.Receipt) *entry {
-	in := &r.Instruction
-	name := g.nameOf(in.Ref)
+	in, name := &r.Instruction, g.nameOf(r.Instruction.Ref)
 	e := g.Entries.rows[name]
-	usedRef := usesRef(r)
-	if usedRef && e != nil && !e.answered() && e.instruction().Ref == in.Ref && !e.instruction().SameTerms(in) {
-		// Ours can never settle now. If it were left to become too old, its rejection would set the TxId free.
-		g.refuse(e, faultOf("REFE", repeatsTxID+"it is in the ledger."))
-	}
 	switch {
-	case e != nil && e.Signed != nil && e.instruction().SameTerms(in):
-	case usedRef && (e == nil || e.Ended != 0):
-		e = &entry{Serial: g.nextSerial(), Signed: in.Encode()}
-		if name != in.Ref {
-			e.Ref = in.Ref
-		}
+	case e != nil && e.Body != nil && e.instruction().SameTerms(in):
+	case e != nil && e.Body != nil && e.instruction().Ref != in.Ref:
+		return new(entry) // The name is that of a corrected trade, and this is its first try.
 	default:
-		return new(entry)
+		if e != nil && !e.answered() {
+			g.refuseRepeat(e, r)
+		}
+		e = &entry{Serial: g.nextSerial(), Body: in.AppendBody(nil)}
 	}
 	g.setEntry(name, e)
 	return e
 }
 
-// usesRef reports whether a receipt's instruction has taken its sender's ref.
-func usesRef(r *receipt.Receipt) bool {
-	return r.Outcome != instruction.RefUsed && r.Outcome != instruction.Expired && !r.Instruction.Kind.IsProceeds()
-}
-
-func (g *Gateway) outcomeOf(id string) instruction.Outcome {
-	if e := g.tradeOf(id); e != nil {
-		return e.Outcome
-	}
-	return 0
-}
-
 // report writes the replies for a trade's receipt. Beside a confirmation, which by itself proves nothing, it files the receipt too.
-func (g *Gateway) report(r *receipt.Receipt, e *entry, source *iso20022.Message) {
+func (g *Gateway) report(r receipt.FeedOutcome, e *entry, source *iso20022.Message) {
 	g.Log.Info(r.Outcome.String(), "ref", r.Instruction.Ref, "height", r.Height)
-	for _, reply := range g.desk.Report(g.underTxID(r), source, e.Outcome) {
-		g.reply(e.Label, reply)
+	for _, reply := range g.desk.Report(g.underTxID(r.Receipt), source, e.Outcome) {
+		g.reply(e.Label, reply.OfOutcome(r.Number))
 		if reply.Kind == iso20022.Confirmation {
-			g.keepProof(e.Label, reply.Kind, r)
+			g.keepProof(e.Label, reply.Kind, r.Receipt)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -29,6 +30,8 @@ type query struct {
 	// AtLeast is the newest final height when the query arose. The statement's positions must be of that height or
 	// later.
 	AtLeast uint64
+	// Clock is how far the settlement clock had come by that height. Only the days that had ended by then can be closed.
+	Clock int64 `json:",omitzero"`
 }
 
 // A drawing is the one request for proven positions that is under way.
@@ -53,12 +56,16 @@ func (g *Gateway) post(r *receipt.Receipt, source *iso20022.Message) {
 	}
 }
 
-func (g *Gateway) takeQuery(a arrival) {
-	if _, faults, _ := g.desk.ReadQuery(a.Message); faults != nil {
+func (g *Gateway) takeQuery(a arrival) (trouble error) {
+	switch _, faults, trouble := g.desk.ReadQuery(a.Message); {
+	case trouble != nil:
+		return trouble
+	case faults != nil:
 		g.reject(a, 0, faults)
-		return
+	default:
+		g.Queries.set(g.nextSerial(), &query{Message: a.data, Label: a.label, AtLeast: g.final.Height})
 	}
-	g.Queries.set(g.nextSerial(), &query{Message: a.data, Label: a.label, AtLeast: g.final.Height})
+	return nil
 }
 
 func (g *Gateway) askForStatement(ctx context.Context) {
@@ -95,9 +102,10 @@ func (g *Gateway) writeStatements() {
 		case owed.AtLeast > result.statement.Height:
 			continue
 		case owed.Message == nil:
-			g.closeDays(result.statement)
-		default:
-			g.answerQuery(owed, result.statement)
+			g.closeDays(owed.Clock, result.statement)
+		case !g.answerQuery(owed, result.statement):
+			owed.AtLeast = result.statement.Height + 1
+			continue
 		}
 		g.Queries.set(serial, nil)
 	}
@@ -113,8 +121,8 @@ func (g *Gateway) dayToClose() (_ instruction.Date, end int64) {
 func (g *Gateway) noteEndOfDay() {
 	_, end := g.dayToClose()
 	owed := slices.ContainsFunc(g.Queries.keys(), func(serial uint64) bool { return g.Queries.rows[serial].Message == nil })
-	if g.final != nil && int64(g.final.Time) >= end && !owed {
-		g.Queries.set(g.nextSerial(), &query{AtLeast: g.final.Height})
+	if g.reading.clock >= end && !owed {
+		g.Queries.set(g.nextSerial(), &query{AtLeast: max(g.final.Height, g.Progress.Cursor.Height-1), Clock: g.reading.clock})
 	}
 }
 
@@ -124,7 +132,7 @@ func (g *Gateway) periodUntil(last int64, id string, proven *receipt.Statement) 
 	period := &iso20022.Period{ID: id, From: g.Progress.PeriodStart, To: last, Positions: proven.Positions}
 	for _, serial := range g.Postings.keys() {
 		switch p := g.Postings.rows[serial]; {
-		case p.Height > proven.Height:
+		case p.Height > proven.Height, p.Time < g.Genesis.Calendar().Start(g.Genesis.Calendar().DateAt(period.From)):
 		case p.Time > last:
 			period.Later = append(period.Later, p.Posting)
 		default:
@@ -134,19 +142,38 @@ func (g *Gateway) periodUntil(last int64, id string, proven *receipt.Statement) 
 	return period
 }
 
-func (g *Gateway) answerQuery(owed *query, proven *receipt.Statement) {
+// answerQuery reports false if it has yet to learn whether the account exists.
+func (g *Gateway) answerQuery(owed *query, proven *receipt.Statement) bool {
 	source, _ := iso20022.Parse(owed.Message)
 	wanted, _, _ := g.desk.ReadQuery(source)
 	period := g.periodUntil(int64(proven.Time), strconv.FormatUint(proven.Height, 10), proven)
-	g.reply(owed.Label, g.desk.Statements(wanted, source, period)...)
-	g.keepProof(owed.Label, wanted.Report, proven)
+	exists, err := period.Shows(wanted.Account), error(nil)
+	if !exists && wanted.Account != "" {
+		exists, err = g.openings.answer(g, wanted.Account, func(ctx context.Context, account string) (bool, error) {
+			return g.accounts.has(ctx, g.Network, g.Signer, account)
+		})
+	}
+	switch a := (arrival{Message: source, label: owed.Label}); {
+	case errors.Is(err, errWait):
+		return false
+	case err != nil:
+		g.reject(a, 0, faultOf("SAFE", "You hold nothing in an account of that name, and the history that would show whether there is one is out of reach."))
+	case !exists && wanted.Account == "":
+		g.reject(a, 0, faultOf("SAFE", "You hold nothing in any account. Name one to get its empty statement."))
+	case !exists:
+		g.reject(a, 0, faultOf("SAFE", "You have no safekeeping account named "+wanted.Account+"."))
+	default:
+		g.reply(owed.Label, g.desk.Statements(wanted, source, period)...)
+		g.keepProof(owed.Label, wanted.Report, proven)
+	}
+	return true
 }
 
-// closeDays writes the statements of each day that had ended when the positions were taken. The positions are from
+// closeDays writes the statements of each day that had ended by the settlement clock. The positions are from
 // after the day's end, perhaps by a week if the gateway was down. So a day's balances are worked back from the
 // positions, by undoing the postings since the day's end.
-func (g *Gateway) closeDays(proven *receipt.Statement) {
-	for day, end := g.dayToClose(); end <= int64(proven.Time); day, end = g.dayToClose() {
+func (g *Gateway) closeDays(clock int64, proven *receipt.Statement) {
+	for day, end := g.dayToClose(); end <= clock; day, end = g.dayToClose() {
 		period := g.periodUntil(end-1, day.String(), proven)
 		statements := func(kind iso20022.Kind) []iso20022.Reply {
 			return g.desk.Statements(iso20022.Query{Report: kind}, new(iso20022.Message), period)
@@ -172,20 +199,12 @@ func (g *Gateway) keepPostingsReceipts() {
 	}
 }
 
-// startPeriod begins the period of the next day's statement. It forgets the postings from before that period, and the
-// instructions that ended over three months before it.
+// startPeriod begins the period of the next day's statement. It forgets the postings from before that period.
 func (g *Gateway) startPeriod(start int64) {
 	g.Progress.PeriodStart = start
 	for serial, p := range g.Postings.rows {
 		if p.Time < start {
 			g.Postings.set(serial, nil)
-		}
-	}
-	horizon := start - remembered.Milliseconds()
-	g.ended.forget(horizon)
-	for name, e := range g.Entries.rows {
-		if e.Ended != 0 && e.Ended < horizon {
-			g.setEntry(name, nil)
 		}
 	}
 }

@@ -76,3 +76,21 @@ func TestABondThatIsIssuedAfterMidnightIsInNoStatementOfTheDayBeforeAndItsReceip
 		t.Errorf("it has kept %s", kept)
 	}
 }
+
+func TestAnEmptyAccountGetsAStatementAndOneThatDoesNotExistGetsNone(t *testing.T) {
+	o := inMemory(t)
+	o.offer(instruction.Instruction{Kind: instruction.Open, Ref: "O", To: instruction.Account{Member: 1, ID: "EMPTY"}})
+	for _, account := range []string{"0001", "EMPTY"} {
+		o.sendAndSettle(account, messagetest.Example(t, "query.semt.021.xml", "<Id>1<", "<Id>"+account+"<"))
+	}
+	o.expect("sese.024.0001 SAFE\nsemt.002.EMPTY")
+}
+
+func TestTheStatementOfAMemberWithoutBondsNamesAnAccount(t *testing.T) {
+	o := inMemory(t)
+	o.sendAndSettle("all", messagetest.Change(t, o.delivery("D"), "<FaceAmt>1<", "<FaceAmt>1000<"))
+	o.now = midnight
+	o.settle()
+	o.sendAndSettle("query", messagetest.Example(t, "query.semt.021.xml", "<SfkpgAcct>.*</SfkpgAcct>", ""))
+	o.expectIn(len(o.received), "ADHO", "<SfkpgAcct><Id>1<")
+}

@@ -37,7 +37,7 @@ func (d *Desk) Postings(r *receipt.Receipt, source *Message) (postings []Posting
 		if instruction.CheckISIN(moved.Asset) == nil {
 			postings = append(postings, Posting{
 				Account: moved.Account, ISIN: moved.Asset, Quantity: moved.Quantity, Amount: r.Moved().Amount,
-				Height: r.Height, Time: int64(r.Time), Body: r.Instruction.AppendBody(nil),
+				Height: r.Height, Time: int64(r.AsOf()), Body: r.Instruction.AppendBody(nil),
 				TransactionType: transactionType.first(source.body.at("SttlmParams"), false).textAt("Cd"),
 				CommonReference: group("", commonReference.first(source.body.at("SttlmTpAndAddtlParams"), false)).textAt("CmonId"),
 			})
@@ -56,6 +56,12 @@ type Period struct {
 	// Positions are the owner's positions at To or at some later time. Later are the postings between To and that time.
 	Positions []receipt.Position
 	Later     []Posting
+}
+
+// Shows reports whether an account has a position or a posting, or with no name, whether any has.
+func (p *Period) Shows(account string) bool {
+	return slices.ContainsFunc(p.Positions, func(held receipt.Position) bool { return account == "" || held.Account == account }) ||
+		slices.ContainsFunc(p.Postings, func(made Posting) bool { return account == "" || made.Account == account })
 }
 
 type holding struct{ account, isin string }
@@ -87,7 +93,7 @@ type report struct {
 }
 
 // Statements answers a query with one statement for each account that it asks about. If it asks about all accounts,
-// those with bonds or postings get a statement. The source is the zero Message at the end of a day.
+// those with bonds or postings get a statement, or failing any, those with cash. The source is the zero Message at the end of a day.
 func (d *Desk) Statements(query Query, source *Message, period *Period) (replies []Reply) {
 	reports := map[string]*report{}
 	of := func(account string) *report {
@@ -102,8 +108,13 @@ func (d *Desk) Statements(query Query, source *Message, period *Period) (replies
 	for _, posting := range period.Postings {
 		of(posting.Account).postings = append(of(posting.Account).postings, posting)
 	}
+	if len(reports) == 0 && source.Kind != "" {
+		for _, position := range period.Positions {
+			of(position.Account)
+		}
+	}
 	accounts := slices.Sorted(maps.Keys(reports))
-	if query.Account != "" || len(accounts) == 0 && source.Kind != "" {
+	if query.Account != "" {
 		accounts = []string{query.Account}
 	}
 	for _, account := range accounts {

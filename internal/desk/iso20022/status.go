@@ -16,10 +16,15 @@ import (
 // trade, or the zero Message. The previous outcome is 0 if this is the trade's first receipt.
 func (d *Desk) Report(r *receipt.Receipt, source *Message, previous instruction.Outcome) []Reply {
 	t := d.trade(&r.Instruction, source)
+	if previous == instruction.AwaitingApproval {
+		previous = 0
+	}
 	accepted := when(previous == 0, leaf("PrcgSts/AckdAccptd/NoSpcfdRsn", "NORE"))
 	switch {
-	case IsRejection(r, source, previous):
-		return []Reply{t.advise(r, reasons("PrcgSts/Rjctd", cmp.Or(rejections[r.Outcome], refusedAs(r.Outcome))))}
+	case r.Outcome == instruction.AwaitingApproval:
+		return []Reply{t.advise(r, reasons("PrcgSts/PdgPrcg", awaitingApproval))}
+	case isRejection(r, source, previous):
+		return []Reply{t.advise(r, reasons("PrcgSts/Rjctd", rejectedAs(r.Outcome)))}
 	case r.Outcome.Refused():
 		ended := Fault{"CANS", fmt.Sprintf("The ledger has cancelled what was still to settle, with the outcome '%v'.", r.Outcome)}
 		return []Reply{t.advise(r, reasons("PrcgSts/Canc", cmp.Or(cancellations[r.Outcome], ended)))}
@@ -73,9 +78,9 @@ var (
 	}
 )
 
-// IsRejection reports whether a trade's receipt says that it never entered the ledger. The outcome alone can't tell: a suspension
+// isRejection reports whether a trade's receipt says that it never entered the ledger. The outcome alone can't tell: a suspension
 // both keeps a trade out and ends one that is open. A back office takes a rejection to mean that nothing has moved.
-func IsRejection(r *receipt.Receipt, source *Message, previous instruction.Outcome) bool {
+func isRejection(r *receipt.Receipt, source *Message, previous instruction.Outcome) bool {
 	_, cancelled := cancellations[r.Outcome]
 	return r.Outcome.Refused() && !cancelled && previous == 0 && !mayHaveBeenOpen(r, source)
 }
@@ -91,6 +96,12 @@ func mayHaveBeenOpen(r *receipt.Receipt, source *Message) bool {
 	return r.Progress.Total.Quantity > 0 || source.Kind == "" && canWait && !slices.Contains(refusalsAtEntry, r.Outcome)
 }
 
+func rejectedAs(outcome instruction.Outcome) Fault {
+	why := cmp.Or(rejections[outcome], refusedAs(outcome))
+	why.Sentence += " A corrected instruction needs a new TxId."
+	return why
+}
+
 func refusedAs(outcome instruction.Outcome) Fault {
 	return Fault{"OTHR", fmt.Sprintf("The ledger has refused it, with the outcome '%v'.", outcome)}
 }
@@ -104,6 +115,8 @@ func (t *trade) cancelling(r *receipt.Receipt) *element {
 	}
 	return leaf("PrcgSts/CxlReqd/AddtlRsnInf", "The other side asks to cancel. The trade may settle until you cancel it too.")
 }
+
+var awaitingApproval = Fault{"OTHR", "It awaits the approval of further users, and has no effect until then."}
 
 var awaitingConsent = Fault{"CONF", "The trade is matched, so it may settle until the other side cancels it too."}
 
@@ -176,8 +189,18 @@ func (t *trade) confirm(r *receipt.Receipt) Reply {
 		businessParties.first(t.source.body, t.restricted))
 }
 
+// OfOutcome gives a confirmation the number of its outcome in the owner's history, as its AcctSvcrTxId. Any gateway gives
+// the same, so a back office can tell by it which it has booked. Other replies stay as they are.
+func (r Reply) OfOutcome(number uint64) Reply {
+	if r.Kind == Confirmation {
+		ids := r.body[0].children
+		r.body = join(list(group("TxIdDtls", join(ids[:1], list(leaf("AcctSvcrTxId", strconv.FormatUint(number, 10))), ids[1:])...)), r.body[1:])
+	}
+	return r
+}
+
 func (t *trade) effectiveDate(path string, r *receipt.Receipt) *element {
-	return group(path, t.moment(time.UnixMilli(int64(r.Time))))
+	return group(path, t.moment(time.UnixMilli(int64(r.AsOf()))))
 }
 
 // moment returns the element for a date and time. On a test network with short days it gives only the date, since those

@@ -1,0 +1,127 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+// A reading is the one read of the member's feed that is under way. It runs beside the turns, since a few full blocks
+// may take longer to fetch than any turn may last.
+type reading struct {
+	// pages is nil while no read is under way. The reader sets ended, and then closes it.
+	pages chan receipt.FeedPage
+	ended *error
+	// page is the one that is being noted, less the outcomes that have been.
+	page *receipt.FeedPage
+	// clock is a time. All outcomes that count as of before it have been noted.
+	clock int64
+	// failure is why the last read ended early. It stands until another makes progress.
+	failure error
+	// progressed is when the read began, ended or last gave something.
+	progressed time.Time
+}
+
+// findFinal learns the newest final block, and has a new gateway begin.
+func (g *Gateway) findFinal(ctx context.Context) (trouble error) {
+	ctx, cancel := context.WithTimeout(ctx, networkTimeout)
+	defer cancel()
+	if g.opened.IsZero() {
+		g.opened = g.now()
+	}
+	final, trouble := g.Network.Final(ctx)
+	if trouble == nil && g.Progress.Cursor == (receipt.Cursor{}) {
+		trouble = g.begin(ctx, final)
+	}
+	if trouble == nil {
+		g.final = final
+	}
+	return trouble
+}
+
+// begin starts from the member's open trades. It waits for a block that is recent: even the member's own node may be far
+// behind, and what an earlier gateway has confirmed would be confirmed again.
+func (g *Gateway) begin(ctx context.Context, final *receipt.Block) (trouble error) {
+	dated := int64(final.Time)
+	if dated < g.opened.UnixMilli()-startIntervals*int64(g.Genesis.Parameters.BlockInterval) {
+		return fmt.Errorf("a new gateway starts from a recent block, and the newest in reach is of %s", time.UnixMilli(dated).UTC().Format(time.RFC3339))
+	}
+	open, err := g.Network.OpenTrades(ctx, g.Signer, nil)
+	if err != nil {
+		return fmt.Errorf("listing the open trades: %w", err)
+	}
+	for _, trade := range open.Trades {
+		if in := &trade.Instruction; in.Sender() == g.Signer.Member {
+			e := &entry{Serial: g.nextSerial(), Body: in.AppendBody(nil)}
+			g.setEntry(in.Ref, e)
+			g.advance(e, trade.Step)
+		}
+	}
+	g.Progress.Cursor.Height, g.Progress.PeriodStart = open.Height+1, dated
+	return nil
+}
+
+// follow notes a turn's worth of the member's outcomes, of those that have been read.
+func (g *Gateway) follow(ctx context.Context) (trouble error) {
+	r := &g.reading
+	isDue := r.failure == nil || g.now().Sub(r.progressed) >= retryPause
+	if r.pages == nil && g.Progress.Cursor.Height <= g.final.Height && isDue {
+		g.startReading(ctx)
+	}
+	for noted := 0; noted < maxNoted && len(g.replies) < turnSize && r.hasPage(g.now()); noted++ {
+		cursor := &g.Progress.Cursor
+		if r.progressed = g.now(); len(r.page.Outcomes) == 0 {
+			cursor.Height = max(cursor.Height, r.page.Complete.Height+1)
+			r.clock, r.page = int64(r.page.Complete.Clock), nil
+			continue
+		}
+		next := r.page.Outcomes[0]
+		g.note(next)
+		cursor.Number, cursor.Height, r.page.Outcomes = next.Number+1, next.Height, r.page.Outcomes[1:]
+	}
+	if r.failure == nil && r.pages != nil && g.now().Sub(r.progressed) > networkTimeout {
+		return fmt.Errorf("the member's history from height %d is slow to come", g.Progress.Cursor.Height)
+	}
+	return r.failure
+}
+
+// hasPage takes the next page, if it needs one and one has come.
+func (r *reading) hasPage(now time.Time) bool {
+	if r.page != nil {
+		return true
+	}
+	select {
+	case page, more := <-r.pages:
+		if r.progressed = now; more {
+			r.page, r.failure = &page, nil
+		} else {
+			r.pages, r.failure = nil, *r.ended
+		}
+	default:
+	}
+	return r.page != nil
+}
+
+// startReading reads the feed from the cursor to its head.
+func (g *Gateway) startReading(ctx context.Context) {
+	pages, ended := make(chan receipt.FeedPage, pagesAhead), new(error)
+	request := client.FeedRequest{From: g.Progress.Cursor, Detail: receipt.Receipts}
+	g.reading.pages, g.reading.ended, g.reading.progressed = pages, ended, g.now()
+	g.start(func() {
+		defer close(pages)
+		err := g.Network.Feed(ctx, g.Signer, request, func(page *receipt.FeedPage) error {
+			select {
+			case pages <- *page:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+		if err != nil {
+			*ended = fmt.Errorf("reading the member's history from height %d: %w", request.From.Height, err)
+		}
+	})
+}

@@ -1,0 +1,120 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidewater-clearing/tidewater/internal/format1"
+	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+)
+
+// oldState is the state of format 1, where that differs from today's.
+type oldState struct {
+	state
+	Progress struct {
+		progress
+		// Cursor is a block, and a place among all members' outcomes in it.
+		Cursor struct{ Height, Order uint64 }
+	}
+	Entries table[string, oldEntry]
+	// Requests has, by TxId, the place of each request in its message, a space, and that message's id.
+	Requests table[string, []string]
+}
+
+type oldEntry struct {
+	entry
+	Signed []byte
+	// Rejected means that the back office was told so. The old signature is void on the new chain, so that stays true.
+	Rejected bool
+}
+
+// A Migration says what Migrate has done.
+type Migration struct {
+	// IsGateway is false for a directory that is no gateway's. Converted is false for one that needed nothing.
+	IsGateway, Converted bool
+	// RepeatedHeight, unless it is 0, is a block of which the old gateway had reported a part. All of it will be reported.
+	RepeatedHeight uint64
+}
+
+// Migrate converts the state of a stopped gateway from format 1, and keeps the old journal in the folder kept, within the
+// state's. One rename does it, so it can be cut short at any moment. The gateway goes over to the new chain when it is
+// first started with a genesis file that continues its old one.
+func Migrate(directory, kept string) (Migration, error) {
+	return migrate(folders{sharedDisk{}, directory}, kept)
+}
+
+func migrate(f folders, kept string) (done Migration, _ error) {
+	if names, _ := f.fs.List(f.path(stateFolder)); !slices.Contains(names, filepath.Base(journalFile)) {
+		return done, nil
+	}
+	done.IsGateway = true
+	lock, err := f.fs.Lock(f.path(stateFolder, "lock"))
+	if err != nil {
+		return done, fmt.Errorf("stop the gateway first: %w", err)
+	}
+	defer lock.Close()
+	data, err := disk.ReadFile(f.fs, f.path(journalFile))
+	if err != nil {
+		return done, err
+	}
+	old, err := readRecords[oldState](data)
+	if err != nil || old.Progress.Format != 0 || old.Progress.Owner == "" {
+		return done, err
+	}
+	converted, err := old.convert()
+	if err != nil {
+		return done, fmt.Errorf("%s: %w", f.path(journalFile), err)
+	}
+	copied := f.path(stateFolder, kept, "journal")
+	if err := cmp.Or(f.fs.MakeDirectory(filepath.Dir(copied)), disk.WriteFile(f.fs, copied, data)); err != nil {
+		return done, err
+	}
+	if done.Converted = true; old.Progress.Cursor.Order > 0 {
+		done.RepeatedHeight = old.Progress.Cursor.Height
+	}
+	j := &journal{fs: f.fs, path: f.path(journalFile)}
+	return done, errors.Join(j.rewrite(converted), j.close())
+}
+
+func (old *oldState) convert() (_ *state, err error) {
+	s := &old.state
+	s.Progress = old.Progress.progress
+	s.Progress.Format, s.Progress.Cursor.Height = format, old.Progress.Cursor.Height
+	s.TxIDs = table[string, string]{}
+	s.countRequests()
+	for name, was := range old.Entries.rows {
+		if was.Rejected || was.Outcome.Ended() {
+			continue
+		}
+		e := &was.entry
+		if e.Body, err = convertBody(was.Signed); err != nil {
+			return nil, fmt.Errorf("the instruction %q: %w", name, err)
+		}
+		for _, request := range *cmp.Or(old.Requests.rows[name], new([]string)) {
+			place, id, _ := strings.Cut(request, " ")
+			index, _ := strconv.Atoi(place)
+			e.Requests = append(e.Requests, fingerprint(id, index, cmp.Or(e.Ref, name)))
+		}
+		e.Released = true // It may have been: format 1 kept no note of that.
+		s.setEntry(name, e)
+	}
+	for serial, p := range s.Postings.rows {
+		if p.Body, err = convertBody(p.Body); err != nil {
+			return nil, fmt.Errorf("posting %d: %w", serial, err)
+		}
+	}
+	return s, nil
+}
+
+func convertBody(old []byte) ([]byte, error) {
+	in, err := format1.ParseStart(old)
+	if err != nil {
+		return nil, err
+	}
+	return in.Instruction.AppendBody(nil), nil
+}

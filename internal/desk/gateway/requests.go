@@ -1,0 +1,135 @@
+package gateway
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/desk/iso20022"
+)
+
+// A request to hold, release or cancel has no TxId of its own, and yet a repeat must not be acted on: a release that comes
+// again would lift a later hold. So its ref ends in a fingerprint of its message's id.
+//
+// A release's ref is that alone, and so the ledger refuses a repeat, whatever the gateway has lost. But such a ref may need
+// the member's history, for which a hold must never wait. So the ref of a hold or a cancellation has a recent height too,
+// as client.NewRef's has, and it is the gateway that refuses a repeat, by the fingerprints that it has sent or read.
+
+var repeatsRequest = faultOf("REFE", "This message repeats the BizMsgIdr of an earlier request, which is unaffected.")
+
+// fingerprint names a request by its message's id, its place in that message, and its trade's ref.
+func fingerprint(id string, index int, target string) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %d %q", id, index, target))
+	return base64.RawURLEncoding.EncodeToString(sum[:16])
+}
+
+func fingerprintIn(ref string) string { return ref[strings.LastIndexAny(ref, "~.")+1:] }
+
+func (g *Gateway) refOfRequest(a arrival, index int, in *instruction.Instruction) string {
+	names := a.Names()
+	if len(names) > 0 && in.Kind == instruction.Release {
+		return "~" + fingerprint(names[0], index, in.Target)
+	}
+	names = append(names, fmt.Sprint(g.Progress.ID, " ", a.number))
+	return fmt.Sprintf("~%d.%s", max(g.final.Height+1, g.Progress.Cursor.Height)-1, fingerprint(names[0], index, in.Target))
+}
+
+// A target is what is known of the trade that a request names.
+type target struct {
+	// terms is nil if the trade is not known to be open.
+	terms   *instruction.Instruction
+	source  *iso20022.Message
+	outcome instruction.Outcome
+	// mayHaveBeenReleased is false only if the gateway has seen the trade's whole life, and no release in it.
+	mayHaveBeenReleased bool
+}
+
+// findTarget asks the nodes about a trade that has no entry. A hold goes ahead without their answer.
+func (g *Gateway) findTarget(request *instruction.Instruction) (_ target, trouble error) {
+	if e := g.Entries.rows[request.Target]; e != nil && e.Outcome.Ended() {
+		return target{outcome: e.Outcome}, nil
+	} else if e != nil {
+		return target{e.instruction(), e.source(), e.Outcome, e.Released || e.Message == nil}, nil
+	}
+	switch r, err := g.newestReceipt(request.Target); {
+	case r != nil && r.Outcome.Ended():
+		return target{outcome: r.Outcome}, nil
+	case r != nil:
+		return target{&r.Instruction, new(iso20022.Message), r.Outcome, true}, nil
+	case request.Kind == instruction.Hold, errors.Is(err, client.ErrPruned): // Nodes forget no ref that is open.
+		return target{}, nil
+	default:
+		return target{}, err
+	}
+}
+
+func (g *Gateway) takeRequests(a arrival) (trouble error) {
+	requests, trouble := g.desk.ReadRequests(a.Message)
+	targets := make([]target, len(requests))
+	for i := 0; i < len(requests) && trouble == nil; i++ {
+		if requests[i].Faults == nil {
+			targets[i], trouble = g.checkRequest(a, &requests[i])
+		}
+	}
+	for i := 0; i < len(requests) && trouble == nil; i++ {
+		g.takeRequest(a, i, requests[i], targets[i])
+	}
+	return trouble
+}
+
+// checkRequest holds a request against its trade, and sets its faults.
+func (g *Gateway) checkRequest(a arrival, request *iso20022.Request) (t target, trouble error) {
+	switch t, trouble = g.findTarget(&request.Instruction); {
+	case t.terms == nil:
+	case a.overtakes && isTwoSided(t.terms) && request.Instruction.Kind != instruction.Hold:
+		trouble = errWait
+	case t.source.ForbidsRequests():
+		request.Faults = faultOf("OTHR", "The instruction said that it may be neither modified nor cancelled (ModCxlAllwd).")
+	default:
+		request.Faults, trouble = g.desk.Contradictions(*request, t.terms, t.source)
+	}
+	return t, trouble
+}
+
+func (g *Gateway) takeRequest(a arrival, index int, request iso20022.Request, t target) {
+	in, id := request.Instruction, request.Instruction.Target
+	in.Target = cmp.Or(cmp.Or(g.Entries.rows[id], new(entry)).Ref, id)
+	in.Ref = g.refOfRequest(a, index, &in)
+	isKnown := func(name string) bool {
+		return slices.Contains(g.requestsAbout(id), fingerprint(name, index, in.Target))
+	}
+	switch malformed := g.complete(&in); {
+	case request.Faults != nil:
+		g.reject(a, index, request.Faults)
+	case malformed != nil:
+		g.reject(a, index, malformed)
+	case slices.ContainsFunc(a.Names(), isKnown), g.Entries.rows[in.Ref] != nil:
+		g.reject(a, index, repeatsRequest)
+	case t.outcome.Ended(), t.terms == nil && in.Kind != instruction.Hold:
+		g.reply(a.label, a.Answer(index, instruction.NotOpen, t.outcome))
+	case a.PossibleDuplicate && in.Kind == instruction.Release && t.mayHaveBeenReleased:
+		g.reject(a, index, faultOf("REFE", "This may repeat an earlier release, and would then lift a later hold. If it is new, send it without the mark of a possible duplicate."))
+	default:
+		g.enter(a, &entry{Request: index, Target: id}, &in)
+		g.noteRequest(&in)
+	}
+}
+
+// noteRequest remembers, for as long as its trade has an entry, a request that is on its way or has taken effect.
+func (s *state) noteRequest(request *instruction.Instruction) {
+	id, mark := s.nameOf(request.Target), fingerprintIn(request.Ref)
+	if trade := s.Entries.rows[id]; trade != nil && request.TargetSender == nil && !slices.Contains(trade.Requests, mark) {
+		trade.Requests, trade.Released = append(trade.Requests, mark), trade.Released || request.Kind == instruction.Release
+		s.Entries.set(id, trade)
+	}
+}
+
+func (s *state) requestsAbout(id string) []string {
+	return cmp.Or(s.Entries.rows[id], new(entry)).Requests
+}
