@@ -42,7 +42,7 @@ func TestReplaysBelowTheirBarDoNotUseUpTheirSendersShare(t *testing.T) {
 	if w.runUntil(promisedWait, func() bool { return ledger.Flooding(ledgertest.Sealed(fresh.encoded)) }) {
 		t.Error("the member is turned away as overloaded")
 	}
-	if read := ledger.PoolStats().ReceivedBytes; read < 2*uint64(parameters.MaxBlockBytes) {
+	if read := ledger.PoolStats().ReceivedBytes; read < 2<<20 {
 		t.Errorf("only %d KB of replays have come", read>>10)
 	}
 }
