@@ -30,7 +30,13 @@ type FeedRequest struct {
 	Detail receipt.Detail
 	// Follow goes on as blocks become final, with a page for each, even if that has no outcomes.
 	Follow bool
+	// AllowWithheld is for a user that may be limited to some accounts. If nodes with a third of stake say that it is, the
+	// feed goes on, and the other accounts' outcomes have no Receipt. That those are not the user's is then one node's word.
+	AllowWithheld bool
 }
+
+// ErrSomeAccounts means that the answer takes a member's whole history, and the key may read only some accounts.
+var ErrSomeAccounts = errors.New("this key may read only some accounts, and the answer may lie in the others")
 
 // Feed calls each with the pages of the signer's history, in order. Each page is proven under the newest stake table that
 // the client knows, to be true and to leave nothing out. So no node is trusted: Feed leaves one that lies, lags or
@@ -46,7 +52,12 @@ func (c *Client) Feed(ctx context.Context, signer instruction.Signer, request Fe
 			return err
 		}
 	}
-	return f.read(ctx, func(n *Connection) (bool, error) { return f.readFrom(ctx, n) })
+	from := func(n *Connection) (bool, error) { return f.readFrom(ctx, n) }
+	if err = f.read(ctx, from); request.AllowWithheld && errors.Is(err, ErrSomeAccounts) {
+		f.sources, f.limited = sources{client: c}, true
+		return f.read(ctx, from)
+	}
+	return err
 }
 
 // freshFloor returns the highest height that the client can learn of. Unlike knownFinal it makes do with too few nodes
@@ -67,6 +78,8 @@ type feedReader struct {
 	floor uint64
 	// complete is that of the last page, so that a node which is behind can't take it back.
 	complete receipt.Completeness
+	// limited says that the signer has turned out to read only some accounts.
+	limited bool
 }
 
 // readFrom passes on one node's pages, until the feed is over or the node has to be left.
@@ -134,8 +147,12 @@ func (f *feedReader) verify(ctx context.Context, n *Connection, response *v1.Fee
 	if err != nil {
 		return nil, err
 	}
-	if err := page.CheckWhole(f.signer.Member); err != nil {
+	switch err := page.CheckWhole(f.signer.Member); {
+	case err == nil:
+	case page.Member != f.signer.Member || f.signer.KeyVersion < instruction.FirstUser:
 		return nil, fmt.Errorf("%w: %w", ErrForged, err)
+	case !f.limited:
+		return nil, ErrSomeAccounts
 	}
 	if page.Complete.Height < f.complete.Height {
 		return nil, errBehind(n, page.Head.Height, f.complete.Height)
@@ -156,9 +173,10 @@ func (f *feedReader) deliver(page *receipt.FeedPage) error {
 var errEnough = errors.New("enough")
 
 // feedUntil follows a feed until each says that it has had enough.
-func (c *Client) feedUntil(ctx context.Context, signer instruction.Signer, from receipt.Cursor, detail receipt.Detail, each func(*receipt.FeedPage) (enough bool, _ error)) error {
+func (c *Client) feedUntil(ctx context.Context, signer instruction.Signer, request FeedRequest, each func(*receipt.FeedPage) (enough bool, _ error)) error {
+	request.Follow = true
 	var result error
-	err := c.Feed(ctx, signer, FeedRequest{from, detail, true}, func(page *receipt.FeedPage) error {
+	err := c.Feed(ctx, signer, request, func(page *receipt.FeedPage) error {
 		enough, err := each(page)
 		if result = err; enough || err != nil {
 			return errEnough
@@ -179,7 +197,7 @@ func (c *Client) Reprove(ctx context.Context, signer instruction.Signer, old *re
 		return old, nil
 	}
 	wanted := old.LeafHash()
-	err := c.feedUntil(ctx, signer, receipt.Cursor{Height: old.Height}, receipt.Outcomes, func(page *receipt.FeedPage) (bool, error) {
+	err := c.feedUntil(ctx, signer, FeedRequest{From: receipt.Cursor{Height: old.Height}, AllowWithheld: true}, func(page *receipt.FeedPage) (bool, error) {
 		for _, outcome := range page.Outcomes {
 			if outcome.Height == old.Height && outcome.Hash == wanted {
 				found = outcome.Receipt

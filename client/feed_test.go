@@ -105,7 +105,7 @@ func TestAFollowedNodeThatStallsIsLeft(t *testing.T) {
 	network.Offer(network.Transfer("third", 1).Encode())
 	network.Step()
 	network.Step()
-	must.Succeed(t, c.feedUntil(testContext(t), payer, receipt.Cursor{}, receipt.Keys, func(page *receipt.FeedPage) (bool, error) {
+	must.Succeed(t, c.feedUntil(testContext(t), payer, FeedRequest{Detail: receipt.Keys}, func(page *receipt.FeedPage) (bool, error) {
 		return page.Next.Number == 3, nil
 	}))
 }

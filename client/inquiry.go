@@ -73,7 +73,13 @@ func (s search) run(ctx context.Context, all []*inquiry) {
 	report(answered, nil)
 
 	madeUp, others := split(own, func(q *inquiry) bool { return MadeUpAt(q.in.Ref) > 0 })
-	try(madeUp, func() error { return s.scan(ctx, madeUp, func(q *inquiry) uint64 { return MadeUpAt(q.in.Ref) + 1 }) })
+	try(madeUp, func() error {
+		err := s.scan(ctx, madeUp, func(q *inquiry) uint64 { return MadeUpAt(q.in.Ref) + 1 })
+		if errors.Is(err, ErrSomeAccounts) {
+			return s.inKeys(ctx, madeUp, s.network.floorNow())
+		}
+		return err
+	})
 	try(others, func() error { return s.inKeys(ctx, others, s.network.floorNow()) })
 }
 
@@ -140,7 +146,13 @@ func (s search) inKeys(ctx context.Context, all []*inquiry, height uint64) error
 		return err
 	}
 	stepped, _ := split(used, func(q *inquiry) bool { return q.found != nil && !q.needsNoScan() })
-	return s.scan(ctx, stepped, func(q *inquiry) uint64 { return q.found.Height })
+	if s.signer.KeyVersion >= instruction.FirstUser && slices.ContainsFunc(used, func(q *inquiry) bool { return q.found == nil }) {
+		return ErrSomeAccounts
+	}
+	if err := s.scan(ctx, stepped, func(q *inquiry) uint64 { return q.found.Height }); !errors.Is(err, ErrSomeAccounts) {
+		return err
+	}
+	return nil // The steps are true, and the endings still come.
 }
 
 // asCosigner looks for instructions under other members' refs. The signer's history has no keys of those, only outcomes.
@@ -171,7 +183,7 @@ func (s search) readHeights(ctx context.Context, all []*inquiry) error {
 	slices.Sort(heights)
 	for wanted := byKey(all); len(heights) > 0; {
 		first := heights[0]
-		err := s.read(ctx, wanted, first, func(complete receipt.Completeness) bool {
+		err := s.read(ctx, wanted, FeedRequest{From: receipt.Cursor{Height: first}, AllowWithheld: true}, func(complete receipt.Completeness) bool {
 			heights = slices.DeleteFunc(heights, func(height uint64) bool { return height <= complete.Height })
 			return complete.Height >= first
 		})
@@ -188,7 +200,7 @@ func (s search) scan(ctx context.Context, all []*inquiry, start func(*inquiry) u
 		return nil
 	}
 	first := start(slices.MinFunc(all, func(a, b *inquiry) int { return cmp.Compare(start(a), start(b)) }))
-	return s.read(ctx, byKey(all), first, func(complete receipt.Completeness) (enough bool) {
+	return s.read(ctx, byKey(all), FeedRequest{From: receipt.Cursor{Height: first}}, func(complete receipt.Completeness) (enough bool) {
 		enough = true
 		for _, q := range all {
 			if q.pastExpiry = int64(complete.Time) > q.in.Expiry; q.found == nil {
@@ -210,9 +222,12 @@ func byKey(all []*inquiry) map[instruction.RefKey][]*inquiry {
 }
 
 // read shows inquiries their outcomes from a height on, until it has read enough or has reached the head.
-func (s search) read(ctx context.Context, wanted map[instruction.RefKey][]*inquiry, from uint64, enough func(receipt.Completeness) bool) error {
-	err := s.network.Feed(ctx, s.signer, FeedRequest{From: receipt.Cursor{Height: from}}, func(page *receipt.FeedPage) error {
+func (s search) read(ctx context.Context, wanted map[instruction.RefKey][]*inquiry, request FeedRequest, enough func(receipt.Completeness) bool) error {
+	err := s.network.Feed(ctx, s.signer, request, func(page *receipt.FeedPage) error {
 		for _, outcome := range page.Outcomes {
+			if outcome.Receipt == nil {
+				continue
+			}
 			in := &outcome.Instruction
 			for _, q := range wanted[in.RefKey()] {
 				if s.usedRef(outcome.Receipt) && (in.Sender() == s.signer.Member || in.SameTerms(&q.in)) {

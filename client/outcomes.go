@@ -44,7 +44,7 @@ func (c *Client) History(ctx context.Context, signer instruction.Signer, from Cu
 		return nil
 	}
 	var next Cursor
-	return c.feedUntil(ctx, signer, receipt.Cursor{Height: from.Height}, receipt.Receipts, func(page *receipt.FeedPage) (bool, error) {
+	return c.feedUntil(ctx, signer, FeedRequest{From: receipt.Cursor{Height: from.Height}, Detail: receipt.Receipts}, func(page *receipt.FeedPage) (bool, error) {
 		for _, outcome := range page.Outcomes {
 			r := outcome.Receipt
 			if r.IsByHistory() && r.Height == next.Height { // Its block has no tree, so we count instead.

@@ -264,7 +264,8 @@ func (n *Connection) positions(ctx context.Context, signer instruction.Signer, a
 // isRefusal reports whether a failure says that asking again is no use.
 func isRefusal(failure error) bool {
 	code := connect.CodeOf(failure)
-	return errors.Is(failure, ErrPruned) || errors.Is(failure, errTooFewNodes) || code == connect.CodeUnauthenticated || code == connect.CodeInvalidArgument
+	return errors.Is(failure, ErrPruned) || errors.Is(failure, errTooFewNodes) || code == connect.CodeUnauthenticated || code == connect.CodeInvalidArgument ||
+		errors.Is(failure, ErrSomeAccounts) || code == connect.CodePermissionDenied
 }
 
 // pause waits before another try, unless no try could overcome the failure.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/base64"
@@ -67,12 +68,29 @@ func MadeUpAt(ref string) uint64 {
 
 // Void forces an answer for one of the signer's refs. It returns the receipt of whatever used the ref first. If that is
 // of the kind Void, nothing has settled under the ref, and nothing ever will. A trade that is open stays open: cancel it.
+//
+// For an instruction that awaits approval, Void sends that Cancel itself, and returns the instruction's receipt after it.
 func (c *Client) Void(ctx context.Context, signer instruction.Signer, ref string) (*receipt.Receipt, error) {
 	r, err := c.Instruct(ctx, &instruction.Instruction{Kind: instruction.Void, By: signer.Member, Ref: ref}, signer)
 	if used, is := errors.AsType[*RefUsedError](err); is {
-		return used.First, nil
+		r, err = used.First, nil
 	}
-	return r, err
+	if err != nil || r.Outcome != instruction.AwaitingApproval {
+		return r, err
+	}
+	cancel := instruction.Instruction{Kind: instruction.Cancel, By: signer.Member, Target: ref}
+	if cancel.Ref, err = c.NewRef(ctx); err != nil {
+		return nil, err
+	}
+	switch answer, err := c.Instruct(ctx, &cancel, signer); {
+	case err != nil:
+		return nil, err
+	case answer.Outcome == instruction.Settled:
+		ending, err := c.Await(ctx, signer, ref)
+		return ending.AsReceipt(), err
+	}
+	status, err := c.Status(ctx, signer, ref)
+	return cmp.Or(status.Receipt, r), err
 }
 
 // Reserve prepares an instruction that is to be signed now and submitted later, such as one that goes round several

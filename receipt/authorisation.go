@@ -27,6 +27,10 @@ type Authorisation struct {
 	Signed instruction.Instruction
 	// Keys has the key that made each of the signatures.
 	Keys []instruction.Key
+	// Names has the name of each signer that is a user. It is empty for a member's own key.
+	Names []string
+	// Approvals prove who has approved the instruction, if it awaited that. Nothing proves that none is left out.
+	Approvals []*Authorisation
 
 	compact []byte
 }
@@ -85,6 +89,7 @@ func (v *Verifier) verifyAuthorisation(compact []byte) (*Authorisation, error) {
 	for i := range keyReceipts {
 		keyReceipts[i] = r.Bytes(MaxSize)
 	}
+	approvals := readApprovals(r)
 	if !found || r.Finish() != nil {
 		return nil, cmp.Or(v.checkFormat(string(compact), authorisationMagic), errors.New("not an authorisation"))
 	}
@@ -97,13 +102,16 @@ func (v *Verifier) verifyAuthorisation(compact []byte) (*Authorisation, error) {
 		return nil, errSignersDiffer
 	}
 	for i, signer := range a.Receipt.Instruction.Signatures {
-		key, err := v.proveKey(signer, keyReceipts[i], a.Receipt.Height)
+		key, name, err := v.proveKey(signer, keyReceipts[i], a.Receipt.Height)
 		if err != nil {
 			return nil, fmt.Errorf("version %d of member %d's key: %w", signer.KeyVersion, signer.Member, err)
 		}
-		a.Keys = append(a.Keys, key)
+		a.Keys, a.Names = append(a.Keys, key), append(a.Names, name)
 	}
 	if a.Signed, err = v.verifySigned(a.Receipt, signatures, a.Keys); err != nil {
+		return nil, err
+	}
+	if a.Approvals, err = v.verifyApprovals(&a.Receipt.Instruction, approvals); err != nil {
 		return nil, err
 	}
 	return a, nil
@@ -126,32 +134,38 @@ func (v *Verifier) verifySignatures(r *Receipt, signatures []byte, keys []instru
 // key at or before the given height. Accepting another version would let whoever stole an old key, or holds a later
 // key, sign in that key's place. A founder's first key is always taken from the genesis file, and never from a receipt,
 // since the validators of a retired stake table could sign a false admission for that member.
-func (v *Verifier) proveKey(signer instruction.Signature, keyReceipt []byte, height uint64) (instruction.Key, error) {
+func (v *Verifier) proveKey(signer instruction.Signature, keyReceipt []byte, height uint64) (_ instruction.Key, user string, _ error) {
 	switch key, inGenesis := v.network.Genesis.MemberKey(signer.Member, signer.KeyVersion); {
 	case inGenesis && len(keyReceipt) == 0:
-		return instruction.Key(key), nil
+		return instruction.Key(key), "", nil
 	case inGenesis:
-		return instruction.Key{}, errors.New("it is the one in the genesis file, and no receipt may stand in for that")
+		return instruction.Key{}, "", errors.New("it is the one in the genesis file, and no receipt may stand in for that")
 	case len(keyReceipt) == 0:
-		return instruction.Key{}, errors.New("it is not in the genesis file")
+		return instruction.Key{}, "", errors.New("it is not in the genesis file")
 	}
 	r, err := v.verifyCompact(keyReceipt)
 	if err != nil {
-		return instruction.Key{}, err
+		return instruction.Key{}, "", err
 	}
 	if r.Outcome != instruction.Settled || !bringsIn(&r.Instruction, signer) {
-		return instruction.Key{}, errors.New("its receipt did not bring it in")
+		return instruction.Key{}, "", errors.New("its receipt did not bring it in")
 	}
 	if r.Height > height {
-		return instruction.Key{}, errors.New("it came in after the instruction had its outcome")
+		return instruction.Key{}, "", errors.New("it came in after the instruction had its outcome")
 	}
-	return r.Instruction.Key, nil
+	if rights := r.Instruction.Rights; rights != nil {
+		user = rights.Name
+	}
+	return r.Instruction.Key, user, nil
 }
 
 // bringsIn reports whether an instruction that settled gave the signer's member that version of its key. One receipt
 // proves any version, without those of the versions before it. That is because a replacement settles only if it is
 // signed with the current version, and a restoration only if it names the next version.
 func bringsIn(in *instruction.Instruction, signer instruction.Signature) bool {
+	if signer.KeyVersion >= instruction.FirstUser {
+		return in.Kind == instruction.AddUser && in.By == signer.Member && in.Key.UserNumber() == signer.KeyVersion
+	}
 	if signer.KeyVersion == 0 {
 		return in.Kind == instruction.Admit && in.Subject == signer.Member
 	}
@@ -167,11 +181,20 @@ func bringsIn(in *instruction.Instruction, signer instruction.Signature) bool {
 // Fields says in words what the authorisation proves.
 func (a *Authorisation) Fields() []Field {
 	fields := a.Receipt.Fields()
-	for i, signer := range a.Signed.Signatures {
-		name := fmt.Sprint("signer_", i+1)
-		fields = append(fields, Field{name, decimal(signer.Member)},
-			Field{name + "_key_version", decimal(signer.KeyVersion)}, Field{name + "_key", hex.EncodeToString(a.Keys[i][:])})
+	for i := range a.Signed.Signatures {
+		fields = append(fields, a.describeSigner(fmt.Sprint("signer_", i+1), i)...)
 	}
+	for i, approval := range a.Approvals {
+		name := fmt.Sprint("approver_", i+1)
+		fields = append(append(fields, approval.describeSigner(name, 0)...), Field{name + "_time", formatTime(int64(approval.Receipt.Time))})
+	}
+	return fields
+}
+
+func (a *Authorisation) describeSigner(name string, i int) []Field {
+	signer := a.Signed.Signatures[i]
+	fields := fieldList{{name, decimal(signer.Member)}, {name + "_key_version", decimal(signer.KeyVersion)}, {name + "_key", hex.EncodeToString(a.Keys[i][:])}}
+	fields.add(a.Names[i] != "", name+"_name", a.Names[i])
 	return fields
 }
 

@@ -12,7 +12,15 @@ import (
 // Unverified lists what the compact form of a receipt or an authorisation says of its instruction and
 // outcome, as Receipt.Fields would. It checks nothing: it is for a node to show what it is sending.
 // It returns nil if it can't read the bytes.
-func Unverified(compact []byte) []Field {
+func Unverified(compact []byte) []Field { return UnverifiedInclusion(inclusionIn(compact)) }
+
+// UnverifiedInstruction is like Unverified, but returns the instruction.
+func UnverifiedInstruction(compact []byte) (instruction.Instruction, error) {
+	in, _, _, err := instruction.DecodeLeaf(leafIn(inclusionIn(compact)))
+	return in, err
+}
+
+func inclusionIn(compact []byte) []byte {
 	if parts, found := bytes.CutPrefix(compact, []byte(authorisationMagic)); found {
 		compact = wire.NewReader(parts).Bytes(MaxSize)
 	}
@@ -22,7 +30,7 @@ func Unverified(compact []byte) []Field {
 	}
 	r := wire.NewReader(parts)
 	r.Bytes(MaxSize)
-	return UnverifiedInclusion(r.Bytes(MaxSize))
+	return r.Bytes(MaxSize)
 }
 
 // UnverifiedInclusion is Unverified for an inclusion.

@@ -146,6 +146,14 @@ func (d *desk) askWhoSigns(command *cobra.Command, draft *drafts.Draft) {
 
 // loadHistory returns the epochs that the file of handovers proves.
 func (d *desk) loadHistory() (*epoch.History, error) {
+	verifier, err := d.loadVerifier()
+	if err != nil {
+		return nil, err
+	}
+	return verifier.History(), nil
+}
+
+func (d *desk) loadVerifier() (*receipt.Verifier, error) {
 	file, err := d.loadGenesis()
 	if err != nil {
 		return nil, err
@@ -154,8 +162,7 @@ func (d *desk) loadHistory() (*epoch.History, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = verifier.LoadHandovers(d.handoversPath())
-	return verifier.History(), err
+	return verifier, verifier.LoadHandovers(d.handoversPath())
 }
 
 // baseOf returns the epoch by which to judge and describe an instruction. That is the latest, unless it carries an

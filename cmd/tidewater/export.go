@@ -15,7 +15,7 @@ import (
 )
 
 const exportHelp = `Print your movements in the ledger's order, for your own database. The columns are those of "tidewater statement".
-Each movement is proven, and so is that none is missing.
+Each movement is proven, and so is that none is missing, unless your key reads only some accounts.
 
 Each has an id that never changes. To go on from an earlier export, give --since the id of the last row that you
 have stored. --since also takes a date, "today" or "yesterday". Without it the export starts at your first movement.`

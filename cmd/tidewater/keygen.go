@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -41,7 +42,7 @@ from you at the terminal. With none of those it is left plain, and keygen says s
 	flags.BoolVar(&k.plain, "plain", false, "don't encrypt the file")
 	flags.BoolVar(&k.json, "json", false, "print JSON")
 	command.MarkPersistentFlagRequired("out")
-	command.AddCommand(k.memberCommand())
+	command.AddCommand(k.memberCommand(), k.userCommand())
 	command.AddCommand(k.nodeCommands()...)
 	return command
 }
@@ -90,6 +91,23 @@ func (k *keyMaking) memberCommand() *cobra.Command {
 	member.Flags().Uint64Var(&key.Member, "member", 0, "the member's number")
 	member.Flags().Uint64Var(&key.Version, "version", 0, "for a replacement, one more than the version of the key that it replaces")
 	return member
+}
+
+func (k *keyMaking) userCommand() *cobra.Command {
+	var key config.MemberKey
+	user := &cobra.Command{
+		Use: "user (--member NUMBER --out FILE | --out pkcs11:URI)", Short: `Make a key for one of a member's people or programs, for "user add"`, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if keys.InHSM(k.out) && !strings.Contains(k.out, "x-version=user") {
+				return errors.New("the URI of a user's key must have x-version=user")
+			}
+			key.Signing = config.NewSeed()
+			key.Version = instruction.Signer{Secret: key.Signing.Ed25519()}.Public().UserNumber()
+			return k.saveSigningKey(command, key)
+		},
+	}
+	user.Flags().Uint64Var(&key.Member, "member", 0, "the member's number")
+	return user
 }
 
 // saveSigningKey saves a key, or has an HSM make one in its place.

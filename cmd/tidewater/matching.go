@@ -102,9 +102,6 @@ func newRequestCommand(kind instruction.Kind, help cobra.Command) *cobra.Command
 		return err
 	})
 	cli.Require(command, "target")
-	if kind == instruction.Cancel {
-		s.addNoWait(command)
-	}
 	s.addFlags(command)
 	return command
 }

@@ -33,6 +33,11 @@ func newAdmitCommand() *cobra.Command {
 }
 
 func requirePublicKey(command *cobra.Command, in *instruction.Instruction, usage string) {
+	addPublicKey(command, in, usage)
+	cli.Require(command, "public-key")
+}
+
+func addPublicKey(command *cobra.Command, in *instruction.Instruction, usage string) {
 	command.Flags().Func("public-key", usage, func(text string) error {
 		key, ok := drafts.ParseKey(text)
 		if !ok {
@@ -41,7 +46,6 @@ func requirePublicKey(command *cobra.Command, in *instruction.Instruction, usage
 		in.Key = key
 		return nil
 	})
-	cli.Require(command, "public-key")
 }
 
 func newSuspendCommand() *cobra.Command {

@@ -64,7 +64,6 @@ func newPayoutCommand(in *instruction.Instruction, help cobra.Command) *cobra.Co
 	s.addText(command, "payment-date", drafts.SettlementDate, "the `DATE` on which they are paid (default: once they are counted)")
 	s.addText(command, "give-up", "give_up", "if it is short, let it lapse after this `DATE` or time, and not after 60 business days")
 	s.addSwitch(command, "wait-if-short", "wait", "wait for cash that is lacking; a payment date and --give-up imply it")
-	s.addNoWait(command)
 	s.addFlags(command)
 	return command
 }

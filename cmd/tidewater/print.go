@@ -33,6 +33,9 @@ func printFields(output io.Writer, fields []receipt.Field) error {
 		if units, err := strconv.ParseUint(field.Value, 10, 64); err == nil && strings.HasSuffix(field.Name, "amount") {
 			field.Value = instruction.FormatAmount(currency, units)
 		}
+		if field.Name == "limits" {
+			field.Value = limitsInDecimals(field.Value)
+		}
 		fmt.Fprintf(table, "%s\t%s\n", field.Name, printable(field.Value))
 	}
 	return table.Flush()

@@ -43,8 +43,13 @@ func addSharedFlags(root *cobra.Command) {
 	}
 }
 
+func isForDesks(command *cobra.Command) bool {
+	handlesKeys := slices.Contains([]string{"member", "user", "public-key", "encrypt-key"}, command.Name())
+	return handlesKeys || command.Flag("genesis") != nil && command.Flag("home") == nil
+}
+
 func applyProfile(command *cobra.Command, path string) error {
-	if isForDesks := command.Flag("genesis") != nil && command.Flag("home") == nil; !isForDesks {
+	if !isForDesks(command) {
 		return nil
 	}
 	named := path != ""

@@ -34,7 +34,6 @@ func (s *submission) addSchedule(command *cobra.Command) {
 	s.addSwitch(command, "hold", "hold", "keep it from settling until you release it")
 	s.addSwitch(command, "partial", "partial", "let it settle in parts while securities are lacking, if the other side does too")
 	s.addText(command, "priority", "priority", "its `RANK` among trades that wait for the same position: normal, high or top")
-	s.addNoWait(command)
 }
 
 func (s *submission) addText(command *cobra.Command, flag, field, usage string) {

@@ -43,6 +43,7 @@ func (s *submission) addFlags(command *cobra.Command) {
 	flags.DurationVar(&s.life, "expires-in", client.DefaultLife, "if it reaches no block by then it is expired, and without dates or waiting it lapses then")
 	flags.StringVar(&s.draft, "draft", "", "only reserve the ref, and write this `FILE` for the others to cosign")
 	flags.BoolVar(&s.signOnly, "sign-only", false, "send nothing, but print the body of a Submit request for curl")
+	s.addNoWait(command)
 	s.delivery.addFlags(command)
 	cli.Require(command, "key")
 	if s.makesUpRef {

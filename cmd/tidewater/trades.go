@@ -96,6 +96,8 @@ func awaited(member uint64, t client.OpenTrade) (text string) {
 		return fmt.Sprint("member ", named)
 	}
 	switch {
+	case t.Step == instruction.AwaitingApproval:
+		text = fmt.Sprint("approval of this ", in.Kind)
 	case t.Step == instruction.Unmatched && in.Kind.Receives():
 		text = who(instruction.FromSide) + " to deliver"
 	case t.Step == instruction.Unmatched:

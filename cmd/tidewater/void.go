@@ -25,7 +25,8 @@ func newVoidCommand() *cobra.Command {
 and no draft that is on its way round. After that it is safe to instruct anew under another ref.
 
 If an instruction has used the ref first, this changes nothing, and prints that instruction's receipt.
-The exit status is 0 only if the ref is void. To stop a trade that is open, use cancel.`,
+The exit status is 0 only if the ref is void or cancelled. It also ends an instruction that awaits approval.
+To stop a trade that is open, use cancel.`,
 		Example: "  tidewater void --key desk.key --ref T-1001 --receipt T-1001.json",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return v.void(command) },
@@ -49,7 +50,7 @@ func (v *voiding) void(command *cobra.Command) error {
 		} else if err != nil {
 			return err
 		}
-		if err := v.show(command, c, r); err != nil || r.Instruction.Kind == instruction.Void {
+		if err := v.show(command, c, r); err != nil || r.Instruction.Kind == instruction.Void || r.Outcome == instruction.Cancelled && r.Progress.Total == (instruction.Movement{}) {
 			return err
 		}
 		return fmt.Errorf("not voided: a %v has used the ref, and is %q", r.Instruction.Kind, r.Outcome.String())

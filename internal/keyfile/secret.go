@@ -48,15 +48,25 @@ func CanAsk() bool {
 
 // Ask has a secret typed at the terminal, unseen.
 func Ask(prompt string) (string, error) {
+	return ask(func(t *term.Terminal) (string, error) { return t.ReadPassword(prompt + ": ") })
+}
+
+// AskOpenly is Ask for what is no secret.
+func AskOpenly(prompt string) (string, error) {
+	return ask(func(t *term.Terminal) (string, error) { t.SetPrompt(prompt + ": "); return t.ReadLine() })
+}
+
+// ask takes the terminal over, so that Ctrl-C ends the question although the program catches that signal.
+func ask(read func(*term.Terminal) (string, error)) (string, error) {
 	before, err := term.MakeRaw(int(os.Stdin.Fd()))
 	if err != nil {
 		return "", err
 	}
 	defer term.Restore(int(os.Stdin.Fd()), before)
-	secret, err := term.NewTerminal(struct {
+	secret, err := read(term.NewTerminal(struct {
 		io.Reader
 		io.Writer
-	}{os.Stdin, os.Stderr}, "").ReadPassword(prompt + ": ")
+	}{os.Stdin, os.Stderr}, ""))
 	if err == io.EOF || err == nil && secret == "" {
 		return "", errors.New("nothing was typed")
 	}

@@ -81,6 +81,9 @@ func (m *Membership) KeyOrigin(member, version uint64) (origin RefKey, height ui
 // StandingEnded returns the height at which a version of a member's key was replaced or revoked, or the member's present
 // suspension began, whichever came first. ended is false if the key is current and the member is not suspended.
 func (m *Membership) StandingEnded(member, version uint64) (height uint64, ended bool) {
+	if user := m.users.Find(member, version); user != nil && (!user.HasAllAccounts() || user.Until != 0 && user.Until < m.time) {
+		return 0, true // It had none to lose, whatever came later.
+	}
 	next, replaced := m.key(member, version+1)
 	if revokedAt := m.users.RevokedAt(member, version); revokedAt != 0 || version+1 >= instruction.FirstUser {
 		next.Height, replaced = revokedAt, revokedAt != 0

@@ -38,8 +38,7 @@ func (m *Membership) View(member, version uint64, now int64) (View, error) {
 	if err := m.members.CheckKey(member, version); err != nil {
 		return View{}, err
 	}
-	rights, err := m.users.Rights(member, version, max(now, m.time))
-	return View{Member: member, KeyVersion: version, Rights: rights}, err
+	return m.users.View(member, version, max(now, m.time))
 }
 
 // Users yields all the users that a member has ever had. They must not be changed.
@@ -47,3 +46,16 @@ func (m *Membership) Users(member uint64) iter.Seq[*User] { return m.users.Of(me
 
 // Policy returns what a member asks of its keys.
 func (m *Membership) Policy(member uint64) instruction.Policy { return m.users.Policy(member) }
+
+// Approvers returns the versions of all of a member's keys that may ever have given an approval.
+func (m *Membership) Approvers(member uint64) (versions []uint64) {
+	for version := range m.members.Find(member).Keys {
+		versions = append(versions, uint64(version))
+	}
+	for user := range m.users.Of(member) {
+		if user.HasApproved {
+			versions = append(versions, user.Key.UserNumber())
+		}
+	}
+	return versions
+}

@@ -26,9 +26,10 @@ type Sink interface {
 	Flush() error
 }
 
-// Run passes on the movements, each of which is proven, as it is that none is missing.
+// Run passes on the movements, each of which is proven, as it is that none is missing. A key that reads only
+// some accounts gets theirs, without that second proof.
 func (e Export) Run(ctx context.Context, c *client.Client, signer instruction.Signer, to Sink) error {
-	request, after := client.FeedRequest{From: receipt.Cursor{Time: e.Since}, Follow: e.Follow}, ID{Member: signer.Member}
+	request, after := client.FeedRequest{From: receipt.Cursor{Time: e.Since}, Follow: e.Follow, AllowWithheld: true}, ID{Member: signer.Member}
 	if e.After != nil {
 		after, request.From.Number = *e.After, e.After.Outcome
 	}
@@ -47,6 +48,9 @@ func (e Export) Run(ctx context.Context, c *client.Client, signer instruction.Si
 	err := c.Feed(ctx, signer, request, func(page *receipt.FeedPage) error {
 		found = found || len(page.Outcomes) > 0
 		for _, outcome := range page.Outcomes {
+			if outcome.Receipt == nil {
+				continue
+			}
 			moved, supplied := Describe(outcome, signer.Member, calendar)
 			add("movement", moved)
 			add("supply", supplied)

@@ -158,27 +158,3 @@ func leastRole(in *instruction.Instruction, signer int) instruction.UserRole {
 	}
 	return ownKeyOnly
 }
-
-// A View is what one key may read of its member's affairs.
-type View struct {
-	Member, KeyVersion uint64
-	*instruction.Rights
-}
-
-// Shows reports whether the key may read the outcomes of an instruction that concerns its member.
-func (v View) Shows(in *instruction.Instruction) bool {
-	if v.HasAllAccounts() {
-		return true
-	}
-	isOurs := func(account instruction.Account) bool { return account.Member == v.Member && v.HasAccount(account.ID) }
-	return in.IsSignedWith(v.Member, v.KeyVersion) || in.Kind.HasFrom() && isOurs(in.From) || in.Kind.HasTo() && isOurs(in.To)
-}
-
-// ShowsBody is Shows for the body of an instruction that the ledger has executed.
-func (v View) ShowsBody(body []byte) bool {
-	if v.HasAllAccounts() {
-		return true
-	}
-	var in instruction.Instruction
-	return in.ParseBody(body) == nil && v.Shows(&in)
-}

@@ -200,11 +200,10 @@ func (s *Server) firstUses(ctx context.Context) func(*arrival) []byte {
 			return nil
 		}
 		token, err := caller()
-		sender, _ := s.backend.Ledger.Member(a.instruction.Sender()) // Its key may have been replaced during a wait.
-		if err != nil || token.Member != a.instruction.Sender() || token.KeyVersion != sender.KeyVersion {
+		if err != nil || token.Member != a.instruction.Sender() {
 			return nil
 		}
-		first := s.finalStatus(nameOf(&a.instruction), a.Place, nil)
+		first := s.shownTo(token, s.finalStatus(nameOf(&a.instruction), a.Place, nil))
 		return slices.Concat(first.Receipt, first.StepReceipt) // At most one is set.
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -31,7 +32,7 @@ func (s *Server) GetAuthorisation(ctx context.Context, request *v1.GetAuthorisat
 		return nil, err
 	}
 	defer release()
-	proof, err := s.authorisationFor(token.Member, name{request.Sender, request.Ref})
+	proof, err := s.authorisationFor(token, name{request.Sender, request.Ref})
 	if err != nil {
 		err = connect.NewError(connect.CodeNotFound, err)
 	}
@@ -41,22 +42,47 @@ func (s *Server) GetAuthorisation(ctx context.Context, request *v1.GetAuthorisat
 	return &v1.GetAuthorisationResponse{Authorisation: proof}, nil
 }
 
-func (s *Server) authorisationFor(caller uint64, of name) ([]byte, error) {
+func (s *Server) authorisationFor(token access.Token, of name) ([]byte, error) {
 	ledger := s.backend.Ledger
+	view, _ := s.viewOf(token)
+	mayRead := func(in *instruction.Instruction) bool { return in.Concerns(token.Member) && view.Shows(in) }
 	use := ledger.FindUse(of.keyed())
 	if use.Height == 0 {
-		return s.inheritedAuthorisation(caller, of, nil)
+		return s.inheritedAuthorisation(token.Member, mayRead, of, nil)
 	}
 	latest, in, err := s.receiptAt(use.Place)
-	if err != nil || !in.Concerns(caller) {
+	if err != nil || !mayRead(&in) {
 		return nil, errNotShown
 	}
-	signatures, err := ledger.Signatures(&in)
+	proof, err := s.proveSigners(latest, &in)
 	if errors.Is(err, store.ErrNotFound) && s.backend.Network.Genesis.Predecessor != nil {
-		return s.inheritedAuthorisation(caller, of, latest)
+		return s.inheritedAuthorisation(token.Member, mayRead, of, latest)
+	} else if err != nil {
+		return nil, err
 	}
+	approvals, err := s.proveApprovals(&in)
+	return receipt.AppendApprovals(proof, approvals), err
+}
+
+func (s *Server) proveApprovals(of *instruction.Instruction) (proofs [][]byte, _ error) {
+	for place := range s.backend.Ledger.Approvals(of) {
+		proof, approval, err := s.receiptAt(place)
+		if err == nil {
+			proof, err = s.proveSigners(proof, &approval)
+		}
+		if proofs = append(proofs, proof); err != nil || len(proofs) == receipt.MaxApprovals {
+			return proofs, err
+		}
+	}
+	return proofs, nil
+}
+
+// proveSigners makes an authorisation from an instruction's receipt.
+func (s *Server) proveSigners(latest []byte, in *instruction.Instruction) ([]byte, error) {
+	ledger := s.backend.Ledger
+	signatures, err := ledger.Signatures(in)
 	if err != nil {
-		return nil, errors.New("this node doesn't have the instruction's signatures; ask one that keeps the archive")
+		return nil, fmt.Errorf("this node doesn't have the instruction's signatures; ask one that keeps the archive (%w)", err)
 	}
 	keyReceipts := make([][]byte, len(in.Signatures))
 	for i, signer := range in.Signatures {
@@ -84,9 +110,9 @@ func (s *Server) receiptAt(place replica.Place) ([]byte, instruction.Instruction
 
 // inheritedAuthorisation is for an instruction that was signed before a migration. latest is its newest receipt if it has
 // had an outcome since, and otherwise nil.
-func (s *Server) inheritedAuthorisation(caller uint64, of name, latest []byte) ([]byte, error) {
+func (s *Server) inheritedAuthorisation(caller uint64, mayRead func(*instruction.Instruction) bool, of name, latest []byte) ([]byte, error) {
 	use, err := s.backend.Ledger.FindInherited(of.keyed())
-	if err != nil || !use.Concerns(caller) {
+	if err != nil || !mayRead(&use.Instruction) {
 		return nil, errNotShown
 	}
 	if latest == nil {

@@ -8,6 +8,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 )
 
@@ -30,20 +32,38 @@ func (s *Server) caller(ctx context.Context) (access.Token, error) {
 	return token, err
 }
 
-// authorise checks a token. It accepts only a member's current key, so replacing a stolen key also ends the thief's
-// right to read.
+// authorise checks a token. It accepts only a key that counts now, so replacing or revoking a stolen key also ends the
+// thief's right to read.
 func (s *Server) authorise(token access.Token) error {
 	if err := s.awaitCurrent(); err != nil {
 		return err
 	}
-	member, known := s.backend.Ledger.Member(token.Member)
-	if !known || member.KeyVersion != token.KeyVersion {
-		return unauthenticated(fmt.Errorf("member %d is unknown, or version %d is not its current key, perhaps because it has been replaced", token.Member, token.KeyVersion))
+	key, known := s.backend.Ledger.Key(token.Member, token.KeyVersion)
+	if !known {
+		return unauthenticated(fmt.Errorf("%s is unknown", instruction.DescribeKey(token.Member, token.KeyVersion)))
 	}
-	if err := token.Check(s.backend.Network.ID, member.Key, s.backend.Self, s.backend.Now()); err != nil {
+	if err := token.Check(s.backend.Network.ID, key, s.backend.Self, s.backend.Now()); err != nil {
 		return unauthenticated(err)
 	}
+	if _, err := s.viewOf(token); err != nil {
+		ended, _ := errors.AsType[*instruction.FieldError](err)
+		return unauthenticated(fmt.Errorf("this was member %d's, but is not its current key: %s", token.Member, ended.Problem))
+	}
 	return nil
+}
+
+// viewOf returns what the key of a token that has been checked may read at this moment. With an error, that is nothing.
+func (s *Server) viewOf(token access.Token) (ledger.View, error) {
+	return s.backend.Ledger.Membership().View(token.Member, token.KeyVersion, s.backend.Now().UnixMilli())
+}
+
+// authoriseForAll is authorise for an answer whose proof covers all of a member's accounts, and so can't leave any out.
+func (s *Server) authoriseForAll(token access.Token) error {
+	err := s.authorise(token)
+	if view, _ := s.viewOf(token); err == nil && !view.ShowsAll() {
+		return connect.NewError(connect.CodePermissionDenied, errors.New("this key may read only some accounts, and the proof covers them all: it can list positions and trades, and export movements"))
+	}
+	return err
 }
 
 func unauthenticated(err error) error {

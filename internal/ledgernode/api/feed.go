@@ -154,13 +154,16 @@ func (f *feed) admit() (err error) {
 func (f *feed) resumesBeforeItsEnd() bool {
 	ledger, from := f.backend.Ledger, f.request.FromHeight
 	last, _ := ledger.StandingEnded(f.permit.Member, f.permit.KeyVersion)
-	return from <= last && ledger.Final().Height < from+resumableHeights
+	return max(from, 1) <= last && ledger.Final().Height < from+resumableHeights
 }
 
 func (f *feed) checkStanding() error {
+	view, err := f.viewOf(access.Token{Member: f.permit.Member, KeyVersion: f.permit.KeyVersion})
 	switch member, _ := f.backend.Ledger.Member(f.permit.Member); {
-	case member.KeyVersion != f.permit.KeyVersion:
-		return unauthenticated(fmt.Errorf("member %d has replaced the key that signed the permit", f.permit.Member))
+	case err != nil:
+		return unauthenticated(fmt.Errorf("member %d has replaced the key that signed the permit, or has revoked it or let it expire", f.permit.Member))
+	case !view.ShowsAll():
+		return unauthenticated(errors.New("the key that signed the permit may read only some accounts, and an observer sees them all"))
 	case member.Suspended:
 		return unauthenticated(fmt.Errorf("member %d is suspended", f.permit.Member))
 	}

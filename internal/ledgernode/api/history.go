@@ -6,13 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"connectrpc.com/connect"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -57,6 +60,9 @@ func (s *Server) feedPage(ctx context.Context, token access.Token, from history.
 	if err := cmp.Or(s.authorise(token), s.checkNotHalted(), historyError(err)); err != nil { // The key may have been replaced by now.
 		return nil, false, err
 	}
+	if view, _ := s.viewOf(token); !view.ShowsAll() {
+		page = withhold(page, view)
+	}
 	response := &v1.FeedResponse{Finality: final.Finality.Append(nil), Page: page.Append(nil)}
 	response.NextNumber, response.CompleteHeight = max(from.Number, page.Mark.Outcomes), final.Height
 	if atHead = page.End() == page.Size; !atHead {
@@ -69,10 +75,26 @@ func (s *Server) feedPage(ctx context.Context, token access.Token, from history.
 	return response, atHead, nil
 }
 
+// withhold returns a page in which the outcomes that a view doesn't show are only hashes.
+func withhold(whole *history.Page, view ledger.View) *history.Page {
+	page := *whole
+	page.Entries = slices.Clone(page.Entries)
+	for e := range page.Entries {
+		items := slices.Clone(page.Entries[e].Items)
+		for i := range items {
+			if in, _, _, err := instruction.DecodeLeaf(items[i].Leaf); len(items[i].Leaf) > 0 && (err != nil || !view.Shows(&in)) {
+				items[i] = history.Item{Hash: merkle.Leaf(items[i].Leaf)}
+			}
+		}
+		page.Entries[e].Items = items
+	}
+	return &page
+}
+
 func describeOutcomes(page *history.Page, from uint64) (outcomes []*v1.FeedOutcome) {
 	for _, entry := range page.Entries {
 		for i, item := range entry.Items {
-			if number := entry.From.Outcomes + uint64(i); number >= from {
+			if number := entry.From.Outcomes + uint64(i); number >= from && len(item.Leaf) > 0 {
 				outcomes = append(outcomes, &v1.FeedOutcome{Number: number, Height: entry.To.Height, TimeMs: entry.To.Time, Fields: asMap(receipt.UnverifiedLeaf(item.Leaf))})
 			}
 		}
@@ -116,7 +138,7 @@ func (s *Server) GetBooks(ctx context.Context, request *v1.GetBooksRequest) (*v1
 	defer release()
 	unbounded := new(uint64(math.MaxUint64))
 	page, err := s.backend.Ledger.Books(token.Member, *cmp.Or(request.MaxHeight, unbounded), *cmp.Or(request.BeforeMs, unbounded), request.Offset, booksPerPage)
-	if err := cmp.Or(s.authorise(token), s.checkNotHalted(), historyError(err), hold(ctx, len(page.Contents))); err != nil {
+	if err := cmp.Or(s.authoriseForAll(token), s.checkNotHalted(), historyError(err), hold(ctx, len(page.Contents))); err != nil {
 		return nil, err
 	}
 	response := &v1.GetBooksResponse{Height: page.Proof.Leaf.Height, Contents: page.Contents, Size: page.Proof.Leaf.Size}
@@ -137,7 +159,7 @@ func (s *Server) WatchOutcomes(ctx context.Context, request *v1.WatchOutcomesReq
 		if err := cmp.Or(s.awaitHeight(ctx, height), s.authorise(token)); err != nil {
 			return err
 		}
-		page, err := s.outcomesPage(token.Member, height, int(skip), request.OnlySent)
+		page, err := s.outcomesPage(token, height, int(skip), request.OnlySent)
 		if err != nil {
 			return storeError(height, err)
 		}
@@ -150,7 +172,9 @@ func (s *Server) WatchOutcomes(ctx context.Context, request *v1.WatchOutcomesReq
 
 // outcomesPage returns a page of a member's outcomes in one block. It asks for the block afresh at each
 // page, so that a caller who is slow to read keeps only that page in memory, and not the whole block.
-func (s *Server) outcomesPage(member, height uint64, skip int, onlySent bool) (*v1.WatchOutcomesResponse, error) {
+func (s *Server) outcomesPage(token access.Token, height uint64, skip int, onlySent bool) (*v1.WatchOutcomesResponse, error) {
+	member := token.Member
+	view, _ := s.viewOf(token)
 	places, err := s.backend.Ledger.Concerning(member, height)
 	if err != nil {
 		return nil, err
@@ -165,7 +189,7 @@ func (s *Server) outcomesPage(member, height uint64, skip int, onlySent bool) (*
 	}
 	page.Block, page.Finality = describe(v1.Stage_STAGE_FINAL, &outcomes.Final.Header), outcomes.Final.Finality.Append(nil)
 	for _, place := range places {
-		if body, outcome := outcomes.Leaf(place); !onlySent || instruction.SenderOf(body) == member && outcome.Ended() {
+		if body, outcome := outcomes.Leaf(place); view.ShowsBody(body) && (!onlySent || instruction.SenderOf(body) == member && outcome.Ended()) {
 			page.Inclusions = append(page.Inclusions, inclusion(outcomes, place))
 		}
 	}

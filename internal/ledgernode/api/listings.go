@@ -14,7 +14,7 @@ import (
 
 // listFor makes a page for the calling member. It identifies the caller before it
 // waits its turn, so that a stranger can't hold up members.
-func listFor[Page proto.Message](ctx context.Context, s *Server, list func(member uint64) (Page, error)) (page Page, err error) {
+func listFor[Page proto.Message](ctx context.Context, s *Server, list func(member uint64, view ledger.View) (Page, error)) (page Page, err error) {
 	token, err := s.caller(ctx)
 	if err != nil {
 		return page, err
@@ -24,7 +24,8 @@ func listFor[Page proto.Message](ctx context.Context, s *Server, list func(membe
 		return page, err
 	}
 	defer release()
-	page, err = list(token.Member)
+	view, _ := s.viewOf(token)
+	page, err = list(token.Member, view)
 	switch {
 	case errors.Is(err, ledger.ErrListingExpired):
 		return page, connect.NewError(connect.CodeAborted, err)
@@ -39,10 +40,13 @@ func listFor[Page proto.Message](ctx context.Context, s *Server, list func(membe
 
 // ListPositions implements the schema.
 func (s *Server) ListPositions(ctx context.Context, request *v1.ListPositionsRequest) (*v1.ListPositionsResponse, error) {
-	return listFor(ctx, s, func(member uint64) (*v1.ListPositionsResponse, error) {
+	return listFor(ctx, s, func(member uint64, view ledger.View) (*v1.ListPositionsResponse, error) {
 		page, err := s.backend.Ledger.ListPositions(ledger.Listing{Member: member, Account: request.Account, Token: request.PageToken, Limit: positionsPerPage})
 		response := &v1.ListPositionsResponse{Stage: v1.Stage_STAGE_FINAL, Height: page.Height, NextPageToken: page.Next}
 		for _, holding := range page.Items {
+			if !view.ShowsAccount(holding.Account) {
+				continue
+			}
 			response.Positions = append(response.Positions, &v1.Position{Account: holding.Account.ID, Asset: holding.Asset, Quantity: holding.Quantity})
 		}
 		return response, err
@@ -51,10 +55,13 @@ func (s *Server) ListPositions(ctx context.Context, request *v1.ListPositionsReq
 
 // ListOpenTrades implements the schema.
 func (s *Server) ListOpenTrades(ctx context.Context, request *v1.ListOpenTradesRequest) (*v1.ListOpenTradesResponse, error) {
-	return listFor(ctx, s, func(member uint64) (*v1.ListOpenTradesResponse, error) {
+	return listFor(ctx, s, func(member uint64, view ledger.View) (*v1.ListOpenTradesResponse, error) {
 		page, err := s.backend.Ledger.ListOpenTrades(ledger.Listing{Member: member, Only: request.Counterparty, Token: request.PageToken, Limit: tradesPerPage})
 		response := &v1.ListOpenTradesResponse{Stage: v1.Stage_STAGE_FINAL, Height: page.Height, NextPageToken: page.Next}
 		for _, open := range page.Items {
+			if !view.ShowsBody(open.Body) {
+				continue
+			}
 			response.Trades = append(response.Trades, &v1.OpenTrade{
 				Body: open.Body, Step: open.Step.String(), SettledQuantity: open.Progress.Total.Quantity, SettledAmount: open.Progress.Total.Amount,
 				HeldBy: v1.Sides(open.Progress.Held), CancellationRequestedBy: v1.Sides(open.Progress.Cancelling), LapseMs: open.Lapse,

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/replica"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/access"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -27,12 +29,24 @@ func (s *Server) GetStatus(ctx context.Context, request *v1.GetStatusRequest) (*
 	}
 	response := &v1.GetStatusResponse{FinalHeight: s.backend.Ledger.Final().Height}
 	response.Statuses, err = s.await(ctx, request.WaitMs, request.StepsAfterHeight, len(request.Refs), func(i int, last *v1.InstructionStatus) *v1.InstructionStatus {
-		return s.lookUp(name{token.Member, request.Refs[i]}, last)
+		return s.shownTo(token, s.lookUp(name{token.Member, request.Refs[i]}, last))
 	})
 	if err := cmp.Or(err, s.authorise(token)); err != nil { // The key may have been replaced during the wait.
 		return nil, err
 	}
 	return response, nil
+}
+
+// shownTo leaves nothing of a status but that the ref is used, if its receipt is not for the token's key to read.
+func (s *Server) shownTo(token access.Token, status *v1.InstructionStatus) *v1.InstructionStatus {
+	view, _ := s.viewOf(token)
+	if receiptSize(status) == 0 || view.ShowsAll() {
+		return status
+	}
+	if in, err := receipt.UnverifiedInstruction(slices.Concat(status.Receipt, status.StepReceipt)); err == nil && view.Shows(&in) {
+		return status
+	}
+	return &v1.InstructionStatus{Ref: status.Ref, Stage: v1.Stage_STAGE_FINAL}
 }
 
 // lookUp returns the status of a ref. It asks about the stages in the order that instructions pass through them, so

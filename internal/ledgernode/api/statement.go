@@ -36,7 +36,7 @@ func (s *Server) GetStatement(ctx context.Context, request *v1.GetStatementReque
 	case err != nil:
 		err = connect.NewError(connect.CodeInternal, err)
 	}
-	if err := cmp.Or(s.authorise(token), err, hold(ctx, len(response.GetProof())+len(response.GetPositions()))); err != nil { // The key may have been replaced during the wait.
+	if err := cmp.Or(s.authoriseForAll(token), err, hold(ctx, len(response.GetProof())+len(response.GetPositions()))); err != nil { // The key may have been replaced during the wait.
 		return nil, err
 	}
 	return response, nil

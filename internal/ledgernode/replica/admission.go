@@ -129,7 +129,7 @@ func (r *Replica) mayRead(in *instruction.Instruction, body []byte) bool {
 // the outcome in its history too. So what a counterparty does with its key never hides a trade from the other side.
 func (r *Replica) hasCurrentKey(in *instruction.Instruction) bool {
 	return slices.ContainsFunc(in.Signatures, func(signature instruction.Signature) bool {
-		member, _ := r.Member(signature.Member)
-		return member.KeyVersion == signature.KeyVersion && in.Concerns(signature.Member)
+		view, _ := r.Membership().View(signature.Member, signature.KeyVersion, 0)
+		return view.ShowsAccountOf(in) && in.Concerns(signature.Member)
 	})
 }

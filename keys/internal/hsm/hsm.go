@@ -95,7 +95,9 @@ func (k *key) open(text string, generate bool) (signer instruction.Signer, err e
 		k.endSession()
 		return signer, err
 	}
-	signer.Secret = k
+	if signer.Secret = k; signer.KeyVersion >= instruction.FirstUser {
+		signer.KeyVersion = signer.Public().UserNumber()
+	}
 	return signer, nil
 }
 

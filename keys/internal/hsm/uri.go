@@ -27,9 +27,11 @@ func (u uri) owner() (signer instruction.Signer, err error) {
 	if signer.Member, err = strconv.ParseUint(member, 10, 64); err != nil {
 		return signer, errors.New("the URI must say whose key it is, as in ?x-member=7")
 	}
-	if version, given := u.GetQueryAttribute("x-version", false); given {
+	if version, given := u.GetQueryAttribute("x-version", false); version == "user" {
+		signer.KeyVersion = instruction.FirstUser // Its key decides which.
+	} else if given {
 		if signer.KeyVersion, err = strconv.ParseUint(version, 10, 64); err != nil {
-			return signer, errors.New("the URI's x-version must be a whole number")
+			return signer, errors.New("the URI's x-version must be a whole number, or the word user")
 		}
 	}
 	return signer, nil

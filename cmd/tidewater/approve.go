@@ -1,0 +1,134 @@
+package main
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidewater-clearing/tidewater/client"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/cli"
+	"github.com/tidewater-clearing/tidewater/internal/keyfile"
+	"github.com/tidewater-clearing/tidewater/receipt"
+)
+
+type approving struct {
+	delivery
+	key, terms, step, draft string
+	sender                  uint64
+}
+
+func newApproveCommand() *cobra.Command {
+	var a approving
+	command := &cobra.Command{
+		Use:   "approve REF --key FILE",
+		Short: "Approve a colleague's instruction that awaits it",
+		Long: `Show the terms of an instruction that is awaiting approval, and sign those very terms. At a terminal it asks first.
+"tidewater trades" lists what is waiting, and "tidewater void" turns one down.
+
+The receipt is that of your approval. The instruction itself may still be refused, or stay open: see "tidewater status".
+On a machine with no network, give --step the instruction's receipt, and --draft a file for "tidewater cosign --submit".`,
+		Example: "  tidewater approve A-1001 --key ben.key",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(command *cobra.Command, refs []string) error { return a.approve(command, refs[0]) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&a.key, "key", "", "your key `FILE`")
+	flags.Uint64Var(&a.sender, "sender", 0, "the `MEMBER` whose ref it is, if your colleague has only cosigned it (default: you)")
+	flags.StringVar(&a.terms, "terms-hash", "", "approve only if the terms have this `HASH`, and don't ask")
+	flags.StringVar(&a.step, "step", "", "take the terms from the receipt in this `FILE`, and not from the network")
+	flags.StringVar(&a.draft, "draft", "", "send nothing, but write the signed approval to this `FILE`")
+	a.addFlags(command)
+	cli.Require(command, "key")
+	return command
+}
+
+func (a *approving) approve(command *cobra.Command, ref string) error {
+	signer, err := readSigner(a.key)
+	if err != nil {
+		return err
+	}
+	if !command.Flags().Changed("sender") {
+		a.sender = signer.Member
+	}
+	step, err := a.findStep(command, signer, ref)
+	if err != nil {
+		return err
+	}
+	switch in := &step.Instruction; {
+	case in.Ref != ref || in.Sender() != a.sender:
+		return fmt.Errorf("--step: the receipt is of member %d's ref %q", in.Sender(), in.Ref)
+	case step.Outcome != instruction.AwaitingApproval:
+		return fmt.Errorf("it awaits no approval: at height %d it is %q", step.Height, step.Outcome.String())
+	case in.IsSignedWith(signer.Member, signer.KeyVersion):
+		return errors.New("this key has instructed it, so another must approve it")
+	}
+	if err := a.confirm(command, &step.Instruction); err != nil {
+		return fmt.Errorf("nothing was signed: %w", err)
+	}
+	approval := step.Instruction.Approval(step.Height, signer)
+	if a.draft == "" {
+		return a.send(command, approval, signer)
+	}
+	draft, err := a.signDraft(approval, notSignedBefore, []instruction.Signer{signer})
+	if err != nil {
+		return err
+	}
+	return errors.Join(saveJSON(a.draft, draft), printDraft(command.OutOrStdout(), draft, a.json))
+}
+
+// findStep returns the newest receipt of the instruction.
+func (a *approving) findStep(command *cobra.Command, signer instruction.Signer, ref string) (step *receipt.Receipt, err error) {
+	if a.step != "" {
+		return a.readReceipt(a.step)
+	}
+	err = a.run(command, func(ctx context.Context, c *client.Client) error {
+		if a.sender != signer.Member {
+			proof, err := c.Authorisation(ctx, signer, a.sender, ref)
+			if err == nil {
+				step = proof.Receipt
+			}
+			return err
+		}
+		status, err := c.Status(ctx, signer, ref)
+		if step = status.Receipt; err == nil && step == nil {
+			return errors.New("no final instruction has that ref")
+		}
+		return err
+	})
+	return step, err
+}
+
+func (d *desk) readReceipt(path string) (*receipt.Receipt, error) {
+	verifier, err := d.loadVerifier()
+	if err != nil {
+		return nil, err
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return verifier.Verify(text)
+}
+
+func (a *approving) confirm(command *cobra.Command, in *instruction.Instruction) error {
+	hash, fields := in.HashTerms(), describeUnsettled(in)
+	for _, signer := range in.Signatures {
+		fields = append(fields, receipt.Field{Name: "signed_by", Value: instruction.DescribeKey(signer.Member, signer.KeyVersion)})
+	}
+	switch err := printFields(command.ErrOrStderr(), append(fields, receipt.Field{Name: "terms_hash", Value: hex.EncodeToString(hash[:])})); {
+	case a.terms != "" && !strings.EqualFold(a.terms, hex.EncodeToString(hash[:])):
+		return errors.New("the terms have another hash")
+	case err != nil || a.terms != "" || !keyfile.CanAsk():
+		return err
+	}
+	if answer, _ := keyfile.AskOpenly("Approve these terms? Type yes"); answer != "yes" {
+		return errors.New("you did not type yes")
+	}
+	return nil
+}

@@ -1,0 +1,42 @@
+package users
+
+import "github.com/tidewater-clearing/tidewater/instruction"
+
+// A View is what one key may read of its member's affairs. The zero value shows nothing.
+type View struct {
+	member, version uint64
+	rights          *instruction.Rights
+}
+
+// View is like Rights.
+func (r *Register) View(member, version uint64, now int64) (View, error) {
+	rights, err := r.Rights(member, version, now)
+	return View{member, version, rights}, err
+}
+
+// ShowsAll reports whether the key may read all that its member may.
+func (v View) ShowsAll() bool { return v.rights != nil && v.rights.HasAllAccounts() }
+
+// ShowsAccount reports whether the key may read an account's positions.
+func (v View) ShowsAccount(account instruction.Account) bool {
+	return v.rights != nil && account.Member == v.member && v.rights.HasAccount(account.ID)
+}
+
+// Shows reports whether the key may read the outcomes of an instruction that concerns its member.
+func (v View) Shows(in *instruction.Instruction) bool {
+	return v.ShowsAccountOf(in) || v.rights != nil && in.IsSignedWith(v.member, v.version)
+}
+
+// ShowsAccountOf is Shows for a copy that has not been executed, which the key may have signed only as a guess.
+func (v View) ShowsAccountOf(in *instruction.Instruction) bool {
+	return v.ShowsAll() || in.Kind.HasFrom() && v.ShowsAccount(in.From) || in.Kind.HasTo() && v.ShowsAccount(in.To)
+}
+
+// ShowsBody is Shows for an instruction's body.
+func (v View) ShowsBody(body []byte) bool {
+	if v.ShowsAll() {
+		return true
+	}
+	var in instruction.Instruction
+	return in.ParseBody(body) == nil && v.Shows(&in)
+}
