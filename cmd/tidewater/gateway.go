@@ -68,6 +68,7 @@ func runGateway(ctx context.Context, g *gateway.Gateway, admin string) error {
 			return fmt.Errorf("--admin: %w", err)
 		}
 		server := &http.Server{Handler: g.Monitoring(), ReadTimeout: time.Minute, WriteTimeout: time.Minute}
+		g.Log.Info("serving /health and /metrics", "admin", listener.Addr())
 		defer server.Close()
 		go server.Serve(listener)
 	}

@@ -33,6 +33,8 @@ type custodian struct {
 	member    int
 	gateway   *exec.Cmd
 	sent      int
+	// flags are further ones for the gateway.
+	flags string
 	// opening is its holding of the bond at the start.
 	opening int
 	// seen are the replies that the test has already waited for.
@@ -60,9 +62,9 @@ func waitFor(t *testing.T, done func() bool, complaint func() string) {
 }
 
 // openCustodians starts a devnet, and the gateways of its members 1 and 2.
-func openCustodians(t *testing.T) (first, second *custodian) {
+func openCustodians(t *testing.T, flags ...string) (first, second *custodian) {
 	dir := t.TempDir()
-	startProcess(t, dir, "devnet.log", "devnet --validators 4 --block-interval 500ms --round-trips 0s --parameter checkpoint_interval=8")
+	startProcess(t, dir, "devnet.log", "devnet --validators 4 --block-interval 500ms --round-trips 0s --parameter checkpoint_interval=8 "+strings.Join(flags, " "))
 	status := func() bool {
 		output, _ := clitest.Self.Command(t, dir, "status", "--genesis", "devnet/genesis.json").Output()
 		return bytes.Contains(output, []byte("healthy"))
@@ -79,7 +81,7 @@ func openCustodians(t *testing.T) (first, second *custodian) {
 }
 
 func (c *custodian) start() {
-	c.gateway = startProcess(c.T, c.dir, c.name+".log", fmt.Sprintf("iso20022 gateway %s --genesis devnet/genesis.json --key devnet/members/%d.key", c.name, c.member))
+	c.gateway = startProcess(c.T, c.dir, c.name+".log", fmt.Sprintf("iso20022 gateway %s --genesis devnet/genesis.json --key devnet/members/%d.key --admin 127.0.0.1:0 %s", c.name, c.member, c.flags))
 }
 
 func (c *custodian) killAndRestart() {

@@ -164,6 +164,21 @@ func (o *office) run(blocks int) {
 	}
 }
 
+func TestAHoldBehindABacklogIsSentWithItsFirstInstructions(t *testing.T) {
+	o := inMemory(t)
+	o.sendAndSettle("a", o.sale("S"))
+	for i := range 2 * turnSize {
+		o.send(fmt.Sprintf("b%03d", i), o.delivery(fmt.Sprint(i)))
+	}
+	o.send("c", o.request(hold, fmt.Sprint(2*turnSize-1)))
+	o.send("d", o.request(hold, "S"))
+	o.turn()
+	o.turn()
+	if last := o.pool[len(o.pool)-1].in; len(o.pool) != turnSize+1 || last.Target != "S" {
+		t.Errorf("it has sent %d instructions, and lastly %s", len(o.pool), last.Ref)
+	}
+}
+
 // A slowDirectory is a network that never says who has a BIC.
 type slowDirectory struct{ *network }
 

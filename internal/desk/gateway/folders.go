@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -42,16 +43,10 @@ type folders struct {
 	root string
 }
 
-type file struct {
-	name string
-	data []byte
-}
-
-func namesOf(files []file) (names []string) {
-	for _, f := range files {
-		names = append(names, f.name)
-	}
-	return names
+// An output is a reply or a proof. It is encoded only as it is written, so that many can be at once.
+type output struct {
+	name   string
+	encode func() []byte
 }
 
 var unusualCharacters = regexp.MustCompile(`[^A-Za-z0-9_.-]`)
@@ -204,21 +199,23 @@ func (f folders) readClaimed(name string) ([]byte, error) {
 	return io.ReadAll(io.NewSectionReader(opened, 0, iso20022.MaxSize+1))
 }
 
-func (f folders) stage(files []file) error {
-	for _, staged := range files {
-		created, err := f.fs.Create(f.path(stagedFolder, staged.name))
-		if err != nil {
-			return err
-		}
-		_, err = created.Write(staged.data)
-		if err := errors.Join(err, created.Sync(), created.Close()); err != nil {
-			return err
-		}
-	}
-	if len(files) == 0 {
-		return nil
+// stage writes files side by side, so that their waits for the disk overlap. start runs each writer.
+func (f folders) stage(files []output, start func(func())) error {
+	failures := make([]error, len(files))
+	sideBySide(start, len(files), func(i int) { failures[i] = f.write(files[i]) })
+	if err := cmp.Or(failures...); err != nil || len(files) == 0 {
+		return err
 	}
 	return f.sync(stagedFolder)
+}
+
+func (f folders) write(staged output) error {
+	created, err := f.fs.Create(f.path(stagedFolder, staged.name))
+	if err != nil {
+		return err
+	}
+	_, err = created.Write(staged.encode())
+	return errors.Join(err, created.Sync(), created.Close())
 }
 
 func (f folders) deliver(names []string) error {

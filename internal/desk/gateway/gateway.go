@@ -53,7 +53,7 @@ const (
 	// inbox.
 	maxUnanswered = 4096
 	// claimSize bounds the messages that one turn claims, and so those that the next looks through.
-	claimSize = 2048
+	claimSize = 8192
 	// maxNoted bounds the outcomes that one turn takes, and pagesAhead the pages of them that wait for a turn.
 	maxNoted, pagesAhead = 4096, 4
 	// startIntervals is by how many block intervals the block that a new gateway starts from may be older than its
@@ -119,7 +119,7 @@ type Gateway struct {
 	unanswered []*entry
 	// replies are the files that this turn has made for the outbox. read are the names of the messages that it has
 	// acted on.
-	replies []file
+	replies []output
 	read    []string
 	drawing drawing
 
@@ -233,6 +233,22 @@ func (g *Gateway) Run(ctx context.Context) error {
 	return nil
 }
 
+// sideBySide does some numbered jobs, in workers that start runs, and returns when all are done.
+func sideBySide(start func(func()), jobs int, do func(job int)) {
+	const maxWorkers = 32
+	var workers sync.WaitGroup
+	for first := range min(jobs, maxWorkers) {
+		workers.Add(1)
+		start(func() {
+			defer workers.Done()
+			for job := first; job < jobs; job += maxWorkers {
+				do(job)
+			}
+		})
+	}
+	workers.Wait()
+}
+
 func pause(ctx context.Context, length time.Duration) {
 	select {
 	case <-time.After(length):
@@ -271,15 +287,19 @@ func (g *Gateway) turn(ctx context.Context) (trouble, err error) {
 // commit is the only way for a turn's work to reach the disk.
 func (g *Gateway) commit() error {
 	g.dropEnded()
-	if err := g.folders.stage(g.replies); err != nil {
+	if err := g.folders.stage(g.replies, g.start); err != nil {
 		return err
 	}
 	if err := g.journal.save(g.state); err != nil {
 		return err
 	}
-	replies, read := g.replies, g.read
+	var written []string
+	for _, staged := range g.replies {
+		written = append(written, staged.name)
+	}
+	read := g.read
 	g.replies, g.read = nil, nil
-	return errors.Join(g.folders.deliver(namesOf(replies)), g.folders.retire(read))
+	return errors.Join(g.folders.deliver(written), g.folders.retire(read))
 }
 
 // reply adds messages for the outbox. The label is the name of the file that they answer, if there is one.
@@ -288,6 +308,7 @@ func (g *Gateway) reply(label string, replies ...iso20022.Reply) {
 		g.Progress.Written++
 		id := fmt.Sprintf("%s%06d", g.Progress.ID[:6], g.Progress.Written)
 		name := numbered(g.Progress.Written, string(reply.Kind), label) + messageSuffix
-		g.replies = append(g.replies, file{name, g.desk.Encode(reply, id, g.now())})
+		now := g.now()
+		g.replies = append(g.replies, output{name, func() []byte { return g.desk.Encode(reply, id, now) }})
 	}
 }

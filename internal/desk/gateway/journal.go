@@ -21,7 +21,7 @@ const (
 	// format is that of the state. Format 1 did not name itself.
 	format = 2
 	// slack is in bytes. The journal is written afresh once it is larger than twice the state's size, plus slack.
-	slack = 1 << 20
+	slack = 32 << 20
 	// idleHeights is how many blocks with nothing for the member pass before the cursor alone is saved.
 	idleHeights = 64
 )

@@ -30,6 +30,11 @@ type office struct {
 	turn func()
 }
 
+type file struct {
+	name string
+	data []byte
+}
+
 func newOffice(t *testing.T, fs disk.FS, root string) *office {
 	o := &office{T: t, network: newNetwork(), fs: fs, root: root}
 	o.turn = func() { o.gateway.noteCondition(must.Get(o.gateway.turn(t.Context()))) }
@@ -76,7 +81,7 @@ func (o *office) collect() {
 		case number <= uint64(len(o.received)) && name == o.received[number-1].name && bytes.Equal(got.data, o.received[number-1].data):
 			o.repeats++
 		default:
-			o.Fatalf("%s follows %v", name, namesOf(o.received))
+			o.Fatalf("%s follows\n%s", name, o.summary())
 		}
 	}
 }

@@ -72,7 +72,7 @@ func isMatched(step instruction.Outcome) bool {
 func (s *state) advance(e *entry, outcome instruction.Outcome) {
 	in, wasMatched := e.instruction(), isMatched(e.Outcome)
 	first, firstName := s.Entries.rows[s.Progress.HalfMatched], s.Progress.HalfMatched
-	e.Outcome, s.Progress.HalfMatched = outcome, ""
+	e.Outcome, e.parsed, s.Progress.HalfMatched = outcome, nil, ""
 	switch {
 	case outcome.Ended():
 		e.Message, e.Body = nil, nil

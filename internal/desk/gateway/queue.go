@@ -11,10 +11,12 @@ import (
 // A queued is a message that has been claimed, and has yet to be acted on. Its file stays in the inbox until then.
 type queued struct {
 	name string
-	// seen means that it has been read before, which has set the fields below.
+	// seen means that the file has been glanced at, which has set txIDs and isInstruction.
 	seen          bool
 	txIDs         []string
 	isInstruction bool
+	// parsed is set if the message has been read ahead.
+	parsed *arrival
 }
 
 // An arrival is a message from the inbox.
@@ -33,27 +35,25 @@ type arrival struct {
 // or for room among the instructions that are on their way. It then holds up only later messages about its own trades.
 // So the gateway reads on through any backlog, to find the holds and cancellations behind it.
 func (g *Gateway) readMessages() (trouble error) {
-	room, left := maxUnanswered-g.withoutReceipt(), turnSize
+	room := min(maxUnanswered-g.withoutReceipt(), turnSize)
+	others := g.readAhead(room)
 	heldUp, anyWaits := map[string]bool{}, false
-	mustWait := func(q *queued) bool {
-		return q.isInstruction && min(room, left) <= 0 || slices.ContainsFunc(q.txIDs, func(id string) bool { return heldUp[id] })
-	}
 	g.queue = slices.DeleteFunc(g.queue, func(q *queued) (isDone bool) {
-		if !q.seen || !mustWait(q) {
-			a, err := g.parse(q), errWait
-			if a.overtakes = anyWaits; !mustWait(q) {
-				err = g.take(a)
-			}
-			g.Progress.Read = max(g.Progress.Read, a.number)
-			if err == nil {
+		if room <= 0 && others == 0 {
+			return false
+		}
+		if !q.isInstruction {
+			others--
+		}
+		if (room > 0 || !q.isInstruction) && !slices.ContainsFunc(q.txIDs, func(id string) bool { return heldUp[id] }) {
+			a := g.parse(q)
+			a.overtakes, q.parsed = anyWaits, nil
+			switch err := g.take(*a); {
+			case err == nil:
 				g.Waiting.set(a.number, nil)
-				g.read, room, left = append(g.read, q.name), room-1, left-1
+				g.read, room = append(g.read, q.name), room-1
 				return true
-			}
-			if g.Waiting.rows[a.number] == nil {
-				g.Waiting.set(a.number, &struct{}{})
-			}
-			if !errors.Is(err, errWait) {
+			case !errors.Is(err, errWait):
 				trouble = cmp.Or(trouble, err)
 			}
 		}
@@ -66,10 +66,47 @@ func (g *Gateway) readMessages() (trouble error) {
 	return trouble
 }
 
-func (g *Gateway) parse(q *queued) (a arrival) {
+// readAhead parses the first messages of the queue, and glances at the new ones behind those, on all cores. It returns how
+// many of the queue's messages are not instructions.
+func (g *Gateway) readAhead(first int) (others int) {
+	var due []func()
+	for i, q := range g.queue {
+		if !q.seen {
+			number, _ := splitName(q.name)
+			g.Progress.Read = max(g.Progress.Read, number)
+			g.Waiting.set(number, &struct{}{})
+		}
+		if i < first {
+			due = append(due, func() { q.parsed = g.parse(q) })
+		} else if !q.seen {
+			due = append(due, func() { g.glance(q) })
+		}
+	}
+	sideBySide(g.start, len(due), func(i int) { due[i]() })
+	for _, q := range g.queue {
+		if !q.isInstruction {
+			others++
+		}
+	}
+	return others
+}
+
+func (g *Gateway) glance(q *queued) {
+	data, _ := g.folders.readClaimed(q.name)
+	if id := iso20022.GlanceAtTxID(data); id != "" {
+		q.seen, q.txIDs, q.isInstruction = true, []string{id}, true
+	} else {
+		g.parse(q)
+	}
+}
+
+func (g *Gateway) parse(q *queued) *arrival {
+	if q.parsed != nil {
+		return q.parsed
+	}
+	data, err := g.folders.readClaimed(q.name)
+	a := &arrival{data: data}
 	a.number, a.label = splitName(q.name)
-	var err error
-	a.data, err = g.folders.readClaimed(q.name)
 	a.Message, a.faults = iso20022.Parse(a.data)
 	if err != nil {
 		g.Log.Warn("a message can't be read", "error", err)
@@ -82,7 +119,7 @@ func (g *Gateway) parse(q *queued) (a arrival) {
 // claim adds the next messages of the inbox to the queue. A listing is used up before another is made. The longer the
 // queue, whose files are in the inbox too, the more turns pass between listings.
 func (g *Gateway) claim() (err error) {
-	if g.sinceListing++; len(g.listed) == 0 && g.sinceListing > len(g.queue)/(8*claimSize) {
+	if g.sinceListing++; len(g.listed) == 0 && g.sinceListing > len(g.queue)/(2*claimSize) {
 		g.sinceListing = 0
 		if g.listed, err = g.folders.arrived(); err != nil {
 			return err

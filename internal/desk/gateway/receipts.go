@@ -81,7 +81,7 @@ func (g *Gateway) report(r receipt.FeedOutcome, e *entry, source *iso20022.Messa
 // keepProof files a proof under the name of the last reply.
 func (g *Gateway) keepProof(label string, kind iso20022.Kind, proof json.Marshaler) {
 	name := numbered(g.Progress.Written, string(kind), label) + receiptSuffix
-	g.replies = append(g.replies, file{name, append(encoded(json.MarshalIndent(proof, "", "  ")), '\n')})
+	g.replies = append(g.replies, output{name, func() []byte { return append(encoded(json.MarshalIndent(proof, "", "  ")), '\n') }})
 }
 
 // encoded returns the text of an encoded proof, and panics on an error. The proof has been verified, so only a bug can

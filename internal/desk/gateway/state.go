@@ -76,10 +76,12 @@ type entry struct {
 	// MatchedWith is the ref of a trade's other side, if that is known to be the member's too.
 	MatchedWith string `json:",omitzero"`
 
-	// decoded caches the decoding of Body. sending is set once this process has given the instruction to the client.
+	// decoded caches the decoding of Body, and parsed that of Message until the first outcome.
+	// sending is set once this process has given the instruction to the client.
 	// withdrawn is set once the entry has been deleted without an outcome. None of them is saved.
 	decoded   *instruction.Instruction
 	sending   *sending
+	parsed    *iso20022.Message
 	withdrawn bool
 }
 
@@ -97,6 +99,9 @@ func (e *entry) instruction() *instruction.Instruction {
 
 // source returns the message that gave rise to the entry, or the zero Message if there is none.
 func (e *entry) source() *iso20022.Message {
+	if e.parsed != nil {
+		return e.parsed
+	}
 	message, _ := iso20022.Parse(e.Message)
 	return message
 }

@@ -93,22 +93,27 @@ func (g *Gateway) writeStatements() {
 	if result == nil || result.err == nil && result.statement.Height >= g.Progress.Cursor.Height {
 		return
 	}
-	g.drawing = drawing{}
-	if result.err != nil {
-		return
+	if result.err != nil || g.answerQueries(result.statement) {
+		g.drawing = drawing{}
 	}
+}
+
+// answerQueries reports whether it has finished with the positions.
+func (g *Gateway) answerQueries(proven *receipt.Statement) (finished bool) {
+	finished = true
 	for _, serial := range g.Queries.keys() {
 		switch owed := g.Queries.rows[serial]; {
-		case owed.AtLeast > result.statement.Height:
+		case owed.AtLeast > proven.Height:
 			continue
 		case owed.Message == nil:
-			g.closeDays(owed.Clock, result.statement)
-		case !g.answerQuery(owed, result.statement):
-			owed.AtLeast = result.statement.Height + 1
+			g.closeDays(owed.Clock, proven)
+		case !g.answerQuery(owed, proven):
+			finished = false
 			continue
 		}
 		g.Queries.set(serial, nil)
 	}
+	return finished
 }
 
 // dayToClose returns the first business day that has had no statement, and the time at which it ends.
@@ -150,6 +155,8 @@ func (g *Gateway) answerQuery(owed *query, proven *receipt.Statement) bool {
 	exists, err := period.Shows(wanted.Account), error(nil)
 	if !exists && wanted.Account != "" {
 		exists, err = g.openings.answer(g, wanted.Account, func(ctx context.Context, account string) (bool, error) {
+			ctx, cancel := context.WithTimeout(ctx, maxSilence) // Other statements wait. A later query reads on from here.
+			defer cancel()
 			return g.accounts.has(ctx, g.Network, g.Signer, account)
 		})
 	}

@@ -125,6 +125,11 @@ func pick(condition bool, ifTrue, ifFalse string) string {
 // parse returns a nameless element whose children are a file's outermost ones. It
 // expands no entities and fetches nothing, since it refuses any DOCTYPE.
 func parse(data []byte) (*element, error) {
+	return parseUntil(data, func(_, _ *element) bool { return false })
+}
+
+// parseUntil is like parse, but stops once an element has ended that is enough.
+func parseUntil(data []byte, isEnough func(parent, ended *element) bool) (*element, error) {
 	if len(data) > MaxSize {
 		return nil, fmt.Errorf("it has more than %d bytes", MaxSize)
 	}
@@ -154,6 +159,9 @@ func parse(data []byte) (*element, error) {
 			open, texts = append(open, child), append(texts, nil)
 		case xml.EndElement:
 			open[last].text = strings.Trim(string(texts[last]), " \t\r\n")
+			if isEnough(open[last-1], open[last]) {
+				return open[0], nil
+			}
 			open, texts = open[:last], texts[:last]
 		}
 	}

@@ -19,6 +19,17 @@ func (m *Message) TransactionID() string {
 	return id
 }
 
+// GlanceAtTxID returns the TxId of what starts as a sese.023, and reads no further. For any other file it returns "".
+func GlanceAtTxID(data []byte) (id string) {
+	_, _ = parseUntil(data, func(parent, ended *element) bool {
+		if parent.name == definitions[SettlementInstruction].root && ended.name == "TxId" {
+			id = ended.text
+		}
+		return id != "" || ended.name == "AcctOwnrTxId" // A request may quote an instruction further on.
+	})
+	return id
+}
+
 // ReadInstruction returns the terms of a sese.023, which still need an expiry, or else every reason
 // to reject it. An error means that the Directory failed: try again later.
 func (d *Desk) ReadInstruction(m *Message) (instruction.Instruction, Faults, error) {
