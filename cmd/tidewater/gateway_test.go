@@ -33,6 +33,8 @@ type custodian struct {
 	member    int
 	gateway   *exec.Cmd
 	sent      int
+	// flags are further ones for the gateway.
+	flags string
 	// opening is its holding of the bond at the start.
 	opening int
 	// seen are the replies that the test has already waited for.
@@ -60,9 +62,9 @@ func waitFor(t *testing.T, done func() bool, complaint func() string) {
 }
 
 // openCustodians starts a devnet, and the gateways of its members 1 and 2.
-func openCustodians(t *testing.T) (first, second *custodian) {
+func openCustodians(t *testing.T, flags ...string) (first, second *custodian) {
 	dir := t.TempDir()
-	startProcess(t, dir, "devnet.log", "devnet --validators 4 --block-interval 500ms --round-trips 0s --parameter checkpoint_interval=8")
+	startProcess(t, dir, "devnet.log", "devnet --validators 4 --block-interval 500ms --round-trips 0s --parameter checkpoint_interval=8 "+strings.Join(flags, " "))
 	status := func() bool {
 		output, _ := clitest.Self.Command(t, dir, "status", "--genesis", "devnet/genesis.json").Output()
 		return bytes.Contains(output, []byte("healthy"))
@@ -79,7 +81,7 @@ func openCustodians(t *testing.T) (first, second *custodian) {
 }
 
 func (c *custodian) start() {
-	c.gateway = startProcess(c.T, c.dir, c.name+".log", fmt.Sprintf("iso20022 gateway %s --genesis devnet/genesis.json --key devnet/members/%d.key", c.name, c.member))
+	c.gateway = startProcess(c.T, c.dir, c.name+".log", fmt.Sprintf("iso20022 gateway %s --genesis devnet/genesis.json --key devnet/members/%d.key --admin 127.0.0.1:0 %s", c.name, c.member, c.flags))
 }
 
 func (c *custodian) killAndRestart() {
@@ -204,13 +206,13 @@ func TestADayBetweenTwoCustodiansInISO20022Alone(t *testing.T) {
 	deliverWhileBeingKilled(alder, birch, birch.opening-150+sold)
 }
 
-func TestACorrectedTradeSettlesUnderItsTxIdAndOnlyForItsOwnClient(t *testing.T) {
+func TestACorrectedTradeSettlesOnceAndOnlyForItsOwnClient(t *testing.T) {
 	t.Parallel()
 	alder, birch := openCustodians(t)
 	alder.askForHoldings()
 	alder.opening = alder.holdings()
-	alder.instruct("DELI", "SALE-1", 5, "<Id>1</Id>", "<Id>NOPE</Id>")
-	alder.expect("sese.024", ">SALE-1<", "Rjctd", "SAFE")
+	alder.instruct("DELI", "SALE-0", 5, "<Id>1</Id>", "<Id>NOPE</Id>")
+	alder.expect("sese.024", ">SALE-0<", "Rjctd", "SAFE")
 	alder.instruct("DELI", "SALE-1", 5)
 	alder.expect("sese.024", ">SALE-1<", "AckdAccptd", "CMIS")
 	birch.expect("sese.028", "<CmonId>DEAL-77<", "FUNDZZ22XXX")

@@ -89,12 +89,11 @@ func (s *Server) firstUses(ctx context.Context, sent *submission) func(index int
 		}
 		in := sent.parse(index)
 		token, err := caller()
-		sender, _ := s.backend.Ledger.Member(in.Sender()) // Its key may have been replaced during a wait.
-		if err != nil || token.Member != in.Sender() || token.KeyVersion != sender.KeyVersion {
+		if err != nil || token.Member != in.Sender() {
 			return nil
 		}
 		given++
-		first := s.finalStatus(nameOf(&in), place, nil)
+		first := s.shownTo(token, s.finalStatus(nameOf(&in), place, nil))
 		return slices.Concat(first.Receipt, first.StepReceipt) // At most one is set.
 	}
 }
