@@ -63,16 +63,6 @@ func (c *Client) History(ctx context.Context, signer instruction.Signer, from Cu
 	})
 }
 
-// SentHistory is like History, but has only the endings of the instructions that the signer has sent.
-func (c *Client) SentHistory(ctx context.Context, signer instruction.Signer, from Cursor, last uint64, each func(*receipt.Receipt, Cursor) error) error {
-	return c.History(ctx, signer, from, last, func(r *receipt.Receipt, next Cursor) error {
-		if r.Instruction.Sender() != signer.Member || !r.Outcome.Ended() {
-			return nil
-		}
-		return each(r, next)
-	})
-}
-
 // awaitFinal returns the newest height that the client has seen final, once that is at least the given one.
 func (c *Client) awaitFinal(ctx context.Context, height uint64) (uint64, error) {
 	for {

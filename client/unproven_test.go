@@ -230,35 +230,7 @@ func TestAnInstructionThatFallsBelowItsBarWhilePendingIsSoonAnswered(t *testing.
 	}
 }
 
-func TestASentHistoryHasNothingThatOthersHaveSent(t *testing.T) {
-	t.Parallel()
-	chain := startPaid(t, 1)
-	c := warmClient(t, chain, nodesOf(chain))
-	for member, want := range map[uint64]int{1: 2, 2: 0} {
-		got := 0
-		count := func(*receipt.Receipt, Cursor) error { got++; return nil }
-		if err := c.SentHistory(testContext(t), ledgertest.Signer(member, 0), Cursor{Height: 1}, 1, count); err != nil || got != want {
-			t.Errorf("member %d has sent %d, not %d: %v", member, got, want, err)
-		}
-	}
-}
-
 // A counterparty can give a trade any number of steps.
-func TestASentHistoryHasNoSteps(t *testing.T) {
-	t.Parallel()
-	chain := apitest.Start(t, 1)
-	waiting := *chain.Transfer("waits", 1e15)
-	waiting.Schedule.Wait = true
-	waiting.Sign(chain.Genesis.ChainID(), payer)
-	chain.Offer(waiting.Encode())
-	chain.Step()
-	chain.Step()
-	c := warmClient(t, chain, nodesOf(chain))
-	refuse := func(r *receipt.Receipt, _ Cursor) error { return errors.New(r.Outcome.String()) }
-	if err := c.SentHistory(testContext(t), payer, Cursor{Height: 1}, 1, refuse); err != nil || len(refsInHistory(t, c, Cursor{Height: 1}, 1)) != 1 {
-		t.Errorf("it has a step, or the whole history has none: %v", err)
-	}
-}
 
 func TestAnAnswerOfEmptyElementsIsNotDecoded(t *testing.T) {
 	t.Parallel()

@@ -77,8 +77,6 @@ type Instruction struct {
 	Kind Kind
 	// Ref is the sender's own name for the instruction.
 	Ref string
-	// Stamp is no longer encoded. It goes with the last code that sets it.
-	Stamp int64
 	// Checked is a height. It claims that no block up to that height has used the ref, and 0 claims nothing. The ledger
 	// asks for the claim if it may have forgotten a use of the ref. A false one can make its signer pay twice.
 	Checked uint64

@@ -13,9 +13,6 @@ const (
 	MaxRefLength = 35
 	// MaxQuantity bounds quantities and amounts to ISO 20022's 18 digits.
 	MaxQuantity = 999_999_999_999_999_999
-	// MaxPostdatingDays bounds how far a signing time may be ahead of the chain, since the ledger must remember a ref
-	// at least until its signing time, and a mistaken time would take up room for ever.
-	MaxPostdatingDays = 32
 	// MaxSignatures bounds how many members can sign one instruction.
 	MaxSignatures = 16
 	// MaxThreshold bounds the operators' threshold. It leaves room for the issuer's signature of a Repay.
@@ -89,9 +86,6 @@ func (in *Instruction) validateUsedFields() error {
 	uses := in.Kind.fields()
 	if err := cmp.Or(checkRef("ref", in.Ref), in.validateSchedule()); err != nil {
 		return err
-	}
-	if in.Stamp < 0 || in.Stamp > MaxTime {
-		return invalid("stamp", "must be a time from 1970 to 9999, in milliseconds")
 	}
 	if in.Expiry <= 0 {
 		return invalid("expiry", "must be a time after 1970, in milliseconds")
@@ -211,15 +205,6 @@ func (k Key) Check() error {
 	compressed := curve.CompressedEdwardsY(k)
 	if _, err := point.SetCompressedY(&compressed); err != nil || point.IsSmallOrder() {
 		return invalid("key", "is not a usable Ed25519 public key")
-	}
-	return nil
-}
-
-// CheckPostdating fails if the signing time is more than MaxPostdatingDays after now, which is in Unix milliseconds.
-func (in *Instruction) CheckPostdating(now int64) error {
-	const day = 86_400_000
-	if in.Stamp-now > MaxPostdatingDays*day {
-		return invalid("stamp", "is more than %d days ahead", MaxPostdatingDays)
 	}
 	return nil
 }

@@ -77,9 +77,6 @@ func (q *statusQuery) showInstruction(ctx context.Context, c *client.Client, ref
 	} else {
 		status, err = c.Status(ctx, signer, ref)
 	}
-	if errors.Is(err, client.ErrForgotten) {
-		return fmt.Errorf("%w, with --own-node ARCHIVE", err)
-	}
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
@@ -108,11 +109,12 @@ func TestWhatHasNoProofSaysAtWhichHeightItWasTrue(t *testing.T) {
 // The chain's clocks let it in, and this node's clock is far behind theirs.
 func TestANodesClockRejectsNothingThatHasSettled(t *testing.T) {
 	d := newDesk(t)
-	d.Lag = -(instruction.MaxPostdatingDays + 1) * 24 * time.Hour
+	d.Lag = -24 * time.Hour
 	in := d.Transfer("ref", 1)
-	in.Stamp, in.Expiry = time.Now().Add(-d.Lag).UnixMilli(), 1<<50
-	d.finalize(d.signedWith(0, in))
-	if status := d.submit(0, d.signedWith(0, in))[0]; status.Outcome != "settled" {
+	in.Expiry = 1 << 50
+	in.Sign(d.ID, ledgertest.Signer(1, 0).At(time.Now().Add(-d.Lag)))
+	d.finalize(in)
+	if status := d.submit(0, in)[0]; status.Outcome != "settled" {
 		t.Errorf("got %v", status)
 	}
 }

@@ -42,8 +42,6 @@ const (
 	Stage_STAGE_ATTESTED Stage = 4
 	// Its block can never be undone. An instruction has ended: only this stage has an outcome.
 	Stage_STAGE_FINAL Stage = 5
-	// Never sent. It goes with the last code that reads it.
-	Stage_STAGE_TOO_OLD Stage = 6
 	// An instruction has had a step in a final block, and has yet to end.
 	Stage_STAGE_OPEN Stage = 7
 )
@@ -57,7 +55,6 @@ var (
 		3: "STAGE_PENDING",
 		4: "STAGE_ATTESTED",
 		5: "STAGE_FINAL",
-		6: "STAGE_TOO_OLD",
 		7: "STAGE_OPEN",
 	}
 	Stage_value = map[string]int32{
@@ -67,7 +64,6 @@ var (
 		"STAGE_PENDING":     3,
 		"STAGE_ATTESTED":    4,
 		"STAGE_FINAL":       5,
-		"STAGE_TOO_OLD":     6,
 		"STAGE_OPEN":        7,
 	}
 )
@@ -396,61 +392,6 @@ func (x *Block) GetTimeMs() int64 {
 	return 0
 }
 
-// Span is never sent. It goes with the last code that reads it.
-type Span struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Any use that the node has forgotten was before this time. It is 0 if it has forgotten none.
-	SinceMs int64 `protobuf:"varint,1,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
-	// The ledger remembers any later use for as long as a signing time below this is not too old.
-	UntilMs       int64 `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Span) Reset() {
-	*x = Span{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Span) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Span) ProtoMessage() {}
-
-func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Span.ProtoReflect.Descriptor instead.
-func (*Span) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Span) GetSinceMs() int64 {
-	if x != nil {
-		return x.SinceMs
-	}
-	return 0
-}
-
-func (x *Span) GetUntilMs() int64 {
-	if x != nil {
-		return x.UntilMs
-	}
-	return 0
-}
-
 // InstructionStatus is what one node knows of one instruction.
 type InstructionStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -468,8 +409,6 @@ type InstructionStatus struct {
 	// If open: its newest step, and that step's receipt, unless the node has pruned the block.
 	Step        string `protobuf:"bytes,7,opt,name=step,proto3" json:"step,omitempty"`
 	StepReceipt []byte `protobuf:"bytes,8,opt,name=step_receipt,json=stepReceipt,proto3" json:"step_receipt,omitempty"`
-	// Never sent. It goes with the last code that reads it.
-	Unused *Span `protobuf:"bytes,9,opt,name=unused,proto3" json:"unused,omitempty"`
 	// If rejected as REASON_USED: the newest receipt of the instruction that used the ref, which has other terms.
 	// It is given only if the call bears the sender's token, and the node has the block.
 	FirstUse []byte `protobuf:"bytes,10,opt,name=first_use,json=firstUse,proto3" json:"first_use,omitempty"`
@@ -485,7 +424,7 @@ type InstructionStatus struct {
 
 func (x *InstructionStatus) Reset() {
 	*x = InstructionStatus{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[2]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +436,7 @@ func (x *InstructionStatus) String() string {
 func (*InstructionStatus) ProtoMessage() {}
 
 func (x *InstructionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[2]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +449,7 @@ func (x *InstructionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstructionStatus.ProtoReflect.Descriptor instead.
 func (*InstructionStatus) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{2}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *InstructionStatus) GetRef() string {
@@ -569,13 +508,6 @@ func (x *InstructionStatus) GetStepReceipt() []byte {
 	return nil
 }
 
-func (x *InstructionStatus) GetUnused() *Span {
-	if x != nil {
-		return x.Unused
-	}
-	return nil
-}
-
 func (x *InstructionStatus) GetFirstUse() []byte {
 	if x != nil {
 		return x.FirstUse
@@ -611,7 +543,7 @@ type FieldError struct {
 
 func (x *FieldError) Reset() {
 	*x = FieldError{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[3]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +555,7 @@ func (x *FieldError) String() string {
 func (*FieldError) ProtoMessage() {}
 
 func (x *FieldError) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[3]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +568,7 @@ func (x *FieldError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FieldError.ProtoReflect.Descriptor instead.
 func (*FieldError) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{3}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FieldError) GetField() string {
@@ -672,7 +604,7 @@ type RetryLater struct {
 
 func (x *RetryLater) Reset() {
 	*x = RetryLater{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[4]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +616,7 @@ func (x *RetryLater) String() string {
 func (*RetryLater) ProtoMessage() {}
 
 func (x *RetryLater) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[4]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +629,7 @@ func (x *RetryLater) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryLater.ProtoReflect.Descriptor instead.
 func (*RetryLater) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{4}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RetryLater) GetReason() string {
@@ -730,7 +662,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[5]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +674,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[5]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +687,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{5}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SubmitRequest) GetInstructions() [][]byte {
@@ -801,7 +733,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[6]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +745,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[6]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +758,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{6}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SubmitResponse) GetStatuses() []*InstructionStatus {
@@ -869,7 +801,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[7]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +813,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[7]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +826,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{7}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SettleRequest) GetSubmission() uint64 {
@@ -947,7 +879,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[8]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +891,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[8]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +904,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{8}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SettleResponse) GetEvent() isSettleResponse_Event {
@@ -1074,7 +1006,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[9]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1018,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[9]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1031,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{9}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Acknowledgement) GetSubmission() uint64 {
@@ -1167,7 +1099,7 @@ type FinalReceipts struct {
 
 func (x *FinalReceipts) Reset() {
 	*x = FinalReceipts{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[10]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1111,7 @@ func (x *FinalReceipts) String() string {
 func (*FinalReceipts) ProtoMessage() {}
 
 func (x *FinalReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[10]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1124,7 @@ func (x *FinalReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalReceipts.ProtoReflect.Descriptor instead.
 func (*FinalReceipts) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{10}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FinalReceipts) GetFinality() []byte {
@@ -1244,7 +1176,7 @@ type SharedProof struct {
 
 func (x *SharedProof) Reset() {
 	*x = SharedProof{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[11]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1188,7 @@ func (x *SharedProof) String() string {
 func (*SharedProof) ProtoMessage() {}
 
 func (x *SharedProof) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[11]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1201,7 @@ func (x *SharedProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedProof.ProtoReflect.Descriptor instead.
 func (*SharedProof) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{11}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SharedProof) GetSubmissions() []uint64 {
@@ -1328,7 +1260,7 @@ type SubmissionReceipt struct {
 
 func (x *SubmissionReceipt) Reset() {
 	*x = SubmissionReceipt{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[12]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1272,7 @@ func (x *SubmissionReceipt) String() string {
 func (*SubmissionReceipt) ProtoMessage() {}
 
 func (x *SubmissionReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[12]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1285,7 @@ func (x *SubmissionReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionReceipt.ProtoReflect.Descriptor instead.
 func (*SubmissionReceipt) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{12}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SubmissionReceipt) GetSubmission() uint64 {
@@ -1392,15 +1324,13 @@ type GetStatusRequest struct {
 	WaitMs uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// As in SubmitRequest.
 	StepsAfterHeight *uint64 `protobuf:"varint,3,opt,name=steps_after_height,json=stepsAfterHeight,proto3,oneof" json:"steps_after_height,omitempty"`
-	// Ignored. It goes with the last code that sets it.
-	NthUse        uint32 `protobuf:"varint,4,opt,name=nth_use,json=nthUse,proto3" json:"nth_use,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[13]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1342,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[13]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1355,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{13}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetStatusRequest) GetRefs() []string {
@@ -1449,13 +1379,6 @@ func (x *GetStatusRequest) GetStepsAfterHeight() uint64 {
 	return 0
 }
 
-func (x *GetStatusRequest) GetNthUse() uint32 {
-	if x != nil {
-		return x.NthUse
-	}
-	return 0
-}
-
 type GetStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each ref, in order: the status of the instruction that has used it.
@@ -1468,7 +1391,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[14]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1403,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[14]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1416,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{14}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetStatusResponse) GetStatuses() []*InstructionStatus {
@@ -1521,7 +1444,7 @@ type GetAuthorisationRequest struct {
 
 func (x *GetAuthorisationRequest) Reset() {
 	*x = GetAuthorisationRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[15]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1456,7 @@ func (x *GetAuthorisationRequest) String() string {
 func (*GetAuthorisationRequest) ProtoMessage() {}
 
 func (x *GetAuthorisationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[15]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1469,7 @@ func (x *GetAuthorisationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuthorisationRequest.ProtoReflect.Descriptor instead.
 func (*GetAuthorisationRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{15}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetAuthorisationRequest) GetSender() uint64 {
@@ -1576,7 +1499,7 @@ type GetAuthorisationResponse struct {
 
 func (x *GetAuthorisationResponse) Reset() {
 	*x = GetAuthorisationResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[16]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1511,7 @@ func (x *GetAuthorisationResponse) String() string {
 func (*GetAuthorisationResponse) ProtoMessage() {}
 
 func (x *GetAuthorisationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[16]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1524,7 @@ func (x *GetAuthorisationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAuthorisationResponse.ProtoReflect.Descriptor instead.
 func (*GetAuthorisationResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{16}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetAuthorisationResponse) GetAuthorisation() []byte {
@@ -1629,7 +1552,7 @@ type GetAdmissionRequest struct {
 
 func (x *GetAdmissionRequest) Reset() {
 	*x = GetAdmissionRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[17]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1564,7 @@ func (x *GetAdmissionRequest) String() string {
 func (*GetAdmissionRequest) ProtoMessage() {}
 
 func (x *GetAdmissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[17]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1577,7 @@ func (x *GetAdmissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAdmissionRequest.ProtoReflect.Descriptor instead.
 func (*GetAdmissionRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{17}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetAdmissionRequest) GetBic() string {
@@ -1685,7 +1608,7 @@ type GetAdmissionResponse struct {
 
 func (x *GetAdmissionResponse) Reset() {
 	*x = GetAdmissionResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1620,7 @@ func (x *GetAdmissionResponse) String() string {
 func (*GetAdmissionResponse) ProtoMessage() {}
 
 func (x *GetAdmissionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1633,7 @@ func (x *GetAdmissionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAdmissionResponse.ProtoReflect.Descriptor instead.
 func (*GetAdmissionResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{18}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetAdmissionResponse) GetReceipt() []byte {
@@ -1748,7 +1671,7 @@ type WatchOutcomesRequest struct {
 
 func (x *WatchOutcomesRequest) Reset() {
 	*x = WatchOutcomesRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1683,7 @@ func (x *WatchOutcomesRequest) String() string {
 func (*WatchOutcomesRequest) ProtoMessage() {}
 
 func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1696,7 @@ func (x *WatchOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{19}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchOutcomesRequest) GetFromHeight() uint64 {
@@ -1815,7 +1738,7 @@ type WatchOutcomesResponse struct {
 
 func (x *WatchOutcomesResponse) Reset() {
 	*x = WatchOutcomesResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1750,7 @@ func (x *WatchOutcomesResponse) String() string {
 func (*WatchOutcomesResponse) ProtoMessage() {}
 
 func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1763,7 @@ func (x *WatchOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*WatchOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{20}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchOutcomesResponse) GetBlock() *Block {
@@ -1896,7 +1819,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +1831,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +1844,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{21}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Outcome) GetFields() map[string]string {
@@ -1943,7 +1866,7 @@ type ListPositionsRequest struct {
 
 func (x *ListPositionsRequest) Reset() {
 	*x = ListPositionsRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +1878,7 @@ func (x *ListPositionsRequest) String() string {
 func (*ListPositionsRequest) ProtoMessage() {}
 
 func (x *ListPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +1891,7 @@ func (x *ListPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPositionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{22}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListPositionsRequest) GetAccount() string {
@@ -2001,7 +1924,7 @@ type ListPositionsResponse struct {
 
 func (x *ListPositionsResponse) Reset() {
 	*x = ListPositionsResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +1936,7 @@ func (x *ListPositionsResponse) String() string {
 func (*ListPositionsResponse) ProtoMessage() {}
 
 func (x *ListPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +1949,7 @@ func (x *ListPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPositionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{23}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListPositionsResponse) GetStage() Stage {
@@ -2069,7 +1992,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2004,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2017,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{24}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetStatementRequest) GetHeight() uint64 {
@@ -2128,7 +2051,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2063,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2076,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{25}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetStatementResponse) GetHeight() uint64 {
@@ -2197,7 +2120,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2132,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2145,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{26}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Position) GetAccount() string {
@@ -2258,7 +2181,7 @@ type ListOpenTradesRequest struct {
 
 func (x *ListOpenTradesRequest) Reset() {
 	*x = ListOpenTradesRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2193,7 @@ func (x *ListOpenTradesRequest) String() string {
 func (*ListOpenTradesRequest) ProtoMessage() {}
 
 func (x *ListOpenTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2206,7 @@ func (x *ListOpenTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenTradesRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenTradesRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{27}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListOpenTradesRequest) GetCounterparty() uint64 {
@@ -2316,7 +2239,7 @@ type ListOpenTradesResponse struct {
 
 func (x *ListOpenTradesResponse) Reset() {
 	*x = ListOpenTradesResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2251,7 @@ func (x *ListOpenTradesResponse) String() string {
 func (*ListOpenTradesResponse) ProtoMessage() {}
 
 func (x *ListOpenTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2264,7 @@ func (x *ListOpenTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenTradesResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{28}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListOpenTradesResponse) GetStage() Stage {
@@ -2394,7 +2317,7 @@ type OpenTrade struct {
 
 func (x *OpenTrade) Reset() {
 	*x = OpenTrade{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2329,7 @@ func (x *OpenTrade) String() string {
 func (*OpenTrade) ProtoMessage() {}
 
 func (x *OpenTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2342,7 @@ func (x *OpenTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenTrade.ProtoReflect.Descriptor instead.
 func (*OpenTrade) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{29}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OpenTrade) GetBody() []byte {
@@ -2492,7 +2415,7 @@ type ListBlocksRequest struct {
 
 func (x *ListBlocksRequest) Reset() {
 	*x = ListBlocksRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2427,7 @@ func (x *ListBlocksRequest) String() string {
 func (*ListBlocksRequest) ProtoMessage() {}
 
 func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2440,7 @@ func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ListBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{30}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListBlocksRequest) GetFromHeight() uint64 {
@@ -2552,7 +2475,7 @@ type ListBlocksResponse struct {
 
 func (x *ListBlocksResponse) Reset() {
 	*x = ListBlocksResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2487,7 @@ func (x *ListBlocksResponse) String() string {
 func (*ListBlocksResponse) ProtoMessage() {}
 
 func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2500,7 @@ func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ListBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{31}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListBlocksResponse) GetBlocks() []*ProvenBlock {
@@ -2598,7 +2521,7 @@ type ProvenBlock struct {
 
 func (x *ProvenBlock) Reset() {
 	*x = ProvenBlock{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2533,7 @@ func (x *ProvenBlock) String() string {
 func (*ProvenBlock) ProtoMessage() {}
 
 func (x *ProvenBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2546,7 @@ func (x *ProvenBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvenBlock.ProtoReflect.Descriptor instead.
 func (*ProvenBlock) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{32}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ProvenBlock) GetBlock() *Block {
@@ -2650,7 +2573,7 @@ type ListHandoversRequest struct {
 
 func (x *ListHandoversRequest) Reset() {
 	*x = ListHandoversRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2585,7 @@ func (x *ListHandoversRequest) String() string {
 func (*ListHandoversRequest) ProtoMessage() {}
 
 func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2598,7 @@ func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHandoversRequest.ProtoReflect.Descriptor instead.
 func (*ListHandoversRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{33}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListHandoversRequest) GetAfterEpoch() uint32 {
@@ -2697,7 +2620,7 @@ type ListHandoversResponse struct {
 
 func (x *ListHandoversResponse) Reset() {
 	*x = ListHandoversResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2632,7 @@ func (x *ListHandoversResponse) String() string {
 func (*ListHandoversResponse) ProtoMessage() {}
 
 func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2645,7 @@ func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHandoversResponse.ProtoReflect.Descriptor instead.
 func (*ListHandoversResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{34}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListHandoversResponse) GetHandovers() []*Handover {
@@ -2755,7 +2678,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2767,7 +2690,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2780,7 +2703,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{35}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Handover) GetEpoch() uint32 {
@@ -2819,7 +2742,7 @@ type WatchBlocksRequest struct {
 
 func (x *WatchBlocksRequest) Reset() {
 	*x = WatchBlocksRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +2754,7 @@ func (x *WatchBlocksRequest) String() string {
 func (*WatchBlocksRequest) ProtoMessage() {}
 
 func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +2767,7 @@ func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksRequest.ProtoReflect.Descriptor instead.
 func (*WatchBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{36}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{35}
 }
 
 // WatchBlocksResponse holds reports in the order that the node made them. The
@@ -2859,7 +2782,7 @@ type WatchBlocksResponse struct {
 
 func (x *WatchBlocksResponse) Reset() {
 	*x = WatchBlocksResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +2794,7 @@ func (x *WatchBlocksResponse) String() string {
 func (*WatchBlocksResponse) ProtoMessage() {}
 
 func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +2807,7 @@ func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksResponse.ProtoReflect.Descriptor instead.
 func (*WatchBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{37}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WatchBlocksResponse) GetBlocks() []*Block {
@@ -2902,7 +2825,7 @@ type GetNetworkRequest struct {
 
 func (x *GetNetworkRequest) Reset() {
 	*x = GetNetworkRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2914,7 +2837,7 @@ func (x *GetNetworkRequest) String() string {
 func (*GetNetworkRequest) ProtoMessage() {}
 
 func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2927,7 +2850,7 @@ func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkRequest.ProtoReflect.Descriptor instead.
 func (*GetNetworkRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{38}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{37}
 }
 
 type GetNetworkResponse struct {
@@ -2974,7 +2897,7 @@ type GetNetworkResponse struct {
 
 func (x *GetNetworkResponse) Reset() {
 	*x = GetNetworkResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2986,7 +2909,7 @@ func (x *GetNetworkResponse) String() string {
 func (*GetNetworkResponse) ProtoMessage() {}
 
 func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2999,7 +2922,7 @@ func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkResponse.ProtoReflect.Descriptor instead.
 func (*GetNetworkResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{39}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetNetworkResponse) GetChainId() string {
@@ -3157,7 +3080,7 @@ type SettlementClock struct {
 
 func (x *SettlementClock) Reset() {
 	*x = SettlementClock{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3169,7 +3092,7 @@ func (x *SettlementClock) String() string {
 func (*SettlementClock) ProtoMessage() {}
 
 func (x *SettlementClock) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3182,7 +3105,7 @@ func (x *SettlementClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettlementClock.ProtoReflect.Descriptor instead.
 func (*SettlementClock) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{40}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SettlementClock) GetTime() uint64 {
@@ -3224,7 +3147,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3236,7 +3159,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3249,7 +3172,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{41}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Proposal) GetEpoch() uint32 {
@@ -3306,7 +3229,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3318,7 +3241,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3331,7 +3254,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{42}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CatchUp) GetFetchedHeight() uint64 {
@@ -3358,7 +3281,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3370,7 +3293,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3383,7 +3306,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{43}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListEvidenceRequest) GetSkip() uint32 {
@@ -3405,7 +3328,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3417,7 +3340,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3430,7 +3353,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{44}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -3462,7 +3385,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[45]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3474,7 +3397,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[45]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3487,7 +3410,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{45}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Evidence) GetValidator() uint32 {
@@ -3528,10 +3451,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1c\n" +
 	"\titeration\x18\x03 \x01(\rR\titeration\x12\x12\n" +
 	"\x04hash\x18\x04 \x01(\tR\x04hash\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"<\n" +
-	"\x04Span\x12\x19\n" +
-	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12\x19\n" +
-	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"\xff\x03\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\xd9\x03\n" +
 	"\x11InstructionStatus\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x12)\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x13.tidewater.v1.StageR\x05stage\x126\n" +
@@ -3540,15 +3460,15 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\aoutcome\x18\x05 \x01(\tR\aoutcome\x12\x18\n" +
 	"\areceipt\x18\x06 \x01(\fR\areceipt\x12\x12\n" +
 	"\x04step\x18\a \x01(\tR\x04step\x12!\n" +
-	"\fstep_receipt\x18\b \x01(\fR\vstepReceipt\x12*\n" +
-	"\x06unused\x18\t \x01(\v2\x12.tidewater.v1.SpanR\x06unused\x12\x1b\n" +
+	"\fstep_receipt\x18\b \x01(\fR\vstepReceipt\x12\x1b\n" +
 	"\tfirst_use\x18\n" +
 	" \x01(\fR\bfirstUse\x12)\n" +
 	"\x10forgotten_height\x18\v \x01(\x04R\x0fforgottenHeight\x12C\n" +
 	"\x06fields\x18\x0f \x03(\v2+.tidewater.v1.InstructionStatus.FieldsEntryR\x06fields\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"j\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\t\x10\n" +
+	"\"j\n" +
 	"\n" +
 	"FieldError\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x18\n" +
@@ -3624,13 +3544,12 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x06fields\x18\x0f \x03(\v2+.tidewater.v1.SubmissionReceipt.FieldsEntryR\x06fields\x1a9\n" +
 	"\vFieldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa2\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8f\x01\n" +
 	"\x10GetStatusRequest\x12\x12\n" +
 	"\x04refs\x18\x01 \x03(\tR\x04refs\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x121\n" +
-	"\x12steps_after_height\x18\x03 \x01(\x04H\x00R\x10stepsAfterHeight\x88\x01\x01\x12\x17\n" +
-	"\anth_use\x18\x04 \x01(\rR\x06nthUseB\x15\n" +
-	"\x13_steps_after_height\"s\n" +
+	"\x12steps_after_height\x18\x03 \x01(\x04H\x00R\x10stepsAfterHeight\x88\x01\x01B\x15\n" +
+	"\x13_steps_after_heightJ\x04\b\x04\x10\x05\"s\n" +
 	"\x11GetStatusResponse\x12;\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x1f.tidewater.v1.InstructionStatusR\bstatuses\x12!\n" +
 	"\ffinal_height\x18\x02 \x01(\x04R\vfinalHeight\"C\n" +
@@ -3791,17 +3710,16 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\tvalidator\x18\x01 \x01(\rR\tvalidator\x12\x12\n" +
 	"\x04rule\x18\x02 \x01(\tR\x04rule\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05votes\x18\x04 \x01(\fR\x05votes*\xa0\x01\n" +
+	"\x05votes\x18\x04 \x01(\fR\x05votes*\x93\x01\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTAGE_UNKNOWN\x10\x01\x12\x12\n" +
 	"\x0eSTAGE_REJECTED\x10\x02\x12\x11\n" +
 	"\rSTAGE_PENDING\x10\x03\x12\x12\n" +
 	"\x0eSTAGE_ATTESTED\x10\x04\x12\x0f\n" +
-	"\vSTAGE_FINAL\x10\x05\x12\x11\n" +
-	"\rSTAGE_TOO_OLD\x10\x06\x12\x0e\n" +
+	"\vSTAGE_FINAL\x10\x05\x12\x0e\n" +
 	"\n" +
-	"STAGE_OPEN\x10\a*\xd3\x02\n" +
+	"STAGE_OPEN\x10\a\"\x04\b\x06\x10\x06*\xd3\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10REASON_MALFORMED\x10\x01\x12\x18\n" +
@@ -3867,154 +3785,152 @@ func file_tidewater_v1_desk_proto_rawDescGZIP() []byte {
 }
 
 var file_tidewater_v1_desk_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_tidewater_v1_desk_proto_goTypes = []any{
 	(Stage)(0),                       // 0: tidewater.v1.Stage
 	(Reason)(0),                      // 1: tidewater.v1.Reason
 	(Sides)(0),                       // 2: tidewater.v1.Sides
 	(Condition)(0),                   // 3: tidewater.v1.Condition
 	(*Block)(nil),                    // 4: tidewater.v1.Block
-	(*Span)(nil),                     // 5: tidewater.v1.Span
-	(*InstructionStatus)(nil),        // 6: tidewater.v1.InstructionStatus
-	(*FieldError)(nil),               // 7: tidewater.v1.FieldError
-	(*RetryLater)(nil),               // 8: tidewater.v1.RetryLater
-	(*SubmitRequest)(nil),            // 9: tidewater.v1.SubmitRequest
-	(*SubmitResponse)(nil),           // 10: tidewater.v1.SubmitResponse
-	(*SettleRequest)(nil),            // 11: tidewater.v1.SettleRequest
-	(*SettleResponse)(nil),           // 12: tidewater.v1.SettleResponse
-	(*Acknowledgement)(nil),          // 13: tidewater.v1.Acknowledgement
-	(*FinalReceipts)(nil),            // 14: tidewater.v1.FinalReceipts
-	(*SharedProof)(nil),              // 15: tidewater.v1.SharedProof
-	(*SubmissionReceipt)(nil),        // 16: tidewater.v1.SubmissionReceipt
-	(*GetStatusRequest)(nil),         // 17: tidewater.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 18: tidewater.v1.GetStatusResponse
-	(*GetAuthorisationRequest)(nil),  // 19: tidewater.v1.GetAuthorisationRequest
-	(*GetAuthorisationResponse)(nil), // 20: tidewater.v1.GetAuthorisationResponse
-	(*GetAdmissionRequest)(nil),      // 21: tidewater.v1.GetAdmissionRequest
-	(*GetAdmissionResponse)(nil),     // 22: tidewater.v1.GetAdmissionResponse
-	(*WatchOutcomesRequest)(nil),     // 23: tidewater.v1.WatchOutcomesRequest
-	(*WatchOutcomesResponse)(nil),    // 24: tidewater.v1.WatchOutcomesResponse
-	(*Outcome)(nil),                  // 25: tidewater.v1.Outcome
-	(*ListPositionsRequest)(nil),     // 26: tidewater.v1.ListPositionsRequest
-	(*ListPositionsResponse)(nil),    // 27: tidewater.v1.ListPositionsResponse
-	(*GetStatementRequest)(nil),      // 28: tidewater.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),     // 29: tidewater.v1.GetStatementResponse
-	(*Position)(nil),                 // 30: tidewater.v1.Position
-	(*ListOpenTradesRequest)(nil),    // 31: tidewater.v1.ListOpenTradesRequest
-	(*ListOpenTradesResponse)(nil),   // 32: tidewater.v1.ListOpenTradesResponse
-	(*OpenTrade)(nil),                // 33: tidewater.v1.OpenTrade
-	(*ListBlocksRequest)(nil),        // 34: tidewater.v1.ListBlocksRequest
-	(*ListBlocksResponse)(nil),       // 35: tidewater.v1.ListBlocksResponse
-	(*ProvenBlock)(nil),              // 36: tidewater.v1.ProvenBlock
-	(*ListHandoversRequest)(nil),     // 37: tidewater.v1.ListHandoversRequest
-	(*ListHandoversResponse)(nil),    // 38: tidewater.v1.ListHandoversResponse
-	(*Handover)(nil),                 // 39: tidewater.v1.Handover
-	(*WatchBlocksRequest)(nil),       // 40: tidewater.v1.WatchBlocksRequest
-	(*WatchBlocksResponse)(nil),      // 41: tidewater.v1.WatchBlocksResponse
-	(*GetNetworkRequest)(nil),        // 42: tidewater.v1.GetNetworkRequest
-	(*GetNetworkResponse)(nil),       // 43: tidewater.v1.GetNetworkResponse
-	(*SettlementClock)(nil),          // 44: tidewater.v1.SettlementClock
-	(*Proposal)(nil),                 // 45: tidewater.v1.Proposal
-	(*CatchUp)(nil),                  // 46: tidewater.v1.CatchUp
-	(*ListEvidenceRequest)(nil),      // 47: tidewater.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),     // 48: tidewater.v1.ListEvidenceResponse
-	(*Evidence)(nil),                 // 49: tidewater.v1.Evidence
-	nil,                              // 50: tidewater.v1.InstructionStatus.FieldsEntry
-	nil,                              // 51: tidewater.v1.Acknowledgement.RejectionsEntry
-	nil,                              // 52: tidewater.v1.Acknowledgement.FirstUsesEntry
-	nil,                              // 53: tidewater.v1.SubmissionReceipt.FieldsEntry
-	nil,                              // 54: tidewater.v1.GetAuthorisationResponse.FieldsEntry
-	nil,                              // 55: tidewater.v1.GetAdmissionResponse.FieldsEntry
-	nil,                              // 56: tidewater.v1.Outcome.FieldsEntry
-	nil,                              // 57: tidewater.v1.OpenTrade.FieldsEntry
-	(*FeedRequest)(nil),              // 58: tidewater.v1.FeedRequest
-	(*GetBooksRequest)(nil),          // 59: tidewater.v1.GetBooksRequest
-	(*GetGovernanceRequest)(nil),     // 60: tidewater.v1.GetGovernanceRequest
-	(*FeedResponse)(nil),             // 61: tidewater.v1.FeedResponse
-	(*GetBooksResponse)(nil),         // 62: tidewater.v1.GetBooksResponse
-	(*GetGovernanceResponse)(nil),    // 63: tidewater.v1.GetGovernanceResponse
+	(*InstructionStatus)(nil),        // 5: tidewater.v1.InstructionStatus
+	(*FieldError)(nil),               // 6: tidewater.v1.FieldError
+	(*RetryLater)(nil),               // 7: tidewater.v1.RetryLater
+	(*SubmitRequest)(nil),            // 8: tidewater.v1.SubmitRequest
+	(*SubmitResponse)(nil),           // 9: tidewater.v1.SubmitResponse
+	(*SettleRequest)(nil),            // 10: tidewater.v1.SettleRequest
+	(*SettleResponse)(nil),           // 11: tidewater.v1.SettleResponse
+	(*Acknowledgement)(nil),          // 12: tidewater.v1.Acknowledgement
+	(*FinalReceipts)(nil),            // 13: tidewater.v1.FinalReceipts
+	(*SharedProof)(nil),              // 14: tidewater.v1.SharedProof
+	(*SubmissionReceipt)(nil),        // 15: tidewater.v1.SubmissionReceipt
+	(*GetStatusRequest)(nil),         // 16: tidewater.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 17: tidewater.v1.GetStatusResponse
+	(*GetAuthorisationRequest)(nil),  // 18: tidewater.v1.GetAuthorisationRequest
+	(*GetAuthorisationResponse)(nil), // 19: tidewater.v1.GetAuthorisationResponse
+	(*GetAdmissionRequest)(nil),      // 20: tidewater.v1.GetAdmissionRequest
+	(*GetAdmissionResponse)(nil),     // 21: tidewater.v1.GetAdmissionResponse
+	(*WatchOutcomesRequest)(nil),     // 22: tidewater.v1.WatchOutcomesRequest
+	(*WatchOutcomesResponse)(nil),    // 23: tidewater.v1.WatchOutcomesResponse
+	(*Outcome)(nil),                  // 24: tidewater.v1.Outcome
+	(*ListPositionsRequest)(nil),     // 25: tidewater.v1.ListPositionsRequest
+	(*ListPositionsResponse)(nil),    // 26: tidewater.v1.ListPositionsResponse
+	(*GetStatementRequest)(nil),      // 27: tidewater.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),     // 28: tidewater.v1.GetStatementResponse
+	(*Position)(nil),                 // 29: tidewater.v1.Position
+	(*ListOpenTradesRequest)(nil),    // 30: tidewater.v1.ListOpenTradesRequest
+	(*ListOpenTradesResponse)(nil),   // 31: tidewater.v1.ListOpenTradesResponse
+	(*OpenTrade)(nil),                // 32: tidewater.v1.OpenTrade
+	(*ListBlocksRequest)(nil),        // 33: tidewater.v1.ListBlocksRequest
+	(*ListBlocksResponse)(nil),       // 34: tidewater.v1.ListBlocksResponse
+	(*ProvenBlock)(nil),              // 35: tidewater.v1.ProvenBlock
+	(*ListHandoversRequest)(nil),     // 36: tidewater.v1.ListHandoversRequest
+	(*ListHandoversResponse)(nil),    // 37: tidewater.v1.ListHandoversResponse
+	(*Handover)(nil),                 // 38: tidewater.v1.Handover
+	(*WatchBlocksRequest)(nil),       // 39: tidewater.v1.WatchBlocksRequest
+	(*WatchBlocksResponse)(nil),      // 40: tidewater.v1.WatchBlocksResponse
+	(*GetNetworkRequest)(nil),        // 41: tidewater.v1.GetNetworkRequest
+	(*GetNetworkResponse)(nil),       // 42: tidewater.v1.GetNetworkResponse
+	(*SettlementClock)(nil),          // 43: tidewater.v1.SettlementClock
+	(*Proposal)(nil),                 // 44: tidewater.v1.Proposal
+	(*CatchUp)(nil),                  // 45: tidewater.v1.CatchUp
+	(*ListEvidenceRequest)(nil),      // 46: tidewater.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),     // 47: tidewater.v1.ListEvidenceResponse
+	(*Evidence)(nil),                 // 48: tidewater.v1.Evidence
+	nil,                              // 49: tidewater.v1.InstructionStatus.FieldsEntry
+	nil,                              // 50: tidewater.v1.Acknowledgement.RejectionsEntry
+	nil,                              // 51: tidewater.v1.Acknowledgement.FirstUsesEntry
+	nil,                              // 52: tidewater.v1.SubmissionReceipt.FieldsEntry
+	nil,                              // 53: tidewater.v1.GetAuthorisationResponse.FieldsEntry
+	nil,                              // 54: tidewater.v1.GetAdmissionResponse.FieldsEntry
+	nil,                              // 55: tidewater.v1.Outcome.FieldsEntry
+	nil,                              // 56: tidewater.v1.OpenTrade.FieldsEntry
+	(*FeedRequest)(nil),              // 57: tidewater.v1.FeedRequest
+	(*GetBooksRequest)(nil),          // 58: tidewater.v1.GetBooksRequest
+	(*GetGovernanceRequest)(nil),     // 59: tidewater.v1.GetGovernanceRequest
+	(*FeedResponse)(nil),             // 60: tidewater.v1.FeedResponse
+	(*GetBooksResponse)(nil),         // 61: tidewater.v1.GetBooksResponse
+	(*GetGovernanceResponse)(nil),    // 62: tidewater.v1.GetGovernanceResponse
 }
 var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	0,  // 0: tidewater.v1.Block.stage:type_name -> tidewater.v1.Stage
 	0,  // 1: tidewater.v1.InstructionStatus.stage:type_name -> tidewater.v1.Stage
-	7,  // 2: tidewater.v1.InstructionStatus.rejection:type_name -> tidewater.v1.FieldError
-	5,  // 3: tidewater.v1.InstructionStatus.unused:type_name -> tidewater.v1.Span
-	50, // 4: tidewater.v1.InstructionStatus.fields:type_name -> tidewater.v1.InstructionStatus.FieldsEntry
-	1,  // 5: tidewater.v1.FieldError.reason:type_name -> tidewater.v1.Reason
-	6,  // 6: tidewater.v1.SubmitResponse.statuses:type_name -> tidewater.v1.InstructionStatus
-	14, // 7: tidewater.v1.SubmitResponse.finals:type_name -> tidewater.v1.FinalReceipts
-	13, // 8: tidewater.v1.SettleResponse.acknowledgement:type_name -> tidewater.v1.Acknowledgement
-	14, // 9: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
-	8,  // 10: tidewater.v1.Acknowledgement.retry:type_name -> tidewater.v1.RetryLater
-	51, // 11: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
-	52, // 12: tidewater.v1.Acknowledgement.first_uses:type_name -> tidewater.v1.Acknowledgement.FirstUsesEntry
-	16, // 13: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.SubmissionReceipt
-	15, // 14: tidewater.v1.FinalReceipts.shared:type_name -> tidewater.v1.SharedProof
-	53, // 15: tidewater.v1.SubmissionReceipt.fields:type_name -> tidewater.v1.SubmissionReceipt.FieldsEntry
-	6,  // 16: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
-	54, // 17: tidewater.v1.GetAuthorisationResponse.fields:type_name -> tidewater.v1.GetAuthorisationResponse.FieldsEntry
-	55, // 18: tidewater.v1.GetAdmissionResponse.fields:type_name -> tidewater.v1.GetAdmissionResponse.FieldsEntry
-	4,  // 19: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
-	25, // 20: tidewater.v1.WatchOutcomesResponse.outcomes:type_name -> tidewater.v1.Outcome
-	56, // 21: tidewater.v1.Outcome.fields:type_name -> tidewater.v1.Outcome.FieldsEntry
-	0,  // 22: tidewater.v1.ListPositionsResponse.stage:type_name -> tidewater.v1.Stage
-	30, // 23: tidewater.v1.ListPositionsResponse.positions:type_name -> tidewater.v1.Position
-	0,  // 24: tidewater.v1.ListOpenTradesResponse.stage:type_name -> tidewater.v1.Stage
-	33, // 25: tidewater.v1.ListOpenTradesResponse.trades:type_name -> tidewater.v1.OpenTrade
-	2,  // 26: tidewater.v1.OpenTrade.held_by:type_name -> tidewater.v1.Sides
-	2,  // 27: tidewater.v1.OpenTrade.cancellation_requested_by:type_name -> tidewater.v1.Sides
-	57, // 28: tidewater.v1.OpenTrade.fields:type_name -> tidewater.v1.OpenTrade.FieldsEntry
-	36, // 29: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
-	4,  // 30: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
-	39, // 31: tidewater.v1.ListHandoversResponse.handovers:type_name -> tidewater.v1.Handover
-	4,  // 32: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
-	3,  // 33: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
-	4,  // 34: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
-	4,  // 35: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
-	46, // 36: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
-	45, // 37: tidewater.v1.GetNetworkResponse.proposal:type_name -> tidewater.v1.Proposal
-	44, // 38: tidewater.v1.GetNetworkResponse.settlement_clock:type_name -> tidewater.v1.SettlementClock
-	49, // 39: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
-	7,  // 40: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
-	9,  // 41: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
-	11, // 42: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
-	17, // 43: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
-	19, // 44: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
-	21, // 45: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
-	58, // 46: tidewater.v1.DeskService.Feed:input_type -> tidewater.v1.FeedRequest
-	59, // 47: tidewater.v1.DeskService.GetBooks:input_type -> tidewater.v1.GetBooksRequest
-	23, // 48: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
-	26, // 49: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
-	28, // 50: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
-	31, // 51: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
-	34, // 52: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
-	37, // 53: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
-	40, // 54: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
-	42, // 55: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
-	47, // 56: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
-	60, // 57: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
-	10, // 58: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
-	12, // 59: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
-	18, // 60: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
-	20, // 61: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
-	22, // 62: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
-	61, // 63: tidewater.v1.DeskService.Feed:output_type -> tidewater.v1.FeedResponse
-	62, // 64: tidewater.v1.DeskService.GetBooks:output_type -> tidewater.v1.GetBooksResponse
-	24, // 65: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
-	27, // 66: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
-	29, // 67: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
-	32, // 68: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
-	35, // 69: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
-	38, // 70: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
-	41, // 71: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
-	43, // 72: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
-	48, // 73: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
-	63, // 74: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
-	58, // [58:75] is the sub-list for method output_type
-	41, // [41:58] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	6,  // 2: tidewater.v1.InstructionStatus.rejection:type_name -> tidewater.v1.FieldError
+	49, // 3: tidewater.v1.InstructionStatus.fields:type_name -> tidewater.v1.InstructionStatus.FieldsEntry
+	1,  // 4: tidewater.v1.FieldError.reason:type_name -> tidewater.v1.Reason
+	5,  // 5: tidewater.v1.SubmitResponse.statuses:type_name -> tidewater.v1.InstructionStatus
+	13, // 6: tidewater.v1.SubmitResponse.finals:type_name -> tidewater.v1.FinalReceipts
+	12, // 7: tidewater.v1.SettleResponse.acknowledgement:type_name -> tidewater.v1.Acknowledgement
+	13, // 8: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
+	7,  // 9: tidewater.v1.Acknowledgement.retry:type_name -> tidewater.v1.RetryLater
+	50, // 10: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
+	51, // 11: tidewater.v1.Acknowledgement.first_uses:type_name -> tidewater.v1.Acknowledgement.FirstUsesEntry
+	15, // 12: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.SubmissionReceipt
+	14, // 13: tidewater.v1.FinalReceipts.shared:type_name -> tidewater.v1.SharedProof
+	52, // 14: tidewater.v1.SubmissionReceipt.fields:type_name -> tidewater.v1.SubmissionReceipt.FieldsEntry
+	5,  // 15: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
+	53, // 16: tidewater.v1.GetAuthorisationResponse.fields:type_name -> tidewater.v1.GetAuthorisationResponse.FieldsEntry
+	54, // 17: tidewater.v1.GetAdmissionResponse.fields:type_name -> tidewater.v1.GetAdmissionResponse.FieldsEntry
+	4,  // 18: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
+	24, // 19: tidewater.v1.WatchOutcomesResponse.outcomes:type_name -> tidewater.v1.Outcome
+	55, // 20: tidewater.v1.Outcome.fields:type_name -> tidewater.v1.Outcome.FieldsEntry
+	0,  // 21: tidewater.v1.ListPositionsResponse.stage:type_name -> tidewater.v1.Stage
+	29, // 22: tidewater.v1.ListPositionsResponse.positions:type_name -> tidewater.v1.Position
+	0,  // 23: tidewater.v1.ListOpenTradesResponse.stage:type_name -> tidewater.v1.Stage
+	32, // 24: tidewater.v1.ListOpenTradesResponse.trades:type_name -> tidewater.v1.OpenTrade
+	2,  // 25: tidewater.v1.OpenTrade.held_by:type_name -> tidewater.v1.Sides
+	2,  // 26: tidewater.v1.OpenTrade.cancellation_requested_by:type_name -> tidewater.v1.Sides
+	56, // 27: tidewater.v1.OpenTrade.fields:type_name -> tidewater.v1.OpenTrade.FieldsEntry
+	35, // 28: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
+	4,  // 29: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
+	38, // 30: tidewater.v1.ListHandoversResponse.handovers:type_name -> tidewater.v1.Handover
+	4,  // 31: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
+	3,  // 32: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
+	4,  // 33: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
+	4,  // 34: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
+	45, // 35: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
+	44, // 36: tidewater.v1.GetNetworkResponse.proposal:type_name -> tidewater.v1.Proposal
+	43, // 37: tidewater.v1.GetNetworkResponse.settlement_clock:type_name -> tidewater.v1.SettlementClock
+	48, // 38: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
+	6,  // 39: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
+	8,  // 40: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
+	10, // 41: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
+	16, // 42: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
+	18, // 43: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
+	20, // 44: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
+	57, // 45: tidewater.v1.DeskService.Feed:input_type -> tidewater.v1.FeedRequest
+	58, // 46: tidewater.v1.DeskService.GetBooks:input_type -> tidewater.v1.GetBooksRequest
+	22, // 47: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
+	25, // 48: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
+	27, // 49: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
+	30, // 50: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
+	33, // 51: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
+	36, // 52: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
+	39, // 53: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
+	41, // 54: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
+	46, // 55: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
+	59, // 56: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
+	9,  // 57: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
+	11, // 58: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
+	17, // 59: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
+	19, // 60: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
+	21, // 61: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
+	60, // 62: tidewater.v1.DeskService.Feed:output_type -> tidewater.v1.FeedResponse
+	61, // 63: tidewater.v1.DeskService.GetBooks:output_type -> tidewater.v1.GetBooksResponse
+	23, // 64: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
+	26, // 65: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
+	28, // 66: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
+	31, // 67: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
+	34, // 68: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
+	37, // 69: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
+	40, // 70: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
+	42, // 71: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
+	47, // 72: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
+	62, // 73: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
+	57, // [57:74] is the sub-list for method output_type
+	40, // [40:57] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_desk_proto_init() }
@@ -4024,23 +3940,23 @@ func file_tidewater_v1_desk_proto_init() {
 	}
 	file_tidewater_v1_governance_proto_init()
 	file_tidewater_v1_history_proto_init()
-	file_tidewater_v1_desk_proto_msgTypes[5].OneofWrappers = []any{}
-	file_tidewater_v1_desk_proto_msgTypes[8].OneofWrappers = []any{
+	file_tidewater_v1_desk_proto_msgTypes[4].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[7].OneofWrappers = []any{
 		(*SettleResponse_Acknowledgement)(nil),
 		(*SettleResponse_Replicated)(nil),
 		(*SettleResponse_Final)(nil),
 		(*SettleResponse_AskAgain)(nil),
 	}
-	file_tidewater_v1_desk_proto_msgTypes[13].OneofWrappers = []any{}
-	file_tidewater_v1_desk_proto_msgTypes[27].OneofWrappers = []any{}
-	file_tidewater_v1_desk_proto_msgTypes[39].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[12].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[26].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_desk_proto_rawDesc), len(file_tidewater_v1_desk_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   54,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -54,7 +54,7 @@ const (
 	Unheard Fault = "unheard"
 	// Unsigned gets blocks without desks' signatures, as if it had caught up.
 	Unsigned Fault = "unsigned"
-	// Denying says of every ref that it has never been used, up to an hour from now.
+	// Denying says of every ref that it has never been used.
 	Denying Fault = "denying"
 )
 
@@ -153,8 +153,7 @@ func (n *Node) deny(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		if said, is := response.Any().(*v1.GetStatusResponse); is {
 			for i, status := range said.Statuses {
-				unused := &v1.Span{UntilMs: time.Now().Add(time.Hour).UnixMilli()}
-				said.Statuses[i] = &v1.InstructionStatus{Ref: status.Ref, Stage: v1.Stage_STAGE_UNKNOWN, Unused: unused}
+				said.Statuses[i] = &v1.InstructionStatus{Ref: status.Ref, Stage: v1.Stage_STAGE_UNKNOWN}
 			}
 		}
 		return response, nil
