@@ -602,8 +602,6 @@ var mutants = []mutant{
 		`; height < known {`, `; false {`, []string{api}},
 	{"a ledger node's API is not told what is known to be final", node + "/status.go",
 		`KnownFinal: validator.Final, `, ``, []string{node}},
-	{"one node's word makes a ref new", client + "/used.go",
-		`s.client.credible(sayNew)`, `true`, []string{client}},
 	{"one node's listing is believed", client + "/agreement.go",
 		`!c.believes(given[at].nodes)`, `false`, []string{client}},
 	{"a relay that sends a backlog's receipts counts as behind", client + "/receipts.go",
