@@ -3,12 +3,15 @@
 import type { Table } from "./table.js";
 import { check } from "./wire.js";
 
+/** withoutSlash gives the one spelling of a node's URL. */
+export const withoutSlash = (node: string): string => node.replace(/\/+$/, "");
+
 /** listedNodes gives each validator's URL by its number, from the text of addresses.csv. */
 export function listedNodes(addresses: string): Map<number, string> {
   const [columns, ...rows] = addresses.trim().split(/\r?\n/).map((line) => line.split(","));
   const [validator, api] = [columns.indexOf("validator"), columns.indexOf("api")];
   check(validator >= 0 && api >= 0, "the list of addresses needs the columns validator and api");
-  return new Map(rows.filter((row) => row[api]).map((row) => [Number(row[validator]), row[api]]));
+  return new Map(rows.filter((row) => row[api]).map((row) => [Number(row[validator]), withoutSlash(row[api])]));
 }
 
 /**

@@ -1,9 +1,8 @@
 // Instructions, their bytes and their signatures: docs/encoding.md.
 
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { parseObject } from "./json.js";
 import { type Schedule, checkSchedule, encodeSchedule, maxTime, readSchedule } from "./schedule.js";
-import { Reader, check, equal, fromHex, join, list, sized, u8, varint } from "./wire.js";
+import { Reader, check, equal, join, list, sized, u8, varint } from "./wire.js";
 
 export interface Account { member: bigint; account: string }
 export interface Securities { isin: string; quantity: bigint }
@@ -124,17 +123,6 @@ export interface Signer {
   keyVersion: bigint;
   /** Plain Ed25519. */
   sign(message: Uint8Array): Uint8Array | Promise<Uint8Array>;
-}
-
-export function signerFromSeed(member: bigint, keyVersion: bigint, seed: Uint8Array): Signer {
-  return { member, keyVersion, sign: (message) => ed25519.sign(message, seed) };
-}
-
-/** signerFromFile takes the text of a member's key file. */
-export function signerFromFile(text: string): Signer {
-  const file = parseObject(text, "the key file");
-  check(file.kind === "member" && typeof file.member === "bigint", "the key file is not a member's");
-  return signerFromSeed(file.member, file.version ?? 0n, fromHex(file.signing_secret, "signing_secret", 32));
 }
 
 /** Set in the kind's byte when a schedule ends the terms. */
@@ -317,23 +305,38 @@ export function madeUpAt(ref: string): bigint {
 /** A Draft is an instruction that may lack signatures. It expires after a day, unless it says otherwise. */
 export type Draft = Pick<Instruction, "terms"> & Partial<Instruction>;
 
-/**
- * sign adds signatures. Members may sign in any order, each on its own machine. The ledger gives a trade one try however late it
- * enters, so the first signer brings the expiry forward to the give-up time.
- */
+/** complete fills in what a draft leaves out. The ledger gives a trade one try however late it enters, so the expiry is brought forward to the give-up time. */
+export function complete(draft: Draft): Instruction {
+  const { terms: { stamp: _stamp, ...terms }, checked = madeUpAt(terms.ref), expiry = BigInt(Date.now() + defaultLifeMs), signatures = [] } = draft;
+  return { terms, checked, expiry: signatures.length === 0 && outlivesGiveUp({ terms, expiry }) ? terms.schedule!.giveUp! : expiry, signatures };
+}
+
+/** sign adds signatures. Members may sign in any order, each on its own machine. */
 export async function sign(chainId: Uint8Array, draft: Draft, ...signers: Signer[]): Promise<Instruction> {
   checkTerms(draft.terms);
-  const { terms: { stamp: signedAt = BigInt(Date.now()), ...terms }, checked = madeUpAt(terms.ref), signatures = [] } = draft;
-  let expiry = draft.expiry ?? BigInt(Date.now() + defaultLifeMs);
-  if (signatures.length === 0 && outlivesGiveUp({ terms, expiry })) expiry = terms.schedule!.giveUp!;
+  const instruction = complete(draft);
+  const { terms, checked, signatures } = instruction;
+  if (signers.some(({ member }) => member === sender(terms)) && checked !== madeUpAt(terms.ref)) {
+    check(checked > madeUpAt(terms.ref), "checked must be at least the height in the ref");
+    check(signatures.length === 0, "another has chosen checked, and a false one could make you pay twice: give the draft to Client.transfer, which compares it with your history");
+  }
+  return addSignatures(chainId, instruction, signers, draft.terms.stamp ?? BigInt(Date.now()));
+}
+
+export async function addSignatures(chainId: Uint8Array, { terms, checked, expiry, signatures }: Instruction, signers: Signer[], signedAt: bigint): Promise<Instruction> {
   const signed = encodeSigned({ terms, checked, expiry });
   const byMember = new Map(signatures.map((signature) => [signature.member, signature]));
   for (const signer of signers) {
     const by = { member: signer.member, keyVersion: signer.keyVersion, signedAt };
     byMember.set(by.member, { ...by, signature: await signer.sign(join(["tidewater instruction 2\0", chainId, signed, encodeSigner(by)])) });
   }
-  const rank = ({ member }: Signature) => (member === sender(terms) ? -1n : member);
-  return { terms, checked, expiry, signatures: [...byMember.values()].sort((a, b) => (rank(a) < rank(b) ? -1 : 1)) };
+  return { terms, checked, expiry, signatures: inSigningOrder(terms, [...byMember.values()]) };
+}
+
+/** inSigningOrder puts the sender first, and the others in ascending order. */
+export function inSigningOrder<Named extends { member: bigint }>(terms: Terms, signers: Named[]): Named[] {
+  const rank = ({ member }: Named) => (member === sender(terms) ? -1n : member);
+  return signers.toSorted((a, b) => (rank(a) < rank(b) ? -1 : 1));
 }
 
 export const outlivesGiveUp = ({ terms, expiry }: Pick<Body, "terms" | "expiry">): boolean => expiry > (terms.schedule?.giveUp || expiry);

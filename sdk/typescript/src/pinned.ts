@@ -3,15 +3,15 @@
 import type { IncomingMessage } from "node:http";
 import { request } from "node:https";
 import { type TLSSocket, connect } from "node:tls";
-import { type Post, maxAnswerBytes } from "./client.js";
 import type { Genesis } from "./genesis.js";
 import { Verifier } from "./receipt.js";
-import type { Table } from "./table.js";
-import { toHex } from "./wire.js";
+import { observerNumber, validatorsByKey } from "./table.js";
+import { type Post, postBy, readText } from "./transport.js";
 
 const serverName = "validator.tidewater.invalid";
 
 export { loadVerifier } from "./files.js";
+export { observerNumber };
 
 /**
  * pinnedPost needs no certificate authority. It talks only to a node that proves it holds a network key of the
@@ -44,16 +44,9 @@ export function pinnedPost(trusted: Verifier | Genesis, observers: string[] = []
 /** addresseeOf reads which node a bearer token is good at. That comes after the member and the version of its key. */
 const addresseeOf = (authorization: string): number => Buffer.from(authorization.replace(/^Bearer /, ""), "base64url").readUInt32BE(16);
 
-const keysOfTables = new WeakMap<Table, Map<string, number>>();
-
-function validatorsByKey(table: Table): Map<string, number> {
-  if (!keysOfTables.has(table)) keysOfTables.set(table, new Map(table.validators.map((validator, index) => [toHex(validator.networkKey), index])));
-  return keysOfTables.get(table)!;
-}
-
 /** postIf sends nothing until accept has passed the key that the node proves it holds. */
 function postIf(accept: (key: string, url: string, signal: AbortSignal, headers?: Record<string, string>) => Promise<void>): Post {
-  return async (url, body, signal, headers, identified) => {
+  return postBy(async function* (url, body, signal, headers, identified) {
     signal.throwIfAborted();
     const { hostname, port } = new URL(url);
     const host = hostname.replace(/^\[|\]$/g, "");
@@ -66,12 +59,12 @@ function postIf(accept: (key: string, url: string, signal: AbortSignal, headers?
       await accept(key, url, signal, headers);
       if (socket.destroyed) throw new Error("the connection has ended");
       identified?.(key);
-      return await exchange(socket, url, body, headers);
+      yield* await exchange(socket, url, body, headers);
     } finally {
       signal.removeEventListener("abort", abort);
       socket.destroy();
     }
-  };
+  });
 }
 
 function networkKey(socket: TLSSocket): string {
@@ -80,21 +73,10 @@ function networkKey(socket: TLSSocket): string {
   return Buffer.from(key.export({ format: "jwk" }).x!, "base64url").toString("hex");
 }
 
-async function exchange(socket: TLSSocket, url: string, body: string, headers?: Record<string, string>): Promise<string> {
-  const options = { method: "POST", headers: { "Content-Type": "application/json", ...headers }, createConnection: () => socket };
+async function exchange(socket: TLSSocket, url: string, body: Uint8Array | string, headers: Record<string, string>): Promise<IncomingMessage> {
   const response = await new Promise<IncomingMessage>((resolve, reject) => {
-    request(url, options, resolve).on("error", reject).end(body);
+    request(url, { method: "POST", headers, createConnection: () => socket }, resolve).on("error", reject).end(body);
   });
-  let answer = "";
-  for await (const chunk of response.setEncoding("utf8")) {
-    answer += chunk;
-    if (answer.length > maxAnswerBytes) throw new Error("its answer is too long");
-  }
-  if (response.statusCode !== 200) throw new Error(`${response.statusCode} ${answer}`);
-  return answer;
-}
-
-/** observerNumber is what an observer has in place of a validator's index, for Archive.validator. */
-export function observerNumber(key: string): number {
-  return (Number.parseInt(key.slice(0, 8), 16) | 0x8000_0000) >>> 0;
+  if (response.statusCode !== 200) throw new Error(`${response.statusCode} ${await readText(response)}`);
+  return response;
 }

@@ -4,7 +4,7 @@ import { type FinalBlock, verifyFinality } from "./finality.js";
 import { adviceOnFormat1, checkStamp, readOldBody } from "./format1.js";
 import type { Genesis } from "./genesis.js";
 import { History } from "./history.js";
-import { type Body, type Terms, fieldsOf, mayHaveProgress, readBody, sender, validate } from "./instruction.js";
+import { type Body, type Terms, fieldsOf, isProceeds, mayHaveProgress, readBody, sender, validate } from "./instruction.js";
 import { parseObject } from "./json.js";
 import { checkPossession } from "./keys.js";
 import { climb, hashLeaf, readPath } from "./merkle.js";
@@ -92,7 +92,16 @@ export class Verifier {
 
   /** verifyParts takes the two parts as the API's streams give them. */
   verifyParts(finality: Uint8Array, inclusion: Uint8Array): Receipt {
+    return this.openBlock(finality).open(inclusion);
+  }
+
+  /** openBlock is for many receipts of one block. */
+  openBlock(finality: Uint8Array): { block: FinalBlock; open(inclusion: Uint8Array): Receipt } {
     const block = this.verifyBlock(finality);
+    return { block, open: (inclusion) => this.open(block, finality, inclusion) };
+  }
+
+  private open(block: FinalBlock, finality: Uint8Array, inclusion: Uint8Array): Receipt {
     if (inclusion[0] === byHistory) {
       const page = openPage(inclusion.subarray(1), block.state);
       const shown = page.entries.flatMap(({ items }) => items.flatMap(({ leaf }, i) => (leaf.length > 0 ? [i] : [])));
@@ -175,6 +184,14 @@ function receiptOf(genesis: Genesis, leaf: Uint8Array, block: Proven["block"], f
     },
   };
 }
+
+/** usedItsRef is false of a holder's share of a payout, which bears the payout's ref, and of the two endings that used no ref before a migration. */
+export function usedItsRef(genesis: Genesis, receipt: Receipt): boolean {
+  const inVain = isInherited(genesis, receipt) && receipt.status === "final" && (receipt.outcome === "expired" || receipt.outcome === "ref already used");
+  return !inVain && !isProceeds(receipt.instruction.terms);
+}
+
+export const isInherited = ({ predecessor }: Genesis, { block }: Receipt): boolean => block.height <= (predecessor?.height ?? 0n);
 
 /** moved gives what this very outcome moved. For a trade that may be only a part, and the cash goes by the seller's amount. */
 export function moved(receipt: Receipt): Movement {

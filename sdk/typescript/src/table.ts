@@ -74,6 +74,19 @@ function chooseRelays(validators: Validator[], totalStake: bigint, parameters: P
 /** holders gives the numbers of the validators that have stake. */
 export const holders = (validators: Validator[]): number[] => [...validators.keys()].filter((index) => validators[index].stake > 0n);
 
+const keysOfTables = new WeakMap<Table, Map<string, number>>();
+
+/** validatorsByKey gives each validator's number by its network key, in hexadecimal. */
+export function validatorsByKey(table: Table): Map<string, number> {
+  if (!keysOfTables.has(table)) keysOfTables.set(table, new Map(table.validators.map((validator, index) => [toHex(validator.networkKey), index])));
+  return keysOfTables.get(table)!;
+}
+
+/** observerNumber is what an observer has in place of a validator's index, for Archive.validator. */
+export function observerNumber(key: string): number {
+  return (Number.parseInt(key.slice(0, 8), 16) | 0x8000_0000) >>> 0;
+}
+
 export interface Change { epoch: number; base: Uint8Array; amendments: Uint8Array[]; id: Uint8Array }
 
 const maxAmendments = 1024;

@@ -9,6 +9,8 @@ export interface Speaker {
   key?: string;
 }
 
+export const unconfirmed = "unconfirmed: that takes a node of your own, or nodes with a third of stake";
+
 /** Trust weighs nodes. */
 export class Trust {
   private readonly relaysOfTables = new WeakMap<Table, Map<string, number[]>>();

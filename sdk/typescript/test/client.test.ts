@@ -6,7 +6,7 @@ import { mock, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
-import { Client, Invalid, Rejected, TooOld, Undecided, Verifier, encodeInstruction, relayNodes, signerFromSeed } from "../src/index.js";
+import { Client, Invalid, Rejected, Undecided, Verifier, encodeInstruction, relayNodes, signerFromSeed } from "../src/index.js";
 import { readList } from "../src/statement.js";
 import { makeTable } from "../src/table.js";
 import { hash, join, sized, toBase64, toHex, u64, u8 } from "../src/wire.js";
@@ -31,8 +31,8 @@ const behaviours: Record<string, (signal: AbortSignal) => Promise<string>> = {
   boasting: async () => answer({ stage: "STAGE_FINAL", outcome: "settled" }),
   forging: async () => answer({ stage: "STAGE_FINAL", receipt: cases.find((each) => each.name === "exactly two-thirds of stake")!.compact }),
   swapping: async () => answer({ stage: "STAGE_FINAL", receipt: compact(theirs) }),
-  forgetting: async () => answer({ stage: "STAGE_TOO_OLD" }),
-  rejecting: async () => answer({ stage: "STAGE_REJECTED", rejection: { field: "signatures", problem: "is wrong" } }),
+  forgetting: async () => answer({ stage: "STAGE_REJECTED", rejection: { field: "checked", problem: "is too low", reason: "REASON_CHECK_HISTORY" } }),
+  rejecting: async () => answer({ stage: "STAGE_REJECTED", rejection: { field: "signatures", problem: "is wrong", reason: "REASON_BAD_SIGNATURE" } }),
 };
 
 const signatures = ours.instruction.signatures.map((signer) => ({ ...signer, signature: new Uint8Array(64) }));
@@ -60,15 +60,15 @@ for (const bad of ["dead", "silent", "babbling", "pending", "boasting", "forging
   });
 }
 
-test("says that it is too old, even if another node rejects it", async () => {
-  await assert.rejects(submit(["forgetting", "rejecting", "rejecting", "forgetting"], 30_000, keys), TooOld);
+test("says what it takes to get further with a ref that the ledger may have forgotten", async () => {
+  await assert.rejects(submit(["forgetting", "forgetting", "forgetting"], 30_000, keys), { reason: "CHECK_HISTORY", message: /^undecided .* use transfer$/ });
 });
 
-test("says how to set a stamp that is missing", async () => {
-  const client = new Client({ genesis, nodes: ["https://forgetting/0"], own: ["https://forgetting/0"], post: (_url, _body, signal) => behaviours.forgetting(signal) });
-  const submitWith = (stamp?: bigint) => client.submit({ ...ours.instruction, terms: { ...ours.instruction.terms, stamp }, signatures });
-  await assert.rejects(submitWith(undefined), /It has no stamp/);
-  await assert.rejects(submitWith(1n), /ask an archive$/);
+test("takes an address with a trailing slash, in a list or in addresses.csv", async () => {
+  for (const nodes of [["https://node/"], { addresses: `validator,api\n${genesis.relays[0]},https://node/` }]) {
+    const post = (url: string, _body: string, signal: AbortSignal) => behaviours[url === "https://node/tidewater.v1.DeskService/Submit" ? "rejecting" : "dead"](signal);
+    await assert.rejects(new Client({ genesis, nodes, own: ["https://node/"], post }).submit({ ...ours.instruction, signatures }), Rejected);
+  }
 });
 
 test("shows nobody an instruction that has expired, until a final block is dated after that", async (t) => {
@@ -92,7 +92,7 @@ test("believes no rejection while a node has yet to answer", async () => {
 });
 
 test("believes a rejection by a third of stake", async () => {
-  await assert.rejects(submit(["rejecting", "rejecting", "rejecting"], 30_000, keys), new Rejected("signatures", "is wrong"));
+  await assert.rejects(submit(["rejecting", "rejecting", "rejecting"], 30_000, keys), new Rejected("signatures", "is wrong", "BAD_SIGNATURE"));
 });
 
 test("believes no rejection by a small node, however many addresses it has, unless it is the desk's own", async () => {
@@ -158,10 +158,7 @@ test("believes nothing unproved from below what it has verified", async () => {
   const retry = (timeoutMs: number) => client.submit({ ...ours.instruction, signatures }, AbortSignal.timeout(timeoutMs));
   const list = () => client.openTrades({ node, validator: 0 }, signer);
   client.verifier.verify(cases[0].file!);
-  for (const stage of ["STAGE_TOO_OLD", "STAGE_REJECTED"]) {
-    said.statuses[0].stage = stage;
-    await assert.rejects(retry(300), /^Undecided: .*behind/);
-  }
+  await assert.rejects(retry(300), /^Undecided: .*behind/);
   await assert.rejects(list(), /^Undecided: .*behind/);
   height++;
   await assert.rejects(retry(30_000), Rejected);

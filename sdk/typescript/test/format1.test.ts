@@ -37,6 +37,16 @@ test("a network of format 1", { timeout: 180_000 }, async (t) => {
     for (const proof of proofs) assert.throws(() => verifyAny(client.verifier, proof), /before-migration/);
   });
 
+  await t.test("an old ref gets its old answer, even one that was used twice", async () => {
+    const [once, twice, open] = ["reused.json", "reused@again.json", "unmatched.json"].map((name) => old.verify(read(name)));
+    for (const { instruction, block } of [twice, once]) {
+      const again = await client.transfer(instruction.terms, devnet.signer(2));
+      assert.deepEqual([again.instruction, again.block.height], [instruction, block.height]);
+      devnet.verify(again.file);
+    }
+    assert.deepEqual((await client.void(devnet.signer(2), "unmatched")).instruction, open.instruction);
+  });
+
   await t.test("the new chain proves who signed an old instruction", async () => {
     const { signed, file } = verifyAuthorisation(old, read("authorisation-group.json"));
     const proof = await client.authorisation({ node: devnet.nodes()[0], validator: 0 }, devnet.signer(Number(file.sender)), { sender: BigInt(file.sender), ref: file.ref });

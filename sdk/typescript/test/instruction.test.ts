@@ -15,9 +15,9 @@ const terms: Terms = {
 test("two members, signing apart, get the bytes that docs/encoding.md prints", async (t) => {
   t.mock.method(Date, "now", () => 1_799_999_400_000);
   const printed = /and the instruction is\s+```([^`]+)```/.exec(readFileSync(inRepository("docs/encoding.md"), "utf8"))![1];
-  const half = encodeInstruction(await sign(chainId, { terms, checked: 300n, expiry }, signer(2n)));
-  assert.throws(() => validate(decodeInstruction(half)), /member 5 must sign/);
-  const whole = await sign(chainId, decodeInstruction(half), signer(5n));
+  const half = encodeInstruction(await sign(chainId, { terms, checked: 300n, expiry }, signer(5n)));
+  assert.throws(() => validate(decodeInstruction(half)), /member 2 must sign/);
+  const whole = await sign(chainId, decodeInstruction(half), signer(2n));
   assert.equal(Buffer.from(encodeInstruction(whole)).toString("hex"), printed.replace(/\s/g, ""));
 });
 

@@ -1,0 +1,100 @@
+// The Submit calls that are under way for some instructions, at most one at each node.
+
+import { type Rejection, parseRejection } from "./errors.js";
+import { sameTerms } from "./instruction.js";
+import { type Nodes, answered, graceMs, restMs } from "./nodes.js";
+import type { Order } from "./order.js";
+import type { Receipt } from "./receipt.js";
+import type { Speaker } from "./trust.js";
+import { check, fromBase64 } from "./wire.js";
+
+/** A Copy is one signing of an order, in base64. */
+export interface Copy { order: Order; encoded: string }
+
+/** A Hearer is told what a node says. A receipt has been verified, and has the copy's terms. */
+export interface Hearer<Sent extends Copy> {
+  receipt(copy: Sent, receipt: Receipt, speaker: Speaker): void;
+  /** Its rejection is undefined if the node holds the copy. */
+  word?(copy: Sent, rejection: Rejection | undefined, speaker: Speaker, finalHeight?: string): void;
+}
+
+/** regroup gives those of a failed call's copies that may do better in smaller calls. */
+function regroup<Sent>(copies: Sent[], failure: unknown): Sent[][] {
+  const message = copies.length > 1 && failure instanceof Error ? failure.message : "";
+  // Each receipt has its own proof of finality, which can have megabytes.
+  if (/answer is too long|hold too much memory/.test(message)) return [copies.slice(0, copies.length >> 1), copies.slice(copies.length >> 1)];
+  // A node that is behind answers only if it has every receipt that is asked for. So one, by chance, tries again alone.
+  return message.startsWith("503 ") ? [[copies[Math.floor(Math.random() * copies.length)]]] : [];
+}
+
+export class Calls<Sent extends Copy> {
+  readonly open = new Map<string, { speaker: Speaker; call: AbortController }>();
+  private readonly restingUntil = new Map<string, number>();
+
+  constructor(private readonly nodes: Nodes, private readonly hearer: Hearer<Sent>) {}
+
+  /** free gives those of some nodes that may be called now. */
+  free(nodes: string[]): string[] {
+    const now = performance.now();
+    return nodes.filter((node) => !this.open.has(node) && (this.restingUntil.get(node) ?? 0) <= now);
+  }
+
+  /** make gives what went wrong, if anything did. */
+  async make(node: string, copies: Sent[][], waitMs: number): Promise<string | undefined> {
+    const [call, speaker] = [new AbortController(), { node }];
+    this.open.set(node, { speaker, call });
+    this.restingUntil.set(node, performance.now() + restMs); // One that has waited needs no rest as well.
+    try {
+      await Promise.all(copies.map((some) => this.ask(speaker, some, waitMs, call)));
+    } catch (error) {
+      this.restingUntil.set(node, performance.now() + restMs);
+      if (call.signal.reason === answered) return;
+      this.nodes.search();
+      return `${node}: ${error}`;
+    } finally {
+      call.abort(answered);
+      this.open.delete(node);
+    }
+  }
+
+  abort(): void {
+    for (const { call } of this.open.values()) call.abort(answered);
+  }
+
+  /** ask waits for steps after the lowest of the orders' heights, so that it sleeps through no step that is new to one of them. */
+  private async ask(speaker: Speaker, copies: Sent[], waitMs: number, call: AbortController): Promise<void> {
+    const afterHeight = copies.map(({ order }) => order.step?.block.height ?? 0n).reduce((a, b) => (a < b ? a : b));
+    const request = { instructions: copies.map(({ encoded }) => encoded), waitMs, stepsAfterHeight: String(afterHeight) };
+    const deadline = setTimeout(() => call.abort(), waitMs + graceMs);
+    try {
+      const { statuses, finalHeight } = await this.nodes.call(speaker.node, "Submit", request, call.signal, undefined, (key) => (speaker.key = key));
+      await this.nodes.proven(speaker.node, call.signal, () => copies.forEach((copy, i) => this.hear(speaker, copy, statuses[i], finalHeight)));
+    } catch (error) {
+      clearTimeout(deadline);
+      const smaller = regroup(copies, error);
+      for (const some of smaller) await this.ask(speaker, some, waitMs, call); // in turn, or a liar could have many handshakes made at once
+      if (smaller.length < 2) throw error;
+    } finally {
+      clearTimeout(deadline);
+    }
+  }
+
+  private hear(speaker: Speaker, copy: Sent, status: any, finalHeight?: string): void {
+    const { ended, step, instruction } = copy.order;
+    if (ended) return;
+    // The height has no proof, but a node that lies about it gains no more than by sending no step.
+    const proof = status.receipt || (status.height !== String(step?.block.height) && status.stepReceipt);
+    if (!proof) return this.hearer.word?.(copy, rejectionIn(status), speaker, finalHeight);
+    const receipt = this.nodes.verifier.verify(fromBase64(proof));
+    check(sameTerms(receipt.instruction.terms, instruction.terms), "the receipt is for other terms");
+    this.hearer.receipt(copy, receipt, speaker);
+  }
+}
+
+/** saidUsed stands for the word of a node that calls a ref used, and gives no receipt that counts. */
+export const saidUsed: Rejection = { reason: "USED", field: "ref", problem: "has been used, and the relays have no receipt that counts without the history" };
+
+function rejectionIn({ stage, rejection }: any): Rejection | undefined {
+  if (stage === "STAGE_REJECTED") return parseRejection(rejection);
+  return stage === "STAGE_FINAL" || stage === "STAGE_OPEN" ? saidUsed : undefined;
+}

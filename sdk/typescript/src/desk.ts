@@ -1,0 +1,185 @@
+// "If unsure, send it again": docs/refs.md.
+//
+// The ledger forgets old refs, and yet must never use one twice. So it takes a ref that it may have forgotten only if the signers
+// vouch, in `checked`, that the ref is not in their history. A Desk vouches only for what that history proves. Whatever a node
+// says, it can at most make the desk read the history.
+
+import type { Reason } from "./errors.js";
+import { addSignatures, madeUpAt, sender } from "./instruction.js";
+import { type Nodes, answered, graceMs } from "./nodes.js";
+import { type Order, nameOf } from "./order.js";
+import { Outbox } from "./outbox.js";
+import { Polling } from "./polling.js";
+import { type Ending, type Receipt, isInherited, usedItsRef } from "./receipt.js";
+import { Scans, type Watch } from "./scans.js";
+import { type Referee, Submission } from "./submission.js";
+import type { Speaker } from "./trust.js";
+import { UsedRefs } from "./used.js";
+import { check, fromBase64 } from "./wire.js";
+
+/** A Desk sees each order through to its ending. */
+export class Desk implements Referee {
+  private readonly outbox = new Outbox((orders) => this.send(orders));
+  private readonly polling: Polling;
+  private readonly used = new Map<bigint, UsedRefs>();
+  /** The scans, by the key that reads them. They, and all other reading, end with the last order, so that a program can exit. */
+  private readonly scans = new Map<string, Scans>();
+  private reading = new AbortController();
+  private orders = 0;
+  /** The orders whose refs a node has just called used, by node and sender. */
+  private readonly saidUsed = new Map<string, Order[]>();
+  /** The receipts by a retired table that nodes have shown for an order without a key. */
+  private readonly shown = new WeakMap<Order, Map<string, { speaker: Speaker; answer: Receipt }>>();
+
+  constructor(private readonly nodes: Nodes) {
+    this.polling = new Polling(nodes, ({ order }, receipt, speaker) => this.judge(order, receipt, speaker));
+  }
+
+  async carryOut(order: Order): Promise<Ending> {
+    this.orders++;
+    if (this.mustVouchForDraft(order)) this.vouchForDraft(order).then(() => this.outbox.add(order), (error) => order.fail(error));
+    else this.outbox.add(order);
+    try {
+      return await order.ending;
+    } finally {
+      if (--this.orders === 0) this.stopReading();
+    }
+  }
+
+  private stopReading(): void {
+    this.reading.abort(answered);
+    this.reading = new AbortController();
+    this.scans.clear();
+  }
+
+  /** mustVouchForDraft is true if the sender is to sign a `checked` that someone else has chosen. */
+  private mustVouchForDraft(order: Order): boolean {
+    const { terms, checked } = order.instruction;
+    return order.fixed && checked !== madeUpAt(terms.ref) && order.unsigned.includes(order.sender!);
+  }
+
+  private async vouchForDraft(order: Order): Promise<void> {
+    const [{ terms, checked }, proven] = [order.instruction, await this.lookUp(order)];
+    check(checked > madeUpAt(terms.ref), "checked must be at least the height in the ref");
+    check(checked <= proven.checked, `checked claims that the ref was unused up to height ${checked}, and your history shows that only up to ${proven.checked}`);
+  }
+
+  private async send(orders: Order[]): Promise<void> {
+    this.nodes.followTable();
+    const unsigned = orders.filter((order) => !order.ended && order.unsigned.length > 0);
+    if (unsigned.length > 0) await Promise.all(unsigned.map((order) => this.sign(order).catch((error) => order.fail(error))));
+    await new Submission(this.nodes, this, orders.filter(({ ended }) => !ended)).run();
+  }
+
+  /** sign gives an order the highest `checked` that the desk can vouch for, unless that is fixed. */
+  private async sign(order: Order): Promise<void> {
+    const { instruction, unsigned, fixed } = order;
+    const known = fixed ? undefined : this.used.get(sender(instruction.terms))?.find(instruction.terms.ref);
+    const checked = known?.uses.length === 0 && known.checked > instruction.checked ? known.checked : instruction.checked;
+    order.instruction = await addSignatures(this.nodes.verifier.genesis.chainId, { ...instruction, checked }, unsigned, BigInt(order.submittedAtMs));
+  }
+
+  judge(order: Order, receipt: Receipt, speaker: Speaker): boolean {
+    // The chain before a migration could use a ref twice, so one use there hides no other.
+    if (!order.isBoundBy(receipt) || isInherited(this.nodes.verifier.genesis, receipt)) return false;
+    if (this.mayBeForged(order, receipt) && (order.reader || !this.isShownByCredible(order, receipt, speaker))) return false;
+    const wasOpen = order.step !== undefined;
+    order.take(receipt);
+    if (order.step && !wasOpen && !order.ended) this.follow(order, receipt.block.height);
+    return true;
+  }
+
+  /** A table signs no block that is dated after its retirement. So if a block is as new as the order, its table was in force until just now. */
+  private mayBeForged(order: Order, { block }: Receipt): boolean {
+    return this.nodes.isByRetiredTable(block) && block.timeMs < order.submittedAtMs - this.nodes.verifier.history.latest.parameters.clock_tolerance_ms;
+  }
+
+  /** isShownByCredible stands in for the history, for a caller that has no key. */
+  private isShownByCredible(order: Order, answer: Receipt, speaker: Speaker): boolean {
+    const shown = (this.shown.get(order) ?? new Map<string, { speaker: Speaker; answer: Receipt }>()).set(speaker.node, { speaker, answer });
+    this.shown.set(order, shown);
+    const isSame = ({ file }: Receipt) => file.block_hash === answer.file.block_hash && file.inclusion === answer.file.inclusion;
+    return this.nodes.trust.credible([...shown.values()].filter((each) => isSame(each.answer)).map((each) => each.speaker));
+  }
+
+  private follow(order: Order, height: bigint): void {
+    if (order.reader) this.watch(order, height, height);
+    else this.polling.add(order);
+  }
+
+  private watch(order: Order, from: bigint, through: bigint, absent?: Watch["absent"]): void {
+    const reader = order.reader!;
+    const key = `${reader.member} ${reader.keyVersion}`;
+    if (order.ended) return;
+    if (!this.scans.has(key)) this.scans.set(key, new Scans(this.nodes, reader, this.reading.signal));
+    this.scans.get(key)!.add({ order, from, through, absent, failed: (error) => this.doWithout(order, error) });
+  }
+
+  /** doWithout goes on without the history, which may be pruned, or closed to a key that has been replaced. */
+  private doWithout(order: Order, error: unknown): void {
+    [order.inquiring, order.deadEnd] = [false, error instanceof Error ? error.message : String(error)];
+    if (order.step && !order.ended) this.polling.add(order);
+  }
+
+  refer(order: Order, reason: Reason, node: string): void {
+    if (order.inquiring || order.deadEnd) return;
+    if (!order.reader) return this.doWithout(order, "to look in the history takes the key of the sender, or of another party: use transfer");
+    order.inquiring = true;
+    if (reason !== "USED" || !order.sender) return void this.inquire(order, reason);
+    const key = `${node} ${order.sender.member}`;
+    if (!this.saidUsed.has(key)) queueMicrotask(() => void this.askForFirstUses(node, key));
+    if (!this.saidUsed.get(key)?.push(order)) this.saidUsed.set(key, [order]);
+  }
+
+  /** askForFirstUses is only a shortcut, which needs no archive. */
+  private async askForFirstUses(node: string, key: string): Promise<void> {
+    const [{ nodes }, orders, signal] = [this, this.saidUsed.get(key)!, AbortSignal.timeout(graceMs)];
+    this.saidUsed.delete(key);
+    try {
+      const token = await nodes.token(orders[0].sender!, await nodes.numberOf(node, signal));
+      const { statuses } = await nodes.call(node, "GetStatus", { refs: orders.map(({ instruction }) => instruction.terms.ref) }, signal, token);
+      await nodes.proven(node, signal, () => orders.forEach((order, i) => {
+        const proof = statuses[i].receipt || statuses[i].stepReceipt;
+        const first = proof && nodes.verifier.verify(fromBase64(proof));
+        if (first && usedItsRef(nodes.verifier.genesis, first) && nameOf(first.instruction.terms) === nameOf(order.instruction.terms)) this.judge(order, first, { node });
+      }));
+    } catch {
+      // The history has them too.
+    }
+    for (const order of orders) if (!order.ended && !order.step) void this.inquire(order, "USED");
+  }
+
+  /** inquire reads as little as it can. A cosigner's history has no keys of the sender's refs, and a made-up ref says where to start. */
+  private async inquire(order: Order, reason: Reason): Promise<void> {
+    const { terms, checked } = order.instruction;
+    const absent = (upTo: bigint) => this.takeAbsence(order, reason, upTo);
+    if (!order.sender) return this.watch(order, checked + 1n, 0n, absent);
+    if (madeUpAt(terms.ref) > 0n) return this.watch(order, madeUpAt(terms.ref) + 1n, 0n, absent);
+    try {
+      const found = await this.lookUp(order);
+      if (found.uses.length > 0) this.watch(order, found.uses[0], found.uses.at(-1)!);
+      else absent(found.checked);
+    } catch (error) {
+      this.doWithout(order, error);
+    }
+  }
+
+  private async lookUp(order: Order): Promise<{ uses: bigint[]; checked: bigint }> {
+    const signer = order.sender!;
+    const used = this.used.get(signer.member) ?? new UsedRefs(this.nodes, signer.member);
+    this.used.set(signer.member, used);
+    await used.catchUp(signer, this.reading.signal, () => !order.ended && !order.step);
+    return used.find(order.instruction.terms.ref);
+  }
+
+  /** takeAbsence has an order signed again, now that its ref is proven unused up to a height. If that gains nothing, the node was ahead of us, or lied. */
+  private takeAbsence(order: Order, reason: Reason, checked: bigint): void {
+    order.inquiring = false;
+    if (order.ended || order.step) return;
+    if (!order.sender) return this.doWithout(order, "your own history has no answer yet, and only the sender can look further");
+    if (reason !== "CHECK_HISTORY" || checked <= order.instruction.checked) return;
+    if (order.fixed) return this.doWithout(order, "the ref is unused, but every signer must sign a new copy");
+    order.instruction = { ...order.instruction, checked, signatures: [] };
+    this.outbox.add(order);
+  }
+}

@@ -1,0 +1,65 @@
+// What a page of a member's feed proves: docs/receipts.md.
+
+import type { FinalBlock } from "./finality.js";
+import { type Detail, type Mark, openPage } from "./page.js";
+import { type Receipt, type Verifier, receiptByHistory } from "./receipt.js";
+import { check } from "./wire.js";
+
+/** A Cursor is a place in a member's history: the first outcome whose number, height and block time are at least these. {} is the start. */
+export interface Cursor { number?: bigint; height?: bigint; timeMs?: bigint }
+
+/** A FeedOutcome is one of a member's outcomes. They are numbered from 0, for ever. */
+export interface FeedOutcome { number: bigint; receipt: Receipt }
+
+/** A FeedPage is a verified stretch of a member's history, from the cursor that it was opened with. */
+export interface FeedPage {
+  member: bigint;
+  outcomes: FeedOutcome[];
+  /** The numbers of outcomes that the node gave only as hashes. A client takes no such page. */
+  withheld: bigint[];
+  /** At the detail "keys": those of the refs that the member used at each height, 16 bytes each. */
+  keys: { height: bigint; keys: Uint8Array }[];
+  /** How many entries it has. Each is up to 1,024 outcomes of one block. */
+  entries: number;
+  /** How many outcomes the history has by the page's end. That is less than the cursor's number if the node is behind. */
+  reached: bigint;
+  /** Where to go on from. */
+  next: Cursor & { number: bigint };
+  /** The block that proves the page, and whether the member has no further outcome up to that. */
+  head: FinalBlock;
+  atHead: boolean;
+  /** No outcome is still to come of a block up to this height or dated before this time, nor one that counts as of a time before this clock's. */
+  complete: { height: bigint; timeMs: bigint; clockMs: bigint };
+}
+
+const hasPassed = ({ number = 0n, height = 0n, timeMs = 0n }: Cursor, mark: Mark): boolean => mark.outcomes <= number || mark.height < height || mark.timeMs < timeMs;
+
+/** openFeed verifies that a page is true, leaves nothing out from the cursor on, and has the detail. The caller must check its member. */
+export function openFeed(verifier: Verifier, finality: Uint8Array, encoded: Uint8Array, from: Cursor, detail: Detail): FeedPage {
+  const head = verifier.verifyBlock(finality);
+  const page = openPage(encoded, head.state);
+  const [{ member, start, entries, atHead }, { number: first = 0n }] = [page, from];
+  check(hasPassed(from, start) && !(entries.length > 0 && hasPassed(from, entries[0].to)), "the page does not start at the cursor");
+  const last = entries.at(-1);
+  const end = (last?.to ?? start).outcomes;
+  const opened: FeedPage = {
+    member, outcomes: [], withheld: [], keys: [], entries: entries.length, reached: end, next: { ...from, number: end > first ? end : first }, head, atHead,
+    complete: last && !atHead
+      ? { height: last.to.height - 1n, timeMs: last.to.timeMs, clockMs: last.clockMs }
+      : { height: head.height, timeMs: head.timeMs, clockMs: page.clockMs },
+  };
+  entries.forEach((entry, index) => {
+    // An outcome from before a migration has no block of its own.
+    check(entry.detail === detail || (entry.detail === "outcomes" && detail === "receipts"), "an entry lacks the detail that was asked for");
+    if (entry.keys) opened.keys.push({ height: entry.to.height, keys: entry.keys });
+    const own = entry.finality && verifier.openBlock(entry.finality);
+    check(!own || (own.block.height === entry.to.height && own.block.timeMs === entry.to.timeMs), "an entry has the proof of another block");
+    entry.items.forEach(({ leaf, inclusion }, item) => {
+      const number = entry.from.outcomes + BigInt(item);
+      if (number < first) return;
+      if (leaf.length === 0) opened.withheld.push(number);
+      else opened.outcomes.push({ number, receipt: own ? own.open(inclusion!) : receiptByHistory(verifier.genesis, head, finality, page, index, item) });
+    });
+  });
+  return opened;
+}

@@ -1,0 +1,218 @@
+// The nodes that a client can ask, and what all its calls share.
+
+import { listedNodes, nodeOf, relayNodes, withoutSlash } from "./addresses.js";
+import { Followers } from "./followers.js";
+import { MissingHandover, epochOf } from "./history.js";
+import type { Signer } from "./instruction.js";
+import type { Verifier } from "./receipt.js";
+import { observerNumber, validatorsByKey } from "./table.js";
+import { type Post, StreamEnded, fetchStream, messagesOf, postBy } from "./transport.js";
+import { Trust } from "./trust.js";
+import { check, fromBase64, join, toBase64URL, u32, u64 } from "./wire.js";
+
+/** An Archive is a node that keeps all history. */
+export interface Archive {
+  /** As https://host:port. */
+  node: string;
+  /** Its index in the stake table, or its observerNumber. Don't take the node's word for it: a token for another's index would let it read there as you. */
+  validator: number;
+}
+
+export interface Connections {
+  /**
+   * The text of addresses.csv: the client then uses whichever are the relays, as the table changes.
+   * Or a fixed list of https://host:port, such as your own observers. A leaf among them only wastes a try.
+   * To read your history the client must know a node's number, so give that too, unless pinnedPost tells it.
+   */
+  nodes: { addresses: string } | (string | Archive)[];
+  /**
+   * Those of the nodes that you run, or trust as if you did. Their word needs no proof. With pinnedPost give
+   * their keys, in hexadecimal, since any validator could answer at an address. With fetch give their URLs.
+   * A query then takes one call, and not a third of stake; we have not measured the wait that this saves. There are none by
+   * default, because a node that is believed wrongly can falsify the list of open trades. See journal/credible-nodes.md.
+   */
+  own?: string[];
+  /** By default fetch, which needs nodes with ordinary certificates. See pinnedPost for the others. */
+  post?: Post;
+  /** How long an instruction may go unanswered before six nodes have it. By default, long enough for a block to have passed it over. */
+  patienceMs?: number;
+}
+
+/** Behind means that a node's word is older than what the client has verified, and so counts for nothing. */
+export class Behind extends Error {
+  override name = "Behind";
+}
+
+/** The longest that a node is asked to wait for a receipt. */
+export const waitMs = 10_000;
+/** Beyond a call's wait, for the answer to travel. */
+export const graceMs = 2_000;
+/** A node that failed is left alone for this long. */
+export const restMs = 1_000;
+export const tickMs = 100;
+/** Honest nodes learn of a block within about this long of each other. */
+export const lagMs = 300;
+/** An instruction has gone to four more nodes each time that a block must have passed it over. */
+export const copiesPerWait = 4;
+/** A relay that is cut off looks like one that waits for a block. So others are tried meanwhile, one by one, but no closer than this. */
+const minGapMs = 640;
+/** Beyond a block interval, for an instruction to reach the proposer and its block to be decided. */
+const decisionMs = 1_200;
+/** Enough for a clock that is a little off. */
+const tokenLifeMs = 300_000;
+
+/** Why calls are aborted once another has brought the answer. */
+export const answered = new Error("the search has ended");
+
+export const sleep = (ms: number): Promise<void> => new Promise((resolve) => setTimeout(resolve, ms));
+
+const urlOf = (node: string, method: string): string => `${withoutSlash(node)}/tidewater.v1.DeskService/${method}`;
+const headersWith = (token?: string): Record<string, string> => ({ "Tidewater-Bytes-Only": "1", ...(token && { Authorization: `Bearer ${token}` }) });
+
+/** Nodes follows the stake table, and makes the calls. */
+export class Nodes {
+  /** The nodes, in the order to try them with a new instruction. */
+  readonly line: string[] = [];
+  readonly followers = new Followers();
+  readonly trust: Trust;
+  readonly patienceMs: number;
+  /** How long after one node the next is tried, while none answers. */
+  readonly gapMs: number;
+  private readonly post: Post;
+  /** The text of addresses.csv, if the line follows the table, and the epoch that it was made for. */
+  private readonly addresses?: string;
+  private linedUpFor = -1;
+  private readonly listed = new Map<number, string>();
+  private readonly numbers = new Map<string, number>();
+  private searchedAt = -Infinity;
+  /** The latest time that a block has proved, with the last epoch that was known then, how often one was asked for, and when last. */
+  private provenTime = { timeMs: 0n, epoch: 0 };
+  private timeAsks = 0;
+  private askedTimeAt = -Infinity;
+
+  constructor(readonly verifier: Verifier, { nodes, own = [], post = postBy(fetchStream), patienceMs }: Connections) {
+    if (Array.isArray(nodes)) for (const each of nodes) this.add(each);
+    else [this.addresses, this.listed] = [nodes.addresses, listedNodes(nodes.addresses)];
+    this.followers.lineUp(this.line);
+    this.followTable();
+    check(this.line.length > 0, "a client needs at least one node");
+    for (const node of this.line) check(URL.canParse(node), `${node} is not a URL`);
+    this.post = post;
+    this.trust = new Trust(own.map(withoutSlash), () => verifier.history.latest, (table, validator) => nodeOf(table, this.listed, validator));
+    this.patienceMs = patienceMs ?? verifier.history.latest.parameters.block_interval_ms + decisionMs;
+    this.gapMs = Math.max(minGapMs, this.patienceMs / (copiesPerWait + 1));
+  }
+
+  private add(given: string | Archive): void {
+    const node = withoutSlash(typeof given === "string" ? given : given.node);
+    if (!this.line.includes(node)) this.line.push(node);
+    if (typeof given !== "string") this.numbers.set(node, given.validator);
+  }
+
+  /** followTable keeps the order of the relays that stay, which says which of them have been slow. */
+  followTable(): void {
+    const table = this.verifier.history.latest;
+    if (this.addresses === undefined || table.epoch === this.linedUpFor) return;
+    const relays = relayNodes(table, this.addresses);
+    this.linedUpFor = table.epoch;
+    if (relays.length === 0) return;
+    for (const relay of table.relays) this.numbers.set(nodeOf(table, this.listed, relay) ?? "", relay);
+    this.line.splice(0, Infinity, ...new Set([...this.line.filter((node) => relays.includes(node)), ...relays]));
+    this.followers.lineUp(relays);
+  }
+
+  async call(node: string, method: string, request: object, signal: AbortSignal, token?: string, identified?: (key: string) => void): Promise<any> {
+    return JSON.parse(await this.post(urlOf(node, method), JSON.stringify(request), signal, headersWith(token), identified));
+  }
+
+  stream(node: string, method: string, request: object, signal: AbortSignal, token: string): AsyncGenerator<any, never> {
+    return messagesOf(this.post.stream ?? fetchStream, urlOf(node, method), request, signal, headersWith(token));
+  }
+
+  async token(signer: Signer, validator: number): Promise<string> {
+    const claims = join([u64(signer.member), u64(signer.keyVersion), u32(validator), u64(Date.now() + tokenLifeMs)]);
+    return toBase64URL(join([claims, await signer.sign(join(["tidewater token 1\0", this.verifier.genesis.chainId, claims]))]));
+  }
+
+  /** numberOf gives the number that a node's tokens must name. It never takes the node's word for that. */
+  async numberOf(node: string, signal: AbortSignal): Promise<number> {
+    const identified = (key: string) => this.numbers.set(node, validatorsByKey(this.verifier.history.latest).get(key) ?? observerNumber(key));
+    if (!this.numbers.has(node)) await this.call(node, "GetNetwork", {}, signal, undefined, identified);
+    if (!this.numbers.has(node)) throw new StreamEnded("unauthenticated", `to read your history at ${node}, list it as { node, validator }`);
+    return this.numbers.get(node)!;
+  }
+
+  async fetchHandovers(node: string, signal: AbortSignal): Promise<void> {
+    await this.verifier.history.fetch(node, (request) => this.post(urlOf(node, "ListHandovers"), request, signal), signal);
+    this.followTable();
+  }
+
+  /** search asks any validator whether the table has changed, since a relay that fails may have retired, and so may all the others. */
+  search(): void {
+    if (this.addresses === undefined || performance.now() - this.searchedAt < restMs) return;
+    this.searchedAt = performance.now();
+    const nodes = [...this.listed.values(), ...this.line];
+    this.fetchHandovers(nodes[Math.floor(Math.random() * nodes.length)], AbortSignal.timeout(graceMs)).catch(() => {}); // Another is next.
+  }
+
+  /** proven verifies something that a node has sent, with whatever handovers that takes. */
+  async proven<T>(node: string, signal: AbortSignal, verify: () => T): Promise<T> {
+    try {
+      return verify();
+    } catch (error) {
+      if (!(error instanceof MissingHandover)) throw error;
+    }
+    await this.fetchHandovers(node, signal);
+    return verify();
+  }
+
+  /** isByRetiredTable is true of a proof whose signers' keys may have been stolen since, and could then prove any past at all. */
+  isByRetiredTable({ electorate }: { electorate: number }): boolean {
+    return epochOf(electorate) < this.verifier.history.latest.epoch;
+  }
+
+  /**
+   * freshness gives a check for the height at which an answer without a proof was true. An honest node may have been cut off
+   * for an hour, so that must be no lower than what has been verified by now. A handover may yet show that to have been forged.
+   */
+  freshness(): (height?: string | bigint) => void {
+    const { history } = this.verifier;
+    const floor = history.verifiedHeight;
+    return (height = "0") => {
+      if (BigInt(height) < floor && BigInt(height) < history.verifiedHeight) throw new Behind(`it is at height ${height}, behind ${floor}`);
+    };
+  }
+
+  /** The chain's time, as far as it is proven. A handover voids that, since the table that it retires may have forged it. */
+  private get chainTimeMs(): bigint {
+    return this.provenTime.epoch === this.verifier.history.latest.epoch ? this.provenTime.timeMs : 0n;
+  }
+
+  /** awaitTime reports whether a final block was proven to be dated after a time. It asks one node after another, without waiting for a silent one. */
+  async awaitTime(timeMs: bigint, signal: AbortSignal): Promise<boolean> {
+    const ask = async (node: string) => {
+      const abort = AbortSignal.timeout(waitMs);
+      const { blocks: [{ finality }] } = await this.call(node, "ListBlocks", { mayBeBehind: true }, abort);
+      await this.proven(node, abort, () => {
+        const block = this.verifier.verifyBlock(fromBase64(finality));
+        if (block.timeMs > this.chainTimeMs) this.provenTime = { timeMs: block.timeMs, epoch: this.verifier.history.latest.epoch };
+      });
+    };
+    while (this.chainTimeMs <= timeMs) {
+      if (signal.aborted) return false;
+      if (performance.now() - this.askedTimeAt >= lagMs) {
+        this.askedTimeAt = performance.now();
+        ask(this.line[this.timeAsks++ % this.line.length]).catch(() => this.search());
+      }
+      await sleep(tickMs);
+    }
+    return true;
+  }
+
+  /** recentHeight gives the highest verified height, once that is of a new block, or some nodes have had time to show theirs. */
+  async recentHeight(signal: AbortSignal): Promise<bigint> {
+    if (!(await this.awaitTime(0n, signal))) throw signal.reason;
+    await this.awaitTime(BigInt(Math.round(Date.now() - 2 * this.patienceMs)), AbortSignal.timeout(graceMs));
+    return this.verifier.history.verifiedHeight;
+  }
+}

@@ -1,0 +1,160 @@
+import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { once } from "node:events";
+import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { Client, type Ending, NotCarriedOut, type Post, RefUsed, type Stream, type Terms, decodeInstruction, sign, signerFromSeed } from "../src/index.js";
+import { pinnedPost } from "../src/pinned.js";
+import { fromBase64 } from "../src/wire.js";
+import { Devnet, trade } from "./devnet.js";
+
+const payment = (ref: string, amount = 1n): Terms => ({ kind: "PAY", ref, from: { member: 1n, account: "1" }, to: { member: 2n, account: "1" }, cash: { currency: "USD", amount } });
+const uuid = () => randomUUID().replaceAll("-", "");
+
+test("on a real network that forgets refs", { timeout: 300_000 }, async (t) => {
+  const devnet = await Devnet.start(t, "--validators", "4", "--block-interval", "500ms", "--round-trips", "0s", "--parameter", "refs_kept=4");
+  const [desk, buyer] = [1, 2].map(devnet.signer);
+  const [genesis, nodes] = [devnet.genesis(), devnet.nodes()];
+  const honest = pinnedPost(genesis);
+  const clientWith = (post: Post, stream: Stream = honest.stream!) => new Client({ genesis, nodes, post: Object.assign(post.bind(undefined), { stream }) });
+  const payAll = (client: Client, refs: string[]) => Promise.all(refs.map((ref) => client.transfer(payment(ref), desk)));
+  const openTrade = (client: Client, terms: Terms) => new Promise<{ ending: Promise<Ending> }>((resolve, reject) => {
+    const ending = client.transfer(terms, [desk, buyer], { onStep: () => resolve({ ending }) });
+    ending.catch(reject);
+  });
+  const held = (ref: string): Terms => ({ ...trade(ref, 1n), schedule: { hold: true, wait: true } });
+  const release = async (target: string, client = devnet.client()) => client.transfer({ kind: "RELEASE", ref: await client.newRef(), by: 1n, target }, desk);
+
+  const oldRefs = Array.from({ length: 1100 }, uuid); // A page has 1,024, and is forgotten once it is full and old enough.
+  const [first] = await payAll(devnet.client(), ["T-1"]);
+  const oldEndings = await payAll(devnet.client(), oldRefs);
+  await payAll(devnet.client(), ["T-2", "T-3", "T-4", "T-5", "T-6"]);
+  await payAll(devnet.client(), Array.from({ length: 1100 }, uuid));
+
+  await t.test("without a key, a random ref is undecided", async () => {
+    await assert.rejects(devnet.client().submit(await devnet.sign(payment(uuid()), 1)), { reason: "CHECK_HISTORY" });
+  });
+
+  await t.test("with only its key, a desk gets the first answers", async () => {
+    const again = await payAll(devnet.client(), oldRefs.slice(0, 50));
+    assert.deepEqual(again.map(({ instruction }) => instruction), oldEndings.slice(0, 50).map(({ instruction }) => instruction));
+    const used = await devnet.client().transfer(payment("T-1", 2n), desk).catch((error) => error);
+    assert.ok(used instanceof RefUsed);
+    assert.deepEqual([used.first.instruction, used.fields], [first.instruction, ["amount"]]);
+  });
+
+  await t.test("once it has read its history, no relay turns its random refs away", async () => {
+    let referred = 0;
+    const client = clientWith((...call) => honest(...call).then((answer) => ((referred += Number(answer.includes("CHECK_HISTORY"))), answer)));
+    await payAll(client, [uuid()]);
+    assert.ok(referred > 0);
+    referred = 0;
+    await payAll(client, Array.from({ length: 20 }, uuid));
+    assert.equal(referred, 0);
+  });
+
+  for (const reason of ["REASON_CHECK_HISTORY", "REASON_USED"]) {
+    await t.test(`if every node answers ${reason}, it finds the receipt in its history, and signs nothing that could settle`, async () => {
+      const signedFor = new Set<bigint>();
+      const client = clientWith(async (url, body, ...rest) => {
+        if (url.endsWith("GetNetwork")) return honest(url, body, ...rest);
+        for (const each of JSON.parse(body).instructions) signedFor.add(decodeInstruction(fromBase64(each)).checked);
+        return JSON.stringify({ statuses: [{ stage: "STAGE_REJECTED", rejection: { reason } }] });
+      });
+      const { instruction, file } = await client.transfer(payment("T-1"), desk);
+      assert.deepEqual([instruction, [...signedFor]], [first.instruction, [0n]]);
+      devnet.verify(file);
+    });
+  }
+
+  await t.test("void gives what has settled, or keeps anything from settling", async () => {
+    const client = devnet.client();
+    assert.deepEqual((await client.void(desk, "T-1")).instruction, first.instruction);
+    const { file } = await client.void(desk, "T-0");
+    assert.deepEqual([file.kind, file.outcome], ["VOID", "cancelled"]);
+    await assert.rejects(client.transfer(payment("T-0"), desk), /^RefUsed: .* it was voided/);
+  });
+
+  await t.test("a made-up ref needs no history", async () => {
+    const client = clientWith(honest, () => assert.fail("it reads the history"));
+    assert.equal((await client.transfer(payment(await client.newRef()), desk)).outcome, "settled");
+  });
+
+  await t.test("a sender signs another's checked only if its history bears that out", async () => {
+    const client = devnet.client();
+    const { block: { height: checked } } = await client.transfer(payment("T-7"), desk);
+    const [old, fresh] = await Promise.all(["T-1", uuid()].map((ref) => sign(genesis.chainId, { terms: trade(ref, 1n), checked }, buyer)));
+    await assert.rejects(sign(genesis.chainId, old, desk), /could make you pay twice/);
+    await assert.rejects(client.transfer(old, desk), /your history shows that only up to/);
+    assert.equal((await client.transfer(fresh, desk)).outcome, "settled");
+  });
+
+  await t.test("a cosigner learns from its own history that a trade was not carried out", async () => {
+    const draft = await devnet.signUntil(BigInt(Date.now() - 1), trade("T-1", 1n), 1);
+    await assert.rejects(devnet.client().transfer(draft, buyer), NotCarriedOut);
+  });
+
+  await t.test("a trade that comes after its give-up time does not settle, whoever has signed it", async () => {
+    const late: Terms = { ...trade("L-1", 1n), schedule: { wait: true, giveUp: BigInt(Date.now() - 1) } };
+    const signed = await devnet.sign(late, 1, 2);
+    await assert.rejects(devnet.client().submit({ ...signed, expiry: BigInt(Date.now() + 60_000) }), /^Invalid: expiry is after the give-up time/);
+    assert.equal((await devnet.client().submit(signed)).outcome, "expired");
+    assert.equal((await devnet.client().transfer({ ...late, ref: "L-2" }, [desk, buyer])).outcome, "expired");
+  });
+
+  await t.test("open trades are not asked about while nothing happens to them, and share one stream", async () => {
+    let [sent, streams] = [0, 0];
+    const client = clientWith((url, ...rest) => ((sent += Number(url.endsWith("Submit"))), honest(url, ...rest)), (url, body, signal, headers) => {
+      streams++;
+      signal.addEventListener("abort", () => streams--);
+      return honest.stream!(url, body, signal, headers);
+    });
+    const trades = [await openTrade(client, held("H-1")), await openTrade(client, held("H-2")), await openTrade(client, held("H-3"))];
+    sent = 0;
+    do await setTimeout(100); while (streams !== 1);
+    await Promise.all(["H-1", "H-2", "H-3"].map((ref) => release(ref)));
+    for (const { ending } of trades) assert.deepEqual([(await ending).outcome, "block_hash" in (await ending).file], ["settled", true]);
+    assert.equal(sent, 0);
+  });
+
+  const faults: Record<string, Stream> = {
+    "are silent": async function* (_url, _body, signal) {
+      yield* (await once(signal, "abort"), []);
+    },
+    "forge pages": async function* (...call) {
+      for await (const chunk of honest.stream!(...call)) yield Buffer.from(Buffer.from(chunk).toString("latin1").replace(/("page": ?").{8}/, "$1AAAAAAAA"), "latin1");
+    },
+    "show another member's history": (url, body, signal, headers) =>
+      honest.stream!(url, body, signal, { ...headers, Authorization: `Bearer ${devnet.run("token", "--key", "members/3.key", "--node", new URL(url).host).trim()}` }),
+    "fall silent after their first page": async function* (...call) {
+      for await (const chunk of honest.stream!(...call)) {
+        yield chunk;
+        if (chunk.at(-1) === "}".charCodeAt(0)) await once(call[2], "abort");
+      }
+    },
+  };
+  for (const [i, [fault, faulty]] of Object.entries(faults).entries()) {
+    await t.test(`an open trade gets its ending though the first three nodes of four ${fault}`, async () => {
+      const client = clientWith(honest, (url, ...rest) => (url.startsWith(nodes[3]) ? honest.stream! : faulty)(url, ...rest));
+      const { ending } = await openTrade(client, held(`F-${i}`));
+      await release(`F-${i}`);
+      assert.equal((await ending).outcome, "settled");
+    });
+  }
+
+  await t.test("the feed has every outcome once, shows no ref settled twice, and resumes from a cursor", async () => {
+    const [client, all] = [devnet.client(), []] as [Client, { number: bigint; terms: Terms; ended: boolean }[]];
+    for await (const { outcomes } of client.feed(desk)) all.push(...outcomes.map(({ number, receipt }) => ({ number, terms: receipt.instruction.terms, ended: receipt.status === "final" })));
+    const ended = all.filter((each) => each.ended).map(({ terms }) => terms.ref);
+    assert.ok(all.length > 2200 && all.every(({ number }, i) => number === BigInt(i)));
+    assert.equal(new Set(ended).size, ended.length);
+    const outcomes = client.outcomes(desk, { number: all.at(-1)!.number });
+    assert.deepEqual((await outcomes.next()).value.receipt.instruction.terms, all.at(-1)!.terms);
+    const { file } = await client.transfer(payment("T-8"), desk);
+    for await (const { receipt } of outcomes) if (receipt.file.ref === "T-8") return assert.deepEqual(receipt.file, file);
+  });
+
+  await t.test("a wrong key is told so", async () => {
+    await assert.rejects(devnet.client().feed(signerFromSeed(1n, 0n, new Uint8Array(32))).next(), /no node in reach gives the history: .*sign/);
+  });
+});
