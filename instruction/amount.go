@@ -15,6 +15,9 @@ var unusualDecimals = map[int][]string{
 	4: strings.Fields("CLF UYW"),
 }
 
+// UnusualDecimals returns the currencies that don't have 2 decimal places, by how many they have. Don't modify it.
+func UnusualDecimals() map[int][]string { return unusualDecimals }
+
 // Decimals says how many decimal places an asset's minor unit stands for: 2 for USD, 0 for JPY. A bond has 0 decimal
 // places, since it is counted in whole units of face amount.
 func Decimals(asset string) int {

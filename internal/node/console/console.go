@@ -18,7 +18,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -109,9 +108,6 @@ func (c *Console) Handler() http.Handler {
 	routes.HandleFunc("GET /table.json", c.serveTable)
 	routes.HandleFunc("GET /block.json", c.serveBlock)
 	routes.HandleFunc("GET /validator.json", c.serveValidator)
-	routes.HandleFunc("GET /decimals.json", func(response http.ResponseWriter, request *http.Request) {
-		answerWith(response, instruction.Decimals(request.URL.Query().Get("currency")))
-	})
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		// Names and refs on the page were written by others, so the browser is told to run no script from elsewhere.
 		response.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
@@ -137,8 +133,10 @@ type overview struct {
 	// Now is the node's clock, by which all of the overview's times are taken.
 	Now int64 `json:"now_ms"`
 	Status
-	// StakePresent is the stake of those in Presence, by the table of Epoch.
+	// StakePresent is the stake of those in Presence, by the table of Epoch. StakeTotal comes with it, since
+	// the table that the page has read may be of another epoch.
 	StakePresent uint64          `json:"stake_present,string"`
+	StakeTotal   uint64          `json:"stake_total,string"`
 	Attested     []attestedBlock `json:"attested"`
 	Final        []finalBlock    `json:"final"`
 }
@@ -155,7 +153,7 @@ func (c *Console) serveOverview(response http.ResponseWriter, request *http.Requ
 		ChainID: c.node.Network.ID, Validator: c.node.Self, ObserverOf: c.node.ObserverOf,
 		Relay: c.node.ObserverOf == nil && network.IsRelay(c.node.Self), KeepsLedger: c.node.KeepsLedger,
 		Release: release.Version(), Epoch: network.Electorate.Epoch(), Now: time.Now().UnixMilli(), Status: status,
-		StakePresent: network.Table.Sum(status.Presence.Validators),
+		StakePresent: network.Table.Sum(status.Presence.Validators), StakeTotal: network.Table.Total(),
 	}
 	if status.Current {
 		after, _ := strconv.ParseUint(request.URL.Query().Get("after"), 10, 64)

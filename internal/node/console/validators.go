@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -19,6 +20,8 @@ type table struct {
 	Version    uint32             `json:"version"`
 	Parameters genesis.Parameters `json:"parameters"`
 	Validators []validator        `json:"validators"`
+	// UnusualDecimals lets the page show a receipt's cash without telling the node its currency.
+	UnusualDecimals map[int][]string `json:"unusual_decimals"`
 }
 
 type validator struct {
@@ -46,7 +49,7 @@ func (c *Console) serveTable(response http.ResponseWriter, _ *http.Request) {
 		answer(response, nil, err)
 		return
 	}
-	shown := table{Name: network.Genesis.Name, Epoch: latest.Number, Version: latest.Version, Parameters: latest.Parameters}
+	shown := table{Name: network.Genesis.Name, Epoch: latest.Number, Version: latest.Version, Parameters: latest.Parameters, UnusualDecimals: instruction.UnusualDecimals()}
 	for index, each := range latest.Validators {
 		shown.Validators = append(shown.Validators, validator{each.Name, each.Stake, network.IsRelay(stake.Index(index)), each.Convicted})
 	}

@@ -3,17 +3,22 @@
 
 import assert from "node:assert/strict";
 import { execSync } from "node:child_process";
+import { readFileSync } from "node:fs";
 import { type TestContext, test } from "node:test";
 import { type Page, chromium } from "playwright-core";
+import type { Step, Terms } from "../src/index.js";
 import { Devnet, trade } from "./devnet.js";
-import { cases, genesisText } from "./files.js";
+import { cases, genesisText, unpackRecording } from "./files.js";
 
-async function openBrowser(t: TestContext) {
+/** openBrowser notes every error in a page or its worker. Only a request may fail, as it does while a node is down. */
+async function openBrowser(t: TestContext, errors: string[]) {
   const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium || command -v google-chrome", { encoding: "utf8" }).trim();
   const browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
   t.after(() => browser.close());
   const context = await browser.newContext({ viewport: { width: 1440, height: 1000 }, ignoreHTTPSErrors: true });
   context.setDefaultTimeout(60_000);
+  context.on("weberror", (error) => errors.push(String(error.error().stack)));
+  context.on("console", (message) => message.type() === "error" && !message.text().startsWith("Failed to load resource") && errors.push(message.text()));
   return context;
 }
 
@@ -27,7 +32,7 @@ async function drop(page: Page, content: string | Buffer) {
     transfer.items.add(new File([Uint8Array.from(bytes)], "dropped.json"));
     return transfer;
   }, [...Buffer.from(content)]);
-  await page.dispatchEvent("main", "drop", { dataTransfer });
+  await page.dispatchEvent("body", "drop", { dataTransfer });
   await page.locator(".banner", { hasNotText: "Checking" }).waitFor();
   return page.innerText("#receipt-result");
 }
@@ -53,10 +58,9 @@ async function search(page: Page, query: string) {
 
 test("the console", { timeout: 600_000 }, async (t) => {
   // Seven of the ten are relays.
-  const devnet = await Devnet.start(t, "--validators", "10", "--block-interval", "1s", "--parameter", "minimum_relays=4");
-  const context = await openBrowser(t);
-  const errors: Error[] = [];
-  context.on("weberror", (error) => errors.push(error.error()));
+  const devnet = await Devnet.start(t, "--validators", "10", "--block-interval", "1s", "--parameter", "minimum_relays=4", "--parameter", "checkpoint_interval=8");
+  const errors: string[] = [];
+  const context = await openBrowser(t, errors);
   const page = await context.newPage();
   const [, address, watched] = /console +(\S+) +\(validator (\d+)\)/.exec(devnet.greeting)!;
   await page.goto(address);
@@ -76,7 +80,14 @@ test("the console", { timeout: 600_000 }, async (t) => {
     await shows(page, "#validator-counts", /^10 present$/);
     await shows(page, "tr[data-stage=attested]", "attested");
     await shows(page, "#final-height", /\d/);
+    await shows(page, "#condition dd", /^\d\d:\d\d:\d\d UTC up to date$/);
     await advances(page);
+  });
+
+  await step("goes on showing blocks while a link has the focus", async () => {
+    const focused = await page.$eval("#block-rows", (rows) => (rows.querySelector("a")!.focus(), document.activeElement!.getAttribute("href")));
+    await advances(page);
+    assert.equal(await page.getAttribute(":focus", "href"), focused);
   });
 
   let settledIn: Record<string, string>;
@@ -87,8 +98,8 @@ test("the console", { timeout: 600_000 }, async (t) => {
     const refusal = await client.submit(await devnet.sign(trade("too many", 2_000_000n), 1, 2));
     assert.match(await drop(page, JSON.stringify({ ...file, quantity: "5000" })), /^Not verified\s+The file's quantity/);
     assert.match(await drop(page, JSON.stringify(refusal.file)), /^Verified: short of securities\s+It did not settle/);
-    assert.match(await drop(page, JSON.stringify(expired.file)), /^Verified: expired\s+This copy [^]* may have settled/);
-    assert.match(await drop(page, JSON.stringify(file)), /^Verified: settled[^]*“<img src=x>”[^]*500 minor units of XS0000000017/);
+    assert.match(await drop(page, JSON.stringify(expired.file)), /^Verified: expired\s+It did not settle[^]*Moved\s+nothing/);
+    assert.match(await drop(page, JSON.stringify(file)), /^Verified: settled[^]*“<img src=x>”[^]*Moved\s+500 of XS0000000017 for 49,750.00 USD/);
     await shows(page, "tr[data-stage=final]", new RegExp(`^${file.height}final.*10${file.block_hash.slice(0, 8)}$`));
     await shows(page, "#wait-figure", /\d s/);
     settledIn = file;
@@ -129,11 +140,53 @@ test("the console", { timeout: 600_000 }, async (t) => {
     await shows(page, ".listing tr", /^allegedRECEIVE by member 2.*497.50 USD.*not yet instructed by you$/);
     await shows(page, ".listing tr", /^short.*Awaiting securities from you$/);
     await shows(page, ".listing tr", /^1XS0000000017999,500$/);
+    await page.fill("#account", "none");
+    await page.press("#account", "Enter");
+    await shows(page, "#page p", "None.");
+    await page.fill("#account", "1/1");
+    await page.press("#account", "Enter");
     await shows(page, ".listing tr", /^1USD[\d,]+\.\d\d$/);
   });
 
+  const [client, seller, buyer] = [devnet.client(), devnet.signer(3), devnet.signer(4)];
+  const [from, to, archive] = [{ member: 3n, account: "1" }, { member: 4n, account: "1" }, { node: devnet.nodes()[0], validator: 0 }];
+  const verdictOn = ({ file }: { file: object }) => drop(page, JSON.stringify(file));
+
+  await step("verifies an authorisation that is dropped on the desk's page", async () => {
+    const verdict = await verdictOn(await client.authorisation(archive, devnet.signer(1), { sender: 1n, ref: settledIn.ref }));
+    assert.match(verdict, /^Verified: settled[^]*Signed by\s+member 1[^]*Signed by\s+member 2/);
+  });
+
+  await step("verifies a statement, and passes no verdict on what it can't check", async () => {
+    assert.match(await drop(page, `${JSON.stringify(settledIn)}\n`.repeat(2)), /^Not verified here\s+This page can’t check/);
+    assert.match(await verdictOn(await client.statement(archive, seller)), /^Verified: a statement\s+It has all that member 3 held[^]*XS0000000017\s+1,000,000/);
+  });
+
+  await step("shows the seller's price, if the buyer's was only within the tolerance", async () => {
+    const side = (kind: string, amount: bigint) => ({ ...trade("near", 10n), kind, from, to, cash: { currency: "USD", amount } }) as Terms;
+    const [, bought] = await Promise.all([client.transfer(side("DELIVER", 10_000n), seller), client.transfer(side("RECEIVE", 10_050n), buyer)]);
+    assert.match(await verdictOn(bought), /^Verified: settled[^]*Moved\s+10 of XS0000000017 for 100.00 USD\s+Instructed\s+10 of XS0000000017 for 100.50 USD/);
+  });
+
+  await step("shows a part", async () => {
+    const terms = { ...trade("part", 1_999_980n), from, to, schedule: { wait: true, partial: true } } as Terms;
+    const stop = new AbortController();
+    const part = await new Promise<Step>((onStep) => void client.transfer(terms, [seller, buyer], { signal: stop.signal, onStep: (each) => each.progress?.moved.quantity && onStep(each) }).catch(() => {}));
+    stop.abort();
+    assert.match(await verdictOn(part), /^Verified step: partly settled[^]*Moved\s+999,990 of XS0000000017 for 24,875.00 USD\s+Instructed\s+1,999,980 /);
+  });
+
+  await step("shows a coupon, and a holder's share", async () => {
+    const coupon = { kind: "COUPON", ref: "C-1", from: { ...from, member: 1n }, securities: { isin: "XS0000000017", quantity: 10n }, cash: { currency: "USD", amount: 3n }, record: 0n } as const;
+    const paid = await client.transfer(coupon, devnet.signer(1));
+    for await (const { receipt } of client.outcomes(devnet.signer(2), { height: paid.block.height - 1n })) {
+      assert.match(await verdictOn(receipt), /INTEREST[^]*Moved\s+3,001.50 USD\s+For holding\s+1,000,500 of/);
+      break;
+    }
+    assert.match(await verdictOn(paid), /Paid\s+12,000.00 USD on 4,000,000 of XS0000000017\s+Rate\s+0.03 USD for every 10 of/);
+  });
+
   await step("judges every shared case by a dropped genesis file", async () => {
-    await page.click("header >> text=Network");
     assert.match(await drop(page, cases[0].file!), /another network/);
     assert.match(await drop(page, genesisText), /Using your genesis file/);
     for (const { name, genuine, file, compact } of cases) {
@@ -141,7 +194,22 @@ test("the console", { timeout: 600_000 }, async (t) => {
     }
   });
 
-  const leaf = await context.newPage();
+  await step("verifies a receipt of format 1, by the files of its time", async () => {
+    const recording = unpackRecording();
+    const dropOld = (path: string) => drop(page, readFileSync(`${recording}/${path}`));
+    assert.match(await dropOld("proofs/last.json"), /^Not verified here[^]*before its migration/);
+    await dropOld("devnet/genesis.json");
+    assert.match(await dropOld("proofs/last.json"), /^Not verified here[^]*drop handovers.json/);
+    await dropOld("devnet/handovers.json");
+    assert.match(await dropOld("proofs/last.json"), /^Verified: settled[^]*Moved\s+11 of XS2027000012/);
+  });
+
+  const [leaf, list] = [await context.newPage(), await context.newPage()];
+  await step("doesn't call a relay's validator a leaf", async () => {
+    await leaf.goto(`http://${/admin = "(.*)"/.exec(devnet.read("validators/0/config.toml"))![1]}`);
+    await shows(leaf, "#wait-note", "port of a relay’s validator");
+  });
+
   await step("shows a leaf's view, over TLS", async () => {
     await leaf.goto(devnet.nodes()[9]);
     await shows(leaf, "#viewpoint", "leaf");
@@ -151,7 +219,10 @@ test("the console", { timeout: 600_000 }, async (t) => {
   });
 
   await step("follows an outage of 30 percent", async () => {
+    await list.goto(`${address}/#/validators`);
+    await shows(list, ".listing tr", /^validator0relaypresent/);
     devnet.obey("kill 30%");
+    await shows(list, ".listing tr", /^validator0relayabsent/);
     await shows(page, "#stake-share", "70.0%");
     await shows(page, "#validator-counts", /^7 present3 absent$/);
     await shows(page, "#validator-detail", /: validator0\s\(10.0%\), validator1\s\(10.0%\), validator2\s\(10.0%\)$/);
@@ -197,9 +268,27 @@ test("the console", { timeout: 600_000 }, async (t) => {
   await step("says so when its own node is gone, and comes back with it", async () => {
     devnet.obey(`kill ${watched}`);
     await shows(page, "#verdict", "Node unreachable");
+    await shows(list, ".listing tr", /^validator0relayunknown/);
     devnet.obey("restart");
     await shows(page, "#verdict", "Healthy");
     await advances(page);
+  });
+
+  await step("follows a change of the table, and verifies a receipt by the new one", async () => {
+    await Promise.all([page.reload(), list.goto(devnet.nodes()[0])]);
+    await shows(page, "#validator-counts", /^10 present$/);
+    devnet.run("set-stake", "--key", "members/1.key", "0=0", "9=0");
+    await shows(list, "#verdict", "Retired");
+    await shows(page, "#validator-counts", /^8 present$/);
+    await shows(page, "#stake-share", "100.0%");
+    const ending = await client.transfer(trade("after the change", 1n), [devnet.signer(1), devnet.signer(2)]);
+    assert.ok(ending.block.electorate > 0);
+    assert.match(await verdictOn(ending), /^Verified: settled/);
+  });
+
+  await step("fails on an error in the worker", async () => {
+    await Promise.all([context.waitForEvent("weberror"), page.workers()[0].evaluate(() => void Promise.reject(new Error("planted")))]);
+    assert.match(errors.splice(0).join(), /planted/);
   });
 
   // Too many to run here, so this step alone doctors the node's answers.
@@ -209,7 +298,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
     const presence = { height: 1, validators: Buffer.alloc(250, 0x3f).toString("base64"), roll_call: true };
     await page.route("**/table.json", async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), validators } }));
     await page.route("**/overview.json*", async (route) => route.fulfill({
-      json: { ...(await (await route.fetch()).json()), presence, stake_present: String(present) },
+      json: { ...(await (await route.fetch()).json()), presence, stake_present: String(present), stake_total: String(validators.reduce((sum, each) => sum + BigInt(each.stake), 0n)) },
     }));
     await page.reload();
     await shows(page, "#validator-counts", /^1,500 present500 absent$/);
@@ -222,9 +311,11 @@ test("the console", { timeout: 600_000 }, async (t) => {
 
 test("the console in emergency mode", { timeout: 180_000 }, async (t) => {
   const devnet = await Devnet.start(t, "--validators", "4", "--force-emergency");
-  const page = await (await openBrowser(t)).newPage();
+  const errors: string[] = [];
+  const page = await (await openBrowser(t, errors)).newPage();
   await page.goto(/console +(\S+)/.exec(devnet.greeting)![1]);
   await shows(page, "#reason", / ([1-9]\d*) of the last \1 blocks of transfers needed emergency mode/);
   await shows(page, "tr[data-stage=final]", "emergency");
   await shows(page, "tr[data-stage=final]", "closing block");
+  assert.deepEqual(errors, []);
 });

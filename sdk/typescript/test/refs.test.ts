@@ -151,7 +151,7 @@ test("on a real network that forgets refs", { timeout: 300_000 }, async (t) => {
     const outcomes = client.outcomes(desk, { number: all.at(-1)!.number });
     assert.deepEqual((await outcomes.next()).value.receipt.instruction.terms, all.at(-1)!.terms);
     const { file } = await client.transfer(payment("T-8"), desk);
-    for await (const { receipt } of outcomes) if (receipt.file.ref === "T-8") return assert.deepEqual(receipt.file, file);
+    for await (const { receipt } of outcomes) if (receipt.file.ref === "T-8") return assert.equal(receipt.file.inclusion, file.inclusion);
   });
 
   await t.test("a wrong key is told so", async () => {

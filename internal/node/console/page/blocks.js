@@ -1,6 +1,6 @@
 // The newest blocks, each either attested or final.
 
-import { blockLink, byId, count, html, keepsLedger, validatorLink } from "./elements.js";
+import { blockLink, byId, count, html, keepsLedger, redraw, validatorLink } from "./elements.js";
 
 const maxRows = 100;
 const waveLength = 1024;
@@ -19,8 +19,8 @@ export const stageBadge = (stage) => html("span", { class: `stage ${stage}` }, s
 function row({ network, overview }, block, stage) {
   const notes = [closes(block) ? "closing block" : decidedBy(network, block.iteration), block.replaced && `replaced ${block.replaced.join(", ")}`];
   const final = stage === "final";
-  // Until a block is final it has no outcomes to count, a closing block never has any, and a leaf sees none.
-  const outcomes = (number) => html("td", { class: "number" }, final && !closes(block) && keepsLedger(overview) ? count(number) : "–");
+  // Until a block is final it has no outcomes to count, a closing block seldom has any, and a leaf sees none.
+  const outcomes = (number) => html("td", { class: "number" }, final && (!closes(block) || block.settled + block.refused > 0) && keepsLedger(overview) ? count(number) : "–");
   return html("tr", { "data-stage": stage },
     html("td", {}, final ? blockLink(block.height) : count(block.height)),
     html("td", {}, stageBadge(stage)),
@@ -30,12 +30,17 @@ function row({ network, overview }, block, stage) {
     html("td", { class: "number" }, html("code", { title: block.hash }, block.hash.slice(0, 8))));
 }
 
+const aimingMs = 2000;
+let pointedAt = -Infinity;
+byId("block-rows").onpointermove = () => (pointedAt = performance.now());
+
 export function drawBlocks(view) {
   const { overview, final } = view;
   // Rows that moved under the pointer would lead to the wrong block.
-  if (byId("block-rows").querySelector("a:hover, a:focus")) return;
+  if (performance.now() < pointedAt + aimingMs) return;
   const attested = (overview.attested ?? []).toSorted((a, b) => b.height - a.height || a.iteration - b.iteration);
-  byId("block-rows").replaceChildren(
+  redraw(byId("block-rows"), [
     ...attested.map((block) => row(view, block, "attested")),
-    ...final.slice(-maxRows).reverse().map((block) => row(view, block, "final")));
+    ...final.slice(-maxRows).reverse().map((block) => row(view, block, "final")),
+  ]);
 }

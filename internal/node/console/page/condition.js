@@ -1,7 +1,7 @@
 // The two answers that come first: is it confirming, and how much stake is there?
 
 import { closes, decidedBy } from "./blocks.js";
-import { byId, count, percent, say, sentence, shareOf } from "./elements.js";
+import { byId, count, percent, say, sentence, shareOf, utc } from "./elements.js";
 
 const verdicts = { healthy: "Healthy", at_risk: "Confirming, with little to spare", emergency: "Emergency mode", stalled: "Stalled", catching_up: "Catching up", repairing: "Repairing the archive", retired: "Retired", wrong_clock: "Wrong clock", unreachable: "Node unreachable" };
 const recentBlocks = 30;
@@ -41,10 +41,18 @@ function drawProposal({ overview: { proposal }, network }) {
   say("proposal", `${what} is proposed as epoch ${proposal.epoch}. ${share(proposal.stake_ready)} of its stake is ready. It starts at ${share(proposal.stake_needed)}${when}.`);
 }
 
+function drawClock({ current, settlement_clock: clock }) {
+  const known = current && clock?.time;
+  say("clock-time", known ? utc(clock.time).slice("2027-01-04 ".length) : "–");
+  say("clock-lag", !known ? "" : clock.behind || clock.lag_ms ? `${((clock.lag_ms ?? 0) / 1000).toFixed(1)} s behind` : "up to date");
+  byId("clock-lag").className = known && clock.behind ? "note problem" : "note";
+}
+
 export function drawCondition(view) {
   const { overview } = view;
   announce(overview.condition === "healthy" && overview.low_on_stake ? "at_risk" : overview.condition, explain(view));
   drawProposal(view);
+  drawClock(overview);
   const final = overview.current && view.final.at(-1);
   const attested = Math.max(0, ...(overview.attested ?? []).map((block) => block.height));
   say("final-height", final ? count(final.height) : "–");
@@ -53,8 +61,8 @@ export function drawCondition(view) {
 }
 
 /** quorumMargin compares in integers, since a single unit of stake can decide. */
-function quorumMargin({ overview, network: { total } }) {
-  const present = BigInt(overview.stake_present);
+function quorumMargin({ overview }) {
+  const [present, total] = [overview.stake_present, overview.stake_total].map(BigInt);
   const gap = percent(Math.abs(shareOf(present, total) - 2 / 3));
   if (present === 0n) return { quorum: "unknown", margin: overview.relay ? "no roll call yet" : "no final block yet" };
   if (overview.condition === "catching_up") return { quorum: "unknown", margin: "when this node last knew" };
@@ -67,8 +75,8 @@ function quorumMargin({ overview, network: { total } }) {
 export const isCounted = (view) => quorumMargin(view).quorum !== "unknown";
 
 export function drawStake(view) {
-  const { overview, network } = view;
-  const share = shareOf(overview.stake_present, network.total);
+  const { overview } = view;
+  const share = shareOf(overview.stake_present, overview.stake_total);
   const { quorum, margin } = quorumMargin(view);
   byId("stake").dataset.quorum = quorum === "yes" && overview.low_on_stake ? "barely" : quorum;
   byId("stake-fill").style.width = percent(share, 2);

@@ -4,7 +4,7 @@ import { drawBlocks } from "./blocks.js";
 import { drawCondition, drawStake, drawUnreachable, isCounted } from "./condition.js";
 import { byId, say, shareOf } from "./elements.js";
 import { ask, askForText } from "./node.js";
-import { isOverview, startPages } from "./pages.js";
+import { isOverview, refreshPage, startPages } from "./pages.js";
 import { acceptReceipts } from "./receipt.js";
 import { drawTrends } from "./trends.js";
 import { drawValidators } from "./validators.js";
@@ -14,7 +14,7 @@ const maxBlocks = 3000;
 const maxSamples = 600;
 
 /** view is all that the page knows. Its blocks and samples are oldest first. */
-const view = { network: undefined, overview: undefined, final: [], samples: [] };
+const view = { network: undefined, overview: undefined, unreachable: false, final: [], samples: [] };
 
 async function readTable() {
   const table = await ask("table.json");
@@ -25,14 +25,15 @@ async function readTable() {
 
 async function poll() {
   const overview = await ask(`overview.json?after=${view.final.at(-1)?.height ?? 0}`);
-  if (!view.network) acceptReceipts(await askForText("genesis.json"));
+  const genesis = !view.network && await askForText("genesis.json");
   if (view.network?.epoch !== overview.epoch) await readTable();
+  if (genesis) acceptReceipts(view, genesis);
   // Another network has taken this address, as a new devnet does.
   if (view.overview && view.overview.chain_id !== overview.chain_id) location.reload();
   view.overview = overview;
   view.final = [...view.final, ...(overview.final ?? [])].slice(-maxBlocks);
   if (isCounted(view)) {
-    view.samples = [...view.samples, { at: overview.now_ms, share: shareOf(overview.stake_present, view.network.total) }].slice(-maxSamples);
+    view.samples = [...view.samples, { at: overview.now_ms, share: shareOf(overview.stake_present, overview.stake_total) }].slice(-maxSamples);
   }
 }
 
@@ -45,13 +46,16 @@ function draw() {
   say("chain", overview.chain_id.slice(0, 16));
   say("release", overview.release);
   byId("chain").title = overview.chain_id;
-  drawCondition(view);
+  if (view.unreachable) drawUnreachable();
+  else drawCondition(view);
   if (isOverview()) for (const part of [drawStake, drawTrends, drawBlocks, drawValidators]) part(view);
 }
 
 for (let started = false; ; ) {
-  await poll().then(draw, drawUnreachable);
-  if (view.overview && !started) startPages(view, draw);
+  view.unreachable = await poll().then(() => false, () => true);
+  queueMicrotask(view.overview ? draw : drawUnreachable); // A fault in drawing must not end the polling.
+  if (started) await refreshPage(view);
+  else if (view.overview) startPages(view, draw);
   started = Boolean(view.overview);
   await new Promise((resolve) => setTimeout(resolve, pollMs));
 }

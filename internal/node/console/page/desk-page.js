@@ -1,7 +1,7 @@
 // A member's own view: its positions, and its trades that have not ended.
 
-import { blockLink, card, count, html, keepsLedger, note, sentence, table, utc } from "./elements.js";
-import { ask, call } from "./node.js";
+import { amount, blockLink, card, count, html, keepsLedger, note, sentence, table, utc, whyNoLedger } from "./elements.js";
+import { call } from "./node.js";
 
 const maxRows = 500;
 
@@ -12,16 +12,6 @@ let token = "";
 function memberOf(token) {
   const claims = Uint8Array.from(atob(token.replaceAll("-", "+").replaceAll("_", "/")), (letter) => letter.charCodeAt(0));
   return String(new DataView(claims.buffer).getBigUint64(0));
-}
-
-const decimals = new Map();
-
-/** amount shows minor units of a currency in its decimals. A bond has none. */
-async function amount(units, asset) {
-  if (asset.length === 3 && !decimals.has(asset)) decimals.set(asset, ask(`decimals.json?currency=${asset}`));
-  const places = (await decimals.get(asset)) ?? 0;
-  const unit = 10n ** BigInt(places);
-  return count(BigInt(units) / unit) + (places ? `.${String(BigInt(units) % unit).padStart(places, "0")}` : "");
 }
 
 /** list reads pages until it has enough rows to show. */
@@ -35,15 +25,17 @@ async function list(method, field, request) {
   return listing;
 }
 
-async function listingCard(title, { rows, height }, columns, toRow, command) {
+function listingCard(title, { rows, height }, columns, toRow, command) {
   const more = rows.length > maxRows ? [` These are the first ${maxRows}: `, html("code", {}, command), " lists them all."] : [];
   return card(title,
-    rows.length ? table(columns, await Promise.all(rows.slice(0, maxRows).map(toRow))) : html("p", {}, "None."),
+    rows.length ? table(columns, rows.slice(0, maxRows).map(toRow)) : html("p", {}, "None."),
     note("As of final height ", blockLink(height), ".", ...more));
 }
 
-async function positions(account) {
-  const toRow = async ({ account, asset, quantity }) => [account, asset, await amount(quantity, asset)];
+/** positions takes an account by itself, or after the member's number as the commands do. */
+async function positions(network, me, filter) {
+  const account = filter.startsWith(`${me}/`) ? filter.slice(me.length + 1) : filter;
+  const toRow = ({ account, asset, quantity }) => [account, asset, amount(network, quantity, asset)];
   return listingCard("Positions", await list("ListPositions", "positions", { account }), ["Account", "Asset", "#Quantity"], toRow, "tidewater positions");
 }
 
@@ -64,22 +56,22 @@ function whyOpen({ step, fields, heldBy, cancellationRequestedBy }, me) {
     sides(cancellationRequestedBy) && `cancellation requested by ${sides(cancellationRequestedBy)}`].filter(Boolean).join("; ");
 }
 
-async function tradeRow(trade, me) {
+function tradeRow(network, trade, me) {
   const { ref, sender, kind, isin, quantity, currency, due, ...rest } = trade.fields;
   const lines = (...texts) => texts.filter(Boolean).map((text) => html("div", {}, text));
   return [
     lines(ref, `${kind}${sender === me ? "" : ` by member ${sender}`}`),
     lines(`${rest.from_member}/${rest.from_account} → ${rest.to_member}/${rest.to_account}`),
-    lines(isin && `${await amount(quantity, isin)} ${isin}`, currency && `${await amount(rest.amount, currency)} ${currency}`,
+    lines(isin && `${amount(network, quantity, isin)} ${isin}`, currency && `${amount(network, rest.amount, currency)} ${currency}`,
       trade.settledQuantity > 0 && `${count(BigInt(trade.settledQuantity))} settled so far`),
     lines(due && `due ${utc(Date.parse(due))}`, `lapses ${utc(trade.lapseMs)}`),
     whyOpen(trade, me),
   ];
 }
 
-async function openTrades(me) {
+function openTrades(network, me, trades) {
   const columns = ["Ref", "Accounts", "Terms", "Dates", "Why it is open"];
-  return listingCard("Open trades, in all accounts", await list("ListOpenTrades", "trades"), columns, (trade) => tradeRow(trade, me), "tidewater trades");
+  return listingCard("Open trades, in all accounts", trades, columns, (trade) => tradeRow(network, trade, me), "tidewater trades");
 }
 
 function form(field, label, action) {
@@ -112,16 +104,17 @@ function signIn(problem) {
     note("The page forgets the token when you close or reload it. Never paste a key here."))];
 }
 
-export async function deskPage({ overview }, account) {
-  if (!keepsLedger(overview)) throw new Error("this node is a leaf, and keeps no ledger. Open the console of a relay, or of your own observer");
+export async function deskPage({ network, overview }, account) {
+  if (!keepsLedger(overview)) throw new Error(whyNoLedger(overview));
   if (!token) return signIn("");
   try {
-    // The node has checked the token by the time that it is read here.
-    const cards = [await positions(account)];
-    cards.unshift(await openTrades(memberOf(token)));
+    const trades = await list("ListOpenTrades", "trades"); // The node checks the token before it is read here.
+    const me = memberOf(token);
+    const refusal = (error) => card("Positions", html("p", { class: "problem" }, sentence(error.message)));
+    const cards = [openTrades(network, me, trades), await positions(network, me, account).catch(refusal)];
     const close = Object.assign(html("button", {}, "Close"), { onclick: () => openWith("") });
     return [
-      html("h2", {}, `Member ${memberOf(token)}`, html("nav", {}, form({ id: "account", placeholder: "One account’s positions", value: account }, "Refresh", showAgain), close)),
+      html("h2", {}, `Member ${me}`, html("nav", {}, form({ id: "account", placeholder: "One account’s positions", value: account }, "Refresh", showAgain), close)),
       ...cards,
     ];
   } catch (error) {

@@ -13,6 +13,11 @@ export const svg = (tag, attributes = {}, ...children) =>
 /** keepsLedger is false at a validator's own port, which never sees an instruction. */
 export const keepsLedger = (overview) => overview.keeps_ledger;
 
+/** whyNoLedger says so, and where to turn. */
+export const whyNoLedger = ({ relay }) => (relay
+  ? "this is the port of a relay’s validator, which sees no instructions. Open the relay’s API address, or its ledger node’s port"
+  : "this node is a leaf, and sees no instructions. Open the console of a relay, or of your own observer");
+
 export const byId = (id) => document.getElementById(id);
 
 /** say leaves unchanged text alone, so that it stays selected and isn't read aloud again. */
@@ -20,10 +25,28 @@ export function say(id, text) {
   if (byId(id).textContent !== text) byId(id).textContent = text;
 }
 
+/** redraw leaves what is unchanged alone. Otherwise the link that had the focus gets it again. */
+export function redraw(parent, children) {
+  if (children.length === parent.children.length && children.every((child, i) => child.isEqualNode(parent.children[i]))) return;
+  const focused = parent.querySelector("a:focus");
+  // New rows come at the top, so count from the bottom.
+  const twins = () => [...parent.querySelectorAll("a")].filter(({ href }) => href === focused?.href).reverse();
+  const place = twins().indexOf(focused);
+  parent.replaceChildren(...children);
+  twins()[place]?.focus({ preventScroll: true });
+}
+
 export const count = (number) => number.toLocaleString("en-US");
 export const percent = (share, digits = 1) => `${(100 * share).toFixed(digits)}%`;
 export const shareOf = (part, total) => Number(part) / Number(total);
 export const sentence = (text) => text && `${text[0].toUpperCase()}${text.slice(1)}.`;
+
+/** amount shows minor units of a currency in its decimals. A bond has none. */
+export function amount({ unusual_decimals }, units, asset) {
+  const places = asset.length > 3 ? 0 : Number(Object.keys(unusual_decimals).find((each) => unusual_decimals[each].includes(asset)) ?? 2);
+  const unit = 10n ** BigInt(places);
+  return count(BigInt(units) / unit) + (places ? `.${String(BigInt(units) % unit).padStart(places, "0")}` : "");
+}
 
 /** stakeShare keeps a small validator's share from reading as zero. */
 export function stakeShare(stake, total) {

@@ -2,7 +2,7 @@
 
 import { blockPage } from "./block-page.js";
 import { deskPage } from "./desk-page.js";
-import { byId, card, html, sentence } from "./elements.js";
+import { byId, card, html, redraw, sentence } from "./elements.js";
 import { validatorPage, validatorsPage } from "./validator-pages.js";
 
 /** Each page takes the view and the rest of its address, and returns its elements. */
@@ -14,6 +14,8 @@ const pages = {
   validators: validatorsPage,
   desk: deskPage,
 };
+
+const livePages = ["validator", "validators"];
 
 function route() {
   const [, name, argument = ""] = location.hash.split("/");
@@ -43,7 +45,16 @@ async function show(view, drawOverview) {
   byId("page").hidden = !wanted;
   byId("overview").hidden = Boolean(wanted);
   drawOverview();
-  scrollTo(0, 0);
+  if (address === "#receipt") byId("receipt").scrollIntoView({ block: "nearest" });
+  else scrollTo(0, 0);
+}
+
+/** refreshPage draws a page that shows presence again. */
+export async function refreshPage(view) {
+  const [address, wanted] = [location.hash, route()];
+  if (!livePages.includes(wanted?.name)) return;
+  const elements = await pages[wanted.name](view, wanted.argument).catch(() => {}); // Then it stays as it is.
+  if (elements && location.hash === address) redraw(byId("page"), elements);
 }
 
 export function startPages(view, drawOverview) {

@@ -1,67 +1,39 @@
 // Takes dropped files to the worker that verifies them, and shows what it proved.
 
-import { certificateNames } from "./block-page.js";
-import { byId, count, facts, html, percent, say, sentence, shareOf, utc } from "./elements.js";
+import { byId, say, sentence } from "./elements.js";
+import { banner, describeReceipt, describeStatement } from "./proofs.js";
 
 const maxFileBytes = 32 << 20;
 
-const banner = (kind, title, detail) => html("p", { class: `banner ${kind}` }, html("strong", {}, title), detail);
-const show = (...elements) => byId("receipt-result").replaceChildren(...elements);
-
-/** proven comes from the proof, never from the file's own words. */
-function proven({ file, block }) {
-  const units = (quantity, asset) => quantity && `${count(BigInt(quantity))} minor units of ${asset}`;
-  const account = (member, number) => member && `member ${member}, account ${number}`;
-  return [
-    ["Instruction", `${file.kind} “${file.ref}” by member ${file.sender}`],
-    ["From", account(file.from_member, file.from_account)],
-    ["To", account(file.to_member, file.to_account)],
-    ["Securities", units(file.quantity, file.isin)],
-    ["Cash", units(file.amount, file.currency)],
-    ["Cancels", file.target], ["Subject", file.subject && `member ${file.subject}`], ["Key", file.key],
-    ["Block", `height ${count(block.height)}, iteration ${block.iteration}`],
-    ["Time", utc(Date.parse(file.block_time))],
-    ...block.quorums.map(({ kind, signers, held, total }) => [
-      certificateNames[kind],
-      kind === "validate" ? `${held} of ${total} seats` : `${percent(shareOf(held, total))} of stake, ${count(signers)} validators`,
-    ]),
-  ];
+/** show turns to the first page, which has the verdict, from wherever a file was dropped. */
+function show(...elements) {
+  byId("receipt-result").replaceChildren(...elements);
+  if (byId("overview").hidden) location.hash = "receipt";
+  else byId("receipt").scrollIntoView({ block: "nearest" });
 }
 
-function headline({ outcome, step, progress }) {
-  if (outcome === "settled") return banner("settled", "Verified: settled", "It is final, and can never be undone.");
-  if (step) return banner("unsettled", `Verified step: ${step}`, "This is not an ending. The instruction was still open.");
-  if (outcome === "expired") {
-    return banner("unsettled", "Verified: expired", "This copy came too late, and moved nothing. A copy with a later expiry may have settled since, or may yet: ask for the ref's status.");
-  }
-  if (progress?.total.quantity) return banner("unsettled", `Verified: ${outcome}`, "A part settled, and the rest never will.");
-  return banner("unsettled", `Verified: ${outcome}`, "It did not settle, and never will.");
+function showAnswer({ network }, { name, receipt, signers, statement, chainId, epoch, unchecked, problem }) {
+  if (chainId) say("receipt-note", `Checked against your ${name}, of chain ${chainId.slice(0, 16)}.`);
+  if (problem) show(banner("refused", "Not verified", `${sentence(problem)} Do not rely on ${name}.`));
+  else if (unchecked) show(banner("", "Not verified here", unchecked));
+  else if (statement) show(...describeStatement(network, statement));
+  else if (receipt) show(...describeReceipt(network, receipt, signers));
+  else show(banner("", chainId ? "Using your genesis file" : `Using the handovers up to epoch ${epoch}`, "Now drop a receipt."));
 }
 
-function showAnswer({ name, receipt, chainId, problem }) {
-  if (problem) {
-    show(banner("refused", "Not verified", `${sentence(problem)} Do not rely on ${name}.`));
-  } else if (chainId) {
-    say("receipt-note", `Checked against your ${name}, of chain ${chainId.slice(0, 16)}.`);
-    show(banner("", "Using your genesis file", "Now drop a receipt."));
-  } else {
-    show(headline(receipt), facts(proven(receipt)));
-  }
-}
-
-export function acceptReceipts(nodeGenesis) {
+export function acceptReceipts(view, nodeGenesis) {
   const worker = new Worker("worker.js", { type: "module" });
   worker.postMessage({ nodeGenesis });
   let waiting = 0;
-  worker.onmessage = ({ data }) => --waiting === 0 && showAnswer(data);
-  worker.onerror = () => show(banner("refused", "The verifier did not load", "Reload the page."));
+  worker.onmessage = ({ data }) => --waiting === 0 && showAnswer(view, data);
+  worker.onerror = () => show(banner("refused", "The verifier has failed", "Reload the page."));
 
   async function take(files) {
     if (files.length === 0) return;
     // One verdict on show for several files could be taken for all of them.
     if (files.length > 1) return show(banner("", "One file at a time", "Nothing was checked."));
     const [file] = files;
-    if (file.size > maxFileBytes) return showAnswer({ name: file.name, problem: "it is too large to be a receipt" });
+    if (file.size > maxFileBytes) return showAnswer(view, { unchecked: "It is too large for this page. Give it to tidewater verify." });
     show(banner("", "Checking", file.name));
     const bytes = await file.arrayBuffer().catch(() => new ArrayBuffer(0));
     waiting++;

@@ -1,7 +1,7 @@
 // Presence, the wait and throughput over the last minutes, by the node's clock.
 
 import { closes } from "./blocks.js";
-import { byId, count, keepsLedger, percent, say, svg } from "./elements.js";
+import { byId, count, keepsLedger, percent, say, sentence, svg, whyNoLedger } from "./elements.js";
 
 const minute = 60_000;
 const spans = [2 * minute, 4 * minute, 10 * minute];
@@ -25,7 +25,7 @@ export function drawTrends({ overview, network, final, samples }) {
   drawChart("presence-chart", period, { top: 1, label: (share) => percent(share, 0), limit: 2 / 3, area: true, main: presence });
 
   if (!keepsLedger(overview)) {
-    for (const note of ["wait-note", "throughput-note"]) say(note, "A leaf sees no instructions. A relay’s console shows this.");
+    for (const note of ["wait-note", "throughput-note"]) say(note, sentence(whyNoLedger(overview)));
   }
 
   const waits = (field) => shown(final.filter((block) => block.longest_wait_ms > 0).map((block) => [block.final_at_ms, block[field] / 1000]));

@@ -19,7 +19,7 @@ export async function validatorsPage(view) {
   return [
     html("h2", {}, "Validators"),
     card(`Epoch ${network.epoch}, protocol version ${network.version}`, table(["Validator", "Role", "Presence", "#Stake", "#Share"], rows),
-      note(`Presence is as of height ${count(view.overview.presence.height)}.`)),
+      note(view.unreachable ? "This node is not answering." : "Presence is as of the last count that this node has.")),
   ];
 }
 
@@ -36,7 +36,7 @@ function rollCalls(calls) {
 
 export async function validatorPage(view, index) {
   const { network, final } = view;
-  const seen = await ask(`validator.json?${new URLSearchParams({ index })}`);
+  const seen = view.unreachable ? {} : await ask(`validator.json?${new URLSearchParams({ index })}`);
   const validator = network.validators[Number(index)];
   const proposed = final.filter((block) => block.proposer === validator.index).reverse();
   return [
@@ -47,7 +47,7 @@ export async function validatorPage(view, index) {
       ["Presence", presenceOf(view)(validator)],
       ["Version", seen.version
         ? `It says that it supports protocol version ${seen.version}. The chain runs version ${network.version}.`
-        : "Unknown: this node has had no link to it."],
+        : `Unknown: this node ${view.unreachable ? "is not answering" : "has had no link to it"}.`],
     ])),
     rollCalls(seen.roll_calls ?? []),
     card("Recent blocks that it proposed", proposed.length

@@ -47,7 +47,7 @@ function layOut({ validators, total }, width, height) {
 export function stateOf(view) {
   const { presence, condition } = view.overview;
   const present = membersOf(presence.validators);
-  const outdated = !isCounted(view) || (condition === "stalled" && !presence.roll_call);
+  const outdated = view.unreachable || !isCounted(view) || (condition === "stalled" && !presence.roll_call);
   return (index) => {
     if (outdated) return "unknown";
     if (present(index)) return "present";

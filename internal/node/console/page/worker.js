@@ -1,44 +1,66 @@
 // Verifies off the page's thread: the first receipt of a large network takes seconds.
 
-import { Verifier, parseGenesis } from "./verifier.js";
+import { Verifier, moved, parseGenesis, textOf, toHex, verifyAuthorisation, verifyStatement } from "./verifier.js";
 
 let verifier;
 
-function isGenesis(text) {
+/** labelOf gives what a file calls itself, in either form. It verifies nothing. */
+function labelOf(bytes) {
+  const text = new TextDecoder().decode(bytes);
   try {
-    return "validators" in JSON.parse(text);
+    const file = JSON.parse(text);
+    return "validators" in file ? "genesis" : String(file.format);
   } catch {
-    return false;
+    return /^\{.*\}\r?\n\{/.test(text) ? "tidewater receipts" : text.slice(0, Math.max(0, text.indexOf("\0")));
   }
 }
 
-/** The node's handovers need no trust: each is checked against the genesis. They come first, since a table that has retired may have signed it. */
-async function verify(bytes) {
+/** The node's handovers need no trust: each is checked against the genesis. They come first, since a table that has retired may have signed a proof. */
+async function fetchHandovers() {
   const signal = AbortSignal.timeout(10_000);
-  await verifier.history.fetch("this node", (body) => listHandovers(body, signal), signal).catch(() => {}); // Then a receipt that needs one says so.
-  return verifier.verify(bytes);
+  const list = async (body) => (await fetch("tidewater.v1.DeskService/ListHandovers", { method: "POST", headers: { "Content-Type": "application/json" }, body, signal })).text();
+  await verifier.history.fetch("this node", list, signal).catch(() => {}); // Then a proof that needs one says so.
 }
 
-async function listHandovers(body, signal) {
-  const response = await fetch("tidewater.v1.DeskService/ListHandovers", { method: "POST", headers: { "Content-Type": "application/json" }, body, signal });
-  return response.text();
-}
+const withMoved = (receipt) => ({ ...receipt, moved: moved(receipt) });
 
 async function examine(bytes) {
-  const text = new TextDecoder().decode(bytes);
-  if (!isGenesis(text)) return { receipt: await verify(bytes) };
-  verifier = new Verifier(parseGenesis(new TextDecoder("utf-8", { fatal: true }).decode(bytes)));
-  return { chainId: Array.from(verifier.genesis.chainId, (byte) => byte.toString(16).padStart(2, "0")).join("") };
+  const label = labelOf(bytes);
+  if (label === "genesis") {
+    verifier = new Verifier(parseGenesis(textOf(bytes, "the genesis file")));
+    return { chainId: toHex(verifier.genesis.chainId) };
+  }
+  if (label.startsWith("tidewater handovers")) {
+    verifier.history.read(textOf(bytes, "the file of handovers"));
+    return { epoch: verifier.history.latest.epoch };
+  }
+  const [, kind, format] = /^tidewater (receipt|authorisation|statement) (\d+)$/.exec(label) ?? [];
+  if (!kind && label.startsWith("tidewater ")) return { unchecked: "This page can’t check such a file. Give it to tidewater verify." };
+  if (format === "1" && verifier.genesis.format !== 1) return { unchecked: "It is of format 1. First drop the genesis file that the network had before its migration." };
+  await fetchHandovers();
+  if (kind === "statement") {
+    const { member, height, timeMs, positions } = verifyStatement(verifier, textOf(bytes, "the statement"));
+    return { statement: { member, height, timeMs, positions } };
+  }
+  if (kind !== "authorisation") return { receipt: withMoved(verifier.verify(bytes)) };
+  const { receipt, signed } = verifyAuthorisation(verifier, bytes);
+  return { receipt: withMoved(receipt), signers: signed.signatures };
 }
 
-onmessage = async ({ data: { nodeGenesis, name, bytes } }) => {
-  if (nodeGenesis) {
-    verifier = new Verifier(parseGenesis(nodeGenesis));
-    return;
-  }
+async function answer({ name, bytes }) {
   try {
     postMessage({ name, ...(await examine(bytes)) });
   } catch (error) {
+    if (error.name === "MissingHandover") return postMessage({ name, unchecked: `It needs the handover to epoch ${error.need}, which this node has not given. First drop handovers.json.` });
     postMessage({ name, problem: error.message });
+    if (error.name !== "Invalid") reportError(error);
   }
+}
+
+/** Files are taken in turn, so that the verdict on show is that of the last. */
+let turn = Promise.resolve();
+
+onmessage = ({ data }) => {
+  if (data.nodeGenesis) verifier = new Verifier(parseGenesis(data.nodeGenesis));
+  else turn = turn.then(() => answer(data));
 };

@@ -1,0 +1,66 @@
+// Says in words what a verified file proves. All of it comes from the proof, and none from the file's own words.
+
+import { certificateNames } from "./block-page.js";
+import { amount, count, facts, html, note, percent, shareOf, table, utc } from "./elements.js";
+
+const maxPositions = 50;
+
+export const banner = (kind, title, detail) => html("p", { class: `banner ${kind}` }, html("strong", {}, title), detail);
+
+function headline({ outcome, step, progress, file }) {
+  if (outcome === "settled") return banner("settled", "Verified: settled", "It is final, and can never be undone.");
+  if (step) return banner("unsettled", `Verified step: ${step}`, "This is not an ending. The instruction was still open.");
+  if (file.kind === "VOID") return banner("unsettled", "Verified: void", "Nothing has settled under this ref, and nothing ever will.");
+  // Only a receipt without a block of its own can be from before a migration.
+  if (outcome === "expired" && (file.format.endsWith(" 1") || !file.block_hash)) {
+    return banner("unsettled", "Verified: expired", "It came too late, and moved nothing. Under format 1, a copy with a later expiry could still settle.");
+  }
+  if (progress?.total.quantity) return banner("unsettled", `Verified: ${outcome}`, "A part settled, and the rest never will.");
+  return banner("unsettled", `Verified: ${outcome}`, "It did not settle, and never will.");
+}
+
+/** figures puts what moved first. It differs from the terms for a refusal, a part, a price within the tolerance, and a payout. */
+function figures(network, { instruction: { terms }, progress, moved, step, outcome }) {
+  const { securities, cash } = terms;
+  const bonds = (quantity) => quantity && `${count(quantity)} of ${securities.isin}`;
+  const money = (units) => units && `${amount(network, units, cash.currency)} ${cash.currency}`;
+  const both = (movement) => [bonds(movement.quantity), money(movement.amount)].filter(Boolean).join(" for ");
+  if (!securities && !cash) return [];
+  if (terms.kind === "INTEREST") return [["Moved", money(moved.amount) || "nothing"], ["For holding", bonds(securities.quantity)]];
+  if ("record" in terms) {
+    const rate = ["Rate", `${money(cash.amount)} for every ${bonds(securities.quantity)}`];
+    if (outcome !== "settled") return [["Moved", step === "paying" && moved.amount ? `${money(moved.amount)} from the issuer, to be paid out` : "nothing"], rate];
+    return [["Paid", `${money(progress?.total.amount) || "nothing"} on ${bonds(progress?.total.quantity) || "no bonds"}`], ["Returned", money(moved.amount)], rate];
+  }
+  const [now, inAll, instructed] = [moved, progress?.total ?? moved, { ...securities, ...cash }].map(both);
+  return [["Moved", now || "nothing"], ["In all", inAll !== now && inAll], ["Instructed", instructed !== now && instructed]];
+}
+
+export function describeReceipt(network, receipt, signers = []) {
+  const { file, block, progress } = receipt;
+  const account = (member, number) => member && `member ${member}, account ${number}`;
+  return [headline(receipt), facts([
+    ["Instruction", `${file.kind} “${file.ref}” by member ${file.sender}`],
+    ["From", account(file.from_member, file.from_account)],
+    ["To", account(file.to_member, file.to_account)],
+    ...figures(network, receipt),
+    ["Target", file.target], ["Subject", file.subject && `member ${file.subject}`], ["Key", file.key],
+    ...signers.map(({ member, keyVersion }) => ["Signed by", `member ${member}, with version ${keyVersion} of its key`]),
+    ["Block", `height ${count(block.height)}, ${file.iteration ? `iteration ${file.iteration}` : "as a later block proves"}`],
+    ["Time", utc(block.timeMs)],
+    ["Counts as of", progress?.asOfMs < block.timeMs && utc(progress.asOfMs)],
+    ...block.quorums.map(({ kind, signers, held, total }) => [
+      certificateNames[kind],
+      kind === "validate" ? `${held} of ${total} seats` : `${percent(shareOf(held, total))} of stake, ${count(signers)} validators`,
+    ]),
+  ])];
+}
+
+export function describeStatement(network, { member, height, timeMs, positions }) {
+  const rows = positions.slice(0, maxPositions).map(({ account, asset, quantity }) => [account, asset, amount(network, quantity, asset)]);
+  return [
+    banner("settled", "Verified: a statement", `It has all that member ${member} held at height ${count(height)}, ${utc(timeMs)}.`),
+    table(["Account", "Asset", "#Quantity"], rows),
+    positions.length > maxPositions ? note(`These are the first ${maxPositions} of ${count(positions.length)}.`) : "",
+  ];
+}
