@@ -23,4 +23,5 @@ export type { Parameters, Table, Validator } from "./table.js";
 export { type Position, type Statement, verifyStatement } from "./statement.js";
 export type { OpenTrade } from "./trades.js";
 export type { Post, Stream } from "./transport.js";
+export { type Policy, type Rights, userNumber } from "./users.js";
 export { Invalid } from "./wire.js";

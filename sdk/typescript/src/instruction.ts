@@ -1,7 +1,9 @@
 // Instructions, their bytes and their signatures: docs/encoding.md.
 
 import { ed25519 } from "@noble/curves/ed25519.js";
+import { checkAccount, checkAsset, checkISIN, checkRef } from "./names.js";
 import { type Schedule, checkSchedule, encodeSchedule, maxTime, readSchedule } from "./schedule.js";
+import { type Policy, type Rights, policyCodec, rightsCodec } from "./users.js";
 import { Reader, check, equal, join, list, sized, u8, varint } from "./wire.js";
 
 export interface Account { member: bigint; account: string }
@@ -37,6 +39,10 @@ interface Fields {
   asset: string;
   /** Its canonical bytes: docs/receipts.md. */
   amendment: Uint8Array;
+  rights: Rights;
+  policy: Policy;
+  /** The SHA-256 of the terms that are approved. */
+  termsHash: Uint8Array;
 }
 
 const roles = ["issuer", "cash-agent"] as const;
@@ -70,6 +76,10 @@ const kinds = {
   // The ledger writes these, one for each holder, and nobody signs them.
   INTEREST: { byte: 28, fields: ["by", "to", "securities", "cash"], signers: [] },
   PRINCIPAL: { byte: 29, fields: ["by", "to", "securities", "cash"], signers: [] },
+  APPROVE: { byte: 20, fields: ["by", "target", "termsHash"], signers: ["by"] },
+  ADD_USER: { byte: 42, fields: ["by", "key", "rights"], signers: ["by"] },
+  REVOKE_USER: { byte: 43, fields: ["by", "version"], signers: ["by"] },
+  SET_POLICY: { byte: 44, fields: ["by", "policy"], signers: ["by"] },
   // Those by which the network is governed: docs/governance.md.
   AMEND: { byte: 32, fields: ["by", "amendment"], signers: ["by"] },
   PETITION: { byte: 33, fields: ["by", "key", "amendment"], signers: ["by"] },
@@ -135,24 +145,8 @@ const maxAmendmentSize = 60 << 10;
 const defaultLifeMs = 86_400_000;
 const signatureSize = 64;
 
-function checkRef(ref: string, name: string): void {
-  const length = [...ref].length;
-  check(length >= 1 && length <= 35 && !/\p{Surrogate}/u.test(ref), `${name} must be 1 to 35 characters`);
-}
-
 function checkQuantity(quantity: bigint, name: string): void {
   check(quantity >= 1n && quantity < 10n ** 18n, `${name} must be from 1 to 10^18 - 1`);
-}
-
-export function checkAccount(id: string): void {
-  check(typeof id === "string" && /^(?! )[ -~]{1,35}(?<! )$/.test(id), "account must be 1 to 35 printable ASCII characters, with no space at either end");
-}
-
-export function checkISIN(isin: string): void {
-  check(/^[A-Z]{2}[A-Z0-9]{9}[0-9]$/.test(isin), "isin must be two capital letters, nine capital letters or digits, and a digit");
-  const digits = [...isin].flatMap((character) => [...String(parseInt(character, 36))]).map(Number).reverse();
-  const sum = digits.map((digit, place) => digit << place % 2).reduce((sum, n) => sum + (n > 9 ? n - 9 : n), 0);
-  check(sum % 10 === 0, "isin has the wrong check digit");
 }
 
 function checkKey(key: Uint8Array): void {
@@ -206,14 +200,17 @@ const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
     read: (reader) => reader.list(maxSigners - 1, () => reader.varint()),
     check: (members) => check(members.length > 0 && members.every((each, i) => i === 0 || each > members[i - 1]), "otherOperators must be some members, in ascending order"),
   },
-  version: { ...member, check: (version) => check(version > 0n, "version must be one more than that of the key that was lost") },
+  version: member,
+  rights: rightsCodec,
+  policy: policyCodec,
+  termsHash: { write: (bytes) => bytes, read: (reader) => reader.hash(), check: ({ length }) => check(length === 32, "termsHash must have 32 bytes") },
   serial: member,
   role: {
     write: (role) => u8(roles.indexOf(role) + 1),
     read: (reader) => roles[reader.u8() - 1],
     check: (role) => check(roles.includes(role), "role must be issuer or cash-agent"),
   },
-  asset: { write: sized, read: (reader) => reader.text(), check: (asset) => (/^[A-Z]{3}$/.test(asset) ? undefined : checkISIN(asset)) },
+  asset: { write: sized, read: (reader) => reader.text(), check: checkAsset },
   amendment: {
     write: sized,
     read: (reader) => reader.sized(),
@@ -262,6 +259,8 @@ function checkTerms(terms: Terms): void {
   for (const field of Object.keys(terms)) check(wanted.includes(field) || optional.includes(field), `${terms.kind} has no ${field}`);
   for (const field of wanted) check(field in terms, `${terms.kind} needs ${field}`);
   checkRef(terms.ref, "ref");
+  check(/^~.*\.![ -~]{21}$/.test(terms.ref) === (terms.kind === "APPROVE"), "an APPROVE must have a ref of the form ~HEIGHT.!HASH, and no other kind may");
+  check(fieldsOf(terms).version !== 0n || terms.kind === "REVOKE_USER", "version must be one more than that of the key that was lost");
   check((terms.stamp ?? 0n) <= maxTime, "stamp must be a time from 1970 to 9999, in milliseconds");
   // A small holding's proceeds round down to nothing.
   const unpaid = isProceeds(terms) && terms.cash.amount === 0n;

@@ -10,6 +10,7 @@ import { checkPossession } from "./keys.js";
 import { climb, hashLeaf, readPath } from "./merkle.js";
 import { type Page, openPage } from "./page.js";
 import { type Movement, type Progress, describeLifecycle, describeTime, readProgress, saysMoreThanTime } from "./schedule.js";
+import { describeRights } from "./users.js";
 import { Reader, check, equal, fromHex, hash, join, saltSize, startsWith, textOf, toHex, u8 } from "./wire.js";
 
 const outcomes = {
@@ -17,6 +18,7 @@ const outcomes = {
   7: "position would overflow", 8: "unknown member", 9: "member suspended", 10: "not permitted", 11: "cancelled",
   12: "too many open instructions", 13: "nothing to cancel", 14: "already a member", 15: "limit reached", 16: "lapsed",
   17: "not open", 18: "cancellation already requested",
+  19: "the terms differ", 20: "the user's name or key is taken", 21: "no such user", 22: "too few root keys",
   32: "unknown account", 33: "not accepted by the account", 34: "the record time has passed", 35: "the bond is being repaid",
   36: "the record time is not a day's end",
   48: "amendment refused", 49: "too many changes at once", 50: "nothing to retract", 51: "no such notice", 52: "the notice has not run out",
@@ -24,7 +26,7 @@ const outcomes = {
 
 const steps = {
   128: "unmatched", 129: "awaiting date", 130: "on hold", 131: "awaiting securities", 132: "awaiting cash",
-  133: "partly settled", 134: "cancellation requested", 144: "paying",
+  133: "partly settled", 134: "cancellation requested", 135: "awaiting approval", 144: "paying",
 } as const;
 
 /** An Outcome is how an instruction ended. */
@@ -206,6 +208,7 @@ const inWords = (values: object): Record<string, string> =>
 /** describeTerms names the terms as a receipt's file does. */
 export function describeTerms(terms: Terms, progress?: Progress): Record<string, string> {
   const { from, to, securities, cash, target, subject, otherOperators, key, bic, unsolicited, record, until, version, serial, role, asset, amendment } = fieldsOf(terms);
+  const { rights, policy, termsHash } = fieldsOf(terms);
   return inWords({
     kind: terms.kind, sender: sender(terms), ref: terms.ref,
     from_member: from?.member, from_account: from?.account, to_member: to?.member, to_account: to?.account,
@@ -213,5 +216,6 @@ export function describeTerms(terms: Terms, progress?: Progress): Record<string,
     subject, other_operators: otherOperators?.join(" "), key: key && toHex(key), bic: bic || undefined, version, serial, role, asset, amendment: amendment && toHex(amendment),
     ...describeLifecycle(terms.schedule, progress),
     unsolicited, record: describeTime(record), until: describeTime(until),
+    ...(rights && describeRights(key!, rights)), roots: policy?.roots, approve_free_deliveries: policy?.approveFreeDeliveries, terms_hash: termsHash && toHex(termsHash),
   });
 }

@@ -58,7 +58,7 @@ async function search(page: Page, query: string) {
 
 test("the console", { timeout: 600_000 }, async (t) => {
   // Seven of the ten are relays.
-  const devnet = await Devnet.start(t, "--validators", "10", "--block-interval", "1s", "--parameter", "minimum_relays=4", "--parameter", "checkpoint_interval=8");
+  const devnet = await Devnet.start(t, "--validators", "10", "--block-interval", "1s", "--parameter", "minimum_relays=4", "--parameter", "checkpoint_interval=8", "--tolerance", "USD=2,100000,25");
   const errors: string[] = [];
   const context = await openBrowser(t, errors);
   const page = await context.newPage();
@@ -277,9 +277,9 @@ test("the console", { timeout: 600_000 }, async (t) => {
   await step("follows a change of the table, and verifies a receipt by the new one", async () => {
     await Promise.all([page.reload(), list.goto(devnet.nodes()[0])]);
     await shows(page, "#validator-counts", /^10 present$/);
-    devnet.run("set-stake", "--key", "members/1.key", "0=0", "9=0");
+    devnet.run("set-stake", "--key", "members/1.key", "0=0");
     await shows(list, "#verdict", "Retired");
-    await shows(page, "#validator-counts", /^8 present$/);
+    await shows(page, "#validator-counts", /^9 present$/);
     await shows(page, "#stake-share", "100.0%");
     const ending = await client.transfer(trade("after the change", 1n), [devnet.signer(1), devnet.signer(2)]);
     assert.ok(ending.block.electorate > 0);

@@ -1,11 +1,12 @@
 import assert from "node:assert/strict";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { execFileSync } from "node:child_process";
+import { readFileSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
-import { Client, type Ending, Invalid, type OpenTrade, Rejected, type Step, type Terms, Undecided, Verifier, relayNodes, sign, signerFromFile, signerFromSeed, verifyAuthorisation, verifyStatement } from "../src/index.js";
+import { Client, type Ending, Invalid, type OpenTrade, Rejected, type Step, type Terms, Undecided, Verifier, openKeyFile, relayNodes, sign, signerFromFile, signerFromSeed, verifyAuthorisation, verifyStatement } from "../src/index.js";
 import { loadVerifier, observerNumber, pinnedPost } from "../src/pinned.js";
 import { Devnet, program, trade } from "./devnet.js";
-import { genesis as otherGenesis } from "./files.js";
+import { genesis as otherGenesis, inRepository } from "./files.js";
 
 test("on a real network", { timeout: 180_000 }, async (t) => {
   const devnet = await Devnet.start(t, "--validators", "12", "--parameter", "minimum_relays=8", "--block-interval", "500ms", "--round-trips", "0s", "--observers", "1", "--day", "3s", "--parameter", "checkpoint_interval=8");
@@ -76,6 +77,21 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
       assert.ok(turn < 10 || (await ask()));
       await own.submit(await devnet.sign(trade(`O-wait-${turn}`, 1n), 1, 2));
     }
+  });
+
+  await t.test("the README's example gets the same answer twice", () => {
+    const example = /```ts\n([^`]+)```/.exec(readFileSync(inRepository("sdk/typescript/README.md"), "utf8"))![1].replaceAll("devnet/", `${devnet.directory}/`).replace("T-1.json", `${devnet.directory}/E-1.json`).replace("T-1", "E-1");
+    const run = () => execFileSync(process.execPath, ["--input-type=module"], { input: example, cwd: inRepository("sdk/typescript"), encoding: "utf8" });
+    assert.equal(/^settled at height \d+\n$/.exec(run())![0], run());
+  });
+
+  await t.test("a key file that Go has encrypted opens only with its passphrase", async () => {
+    writeFileSync(`${devnet.directory}/passphrase`, "correct horse battery\n");
+    const key = devnet.run("keygen", "member", "--member", "5", "--out", "5.key", "--passphrase-file", "passphrase").trim();
+    const signer = await openKeyFile(devnet.read("5.key"), "correct horse battery");
+    assert.ok(signer.member === 5n && ed25519.verify(await signer.sign(Buffer.of(1)), Buffer.of(1), Buffer.from(key, "hex")));
+    await assert.rejects(openKeyFile(devnet.read("5.key"), "wrong"), /the passphrase is wrong/);
+    await assert.rejects(openKeyFile(devnet.read("5.key")), /is encrypted/);
   });
 
   await t.test("a wrong signature is rejected", async () => {

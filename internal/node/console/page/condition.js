@@ -64,6 +64,7 @@ export function drawCondition(view) {
 function quorumMargin({ overview }) {
   const [present, total] = [overview.stake_present, overview.stake_total].map(BigInt);
   const gap = percent(Math.abs(shareOf(present, total) - 2 / 3));
+  if (overview.condition === "retired") return { quorum: "unknown", margin: "this node no longer counts it" };
   if (present === 0n) return { quorum: "unknown", margin: overview.relay ? "no roll call yet" : "no final block yet" };
   if (overview.condition === "catching_up") return { quorum: "unknown", margin: "when this node last knew" };
   if (3n * present <= 2n * total) return { quorum: "no", margin: `a quorum needs over ${gap} more` };

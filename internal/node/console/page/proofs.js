@@ -22,8 +22,8 @@ function headline({ outcome, step, progress, file }) {
 /** figures puts what moved first. It differs from the terms for a refusal, a part, a price within the tolerance, and a payout. */
 function figures(network, { instruction: { terms }, progress, moved, step, outcome }) {
   const { securities, cash } = terms;
-  const bonds = (quantity) => quantity && `${count(quantity)} of ${securities.isin}`;
-  const money = (units) => units && `${amount(network, units, cash.currency)} ${cash.currency}`;
+  const bonds = (quantity) => securities && quantity && `${count(quantity)} of ${securities.isin}`;
+  const money = (units) => cash && units && `${amount(network, units, cash.currency)} ${cash.currency}`;
   const both = (movement) => [bonds(movement.quantity), money(movement.amount)].filter(Boolean).join(" for ");
   if (!securities && !cash) return [];
   if (terms.kind === "INTEREST") return [["Moved", money(moved.amount) || "nothing"], ["For holding", bonds(securities.quantity)]];
