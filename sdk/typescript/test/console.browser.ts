@@ -163,7 +163,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
   });
 
   await step("shows the seller's price, if the buyer's was only within the tolerance", async () => {
-    const side = (kind: string, amount: bigint) => ({ ...trade("near", 10n), kind, from, to, cash: { currency: "USD", amount } }) as Terms;
+    const side = (kind: string, amount: bigint) => ({ ...trade("near", 10n), kind, from, to, schedule: { tradeDate: "2027-01-04" }, cash: { currency: "USD", amount } }) as Terms;
     const [, bought] = await Promise.all([client.transfer(side("DELIVER", 10_000n), seller), client.transfer(side("RECEIVE", 10_050n), buyer)]);
     assert.match(await verdictOn(bought), /^Verified: settled[^]*Moved\s+10 of XS0000000017 for 100.00 USD\s+Instructed\s+10 of XS0000000017 for 100.50 USD/);
   });

@@ -82,7 +82,7 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
   await t.test("the README's example gets the same answer twice", () => {
     const example = /```ts\n([^`]+)```/.exec(readFileSync(inRepository("sdk/typescript/README.md"), "utf8"))![1].replaceAll("devnet/", `${devnet.directory}/`).replace("T-1.json", `${devnet.directory}/E-1.json`).replace("T-1", "E-1");
     const run = () => execFileSync(process.execPath, ["--input-type=module"], { input: example, cwd: inRepository("sdk/typescript"), encoding: "utf8" });
-    assert.equal(/^settled at height \d+\n$/.exec(run())![0], run());
+    assert.equal(/^settled at height \d+n\n$/.exec(run())![0], run());
   });
 
   await t.test("a key file that Go has encrypted opens only with its passphrase", async () => {
