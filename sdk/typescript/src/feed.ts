@@ -15,7 +15,7 @@ export interface FeedOutcome { number: bigint; receipt: Receipt }
 export interface FeedPage {
   member: bigint;
   outcomes: FeedOutcome[];
-  /** The numbers of outcomes that the node gave only as hashes. A client takes no such page. */
+  /** The numbers of outcomes that the node gave only as hashes. A client allows that only to a user, who may be limited to some accounts. */
   withheld: bigint[];
   /** At the detail "keys": those of the refs that the member used at each height, 16 bytes each. */
   keys: { height: bigint; keys: Uint8Array }[];

@@ -111,7 +111,7 @@ export interface Signature {
   /** By the signer's clock. No block that is dated well before this time carries the instruction out. */
   signedAt: bigint;
   signature: Uint8Array;
-  /** It has a path if its member signed a group of instructions at once. */
+  /** In an authorisation, it has a path if its member signed a whole envelope. */
   path?: Uint8Array;
 }
 
@@ -295,6 +295,10 @@ export const encodeSigned = ({ terms, checked, expiry }: Omit<Body, "signatures"
 
 export const encodeSigner = (by: Body["signatures"][number]): Uint8Array => join([varint(by.member), varint(by.keyVersion), varint(by.signedAt)]);
 
+/** messageOf gives what a signer signs, for an instruction's signed bytes or an envelope's root. */
+export const messageOf = (chainId: Uint8Array, what: "instruction" | "envelope", contents: Uint8Array, by: Body["signatures"][number]): Uint8Array =>
+  join([`tidewater ${what} 2\0`, chainId, contents, encodeSigner(by)]);
+
 /** madeUpAt gives the height in a ref that a client has made up, and 0 for any other. No block up to that height can have used it. */
 export function madeUpAt(ref: string): bigint {
   const height = BigInt(/^~(\d+)\.[ -~]{22}$/.exec(ref)?.[1] ?? 0);
@@ -327,7 +331,7 @@ export async function addSignatures(chainId: Uint8Array, { terms, checked, expir
   const byMember = new Map(signatures.map((signature) => [signature.member, signature]));
   for (const signer of signers) {
     const by = { member: signer.member, keyVersion: signer.keyVersion, signedAt };
-    byMember.set(by.member, { ...by, signature: await signer.sign(join(["tidewater instruction 2\0", chainId, signed, encodeSigner(by)])) });
+    byMember.set(by.member, { ...by, signature: await signer.sign(messageOf(chainId, "instruction", signed, by)) });
   }
   return { terms, checked, expiry, signatures: inSigningOrder(terms, [...byMember.values()]) };
 }
@@ -355,11 +359,12 @@ export function validate({ terms, expiry, signatures }: Body): void {
   check(first === required[0] && ordered, "the signatures are out of order");
 }
 
+export const encodeBody = (body: Body): Uint8Array => join([encodeSigned(body), list(body.signatures, (each) => [encodeSigner(each)])]);
+
 export function encodeInstruction(instruction: Instruction): Uint8Array {
   const { signatures } = instruction;
-  const signers = list(signatures, (each) => [encodeSigner(each)]);
   const paths = signatures.some((each) => each.path) ? signatures.map((each) => sized(each.path ?? new Uint8Array())) : [];
-  return join([encodeSigned(instruction), signers, ...signatures.map((each) => each.signature), ...paths]);
+  return join([encodeBody(instruction), ...signatures.map((each) => each.signature), ...paths]);
 }
 
 /** readSignatures reads all that follows a body. */

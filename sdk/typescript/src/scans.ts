@@ -24,6 +24,8 @@ export interface Watch {
   absent?(checked: bigint): void;
   failed(error: unknown): void;
   best?: Receipt;
+  /** Some outcomes were only hashes, as for a user who is limited to some accounts. Then the history can't show that there is no receipt. */
+  blind?: boolean;
 }
 
 interface Scan { watches: Map<string, Watch[]>; last?: FeedPage }
@@ -35,7 +37,8 @@ function rank(receipt: Receipt, { instruction }: Order): number {
 }
 
 /** conclude acts on what a watch has found by the end of a page, and reports whether the watch is over. */
-function conclude(watch: Watch, { complete, atHead }: FeedPage): boolean {
+function conclude(watch: Watch, { complete, atHead, withheld }: FeedPage): boolean {
+  watch.blind ||= withheld.length > 0;
   const { order, best } = watch;
   if (order.ended || complete.height < watch.through) return order.ended;
   const pastExpiry = complete.timeMs > order.instruction.expiry;
@@ -43,9 +46,10 @@ function conclude(watch: Watch, { complete, atHead }: FeedPage): boolean {
     order.take(best);
     watch.best = order.step;
   }
-  if (!best && !order.step && !order.sender && pastExpiry) order.end(new NotCarriedOut());
-  if (order.ended || order.step || !atHead) return order.ended;
-  watch.absent?.(complete.height);
+  if (!best && !order.step && !order.sender && !watch.blind && pastExpiry) order.end(new NotCarriedOut());
+  if (order.ended || !atHead || (order.step && !watch.blind)) return order.ended;
+  if (watch.blind) watch.failed("the history is not all open to this user");
+  else watch.absent?.(complete.height);
   return true;
 }
 

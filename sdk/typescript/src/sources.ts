@@ -8,6 +8,7 @@ import type { Signer } from "./instruction.js";
 import { type Nodes, answered, graceMs, waitMs } from "./nodes.js";
 import type { Detail } from "./page.js";
 import { StreamEnded } from "./transport.js";
+import { firstUser } from "./users.js";
 import { check, fromBase64 } from "./wire.js";
 
 export interface FeedOptions {
@@ -36,7 +37,7 @@ async function* pagesAt(nodes: Nodes, node: string, signer: Signer, from: Cursor
   for await (const said of nodes.stream(node, "Feed", request, signal, await nodes.token(signer, await nodes.numberOf(node, signal)))) {
     if (BigInt(said.nextNumber ?? 0) === from.number && performance.now() < verifiedAt + skipEmptyMs) continue;
     const page = await nodes.proven(node, signal, () => openFeed(nodes.verifier, fromBase64(said.finality), fromBase64(said.page), from, detail));
-    check(page.member === signer.member && page.withheld.length === 0, "the history is another member's, or an outcome is withheld");
+    check(page.member === signer.member && (page.withheld.length === 0 || signer.keyVersion >= firstUser), "the history is another member's, or an outcome is withheld");
     check(!nodes.isByRetiredTable(page.head), "its newest block is of a table that has retired");
     check(page.atHead || page.entries >= leastPageEntries || said.page.length >= leastPageLength, "it sends too little at a time");
     check(!follow || page.reached >= (from.number ?? 0n), "it has yet to reach the cursor");

@@ -22,7 +22,8 @@ async function openBrowser(t: TestContext, errors: string[]) {
   return context;
 }
 
-const shows = (page: Page, selector: string, text: string | RegExp) => page.locator(selector, { hasText: text }).first().waitFor();
+const shows = (page: Page, selector: string, text: string | RegExp) => page.locator(selector, { hasText: text }).first().waitFor()
+  .catch(async () => assert.fail(`${selector} never showed ${text}. The page says: ${(await page.innerText("body")).replace(/\s+/g, " ").slice(0, 600)}`));
 const finalHeight = async (page: Page) => Number(await page.innerText("#final-height"));
 const advances = async (page: Page) => shows(page, "tr[data-stage=final] td:first-child", new RegExp(`^${(await finalHeight(page)) + 2}$`));
 
