@@ -31,6 +31,7 @@ test("a network of format 1", { timeout: 180_000 }, async (t) => {
   execFileSync(program, ["migrate", `${directory}/devnet`], { stdio: "pipe" });
   const devnet = await Devnet.resume(t, `${directory}/devnet`, ...recordedFlags.split(" "));
   const client = devnet.client();
+  const verifyInGo = (file: object) => (devnet.run("handovers"), devnet.verify(file)); // An upgrade was waiting when the network stopped.
 
   await t.test("the new genesis file verifies new receipts, and says where to turn with old ones", async () => {
     assert.ok((await client.submit(await devnet.sign(trade("NEW-1", 1n), 1, 2))).block.height > devnet.genesis().predecessor!.height);
@@ -42,7 +43,7 @@ test("a network of format 1", { timeout: 180_000 }, async (t) => {
     for (const { instruction, block } of [twice, once]) {
       const again = await client.transfer(instruction.terms, devnet.signer(2));
       assert.deepEqual([again.instruction, again.block.height], [instruction, block.height]);
-      devnet.verify(again.file);
+      verifyInGo(again.file);
     }
     assert.deepEqual((await client.void(devnet.signer(2), "unmatched")).instruction, open.instruction);
   });
@@ -51,6 +52,6 @@ test("a network of format 1", { timeout: 180_000 }, async (t) => {
     const { signed, file } = verifyAuthorisation(old, read("authorisation-group.json"));
     const proof = await client.authorisation({ node: devnet.nodes()[0], validator: 0 }, devnet.signer(Number(file.sender)), { sender: BigInt(file.sender), ref: file.ref });
     assert.deepEqual(proof.signed, signed);
-    devnet.verify(proof.file);
+    verifyInGo(proof.file);
   });
 });
