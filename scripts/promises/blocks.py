@@ -2,8 +2,8 @@
 from record import Verdict
 
 
-def one_chain(record, final):
-    verdict = Verdict("one-chain")
+def one_chain(record):
+    verdict, final = Verdict("one-chain"), {}
     for claim in [report for report in record.reports if report.status == "final"] + [answer for answer in record.receipted() if answer.block_hash]:
         verdict.expect(final.setdefault(claim.height, claim.block_hash) == claim.block_hash, claim, "but", final[claim.height])
     return verdict
@@ -42,26 +42,5 @@ def replacement(record):
     return verdict
 
 
-def polls(lines, final):
-    """What probe.py was told. A node's answers to one call are in order, since it is asked one thing at a time."""
-    heights, reversal = Verdict("polled-heights"), Verdict("polled-outcomes")
-    highest, outcomes, confirmed = {}, {}, set()
-    for line in (line for line in lines if "node" in line):
-        node, ref = line["node"], line.get("ref")
-        if ref is None:
-            before = highest.get((node, line["call"]), 0)
-            is_on_chain = "hash" not in line or final.setdefault(line["height"], line["hash"]) == line["hash"]
-            heights.expect(line["height"] >= before and is_on_chain, line, "after", before)
-            highest[node, line["call"]] = max(before, line["height"])
-        elif line["stage"] == "STAGE_FINAL":
-            confirmed.add((node, ref))
-            outcome = (line["height"], line["outcome"])
-            reversal.expect(not line["outcome"] or outcomes.setdefault(ref, outcome) == outcome, line, "but", outcomes.get(ref))
-        else:
-            reversal.expect((node, ref) not in confirmed and not line["outcome"], line, "from a node that had called it final")
-    return [heights, reversal]
-
-
-def check(record, polled):
-    final = {}
-    return [one_chain(record, final), *stages(record), replacement(record), *polls(polled, final)]
+def check(record):
+    return [one_chain(record), *stages(record), replacement(record)]

@@ -2,37 +2,48 @@
 """Check a run of the bench against the promises, knowing only the documents and the record."""
 import argparse
 import gc
+from functools import partial
 from pathlib import Path
 
+import afterwards
 import blocks
+import books
+import bounds
 import epochs
 import issuer
 import ledger
+import polled
 import progress
 import receipts
-from record import Record, read_polls
+import replies
+from record import Record
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+def judges(program, genesis):
+    """Each takes a record, and gives some verdicts."""
+    of_the_bench = [receipts.check, partial(receipts.signatures, program=program, genesis=genesis), blocks.check, ledger.check, epochs.check, progress.check, bounds.check]
+    return [*of_the_bench, *polled.CHECKS, issuer.check, *books.CHECKS, replies.check, *afterwards.CHECKS]
+
+
+def judge(record, program, genesis):
+    gc.disable()  # Millions of rows live to the end, and scanning them would double the time.
+    return [verdict for check in judges(program, genesis) for verdict in check(record)]
+
+
+def make_parser(description):
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("workload")
     parser.add_argument("records", nargs="+", help="the bench's output directories")
     parser.add_argument("--genesis", help="also have `tidewater verify` check the receipts against this file")
     parser.add_argument("--tidewater", default="bin/tidewater", help="the program to do so with")
-    parser.add_argument("--polls", type=Path, help="what probe.py wrote during the run")
+    parser.add_argument("--polls", action="append", default=[], help="what probe.py or play.py noted during the run; repeatable")
     parser.add_argument("--outside-faults", type=Path, help="a file like faults.json, of faults that the bench did not play, such as a real power cut")
-    arguments = parser.parse_args()
-    gc.disable()  # Millions of rows live to the end, and scanning them would double the time.
-    record = Record(arguments.workload, arguments.records, arguments.outside_faults)
-    polls = list(read_polls(arguments.polls)) if arguments.polls else []
-    verdicts = [
-        *receipts.check(record, arguments.tidewater, arguments.genesis),
-        *blocks.check(record, polls),
-        *ledger.check(record, polls),
-        *epochs.check(record),
-        *issuer.check(polls),
-        *progress.check(record),
-    ]
+    return parser
+
+
+def main():
+    arguments = make_parser(__doc__).parse_args()
+    verdicts = judge(Record(arguments.workload, arguments.records, arguments.outside_faults, arguments.polls), arguments.tidewater, arguments.genesis)
     print(*verdicts, sep="\n")
     raise SystemExit(any(verdict.failures for verdict in verdicts))
 

@@ -1,6 +1,7 @@
 """Works out from the schedule alone who is connected, and so when each row is owed its receipt."""
 import math
 from bisect import bisect_left
+from collections import Counter
 from fractions import Fraction
 from itertools import groupby
 
@@ -11,6 +12,7 @@ RETURN_MS = 10_000
 LOST_DISK_RETURN_MS = 30_000
 RECORD_REBUILT_MS = 10_000  # A stall this soon after a start excuses a validator that has no signing record.
 FREE_BACKLOG, BACKLOG_PER_SECOND = 180_000, 15_000
+NIGHT, NIGHT_PER_SECOND = 50_000, 10_000
 LOST_DISK = ("restart_empty_disk", "restart_old_disk")
 INSTALLS = ("upgrade", "downgrade", "mend")
 RESTARTS = ("restart", *INSTALLS, *LOST_DISK)
@@ -39,7 +41,7 @@ class Network:
             self.misbehaving -= validators
             self.flawed -= validators if action in INSTALLS else set()
             self.delay(validators, now + (LOST_DISK_RETURN_MS if action in LOST_DISK else RETURN_MS))
-            self.recordless_since |= dict.fromkeys(validators if action in LOST_DISK else [], now)
+            self.recordless_since |= dict.fromkeys(validators if action in LOST_DISK and not fault.get("keeps_record") else [], now)
         elif action == "pause":
             self.paused |= validators - self.down
         elif action == "resume":
@@ -130,11 +132,27 @@ def connected_stretches(record, is_enough, also=None):
     return stretches
 
 
+def left_alone(record, start, end):
+    """The validators that have stake and work all through that time, if a quorum does and the run lasts so long."""
+    alone = set(record.stake) if end <= record.reports[-1].at_ms else set()
+    for since, until, _, network in states(record):
+        if since < end and start < until:
+            waiting = {validator for validator, lost in network.recordless_since.items() if since <= lost + RECORD_REBUILT_MS}
+            has_quorum = is_quorum(network.share(network.working() - waiting))
+            alone &= {validator for validator in network.working() if has_quorum and network.term.tables[-1][validator]}
+    return alone
+
+
 class Deadlines:
     def __init__(self, record):
         self.record = record
         stretches = connected_stretches(record, lambda held: held >= Fraction(7, 10))
         self.stretches = [(since, until, self.backlog_allowance(since)) for since, until in stretches]
+        together = Counter(row.due_ms for row in record.rows if row.due_ms)
+        self.nights = [(due_ms, 1000 * (count // NIGHT_PER_SECOND)) for due_ms, count in together.items() if count > NIGHT]
+
+    def night_allowance(self, start):
+        return sum(more for due_ms, more in self.nights if due_ms - PROMISE_MS < start < due_ms + PROMISE_MS + more)
 
     def backlog_allowance(self, since):
         rows = self.record.rows
@@ -142,11 +160,11 @@ class Deadlines:
         answered = sum(max(answer.answered_ms, waits_until(rows[index])) <= since for index, answer in self.record.first_answers.items())
         return 1000 * (max(0, due - answered - FREE_BACKLOG) // BACKLOG_PER_SECOND)
 
-    def of(self, due_ms):
+    def of(self, due_ms, is_dated=False):
         """When a row's clock starts and when it runs out, or None if 70% never counts for long enough."""
         for since, until, allowance in self.stretches:
             start = max(due_ms, since)
-            deadline = start + PROMISE_MS + (allowance if due_ms <= since else 0)
+            deadline = start + PROMISE_MS + (allowance if due_ms <= since else 0) + (self.night_allowance(start) if is_dated else 0)
             if deadline <= until:
                 return start, deadline
         return None

@@ -8,7 +8,7 @@ import clock
 from receipts import SEAL, Reader, digest, statement_of
 from record import Term, Verdict, is_quorum, share
 
-STAKES, UPGRADE, NEW_KEYS = 1, 3, 4
+STAKES, UPGRADE, NEW_KEYS, EVIDENCE = 1, 3, 4, 6
 # Two block intervals, 28 s for stragglers, and 8 s in which a fault may hold the chain up.
 CHANGE_MS = 40_000
 Handover = namedtuple("Handover", "epoch base id amendments header seal")
@@ -54,6 +54,10 @@ def amended(record, verdict, stake, handover, rotations, at_ms):
             rotations[validator] += 1
             asked = sum(validator in fault["validators"] for fault in requested(record, "rotate_keys", at_ms))
             verdict.expect(rotations[validator] <= asked, "epoch", handover.epoch, "replaces the keys of", validator)
+        elif kind == EVIDENCE:
+            culprit = int.from_bytes(terms.read(57)[53:], "big")
+            verdict.expect(culprit in record.liars, "epoch", handover.epoch, "convicts", culprit)
+            stake[culprit] = 0
         else:
             is_supported = share(Term(0, 0, [stake], [], 0), upgraded(record, at_ms)) >= Fraction(9, 10)
             verdict.expect(kind == UPGRADE and requested(record, "request_version", at_ms) and is_supported, "epoch", handover.epoch, "has kind", kind)
@@ -64,12 +68,12 @@ def handovers(record):
     """The tables that nodes reported are those that a desk works out from the handovers, each of which both tables sealed."""
     verdict, rotations = Verdict("handovers"), Counter()
     stake, base, proven = record.stake, bytes.fromhex(record.run["chain_id"]), {0: record.stake}
-    final = {report.height: report.block_hash for report in record.reports if report.status == "final"}
+    final = record.final_blocks()
     for handover in longest_handovers(record):
         header, term = handover.header, record.term_of(handover.header.height)
         before, stake = stake, amended(record, verdict, stake, handover, rotations, term.at_ms)
         is_sealed = handover.seal.statement == statement_of(SEAL, header) and is_quorum(share(term._replace(tables=[before, stake]), handover.seal.signers))
-        is_on_chain = final.get(header.height, header.hash.hex()) == header.hash.hex()
+        is_on_chain = final.get(header.height, (0, header.hash.hex()))[1] == header.hash.hex()
         is_in_turn = handover.base == base and header.electorate == term.electorate == 2 * handover.epoch - 1
         verdict.expect(is_sealed and is_on_chain and is_in_turn, "the handover to epoch", handover.epoch)
         base, proven[handover.epoch] = handover.id, stake
@@ -90,10 +94,11 @@ def asked_tables(record):
 
 
 def tables(record):
-    """Each table is one that the operators had asked for, in their order, and comes in by a joint vote."""
+    """Each table is one that the operators had asked for, in their order, but for convictions, which `handovers` judges. It comes in by a joint vote."""
     verdict, asked = Verdict("tables"), asked_tables(record)
     for before, term in zip(record.terms, record.terms[1:]):
-        places = [place for place, (at_ms, stake) in enumerate(asked) if at_ms <= term.at_ms and stake == term.tables[-1]]
+        convicted = {liar: 0 for liar in record.liars if not term.tables[-1][liar]}
+        places = [place for place, (at_ms, stake) in enumerate(asked) if at_ms <= term.at_ms and stake | convicted == term.tables[-1]]
         verdict.expect(places and len(before.tables) != len(term.tables), "the table from height", term.height)
         asked = asked[min(places, default=0) :]
     if len(record.terms) > 1:

@@ -5,11 +5,10 @@ documents promise. It has members, a bond and a currency of its own, so no posit
 """
 import itertools
 import json
-import subprocess
-import sys
 import time
 from collections import Counter
 
+from notes import note
 from record import Verdict
 
 TOPICS = "accounts", "coupons", "statements", "sent-again"
@@ -20,10 +19,6 @@ SUPPLY, CASH = 10**6, 10**9
 # No holding is a multiple of this, so every payment is rounded.
 COUPON_CENTS, COUPON_PER = 2125, 997
 AGAIN_SECONDS = 0.5  # Between tries of a command that got no answer.
-
-
-def note(call, **fields):
-    sys.stdout.write(json.dumps({"unix_ms": int(time.time() * 1000), "call": call, **fields}) + "\n")
 
 
 def read_positions(answer):
@@ -58,8 +53,7 @@ class Issuer:
 
     def found(self):
         for member in ISSUER, HOLDER:
-            key = subprocess.check_output([self.desk.program, "keygen", "member", "--member", str(member), "--out", self.desk.key(member)], text=True)
-            self.instruct("accounts", "settled", 0, "admit", "--member", member, "--public-key", key.strip())
+            self.instruct("accounts", "settled", 0, "admit", "--member", member, "--public-key", self.desk.make_key(member))
         for role in "issuer", "cash-agent":
             self.instruct("accounts", "settled", 0, "appoint", "--member", ISSUER, "--role", role)
         self.instruct("accounts", "settled", ISSUER, "open", "--account", TREASURY)
@@ -112,8 +106,8 @@ class Issuer:
             self.prove()
 
 
-def check(polls):
+def check(record):
     verdicts = {topic: Verdict(topic) for topic in TOPICS}
-    for line in (line for line in polls if line["call"] in verdicts):
+    for line in record.notes(*TOPICS):
         verdicts[line["call"]].expect(line["got"] == line["expected"], line)
     return verdicts.values()

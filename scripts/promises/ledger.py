@@ -6,7 +6,7 @@ from collections import defaultdict, deque
 from functools import cache
 from itertools import groupby
 
-from record import REF_USED, Verdict, as_of, may_stay_open, waits
+from record import REF_USED, Verdict, as_of, may_stay_open, read_csv, waits
 
 LARGEST_POSITION = 2**63 - 1
 # For how long a waiting trade may stay covered without settling: ten seconds of a healthy chain.
@@ -132,9 +132,9 @@ class Replay:
         self.outcomes, self.retries, self.once, self.positions, self.netting, self.reasons, self.waiting, self.proven = self.verdicts
         self.queue = Queue(record, self.waiting)
 
-    def run(self, polls):
+    def run(self):
         statements = by_height(self.record.lines("statements"), lambda statement: statement["height"])
-        proven = by_height((line for line in polls if line["call"] == "GetStatement"), lambda line: line["height"])
+        proven = by_height(self.record.notes("GetStatement"), lambda line: line["height"])
         endings = sorted((answer for answer in self.record.placed() if answer.reason != REF_USED), key=place)
         blocks = by_height(filter(self.is_first, endings), lambda answer: answer.height)
         for height in sorted({*range(self.record.highest_final + 1), *blocks, *statements}):
@@ -240,6 +240,19 @@ def due(record):
     return verdict
 
 
+def certain(record):
+    """A backlog only delays: each row ends as the workload has made certain, unless a dated one in its bond entered after it was due."""
+    verdict, expected = Verdict("only-delays"), [row.get("expected") for row in read_csv(record.workload / "transfers.csv")]
+    in_time = {step.row for step in record.steps if step.step == "awaiting date"}
+    spoilt = {row.isin for index, row in enumerate(record.rows) if expected[index] and row.due_ms and index not in in_time}
+    for answer in record.receipted():
+        if expected[answer.row] and record.rows[answer.row].isin not in spoilt:
+            verdict.expect((answer.reason or answer.outcome) == expected[answer.row], answer, "should be", expected[answer.row])
+    if verdict.checked:
+        verdict.note = f"the clock was up to {max(answer.block_ms - as_of(answer) for answer in record.receipted()) / 1000:.1f} s behind; {len(spoilt)} bonds left out"
+    return verdict
+
+
 def both_sides(record):
     """A matched trade settles for both sides in one block, or for neither."""
     verdict = Verdict("both-sides")
@@ -273,12 +286,12 @@ def compare(verdict, statements, opening, ledger):
         verdict.expect(not differences, "member", member, sorted(differences)[:4])
 
 
-def check(record, polls):
+def check(record):
     admission = Verdict("admission")
     for answer in record.answers:
         admission.expect((answer.outcome != "rejected") == is_valid(record.rows[answer.row]), answer)
     known = {*record.endings, *(answer.row for answer in record.answers if answer.block_hash or answer.outcome == "rejected" or answer.reason == REF_USED)}
     is_known = (index in known or record.is_still_open(index) for index in range(len(record.rows)))
     # An unanswered row may have settled, and then no later outcome can be judged.
-    replayed = Replay(record).run(polls) if not admission.failures and all(is_known) else map(Verdict, REPLAYED)
-    return [admission, *replayed, due(record), steps(record), both_sides(record)]
+    replayed = Replay(record).run() if not admission.failures and all(is_known) else map(Verdict, REPLAYED)
+    return [admission, *replayed, due(record), steps(record), both_sides(record), certain(record)]

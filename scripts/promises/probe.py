@@ -2,90 +2,43 @@
 """Ask every node of a running network, over and over, for its final height and for the fate of a few transfers.
 
 Start it beside `tidelab bench --data DIR`, and give what it prints to `check.py --polls`.
-Its own transfers stay within one account, so they change no position. It also fetches proven statements, and plays an issuer.
+Its own transfers are those of a member that it admits, so they change no position of the workload's. It also fetches proven statements, and plays an issuer.
 With --observer, which needs a bench with --observers, it also runs an observer, which it kills and rolls back in turn.
 """
 import argparse
 import atexit
-import http.client
 import itertools
 import json
-import random
+import re
 import shutil
 import signal
 import socket
-import ssl
 import subprocess
 import sys
-import threading
 import time
 from pathlib import Path
 
+import canaries
 import issuer
-from record import read_csv
+from api import Api, read_addresses
+from notes import spawn
+from signer import Signer
 
-POLL_SECONDS = 0.25  # Several polls fit in the few seconds for which a returning node is behind.
-PATIENCE_SECONDS = 2  # A paused node never answers.
-TRANSFER_SECONDS = 5  # Often enough that any old disk lacks some of them.
+STATEMENT_SECONDS = 5
 OBSERVER_LIFE_SECONDS = 17  # Long enough to check a bench's whole chain, and out of step with the schedules.
 OBSERVER = -1
 PROVEN_MEMBERS = 4  # The first of a workload's members are its busiest.
 
 
-class Node:
-    def __init__(self, index, address, desk):
-        self.index, self.address, self.desk = index, address, desk
-        self.token, self.chain_id = None, None
-        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-        self.connection = http.client.HTTPSConnection(address.split("@")[-1], context=context, timeout=PATIENCE_SECONDS)
-
-    def call(self, name, request):
-        """The answer, or an empty one if the node refuses or is away."""
-        headers = {"Content-Type": "application/json", "Authorization": f"Bearer {self.token}"}
-        try:
-            self.connection.request("POST", f"/tidewater.v1.DeskService/{name}", json.dumps(request), headers)
-            response = self.connection.getresponse()
-            body = response.read()
-            return json.loads(body) if response.status == 200 else {}
-        except (OSError, http.client.HTTPException):
-            self.connection.close()
-            return {}
-
-    def note(self, call, answer, **more):
-        line = {"unix_ms": int(time.time() * 1000), "node": self.index, "call": call, "height": int(answer.get("height", 0))}
-        sys.stdout.write(json.dumps(line | more) + "\n")
-
-    def poll(self):
-        network = self.call("GetNetwork", {})
-        self.chain_id = self.chain_id or network.get("chainId")
-        if not network or network["chainId"] != self.chain_id:
-            return  # Once the bench has ended, another network may take the port.
-        if "final" in network:
-            self.note("GetNetwork", network["final"], hash=network["final"]["hash"])
-        for proven in self.call("ListBlocks", {}).get("blocks", []):
-            self.note("ListBlocks", proven["block"], hash=proven["block"]["hash"])
-        if not self.token:
-            self.token = self.desk.run("token", "--node", self.address, "--timeout", "2s").strip()
-        positions = self.call("ListPositions", {"account": "999999999"})
-        if positions:
-            self.note("ListPositions", positions)
-        refs = random.sample(self.desk.refs, min(2, len(self.desk.refs)))
-        for ref, status in zip(refs, self.call("GetStatus", {"refs": refs}).get("statuses", [])):
-            self.note("GetStatus", status, ref=ref, stage=status["stage"], outcome=status.get("outcome", ""))
-
-    def watch(self):
-        while True:
-            self.poll()
-            time.sleep(POLL_SECONDS)
-
-
 class Desk:
     def __init__(self, program, data):
-        self.program, self.data, self.refs = program, data, []
+        self.program, self.data = program, data
 
     def key(self, member):
         return self.data / f"members/{member}.key"
+
+    def make_key(self, member):
+        return subprocess.check_output([self.program, "keygen", "member", "--member", str(member), "--out", self.key(member)], text=True).strip()
 
     def run(self, *arguments, member=0):
         files = ["--genesis", self.data / "genesis.json", "--handovers", self.data / "probe-handovers.json", "--key", self.key(member)]
@@ -110,10 +63,6 @@ class Desk:
         if statement:
             issuer.note("GetStatement", member=str(member), height=int(statement["height"]), positions=issuer.read_positions(statement))
 
-    def transfer(self, ref):
-        self.refs.append(ref)
-        self.run("transfer", "--ref", ref, "--from", "0/0", "--to", "0/0", "--isin", "US0378331005", "--quantity", "1", "--timeout", "5s")
-
 
 class Observer:
     """A member's own observer, set up as docs/operating.md says."""
@@ -128,7 +77,7 @@ class Observer:
         api = free_address()
         options += ["--key", key, "--permit", permit, "--listen-api", api, "--listen-admin", free_address()]
         subprocess.check_output([self.program, "init", "--home", self.home, *options])
-        self.address = f"{public}@{api}"
+        self.address = f"https://{api}"
 
     def suffer(self):
         """Each life ends with SIGKILL, and the next starts on the same disk, an empty one, or the one that the first life left."""
@@ -151,6 +100,21 @@ def free_address():
         return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
+def admin_address(data, validator):
+    """Only a validator on this machine has one in reach."""
+    config = data / f"validators/{validator}/config.toml"
+    return re.search(r'admin = "(.*)"', config.read_text())[1] if config.exists() else ""
+
+
+def send_canaries(desk, flock, public_key):
+    ask, member = issuer.Issuer(desk).ask, canaries.MEMBER
+    ask(0, "admit", "--ref", "CANARY-1", "--member", member, "--public-key", public_key)
+    for opening in [spawn(ask, member, "open", "--ref", name, "--account", f"{member}/{name}", "--unsolicited") for name in (canaries.SOURCE, canaries.TARGET)]:
+        opening.join()
+    ask(0, "issue", "--ref", "CANARY-2", "--to", f"{member}/{canaries.SOURCE}", "--isin", canaries.BOND, "--quantity", canaries.SUPPLY)
+    flock.send()
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data", type=Path, help="the bench's --data directory")
@@ -159,26 +123,29 @@ def main():
     parser.add_argument("--every", type=int, default=1, metavar="N", help="ask only every Nth validator: one prober keeps up with about 200")
     parser.add_argument("--no-issuer", action="store_true", help="for a second start on one network, where the issuer's books would be wrong")
     arguments = parser.parse_args()
-    sys.stdout.reconfigure(line_buffering=True)
     while not (arguments.data / "founded").exists():
-        time.sleep(POLL_SECONDS)
+        time.sleep(canaries.POLL_SECONDS)
     desk = Desk(arguments.tidewater, arguments.data)
-    addresses = {int(row["validator"]): row["api"].removeprefix("https://") for row in read_csv(arguments.data / "addresses.csv")}
-    addresses = {index: address for index, address in addresses.items() if index % arguments.every == 0}
+    addresses = {index: address for index, address in read_addresses(arguments.data).items() if index % arguments.every == 0}
     if arguments.observer:
         observer = Observer(desk)
         addresses[OBSERVER] = observer.address
-        threading.Thread(target=observer.suffer, daemon=True).start()
+        spawn(observer.suffer)
         atexit.register(lambda: observer.process.kill())
         signal.signal(signal.SIGTERM, lambda *_: sys.exit())
-    for index, address in addresses.items():
-        threading.Thread(target=Node(index, address, desk).watch, daemon=True).start()
+    public_key = None if desk.key(canaries.MEMBER).exists() else desk.make_key(canaries.MEMBER)
+    while not (chain_id := next(filter(None, (Api(address).call("GetNetwork").get("chainId") for address in addresses.values())), None)):
+        time.sleep(canaries.POLL_SECONDS)
+    flock = canaries.Canaries(Signer(desk.key(canaries.MEMBER), chain_id), Signer(desk.key(1), chain_id), addresses)
+    for index in addresses:
+        spawn(canaries.Watcher(flock, index, admin_address(arguments.data, index)).watch)
+    if public_key:
+        spawn(send_canaries, desk, flock, public_key)
     if not arguments.no_issuer:
-        threading.Thread(target=issuer.Issuer(desk).work, daemon=True).start()
+        spawn(issuer.Issuer(desk).work)
     for number in itertools.count():
-        desk.transfer(f"PROBE{number}")
         desk.prove_positions(number % PROVEN_MEMBERS)
-        time.sleep(TRANSFER_SECONDS)
+        time.sleep(STATEMENT_SECONDS)
 
 
 if __name__ == "__main__":

@@ -1,9 +1,13 @@
 """The promises about time: when the ledger must answer, and when it must not."""
 import math
+import re
 from bisect import bisect_left
 
 import clock
 from record import Verdict, is_quorum, waits_until
+
+# How a ledger node may end in the 40 s after a fault that is meant to end it.
+EXCUSES, EXCUSED_MS = {"stop_ledger": "hangs", "starve": "hangs", "kill_ledger": "killed", "fill_ledger_disk": "file too large|exit status 1", "rot": ""}, 40_000
 
 
 def debts(record):
@@ -22,7 +26,7 @@ def debts(record):
 def ten_seconds(record):
     verdict, deadlines, waits = Verdict("ten-seconds"), clock.Deadlines(record), []
     for index, due, answered in debts(record):
-        owed = deadlines.of(due)
+        owed = deadlines.of(due, is_dated=bool(record.rows[index].due_ms or record.rows[index].give_up_ms))
         if owed:
             verdict.expect(answered < owed[1], "row", index, "due", due, "owed by", owed[1], "answered", answered)
             waits.append((answered - owed[0], due))
@@ -88,13 +92,17 @@ def first_votes(record):
     return verdict
 
 
+def is_excused(record, crash):
+    causes = (fault for fault in record.faults if fault["action"] in EXCUSES and crash["validators"][0] in fault["validators"])
+    return any(-100 <= crash["at_ms"] - fault["at_ms"] < EXCUSED_MS and re.search(EXCUSES[fault["action"]], crash["reason"].split("its log ends")[0]) for fault in causes)
+
+
 def conduct(record):
     crashes, evidence = Verdict("no-crash"), Verdict("evidence")
-    guilty = {validator for fault in record.faults if fault["action"] == "byzantine" for validator in fault["validators"]}
-    named = {kind: set() for kind in ("crashed", "accused")}
-    for event in record.events:
+    named = {"crashed": set(), "accused": {validator for line in record.notes("accused") for validator in line["validators"]}}
+    for event in (event for event in record.events if event["kind"] != "crashed" or not is_excused(record, event)):
         named.get(event["kind"], set()).update(event.get("validators", []))
-    for validator in (set(record.stake) | named["crashed"]) - guilty:
+    for validator in (set(record.stake) | named["crashed"]) - record.liars:
         crashes.expect(validator not in named["crashed"], "validator", validator)
         evidence.expect(validator not in named["accused"], "validator", validator)
     return crashes, evidence

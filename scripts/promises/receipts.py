@@ -9,7 +9,6 @@ import subprocess
 import tempfile
 from collections import Counter, namedtuple
 from functools import cache
-from pathlib import Path
 
 import clock
 from record import REF_USED, Verdict, is_quorum, may_stay_open, share, waits
@@ -31,9 +30,17 @@ EMPTY = digest(b"tidewater/contents", b"\0")
 
 
 class Reader(io.BytesIO):
+    CUT_SHORT = IndexError, OverflowError, struct.error
+
     def varint(self):
         byte = self.read(1)[0]
         return byte if byte < 128 else byte - 128 + 128 * self.varint()
+
+    def sized(self):
+        return self.read(self.varint())
+
+    def headers(self):
+        return [self.header() for _ in range(self.varint())]
 
     def header(self):
         raw = self.read(161)
@@ -44,6 +51,10 @@ class Reader(io.BytesIO):
         statement, bitmap = struct.unpack(">BQI32sII", self.read(53)), int.from_bytes(self.read(self.varint()), "little")
         self.read(48)
         return Certificate(statement, {index for index in range(bitmap.bit_length()) if bitmap >> index & 1})
+
+
+def first_header(finality):
+    return Reader(bytes.fromhex(finality)).headers()[0]
 
 
 def statement_of(kind, header):
@@ -88,7 +99,7 @@ def is_first_child(header):
 def read_finality(record, text):
     """Return the headers, the sealers, and whether the proof has the shape and the stake that finality needs."""
     reader = Reader(bytes.fromhex(text))
-    headers = [reader.header() for _ in range(reader.varint())]
+    headers = reader.headers()
     validation, seal = reader.certificate(), reader.certificate()
     needed, has_attestation = [(seal, statement_of(SEAL, headers[-1]))], reader.read(1) == b"\1"
     if has_attestation:
@@ -106,7 +117,7 @@ def read_finality(record, text):
 
 def read_inclusion(text):
     reader = Reader(bytes.fromhex(text))
-    leaf = reader.read(reader.varint())
+    leaf = reader.sized()
     sides, root = reader.varint(), digest(b"\0", leaf)
     for step in range(reader.varint()):
         root = digest(b"\1", reader.read(32), root) if sides >> step & 1 else digest(b"\1", root, reader.read(32))
@@ -118,7 +129,7 @@ def signing_times(leaf, row, start_ms):
     reader = Reader(leaf[17:])
 
     def text():
-        return reader.read(reader.varint()).decode()
+        return reader.sized().decode()
 
     def time():
         unix_ms = reader.varint()
@@ -142,17 +153,28 @@ def signing_times(leaf, row, start_ms):
     return [(reader.varint(), reader.varint(), reader.varint() - start_ms)[-1] for _ in range(reader.varint())]
 
 
-def signatures(samples, program, genesis):
-    verdict = Verdict("signatures")
-    if genesis:
-        with tempfile.TemporaryDirectory() as directory:
-            paths = [Path(directory, f"{index}.json") for index in range(len(samples))]
-            for path, sample in zip(paths, samples):
-                path.write_text(json.dumps(sample["receipt"]))
-            result = subprocess.run([program, "verify", "--check-keys", "--genesis", genesis, *paths], capture_output=True, text=True)
+def verify(receipts, program, genesis):
+    with tempfile.NamedTemporaryFile("w", suffix=".jsonl") as file:
+        file.writelines(json.dumps(receipt) + "\n" for receipt in receipts)
+        file.flush()
+        return subprocess.run([program, "verify", "--check-keys", "--genesis", genesis, file.name], capture_output=True, text=True)
+
+
+def signatures(record, program, genesis):
+    """`tidewater verify` takes every sampled receipt, and refuses one whose last signature has a bit changed."""
+    verdict, receipts = Verdict("signatures"), [sample["receipt"] for sample in record.lines("receipts")]
+    if genesis and receipts:
+        result = verify(receipts, program, genesis)
         verdict.expect(result.returncode == 0, result.stderr[-300:])
-        verdict.note = f"{len(samples)} receipts at once"
-    return verdict
+        verdict.expect(verify([with_changed_signature(receipts[0])], program, genesis).returncode != 0, "a changed signature verifies")
+        verdict.note = f"{len(receipts)} receipts at once"
+    return [verdict]
+
+
+def with_changed_signature(receipt):
+    finality = bytearray.fromhex(receipt["finality"])
+    finality[-5] ^= 1
+    return receipt | {"finality": finality.hex()}
 
 
 def could_have_signed(record):
@@ -169,13 +191,14 @@ def could_have_signed(record):
     }
 
 
-def check(record, program, genesis):
+def check(record):
     proofs, sealers, signing = Verdict("receipts"), Verdict("sealers-were-up"), Verdict("signing-time")
     start_ms, tolerance, namesakes = record.run["start_unix_ms"], record.run["parameters"]["clock_tolerance_ms"], {}
     for row in record.rows:
         namesakes.setdefault((row.from_member, row.ref), []).append(row)
     samples, able = list(record.lines("receipts")), could_have_signed(record)
-    for sample in samples:
+    # The documents don't give the bytes of a receipt by history, which is left to `signatures`.
+    for sample in (sample for sample in samples if "block_hash" in sample["receipt"]):
         answer = record.first_answers.get(sample.get("row", 0))
         if not answer or answer.outcome == "rejected":
             proofs.expect(False, "row", sample.get("row", 0), "has a receipt, but no answer that came with one")
@@ -196,4 +219,4 @@ def check(record, program, genesis):
         for time_ms in signed:
             earliest = uses[0].at_ms - record.run.get("sides_apart_ms", 0) * (row.kind == "MATCHED") - SIGNING_SLACK_MS
             signing.expect(earliest <= time_ms <= headers[0].time_ms - start_ms + tolerance, answer, "was signed at", time_ms)
-    return [proofs, sealers, signing, signatures(samples, program, genesis)]
+    return [proofs, sealers, signing]

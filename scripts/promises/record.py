@@ -73,6 +73,14 @@ def read_outside_faults(path):
     return [{**fault, "played_ms": fault["at_ms"], "index": None} for fault in json.loads(path.read_text())] if path else []
 
 
+def count_damage_as_lost_disks(faults):
+    """A restart after meddling.py has removed or damaged files is one on a lost disk."""
+    for place, damage in enumerate(faults):
+        if damage["action"] in ("lose_ledger_disk", "lose_validator_disk", "rot"):
+            restart = next(fault for fault in faults[place:] if fault["action"] == "restart" and fault["validators"] == damage["validators"])
+            restart.update(action="restart_old_disk", keeps_record=damage["action"] == "lose_ledger_disk")
+
+
 def share(term, validators):
     """Of the table in force, and during a change the smaller share of the two."""
     return min(Fraction(sum(table[validator] for validator in validators), sum(table.values())) for table in term.tables)
@@ -87,12 +95,15 @@ def fill(blank, fields):
 
 
 class Record:
-    def __init__(self, workload, directories, outside_faults=None):
+    def __init__(self, workload, directories, outside_faults=None, polls=(), changes=None):
+        """`changes` is for doctor.py: a function for the lines of each file that it names."""
+        self.changes = changes or {}
         self.workload = Path(workload)
         self.hosts = sorted(run.parent for directory in directories for run in Path(directory).glob("**/records/*/run.json"))
         if not self.hosts:
             raise SystemExit("there is no record in those directories")
         self.run = json.loads((self.hosts[0] / "run.json").read_text())
+        self.genesis = json.loads((self.hosts[0] / "genesis.json").read_text())
         self.stake = {int(row["validator"]): int(row["stake"]) for row in read_csv(self.workload / "stake.csv")}
         self.rows = [read_row(row) for row in read_csv(self.workload / "transfers.csv")]
         self.answers = [fill(BLANK_ANSWER, line) for line in self.lines("answers") if line["outcome"] != "unknown"]
@@ -111,13 +122,42 @@ class Record:
         self.highest_final = max((report.height for report in self.reports if report.status == "final"), default=0)
         self.events = list(self.lines("events"))
         self.faults = sorted(self.read_faults() + read_outside_faults(outside_faults), key=lambda fault: fault["at_ms"])
+        count_damage_as_lost_disks(self.faults)
+        self.liars = {validator for fault in self.faults if fault["action"] == "byzantine" for validator in fault["validators"]}
         self.terms = self.read_terms()
+        self.polls = self.changes.get("polls", list)([line for path in polls for line in read_polls(path)])
+        for line in self.polls:
+            line["at_ms"], line["asked_ms"] = (line.get(name, line["unix_ms"]) - self.run["start_unix_ms"] for name in ("unix_ms", "asked_unix_ms"))
+
+    def notes(self, *calls):
+        """The checker's own lines of those kinds."""
+        return [line for line in self.polls if line["call"] in calls]
+
+    def honest_notes(self, *calls):
+        ended = min((line["at_ms"] for line in self.notes("bench-ended")), default=math.inf)
+        return [line for line in self.notes(*calls) if line["node"] not in self.liars or line["at_ms"] > ended or not self.lies(line["node"], line["at_ms"])]
+
+    def lies(self, validator, time_ms):
+        """Whether it had been told to misbehave by then, and its restart was not yet a second old."""
+        is_lying = False
+        for fault in (fault for fault in self.faults if validator in fault.get("validators", [])):
+            if fault["action"] == "byzantine" and fault["at_ms"] <= time_ms:
+                is_lying = True
+            elif fault["action"].startswith("restart") and fault["played_ms"] + 1000 <= time_ms:
+                is_lying = False
+        return is_lying
+
+    def final_blocks(self):
+        return {report.height: (report.iteration, report.block_hash) for report in self.reports if report.status == "final"}
+
+    def height_at(self, time_ms):
+        return max((report.height for report in self.reports if report.status == "final" and report.at_ms <= time_ms), default=0)
 
     def lines(self, name):
         for host in self.hosts:
             path = host / f"{name}.jsonl.gz"
             if path.exists():
-                yield from read_lines(path)
+                yield from self.changes[name](list(read_lines(path))) if name in self.changes else read_lines(path)
 
     def read_faults(self):
         """Add to each fault its place in the file, when the last machine had played it, and whom it hit if that was chosen by role."""
@@ -177,4 +217,4 @@ class Verdict:
     def __str__(self):
         word = "BROKEN" if self.failures else "kept" if self.checked else "not exercised"
         head = f"{word:14}{self.name:18}{len(self.failures)} of {self.checked} failed. {self.note}".rstrip()
-        return "\n".join([head] + ["    " + " ".join(map(str, evidence)) for evidence in self.failures[:3]])
+        return "\n".join([head] + ["    " + " ".join(map(str, evidence))[:600] for evidence in self.failures[:3]])

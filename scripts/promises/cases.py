@@ -1,0 +1,104 @@
+"""The cases that play.py knows."""
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+
+import gateway_stories
+import governance_stories
+import mishaps
+import payout_stories
+import trade_stories
+from mishaps import DAY_MS, Faults, Mishap, Table, at_start, midnight, orphan
+from schedule import at
+from story import Plot
+
+STORIES = *payout_stories.PLOTS, *gateway_stories.PLOTS, *governance_stories.PLOTS, *trade_stories.PLOTS
+
+
+@dataclass(frozen=True)
+class Case:
+    # A function, the name of one of schedule.py's, or nothing if the workload's scenario has the faults.
+    faults: Mishap | str = ""
+    validators: int = 30
+    rate: int = 500
+    seconds: int = 150
+    # More flags for `tidelab workload`, and for the network.
+    workload: str = "--lifecycle 0.3"
+    network: str = ""
+    # Rows to add to the workload's. With `reuses`, some of its refs also come again much later, with their own terms and with others.
+    holdings: Sequence[str] = ()
+    rows: Sequence[str] = ()
+    reuses: bool = False
+    stories: Sequence[Plot] = ()
+    told_once: Sequence[Plot] = ()
+    # How it steps outside the assumptions of docs/promises.md, if it does.
+    beyond: str = ""
+
+
+def quick(_: Table) -> Faults:
+    """The stall comes last, since a change counts as stuck only after 40 s with 70% connected."""
+    outage = [at(4, "kill", [0], power_loss=True), at(7, "restart", [0]), at(18, "restart_empty_disk", [4])]
+    return [at(1, "set_stake", [6], stakes=[1]), *outage, at(50, "pause", [1, 2, 3]), at(53, "resume", [1, 2, 3])]
+
+
+def small(faults: Mishap | str, seconds: int, network: str = "", beyond: str = "") -> Case:
+    return Case(faults, rate=200, seconds=seconds, workload="", network=network, beyond=beyond)
+
+
+DAYS, FORGETFUL = "--day 20s", " --parameter refs_kept=2000"
+RANDOM_REFS = "--lifecycle 0.3 --random-refs 0.25 --members 20"
+CHAOS = Case(mishaps.chaos, 18, 200, 140, network="--day 10s --block-interval 600ms --parameter checkpoint_interval=8", stories=STORIES)
+CASES = {
+    # The trade SHORT waits until COVER covers it. The workload's own that wait are netted, or lapse.
+    "quick": Case(
+        quick, 7, 40, 54, "--stake equal --members 5 --accounts 50 --bonds 10 --lifecycle 0.5", "--block-interval 400ms --day 10s",
+        holdings=["0,9001,US0378331005,10"],
+        rows=["10000,SHORT,FOP,0,9002,1,9003,US0378331005,10,,,,40000", "20000,COVER,FOP,0,9001,0,9002,US0378331005,10,,,,"],
+        told_once=STORIES,
+    ),
+    "outages": Case(mishaps.outages, network=DAYS, stories=STORIES),
+    "thirds": Case(mishaps.thirds, network=DAYS, stories=STORIES),
+    "desks-churn": Case("churn-{seed}", rate=300, network=DAYS, stories=STORIES),
+    "desks-forgotten": Case("random-{seed}", rate=300, workload=RANDOM_REFS, network=DAYS + FORGETFUL, stories=STORIES),
+    "blackouts": Case("blackouts", network=DAYS, stories=STORIES),
+    "amnesia": Case("amnesia", network=DAYS, stories=STORIES),
+    "chaos": CHAOS,
+    "chaos-forgotten": replace(CHAOS, workload=RANDOM_REFS, network=CHAOS.network + FORGETFUL),
+    "horizon": Case("", rate=200, seconds=80, workload=RANDOM_REFS, network=FORGETFUL, reuses=True),
+    "lost-archives": Case(mishaps.lost_archives, 18, 300, workload=RANDOM_REFS, network=DAYS + FORGETFUL + " --keep-blocks 16 --parameter checkpoint_interval=8", reuses=True, stories=STORIES),
+    "governance": Case(mishaps.culprit, 18, 200, 120, network=DAYS, stories=governance_stories.PLOTS, told_once=[governance_stories.retraction, governance_stories.conviction]),
+    "new-version": Case("", rate=200, seconds=110, workload="--scenario rolling-upgrade"),
+    "night": Case("", 18, 500, workload="--scenario night --dated 100000 --accounts 200000 --bonds 10000"),
+    "crowd": Case(mishaps.absence, 18, 200, 80, network=DAYS, told_once=[payout_stories.crowd]),
+    "long-stall": replace(small(mishaps.long_stall, 190), rate=20),
+    "pruning": Case(mishaps.absence, 18, 1000, 300, "--fixed-positions --members 20", FORGETFUL + " --keep-blocks 32"),
+    "sleepers": Case("sleepers", 40),
+    "brink": Case("brink"),
+    "stale": Case("stale", 48, 300),
+    "logjam": Case("logjam"),
+    "turncoats": Case("turncoats", rate=300),
+    "backlog": Case(mishaps.backlog, 60, 3000, 80, network="--parameter max_block_batches=256"),
+    "stampede": Case(mishaps.stampede, 80, 300, 100, network="--force-emergency"),
+    "full-rate": Case(mishaps.absence, 100, 3000, 80, "--stake solana"),
+    "emergency": Case(mishaps.absence, 60, seconds=80, network="--force-emergency --observers 1"),
+    "miscompute": Case("", seconds=70, workload="--scenario bad-upgrade"),
+    "frozen": Case(mishaps.frozen, seconds=85),
+    "rot": Case(mishaps.rot, seconds=110, network=DAYS),
+    "orphan-no-cut": small(orphan(blip=False), 70),
+    "rollback-30": small(mishaps.rollback(30), 95),
+    "siege": Case("siege", beyond="floods"),
+    "siege-3000": Case("siege", rate=3000, beyond="floods"),
+    "flood": Case(mishaps.flood, seconds=80, beyond="floods"),
+    "starved": Case(mishaps.starved(0.1), rate=3000, seconds=60, workload="", beyond="slow machines"),
+    "stuck": Case(mishaps.starved(0.005), seconds=60, beyond="slow machines"),
+    "skewed": Case("skewed", beyond="wrong clocks"),
+    "midnight-slow": small(midnight(-30_000), 110, "--day 60s", "wrong clocks"),
+    "midnight-fast": small(midnight(30_000), 110, "--day 60s", "wrong clocks"),
+    "wrong-date": small(midnight(DAY_MS, 50), 60, beyond="wrong clocks"),
+    "wrong-date-start": small(at_start(midnight(DAY_MS, 50)), 60, beyond="wrong clocks"),
+    "leap": small(mishaps.leap, 40, beyond="wrong clocks"),
+    "leap-start": small(at_start(mishaps.leap), 40, beyond="wrong clocks"),
+    "orphan": small(orphan(blip=True), 70, beyond="over a third loses disks"),
+    "orphan-reserve": small(orphan(blip=True, with_reserve=True), 70, beyond="over a third loses disks"),
+    "wiped": small(mishaps.wiped, 60, beyond="over a third loses disks"),
+    "rollback-36": small(mishaps.rollback(36), 95, beyond="over a third is rolled back"),
+}
