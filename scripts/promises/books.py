@@ -99,7 +99,7 @@ def closing(record: Record) -> list[Verdict]:
             ours = total({"account": account, "asset": asset, "quantity": quantity} for owner, account, asset, quantity in entries if owner == str(member))
             statement = closings[member]["statement"]
             sources = {"closing": total(statement["closing"]), "movements": total(statement["opening"] + statement["movements"])}
-            sources |= {"export": total(closings[member]["exported"]), "feed": held_before(list(movements(feeds[member])), math.inf)}
+            sources |= {"export": total(line for line in closings[member]["exported"] if line["entry"] == "movement"), "feed": held_before(list(movements(feeds[member])), math.inf)}
             for name, theirs in sources.items():
                 differences = sorted(entry for entry in ours.items() ^ theirs.items() if entry[0][0] not in doubtful)
                 verdict.expect(not differences, "our books and the", name, "of member", member, "differ in", differences[:4])

@@ -21,6 +21,8 @@ class Case:
     validators: int = 30
     rate: int = 500
     seconds: int = 150
+    # With 0, each member has its own.
+    clients: int = 0
     # More flags for `tidelab workload`, and for the network.
     workload: str = "--lifecycle 0.3"
     network: str = ""
@@ -50,10 +52,10 @@ CHAOS = Case(mishaps.chaos, 18, 200, 140, network="--day 10s --block-interval 60
 CASES = {
     # The trade SHORT waits until COVER covers it. The workload's own that wait are netted, or lapse.
     "quick": Case(
-        quick, 7, 40, 54, "--stake equal --members 5 --accounts 50 --bonds 10 --lifecycle 0.5", "--block-interval 400ms --day 10s",
+        quick, 7, 40, 54, workload="--stake equal --members 5 --accounts 50 --bonds 10 --lifecycle 0.5", network="--block-interval 400ms --day 10s",
         holdings=["0,9001,US0378331005,10"],
         rows=["10000,SHORT,FOP,0,9002,1,9003,US0378331005,10,,,,40000", "20000,COVER,FOP,0,9001,0,9002,US0378331005,10,,,,"],
-        told_once=STORIES,
+        told_once=[plot for plot in STORIES if plot not in gateway_stories.PLOTS],
     ),
     "outages": Case(mishaps.outages, network=DAYS, stories=STORIES),
     "thirds": Case(mishaps.thirds, network=DAYS, stories=STORIES),
@@ -70,7 +72,7 @@ CASES = {
     "night": Case("", 18, 500, workload="--scenario night --dated 100000 --accounts 200000 --bonds 10000"),
     "crowd": Case(mishaps.absence, 18, 200, 80, network=DAYS, told_once=[payout_stories.crowd]),
     "long-stall": replace(small(mishaps.long_stall, 190), rate=20),
-    "pruning": Case(mishaps.absence, 18, 1000, 300, "--fixed-positions --members 20", FORGETFUL + " --keep-blocks 32"),
+    "pruning": Case(mishaps.absence, 18, 1000, 300, workload="--fixed-positions --members 20", FORGETFUL + " --keep-blocks 32"),
     "sleepers": Case("sleepers", 40),
     "brink": Case("brink"),
     "stale": Case("stale", 48, 300),
@@ -78,7 +80,7 @@ CASES = {
     "turncoats": Case("turncoats", rate=300),
     "backlog": Case(mishaps.backlog, 60, 3000, 80, network="--parameter max_block_batches=256"),
     "stampede": Case(mishaps.stampede, 80, 300, 100, network="--force-emergency"),
-    "full-rate": Case(mishaps.absence, 100, 3000, 80, "--stake solana"),
+    "full-rate": Case(mishaps.absence, 100, 3000, 80, workload="--stake solana"),
     "emergency": Case(mishaps.absence, 60, seconds=80, network="--force-emergency --observers 1"),
     "miscompute": Case("", seconds=70, workload="--scenario bad-upgrade"),
     "frozen": Case(mishaps.frozen, seconds=85),

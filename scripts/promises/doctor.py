@@ -5,24 +5,25 @@ A sample of rows, with those on either side of every fault, is answered 5 ms bef
 All three must count none of them late, and then all of them, whatever the validators said of themselves.
 Then single lines are falsified, each of which must break one of check.py's promises.
 """
-import argparse
 import gzip
 import heapq
 import json
-import re
 import shutil
 import subprocess
-import sys
 import tempfile
 from bisect import bisect_left
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
+import blocks
+import check
 import clock
 import issuer
-from record import Record, Verdict, may_stay_open, read_lines, read_polls, waits
+import progress
+from falsehoods import for_record
+from record import Record, Verdict, may_stay_open, read_lines, waits
 
 MARGIN_MS = 5
 SAMPLE = 300
@@ -146,7 +147,7 @@ def output(*command):
 
 
 @contextmanager
-def doctored(record, changes, polls=()):
+def doctored(record, changes):
     """A copy of the record, in which each named file's lines have been through its change."""
     with tempfile.TemporaryDirectory() as directory:
         for host in record.hosts:
@@ -156,54 +157,44 @@ def doctored(record, changes, polls=()):
                 if path.exists():
                     text = "".join(json.dumps(line) + "\n" for line in change(list(read_lines(path))))
                     path.write_bytes(gzip.compress(text.encode(), compresslevel=1))
-        lines = changes.get("polls", list)([dict(line) for line in polls])
-        Path(directory, "polls").write_text("".join(json.dumps(line) + "\n" for line in lines))
         yield directory
 
 
-def failures(record, directory):
+def failures(judge, record):
     """How often each promise that was exercised failed."""
-    lines = output(sys.executable, Path(__file__).with_name("check.py"), record.workload, directory, "--polls", Path(directory, "polls"))
-    return {name: int(failed) for name, failed in re.findall(r"(\S+) +(\d+) of [1-9]\d* failed", lines)}
+    return {verdict.name: len(verdict.failures) for verdict in judge(record) if verdict.checked}
 
 
-def notices(record, polls):
+def notices(record, judges, read):
     """Each falsehood must add to the failures of its promise. Those of promises that the run didn't exercise are left out."""
-
-    def failures_with(changes):
-        with doctored(record, changes, polls) as directory:
-            return failures(record, directory)
-
-    verdict, before = Verdict("check.py notices"), failures_with({})
-    trials = [(promise, changes) for promise, changes in falsehoods(record) if promise in before]
-    with ThreadPoolExecutor(JUDGES_AT_ONCE) as pool:
-        for (promise, _), after in zip(trials, pool.map(failures_with, (changes for _, changes in trials))):
-            verdict.expect(after.get(promise, 0) > before[promise], promise)
+    verdict, before = Verdict("check.py notices"), {name: (judge, count) for judge in judges for name, count in failures(judge, record).items()}
+    for place, (promise, changes) in enumerate(falsehoods(record) + for_record(record)):
+        if promise in before:
+            judge, count = before[promise]
+            verdict.expect(failures(judge, read(changes)).get(promise, 0) > count, promise, "misses falsehood", place)
     return verdict
 
 
-def judge(record, tidelab, changes):
+def judge(record, tidelab, changes, changed):
     """What the report, the audit and check.py count in the changed record: (late rows, falls of a final height)."""
     with doctored(record, changes) as directory:
         output(tidelab, "report", "--workload", record.workload, "--out", directory, directory)
         report = json.loads(Path(directory, "report.json").read_text())
         verdicts = json.loads(output(tidelab, "audit", "--json", "--workload", record.workload, directory))["verdicts"]
-        audit, check = {verdict["name"]: verdict["failed"] for verdict in verdicts}, failures(record, directory)
+    audit, ours = {verdict["name"]: verdict["failed"] for verdict in verdicts}, failures(progress.check, changed) | failures(blocks.check, changed)
     return {
         "report": (report["late"], report["violations"]),
         "audit": (audit["ten-seconds"] + audit["under-attack"], audit["final-height"]),
-        "check": (check["ten-seconds"], check["final-height"]),
+        "check": (ours["ten-seconds"], ours["final-height"]),
     }
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("workload")
-    parser.add_argument("records", nargs="+", help="the bench's output directories")
+    parser = check.make_parser(__doc__)
     parser.add_argument("--tidelab", default="bin/tidelab")
-    parser.add_argument("--polls", help="what probe.py wrote during the run")
     arguments = parser.parse_args()
-    record = Record(arguments.workload, arguments.records)
+    read = partial(Record, arguments.workload, arguments.records, arguments.outside_faults, arguments.polls)
+    record = read()
     deadlines = sample_deadlines(record)
     smallest = min(record.stake, key=record.stake.get)
     trials = [
@@ -214,11 +205,11 @@ def main():
     ]
     verdicts = []
     for name, changes, expected in trials:
-        counts = judge(record, arguments.tidelab, changes)
+        counts = judge(record, arguments.tidelab, changes, read(changes))
         verdicts.append(Verdict("all agree"))
         verdicts[-1].expect(set(counts.values()) == {expected}, counts)
         verdicts[-1].note = f"{name}: expected {expected}"
-    verdicts.append(notices(record, list(read_polls(arguments.polls)) if arguments.polls else []))
+    verdicts.append(notices(record, check.judges(arguments.tidewater, arguments.genesis), read))
     print(*verdicts, sep="\n")
     raise SystemExit(any(verdict.failures for verdict in verdicts))
 

@@ -33,7 +33,7 @@ from story import Clerks
 
 SCRIPTS = Path(__file__).resolve().parent
 CLERKS = 8
-START_SECONDS, DESKS_SECONDS = 240, 100
+START_SECONDS, DESKS_SECONDS, STOP_SECONDS = 240, 100, 30
 # No story begins in the load's last seconds.
 LAST_STORY_SECONDS = 25
 # The workload's members whose feeds are read back.
@@ -88,6 +88,8 @@ def running(output: str, errors: str, *command: str | Path) -> Iterator[subproce
             yield process
         finally:
             process.terminate()
+            if not wait_for(lambda: process.poll() is not None, STOP_SECONDS):
+                process.kill()
 
 
 def play(case: Case, programs: Path, seed: int, stack: contextlib.ExitStack) -> None:
@@ -95,7 +97,7 @@ def play(case: Case, programs: Path, seed: int, stack: contextlib.ExitStack) -> 
     network = "--workload", "workload", "--data", data, "--seed", str(seed), *case.network.split()
     stack.callback(stopped.set)
     probe = stack.enter_context(running("polls.jsonl", "probe.log", sys.executable, SCRIPTS / "probe.py", data, "--tidewater", tidewater))
-    bench = stack.enter_context(running("bench.log", "bench.log", programs / "tidelab", "bench", "--out", "out", *network))
+    bench = stack.enter_context(running("bench.log", "bench.log", programs / "tidelab", "bench", "--out", "out", f"--clients={case.clients}", *network))
     if not wait_for(lambda: bench.poll() is not None or started.exists() and started.stat().st_size, START_SECONDS) or not started.exists():
         sys.exit("the bench did not start: see bench.log")
     run = json.loads(started.read_text())
@@ -106,7 +108,8 @@ def play(case: Case, programs: Path, seed: int, stack: contextlib.ExitStack) -> 
         office = Office(Path("desks").resolve(), data, tidewater)
         stack.callback(office.stop)
         clerks = Clerks(office, case.told_once, case.stories, seed, run["start_unix_ms"] + 1000 * (case.seconds - LAST_STORY_SECONDS), CLERKS)
-    note("bench-ended", status=bench.wait())
+    bench.wait()
+    note("bench-ended", audit=[verdict for verdict in json.loads(Path("out/report.json").read_text())["audit"]["verdicts"] if verdict["kind"] == "safety"], status=bench.returncode)
     stack.enter_context(running("devnet.log", "devnet.log", tidewater, "devnet", *network))
     nodes, keys = Nodes(read_addresses(data)), [data / f"members/{member}.key" for member in (*SAMPLED_MEMBERS, canaries.MEMBER)]
     if nodes.await_receipt(Signer(keys[-1], run["chain_id"]), canaries.BOND) and clerks:
@@ -129,10 +132,11 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=random.randrange(10_000, 1_000_000), help="of the workload, the victims and the stories (default: a new one)")
     parser.add_argument("--validators", type=int, help="in place of the case's own number; at least 18")
     parser.add_argument("--rate", type=int, help="in place of the case's own rows a second")
+    parser.add_argument("--clients", type=int, default=0, help="share so many clients among the members; on a few cores, 180 take more than the nodes")
     parser.add_argument("--keep-disks", action="store_true", help="keep the validators' ledgers even if every promise was kept")
     arguments = parser.parse_args()
     case, programs = CASES[arguments.case], arguments.programs.resolve()
-    case = replace(case, validators=arguments.validators or case.validators, rate=arguments.rate or case.rate)
+    case = replace(case, validators=arguments.validators or case.validators, rate=arguments.rate or case.rate, clients=arguments.clients)
     if arguments.directory.exists() or (arguments.validators or 18) < 18:
         parser.error("the directory must be new, and the validators at least 18")
     arguments.directory.mkdir(parents=True)
@@ -141,7 +145,7 @@ def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     make_workload(case, programs, arguments.seed)
     with open("notes.jsonl", "w") as file, contextlib.redirect_stdout(file), contextlib.ExitStack() as stack:
-        note("case", name=arguments.case, seed=arguments.seed, beyond=case.beyond)
+        note("case", name=arguments.case, seed=arguments.seed, validators=case.validators, beyond=case.beyond)
         play(case, programs, arguments.seed, stack)
     record = Record("workload", ["out"], Path("meddling.json"), ["polls.jsonl", "notes.jsonl"])
     verdicts = check.judge(record, programs / "tidewater", "out/receipts/genesis.json")
