@@ -61,10 +61,20 @@ def whole_feeds(record: Record) -> dict[int, Line]:
     return {feed["member"]: feed for feed in record.notes("feed") if feed["complete_height"]}
 
 
+def kept(notes: list[Line], member: int) -> Positions:
+    """The member's positions by the stories' own books."""
+    entries = ((*line[side].partition("/")[::2], line["asset"], sign * line["quantity"]) for line in notes if line["call"] == "book" for side, sign in (("source", -1), ("target", 1)))
+    return total({"account": account, "asset": asset, "quantity": quantity} for owner, account, asset, quantity in entries if owner == str(member))
+
+
+def compare(verdict: Verdict, line: Line) -> None:
+    verdict.expect(line["got"] == line["expected"], line["what"], "should be", line["expected"], "but is", line["got"])
+
+
 def stories(record: Record) -> list[Verdict]:
     verdicts, ended = {topic: Verdict(topic) for topic in TOPICS}, Verdict("stories-end")
     for line in record.notes("expect"):
-        verdicts[line["promise"]].expect(line["got"] == line["expected"], line["what"], "should be", line["expected"], "but is", line["got"])
+        compare(verdicts[line["promise"]], line)
     endings = {}
     for receipt in (receipt for receipt in desk_receipts(record) if receipt["status"] == "final"):
         ending = receipt["kind"], receipt["outcome"], receipt["height"]
@@ -92,11 +102,10 @@ def closing(record: Record) -> list[Verdict]:
     verdict, feeds, closings = Verdict("books"), whole_feeds(record), {line["member"]: line for line in record.notes("closing")}
     doubtful = {str(number) for number, line in {line["number"]: line for line in record.notes("story")}.items() if not line["is_over"]}
     doubtful |= {"0"} if doubtful else set()
-    entries = [(*line[side].partition("/")[::2], line["asset"], sign * line["quantity"]) for line in record.notes("book") for side, sign in (("source", -1), ("target", 1))]
     for member in MEMBERS if record.notes("finished") else ():
         verdict.expect(member in closings and member in feeds, "member", member, "got no statements, or no feed")
         if member in closings and member in feeds:
-            ours = total({"account": account, "asset": asset, "quantity": quantity} for owner, account, asset, quantity in entries if owner == str(member))
+            ours = kept(record.polls, member)
             statement = closings[member]["statement"]
             sources = {"closing": total(statement["closing"]), "movements": total(statement["opening"] + statement["movements"])}
             sources |= {"export": total(line for line in closings[member]["exported"] if line["entry"] == "movement"), "feed": held_before(list(movements(feeds[member])), math.inf)}

@@ -72,7 +72,7 @@ CASES = {
     "night": Case("", 18, 500, workload="--scenario night --dated 100000 --accounts 200000 --bonds 10000"),
     "crowd": Case(mishaps.absence, 18, 200, 80, network=DAYS, told_once=[payout_stories.crowd]),
     "long-stall": replace(small(mishaps.long_stall, 190), rate=20),
-    "pruning": Case(mishaps.absence, 18, 1000, 300, workload="--fixed-positions --members 20", FORGETFUL + " --keep-blocks 32"),
+    "pruning": Case(mishaps.absence, 18, 1000, 300, workload="--fixed-positions --members 20", network=FORGETFUL + " --keep-blocks 32"),
     "sleepers": Case("sleepers", 40),
     "brink": Case("brink"),
     "stale": Case("stale", 48, 300),

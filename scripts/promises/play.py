@@ -83,7 +83,7 @@ def measure_cores(stopped: threading.Event) -> None:
 
 @contextlib.contextmanager
 def running(output: str, errors: str, *command: str | Path) -> Iterator[subprocess.Popen]:
-    with open(output, "a") as stdout, open(errors, "a") as stderr, subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=stdout, stderr=stderr) as process:
+    with open(output, "a") as stdout, open(errors, "a") as stderr, subprocess.Popen(command, stdin=subprocess.PIPE, stdout=stdout, stderr=stderr) as process:
         try:
             yield process
         finally:
