@@ -32,6 +32,8 @@ class Case:
     reuses: bool = False
     stories: Sequence[Plot] = ()
     told_once: Sequence[Plot] = ()
+    # The program that operators run can't start a chain that has gone on to the bench's made-up version.
+    can_restart: bool = True
     # How it steps outside the assumptions of docs/promises.md, if it does.
     beyond: str = ""
 
@@ -68,7 +70,7 @@ CASES = {
     "horizon": Case("", rate=200, seconds=80, workload=RANDOM_REFS, network=FORGETFUL, reuses=True),
     "lost-archives": Case(mishaps.lost_archives, 18, 300, workload=RANDOM_REFS, network=DAYS + FORGETFUL + " --keep-blocks 16 --parameter checkpoint_interval=8", reuses=True, stories=STORIES),
     "governance": Case(mishaps.culprit, 18, 200, 120, network=DAYS, stories=governance_stories.PLOTS, told_once=[governance_stories.retraction, governance_stories.conviction]),
-    "new-version": Case("", rate=200, seconds=110, workload="--scenario rolling-upgrade"),
+    "new-version": Case("", rate=200, seconds=110, workload="--scenario rolling-upgrade", can_restart=False),
     "night": Case("", 18, 500, workload="--scenario night --dated 100000 --accounts 200000 --bonds 10000"),
     "crowd": Case(mishaps.absence, 18, 200, 80, network=DAYS, told_once=[payout_stories.crowd]),
     "long-stall": replace(small(mishaps.long_stall, 190), rate=20),

@@ -110,6 +110,8 @@ def play(case: Case, programs: Path, seed: int, stack: contextlib.ExitStack) -> 
         clerks = Clerks(office, case.told_once, case.stories, seed, run["start_unix_ms"] + 1000 * (case.seconds - LAST_STORY_SECONDS), CLERKS)
     bench.wait()
     note("bench-ended", audit=[verdict for verdict in json.loads(Path("out/report.json").read_text())["audit"]["verdicts"] if verdict["kind"] == "safety"], status=bench.returncode)
+    if not case.can_restart:
+        return
     stack.enter_context(running("devnet.log", "devnet.log", tidewater, "devnet", *network))
     nodes, keys = Nodes(read_addresses(data)), [data / f"members/{member}.key" for member in (*SAMPLED_MEMBERS, canaries.MEMBER)]
     if nodes.await_receipt(Signer(keys[-1], run["chain_id"]), canaries.BOND) and clerks:

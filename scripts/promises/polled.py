@@ -101,7 +101,7 @@ def freshness(record: Record) -> list[Verdict]:
 def resumption(record: Record) -> list[Verdict]:
     """A receipt comes within 5 s of a quorum saying that it is back from a stall."""
     verdict, polls = Verdict("resumes"), by_node(record)
-    receipts = sorted(answer.answered_ms for answer in record.receipted()) + [math.inf]
+    receipts = sorted(answer.answered_ms for answer in record.fresh()) + [math.inf]
     states = [(since, until, network.term, network.working(), is_quorum(network.could_sign_together())) for since, until, _, network in clock.states(record)]
     for over_ms in (after[0] for before, after in zip(states, states[1:]) if after[-1] and not before[-1]):
         backs = {

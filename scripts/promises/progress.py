@@ -47,7 +47,7 @@ def answered(record):
 def keeps_confirming(record):
     """With any quorum, even one under 70%, no 10 s pass without a receipt."""
     verdict = Verdict("keeps-confirming")
-    times = sorted(receipt.answered_ms for receipt in [*record.receipted(), *record.steps]) + [math.inf]
+    times = sorted(receipt.answered_ms for receipt in [*record.fresh(), *record.steps]) + [math.inf]
     for since, until in clock.connected_stretches(record, is_quorum):
         for start in range(int(max(since, 0)), int(min(until, record.rows[-1].at_ms)) - clock.PROMISE_MS, 1000):
             verdict.expect(times[bisect_left(times, start)] <= start + clock.PROMISE_MS, "no receipt for 10 s from", start)
@@ -59,9 +59,8 @@ def stalls_safely(record):
     verdict = Verdict("stalls-safely")
     for _, until, played, network in clock.states(record):
         if not is_quorum(network.could_sign_together()):
-            sent_before = {record.rows[answer.row][1:] for answer in record.answers if answer.sent_ms <= played}
-            for answer in record.receipted():
-                if played < answer.sent_ms < until and record.rows[answer.row][1:] not in sent_before:
+            for answer in record.fresh():
+                if played < answer.sent_ms < until:
                     verdict.expect(answer.answered_ms >= until, answer, "in a stall from", played, "to", until)
     return verdict
 

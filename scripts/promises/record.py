@@ -193,6 +193,11 @@ class Record:
     def receipted(self):
         return (answer for answer in self.answers if answer.outcome in ("settled", "refused"))
 
+    def fresh(self):
+        """The receipts that took a new block: a later row under the same ref can be answered in a stall."""
+        first = {(row.from_member, row.ref): index for index, row in reversed(list(enumerate(self.rows)))}
+        return (answer for answer in self.receipted() if first[self.rows[answer.row].from_member, self.rows[answer.row].ref] == answer.row)
+
     def placed(self):
         """Every ending that is known with its place in a block."""
         yield from (answer for answer in self.receipted() if answer.block_hash)
