@@ -57,7 +57,7 @@ CASES = {
         quick, 7, 40, 54, workload="--stake equal --members 5 --accounts 50 --bonds 10 --lifecycle 0.5", network="--block-interval 400ms --day 10s",
         holdings=["0,9001,US0378331005,10"],
         rows=["10000,SHORT,FOP,0,9002,1,9003,US0378331005,10,,,,40000", "20000,COVER,FOP,0,9001,0,9002,US0378331005,10,,,,"],
-        told_once=[plot for plot in STORIES if plot not in gateway_stories.PLOTS],
+        told_once=STORIES,
     ),
     "outages": Case(mishaps.outages, network=DAYS, stories=STORIES),
     "thirds": Case(mishaps.thirds, network=DAYS, stories=STORIES),

@@ -118,7 +118,7 @@ def of_nodes() -> list[tuple[str, Changes]]:
     ]
 
 
-def of_desks(record: Record) -> list[tuple[str, Changes]]:
+def of_desks() -> list[tuple[str, Changes]]:
     days = [("opening", {"account": "1", "asset": "XXX", "quantity": "1"}), ("waiting", {"kind": "FOP", "ref": "NEVER"}), ("failed", {"kind": "FOP", "ref": "NEVER"})]
     return [
         *((topic, noted("expect", setting(got="something else"), lambda line, topic=topic: line["promise"] == topic)) for topic in books.TOPICS),
@@ -127,11 +127,11 @@ def of_desks(record: Record) -> list[tuple[str, Changes]]:
         ("books", noted("closing", lambda line: line["statement"]["movements"].pop(), lambda line: line["member"] == SELLER)),
         ("books", noted("closing", lambda line: line["exported"].pop(), lambda line: line["member"] == SELLER)),
         *(("past-statements", noted("past-day", lambda line, name=name, entry=entry: line["statement"][name].append(entry | {"sender": str(line["member"])}))) for name, entry in days),
-        *([("gateway", reply(".sese.025", "<SttldQty><Qty><FaceAmt>"))] if record.notes("message") else []),
+        ("gateway", reply(".sese.025", "<SttldQty><Qty><FaceAmt>")),
         ("gateway", without("polls", lambda line: line["call"] == "reply" and int(line["name"][:12]) == 2)),
         ("daily-statements", reply(".semt.002", "<FaceAmt>")),
     ]
 
 
 def for_record(record: Record) -> list[tuple[str, Changes]]:
-    return [*in_time(record), *of_nodes(), *of_desks(record)]
+    return [*in_time(record), *of_nodes(), *of_desks()]

@@ -20,12 +20,14 @@ def await_confirmations(s: Story, quantity: int) -> None:
 
 
 def iso_twice(s: Story) -> None:
-    """The seller's first message names an account that is not open. The corrected one is then sent three times."""
+    """The seller's first message names an account that is not open, and uses its TxId up. The trade is then sent three times under another."""
     s.cast(*SIDES)
     s.stock(3 * QUANTITY)
     s.fund(3 * PRICE)
-    reply = s.gateways[ISO_SELLER].wait(send(s, ISO_SELLER, INSTRUCTION, their_account="nowhere"), "sese.024")
+    reply = s.gateways[ISO_SELLER].wait(send(s, ISO_SELLER, INSTRUCTION, ref=s.ref("refused"), their_account="nowhere"), "sese.024")
     s.expect("messages", "an account that is not open gets SAFE", True, ">SAFE<" in reply)
+    reply = s.gateways[ISO_SELLER].wait(send(s, ISO_SELLER, INSTRUCTION, ref=s.ref("refused")), "sese.024")
+    s.expect("messages", "a TxId that the ledger has refused gets REFE", True, ">REFE<" in reply)
     repeats = [(member, send(s, member, INSTRUCTION)) for member in [*SIDES] * 2][2:]
     await_confirmations(s, QUANTITY)
     for member, name in repeats + [(member, send(s, member, INSTRUCTION)) for member in SIDES]:
