@@ -41,11 +41,11 @@ type custodian struct {
 	seen map[string]bool
 }
 
-func startProcess(t *testing.T, dir, log, line string) *exec.Cmd {
+func startProcess(t *testing.T, dir, log, line string, variables ...string) *exec.Cmd {
 	process := clitest.Self.Command(t, dir, strings.Fields(line)...)
 	output := must.Get(os.OpenFile(filepath.Join(dir, log), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
 	defer output.Close()
-	process.Stdout, process.Stderr = output, output
+	process.Stdout, process.Stderr, process.Env = output, output, append(os.Environ(), variables...)
 	process.Cancel = func() error { return process.Process.Signal(syscall.SIGTERM) }
 	must.Do(process.Start())
 	t.Cleanup(func() { process.Wait() })

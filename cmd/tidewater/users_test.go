@@ -9,10 +9,11 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/cli/clitest"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/softhsm"
 )
 
-// A firm is member 3 of a devnet. Its people have a profile and a passphrase, and it has an HSM.
+// A firm is member 2 of a devnet. Its people have a profile and a passphrase, and it has an HSM.
 type firm struct {
 	*testing.T
 	dir   string
@@ -50,15 +51,21 @@ func (f *firm) run(line string, phrases ...string) string {
 	return strings.TrimSpace(output.String())
 }
 
+func (f *firm) startGateway(key string) *custodian {
+	must.Do(os.MkdirAll(f.dir+"/office/inbox", 0o700))
+	startProcess(f.T, f.dir, "office.log", "iso20022 gateway office --key "+key, "SOFTHSM2_CONF="+f.token.Config)
+	return &custodian{T: f.T, dir: f.dir, name: "office", member: 2, seen: map[string]bool{}}
+}
+
 const fails = "exit status 1"
 
 func TestAFirmsDayWithUsersAndItsRootInAnHSM(t *testing.T) {
 	f := openFirm(t)
-	root := f.token.URI("root", "x-member=3&x-version=1")
+	root := f.token.URI("root", "x-member=2&x-version=1")
 	f.run("keygen member --out " + root)
-	f.run("replace-key --key members/3.key --ref K-1 --new-key " + root)
+	f.run("replace-key --key members/2.key --ref K-1 --new-key " + root)
 	add := func(name, rights string) (public string) {
-		public = f.run("keygen user --member 3 --out "+name+".key", "no warning")
+		public = f.run(fmt.Sprintf("keygen user --member 2 --out %s.key --plain=%t", name, name != "reports"), "no warning") // Decrypting takes seconds under the race detector.
 		f.run(fmt.Sprintf("user add --key %s --name %s --public-key %s %s", root, name, public, rights), "outcome settled")
 		return public
 	}
@@ -66,13 +73,17 @@ func TestAFirmsDayWithUsersAndItsRootInAnHSM(t *testing.T) {
 	add("ben", "--role approve --unlimited")
 	add("reports", "--role read")
 
-	const pay, bonds = "pay --currency USD --to 4/1 ", " --isin XS0000000017 --quantity 10 --currency USD --amount 10 --no-wait"
-	const annaPays = pay + "--key anna.key --from 3/CLIENT-1 --no-wait "
-	f.run("open --key anna.key --account 3/CLIENT-1 --ref A-1")
-	f.run("pay --key ben.key --from 3/1 --to 3/CLIENT-1 --currency USD --amount 1000 --ref B-1")
-	f.run(pay + "--key ben.key --from 3/1 --amount 1 --ref HOUSE-1")
+	machine := f.token.URI("gateway", "x-member=2&x-version=user")
+	f.run("user add --name gateway --role instruct --limit bonds=100 --key " + root + " --public-key " + f.run("keygen user --out "+machine))
+	office := f.startGateway(machine)
 
-	f.run(pay+"--key anna.key --from 3/1 --amount 1 --ref A-2", fails, "refused: not permitted")
+	const pay, bonds = "pay --currency USD --to 4/1 ", " --isin XS0000000017 --quantity 10 --currency USD --amount 10 --no-wait"
+	const annaPays = pay + "--key anna.key --from 2/CLIENT-1 --no-wait "
+	f.run("open --key anna.key --account 2/CLIENT-1 --ref A-1")
+	f.run("pay --key ben.key --from 2/1 --to 2/CLIENT-1 --currency USD --amount 1000 --ref B-1")
+	f.run(pay + "--key ben.key --from 2/1 --amount 1 --ref HOUSE-1")
+
+	f.run(pay+"--key anna.key --from 2/1 --amount 1 --ref A-2", fails, "refused: not permitted")
 	f.run(annaPays+"--amount 1 --ref B-2", fails, `refs must begin with "A-"`)
 	f.run(annaPays+"--amount 100 --ref A-3", "outcome settled")
 	f.run(annaPays+"--amount 100 --ref A-4", "step awaiting approval")
@@ -84,7 +95,7 @@ func TestAFirmsDayWithUsersAndItsRootInAnHSM(t *testing.T) {
 	f.run("approve A-4 --key ben.key", "amount 100.00", "outcome settled")
 	f.run(annaPays+"--amount 100 --ref A-4", "outcome settled")
 	f.run(annaPays+"--amount 1 --ref A-4", fails, "ref already used")
-	f.run("authorisation A-4 --sender 3 --key members/4.key --out proof.json")
+	f.run("authorisation A-4 --sender 2 --key members/4.key --out proof.json")
 	f.run("verify proof.json", "signer_1_name anna", "approver_1_name ben")
 	f.run("void --key anna.key --ref A-5", "outcome cancelled")
 	f.run("approve A-5 --key ben.key", fails, "awaits no approval")
@@ -95,7 +106,7 @@ func TestAFirmsDayWithUsersAndItsRootInAnHSM(t *testing.T) {
 	f.run("authorisation HOUSE-1 --key anna.key", fails)
 	f.run("statement --from today --to today --key anna.key", fails, "only some accounts")
 
-	const sale = " --from 3/CLIENT-1 --to 4/1 --due 2999-01-01T00:00:00Z" + bonds
+	const sale = " --from 2/CLIENT-1 --to 4/1 --due 2999-01-01T00:00:00Z" + bonds
 	f.run("deliver --key anna.key --ref A-6"+sale, "step unmatched")
 	f.run("receive --key members/4.key --ref R-1"+sale, "step awaiting date")
 	f.run("deliver --key anna.key --ref A-7"+sale, "step unmatched")
@@ -103,30 +114,35 @@ func TestAFirmsDayWithUsersAndItsRootInAnHSM(t *testing.T) {
 	f.run(annaPays+"--amount 500 --ref A-8", "step awaiting approval")
 	f.run("user revoke --key " + root + " --public-key " + anna)
 	for ref, want := range map[string]string{"A-6": "on hold", "A-7": "cancelled", "A-8": "cancelled", "B-3": "unmatched"} {
-		f.run("status "+ref, want)
+		f.run("status --key ben.key "+ref, want)
 	}
 	f.run(annaPays+"--amount 1 --ref A-9", fails, "has been revoked")
 	f.run("positions --key anna.key", fails, "has been revoked")
 
+	office.instruct("DELI", "SALE-1", 101)
+	office.expect("sese.024", "SALE-1", "PdgPrcg")
+	f.run("approve SALE-1 --key ben.key")
+	office.expect("sese.024", "SALE-1", "AckdAccptd", "CMIS")
+
 	f.run("statement --from today --to today", "HOUSE-1", "A-4")
-	f.run(pay+"--from 3/1 --amount 1 --ref R-1", fails, "has the role read")
+	f.run(pay+"--from 2/1 --amount 1 --ref R-1", fails, "has the role read")
 }
 
 func TestTwoOfThreeRootsAddAUserOffline(t *testing.T) {
 	f := openFirm(t)
-	second := f.token.URI("second", "x-member=3&x-version=user")
-	const add, offline = "user add --key members/3.key --public-key ", " --addresses absent.csv"
+	second := f.token.URI("second", "x-member=2&x-version=user")
+	const add, offline = "user add --key members/2.key --public-key ", " --addresses absent.csv"
 	f.run(add + f.run("keygen user --out "+second) + " --name second --role root")
-	f.run(add + f.run("keygen user --member 3 --plain --out third.key") + " --name third --role root")
-	f.run("user policy --key members/3.key --roots 2 --free-deliveries approve --ref U-1 --draft policy.draft" + offline)
+	f.run(add + f.run("keygen user --member 2 --plain --out third.key") + " --name third --role root")
+	f.run("user policy --key members/2.key --roots 2 --free-deliveries approve --ref U-1 --draft policy.draft" + offline)
 	f.run("cosign policy.draft --submit", "outcome settled")
-	f.run("pay --key members/3.key --from 3/1 --to 4/1 --currency USD --amount 1 --ref P-1 --no-wait", "step awaiting approval")
+	f.run("pay --key members/2.key --from 2/1 --to 4/1 --currency USD --amount 1 --ref P-1 --no-wait", "step awaiting approval")
 
-	f.run(add + f.run("keygen user --member 3 --plain --out anna.key") + " --name anna --role instruct --accounts 1,2 --prefix A --limit USD=5 --until 2999-01-01 --ref U-2 --draft add.draft" + offline)
+	f.run(add + f.run("keygen user --member 2 --plain --out anna.key") + " --name anna --role instruct --accounts 1,2 --prefix A --limit USD=5 --until 2999-01-01 --ref U-2 --draft add.draft" + offline)
 	f.run("cosign add.draft --submit --no-wait --receipt add.json", "step awaiting approval")
 	f.run("positions --key anna.key", fails, "is unknown")
 	f.run("approve U-2 --step add.json --draft ok.draft --key "+second+offline, "name anna", "USD=5.00/5.00")
 	f.run("cosign ok.draft --submit", "outcome settled")
-	f.run("pay --key anna.key --from 3/1 --to 4/1 --currency USD --amount 5 --ref A-1", "outcome settled")
+	f.run("pay --key anna.key --from 2/1 --to 4/1 --currency USD --amount 5 --ref A-1", "outcome settled")
 	f.run("authorisation A-1 --key third.key", "signer_1_name anna", "no approver")
 }
