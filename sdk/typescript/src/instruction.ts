@@ -1,9 +1,10 @@
 // Instructions, their bytes and their signatures: docs/encoding.md.
 
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { parseObject } from "./json.js";
+import { checkAccount, checkAsset, checkISIN, checkRef } from "./names.js";
 import { type Schedule, checkSchedule, encodeSchedule, maxTime, readSchedule } from "./schedule.js";
-import { Reader, check, equal, fromHex, join, list, sized, u8, varint } from "./wire.js";
+import { type Policy, type Rights, policyCodec, rightsCodec } from "./users.js";
+import { Reader, check, equal, join, list, sized, u8, varint } from "./wire.js";
 
 export interface Account { member: bigint; account: string }
 export interface Securities { isin: string; quantity: bigint }
@@ -38,6 +39,10 @@ interface Fields {
   asset: string;
   /** Its canonical bytes: docs/receipts.md. */
   amendment: Uint8Array;
+  rights: Rights;
+  policy: Policy;
+  /** The SHA-256 of the terms that are approved. */
+  termsHash: Uint8Array;
 }
 
 const roles = ["issuer", "cash-agent"] as const;
@@ -71,6 +76,10 @@ const kinds = {
   // The ledger writes these, one for each holder, and nobody signs them.
   INTEREST: { byte: 28, fields: ["by", "to", "securities", "cash"], signers: [] },
   PRINCIPAL: { byte: 29, fields: ["by", "to", "securities", "cash"], signers: [] },
+  APPROVE: { byte: 20, fields: ["by", "target", "termsHash"], signers: ["by"] },
+  ADD_USER: { byte: 42, fields: ["by", "key", "rights"], signers: ["by"] },
+  REVOKE_USER: { byte: 43, fields: ["by", "version"], signers: ["by"] },
+  SET_POLICY: { byte: 44, fields: ["by", "policy"], signers: ["by"] },
   // Those by which the network is governed: docs/governance.md.
   AMEND: { byte: 32, fields: ["by", "amendment"], signers: ["by"] },
   PETITION: { byte: 33, fields: ["by", "key", "amendment"], signers: ["by"] },
@@ -102,7 +111,7 @@ export interface Signature {
   /** By the signer's clock. No block that is dated well before this time carries the instruction out. */
   signedAt: bigint;
   signature: Uint8Array;
-  /** It has a path if its member signed a group of instructions at once. */
+  /** In an authorisation, it has a path if its member signed a whole envelope. */
   path?: Uint8Array;
 }
 
@@ -126,17 +135,6 @@ export interface Signer {
   sign(message: Uint8Array): Uint8Array | Promise<Uint8Array>;
 }
 
-export function signerFromSeed(member: bigint, keyVersion: bigint, seed: Uint8Array): Signer {
-  return { member, keyVersion, sign: (message) => ed25519.sign(message, seed) };
-}
-
-/** signerFromFile takes the text of a member's key file. */
-export function signerFromFile(text: string): Signer {
-  const file = parseObject(text, "the key file");
-  check(file.kind === "member" && typeof file.member === "bigint", "the key file is not a member's");
-  return signerFromSeed(file.member, file.version ?? 0n, fromHex(file.signing_secret, "signing_secret", 32));
-}
-
 /** Set in the kind's byte when a schedule ends the terms. */
 const scheduled = 0x80;
 /** Set in a REPAY's byte when it names other operators. */
@@ -147,24 +145,8 @@ const maxAmendmentSize = 60 << 10;
 const defaultLifeMs = 86_400_000;
 const signatureSize = 64;
 
-function checkRef(ref: string, name: string): void {
-  const length = [...ref].length;
-  check(length >= 1 && length <= 35 && !/\p{Surrogate}/u.test(ref), `${name} must be 1 to 35 characters`);
-}
-
 function checkQuantity(quantity: bigint, name: string): void {
   check(quantity >= 1n && quantity < 10n ** 18n, `${name} must be from 1 to 10^18 - 1`);
-}
-
-export function checkAccount(id: string): void {
-  check(typeof id === "string" && /^(?! )[ -~]{1,35}(?<! )$/.test(id), "account must be 1 to 35 printable ASCII characters, with no space at either end");
-}
-
-export function checkISIN(isin: string): void {
-  check(/^[A-Z]{2}[A-Z0-9]{9}[0-9]$/.test(isin), "isin must be two capital letters, nine capital letters or digits, and a digit");
-  const digits = [...isin].flatMap((character) => [...String(parseInt(character, 36))]).map(Number).reverse();
-  const sum = digits.map((digit, place) => digit << place % 2).reduce((sum, n) => sum + (n > 9 ? n - 9 : n), 0);
-  check(sum % 10 === 0, "isin has the wrong check digit");
 }
 
 function checkKey(key: Uint8Array): void {
@@ -218,14 +200,17 @@ const codecs: { [F in keyof Fields]: Codec<Fields[F]> } = {
     read: (reader) => reader.list(maxSigners - 1, () => reader.varint()),
     check: (members) => check(members.length > 0 && members.every((each, i) => i === 0 || each > members[i - 1]), "otherOperators must be some members, in ascending order"),
   },
-  version: { ...member, check: (version) => check(version > 0n, "version must be one more than that of the key that was lost") },
+  version: member,
+  rights: rightsCodec,
+  policy: policyCodec,
+  termsHash: { write: (bytes) => bytes, read: (reader) => reader.hash(), check: ({ length }) => check(length === 32, "termsHash must have 32 bytes") },
   serial: member,
   role: {
     write: (role) => u8(roles.indexOf(role) + 1),
     read: (reader) => roles[reader.u8() - 1],
     check: (role) => check(roles.includes(role), "role must be issuer or cash-agent"),
   },
-  asset: { write: sized, read: (reader) => reader.text(), check: (asset) => (/^[A-Z]{3}$/.test(asset) ? undefined : checkISIN(asset)) },
+  asset: { write: sized, read: (reader) => reader.text(), check: checkAsset },
   amendment: {
     write: sized,
     read: (reader) => reader.sized(),
@@ -274,6 +259,8 @@ function checkTerms(terms: Terms): void {
   for (const field of Object.keys(terms)) check(wanted.includes(field) || optional.includes(field), `${terms.kind} has no ${field}`);
   for (const field of wanted) check(field in terms, `${terms.kind} needs ${field}`);
   checkRef(terms.ref, "ref");
+  check(/^~.*\.![ -~]{21}$/.test(terms.ref) === (terms.kind === "APPROVE"), "an APPROVE must have a ref of the form ~HEIGHT.!HASH, and no other kind may");
+  check(fieldsOf(terms).version !== 0n || terms.kind === "REVOKE_USER", "version must be one more than that of the key that was lost");
   check((terms.stamp ?? 0n) <= maxTime, "stamp must be a time from 1970 to 9999, in milliseconds");
   // A small holding's proceeds round down to nothing.
   const unpaid = isProceeds(terms) && terms.cash.amount === 0n;
@@ -308,6 +295,10 @@ export const encodeSigned = ({ terms, checked, expiry }: Omit<Body, "signatures"
 
 export const encodeSigner = (by: Body["signatures"][number]): Uint8Array => join([varint(by.member), varint(by.keyVersion), varint(by.signedAt)]);
 
+/** messageOf gives what a signer signs, for an instruction's signed bytes or an envelope's root. */
+export const messageOf = (chainId: Uint8Array, what: "instruction" | "envelope", contents: Uint8Array, by: Body["signatures"][number]): Uint8Array =>
+  join([`tidewater ${what} 2\0`, chainId, contents, encodeSigner(by)]);
+
 /** madeUpAt gives the height in a ref that a client has made up, and 0 for any other. No block up to that height can have used it. */
 export function madeUpAt(ref: string): bigint {
   const height = BigInt(/^~(\d+)\.[ -~]{22}$/.exec(ref)?.[1] ?? 0);
@@ -317,23 +308,38 @@ export function madeUpAt(ref: string): bigint {
 /** A Draft is an instruction that may lack signatures. It expires after a day, unless it says otherwise. */
 export type Draft = Pick<Instruction, "terms"> & Partial<Instruction>;
 
-/**
- * sign adds signatures. Members may sign in any order, each on its own machine. The ledger gives a trade one try however late it
- * enters, so the first signer brings the expiry forward to the give-up time.
- */
+/** complete fills in what a draft leaves out. The ledger gives a trade one try however late it enters, so the expiry is brought forward to the give-up time. */
+export function complete(draft: Draft): Instruction {
+  const { terms: { stamp: _stamp, ...terms }, checked = madeUpAt(terms.ref), expiry = BigInt(Date.now() + defaultLifeMs), signatures = [] } = draft;
+  return { terms, checked, expiry: signatures.length === 0 && outlivesGiveUp({ terms, expiry }) ? terms.schedule!.giveUp! : expiry, signatures };
+}
+
+/** sign adds signatures. Members may sign in any order, each on its own machine. */
 export async function sign(chainId: Uint8Array, draft: Draft, ...signers: Signer[]): Promise<Instruction> {
   checkTerms(draft.terms);
-  const { terms: { stamp: signedAt = BigInt(Date.now()), ...terms }, checked = madeUpAt(terms.ref), signatures = [] } = draft;
-  let expiry = draft.expiry ?? BigInt(Date.now() + defaultLifeMs);
-  if (signatures.length === 0 && outlivesGiveUp({ terms, expiry })) expiry = terms.schedule!.giveUp!;
+  const instruction = complete(draft);
+  const { terms, checked, signatures } = instruction;
+  if (signers.some(({ member }) => member === sender(terms)) && checked !== madeUpAt(terms.ref)) {
+    check(checked > madeUpAt(terms.ref), "checked must be at least the height in the ref");
+    check(signatures.length === 0, "another has chosen checked, and a false one could make you pay twice: give the draft to Client.transfer, which compares it with your history");
+  }
+  return addSignatures(chainId, instruction, signers, draft.terms.stamp ?? BigInt(Date.now()));
+}
+
+export async function addSignatures(chainId: Uint8Array, { terms, checked, expiry, signatures }: Instruction, signers: Signer[], signedAt: bigint): Promise<Instruction> {
   const signed = encodeSigned({ terms, checked, expiry });
   const byMember = new Map(signatures.map((signature) => [signature.member, signature]));
   for (const signer of signers) {
     const by = { member: signer.member, keyVersion: signer.keyVersion, signedAt };
-    byMember.set(by.member, { ...by, signature: await signer.sign(join(["tidewater instruction 2\0", chainId, signed, encodeSigner(by)])) });
+    byMember.set(by.member, { ...by, signature: await signer.sign(messageOf(chainId, "instruction", signed, by)) });
   }
-  const rank = ({ member }: Signature) => (member === sender(terms) ? -1n : member);
-  return { terms, checked, expiry, signatures: [...byMember.values()].sort((a, b) => (rank(a) < rank(b) ? -1 : 1)) };
+  return { terms, checked, expiry, signatures: inSigningOrder(terms, [...byMember.values()]) };
+}
+
+/** inSigningOrder puts the sender first, and the others in ascending order. */
+export function inSigningOrder<Named extends { member: bigint }>(terms: Terms, signers: Named[]): Named[] {
+  const rank = ({ member }: Named) => (member === sender(terms) ? -1n : member);
+  return signers.toSorted((a, b) => (rank(a) < rank(b) ? -1 : 1));
 }
 
 export const outlivesGiveUp = ({ terms, expiry }: Pick<Body, "terms" | "expiry">): boolean => expiry > (terms.schedule?.giveUp || expiry);
@@ -353,11 +359,12 @@ export function validate({ terms, expiry, signatures }: Body): void {
   check(first === required[0] && ordered, "the signatures are out of order");
 }
 
+export const encodeBody = (body: Body): Uint8Array => join([encodeSigned(body), list(body.signatures, (each) => [encodeSigner(each)])]);
+
 export function encodeInstruction(instruction: Instruction): Uint8Array {
   const { signatures } = instruction;
-  const signers = list(signatures, (each) => [encodeSigner(each)]);
   const paths = signatures.some((each) => each.path) ? signatures.map((each) => sized(each.path ?? new Uint8Array())) : [];
-  return join([encodeSigned(instruction), signers, ...signatures.map((each) => each.signature), ...paths]);
+  return join([encodeBody(instruction), ...signatures.map((each) => each.signature), ...paths]);
 }
 
 /** readSignatures reads all that follows a body. */

@@ -4,12 +4,13 @@ import { type FinalBlock, verifyFinality } from "./finality.js";
 import { adviceOnFormat1, checkStamp, readOldBody } from "./format1.js";
 import type { Genesis } from "./genesis.js";
 import { History } from "./history.js";
-import { type Body, type Terms, fieldsOf, mayHaveProgress, readBody, sender, validate } from "./instruction.js";
+import { type Body, type Terms, fieldsOf, isProceeds, mayHaveProgress, readBody, sender, validate } from "./instruction.js";
 import { parseObject } from "./json.js";
 import { checkPossession } from "./keys.js";
 import { climb, hashLeaf, readPath } from "./merkle.js";
 import { type Page, openPage } from "./page.js";
 import { type Movement, type Progress, describeLifecycle, describeTime, readProgress, saysMoreThanTime } from "./schedule.js";
+import { describeRights } from "./users.js";
 import { Reader, check, equal, fromHex, hash, join, saltSize, startsWith, textOf, toHex, u8 } from "./wire.js";
 
 const outcomes = {
@@ -17,6 +18,7 @@ const outcomes = {
   7: "position would overflow", 8: "unknown member", 9: "member suspended", 10: "not permitted", 11: "cancelled",
   12: "too many open instructions", 13: "nothing to cancel", 14: "already a member", 15: "limit reached", 16: "lapsed",
   17: "not open", 18: "cancellation already requested",
+  19: "the terms differ", 20: "the user's name or key is taken", 21: "no such user", 22: "too few root keys",
   32: "unknown account", 33: "not accepted by the account", 34: "the record time has passed", 35: "the bond is being repaid",
   36: "the record time is not a day's end",
   48: "amendment refused", 49: "too many changes at once", 50: "nothing to retract", 51: "no such notice", 52: "the notice has not run out",
@@ -24,7 +26,7 @@ const outcomes = {
 
 const steps = {
   128: "unmatched", 129: "awaiting date", 130: "on hold", 131: "awaiting securities", 132: "awaiting cash",
-  133: "partly settled", 134: "cancellation requested", 144: "paying",
+  133: "partly settled", 134: "cancellation requested", 135: "awaiting approval", 144: "paying",
 } as const;
 
 /** An Outcome is how an instruction ended. */
@@ -92,7 +94,16 @@ export class Verifier {
 
   /** verifyParts takes the two parts as the API's streams give them. */
   verifyParts(finality: Uint8Array, inclusion: Uint8Array): Receipt {
+    return this.openBlock(finality).open(inclusion);
+  }
+
+  /** openBlock is for many receipts of one block. */
+  openBlock(finality: Uint8Array): { block: FinalBlock; open(inclusion: Uint8Array): Receipt } {
     const block = this.verifyBlock(finality);
+    return { block, open: (inclusion) => this.open(block, finality, inclusion) };
+  }
+
+  private open(block: FinalBlock, finality: Uint8Array, inclusion: Uint8Array): Receipt {
     if (inclusion[0] === byHistory) {
       const page = openPage(inclusion.subarray(1), block.state);
       const shown = page.entries.flatMap(({ items }) => items.flatMap(({ leaf }, i) => (leaf.length > 0 ? [i] : [])));
@@ -176,6 +187,14 @@ function receiptOf(genesis: Genesis, leaf: Uint8Array, block: Proven["block"], f
   };
 }
 
+/** usedItsRef is false of a holder's share of a payout, which bears the payout's ref, and of the two endings that used no ref before a migration. */
+export function usedItsRef(genesis: Genesis, receipt: Receipt): boolean {
+  const inVain = isInherited(genesis, receipt) && receipt.status === "final" && (receipt.outcome === "expired" || receipt.outcome === "ref already used");
+  return !inVain && !isProceeds(receipt.instruction.terms);
+}
+
+export const isInherited = ({ predecessor }: Genesis, { block }: Receipt): boolean => block.height <= (predecessor?.height ?? 0n);
+
 /** moved gives what this very outcome moved. For a trade that may be only a part, and the cash goes by the seller's amount. */
 export function moved(receipt: Receipt): Movement {
   const [{ progress }, { securities, cash, record }] = [receipt, fieldsOf(receipt.instruction.terms)];
@@ -189,6 +208,7 @@ const inWords = (values: object): Record<string, string> =>
 /** describeTerms names the terms as a receipt's file does. */
 export function describeTerms(terms: Terms, progress?: Progress): Record<string, string> {
   const { from, to, securities, cash, target, subject, otherOperators, key, bic, unsolicited, record, until, version, serial, role, asset, amendment } = fieldsOf(terms);
+  const { rights, policy, termsHash } = fieldsOf(terms);
   return inWords({
     kind: terms.kind, sender: sender(terms), ref: terms.ref,
     from_member: from?.member, from_account: from?.account, to_member: to?.member, to_account: to?.account,
@@ -196,5 +216,6 @@ export function describeTerms(terms: Terms, progress?: Progress): Record<string,
     subject, other_operators: otherOperators?.join(" "), key: key && toHex(key), bic: bic || undefined, version, serial, role, asset, amendment: amendment && toHex(amendment),
     ...describeLifecycle(terms.schedule, progress),
     unsolicited, record: describeTime(record), until: describeTime(until),
+    ...(rights && describeRights(key!, rights)), roots: policy?.roots, approve_free_deliveries: policy?.approveFreeDeliveries, terms_hash: termsHash && toHex(termsHash),
   });
 }
