@@ -26,8 +26,9 @@ const (
 	lastCalls load = "last-calls"
 )
 
-// hostileAccounts is how many accounts each hostile member has. The first three are for flips and parts.
-const hostileAccounts, fullBlock = 203, 14_000
+// hostileAccounts is how many accounts each hostile member has. The first three are for flips and parts. A block
+// has room for fullBlock trades.
+const hostileAccounts, fullBlock = 203, 68_000
 
 type hostile struct {
 	*rand.Rand
@@ -108,7 +109,7 @@ func BenchmarkHostile(b *testing.B) {
 		name    string
 		members int
 		start   int64
-	}{{"one", 1, midnight + hour}, {"ten", 10, midnight + hour}, {"sixty", 60, midnight + hour}, {"one-at-midnight", 1, midnight}} {
+	}{{"one", 1, midnight + hour}, {"ten", 10, midnight + hour}, {"sixty", 60, midnight + hour}, {"all", 179, midnight + hour}, {"one-at-midnight", 1, midnight}} {
 		for _, load := range []load{flips, parts, gridlock, stream, lastCalls} {
 			b.Run(fmt.Sprint(test.name, "/", load), func(b *testing.B) {
 				for b.Loop() {

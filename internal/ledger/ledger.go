@@ -82,6 +82,9 @@ type Block struct {
 	// running change, by retiring the old stake table.
 	Starts  uint32
 	Retires bool
+	// Hurried gives the settlement clock as small a budget as if the block had instructions. Otherwise a backlog could
+	// shut desks out: a slow closing block makes the next height end empty, which would make two more slow blocks.
+	Hurried bool
 }
 
 // Effects is what a block did.

@@ -7,37 +7,38 @@ package state
 // the node does with it outside the ledger. journal/settlement-clock.md has the measurements.
 const (
 	ScanWork      = 5
-	NettingWork   = 8
+	NettingWork   = 16
 	EventWork     = 200
-	SeekWork      = 400
-	AdmitWork     = 1500
+	SeekWork      = 600
+	AdmitWork     = 2500
 	LeafWork      = 1500
-	CandidateWork = 2500
+	CandidateWork = 4000
 	ChangeWork    = 2500
-	TryWork       = 1500
+	TryWork       = 1000
 )
 
-// standardBudget is for a block without instructions. One with instructions has a hurriedShare of it, since desks are
-// waiting for that block.
+// standardBudget is about a second, so that a closing block is done before the next height gives up on its proposers.
 const standardBudget, hurriedShare = 1_000_000_000, 16
 
-type budget struct {
+// A Budget is how much work one block may do for the settlement clock.
+type Budget struct {
 	limit, spent int
 	hurried      bool
 }
 
-func budgetFor(instructions, limit int) budget {
-	if instructions > 0 {
-		return budget{limit: max(limit/hurriedShare, 1), hurried: true}
+// BudgetOf returns a whole budget, or the share of a block that desks are waiting for.
+func BudgetOf(limit int, hurried bool) Budget {
+	if hurried {
+		return Budget{limit: max(limit/hurriedShare, 1), hurried: true}
 	}
-	return budget{limit: limit}
+	return Budget{limit: limit}
 }
 
-func (b *budget) IsSpent() bool { return b.spent >= b.limit }
+func (b *Budget) IsSpent() bool { return b.spent >= b.limit }
 
 // Admits reports whether a piece of work may start that can't be paused. Any piece may start in the first half of a
-// block without instructions, so the clock always gets on.
-func (b *budget) Admits(expected int) bool {
+// whole budget, so the clock always gets on.
+func (b *Budget) Admits(expected int) bool {
 	return expected <= b.limit-b.spent || !b.hurried && b.spent <= b.limit/2
 }
 

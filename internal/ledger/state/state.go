@@ -96,7 +96,7 @@ type Update struct {
 	// overtaking says that it is an instruction, and that the clock is behind.
 	OnClock, Overtaking bool
 	Now                 int64
-	Budget              budget
+	Budget              Budget
 
 	parent       *Version
 	undo         *UndoLog
@@ -118,7 +118,7 @@ func (s *Store) Begin(parent, next *Version, undo *UndoLog, limits *Limits, coun
 	// Instructions may match open trades or let them settle, which takes about as many more leaves as it did last time.
 	room := count + min(s.scratch.moreLeaves+count/8, count)
 	return &Update{Version: next, Store: s, Limits: limits, parent: parent, undo: undo, positions: sha256.New(),
-		Leaves: make([]Leaf, 0, room), Places: make([]Ref, 0, room), Now: next.Time, Budget: budgetFor(count, limits.Budget)}
+		Leaves: make([]Leaf, 0, room), Places: make([]Ref, 0, room), Now: next.Time}
 }
 
 // End ends a block of so many instructions.

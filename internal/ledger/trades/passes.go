@@ -57,7 +57,7 @@ func (x *Run) findWindow() bool {
 }
 
 func (x *Run) expectedWindowWork() int {
-	return min(x.queues.short.Len(), x.freshPerWindow()) * (state.CandidateWork + state.ChangeWork)
+	return min(x.queues.short.Len(), x.Limits.Window) * (state.CandidateWork + state.ChangeWork + state.LeafWork)
 }
 
 // netWindow nets the pass's next window.

@@ -187,6 +187,7 @@ func (r *Replica) apply(e *execution) error {
 	if r.mistakes != nil {
 		r.ledger.Limits = r.mistakes.Limits(e.block, r.limits)
 	}
+	block.Hurried = !chain.IsClosing(e.block.Height) || r.network.IsEmergency(e.block.Iteration)
 	effects := r.ledger.Apply(block)
 	version := effects.Succession.Epoch.Version
 	if err := r.versions.Check(version); err != nil {
