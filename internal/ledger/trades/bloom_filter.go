@@ -42,3 +42,12 @@ func (f *bloomFilter) add(hash uint64) {
 		f.room--
 	}
 }
+
+// touch loads a key's word into the cache. The caller must use the result, or the compiler drops the load.
+func (f *bloomFilter) touch(hash uint64) byte {
+	if f.words == nil {
+		return 0
+	}
+	word, _ := f.place(hash)
+	return byte(*word)
+}

@@ -115,12 +115,13 @@ func (w *netWindow) search() {
 	w.room = w.roomForSearches()
 	brought, counted := hashtable.New(2*len(w.trades)), 0
 	w.follow(func(credited state.PositionKey) iter.Seq[uint64] {
-		for ; counted < len(w.trades); counted++ {
-			for leg := range w.trades[counted].moving {
+		for _, t := range x.warmed(new(w.trades[counted:]), nil) {
+			for leg := range t.moving {
 				name := uint64(x.PlaceOf(leg.to).Figure())
 				brought.Set(name, min(brought.Get(name)+leg.quantity, state.MaxPosition))
 			}
 		}
+		counted = len(w.trades)
 		return numbersOf(x.covered(credited, func() uint64 {
 			return x.Balance(credited) + brought.Get(uint64(x.PlaceOf(credited).Figure()))
 		}))
@@ -139,8 +140,8 @@ func numbersOf(keys iter.Seq[shortKey]) iter.Seq[uint64] {
 // member has signed for it, so no other can use up its places.
 func (w *netWindow) follow(find func(credited state.PositionKey) iter.Seq[uint64]) {
 	seen := hashtable.New(2 * len(w.trades))
-	for i := 0; i < len(w.trades); i++ {
-		for leg := range w.trades[i].moving {
+	for _, t := range w.x.warmed(&w.trades, w.x.prefetchLacked) {
+		for leg := range t.moving {
 			if !w.hasPlaceFor(leg.to.Member) {
 				continue
 			}

@@ -46,7 +46,7 @@ func (x *Run) claimsOn(set *netSet) (claims [instruction.Top + 1][]netting.Candi
 			claims[t.priority] = append(claims[t.priority], t.claimOnBoth(legs))
 		}
 	}
-	for i, t := range set.trades {
+	for i, t := range x.warmed(&set.trades, x.prefetchLacked) {
 		for side, leg := range [...]netting.Leg{set.legs[i].Securities, set.legs[i].Cash} {
 			if leg.Quantity == 0 || looked[leg.From] {
 				continue

@@ -134,6 +134,9 @@ func (x *Run) admitNext() bool {
 	if !found || next.time() > x.Now {
 		return false
 	}
+	if x.queues.dated.Len()%state.Stride == 0 {
+		x.prefetchDue()
+	}
 	if t := dated.trade; !x.stopUnlessLive(t) {
 		x.Charge(state.AdmitWork)
 		x.register.admitted = next

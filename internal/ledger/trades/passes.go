@@ -63,13 +63,14 @@ func (x *Run) expectedWindowWork() int {
 // netWindow nets the pass's next window.
 func (x *Run) netWindow() {
 	p, w := &x.register.pass, x.newWindow()
-	left := x.freshPerWindow()
+	var fresh []*trade
 	for key, t := range x.queues.fresh.From(p.next) {
-		if left == 0 {
+		if fresh, p.next = append(fresh, t), key.successor(); len(fresh) == x.freshPerWindow() {
 			break
 		}
+	}
+	for _, t := range x.warmed(&fresh, x.prefetchLacked) {
 		w.offer(t)
-		left, p.next = left-1, key.successor()
 	}
 	w.fill()
 	p.begun, p.putOff = true, len(w.trades) > 0 && x.net(w.trades)

@@ -207,12 +207,14 @@ func (q *Queues) seekShort(pivot shortKey) (first shortKey, found bool) {
 // debiting yields the numbers of the queued trades that would debit a position: first those that wait for it.
 func (q *Queues) debiting(key state.PositionKey) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
-		for next := range q.short.From(queueHead(key)) {
-			if next.lacks() != wordsOf(key) {
-				break
-			}
-			if !yield(next.number()) {
-				return
+		if q.lacked.mayHold(wordsOf(key).hash()) {
+			for next := range q.short.From(queueHead(key)) {
+				if next.lacks() != wordsOf(key) {
+					break
+				}
+				if !yield(next.number()) {
+					return
+				}
 			}
 		}
 		for next := range q.otherLegs.From(otherLegsHead(key)) {
