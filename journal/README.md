@@ -361,6 +361,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [245](bugs/bug-245-seals-kept-from-captured-leaves.md) | nothing becomes final while attackers carry some leaves' votes, and keep back the seals | **open** |
 | [265](bugs/bug-265-multipath-tcp.md) | a listener's sockets ignored their options | fixed |
 | [246](bugs/bug-246-lapsed-between-two-turns.md) | a postponed trade lapses though its cash came in time | **open** |
+| [273](bugs/bug-273-a-bare-quorum-and-a-real-desk.md) | a bare quorum with far-apart clocks takes up to 18 s to answer a real desk | **open** |
 
 | What no design can mend | |
 |---|---|
