@@ -23,7 +23,7 @@ func newUserCommand() *cobra.Command {
 		Long: `A member's own key is its root. It can add users, each with a key of its own, and then be locked away.
 The ledger enforces their rights: see docs/keys.md. To sign offline, give --ref and --draft.`,
 	}
-	command.AddCommand(newUserAddCommand(), newUserRevokeCommand(), newUserPolicyCommand())
+	command.AddCommand(newUserAddCommand(), newUserRevokeCommand(), newUserPolicyCommand(), newUserListCommand())
 	return command
 }
 
@@ -123,8 +123,9 @@ func parseLimits(each, daily []string) (limits []instruction.Limit, _ error) {
 
 func newUserRevokeCommand() *cobra.Command {
 	s, in := submission{makesUpRef: true}, instruction.Instruction{Kind: instruction.RevokeUser}
+	var name string
 	command := &cobra.Command{
-		Use:   "revoke --key ROOT (--public-key KEY | --user NUMBER)",
+		Use:   "revoke --key ROOT (--name NAME | --public-key KEY | --user NUMBER)",
 		Short: "End a key for good, and stop what it has left waiting",
 		Long: `From the next block on, the key can neither sign nor read. What it has left unapproved or unmatched is cancelled, and
 its matched trades go on hold. Other users are not affected. To retire a key and let its trades settle, give it an --until instead.
@@ -132,17 +133,23 @@ its matched trades go on hold. Other users are not affected. To retire a key and
 One root is always enough to revoke a user that is no root, and any user may revoke itself. Roots can also
 revoke the member's own key: give its version as --user.`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if name != "" {
+				if in.Version, err = s.findUser(command, name); err != nil {
+					return err
+				}
+			}
 			if command.Flags().Changed("public-key") {
 				in.Version, in.Key = in.Key.UserNumber(), instruction.Key{}
 			}
 			return s.run(command, in)
 		},
 	}
+	command.Flags().StringVar(&name, "name", "", "the user's `NAME`, which takes the network to look up")
 	addPublicKey(command, &in, "the user's public `KEY`")
 	command.Flags().Uint64Var(&in.Version, "user", 0, "the user's `NUMBER`")
-	command.MarkFlagsOneRequired("public-key", "user")
-	command.MarkFlagsMutuallyExclusive("public-key", "user")
+	command.MarkFlagsOneRequired("name", "public-key", "user")
+	command.MarkFlagsMutuallyExclusive("name", "public-key", "user")
 	s.addFlags(command)
 	return command
 }

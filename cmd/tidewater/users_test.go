@@ -112,7 +112,9 @@ func TestAFirmsDayWithUsersAndItsRootInAnHSM(t *testing.T) {
 	f.run("deliver --key anna.key --ref A-7"+sale, "step unmatched")
 	f.run("deliver --key ben.key --ref B-3"+sale, "step unmatched")
 	f.run(annaPays+"--amount 500 --ref A-8", "step awaiting approval")
-	f.run("user revoke --key " + root + " --public-key " + anna)
+	f.run("user list --key anna.key", "USD=100.00/150.00 bonds=50/50", "no ben")
+	f.run("user revoke --name anna --key " + root)
+	f.run("user list --key ben.key", "name ben", "name reports", "no "+anna)
 	for ref, want := range map[string]string{"A-6": "on hold", "A-7": "cancelled", "A-8": "cancelled", "B-3": "unmatched"} {
 		f.run("status --key ben.key "+ref, want)
 	}
@@ -145,4 +147,5 @@ func TestTwoOfThreeRootsAddAUserOffline(t *testing.T) {
 	f.run("cosign ok.draft --submit", "outcome settled")
 	f.run("pay --key anna.key --from 2/1 --to 4/1 --currency USD --amount 5 --ref A-1", "outcome settled")
 	f.run("authorisation A-1 --key third.key", "signer_1_name anna", "no approver")
+	f.run("user revoke --key third.key --public-key "+f.run("public-key anna.key"), "outcome settled")
 }

@@ -40,3 +40,8 @@ func (v View) ShowsBody(body []byte) bool {
 	var in instruction.Instruction
 	return in.ParseBody(body) == nil && v.Shows(&in)
 }
+
+// ShowsUser reports whether the key may read a colleague's rights.
+func (v View) ShowsUser(number uint64) bool {
+	return v.ShowsAll() || v.rights != nil && number == v.version
+}

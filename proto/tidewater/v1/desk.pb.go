@@ -2169,6 +2169,210 @@ func (x *Position) GetQuantity() uint64 {
 	return 0
 }
 
+type ListUsersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lowest number to list. To go on, repeat the last next_number.
+	FromNumber    uint64 `protobuf:"varint,1,opt,name=from_number,json=fromNumber,proto3" json:"from_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUsersRequest) Reset() {
+	*x = ListUsersRequest{}
+	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUsersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUsersRequest) ProtoMessage() {}
+
+func (x *ListUsersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUsersRequest.ProtoReflect.Descriptor instead.
+func (*ListUsersRequest) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ListUsersRequest) GetFromNumber() uint64 {
+	if x != nil {
+		return x.FromNumber
+	}
+	return 0
+}
+
+type ListUsersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The list is as of this final height, or a later one.
+	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// How many root keys must agree.
+	Roots                 uint32 `protobuf:"varint,2,opt,name=roots,proto3" json:"roots,omitempty"`
+	ApproveFreeDeliveries bool   `protobuf:"varint,3,opt,name=approve_free_deliveries,json=approveFreeDeliveries,proto3" json:"approve_free_deliveries,omitempty"`
+	// The roots have revoked the member's own key.
+	OwnKeyRevoked bool `protobuf:"varint,4,opt,name=own_key_revoked,json=ownKeyRevoked,proto3" json:"own_key_revoked,omitempty"`
+	// A user that is limited to some accounts finds only itself.
+	Users []*User `protobuf:"bytes,5,rep,name=users,proto3" json:"users,omitempty"`
+	// 0 on the last page.
+	NextNumber    uint64 `protobuf:"varint,6,opt,name=next_number,json=nextNumber,proto3" json:"next_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUsersResponse) Reset() {
+	*x = ListUsersResponse{}
+	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUsersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUsersResponse) ProtoMessage() {}
+
+func (x *ListUsersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUsersResponse.ProtoReflect.Descriptor instead.
+func (*ListUsersResponse) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ListUsersResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *ListUsersResponse) GetRoots() uint32 {
+	if x != nil {
+		return x.Roots
+	}
+	return 0
+}
+
+func (x *ListUsersResponse) GetApproveFreeDeliveries() bool {
+	if x != nil {
+		return x.ApproveFreeDeliveries
+	}
+	return false
+}
+
+func (x *ListUsersResponse) GetOwnKeyRevoked() bool {
+	if x != nil {
+		return x.OwnKeyRevoked
+	}
+	return false
+}
+
+func (x *ListUsersResponse) GetUsers() []*User {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+func (x *ListUsersResponse) GetNextNumber() uint64 {
+	if x != nil {
+		return x.NextNumber
+	}
+	return 0
+}
+
+type User struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Key    []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// As in an ADD_USER, from the name on.
+	Rights []byte `protobuf:"bytes,3,opt,name=rights,proto3" json:"rights,omitempty"`
+	// The rights, as in a receipt's file.
+	Fields        map[string]string `protobuf:"bytes,15,rep,name=fields,proto3" json:"fields,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *User) Reset() {
+	*x = User{}
+	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *User) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*User) ProtoMessage() {}
+
+func (x *User) ProtoReflect() protoreflect.Message {
+	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use User.ProtoReflect.Descriptor instead.
+func (*User) Descriptor() ([]byte, []int) {
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *User) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *User) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *User) GetRights() []byte {
+	if x != nil {
+		return x.Rights
+	}
+	return nil
+}
+
+func (x *User) GetFields() map[string]string {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
 type ListOpenTradesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, only trades with this member.
@@ -2181,7 +2385,7 @@ type ListOpenTradesRequest struct {
 
 func (x *ListOpenTradesRequest) Reset() {
 	*x = ListOpenTradesRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2397,7 @@ func (x *ListOpenTradesRequest) String() string {
 func (*ListOpenTradesRequest) ProtoMessage() {}
 
 func (x *ListOpenTradesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[26]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2410,7 @@ func (x *ListOpenTradesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenTradesRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenTradesRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{26}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListOpenTradesRequest) GetCounterparty() uint64 {
@@ -2239,7 +2443,7 @@ type ListOpenTradesResponse struct {
 
 func (x *ListOpenTradesResponse) Reset() {
 	*x = ListOpenTradesResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2455,7 @@ func (x *ListOpenTradesResponse) String() string {
 func (*ListOpenTradesResponse) ProtoMessage() {}
 
 func (x *ListOpenTradesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[27]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2468,7 @@ func (x *ListOpenTradesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenTradesResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenTradesResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{27}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListOpenTradesResponse) GetStage() Stage {
@@ -2317,7 +2521,7 @@ type OpenTrade struct {
 
 func (x *OpenTrade) Reset() {
 	*x = OpenTrade{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2533,7 @@ func (x *OpenTrade) String() string {
 func (*OpenTrade) ProtoMessage() {}
 
 func (x *OpenTrade) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[28]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2546,7 @@ func (x *OpenTrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenTrade.ProtoReflect.Descriptor instead.
 func (*OpenTrade) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{28}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OpenTrade) GetBody() []byte {
@@ -2415,7 +2619,7 @@ type ListBlocksRequest struct {
 
 func (x *ListBlocksRequest) Reset() {
 	*x = ListBlocksRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2631,7 @@ func (x *ListBlocksRequest) String() string {
 func (*ListBlocksRequest) ProtoMessage() {}
 
 func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[29]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2644,7 @@ func (x *ListBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksRequest.ProtoReflect.Descriptor instead.
 func (*ListBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{29}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListBlocksRequest) GetFromHeight() uint64 {
@@ -2475,7 +2679,7 @@ type ListBlocksResponse struct {
 
 func (x *ListBlocksResponse) Reset() {
 	*x = ListBlocksResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2691,7 @@ func (x *ListBlocksResponse) String() string {
 func (*ListBlocksResponse) ProtoMessage() {}
 
 func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[30]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2704,7 @@ func (x *ListBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBlocksResponse.ProtoReflect.Descriptor instead.
 func (*ListBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{30}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListBlocksResponse) GetBlocks() []*ProvenBlock {
@@ -2521,7 +2725,7 @@ type ProvenBlock struct {
 
 func (x *ProvenBlock) Reset() {
 	*x = ProvenBlock{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2737,7 @@ func (x *ProvenBlock) String() string {
 func (*ProvenBlock) ProtoMessage() {}
 
 func (x *ProvenBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[31]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2750,7 @@ func (x *ProvenBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvenBlock.ProtoReflect.Descriptor instead.
 func (*ProvenBlock) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{31}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ProvenBlock) GetBlock() *Block {
@@ -2573,7 +2777,7 @@ type ListHandoversRequest struct {
 
 func (x *ListHandoversRequest) Reset() {
 	*x = ListHandoversRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2789,7 @@ func (x *ListHandoversRequest) String() string {
 func (*ListHandoversRequest) ProtoMessage() {}
 
 func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[32]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2802,7 @@ func (x *ListHandoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHandoversRequest.ProtoReflect.Descriptor instead.
 func (*ListHandoversRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{32}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListHandoversRequest) GetAfterEpoch() uint32 {
@@ -2620,7 +2824,7 @@ type ListHandoversResponse struct {
 
 func (x *ListHandoversResponse) Reset() {
 	*x = ListHandoversResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2836,7 @@ func (x *ListHandoversResponse) String() string {
 func (*ListHandoversResponse) ProtoMessage() {}
 
 func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[33]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2849,7 @@ func (x *ListHandoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHandoversResponse.ProtoReflect.Descriptor instead.
 func (*ListHandoversResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{33}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListHandoversResponse) GetHandovers() []*Handover {
@@ -2678,7 +2882,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +2894,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[34]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +2907,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{34}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Handover) GetEpoch() uint32 {
@@ -2742,7 +2946,7 @@ type WatchBlocksRequest struct {
 
 func (x *WatchBlocksRequest) Reset() {
 	*x = WatchBlocksRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2754,7 +2958,7 @@ func (x *WatchBlocksRequest) String() string {
 func (*WatchBlocksRequest) ProtoMessage() {}
 
 func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[35]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2767,7 +2971,7 @@ func (x *WatchBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksRequest.ProtoReflect.Descriptor instead.
 func (*WatchBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{35}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{38}
 }
 
 // WatchBlocksResponse holds reports in the order that the node made them. The
@@ -2782,7 +2986,7 @@ type WatchBlocksResponse struct {
 
 func (x *WatchBlocksResponse) Reset() {
 	*x = WatchBlocksResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2794,7 +2998,7 @@ func (x *WatchBlocksResponse) String() string {
 func (*WatchBlocksResponse) ProtoMessage() {}
 
 func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[36]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2807,7 +3011,7 @@ func (x *WatchBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchBlocksResponse.ProtoReflect.Descriptor instead.
 func (*WatchBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{36}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WatchBlocksResponse) GetBlocks() []*Block {
@@ -2825,7 +3029,7 @@ type GetNetworkRequest struct {
 
 func (x *GetNetworkRequest) Reset() {
 	*x = GetNetworkRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +3041,7 @@ func (x *GetNetworkRequest) String() string {
 func (*GetNetworkRequest) ProtoMessage() {}
 
 func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[37]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +3054,7 @@ func (x *GetNetworkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkRequest.ProtoReflect.Descriptor instead.
 func (*GetNetworkRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{37}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{40}
 }
 
 type GetNetworkResponse struct {
@@ -2897,7 +3101,7 @@ type GetNetworkResponse struct {
 
 func (x *GetNetworkResponse) Reset() {
 	*x = GetNetworkResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +3113,7 @@ func (x *GetNetworkResponse) String() string {
 func (*GetNetworkResponse) ProtoMessage() {}
 
 func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[38]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +3126,7 @@ func (x *GetNetworkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNetworkResponse.ProtoReflect.Descriptor instead.
 func (*GetNetworkResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{38}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetNetworkResponse) GetChainId() string {
@@ -3080,7 +3284,7 @@ type SettlementClock struct {
 
 func (x *SettlementClock) Reset() {
 	*x = SettlementClock{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3296,7 @@ func (x *SettlementClock) String() string {
 func (*SettlementClock) ProtoMessage() {}
 
 func (x *SettlementClock) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[39]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3309,7 @@ func (x *SettlementClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettlementClock.ProtoReflect.Descriptor instead.
 func (*SettlementClock) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{39}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SettlementClock) GetTime() uint64 {
@@ -3147,7 +3351,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3159,7 +3363,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[40]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3172,7 +3376,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{40}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Proposal) GetEpoch() uint32 {
@@ -3229,7 +3433,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3445,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[41]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3458,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{41}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CatchUp) GetFetchedHeight() uint64 {
@@ -3281,7 +3485,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3497,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[42]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3510,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{42}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListEvidenceRequest) GetSkip() uint32 {
@@ -3328,7 +3532,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3340,7 +3544,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[43]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3353,7 +3557,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{43}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -3385,7 +3589,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3397,7 +3601,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_tidewater_v1_desk_proto_msgTypes[44]
+	mi := &file_tidewater_v1_desk_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3410,7 +3614,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{44}
+	return file_tidewater_v1_desk_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Evidence) GetValidator() uint32 {
@@ -3612,7 +3816,26 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\bPosition\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x14\n" +
 	"\x05asset\x18\x02 \x01(\tR\x05asset\x12\x1a\n" +
-	"\bquantity\x18\x03 \x01(\x04R\bquantity\"p\n" +
+	"\bquantity\x18\x03 \x01(\x04R\bquantity\"3\n" +
+	"\x10ListUsersRequest\x12\x1f\n" +
+	"\vfrom_number\x18\x01 \x01(\x04R\n" +
+	"fromNumber\"\xec\x01\n" +
+	"\x11ListUsersResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05roots\x18\x02 \x01(\rR\x05roots\x126\n" +
+	"\x17approve_free_deliveries\x18\x03 \x01(\bR\x15approveFreeDeliveries\x12&\n" +
+	"\x0fown_key_revoked\x18\x04 \x01(\bR\rownKeyRevoked\x12(\n" +
+	"\x05users\x18\x05 \x03(\v2\x12.tidewater.v1.UserR\x05users\x12\x1f\n" +
+	"\vnext_number\x18\x06 \x01(\x04R\n" +
+	"nextNumber\"\xbb\x01\n" +
+	"\x04User\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
+	"\x06rights\x18\x03 \x01(\fR\x06rights\x126\n" +
+	"\x06fields\x18\x0f \x03(\v2\x1e.tidewater.v1.User.FieldsEntryR\x06fields\x1a9\n" +
+	"\vFieldsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"p\n" +
 	"\x15ListOpenTradesRequest\x12'\n" +
 	"\fcounterparty\x18\x01 \x01(\x04H\x00R\fcounterparty\x88\x01\x01\x12\x1d\n" +
 	"\n" +
@@ -3750,7 +3973,7 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\x15CONDITION_CATCHING_UP\x10\x04\x12\x17\n" +
 	"\x13CONDITION_REPAIRING\x10\x05\x12\x15\n" +
 	"\x11CONDITION_RETIRED\x10\x06\x12\x19\n" +
-	"\x15CONDITION_WRONG_CLOCK\x10\a2\x9c\v\n" +
+	"\x15CONDITION_WRONG_CLOCK\x10\a2\xea\v\n" +
 	"\vDeskService\x12C\n" +
 	"\x06Submit\x12\x1b.tidewater.v1.SubmitRequest\x1a\x1c.tidewater.v1.SubmitResponse\x12G\n" +
 	"\x06Settle\x12\x1b.tidewater.v1.SettleRequest\x1a\x1c.tidewater.v1.SettleResponse(\x010\x01\x12L\n" +
@@ -3762,7 +3985,8 @@ const file_tidewater_v1_desk_proto_rawDesc = "" +
 	"\rWatchOutcomes\x12\".tidewater.v1.WatchOutcomesRequest\x1a#.tidewater.v1.WatchOutcomesResponse0\x01\x12X\n" +
 	"\rListPositions\x12\".tidewater.v1.ListPositionsRequest\x1a#.tidewater.v1.ListPositionsResponse\x12U\n" +
 	"\fGetStatement\x12!.tidewater.v1.GetStatementRequest\x1a\".tidewater.v1.GetStatementResponse\x12[\n" +
-	"\x0eListOpenTrades\x12#.tidewater.v1.ListOpenTradesRequest\x1a$.tidewater.v1.ListOpenTradesResponse\x12O\n" +
+	"\x0eListOpenTrades\x12#.tidewater.v1.ListOpenTradesRequest\x1a$.tidewater.v1.ListOpenTradesResponse\x12L\n" +
+	"\tListUsers\x12\x1e.tidewater.v1.ListUsersRequest\x1a\x1f.tidewater.v1.ListUsersResponse\x12O\n" +
 	"\n" +
 	"ListBlocks\x12\x1f.tidewater.v1.ListBlocksRequest\x1a .tidewater.v1.ListBlocksResponse\x12X\n" +
 	"\rListHandovers\x12\".tidewater.v1.ListHandoversRequest\x1a#.tidewater.v1.ListHandoversResponse\x12T\n" +
@@ -3785,7 +4009,7 @@ func file_tidewater_v1_desk_proto_rawDescGZIP() []byte {
 }
 
 var file_tidewater_v1_desk_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_tidewater_v1_desk_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_tidewater_v1_desk_proto_goTypes = []any{
 	(Stage)(0),                       // 0: tidewater.v1.Stage
 	(Reason)(0),                      // 1: tidewater.v1.Reason
@@ -3817,120 +4041,128 @@ var file_tidewater_v1_desk_proto_goTypes = []any{
 	(*GetStatementRequest)(nil),      // 27: tidewater.v1.GetStatementRequest
 	(*GetStatementResponse)(nil),     // 28: tidewater.v1.GetStatementResponse
 	(*Position)(nil),                 // 29: tidewater.v1.Position
-	(*ListOpenTradesRequest)(nil),    // 30: tidewater.v1.ListOpenTradesRequest
-	(*ListOpenTradesResponse)(nil),   // 31: tidewater.v1.ListOpenTradesResponse
-	(*OpenTrade)(nil),                // 32: tidewater.v1.OpenTrade
-	(*ListBlocksRequest)(nil),        // 33: tidewater.v1.ListBlocksRequest
-	(*ListBlocksResponse)(nil),       // 34: tidewater.v1.ListBlocksResponse
-	(*ProvenBlock)(nil),              // 35: tidewater.v1.ProvenBlock
-	(*ListHandoversRequest)(nil),     // 36: tidewater.v1.ListHandoversRequest
-	(*ListHandoversResponse)(nil),    // 37: tidewater.v1.ListHandoversResponse
-	(*Handover)(nil),                 // 38: tidewater.v1.Handover
-	(*WatchBlocksRequest)(nil),       // 39: tidewater.v1.WatchBlocksRequest
-	(*WatchBlocksResponse)(nil),      // 40: tidewater.v1.WatchBlocksResponse
-	(*GetNetworkRequest)(nil),        // 41: tidewater.v1.GetNetworkRequest
-	(*GetNetworkResponse)(nil),       // 42: tidewater.v1.GetNetworkResponse
-	(*SettlementClock)(nil),          // 43: tidewater.v1.SettlementClock
-	(*Proposal)(nil),                 // 44: tidewater.v1.Proposal
-	(*CatchUp)(nil),                  // 45: tidewater.v1.CatchUp
-	(*ListEvidenceRequest)(nil),      // 46: tidewater.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),     // 47: tidewater.v1.ListEvidenceResponse
-	(*Evidence)(nil),                 // 48: tidewater.v1.Evidence
-	nil,                              // 49: tidewater.v1.InstructionStatus.FieldsEntry
-	nil,                              // 50: tidewater.v1.Acknowledgement.RejectionsEntry
-	nil,                              // 51: tidewater.v1.Acknowledgement.FirstUsesEntry
-	nil,                              // 52: tidewater.v1.SubmissionReceipt.FieldsEntry
-	nil,                              // 53: tidewater.v1.GetAuthorisationResponse.FieldsEntry
-	nil,                              // 54: tidewater.v1.GetAdmissionResponse.FieldsEntry
-	nil,                              // 55: tidewater.v1.Outcome.FieldsEntry
-	nil,                              // 56: tidewater.v1.OpenTrade.FieldsEntry
-	(*FeedRequest)(nil),              // 57: tidewater.v1.FeedRequest
-	(*GetBooksRequest)(nil),          // 58: tidewater.v1.GetBooksRequest
-	(*GetGovernanceRequest)(nil),     // 59: tidewater.v1.GetGovernanceRequest
-	(*FeedResponse)(nil),             // 60: tidewater.v1.FeedResponse
-	(*GetBooksResponse)(nil),         // 61: tidewater.v1.GetBooksResponse
-	(*GetGovernanceResponse)(nil),    // 62: tidewater.v1.GetGovernanceResponse
+	(*ListUsersRequest)(nil),         // 30: tidewater.v1.ListUsersRequest
+	(*ListUsersResponse)(nil),        // 31: tidewater.v1.ListUsersResponse
+	(*User)(nil),                     // 32: tidewater.v1.User
+	(*ListOpenTradesRequest)(nil),    // 33: tidewater.v1.ListOpenTradesRequest
+	(*ListOpenTradesResponse)(nil),   // 34: tidewater.v1.ListOpenTradesResponse
+	(*OpenTrade)(nil),                // 35: tidewater.v1.OpenTrade
+	(*ListBlocksRequest)(nil),        // 36: tidewater.v1.ListBlocksRequest
+	(*ListBlocksResponse)(nil),       // 37: tidewater.v1.ListBlocksResponse
+	(*ProvenBlock)(nil),              // 38: tidewater.v1.ProvenBlock
+	(*ListHandoversRequest)(nil),     // 39: tidewater.v1.ListHandoversRequest
+	(*ListHandoversResponse)(nil),    // 40: tidewater.v1.ListHandoversResponse
+	(*Handover)(nil),                 // 41: tidewater.v1.Handover
+	(*WatchBlocksRequest)(nil),       // 42: tidewater.v1.WatchBlocksRequest
+	(*WatchBlocksResponse)(nil),      // 43: tidewater.v1.WatchBlocksResponse
+	(*GetNetworkRequest)(nil),        // 44: tidewater.v1.GetNetworkRequest
+	(*GetNetworkResponse)(nil),       // 45: tidewater.v1.GetNetworkResponse
+	(*SettlementClock)(nil),          // 46: tidewater.v1.SettlementClock
+	(*Proposal)(nil),                 // 47: tidewater.v1.Proposal
+	(*CatchUp)(nil),                  // 48: tidewater.v1.CatchUp
+	(*ListEvidenceRequest)(nil),      // 49: tidewater.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),     // 50: tidewater.v1.ListEvidenceResponse
+	(*Evidence)(nil),                 // 51: tidewater.v1.Evidence
+	nil,                              // 52: tidewater.v1.InstructionStatus.FieldsEntry
+	nil,                              // 53: tidewater.v1.Acknowledgement.RejectionsEntry
+	nil,                              // 54: tidewater.v1.Acknowledgement.FirstUsesEntry
+	nil,                              // 55: tidewater.v1.SubmissionReceipt.FieldsEntry
+	nil,                              // 56: tidewater.v1.GetAuthorisationResponse.FieldsEntry
+	nil,                              // 57: tidewater.v1.GetAdmissionResponse.FieldsEntry
+	nil,                              // 58: tidewater.v1.Outcome.FieldsEntry
+	nil,                              // 59: tidewater.v1.User.FieldsEntry
+	nil,                              // 60: tidewater.v1.OpenTrade.FieldsEntry
+	(*FeedRequest)(nil),              // 61: tidewater.v1.FeedRequest
+	(*GetBooksRequest)(nil),          // 62: tidewater.v1.GetBooksRequest
+	(*GetGovernanceRequest)(nil),     // 63: tidewater.v1.GetGovernanceRequest
+	(*FeedResponse)(nil),             // 64: tidewater.v1.FeedResponse
+	(*GetBooksResponse)(nil),         // 65: tidewater.v1.GetBooksResponse
+	(*GetGovernanceResponse)(nil),    // 66: tidewater.v1.GetGovernanceResponse
 }
 var file_tidewater_v1_desk_proto_depIdxs = []int32{
 	0,  // 0: tidewater.v1.Block.stage:type_name -> tidewater.v1.Stage
 	0,  // 1: tidewater.v1.InstructionStatus.stage:type_name -> tidewater.v1.Stage
 	6,  // 2: tidewater.v1.InstructionStatus.rejection:type_name -> tidewater.v1.FieldError
-	49, // 3: tidewater.v1.InstructionStatus.fields:type_name -> tidewater.v1.InstructionStatus.FieldsEntry
+	52, // 3: tidewater.v1.InstructionStatus.fields:type_name -> tidewater.v1.InstructionStatus.FieldsEntry
 	1,  // 4: tidewater.v1.FieldError.reason:type_name -> tidewater.v1.Reason
 	5,  // 5: tidewater.v1.SubmitResponse.statuses:type_name -> tidewater.v1.InstructionStatus
 	13, // 6: tidewater.v1.SubmitResponse.finals:type_name -> tidewater.v1.FinalReceipts
 	12, // 7: tidewater.v1.SettleResponse.acknowledgement:type_name -> tidewater.v1.Acknowledgement
 	13, // 8: tidewater.v1.SettleResponse.final:type_name -> tidewater.v1.FinalReceipts
 	7,  // 9: tidewater.v1.Acknowledgement.retry:type_name -> tidewater.v1.RetryLater
-	50, // 10: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
-	51, // 11: tidewater.v1.Acknowledgement.first_uses:type_name -> tidewater.v1.Acknowledgement.FirstUsesEntry
+	53, // 10: tidewater.v1.Acknowledgement.rejections:type_name -> tidewater.v1.Acknowledgement.RejectionsEntry
+	54, // 11: tidewater.v1.Acknowledgement.first_uses:type_name -> tidewater.v1.Acknowledgement.FirstUsesEntry
 	15, // 12: tidewater.v1.FinalReceipts.receipts:type_name -> tidewater.v1.SubmissionReceipt
 	14, // 13: tidewater.v1.FinalReceipts.shared:type_name -> tidewater.v1.SharedProof
-	52, // 14: tidewater.v1.SubmissionReceipt.fields:type_name -> tidewater.v1.SubmissionReceipt.FieldsEntry
+	55, // 14: tidewater.v1.SubmissionReceipt.fields:type_name -> tidewater.v1.SubmissionReceipt.FieldsEntry
 	5,  // 15: tidewater.v1.GetStatusResponse.statuses:type_name -> tidewater.v1.InstructionStatus
-	53, // 16: tidewater.v1.GetAuthorisationResponse.fields:type_name -> tidewater.v1.GetAuthorisationResponse.FieldsEntry
-	54, // 17: tidewater.v1.GetAdmissionResponse.fields:type_name -> tidewater.v1.GetAdmissionResponse.FieldsEntry
+	56, // 16: tidewater.v1.GetAuthorisationResponse.fields:type_name -> tidewater.v1.GetAuthorisationResponse.FieldsEntry
+	57, // 17: tidewater.v1.GetAdmissionResponse.fields:type_name -> tidewater.v1.GetAdmissionResponse.FieldsEntry
 	4,  // 18: tidewater.v1.WatchOutcomesResponse.block:type_name -> tidewater.v1.Block
 	24, // 19: tidewater.v1.WatchOutcomesResponse.outcomes:type_name -> tidewater.v1.Outcome
-	55, // 20: tidewater.v1.Outcome.fields:type_name -> tidewater.v1.Outcome.FieldsEntry
+	58, // 20: tidewater.v1.Outcome.fields:type_name -> tidewater.v1.Outcome.FieldsEntry
 	0,  // 21: tidewater.v1.ListPositionsResponse.stage:type_name -> tidewater.v1.Stage
 	29, // 22: tidewater.v1.ListPositionsResponse.positions:type_name -> tidewater.v1.Position
-	0,  // 23: tidewater.v1.ListOpenTradesResponse.stage:type_name -> tidewater.v1.Stage
-	32, // 24: tidewater.v1.ListOpenTradesResponse.trades:type_name -> tidewater.v1.OpenTrade
-	2,  // 25: tidewater.v1.OpenTrade.held_by:type_name -> tidewater.v1.Sides
-	2,  // 26: tidewater.v1.OpenTrade.cancellation_requested_by:type_name -> tidewater.v1.Sides
-	56, // 27: tidewater.v1.OpenTrade.fields:type_name -> tidewater.v1.OpenTrade.FieldsEntry
-	35, // 28: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
-	4,  // 29: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
-	38, // 30: tidewater.v1.ListHandoversResponse.handovers:type_name -> tidewater.v1.Handover
-	4,  // 31: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
-	3,  // 32: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
-	4,  // 33: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
-	4,  // 34: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
-	45, // 35: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
-	44, // 36: tidewater.v1.GetNetworkResponse.proposal:type_name -> tidewater.v1.Proposal
-	43, // 37: tidewater.v1.GetNetworkResponse.settlement_clock:type_name -> tidewater.v1.SettlementClock
-	48, // 38: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
-	6,  // 39: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
-	8,  // 40: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
-	10, // 41: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
-	16, // 42: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
-	18, // 43: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
-	20, // 44: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
-	57, // 45: tidewater.v1.DeskService.Feed:input_type -> tidewater.v1.FeedRequest
-	58, // 46: tidewater.v1.DeskService.GetBooks:input_type -> tidewater.v1.GetBooksRequest
-	22, // 47: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
-	25, // 48: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
-	27, // 49: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
-	30, // 50: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
-	33, // 51: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
-	36, // 52: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
-	39, // 53: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
-	41, // 54: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
-	46, // 55: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
-	59, // 56: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
-	9,  // 57: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
-	11, // 58: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
-	17, // 59: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
-	19, // 60: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
-	21, // 61: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
-	60, // 62: tidewater.v1.DeskService.Feed:output_type -> tidewater.v1.FeedResponse
-	61, // 63: tidewater.v1.DeskService.GetBooks:output_type -> tidewater.v1.GetBooksResponse
-	23, // 64: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
-	26, // 65: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
-	28, // 66: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
-	31, // 67: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
-	34, // 68: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
-	37, // 69: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
-	40, // 70: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
-	42, // 71: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
-	47, // 72: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
-	62, // 73: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
-	57, // [57:74] is the sub-list for method output_type
-	40, // [40:57] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	32, // 23: tidewater.v1.ListUsersResponse.users:type_name -> tidewater.v1.User
+	59, // 24: tidewater.v1.User.fields:type_name -> tidewater.v1.User.FieldsEntry
+	0,  // 25: tidewater.v1.ListOpenTradesResponse.stage:type_name -> tidewater.v1.Stage
+	35, // 26: tidewater.v1.ListOpenTradesResponse.trades:type_name -> tidewater.v1.OpenTrade
+	2,  // 27: tidewater.v1.OpenTrade.held_by:type_name -> tidewater.v1.Sides
+	2,  // 28: tidewater.v1.OpenTrade.cancellation_requested_by:type_name -> tidewater.v1.Sides
+	60, // 29: tidewater.v1.OpenTrade.fields:type_name -> tidewater.v1.OpenTrade.FieldsEntry
+	38, // 30: tidewater.v1.ListBlocksResponse.blocks:type_name -> tidewater.v1.ProvenBlock
+	4,  // 31: tidewater.v1.ProvenBlock.block:type_name -> tidewater.v1.Block
+	41, // 32: tidewater.v1.ListHandoversResponse.handovers:type_name -> tidewater.v1.Handover
+	4,  // 33: tidewater.v1.WatchBlocksResponse.blocks:type_name -> tidewater.v1.Block
+	3,  // 34: tidewater.v1.GetNetworkResponse.condition:type_name -> tidewater.v1.Condition
+	4,  // 35: tidewater.v1.GetNetworkResponse.attested:type_name -> tidewater.v1.Block
+	4,  // 36: tidewater.v1.GetNetworkResponse.final:type_name -> tidewater.v1.Block
+	48, // 37: tidewater.v1.GetNetworkResponse.catch_up:type_name -> tidewater.v1.CatchUp
+	47, // 38: tidewater.v1.GetNetworkResponse.proposal:type_name -> tidewater.v1.Proposal
+	46, // 39: tidewater.v1.GetNetworkResponse.settlement_clock:type_name -> tidewater.v1.SettlementClock
+	51, // 40: tidewater.v1.ListEvidenceResponse.evidence:type_name -> tidewater.v1.Evidence
+	6,  // 41: tidewater.v1.Acknowledgement.RejectionsEntry.value:type_name -> tidewater.v1.FieldError
+	8,  // 42: tidewater.v1.DeskService.Submit:input_type -> tidewater.v1.SubmitRequest
+	10, // 43: tidewater.v1.DeskService.Settle:input_type -> tidewater.v1.SettleRequest
+	16, // 44: tidewater.v1.DeskService.GetStatus:input_type -> tidewater.v1.GetStatusRequest
+	18, // 45: tidewater.v1.DeskService.GetAuthorisation:input_type -> tidewater.v1.GetAuthorisationRequest
+	20, // 46: tidewater.v1.DeskService.GetAdmission:input_type -> tidewater.v1.GetAdmissionRequest
+	61, // 47: tidewater.v1.DeskService.Feed:input_type -> tidewater.v1.FeedRequest
+	62, // 48: tidewater.v1.DeskService.GetBooks:input_type -> tidewater.v1.GetBooksRequest
+	22, // 49: tidewater.v1.DeskService.WatchOutcomes:input_type -> tidewater.v1.WatchOutcomesRequest
+	25, // 50: tidewater.v1.DeskService.ListPositions:input_type -> tidewater.v1.ListPositionsRequest
+	27, // 51: tidewater.v1.DeskService.GetStatement:input_type -> tidewater.v1.GetStatementRequest
+	33, // 52: tidewater.v1.DeskService.ListOpenTrades:input_type -> tidewater.v1.ListOpenTradesRequest
+	30, // 53: tidewater.v1.DeskService.ListUsers:input_type -> tidewater.v1.ListUsersRequest
+	36, // 54: tidewater.v1.DeskService.ListBlocks:input_type -> tidewater.v1.ListBlocksRequest
+	39, // 55: tidewater.v1.DeskService.ListHandovers:input_type -> tidewater.v1.ListHandoversRequest
+	42, // 56: tidewater.v1.DeskService.WatchBlocks:input_type -> tidewater.v1.WatchBlocksRequest
+	44, // 57: tidewater.v1.DeskService.GetNetwork:input_type -> tidewater.v1.GetNetworkRequest
+	49, // 58: tidewater.v1.DeskService.ListEvidence:input_type -> tidewater.v1.ListEvidenceRequest
+	63, // 59: tidewater.v1.DeskService.GetGovernance:input_type -> tidewater.v1.GetGovernanceRequest
+	9,  // 60: tidewater.v1.DeskService.Submit:output_type -> tidewater.v1.SubmitResponse
+	11, // 61: tidewater.v1.DeskService.Settle:output_type -> tidewater.v1.SettleResponse
+	17, // 62: tidewater.v1.DeskService.GetStatus:output_type -> tidewater.v1.GetStatusResponse
+	19, // 63: tidewater.v1.DeskService.GetAuthorisation:output_type -> tidewater.v1.GetAuthorisationResponse
+	21, // 64: tidewater.v1.DeskService.GetAdmission:output_type -> tidewater.v1.GetAdmissionResponse
+	64, // 65: tidewater.v1.DeskService.Feed:output_type -> tidewater.v1.FeedResponse
+	65, // 66: tidewater.v1.DeskService.GetBooks:output_type -> tidewater.v1.GetBooksResponse
+	23, // 67: tidewater.v1.DeskService.WatchOutcomes:output_type -> tidewater.v1.WatchOutcomesResponse
+	26, // 68: tidewater.v1.DeskService.ListPositions:output_type -> tidewater.v1.ListPositionsResponse
+	28, // 69: tidewater.v1.DeskService.GetStatement:output_type -> tidewater.v1.GetStatementResponse
+	34, // 70: tidewater.v1.DeskService.ListOpenTrades:output_type -> tidewater.v1.ListOpenTradesResponse
+	31, // 71: tidewater.v1.DeskService.ListUsers:output_type -> tidewater.v1.ListUsersResponse
+	37, // 72: tidewater.v1.DeskService.ListBlocks:output_type -> tidewater.v1.ListBlocksResponse
+	40, // 73: tidewater.v1.DeskService.ListHandovers:output_type -> tidewater.v1.ListHandoversResponse
+	43, // 74: tidewater.v1.DeskService.WatchBlocks:output_type -> tidewater.v1.WatchBlocksResponse
+	45, // 75: tidewater.v1.DeskService.GetNetwork:output_type -> tidewater.v1.GetNetworkResponse
+	50, // 76: tidewater.v1.DeskService.ListEvidence:output_type -> tidewater.v1.ListEvidenceResponse
+	66, // 77: tidewater.v1.DeskService.GetGovernance:output_type -> tidewater.v1.GetGovernanceResponse
+	60, // [60:78] is the sub-list for method output_type
+	42, // [42:60] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_tidewater_v1_desk_proto_init() }
@@ -3948,15 +4180,15 @@ func file_tidewater_v1_desk_proto_init() {
 		(*SettleResponse_AskAgain)(nil),
 	}
 	file_tidewater_v1_desk_proto_msgTypes[12].OneofWrappers = []any{}
-	file_tidewater_v1_desk_proto_msgTypes[26].OneofWrappers = []any{}
-	file_tidewater_v1_desk_proto_msgTypes[38].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[29].OneofWrappers = []any{}
+	file_tidewater_v1_desk_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tidewater_v1_desk_proto_rawDesc), len(file_tidewater_v1_desk_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   53,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

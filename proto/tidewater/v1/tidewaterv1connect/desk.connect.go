@@ -66,6 +66,8 @@ const (
 	// DeskServiceListOpenTradesProcedure is the fully-qualified name of the DeskService's
 	// ListOpenTrades RPC.
 	DeskServiceListOpenTradesProcedure = "/tidewater.v1.DeskService/ListOpenTrades"
+	// DeskServiceListUsersProcedure is the fully-qualified name of the DeskService's ListUsers RPC.
+	DeskServiceListUsersProcedure = "/tidewater.v1.DeskService/ListUsers"
 	// DeskServiceListBlocksProcedure is the fully-qualified name of the DeskService's ListBlocks RPC.
 	DeskServiceListBlocksProcedure = "/tidewater.v1.DeskService/ListBlocks"
 	// DeskServiceListHandoversProcedure is the fully-qualified name of the DeskService's ListHandovers
@@ -116,6 +118,8 @@ type DeskServiceClient interface {
 	// ListOpenTrades lists the trades that the member is a party to and that have had no
 	// ending, each with the reason. Among them are those that it is asked to match. Private.
 	ListOpenTrades(context.Context, *v1.ListOpenTradesRequest) (*v1.ListOpenTradesResponse, error)
+	// ListUsers lists the member's policy, and its users that are not revoked. Private.
+	ListUsers(context.Context, *v1.ListUsersRequest) (*v1.ListUsersResponse, error)
 	// ListBlocks lists final blocks with their proofs.
 	ListBlocks(context.Context, *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error)
 	// ListHandovers lists the proofs of the changes of the stake table, which a verifier
@@ -209,6 +213,12 @@ func NewDeskServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(deskServiceMethods.ByName("ListOpenTrades")),
 			connect.WithClientOptions(opts...),
 		),
+		listUsers: connect.NewClient[v1.ListUsersRequest, v1.ListUsersResponse](
+			httpClient,
+			baseURL+DeskServiceListUsersProcedure,
+			connect.WithSchema(deskServiceMethods.ByName("ListUsers")),
+			connect.WithClientOptions(opts...),
+		),
 		listBlocks: connect.NewClient[v1.ListBlocksRequest, v1.ListBlocksResponse](
 			httpClient,
 			baseURL+DeskServiceListBlocksProcedure,
@@ -261,6 +271,7 @@ type deskServiceClient struct {
 	listPositions    *connect.Client[v1.ListPositionsRequest, v1.ListPositionsResponse]
 	getStatement     *connect.Client[v1.GetStatementRequest, v1.GetStatementResponse]
 	listOpenTrades   *connect.Client[v1.ListOpenTradesRequest, v1.ListOpenTradesResponse]
+	listUsers        *connect.Client[v1.ListUsersRequest, v1.ListUsersResponse]
 	listBlocks       *connect.Client[v1.ListBlocksRequest, v1.ListBlocksResponse]
 	listHandovers    *connect.Client[v1.ListHandoversRequest, v1.ListHandoversResponse]
 	watchBlocks      *connect.Client[v1.WatchBlocksRequest, v1.WatchBlocksResponse]
@@ -356,6 +367,15 @@ func (c *deskServiceClient) ListOpenTrades(ctx context.Context, req *v1.ListOpen
 	return nil, err
 }
 
+// ListUsers calls tidewater.v1.DeskService.ListUsers.
+func (c *deskServiceClient) ListUsers(ctx context.Context, req *v1.ListUsersRequest) (*v1.ListUsersResponse, error) {
+	response, err := c.listUsers.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListBlocks calls tidewater.v1.DeskService.ListBlocks.
 func (c *deskServiceClient) ListBlocks(ctx context.Context, req *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error) {
 	response, err := c.listBlocks.CallUnary(ctx, connect.NewRequest(req))
@@ -439,6 +459,8 @@ type DeskServiceHandler interface {
 	// ListOpenTrades lists the trades that the member is a party to and that have had no
 	// ending, each with the reason. Among them are those that it is asked to match. Private.
 	ListOpenTrades(context.Context, *v1.ListOpenTradesRequest) (*v1.ListOpenTradesResponse, error)
+	// ListUsers lists the member's policy, and its users that are not revoked. Private.
+	ListUsers(context.Context, *v1.ListUsersRequest) (*v1.ListUsersResponse, error)
 	// ListBlocks lists final blocks with their proofs.
 	ListBlocks(context.Context, *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error)
 	// ListHandovers lists the proofs of the changes of the stake table, which a verifier
@@ -528,6 +550,12 @@ func NewDeskServiceHandler(svc DeskServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(deskServiceMethods.ByName("ListOpenTrades")),
 		connect.WithHandlerOptions(opts...),
 	)
+	deskServiceListUsersHandler := connect.NewUnaryHandlerSimple(
+		DeskServiceListUsersProcedure,
+		svc.ListUsers,
+		connect.WithSchema(deskServiceMethods.ByName("ListUsers")),
+		connect.WithHandlerOptions(opts...),
+	)
 	deskServiceListBlocksHandler := connect.NewUnaryHandlerSimple(
 		DeskServiceListBlocksProcedure,
 		svc.ListBlocks,
@@ -588,6 +616,8 @@ func NewDeskServiceHandler(svc DeskServiceHandler, opts ...connect.HandlerOption
 			deskServiceGetStatementHandler.ServeHTTP(w, r)
 		case DeskServiceListOpenTradesProcedure:
 			deskServiceListOpenTradesHandler.ServeHTTP(w, r)
+		case DeskServiceListUsersProcedure:
+			deskServiceListUsersHandler.ServeHTTP(w, r)
 		case DeskServiceListBlocksProcedure:
 			deskServiceListBlocksHandler.ServeHTTP(w, r)
 		case DeskServiceListHandoversProcedure:
@@ -651,6 +681,10 @@ func (UnimplementedDeskServiceHandler) GetStatement(context.Context, *v1.GetStat
 
 func (UnimplementedDeskServiceHandler) ListOpenTrades(context.Context, *v1.ListOpenTradesRequest) (*v1.ListOpenTradesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.ListOpenTrades is not implemented"))
+}
+
+func (UnimplementedDeskServiceHandler) ListUsers(context.Context, *v1.ListUsersRequest) (*v1.ListUsersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidewater.v1.DeskService.ListUsers is not implemented"))
 }
 
 func (UnimplementedDeskServiceHandler) ListBlocks(context.Context, *v1.ListBlocksRequest) (*v1.ListBlocksResponse, error) {
