@@ -1,15 +1,21 @@
 // The Submit calls that are under way for some instructions, at most one at each node.
 
 import { type Rejection, parseRejection } from "./errors.js";
-import { sameTerms } from "./instruction.js";
+import { encodeInstruction, sameTerms } from "./instruction.js";
 import { type Nodes, answered, graceMs, restMs } from "./nodes.js";
 import type { Order } from "./order.js";
 import type { Receipt } from "./receipt.js";
 import type { Speaker } from "./trust.js";
-import { check, fromBase64 } from "./wire.js";
+import { check, fromBase64, toBase64 } from "./wire.js";
 
-/** A Copy is one signing of an order, in base64. */
-export interface Copy { order: Order; encoded: string }
+/** An Envelope is in base64, and may be one instruction that is signed alone. It can only be sent whole. */
+export interface Envelope { encoded: string; count: number }
+
+/** A Copy is one signing of an order. */
+export interface Copy { order: Order; envelope: Envelope; index: number }
+
+/** copyAlone is for an order that has all its signatures. */
+export const copyAlone = (order: Order): Copy => ({ order, envelope: { encoded: toBase64(encodeInstruction(order.instruction)), count: 1 }, index: 0 });
 
 /** A Hearer is told what a node says. A receipt has been verified, and has the copy's terms. */
 export interface Hearer<Sent extends Copy> {
@@ -19,12 +25,15 @@ export interface Hearer<Sent extends Copy> {
 }
 
 /** regroup gives those of a failed call's copies that may do better in smaller calls. */
-function regroup<Sent>(copies: Sent[], failure: unknown): Sent[][] {
-  const message = copies.length > 1 && failure instanceof Error ? failure.message : "";
-  // Each receipt has its own proof of finality, which can have megabytes.
-  if (/answer is too long|hold too much memory/.test(message)) return [copies.slice(0, copies.length >> 1), copies.slice(copies.length >> 1)];
+function regroup<Sent extends Copy>(copies: Sent[], failure: unknown): Sent[][] {
+  const envelopes = [...new Set(copies.map(({ envelope }) => envelope))];
+  const within = (start: number, end?: number) => envelopes.slice(start, end).flatMap((each) => copies.filter(({ envelope }) => envelope === each));
+  const message = envelopes.length > 1 && failure instanceof Error ? failure.message : "";
+  // Each block has its own proof of finality, which can have megabytes.
+  if (/answer is too long|hold too much memory/.test(message)) return [within(0, envelopes.length >> 1), within(envelopes.length >> 1)];
   // A node that is behind answers only if it has every receipt that is asked for. So one, by chance, tries again alone.
-  return message.startsWith("503 ") ? [[copies[Math.floor(Math.random() * copies.length)]]] : [];
+  const chosen = Math.floor(Math.random() * envelopes.length);
+  return message.startsWith("503 ") ? [within(chosen, chosen + 1)] : [];
 }
 
 export class Calls<Sent extends Copy> {
@@ -64,11 +73,18 @@ export class Calls<Sent extends Copy> {
   /** ask waits for steps after the lowest of the orders' heights, so that it sleeps through no step that is new to one of them. */
   private async ask(speaker: Speaker, copies: Sent[], waitMs: number, call: AbortController): Promise<void> {
     const afterHeight = copies.map(({ order }) => order.step?.block.height ?? 0n).reduce((a, b) => (a < b ? a : b));
-    const request = { instructions: copies.map(({ encoded }) => encoded), waitMs, stepsAfterHeight: String(afterHeight) };
+    const starts = new Map<Envelope, number>();
+    let count = 0;
+    for (const { envelope } of copies) if (!starts.has(envelope)) starts.set(envelope, (count += envelope.count) - envelope.count);
+    const request = { instructions: Array.from(starts.keys(), ({ encoded }) => encoded), waitMs, stepsAfterHeight: String(afterHeight), sharedProofs: count > 1 };
     const deadline = setTimeout(() => call.abort(), waitMs + graceMs);
     try {
-      const { statuses, finalHeight } = await this.nodes.call(speaker.node, "Submit", request, call.signal, undefined, (key) => (speaker.key = key));
-      await this.nodes.proven(speaker.node, call.signal, () => copies.forEach((copy, i) => this.hear(speaker, copy, statuses[i], finalHeight)));
+      const { statuses, finals = [], finalHeight } = await this.nodes.call(speaker.node, "Submit", request, call.signal, undefined, (key) => (speaker.key = key));
+      const shared = this.sharedReceipts(finals);
+      await this.nodes.proven(speaker.node, call.signal, () => copies.forEach((copy) => {
+        const index = starts.get(copy.envelope)! + copy.index;
+        this.hear(speaker, copy, statuses[index], shared.get(index), finalHeight);
+      }));
     } catch (error) {
       clearTimeout(deadline);
       const smaller = regroup(copies, error);
@@ -79,13 +95,23 @@ export class Calls<Sent extends Copy> {
     }
   }
 
-  private hear(speaker: Speaker, copy: Sent, status: any, finalHeight?: string): void {
-    const { ended, step, instruction } = copy.order;
-    if (ended) return;
+  /** sharedReceipts gives a way to each instruction's receipt. A proof is verified only if one of its receipts is needed. */
+  private sharedReceipts(finals: any[]): Map<number, () => Receipt> {
+    const ways = new Map<number, () => Receipt>();
+    for (const { finality, shared: { indexes = [], count, places, leaves, hashes = "" } = {} as any } of finals) {
+      let receipts: Receipt[];
+      const verify = () => this.nodes.verifier.verifyShared(fromBase64(finality), { count, places, leaves: fromBase64(leaves), hashes: fromBase64(hashes) });
+      indexes.forEach((index: number, i: number) => ways.set(index, () => (receipts ??= verify())[i]));
+    }
+    return ways;
+  }
+
+  private hear(speaker: Speaker, copy: Sent, status: any, shared?: () => Receipt, finalHeight?: string): void {
+    const [{ ended, step, instruction }, proof] = [copy.order, status.receipt || status.stepReceipt];
     // The height has no proof, but a node that lies about it gains no more than by sending no step.
-    const proof = status.receipt || (status.height !== String(step?.block.height) && status.stepReceipt);
-    if (!proof) return this.hearer.word?.(copy, rejectionIn(status), speaker, finalHeight);
-    const receipt = this.nodes.verifier.verify(fromBase64(proof));
+    if (ended || (step && status.stage === "STAGE_OPEN" && status.height === String(step.block.height))) return;
+    const receipt = proof ? this.nodes.verifier.verify(fromBase64(proof)) : shared?.();
+    if (!receipt) return this.hearer.word?.(copy, rejectionIn(status), speaker, finalHeight);
     check(sameTerms(receipt.instruction.terms, instruction.terms), "the receipt is for other terms");
     this.hearer.receipt(copy, receipt, speaker);
   }

@@ -4,14 +4,16 @@
 // vouch, in `checked`, that the ref is not in their history. A Desk vouches only for what that history proves. Whatever a node
 // says, it can at most make the desk read the history.
 
+import { copyAlone } from "./calls.js";
 import type { Reason } from "./errors.js";
-import { addSignatures, madeUpAt, sender } from "./instruction.js";
+import { madeUpAt, sender } from "./instruction.js";
 import { type Nodes, answered, graceMs } from "./nodes.js";
 import { type Order, nameOf } from "./order.js";
 import { Outbox } from "./outbox.js";
 import { Polling } from "./polling.js";
 import { type Ending, type Receipt, isInherited, usedItsRef } from "./receipt.js";
 import { Scans, type Watch } from "./scans.js";
+import { signOrders } from "./signing.js";
 import { type Referee, Submission } from "./submission.js";
 import type { Speaker } from "./trust.js";
 import { UsedRefs } from "./used.js";
@@ -19,7 +21,7 @@ import { check, fromBase64 } from "./wire.js";
 
 /** A Desk sees each order through to its ending. */
 export class Desk implements Referee {
-  private readonly outbox = new Outbox((orders) => this.send(orders));
+  private readonly outbox: Outbox;
   private readonly polling: Polling;
   private readonly used = new Map<bigint, UsedRefs>();
   /** The scans, by the key that reads them. They, and all other reading, end with the last order, so that a program can exit. */
@@ -32,6 +34,7 @@ export class Desk implements Referee {
   private readonly shown = new WeakMap<Order, Map<string, { speaker: Speaker; answer: Receipt }>>();
 
   constructor(private readonly nodes: Nodes) {
+    this.outbox = new Outbox(nodes.line.length, (orders, pair) => this.send(orders, pair));
     this.polling = new Polling(nodes, ({ order }, receipt, speaker) => this.judge(order, receipt, speaker));
   }
 
@@ -64,19 +67,18 @@ export class Desk implements Referee {
     check(checked <= proven.checked, `checked claims that the ref was unused up to height ${checked}, and your history shows that only up to ${proven.checked}`);
   }
 
-  private async send(orders: Order[]): Promise<void> {
+  private async send(orders: Order[], pair: number): Promise<void> {
     this.nodes.followTable();
-    const unsigned = orders.filter((order) => !order.ended && order.unsigned.length > 0);
-    if (unsigned.length > 0) await Promise.all(unsigned.map((order) => this.sign(order).catch((error) => order.fail(error))));
-    await new Submission(this.nodes, this, orders.filter(({ ended }) => !ended)).run();
+    const [signed, unsigned] = [true, false].map((whole) => orders.filter((order) => !order.ended && (order.unsigned.length === 0) === whole));
+    for (const order of unsigned) if (!order.fixed) this.raiseChecked(order);
+    const copies = unsigned.length > 0 ? await signOrders(this.nodes.verifier.genesis.chainId, unsigned) : [];
+    await new Submission(this.nodes, this, [...signed.map(copyAlone), ...copies], pair).run();
   }
 
-  /** sign gives an order the highest `checked` that the desk can vouch for, unless that is fixed. */
-  private async sign(order: Order): Promise<void> {
-    const { instruction, unsigned, fixed } = order;
-    const known = fixed ? undefined : this.used.get(sender(instruction.terms))?.find(instruction.terms.ref);
-    const checked = known?.uses.length === 0 && known.checked > instruction.checked ? known.checked : instruction.checked;
-    order.instruction = await addSignatures(this.nodes.verifier.genesis.chainId, { ...instruction, checked }, unsigned, BigInt(order.submittedAtMs));
+  /** raiseChecked gives an order the highest `checked` that the desk can vouch for. */
+  private raiseChecked({ instruction }: Order): void {
+    const known = this.used.get(sender(instruction.terms))?.find(instruction.terms.ref);
+    if (known?.uses.length === 0 && known.checked > instruction.checked) instruction.checked = known.checked;
   }
 
   judge(order: Order, receipt: Receipt, speaker: Speaker): boolean {
@@ -104,7 +106,13 @@ export class Desk implements Referee {
 
   private follow(order: Order, height: bigint): void {
     if (order.reader) this.watch(order, height, height);
-    else this.polling.add(order);
+    else void this.poll(order);
+  }
+
+  /** poll signs an order by itself, if it was sent in an envelope. */
+  private async poll(order: Order): Promise<void> {
+    const copies = order.unsigned.length > 0 ? await signOrders(this.nodes.verifier.genesis.chainId, [order]) : [copyAlone(order)];
+    for (const copy of copies) this.polling.add(copy);
   }
 
   private watch(order: Order, from: bigint, through: bigint, absent?: Watch["absent"]): void {
@@ -118,7 +126,7 @@ export class Desk implements Referee {
   /** doWithout goes on without the history, which may be pruned, or closed to a key that has been replaced. */
   private doWithout(order: Order, error: unknown): void {
     [order.inquiring, order.deadEnd] = [false, error instanceof Error ? error.message : String(error)];
-    if (order.step && !order.ended) this.polling.add(order);
+    if (order.step && !order.ended) void this.poll(order);
   }
 
   refer(order: Order, reason: Reason, node: string): void {

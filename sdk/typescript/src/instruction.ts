@@ -266,7 +266,7 @@ function checkTerms(terms: Terms): void {
   const unpaid = isProceeds(terms) && terms.cash.amount === 0n;
   eachField(unpaid ? { ...terms, cash: { ...terms.cash, amount: 1n } } : terms, (codec, value) => codec.check?.(value));
   if ("record" in terms) checkPayout(terms.record, terms.schedule ?? {});
-  checkSchedule(terms.schedule ?? {}, wanted.includes("securities"), oneSidedKinds.includes(terms.kind));
+  if (terms.schedule) checkSchedule(terms.schedule, wanted.includes("securities"), oneSidedKinds.includes(terms.kind));
   if (terms.schedule?.commonRef) checkRef(terms.schedule.commonRef, "commonRef");
   const { by, target, subject, otherOperators = [] } = fieldsOf(terms);
   check(otherOperators.every((each) => each !== subject && each !== sender(terms)), "otherOperators must not name the subject or the sender");
@@ -274,7 +274,7 @@ function checkTerms(terms: Terms): void {
 }
 
 export function encodeTerms(terms: Terms): Uint8Array {
-  const schedule = encodeSchedule(terms.schedule);
+  const schedule = terms.schedule ? encodeSchedule(terms.schedule) : "";
   const kind = u8(kinds[terms.kind].byte | (schedule.length > 0 ? scheduled : 0) | (fieldsOf(terms).otherOperators ? namesOperators : 0));
   return join([kind, sized(terms.ref), ...eachField(terms, (codec, value) => codec.write(value)), schedule]);
 }

@@ -2,13 +2,15 @@
 
 import type { IncomingMessage } from "node:http";
 import { request } from "node:https";
-import { type TLSSocket, connect } from "node:tls";
+import { type TLSSocket, connect, createSecureContext } from "node:tls";
 import type { Genesis } from "./genesis.js";
 import { Verifier } from "./receipt.js";
 import { observerNumber, validatorsByKey } from "./table.js";
 import { type Post, postBy, readText } from "./transport.js";
 
 const serverName = "validator.tidewater.invalid";
+/** It has no authorities, since they take 0.1 s to load and none is asked. */
+const secureContext = createSecureContext({ ca: [] });
 
 export { loadVerifier } from "./files.js";
 export { observerNumber };
@@ -50,7 +52,7 @@ function postIf(accept: (key: string, url: string, signal: AbortSignal, headers?
     signal.throwIfAborted();
     const { hostname, port } = new URL(url);
     const host = hostname.replace(/^\[|\]$/g, "");
-    const socket = connect({ host, port: Number(port || 443), servername: serverName, rejectUnauthorized: false });
+    const socket = connect({ host, port: Number(port || 443), servername: serverName, rejectUnauthorized: false, secureContext });
     const abort = () => socket.destroy(signal.reason);
     signal.addEventListener("abort", abort);
     try {

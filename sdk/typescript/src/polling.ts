@@ -2,10 +2,7 @@
 
 import { Calls, type Copy, type Hearer } from "./calls.js";
 import { putLast } from "./followers.js";
-import { encodeInstruction } from "./instruction.js";
 import { type Nodes, waitMs } from "./nodes.js";
-import type { Order } from "./order.js";
-import { toBase64 } from "./wire.js";
 
 /** A call returns only when all its trades have news, so an ending may be held up this long. In an outage, a block leaves 4 s of the promised 10. */
 const minWaitMs = 2_500;
@@ -25,8 +22,8 @@ export class Polling {
     this.calls = new Calls(nodes, { receipt });
   }
 
-  add(order: Order): void {
-    this.copies.push({ order, encoded: toBase64(encodeInstruction(order.instruction)) });
+  add(copy: Copy): void {
+    this.copies.push(copy);
     this.ticker ??= setInterval(() => this.tick(), tickMs);
   }
 

@@ -7,11 +7,11 @@ import { History } from "./history.js";
 import { type Body, type Terms, fieldsOf, isProceeds, mayHaveProgress, readBody, sender, validate } from "./instruction.js";
 import { parseObject } from "./json.js";
 import { checkPossession } from "./keys.js";
-import { climb, hashLeaf, readPath } from "./merkle.js";
+import { PartialTree, climb, hashLeaf, readPath } from "./merkle.js";
 import { type Page, openPage } from "./page.js";
 import { type Movement, type Progress, describeLifecycle, describeTime, readProgress, saysMoreThanTime } from "./schedule.js";
 import { describeRights } from "./users.js";
-import { Reader, check, equal, fromHex, hash, join, saltSize, startsWith, textOf, toHex, u8 } from "./wire.js";
+import { Reader, check, equal, fromHex, hash, join, saltSize, sized, startsWith, textOf, toHex, u8 } from "./wire.js";
 
 const outcomes = {
   1: "settled", 3: "short of securities", 4: "short of cash", 5: "expired", 6: "ref already used",
@@ -53,6 +53,9 @@ export interface Step extends Proven { status: "open"; step: StepName }
 
 /** A Receipt has been verified. It may still be of a step, of a refusal, or of someone else's instruction. */
 export type Receipt = Ending | Step;
+
+/** A SharedProof is as in the API. Its places never fall, and an outcome that answers two instructions comes twice. */
+export interface SharedProof { count: number; places: number[]; leaves: Uint8Array; hashes: Uint8Array }
 
 type Standing = Pick<Ending, "status" | "outcome"> | Pick<Step, "status" | "step">;
 
@@ -101,6 +104,16 @@ export class Verifier {
   openBlock(finality: Uint8Array): { block: FinalBlock; open(inclusion: Uint8Array): Receipt } {
     const block = this.verifyBlock(finality);
     return { block, open: (inclusion) => this.open(block, finality, inclusion) };
+  }
+
+  /** verifyShared takes many outcomes of one block under one proof. Each receipt stands alone, but keeps the whole proof in memory. */
+  verifyShared(finality: Uint8Array, { count, places, leaves, hashes }: SharedProof): Receipt[] {
+    const block = this.verifyBlock(finality);
+    const byPlace = Reader.whole(leaves, "the leaves", (reader) => new Map(places.map((place) => [place, reader.sized()])));
+    const tree = Reader.whole(hashes, "the proof", (reader) => new PartialTree(count, [...byPlace.keys()], Array.from(byPlace.values(), (leaf) => hashLeaf(leaf)), reader));
+    check(equal(tree.root, block.outcomes), "these instructions and outcomes are not in the block");
+    const receipts = new Map(Array.from(byPlace, ([place, leaf], i) => [place, receiptOf(this.genesis, leaf, block, finality, () => join([sized(leaf), tree.encodePath(i)]))]));
+    return places.map((place) => receipts.get(place)!);
   }
 
   private open(block: FinalBlock, finality: Uint8Array, inclusion: Uint8Array): Receipt {

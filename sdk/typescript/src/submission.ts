@@ -3,12 +3,11 @@
 import { Calls, type Copy, saidUsed } from "./calls.js";
 import { Rejected, type Rejection, Undecided } from "./errors.js";
 import { putLast } from "./followers.js";
-import { type Instruction, encodeInstruction } from "./instruction.js";
+import type { Instruction } from "./instruction.js";
 import { type Nodes, copiesPerWait, tickMs, waitMs } from "./nodes.js";
 import type { Order } from "./order.js";
 import type { Receipt } from "./receipt.js";
 import { type Speaker, unconfirmed } from "./trust.js";
-import { toBase64 } from "./wire.js";
 
 /** A submission starts at two nodes, so that losing one costs no time. */
 const firstCopies = 2;
@@ -47,8 +46,9 @@ export class Submission {
   private waits = 0;
   private finish!: () => void;
 
-  constructor(private readonly nodes: Nodes, private readonly referee: Referee, orders: Order[]) {
-    this.pending = orders.map((order) => ({ order, instruction: order.instruction, encoded: toBase64(encodeInstruction(order.instruction)) }));
+  /** It starts at a pair of nodes in the line, counted from 0. */
+  constructor(private readonly nodes: Nodes, private readonly referee: Referee, copies: Copy[], private readonly pair: number) {
+    this.pending = copies.map(({ order, envelope, index }) => ({ order, envelope, index, instruction: order.instruction }));
     this.checkFresh = nodes.freshness();
     this.calls = new Calls<Sent>(nodes, {
       receipt: (copy, receipt, speaker) => referee.judge(copy.order, receipt, speaker) || this.reject(copy, saidUsed, speaker),
@@ -73,7 +73,8 @@ export class Submission {
     if (this.pending.length === 0) return this.finish();
     if (waitedMs >= (this.waits + 1) * this.nodes.patienceMs) this.losePatience();
     const copies = Math.min(maxCopies, Math.max(firstCopies + copiesPerWait * this.waits, 1 + Math.floor(waitedMs / this.nodes.gapMs)));
-    for (const node of this.calls.free(this.nodes.line).slice(0, Math.max(0, copies - this.calls.open.size - this.referrers()))) void this.call(node);
+    const line = [...this.nodes.line.slice(firstCopies * this.pair), ...this.nodes.line.slice(0, firstCopies * this.pair)];
+    for (const node of this.calls.free(line).slice(0, Math.max(0, copies - this.calls.open.size - this.referrers()))) void this.call(node);
   }
 
   /** referrers counts the nodes that have sent every order to the history. That will most likely answer, so they are not replaced at once. */

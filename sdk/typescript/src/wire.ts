@@ -33,8 +33,15 @@ export function textOf(bytes: Uint8Array, name: string): string {
   }
 }
 
+/** bytesOf spares ASCII the encoder, each call of which takes a microsecond. */
+function bytesOf(text: string): Uint8Array {
+  const bytes = new Uint8Array(text.length);
+  for (let i = 0; i < text.length; i++) if ((bytes[i] = text.charCodeAt(i)) >= 0x80) return encoder.encode(text);
+  return bytes;
+}
+
 export function join(parts: Part[]): Uint8Array {
-  const pieces = parts.map((part) => (typeof part === "string" ? encoder.encode(part) : part));
+  const pieces = parts.map((part) => (typeof part === "string" ? bytesOf(part) : part));
   const joined = new Uint8Array(pieces.reduce((size, piece) => size + piece.length, 0));
   let offset = 0;
   for (const piece of pieces) {
@@ -53,13 +60,16 @@ export const hash = (...parts: Part[]): Uint8Array => sha256(join(parts));
 
 function unsigned(value: bigint | number, bits: number): bigint {
   // A number past 2^53 has already lost digits.
-  check(typeof value === "bigint" || Number.isSafeInteger(value), `${value} is not an exact integer`);
-  check(BigInt.asUintN(bits, BigInt(value)) === BigInt(value), `${value} does not fit in ${bits} bits`);
+  if (typeof value !== "bigint" && !Number.isSafeInteger(value)) throw new Invalid(`${value} is not an exact integer`);
+  if (BigInt.asUintN(bits, BigInt(value)) !== BigInt(value)) throw new Invalid(`${value} does not fit in ${bits} bits`);
   return BigInt(value);
 }
 
-const fixed = (bits: number) => (value: bigint | number): Uint8Array =>
-  hexToBytes(unsigned(value, bits).toString(16).padStart(bits / 4, "0"));
+const fixed = (bits: number) => (value: bigint | number): Uint8Array => {
+  const bytes = new Uint8Array(bits / 8);
+  for (let at = bytes.length - 1, rest = unsigned(value, bits); rest > 0n; rest >>= 8n) bytes[at--] = Number(rest & 0xffn);
+  return bytes;
+};
 
 export const u8 = fixed(8);
 export const u32 = fixed(32);
@@ -69,12 +79,13 @@ export function varint(value: bigint | number): Uint8Array {
   const groups = [];
   let rest = unsigned(value, 64);
   for (; rest >= 0x80n; rest >>= 7n) groups.push(Number(rest & 0x7fn) | 0x80);
-  return Uint8Array.of(...groups, Number(rest));
+  groups.push(Number(rest));
+  return new Uint8Array(groups);
 }
 
 /** sized is `bytes(x)`: the length, then x. */
 export function sized(part: Part): Uint8Array {
-  const content = join([part]);
+  const content = typeof part === "string" ? bytesOf(part) : part;
   return join([varint(content.length), content]);
 }
 
@@ -88,7 +99,12 @@ export function fromHex(text: unknown, name: string, size?: number): Uint8Array 
   return hexToBytes(text);
 }
 
-export const toBase64 = (bytes: Uint8Array): string => btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
+export function toBase64(bytes: Uint8Array): string {
+  const maxArguments = 8192;
+  let characters = "";
+  for (let at = 0; at < bytes.length; at += maxArguments) characters += Reflect.apply(String.fromCharCode, undefined, bytes.subarray(at, at + maxArguments));
+  return btoa(characters);
+}
 
 export const toBase64URL = (bytes: Uint8Array): string => toBase64(bytes).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
 
@@ -101,9 +117,12 @@ export function fromBase64(text: string): Uint8Array {
 
 /** Reader accepts only the one canonical spelling of each value. */
 export class Reader {
+  private readonly data: Uint8Array;
   private offset = 0;
 
-  constructor(private readonly data: Uint8Array, private readonly name: string) {}
+  constructor(data: Uint8Array, private readonly name: string) {
+    this.data = new Uint8Array(data.buffer, data.byteOffset, data.length); // A Buffer's slice would not copy.
+  }
 
   /** whole reads all of data, and refuses any left over. */
   static whole<T>(data: Uint8Array, name: string, read: (reader: Reader) => T): T {
@@ -114,8 +133,13 @@ export class Reader {
   }
 
   take(size: number): Uint8Array {
-    check(size <= this.data.length - this.offset, `${this.name} is cut short`);
-    return Uint8Array.from(this.data.subarray(this.offset, (this.offset += size)));
+    return this.data.slice(this.skip(size), this.offset);
+  }
+
+  /** skip gives the offset that it has started from. */
+  private skip(size: number): number {
+    if (!(size <= this.data.length - this.offset)) throw new Invalid(`${this.name} is cut short`);
+    return (this.offset += size) - size;
   }
 
   /** record gives a function that returns the bytes which have been read since. */
@@ -125,7 +149,7 @@ export class Reader {
   }
 
   atEnd = (): boolean => this.offset === this.data.length;
-  u8 = (): number => this.take(1)[0];
+  u8 = (): number => this.data[this.skip(1)];
   u32 = (): number => new DataView(this.take(4).buffer).getUint32(0);
   u64 = (): bigint => new DataView(this.take(8).buffer).getBigUint64(0);
   hash = (): Uint8Array => this.take(hashSize);
@@ -137,7 +161,7 @@ export class Reader {
       const byte = this.u8();
       value |= BigInt(byte & 0x7f) << shift;
       if (byte >= 0x80) continue;
-      check(byte !== 0 || shift === 0n, `${this.name} has a number that is not in its shortest form`);
+      if (byte === 0 && shift > 0n) throw new Invalid(`${this.name} has a number that is not in its shortest form`);
       if (value >> 64n === 0n) return value;
     }
     throw new Invalid(`${this.name} has a number of over 64 bits`);
@@ -149,7 +173,10 @@ export class Reader {
     return byte === 1;
   }
 
-  text = (): string => textOf(this.sized(), this.name);
+  text(): string {
+    const bytes = this.sized();
+    return bytes.length < 0x80 && bytes.every((byte) => byte < 0x80) ? Reflect.apply(String.fromCharCode, undefined, bytes) : textOf(bytes, this.name);
+  }
 
   list<T>(most: number, read: () => T): T[] {
     const count = this.varint();

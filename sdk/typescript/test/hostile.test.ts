@@ -65,6 +65,29 @@ test("among hostile nodes and members, on a real network", { timeout: 180_000 },
     assert.ok(!seen.join().includes("instructions"), `leaf ${leaf} has been sent a signed trade`);
   });
 
+  await t.test("no changed field of a shared proof is believed, and Go verifies each of its receipts", async () => {
+    const flip = (text: string) => toBase64(fromBase64(text).map((byte, i) => (i === 1 ? byte ^ 2 : byte)));
+    const forgeries = [
+      ({ leaves }: any) => ({ leaves: flip(leaves) }), ({ indexes }: any) => ({ indexes: indexes.toReversed() }), () => ({ count: 1 }), () => ({ count: "x" }),
+      ({ hashes = "" }: any) => ({ hashes: toBase64(join([fromBase64(hashes), new Uint8Array(32)])) }),
+    ];
+    const sendAll = (forge: (shared: object) => object) => {
+      const stop = new AbortController();
+      const liar = new Client({ genesis: table, nodes: [relay.node], post: async (...call) => {
+        const answer = JSON.parse(await post(...call));
+        for (const { shared } of answer.finals ?? []) Object.assign(shared, forge(shared));
+        if (answer.statuses.every(({ stage }: any) => stage === "STAGE_FINAL")) setImmediate(() => stop.abort());
+        return JSON.stringify(answer);
+      } });
+      return Promise.all([1, 2, 3, 4, 5, 6].map((i) => liar.transfer(trade(`S-${i}`, 1n), [desk, devnet.signer(2)], stop).catch(() => undefined)));
+    };
+    for (const ending of await sendAll(() => ({}))) devnet.verify(ending!.file);
+    for (const forge of forgeries) assert.deepEqual((await sendAll(forge)).filter(Boolean), []);
+    const { signed, file } = await client.authorisation(relay, desk, { sender: 1n, ref: "S-5" });
+    assert.ok(signed.signatures.every(({ path }) => path));
+    devnet.verify(file);
+  });
+
   await t.test("a statement waits for the checkpoint that covers a new receipt", async () => {
     const { block } = await client.submit(await devnet.sign(trade("T-2", 1n), 1, 2));
     assert.ok((await client.statement(relay, desk, block.height)).height >= block.height);

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { type Terms, Verifier, decodeInstruction, encodeInstruction, sign, signerFromFile, signerFromSeed, validate } from "../src/index.js";
+import { seal } from "../src/envelope.js";
 import { cases, genesis, inRepository } from "./files.js";
 
 const chainId = Uint8Array.of(7, ...new Uint8Array(31));
@@ -19,6 +20,15 @@ test("two members, signing apart, get the bytes that docs/encoding.md prints", a
   assert.throws(() => validate(decodeInstruction(half)), /member 2 must sign/);
   const whole = await sign(chainId, decodeInstruction(half), signer(2n));
   assert.equal(Buffer.from(encodeInstruction(whole)).toString("hex"), printed.replace(/\s/g, ""));
+});
+
+test("two trades are the envelope that docs/encoding.md prints, and many take several", async () => {
+  const printed = /are the envelope\s+```([^`]+)```/.exec(readFileSync(inRepository("docs/encoding.md"), "utf8"))![1];
+  const signatures = [5n, 2n].map((member) => ({ member, keyVersion: 0n, signedAt: 1_799_999_400_000n }));
+  const sealAll = (all: Terms[]) => seal(chainId, all.map((each) => ({ terms: each, checked: 300n, expiry, signatures })), [signer(5n), signer(2n)], () => new Uint8Array(16).fill(1));
+  const [{ bytes }] = await sealAll([terms, { ...terms, ref: "T-2" }]);
+  assert.equal(Buffer.from(bytes).toString("hex"), printed.replace(/\s/g, ""));
+  assert.deepEqual((await sealAll(Array(2000).fill({ ...terms, schedule: { wait: true } }))).map(({ count }) => count), [1362, 638]);
 });
 
 test("every kind's body is encoded as in Go", () => {

@@ -1,0 +1,39 @@
+// Signing the orders that leave together. Those with the same keys share envelopes, which costs the desk and the network far less.
+
+import { type Copy, copyAlone } from "./calls.js";
+import { seal } from "./envelope.js";
+import { type Signer, addSignatures, inSigningOrder } from "./instruction.js";
+import type { Order } from "./order.js";
+import { toBase64 } from "./wire.js";
+
+const keysOf = ({ instruction, signers }: Order): Signer[] => inSigningOrder(instruction.terms, signers);
+
+/** signOrders ends any order whose key throws. */
+export async function signOrders(chainId: Uint8Array, orders: Order[]): Promise<Copy[]> {
+  const [numbers, groups] = [new Map<Signer, number>(), new Map<string | Order, Order[]>()];
+  for (const order of orders) {
+    const name = order.fixed ? order : keysOf(order).map((key) => numbers.get(key) ?? numbers.set(key, numbers.size).get(key)).join();
+    if (!groups.get(name)?.push(order)) groups.set(name, [order]);
+  }
+  const signGroup = (group: Order[]) => (group[0].fixed ? cosign(chainId, group[0]) : sealOrders(chainId, group)).catch((error) => {
+    for (const order of group) order.fail(error);
+    return [];
+  });
+  return (await Promise.all(Array.from(groups.values(), signGroup))).flat();
+}
+
+async function cosign(chainId: Uint8Array, order: Order): Promise<Copy[]> {
+  order.instruction = await addSignatures(chainId, order.instruction, order.unsigned, BigInt(order.submittedAtMs));
+  return [copyAlone(order)];
+}
+
+/** sealOrders gives the time at which the last was submitted. A later one would keep a desk with a fast clock waiting afresh for each copy. */
+async function sealOrders(chainId: Uint8Array, orders: Order[]): Promise<Copy[]> {
+  const [keys, signedAt] = [keysOf(orders[0]), BigInt(Math.max(...orders.map(({ submittedAtMs }) => submittedAtMs)))];
+  const signatures = keys.map(({ member, keyVersion }) => ({ member, keyVersion, signedAt }));
+  let next = 0;
+  return (await seal(chainId, orders.map(({ instruction }) => ({ ...instruction, signatures })), keys)).flatMap(({ bytes, count }) => {
+    const envelope = { encoded: toBase64(bytes), count };
+    return Array.from({ length: count }, (_, index) => ({ order: orders[next++], envelope, index }));
+  });
+}
