@@ -1,7 +1,7 @@
 // The Submit calls that are under way for some instructions, at most one at each node.
 
 import { type Rejection, parseRejection } from "./errors.js";
-import { encodeInstruction, sameTerms } from "./instruction.js";
+import { encodeInstruction } from "./instruction.js";
 import { type Nodes, answered, graceMs, restMs } from "./nodes.js";
 import type { Order } from "./order.js";
 import type { Receipt } from "./receipt.js";
@@ -107,12 +107,12 @@ export class Calls<Sent extends Copy> {
   }
 
   private hear(speaker: Speaker, copy: Sent, status: any, shared?: () => Receipt, finalHeight?: string): void {
-    const [{ ended, step, instruction }, proof] = [copy.order, status.receipt || status.stepReceipt];
+    const [{ ended, step }, proof] = [copy.order, status.receipt || status.stepReceipt];
     // The height has no proof, but a node that lies about it gains no more than by sending no step.
     if (ended || (step && status.stage === "STAGE_OPEN" && status.height === String(step.block.height))) return;
     const receipt = proof ? this.nodes.verifier.verify(fromBase64(proof)) : shared?.();
     if (!receipt) return this.hearer.word?.(copy, rejectionIn(status), speaker, finalHeight);
-    check(sameTerms(receipt.instruction.terms, instruction.terms), "the receipt is for other terms");
+    check(copy.order.hasTermsOf(receipt), "the receipt is for other terms");
     this.hearer.receipt(copy, receipt, speaker);
   }
 }

@@ -1,8 +1,9 @@
 // One instruction, from when the client is given it until its ending.
 
 import { RefUsed, Undecided } from "./errors.js";
-import { type Instruction, type Signer, type Terms, fieldsOf, sameTerms, sender } from "./instruction.js";
+import { type Instruction, type Signer, type Terms, encodeTerms, fieldsOf, sender } from "./instruction.js";
 import type { Ending, Receipt, Step } from "./receipt.js";
+import { equal } from "./wire.js";
 
 /** nameOf gives what an instruction is known by: its sender and its ref. */
 export const nameOf = (terms: Terms): string => `${sender(terms)} ${terms.ref}`;
@@ -31,10 +32,14 @@ export class Order {
   inquiring = false;
   deadEnd?: string;
   readonly submittedAtMs = Date.now();
+  private readonly terms: Uint8Array;
+  /** The last receipt that was found to have them. */
+  private matched?: Receipt;
   private settle!: (result: Ending | Error) => void;
 
   /** The instruction is its newest copy. If it is fixed, it bears a signature whose key the client lacks, and so can't be signed again. */
   constructor(public instruction: Instruction, readonly signers: Signer[], readonly fixed: boolean, private readonly signal: AbortSignal, private readonly onStep?: (step: Step) => void) {
+    this.terms = encodeTerms(instruction.terms);
     this.ending = new Promise((resolve, reject) => (this.settle = (result) => (result instanceof Error ? reject(result) : resolve(result))));
     ordersOf(signal).add(this);
     if (signal.aborted) this.giveUp();
@@ -55,6 +60,12 @@ export class Order {
     return this.sender ?? this.signers.find(({ member }) => [from?.member, to?.member, subject].includes(member));
   }
 
+  hasTermsOf(receipt: Receipt): boolean {
+    if (receipt !== this.matched && !equal(encodeTerms(receipt.instruction.terms), this.terms)) return false;
+    this.matched = receipt;
+    return true;
+  }
+
   /** isBoundBy is false of another copy's refusal, for a cosigner. A sender can use its own ref twice, by signing a false `checked`. */
   isBoundBy(receipt: Receipt): boolean {
     const { checked, signatures } = this.instruction;
@@ -64,7 +75,7 @@ export class Order {
   /** take passes on a receipt of the instruction that has used the ref. */
   take(receipt: Receipt): void {
     if (this.ended) return;
-    if (!sameTerms(receipt.instruction.terms, this.instruction.terms)) return this.end(new RefUsed(receipt, this.instruction.terms));
+    if (!this.hasTermsOf(receipt)) return this.end(new RefUsed(receipt, this.instruction.terms));
     if (receipt.status === "final") return this.end(receipt);
     if (this.step && receipt.block.height <= this.step.block.height) return;
     this.step = receipt;

@@ -5,7 +5,7 @@
 
 import { NotCarriedOut } from "./errors.js";
 import type { Cursor, FeedPage } from "./feed.js";
-import { type Signer, sameTerms } from "./instruction.js";
+import type { Signer } from "./instruction.js";
 import type { Nodes } from "./nodes.js";
 import { type Order, nameOf } from "./order.js";
 import { type Receipt, usedItsRef } from "./receipt.js";
@@ -31,9 +31,9 @@ export interface Watch {
 interface Scan { watches: Map<string, Watch[]>; last?: FeedPage }
 
 /** rank chooses between the uses of a ref, of which there can be several from before a migration: ours first, and then one that moved something. */
-function rank(receipt: Receipt, { instruction }: Order): number {
+function rank(receipt: Receipt, order: Order): number {
   const hasMoved = receipt.status === "final" && (receipt.outcome === "settled" || receipt.progress?.total.quantity || receipt.progress?.total.amount);
-  return (sameTerms(receipt.instruction.terms, instruction.terms) ? 2 : 0) + (hasMoved ? 1 : 0);
+  return (order.hasTermsOf(receipt) ? 2 : 0) + (hasMoved ? 1 : 0);
 }
 
 /** conclude acts on what a watch has found by the end of a page, and reports whether the watch is over. */
@@ -117,8 +117,8 @@ export class Scans {
   }
 
   private consider(watch: Watch, receipt: Receipt): void {
-    const [{ order, best }, { terms }] = [watch, receipt.instruction];
-    if (!usedItsRef(this.nodes.verifier.genesis, receipt) || (!order.sender && !sameTerms(terms, order.instruction.terms))) return;
+    const { order, best } = watch;
+    if (!usedItsRef(this.nodes.verifier.genesis, receipt) || (!order.sender && !order.hasTermsOf(receipt))) return;
     if (!best || rank(receipt, order) >= rank(best, order)) watch.best = receipt;
   }
 }

@@ -75,12 +75,15 @@ export const u8 = fixed(8);
 export const u32 = fixed(32);
 export const u64 = fixed(64);
 
+const groups = new Uint8Array(9);
+
 export function varint(value: bigint | number): Uint8Array {
-  const groups = [];
-  let rest = unsigned(value, 64);
-  for (; rest >= 0x80n; rest >>= 7n) groups.push(Number(rest & 0x7fn) | 0x80);
-  groups.push(Number(rest));
-  return new Uint8Array(groups);
+  let [rest, size] = [unsigned(value, 64), 0];
+  for (; rest >= 0x80n; rest >>= 7n) groups[size++] = Number(rest & 0x7fn) | 0x80;
+  const bytes = new Uint8Array(size + 1);
+  for (let i = 0; i < size; i++) bytes[i] = groups[i];
+  bytes[size] = Number(rest);
+  return bytes;
 }
 
 /** sized is `bytes(x)`: the length, then x. */

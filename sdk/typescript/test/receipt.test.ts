@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { Invalid, Verifier, parseGenesis } from "../src/index.js";
-import { cases, genesis, genesisText } from "./files.js";
+import { Invalid, Verifier, parseGenesis, verifyAuthorisation } from "../src/index.js";
+import { cases, genesis, genesisText, inRepository } from "./files.js";
 
 // One verifier for all, so that one which trusts its memory too far fails.
 const verifier = new Verifier(genesis);
@@ -12,6 +13,18 @@ for (const { name, genuine, file, compact } of cases) {
     if (!genuine) return assert.throws(verify, Invalid);
     const receipt = verify();
     if (file) assert.deepEqual(receipt.file, JSON.parse(file));
+  });
+}
+
+const usersCases: typeof cases = JSON.parse(readFileSync(inRepository("receipt/testdata/cases/users.json"), "utf8"));
+
+for (const { name, genuine, file, compact } of usersCases) {
+  test(`${genuine ? "accepts" : "refuses"} ${name}`, () => {
+    const proof = Buffer.from(file ?? compact!, file ? "utf8" : "base64");
+    const verify = () => (proof.includes("tidewater authorisation") ? verifyAuthorisation(verifier, proof) : verifier.verify(proof));
+    if (!genuine) return assert.throws(verify, Invalid);
+    const verified = verify();
+    if (file) assert.deepEqual(verified.file, JSON.parse(file));
   });
 }
 

@@ -126,6 +126,11 @@ test("on a real network that forgets refs", { timeout: 300_000 }, async (t) => {
     },
     "show another member's history": (url, body, signal, headers) =>
       honest.stream!(url, body, signal, { ...headers, Authorization: `Bearer ${devnet.run("token", "--key", "members/3.key", "--node", new URL(url).host).trim()}` }),
+    "fall behind little by little": async function* (...call) {
+      for await (const chunk of honest.stream!(...call)) {
+        for (let at = 0; at < chunk.length; at += 300) yield await setTimeout(100, chunk.subarray(at, at + 300));
+      }
+    },
     "fall silent after their first page": async function* (...call) {
       for await (const chunk of honest.stream!(...call)) {
         yield chunk;
@@ -135,8 +140,10 @@ test("on a real network that forgets refs", { timeout: 300_000 }, async (t) => {
   };
   for (const [i, [fault, faulty]] of Object.entries(faults).entries()) {
     await t.test(`an open trade gets its ending though the first three nodes of four ${fault}`, async () => {
-      const client = clientWith(honest, (url, ...rest) => (url.startsWith(nodes[3]) ? honest.stream! : faulty)(url, ...rest));
+      const called = new Set<string>();
+      const client = clientWith(honest, (url, ...rest) => (called.add(new URL(url).origin), url.startsWith(nodes[3]) ? honest.stream! : faulty)(url, ...rest));
       const { ending } = await openTrade(client, held(`F-${i}`));
+      while (!called.has(nodes[3])) await Promise.race([ending, setTimeout(50)]);
       await release(`F-${i}`);
       assert.equal((await ending).outcome, "settled");
     });
