@@ -42,7 +42,7 @@ test("among hostile nodes and members, on a real network", { timeout: 180_000 },
   const post = pinnedPost(table);
   const relay = { node: devnet.nodes()[table.relays[0]], validator: table.relays[0] };
   const leaf = table.validators.findIndex((_, index) => !table.relays.includes(index));
-  const [desk, other] = [1, 3].map((member) => signerFromFile(devnet.read(`members/${member}.key`)));
+  const [desk, buyer, other] = [1, 2, 3].map((member) => signerFromFile(devnet.read(`members/${member}.key`)));
   const bearer = (member: bigint, node: string) => ({ Authorization: `Bearer ${devnet.run("token", "--key", `members/${member}.key`, "--node", node).trim()}` });
   await client.submit(await devnet.sign(trade("T-1", 1n), 1, 2));
   for (const validator of table.relays) { // A relay answers private calls only once it has seen the chain move.
@@ -79,7 +79,7 @@ test("among hostile nodes and members, on a real network", { timeout: 180_000 },
         if (answer.statuses.every(({ stage }: any) => stage === "STAGE_FINAL")) setImmediate(() => stop.abort());
         return JSON.stringify(answer);
       } });
-      return Promise.all([1, 2, 3, 4, 5, 6].map((i) => liar.transfer(trade(`S-${i}`, 1n), [desk, devnet.signer(2)], stop).catch(() => undefined)));
+      return Promise.all([1, 2, 3, 4, 5, 6].map((i) => liar.transfer(trade(`S-${i}`, 1n), [desk, buyer], stop).catch(() => undefined)));
     };
     for (const ending of await sendAll(() => ({}))) devnet.verify(ending!.file);
     for (const forge of forgeries) assert.deepEqual((await sendAll(forge)).filter(Boolean), []);
