@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/ledgernode/mempool"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
@@ -33,17 +35,18 @@ func openRecording(b *testing.B) recording {
 	}
 	file := must.Get(genesis.Load(filepath.Join(*recordedNetwork, "genesis.json")))
 	opening := must.Get(os.Open(filepath.Join(*recordedNetwork, "opening.state")))
-	saved := must.Get(store.Open(disk.OS{}, filepath.Join(*recordedNetwork, "validators", "0", "data"), store.Options{}))
+	saved := must.Get(store.Open(disk.OS{}, filepath.Join(*recordedNetwork, "validators", "0", "ledger"), store.Options{}))
 	b.Cleanup(func() { opening.Close(); saved.Close() })
 	network := must.Get(epoch.NewHistory(file, chain.BLS())).First()
 	return recording{&Replica{store: saved}, Config{Network: network, Opening: io.NewSectionReader(opening, 0, must.Get(opening.Stat()).Size())}}
 }
 
-// BenchmarkRecorded measures all that a replica does for the rows of a real run, and fails if any result differs
+// BenchmarkRecorded measures what every ledger node does for the instructions of a real run, and fails if any result differs
 // from that run's. Run it with GOGC=50 -cpu 1 -benchtime 1x.
 func BenchmarkRecorded(b *testing.B) {
 	from, spoil, rows := openRecording(b), cacheSpoiler(b), 0
 	spent, allocated := map[string]time.Duration{}, uint64(0)
+	counts := map[string]int{}
 	timed := func(name string, work func()) {
 		before, start := heap().TotalAlloc, processTime()
 		work()
@@ -56,8 +59,14 @@ func BenchmarkRecorded(b *testing.B) {
 		for height := uint64(1); height <= from.store.Height(); height++ {
 			block := must.Get(from.readPastBlock(height))
 			for _, held := range block.Contents {
-				must.Do(v.store.PutBatch(held.Digest, held.Signed()))
+				var opened []*instruction.Envelope
+				timed("open", func() { opened = must.Get(must.Get(mempool.Decode(held.Signed())).Open()) })
+				timed("verify", func() { must.Do(v.verifier.VerifyEnvelopes(opened...)) })
+				timed("store", func() { must.Do(v.store.PutBatch(held.Digest, held.Signed())) })
 				rows += held.Count
+				for name, count := range map[string]int{"batches": 1, "envelopes": len(opened), "signatures": held.Signatures(), "size": held.Size, "load": held.Load} {
+					counts[name] += count
+				}
 			}
 			spoil()
 			timed([]string{"closing", "transfers"}[height%2], func() { must.Get(v.Execute(block.Final.Block, block.Contents)) })
@@ -71,5 +80,9 @@ func BenchmarkRecorded(b *testing.B) {
 	for name, total := range spent {
 		b.ReportMetric(float64(total)/float64(rows), name+"-ns/row")
 	}
+	for name, count := range counts {
+		b.ReportMetric(float64(count)/float64(rows), name+"/row")
+	}
+	b.ReportMetric(float64(rows), "rows")
 	b.ReportMetric(float64(allocated)/float64(rows), "B/row")
 }
