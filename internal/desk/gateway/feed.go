@@ -71,15 +71,17 @@ func (g *Gateway) follow(ctx context.Context) (trouble error) {
 	if r.pages == nil && g.Progress.Cursor.Height <= g.final.Height && isDue {
 		g.startReading(ctx)
 	}
-	for noted := 0; noted < maxNoted && len(g.replies) < turnSize && r.hasPage(g.now()); noted++ {
+	for noted, reported := 0, 0; noted < maxNoted && reported < turnSize && r.hasPage(g.now()); noted++ {
 		cursor := &g.Progress.Cursor
 		if r.progressed = g.now(); len(r.page.Outcomes) == 0 {
 			cursor.Height = max(cursor.Height, r.page.Complete.Height+1)
 			r.clock, r.page = int64(r.page.Complete.Clock), nil
 			continue
 		}
-		next := r.page.Outcomes[0]
-		g.note(next)
+		next, written := r.page.Outcomes[0], g.Progress.Written
+		if g.note(next); g.Progress.Written > written {
+			reported++
+		}
 		cursor.Number, cursor.Height, r.page.Outcomes = next.Number+1, next.Height, r.page.Outcomes[1:]
 	}
 	if r.failure == nil && r.pages != nil && g.now().Sub(r.progressed) > networkTimeout {

@@ -47,7 +47,7 @@ const (
 )
 
 const (
-	// turnSize bounds the messages that one turn takes and the replies that it writes, and so its memory.
+	// turnSize bounds the messages that one turn takes and the outcomes that it reports, and so its memory.
 	turnSize = 256
 	// maxUnanswered bounds the instructions that have been sent and have no receipt yet. Further ones wait in the
 	// inbox.

@@ -123,7 +123,9 @@ func (g *Gateway) complete(in *instruction.Instruction) iso20022.Faults {
 // enter adds an instruction's entry, to be sent after the commit. That fixes its terms for good.
 func (g *Gateway) enter(a arrival, e *entry, in *instruction.Instruction) {
 	e.Serial, e.Label, e.Message, e.Body = g.nextSerial(), a.label, a.data, in.AppendBody(nil)
-	e.parsed = a.Message
+	if len(g.unanswered) < maxUnanswered { // A flood can keep any number waiting for their replies.
+		e.parsed = a.Message
+	}
 	g.setEntry(in.Ref, e)
 	g.unanswered = append(g.unanswered, e)
 }
