@@ -99,6 +99,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [files](files.md) | Which forms of CSV are read, and which are refused |
 | [desk-commands](desk-commands.md) | Files, and who owns a bond |
 | [matching](matching.md) | Matching on terms that either side may leave out, and a new ref for a corrected trade |
+| [gateway-refuses-the-unknown](gateway-refuses-the-unknown.md) | A verdict for every element and code; duplicates; holds that wait for no other trade; the gateway's speed |
 | [iso20022](iso20022.md) | Which fields to honour, accept or refuse; BICs; and a gateway that can be killed at any point |
 | [api-limits](api-limits.md) | One bound on the memory of all calls, and pages of one height |
 | [authorisations](authorisations.md) | Proving who signed, after the keys have been replaced |

@@ -42,7 +42,7 @@ The questions that remain run beside the turns, and a message that waits holds u
 
 ## Speed
 
-Free deliveries of 2.4 KB with a header, and one hold after them, are put in the inbox at once. The time runs to the last confirmation. The gateway shared three cores with a devnet of four validators and blocks of 500 ms, on a loaded machine.
+Free deliveries of 2.3 KB with a header, and one hold after them, are put in the inbox at once. The time runs to the last confirmation. The gateway shared three cores with a devnet of four validators and blocks of 500 ms, on a loaded machine.
 Ten messages were run three times each, in turn. The other rows are single runs, and one build gave both 22 and 32 s.
 
 | Messages | Build | All confirmed | The hold's reply | Gateway's CPU a confirmation | Peak memory |
