@@ -25,7 +25,7 @@ export async function seal(chainId: Uint8Array, bodies: Body[], keys: Signer[], 
   // A petition goes alone.
   const loadOf = (i: number) => (bodies[i].terms.kind === "PETITION" ? maxLoad : 3 + encoded[i].length + executionCost(bodies[i]));
   for (let [first, end] = [0, 0]; first < bodies.length; first = end) {
-    for (let load = 0; end < bodies.length && end - first < maxCount && (load += loadOf(end)) <= maxLoad;) end++;
+    for (let load = 0; end < bodies.length && end - first < maxCount && load + loadOf(end) <= maxLoad; end++) load += loadOf(end);
     const bytes = end - first > 1 ? await sealMany(encoded.slice(first, end)) : join([encoded[first], ...(await signAll("instruction", encodeSigned(bodies[first])))]);
     envelopes.push({ bytes, count: end - first });
   }
