@@ -9,6 +9,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math/bits"
 )
 
 // ErrMalformed is wrapped by every error of a Reader.
@@ -118,13 +119,28 @@ func (r *Reader) Uvarint() uint64 {
 		r.at++
 		return uint64(rest[0])
 	}
-	value, size := binary.Uvarint(rest)
+	value, size := uvarint(rest)
 	if size <= 0 || rest[size-1] == 0 {
 		r.Fail("bad varint")
 		return 0
 	}
 	r.at += size
 	return value
+}
+
+// uvarint is binary.Uvarint, without a loop for up to eight bytes. An instruction has several times of six bytes, and
+// amounts whose lengths no branch predictor can guess.
+func uvarint(data []byte) (value uint64, size int) {
+	const continuing = 0x8080808080808080
+	if len(data) < 8 || binary.LittleEndian.Uint64(data)&continuing == continuing {
+		return binary.Uvarint(data)
+	}
+	value = binary.LittleEndian.Uint64(data)
+	ends := ^value & continuing
+	value &= (ends ^ (ends - 1)) &^ continuing
+	value = value&0x007f007f007f007f | value&0x7f007f007f007f00>>1
+	value = value&0x00003fff00003fff | value&0x3fff00003fff0000>>2
+	return value&0x0fffffff | value>>32<<28, bits.TrailingZeros64(ends)/8 + 1
 }
 
 // Count reads the length of a list, which may not exceed limit. Each element
@@ -139,7 +155,14 @@ func (r *Reader) Count(limit int) int {
 }
 
 // Bytes reads what AppendBytes wrote, of at most limit bytes.
-func (r *Reader) Bytes(limit int) []byte { return r.Take(r.Count(limit)) }
+func (r *Reader) Bytes(limit int) []byte {
+	if rest := r.data[r.at:]; len(rest) > 0 && int(rest[0]) <= min(limit, len(rest)-1, 0x7f) { // Nearly all are that short.
+		end := 1 + int(rest[0])
+		r.at += end
+		return rest[1:end:end]
+	}
+	return r.Take(r.Count(limit))
+}
 
 // FromHex fills into from exactly as many hexadecimal digits as it has room for.
 func FromHex(into, text []byte) error {

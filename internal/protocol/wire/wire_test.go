@@ -104,3 +104,16 @@ func FuzzReader(f *testing.F) {
 		}
 	})
 }
+
+func TestAVarintIsReadAlikeWhateverFollows(t *testing.T) {
+	for shift := range 64 {
+		for _, value := range []uint64{1 << shift, 1<<shift - 1, 0xd3a5_96c7_1e2b_f48d >> shift} {
+			for _, after := range []string{"", "\x00\x00\x00\x00\x00\x00\x00\x00", "\xff\xff\xff\xff\xff\xff\xff\xff"} {
+				r := NewReader(append(AppendUvarints(nil, value), after...))
+				if got := r.Uvarint(); got != value || r.Remaining() != len(after) {
+					t.Errorf("%x before %x is read as %x", value, after, got)
+				}
+			}
+		}
+	}
+}
