@@ -30,11 +30,17 @@ const (
 // A settlementWatch holds the submissions that are awaiting settlement. They stay in submissionTracker.submissions too.
 type settlementWatch struct {
 	awaitingSettlement []*submission
+	awaitedItems       int // the items that await settlement, in any submission
 	nextToReview       int
 	abandoned          []abandonment
 	// resends is how many more items may be sent again. Each review tops it up, to at most resendsPerReview. A large
 	// submission may take it below zero.
 	resends int
+}
+
+func (w *settlementWatch) countAwaited(s *submission, change int) {
+	s.awaitingSettlement += change
+	w.awaitedItems += change
 }
 
 // OnStep has each step of the instruction passed to a function, in order and before the ending. Like Submit's done, the
@@ -76,7 +82,7 @@ func (c *Client) noteOpen(answers []answer, s *submission, it *item) []answer {
 		return answers
 	}
 	it.awaitingSettlement = true
-	s.awaitingSettlement++
+	c.countAwaited(s, 1)
 	return append(answers, c.leaveQueue(s, it))
 }
 
@@ -109,7 +115,7 @@ func (c *Client) reviewAwaiting(answers []answer, now time.Time) []answer {
 		s.withdrawDeferred(now)
 		switch {
 		case c.backlogged:
-		case !slices.ContainsFunc(s.copies, relayCopy.live):
+		case len(c.followers(s, now)) == 0:
 			if c.resends > 0 && c.sendCopy(s, now) {
 				c.resends, spare = c.resends-len(s.items), false
 			}
@@ -126,13 +132,21 @@ func (c *Client) lacksHonestHolder(s *submission, now time.Time) bool {
 	if len(s.copies) >= len(c.links) || now.Sub(s.copies[len(s.copies)-1].sent) <= widenTime {
 		return false
 	}
-	var holders stake.Set
+	return !c.credible(c.followers(s, now))
+}
+
+// followers returns the relays that are expected to send a submission's endings. One that is only late still counts for
+// a while: it may be executing those very trades, and so are the relays that would be sent them instead. The more there
+// are to send, the longer that while.
+func (c *Client) followers(s *submission, now time.Time) (relays stake.Set) {
+	patience := min(time.Duration(c.awaitedItems)*patiencePerItem, answerTimeout)
 	for _, held := range s.copies {
-		if held.live() {
-			holders.Add(held.link.validator)
+		l := held.link
+		if held.live() || !held.rejected && l.silence(now) < patience/4 && now.Sub(l.workedAt) < patience {
+			relays.Add(l.validator)
 		}
 	}
-	return !c.credible(holders)
+	return relays
 }
 
 // renew sends a submission to one more relay if it has fewer copies than Options.Copies. Otherwise it moves the oldest
@@ -157,7 +171,7 @@ func (c *Client) submitAfresh(s *submission, indexes []uint32) {
 	awaiting := s.awaitingSettlement
 	for _, index := range indexes {
 		if it := s.items[index]; !it.answered.Swap(true) {
-			s.awaitingSettlement--
+			c.countAwaited(s, -1)
 			fresh.items[index] = it.successor()
 			fresh.items[index].releasedSlot = true
 		}

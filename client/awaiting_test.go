@@ -338,3 +338,21 @@ func TestAwaitGetsAReceiptThoughOtherCallsHaveEveryPlaceForWaiting(t *testing.T)
 		t.Error(err)
 	}
 }
+
+func TestRelaysThatAreBusyWithADaysTradesKeepThemAndOthersGetThemOneAtATime(t *testing.T) {
+	c, began := offlineClient(), time.Now()
+	c.holdOpen(t.Context(), 30)
+	c.crowdOfLinks(3)
+	for _, l := range c.links[:2] {
+		l.working, l.workedAt = false, began
+	}
+	c.table.network.Table = must.Get(stake.NewTable([]uint64{1, 1, 1}))
+	for want, after := range []time.Duration{answerTimeout / 2, answerTimeout} {
+		for range 100 {
+			c.reviewAwaiting(nil, began.Add(after))
+		}
+		if sent := len(c.links[2].unacknowledged); sent != want {
+			t.Errorf("after %v, the third relay has been sent %d", after, sent)
+		}
+	}
+}

@@ -52,10 +52,10 @@ const (
 	// closes no socket. minPingInterval is used instead while some relay is later than doubtTime with an
 	// acknowledgement, or while an envelope is being gathered that will probably go to this link.
 	pingInterval, minPingInterval = time.Second, 200 * time.Millisecond
-	// answerTimeout is how long a node has to connect, or to acknowledge a message.
+	// answerTimeout is how long a node has to connect, or to acknowledge a message while it sends nothing else.
 	answerTimeout = 5 * time.Second
 	// greetingTimeout is how long the client goes on with a handshake, although another relay stands in after answerTimeout.
-	// If it began again instead, machines that are too busy to finish in time would only get busier.
+	// It also bounds the wait for a busy relay's acknowledgement. If it began again instead, machines that are too busy to finish in time would only get busier.
 	greetingTimeout = 30 * time.Second
 	// redialTime is the longest wait before a relay that failed is tried again, and so
 	// the longest that it takes to find one that has come back.
@@ -83,6 +83,9 @@ const (
 	// delays a desk only if every relay that holds the instruction withholds its ending.
 	renewTime = 30 * time.Second
 
+	// patiencePerItem is how long a relay that is late keeps its open instructions, for each one that the client has,
+	// up to answerTimeout. A relay that is silent too keeps them a quarter as long.
+	patiencePerItem = 200 * time.Microsecond
 	// widenTime is how long an open instruction waits for its ending before one more relay gets a copy, while all that
 	// have one may be liars. With liars in 40% of the pool, under one trade in a thousand needs a ninth copy.
 	widenTime = time.Second
