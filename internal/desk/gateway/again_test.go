@@ -138,6 +138,16 @@ func TestATxIdIsUsedOnceForEverAndTakesNoMemoryOnceItHasEnded(t *testing.T) {
 	}
 }
 
+func TestARepeatOfATradeThatIsOnItsWayOrOpenLeavesItAlone(t *testing.T) {
+	o := inMemory(t)
+	o.send("a", o.sale("S"))
+	o.sendAndSettle("b", o.sale("S"))
+	o.sendAndSettle("c", o.sale("S", "500.00", "7"))
+	o.offer(o.purchase("P", 500))
+	o.settle()
+	o.expect("sese.024.b REFE\nsese.024.a CMIS\nsese.024.c REFE\nsese.024.a Mtchd\nsese.025.a 500")
+}
+
 func TestOnlyARejectionByTheGatewayLeavesTheTxIdFree(t *testing.T) {
 	o := inMemory(t)
 	o.sendAndSettle("a", o.sale("S", "M002", "STRG"))

@@ -136,8 +136,9 @@ func TestACancellationDoesNotOvertakeTheInstructionOfItsTradesOtherSide(t *testi
 	o.instructOwnSides([]string{"H"}, bytes.Replace(free, []byte("<Ind>false"), []byte("<Ind>true"), 1))
 	o.instructOwnSides([]string{"F"}, free)
 	o.send("a", receive)
-	o.send("b", o.request(cancel, "H"))
+	o.send("b", o.request(cancel, "H", "APMT", "FREE"))
 	o.settle()
+	o.expectLast("sese.027.b CANI")
 	if got := o.summary(); strings.Contains(got, "sese.025") {
 		t.Errorf("a trade has settled:\n%s", got)
 	}
