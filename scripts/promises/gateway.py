@@ -40,9 +40,11 @@ class Gateway:
         spawn(self.collect)
 
     def suffer(self, draw: random.Random) -> None:
+        # Without the date it would report nothing from before the first life that lasts long enough to make its state.
+        command = f"iso20022 gateway {self.member}/gateway --replay-from {self.office.date(self.office.first_ms)}"
         while True:
             with open(self.directory.with_suffix(".log"), "a") as log:
-                process = self.office.start(self.member, f"iso20022 gateway {self.member}/gateway", log.fileno())
+                process = self.office.start(self.member, command, log.fileno())
             end, is_full = time.monotonic() + draw.choice([0.3, 3, 8, 20]) * draw.uniform(0.3, 1), draw.random() < 0.2 and not self.is_spared
             if is_full:
                 with contextlib.suppress(OSError):
