@@ -71,7 +71,8 @@ CASES = {
     "lost-archives": Case(mishaps.lost_archives, 18, 1000, workload=RANDOM_REFS, network=DAYS + FORGETFUL + " --keep-blocks 64 --block-interval 1s", reuses=True, stories=STORIES),
     "governance": Case(mishaps.culprit, 18, 200, 120, network=DAYS, stories=governance_stories.PLOTS, told_once=[governance_stories.retraction, governance_stories.conviction]),
     "new-version": Case("", rate=200, seconds=110, workload="--scenario rolling-upgrade", can_restart=False),
-    "night": Case("", 18, 500, workload="--scenario night --dated 100000 --accounts 200000 --bonds 10000"),
+    # Left alone, the bench would choose a calendar and a quota for a night, and the devnet would take it for another network.
+    "night": Case("", 7, 500, workload="--stake equal --scenario night --dated 100000 --accounts 200000 --bonds 10000", network="--day 1h --max-open 200000"),
     "crowd": Case(mishaps.absence, 18, 200, 80, network=DAYS, told_once=[payout_stories.crowd]),
     "long-stall": replace(small(mishaps.long_stall, 190), rate=20),
     "pruning": Case(mishaps.absence, 18, 1000, 300, workload="--fixed-positions --members 20", network=FORGETFUL + " --keep-blocks 64"),

@@ -112,7 +112,7 @@ def play(case: Case, programs: Path, seed: int, stack: contextlib.ExitStack) -> 
     note("bench-ended", audit=[verdict for verdict in json.loads(Path("out/report.json").read_text())["audit"]["verdicts"] if verdict["kind"] == "safety"], status=bench.returncode)
     if not case.can_restart:
         return
-    stack.enter_context(running("devnet.log", "devnet.log", tidewater, "devnet", *network))
+    devnet = stack.enter_context(running("devnet.log", "devnet.log", tidewater, "devnet", *network))
     nodes, keys = Nodes(read_addresses(data)), [data / f"members/{member}.key" for member in (*SAMPLED_MEMBERS, canaries.MEMBER)]
     if nodes.await_receipt(Signer(keys[-1], run["chain_id"]), canaries.BOND) and clerks:
         clerks.finish(DESKS_SECONDS)
@@ -122,8 +122,9 @@ def play(case: Case, programs: Path, seed: int, stack: contextlib.ExitStack) -> 
     nodes.read_chain()
     nodes.read_feeds(Signer(key, run["chain_id"]) for key in keys)
     nodes.find_archives(Signer(keys[0], run["chain_id"]))
-    if probe.poll() is not None:
-        sys.exit("the probe has failed: see probe.log")
+    for name, process in ("probe", probe), ("devnet", devnet):
+        if process.poll() is not None:
+            sys.exit(f"the {name} has failed: see {name}.log")
 
 
 def main() -> None:
