@@ -6,7 +6,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 )
 
-// A signature costs every relay as much as six transfers do, and a message costs the relay that takes it as much as a
+// A signature costs every relay as much as three transfers do, and a message costs the relay that takes it as much as a
 // hundred. So a member's instructions are gathered, and go in one envelope.
 //
 // A member with nothing outstanding sends at once. For any other, gathering costs no time while the next block is far

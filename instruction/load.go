@@ -1,36 +1,34 @@
 package instruction
 
-// The execution costs, in bytes, that ExecutionCost returns. They are chosen so that a full block of any kind takes no
-// longer to execute than a full block of plain transfers. journal/floods.md and journal/execution.md have the
-// measurements.
+// The execution costs, in bytes. They are chosen so that a full block of any kind takes about as long to execute as a
+// full block of plain transfers. journal/envelopes.md has the measurements.
 const (
-	usualExecutionCost = 300
-	// A Cancel costs more, because the old trade that it ends is in no cache, and the trade's outcomes must be written
-	// as well as its own.
-	cancelExecutionCost = 500
+	plainCost = 48
+	// tradingCost is for a trade that may stay open, and for the other kinds that desks send in bulk.
+	tradingCost = 160
+	// rareCost is for all else, so a new kind counts as expensive until someone shows otherwise.
+	rareCost = 1200
 )
 
-// ExecutionCost returns how many bytes an encoded instruction or body counts for in a block beyond its size, because it
-// takes longer to execute than a plain transfer. Only a FOP, DVP or PAY without a schedule has no such cost. So a new
-// kind counts as expensive until someone shows otherwise.
+// ExecutionCost returns how many bytes a body counts for in a block beyond its size.
 //
 // It reads only the first byte, and never the ledger, so that all relays agree on whether a block is too large.
-func ExecutionCost(encoded []byte) int {
-	if len(encoded) == 0 {
-		return 0
-	}
-	switch Kind(encoded[0]) { // A schedule sets the top bit, and so matches none of these.
+func ExecutionCost(body []byte) int {
+	switch Kind(body[0]) { // A schedule sets the top bit, and so matches none of these.
 	case FOP, DVP, Pay:
-		return 0
-	case Cancel:
-		return cancelExecutionCost
+		return plainCost
+	case Cancel, Hold, Release, Void, Open:
+		return tradingCost
 	}
-	return usualExecutionCost
+	if kindIn(body[0]).IsTrade() {
+		return tradingCost
+	}
+	return rareCost
 }
 
 // SealWeight is how many bytes each byte of a seal counts for. Checking a signature takes about as long as all the work
-// for six plain transfers, which are each about its size.
-const SealWeight = 6
+// for three plain transfers.
+const SealWeight = 5
 
 // Load returns how many bytes an envelope counts for, in a block and in its sender's share. That is about in proportion
 // to the time that it takes every node.

@@ -2,12 +2,12 @@ package instruction
 
 import "testing"
 
-func TestOnlyPlainTransfersHaveNoExecutionCost(t *testing.T) {
+func TestOnlyPlainTransfersHaveTheLowestExecutionCost(t *testing.T) {
 	for kind := FOP; int(kind) < len(kinds); kind++ {
 		for _, schedule := range []Schedule{{}, {Wait: true}} {
 			in := Instruction{Kind: kind, Schedule: schedule}
 			plain := !in.Scheduled() && (kind == FOP || kind == DVP || kind == Pay)
-			if got := ExecutionCost([]byte{in.kindByte()}); plain != (got == 0) {
+			if got := ExecutionCost([]byte{in.kindByte()}); plain != (got <= plainCost) {
 				t.Errorf("a %v with the schedule %+v has an execution cost of %d", kind, schedule, got)
 			}
 		}

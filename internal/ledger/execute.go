@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/amendments"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/payouts"
@@ -42,20 +44,29 @@ func (x *execution) run() {
 	x.forgetRefs()
 	x.runClockTo(state.BlockBegins)
 	x.followHeader()
-	for first := 0; first < len(x.block.Bodies); first += state.Stride {
-		window := x.ledger.window[:min(state.Stride, len(x.block.Bodies)-first)]
-		state.Prepare(window, x.block.Bodies[first:])
-		x.Prefetch(window)
-		x.trading.PrefetchFor(window)
-		x.fetched = x.refs.Prefetch(len(window), func(i int) refs.Name { return window[i].Name() })
-		for i := range window {
-			x.execute(&window[i], first+i)
+	for first, lot := range x.ledger.preparer.Lots(x.block.Bodies) {
+		if first > 0 && x.block.Emitted != nil {
+			x.block.Emitted(x.Leaves)
 		}
-		x.HashWritten()
+		for window := range slices.Chunk(lot, state.Stride) {
+			x.executeAll(window, first)
+			first += len(window)
+		}
 	}
 	x.endBlock()
 	x.End(len(x.block.Bodies))
 	x.proposeChange()
+}
+
+// executeAll takes a stride of instructions, and the index of the first.
+func (x *execution) executeAll(window []state.Prepared, first int) {
+	x.Prefetch(window)
+	x.trading.PrefetchFor(window)
+	x.fetched = x.refs.Prefetch(len(window), func(i int) refs.Name { return window[i].Name() })
+	for i := range window {
+		x.execute(&window[i], first+i)
+	}
+	x.HashWritten()
 }
 
 // decide carries out an instruction that has not expired, and whose ref is unused.

@@ -1,4 +1,4 @@
-// Package ledger turns blocks of instructions into outcomes. It is deterministic, starts no goroutine, reads no clock
+// Package ledger turns blocks of instructions into outcomes. It is deterministic, reads no clock
 // and knows nothing of consensus. docs/ledger.md states its rules.
 //
 // # Speculation
@@ -45,10 +45,9 @@ type Ledger struct {
 	queues *trades.Queues
 	// layers[final] is the last committed block. Earlier ones stay only while a
 	// snapshot or a listing needs them.
-	layers []*layer
-	final  int
-	// window is memory that each block uses for the instructions in hand.
-	window [state.Stride]state.Prepared
+	layers   []*layer
+	final    int
+	preparer state.Preparer
 }
 
 // layer is the state after one block, apart from the positions, with what it takes to undo that block.
@@ -78,6 +77,8 @@ type Block struct {
 	Time int64
 	// Bodies are its instructions, without their signatures.
 	Bodies [][]byte
+	// Emitted, unless it is nil, is shown the leaves so far now and then in a large block. They never change afterwards.
+	Emitted func([]Leaf)
 	// Starts is the number of the change that the block's header starts, or zero. Retires says that the header ends the
 	// running change, by retiring the old stake table.
 	Starts  uint32

@@ -15,12 +15,16 @@ const (
 	leafSlack   = 2 << 20
 	relaySlack  = 8 << 20
 	ledgerSlack = 24 << 20
+	// busySlack is the most that a ledger node gets beyond that, for the blocks and envelopes that it has in hand.
+	busySlack = 256 << 20
 	// leastSlackPercent is the least garbage that is allowed, as a percentage of the live memory. It keeps collections
 	// rare however large the positions grow.
 	leastSlackPercent = 10
 )
 
-func slackWithLedger(scanned uint64) uint64 { return ledgerSlack + 2*scanned }
+func slackWithLedger(scanned uint64) uint64 {
+	return ledgerSlack + 2*scanned + min(2*scanned, busySlack)
+}
 
 // startUp takes the steps that come before a node runs, until one fails.
 func startUp(steps ...func() error) error {

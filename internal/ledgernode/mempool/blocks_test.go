@@ -17,7 +17,7 @@ func TestHolds(t *testing.T) {
 	n := w.relays[0]
 	good, bad := w.plant(w.relays[1], 1, sound, n), w.plant(w.relays[2], 1, forged, n)
 	var large, many []chain.Hash
-	for range 10 {
+	for range 12 {
 		large = append(large, w.plant(w.relays[1], 1000, sound, n))
 	}
 	for range 17 {
@@ -28,7 +28,7 @@ func TestHolds(t *testing.T) {
 		batches []chain.Hash
 		want    chain.Availability
 	}{
-		"nothing": {nil, chain.Held}, "sound": {[]chain.Hash{good}, chain.Held}, "nearly too large": {large[:9], chain.Held},
+		"nothing": {nil, chain.Held}, "sound": {[]chain.Hash{good}, chain.Held}, "nearly too large": {large[:10], chain.Held},
 		"unknown": {[]chain.Hash{good, {1}}, chain.Missing}, "forged": {[]chain.Hash{{1}, bad}, chain.Invalid},
 		"repeated": {[]chain.Hash{good, good}, chain.Invalid}, "too large": {large, chain.Invalid}, "too many": {many, chain.Invalid},
 	} {

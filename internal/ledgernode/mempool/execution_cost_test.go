@@ -7,8 +7,8 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 )
 
-// waitingPerBlock is the most trades that stay open in a small block. Plain transfers would be over 100,000.
-const waitingPerBlock = 12_500
+// waitingPerBlock is the most trades that stay open in a small block. Plain transfers would be over 45,000.
+const waitingPerBlock = 20_500
 
 func (w *world) makeTradesWait(senders ...uint64) {
 	w.encloses, w.schedules = true, map[uint64]instruction.Schedule{}
@@ -22,7 +22,7 @@ func TestAFloodOfWaitingTradesMakesShortBlocksAndDelaysNobody(t *testing.T) {
 	w := newWorld(t, 8, smallBlocks)
 	w.makeTradesWait(flooders...)
 	w.load(500, 8*second, w.relays[:3]...)
-	w.flood(flooders, 80, 6*second, false)
+	w.flood(flooders, 140, 6*second, false)
 	w.run(10 * second)
 	w.expectWithin(w.interval()+slack, w.honest(), inBlock)
 	w.expectFullBlocks(10)
@@ -45,7 +45,7 @@ func TestMembersShareBlocksByLoadAndNotBySize(t *testing.T) {
 	w.makeTradesWait(flooders[0])
 	w.flood(flooders[:2], 1400, 8*second, false)
 	w.run(8 * second)
-	if waiting, plain := w.countOrdered(flooders[0]), w.countOrdered(flooders[1]); plain < 3*waiting || plain > 10*waiting {
+	if waiting, plain := w.countOrdered(flooders[0]), w.countOrdered(flooders[1]); plain < 3*waiting/2 || plain > 3*waiting {
 		t.Errorf("equal members had %d waiting trades and %d plain transfers ordered", waiting, plain)
 	}
 }

@@ -230,7 +230,7 @@ func TestABlockOfLargeEnvelopesIsNotPadded(t *testing.T) {
 	w := newStalledWorld(t, 4, smallBlocks)
 	w.makeTradesWait(1)
 	for range 20 {
-		payload, _ := w.batchOf(w.relays[2], w.enclose(w.makeUpMany(1, 800)...))
+		payload, _ := w.batchOf(w.relays[2], w.enclose(w.makeUpMany(1, 1400)...))
 		w.relays[2].sendTo(payload, w.relays[:2]...)
 	}
 	w.run(4 * second)

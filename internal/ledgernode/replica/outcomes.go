@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -39,17 +38,6 @@ type group struct {
 
 // Outcomes is an Excerpt that has every leaf of its block.
 type Outcomes struct{ Excerpt }
-
-func newOutcomes(leaves []ledger.Leaf, seed saltSeed) *Outcomes {
-	o := &Outcomes{Excerpt: Excerpt{count: len(leaves), seed: seed}}
-	var roots []merkle.Hash
-	for some := range slices.Chunk(leaves, groupSize) {
-		g := o.newGroup(len(o.groups), some)
-		o.groups, roots = append(o.groups, g), append(roots, g.tree.Root())
-	}
-	o.crown = merkle.NewTree(roots)
-	return o
-}
 
 func (e *Excerpt) newGroup(at int, leaves []ledger.Leaf) group {
 	hashes := make([]merkle.Hash, len(leaves))

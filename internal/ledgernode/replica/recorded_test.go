@@ -69,7 +69,9 @@ func BenchmarkRecorded(b *testing.B) {
 				}
 			}
 			spoil()
+			began := time.Now()
 			timed([]string{"closing", "transfers"}[height%2], func() { must.Get(v.Execute(block.Final.Block, block.Contents)) })
+			spent["until-results"] += time.Since(began)
 			timed("finalize", func() { must.Do(v.Finalize(block.Final)) })
 			timed("upkeep", func() { must.Do(v.upkeep()) })
 		}

@@ -6,7 +6,7 @@
 // wins, the ledger is taken back to the common ancestor and the other blocks run.
 // Readers only ever see final blocks, and only once they are on disk.
 //
-// The replica has no goroutines and no clock. Execute, Finalize, Replay and Import wait for
+// The replica has no clock, and no goroutine that outlives a call. Execute, Finalize, Replay and Import wait for
 // the disk, and belong in the Ledger lane. StartUpkeep hands out the rest of its work as jobs.
 package replica
 
@@ -188,14 +188,16 @@ func (r *Replica) apply(e *execution) error {
 		r.ledger.Limits = r.mistakes.Limits(e.block, r.limits)
 	}
 	block.Hurried = !chain.IsClosing(e.block.Height) || r.network.IsEmergency(e.block.Iteration)
+	seed := r.applied[len(r.applied)-1].commitment.saltSeed(e.block.Batches)
+	tree := newTreeBuilder(seed)
+	block.Emitted = tree.follow
 	effects := r.ledger.Apply(block)
+	e.outcomes = tree.finish(effects.Leaves)
 	version := effects.Succession.Epoch.Version
 	if err := r.versions.Check(version); err != nil {
 		return err
 	}
 	e.commitment, e.succession = r.applied[len(r.applied)-1].commitment, effects.Succession
-	seed := e.commitment.saltSeed(e.block.Batches)
-	e.outcomes = newOutcomes(effects.Leaves, seed)
 	e.record = encodeRecord(e.outcomes, e.batches)
 	e.commitment.record = recordDigest(hashParts(e.record))
 	e.refs, e.commitment.usedRefs = effects.Refs, effects.UsedRefs

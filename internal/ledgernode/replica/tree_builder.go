@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"sync"
+
+	"github.com/tidewater-clearing/tidewater/internal/ledger"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
+)
+
+// A treeBuilder hashes a block's outcomes on another core, while the ledger is still adding to them. Receipts wait for
+// the block's results, and this hashing is a sixth of the time that those take.
+type treeBuilder struct {
+	outcomes *Outcomes
+	// grown has the block's leaves so far. It is nil, and no goroutine runs, until the block has proved to be large.
+	grown   chan []ledger.Leaf
+	hashing sync.WaitGroup
+}
+
+func newTreeBuilder(seed saltSeed) *treeBuilder {
+	return &treeBuilder{outcomes: &Outcomes{Excerpt: Excerpt{seed: seed}}}
+}
+
+// follow is a ledger.Block's Emitted. It never waits, since a later call has these leaves too.
+func (b *treeBuilder) follow(leaves []ledger.Leaf) {
+	if b.grown == nil {
+		b.grown = make(chan []ledger.Leaf, 1)
+		b.hashing.Go(func() {
+			for leaves := range b.grown {
+				b.extend(leaves[:len(leaves)-len(leaves)%groupSize])
+			}
+		})
+	}
+	select {
+	case b.grown <- leaves:
+	default:
+	}
+}
+
+func (b *treeBuilder) extend(leaves []ledger.Leaf) {
+	o := b.outcomes
+	for first := len(o.groups) * groupSize; first < len(leaves); first += groupSize {
+		o.groups = append(o.groups, o.newGroup(len(o.groups), leaves[first:min(first+groupSize, len(leaves))]))
+	}
+}
+
+// finish takes all the block's leaves.
+func (b *treeBuilder) finish(leaves []ledger.Leaf) *Outcomes {
+	if b.grown != nil {
+		close(b.grown)
+		b.hashing.Wait()
+	}
+	b.extend(leaves)
+	o := b.outcomes
+	roots := make([]merkle.Hash, len(o.groups))
+	for i := range o.groups {
+		g := &o.groups[i]
+		roots[i], g.leaves = g.tree.Root(), leaves[i*groupSize:][:len(g.leaves)] // The ledger may have moved them since.
+	}
+	o.count, o.crown = len(leaves), merkle.NewTree(roots)
+	return o
+}
