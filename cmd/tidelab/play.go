@@ -19,7 +19,7 @@ func newPlayCommand() *cobra.Command {
 	var directory, parameters string
 	var seed uint64
 	var changedCosts []string
-	var trace bool
+	var trace, pairs bool
 	command := &cobra.Command{
 		Use:   "play --workload DIR",
 		Short: "Predict what a workload will do on small machines",
@@ -49,6 +49,9 @@ func newPlayCommand() *cobra.Command {
 			if prediction != nil {
 				prediction.Write(command.OutOrStdout())
 			}
+			if prediction != nil && pairs {
+				prediction.WritePairs(command.OutOrStdout())
+			}
 			return err
 		},
 	}
@@ -60,6 +63,7 @@ func newPlayCommand() *cobra.Command {
 	flags.StringArrayVar(&changedCosts, "cost", nil, "change an entry in the table of costs, as `NAME=DURATION`; repeatable")
 	flags.StringVar(&parameters, "parameters", "{}", `changes to the default parameters, as in a genesis file: '{"uplinks": 3}'`)
 	flags.BoolVar(&trace, "trace", false, "print the validators' logs, and all else that happens")
+	flags.BoolVar(&pairs, "blocks", false, "also print when each block had each round of votes, and how long its rows waited")
 	addDeploymentFlags(flags, &play.Deployment)
 	_ = command.MarkFlagRequired("workload")
 	return command

@@ -93,7 +93,7 @@ func (p *playing) noteVote(m *machine, statement chain.Statement) {
 		t = new(tally)
 		p.tallies[statement] = t
 		if statement.Kind == chain.Validate {
-			p.milestones = append(p.milestones, milestone{w.now, "a proposal", m, statement})
+			p.milestones = append(p.milestones, milestone{w.now, "a proposal", m, statement.As(chain.Propose)})
 		}
 	}
 	if t.reached || t.signers.Has(m.index) {

@@ -41,6 +41,7 @@ type Prediction struct {
 	Stretches             []Stretch
 	Slowest               []SlowRow
 	Returns               []Return
+	Pairs                 []Pair
 }
 
 // A Load is the cores that a validator takes for each activity, and how many of each counted thing it does in a
@@ -109,7 +110,7 @@ func (p *playing) predict() *Prediction {
 	samples := p.samples[:min(len(p.samples), int(p.Workload.LastRow().Duration()/sampleEvery)+2)]
 	prediction.Relay, prediction.Leaf = p.meanLoad(samples, true), p.meanLoad(samples, false)
 	prediction.Busy, prediction.Returns = p.busyShares(samples), p.returns()
-	prediction.Stretches = p.stretches(samples)
+	prediction.Stretches, prediction.Pairs = p.stretches(samples), p.pairs()
 	prediction.Short = p.shortages.share()
 	p.addWaits(prediction)
 	return prediction

@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+)
+
+// A Pair is the course of one block of transfers and its closing block.
+type Pair struct {
+	// Height and Iteration are those of the block of transfers that was ratified first.
+	Height    uint64
+	Iteration uint32
+	// Candidates counts those that got a vote.
+	Candidates int
+	// Reached has, for each of pairSteps, when enough validators had signed, on the workload's clock. It is zero for a step that was left out.
+	Reached [len(pairSteps)]time.Duration
+	// Waits are those of the rows that it settled, and Answered is when the last of them had its receipt.
+	Waits    Waits
+	Answered time.Duration
+}
+
+var pairSteps = [...]struct {
+	name    string
+	kind    chain.Kind
+	closing bool
+}{
+	{"proposed", chain.Propose, false}, {"validate", chain.Validate, false}, {"check", chain.Check, false}, {"ratify", chain.Ratify, false},
+	{"execute", chain.Execute, true}, {"ratify", chain.Ratify, true}, {"seal", chain.Seal, true},
+}
+
+// pairs returns the pairs of heights that were ratified once the workload had begun.
+func (p *playing) pairs() (pairs []Pair) {
+	for _, ratified := range p.milestones {
+		won := ratified.statement
+		if won.Kind == chain.Ratify && !chain.IsClosing(won.Height) && ratified.at > p.zero && (len(pairs) == 0 || won.Height > pairs[len(pairs)-1].Height) {
+			pairs = append(pairs, p.pairOf(won))
+		}
+	}
+	return pairs
+}
+
+func (p *playing) pairOf(won chain.Statement) Pair {
+	pair := Pair{Height: won.Height, Iteration: won.Iteration}
+	for _, reached := range p.milestones {
+		voted := reached.statement
+		if (voted.Height-1)|1 != won.Height {
+			continue
+		}
+		if voted.Kind == chain.Propose {
+			pair.Candidates++
+		}
+		for index, step := range pairSteps {
+			if voted.Kind == step.kind && chain.IsClosing(voted.Height) == step.closing && voted.Iteration == won.Iteration {
+				pair.Reached[index] = reached.at - p.zero
+			}
+		}
+	}
+	for row, f := range p.rows.fates {
+		if f.height == won.Height {
+			pair.Waits = append(pair.Waits, f.answeredAt-p.zero-p.Workload.Transfers[row].WaitsUntil().Duration())
+			pair.Answered = max(pair.Answered, f.answeredAt-p.zero)
+		}
+	}
+	slices.Sort(pair.Waits)
+	return pair
+}
+
+// WritePairs prints a line for each pair of heights.
+func (p *Prediction) WritePairs(out io.Writer) {
+	fmt.Fprintf(out, "\nWhen each block was proposed, and how long after that each step had enough votes, in seconds:\n%9s%11s", "block", "candidates")
+	for _, step := range pairSteps {
+		fmt.Fprintf(out, "%9s", step.name)
+	}
+	fmt.Fprintf(out, "%9s%8s%7s%7s\n", "receipts", "rows", "p99", "worst")
+	for _, pair := range p.Pairs {
+		var line strings.Builder
+		proposed := pair.Reached[0]
+		fmt.Fprintf(&line, "%9s%11d%9.2f", fmt.Sprint(pair.Height, ".", pair.Iteration), pair.Candidates, proposed.Seconds())
+		for _, at := range append(pair.Reached[1:], pair.Answered) {
+			if at == 0 {
+				fmt.Fprintf(&line, "%9s", "-")
+			} else {
+				fmt.Fprintf(&line, "%9.2f", (at - proposed).Seconds())
+			}
+		}
+		if len(pair.Waits) > 0 {
+			fmt.Fprintf(&line, "%8d%7.2f%7.2f", len(pair.Waits), pair.Waits.Quantile(0.99).Seconds(), pair.Waits.Quantile(1).Seconds())
+		}
+		fmt.Fprintln(out, line.String())
+	}
+}
