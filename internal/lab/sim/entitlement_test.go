@@ -24,7 +24,7 @@ func amongManyRelays(leaves ...uint64) []uint64 {
 
 // relaysOf returns those that a leaf is entitled to, once every validator has taken up its newest key.
 func (w *world) relaysOf(leaf *machine) (relays stake.Set) {
-	terms := entitlement.Terms{Duties: w.network.Duties(), Relays: len(w.network.Relays()), Each: 16}
+	terms := entitlement.Terms{Duties: w.network.Duties(), Relays: len(w.network.Relays()), Each: 2 * (w.network.UplinksOf(leaf.index) + 4)}
 	newest := func(m *machine) ed25519.PrivateKey { return m.keys[len(m.keys)-1].Network }
 	for _, relay := range w.network.Relays() {
 		draw := func() entitlement.Draw {

@@ -8,12 +8,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 )
 
-// A machine that is short of cores takes seconds to vote on a dozen candidates, and a fraction of one to vote on two.
-// So the height's first candidate has the crowded wait to itself, and its rivals then come a few at a time.
+// Each candidate costs a round of votes, and a height is often slow only because its ledger nodes are. Rivals would need
+// the same ledger nodes. So they come a few at a time: the lowest ticket, a timeout later the second, then the next two,
+// and then the next four. Faulty relays need twice as many of the lowest tickets for each further timeout.
 //
-// Say that the first candidate can't be checked, and the wait ends at 2.4 s. The lowest ticket has its turn then. If
-// that fails too, the second has its turn at 3.0 s, the next two at 3.6 s, and the next four at 4.2 s. So a height pays
-// the crowded wait once, and faulty relays need twice as many of the lowest tickets for each further timeout.
+// On a machine that is short of cores, the height's first candidate also has the crowded wait to itself, and the turns
+// of tickets count from its end. So a height pays that wait once.
 
 // awaitsCheck reports whether the machine is crowded, and the height's first candidate was backed only lately. That is
 // probably just waiting for ledger nodes, which would get even less of the cores if a dozen rivals were voted on.
@@ -40,19 +40,18 @@ func (c *Core) notePause() {
 // all their turns would have come by then.
 func (h *height) ticketsBeginAt() time.Time { return timer.Later(h.pacemaker.openedAt, h.pause.until) }
 
-// timeoutsBehind is how many timeouts a candidate leaves to those that are ahead of it. That is one, unless the machine
-// is crowded. There it grows by one whenever their number doubles. Twins count as one, and a candidate that has had its
-// timeout during a pause counts for nothing.
+// timeoutsBehind is how many timeouts a candidate leaves to those that are ahead of it. That grows by one whenever
+// their number doubles. Twins count as one, and a candidate that has had its timeout during a pause counts for nothing.
 func (c *Core) timeoutsBehind(isAhead func(*offer) bool) int {
-	if !c.timers.isCrowded() {
-		return 1
-	}
 	h, waiting := c.height, map[uint32]bool{}
 	hadItsTurn := func(o *offer) bool { return o.chosen && h.ticketsBeginAt().Sub(o.backedAt) >= c.timers.timeout }
 	for _, candidate := range h.candidates {
 		if isAhead(candidate) && !slices.ContainsFunc(h.candidates.at(candidate.Iteration), hadItsTurn) {
 			waiting[candidate.Iteration] = true
 		}
+	}
+	if h.pause.until.IsZero() && len(waiting) == 0 { // A lower candidate that comes late leaves the favourite its timeout.
+		return 1
 	}
 	return bits.Len(uint(len(waiting)))
 }

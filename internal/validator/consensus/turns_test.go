@@ -72,7 +72,9 @@ func TestTheLowestTicketHasTheStartOfEmergencyModeToItself(t *testing.T) {
 		turn{after: 99 * ms, arrive: iterations{30, 70}},
 		turn{after: ms, want: iterations{30}},
 		turn{after: 699 * ms, arrive: iterations{0, 10}},
-		turn{after: ms, want: iterations{0, 10, 50, 70}},
+		turn{after: ms, want: iterations{0, 10}},
+		turn{after: 599 * ms},
+		turn{after: ms, want: iterations{50, 70}},
 	)
 }
 

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
@@ -12,9 +13,12 @@ import (
 // and on two cores their own votes would be seconds late.
 //
 // So a relay whose machine is too small for the table takes only as many leaves as its cores can serve, and tells
-// other leaves that it is full. Those leaves draw again, and end up at smaller relays. If the smaller relays fail a
-// leaf, it goes back to the relays that were full, and insists on being served: at once if nobody else answers it,
-// and otherwise in a stall.
+// other leaves that it is full. Those leaves draw again, and end up at smaller relays.
+//
+// The smaller relays may be faulty, and drop a leaf's votes. The leaf can't tell that from a height that is merely
+// slow, and if all leaves came back to the full relays in a slow height, it would never end. But a full relay is an
+// anchor, and so sees whose votes are missing. So it is the relay that calls leaves back: only those whose votes a
+// quorum lacks, and at a rate that it can bear. A leaf insists on being served only if nobody else answers it.
 //
 // The bound on a round of votes holds for machines that keep up with their messages, and such machines never turn a
 // leaf away.
@@ -23,11 +27,16 @@ const (
 	// leavesPerCore is how many leaves a relay serves for each core. They take about a quarter of a slow core when
 	// nothing fails, and twice that in a height that is overdue.
 	leavesPerCore = 64
-	// insistAfter is the number of resends, about 3.5 s, after which a leaf insists at full relays although its
-	// uplinks do answer. A height that is merely slow would be made far slower if all the leaves came back, so it is
-	// as late as the promise of 10 s allows.
-	insistAfter = roveEvery
+	// recallsPerCore is how many leaves a full relay calls back for each core, in each collectorWait. Their handshakes
+	// take a ninth of a slow core.
+	recallsPerCore = 32
 )
+
+// recalls are the leaves that a relay has turned away and not called back, and when it may next call some.
+type recalls struct {
+	turnedAway []stake.Index
+	recallAt   time.Time
+}
 
 // isFull reports whether this relay serves as many leaves as its cores allow. It is never true on a machine that
 // could serve the usual leaves of the table's busiest relay. Faulty leaves can take every place, so if large machines
@@ -39,6 +48,63 @@ func (r *Router) isFull() bool {
 
 func (r *Router) hasRoomFor(leaf stake.Index) bool { return !r.isFull() || r.relay.served.Has(leaf) }
 
+func (r *Router) turnAway(leaf stake.Index) {
+	if s := r.relay; r.mayInsist(leaf) && !slices.Contains(s.turnedAway, leaf) {
+		s.turnedAway = append(s.turnedAway, leaf)
+	}
+	r.send(new(Full), leaf)
+}
+
+// recallLeaves calls back some of the leaves that were turned away, if a round has long lacked their votes. Each full
+// relay draws its own order, by stake, so that they don't all call the same ones.
+func (r *Router) recallLeaves() {
+	s := r.relay
+	if len(s.turnedAway) == 0 || !r.clock.Due(s.recallAt) {
+		return
+	}
+	stuck := slices.IndexFunc(s.tallies, r.lacksOnlyLeaves)
+	if stuck < 0 {
+		return
+	}
+	t := s.tallies[stuck]
+	scale := t.network.Scale(t.statement)
+	missing := slices.DeleteFunc(slices.Clone(s.turnedAway), func(leaf stake.Index) bool {
+		return t.Signers().Has(leaf) || s.served.Has(leaf) || scale.WeightOf(leaf).Old == 0
+	})
+	called := t.network.Table.Order(r.draws.next(), missing)[:min(len(missing), recallsPerCore*r.config.Cores)]
+	s.turnedAway = slices.DeleteFunc(s.turnedAway, func(leaf stake.Index) bool { return slices.Contains(called, leaf) })
+	s.recallAt = r.clock.After(r.collectorWait())
+	r.send(new(Recall), called...)
+}
+
+// lacksOnlyLeaves reports whether a round is long overdue, although enough relays have voted. It is false while this
+// relay is merely behind with its reading, since the relays' votes are then missing too.
+func (r *Router) lacksOnlyLeaves(t *tally) bool {
+	if t.bundles == 0 || t.HasQuorum() || t.statement.Kind.NeedsLedger() || !r.holdsUpDesks(t.statement) || !r.clock.Due(t.beganAt.Add(r.recallWait())) {
+		return false
+	}
+	signers := slices.Clone(t.Signers())
+	for validator := range stake.Index(t.network.Table.Len()) {
+		if !t.network.IsRelay(validator) {
+			signers.Add(validator)
+		}
+	}
+	return t.network.Certifies(t.statement, signers)
+}
+
+// receiveRecall goes back to a relay that had turned this leaf away, and reports whether it had. So a faulty relay gains
+// no leaf that didn't draw it.
+func (r *Router) receiveRecall(from stake.Index) bool {
+	l := r.leaf
+	if l == nil || !slices.Contains(l.mayRecall, from) || slices.Contains(l.uplinks, from) || l.plansToCall(from) {
+		return false
+	}
+	isCaller := func(relay stake.Index) bool { return relay == from }
+	l.mayRecall, l.full = slices.DeleteFunc(l.mayRecall, isCaller), slices.DeleteFunc(l.full, isCaller)
+	r.insistAt(from)
+	return true
+}
+
 // receiveFull replaces an uplink that has said that it is full. It reports whether the sender was an uplink.
 func (r *Router) receiveFull(from stake.Index) bool {
 	l := r.leaf
@@ -47,6 +113,9 @@ func (r *Router) receiveFull(from stake.Index) bool {
 	}
 	l.uplinks = slices.DeleteFunc(slices.Clone(l.uplinks), func(uplink stake.Index) bool { return uplink == from })
 	l.full = append(l.full, from)
+	if !slices.Contains(l.mayRecall, from) {
+		l.mayRecall = append(l.mayRecall, from)
+	}
 	r.planUplinks()
 	return true
 }
@@ -54,20 +123,20 @@ func (r *Router) receiveFull(from stake.Index) bool {
 // insistIfAlone goes back to one relay that was full, if no uplink is responsive. It is called when a leaf has just
 // given up on some uplinks.
 func (r *Router) insistIfAlone() {
-	if !slices.ContainsFunc(r.leaf.uplinks, func(uplink stake.Index) bool { return r.state(uplink) == health.Responsive }) {
-		r.insist(1)
+	l := r.leaf
+	if len(l.full) == 0 || slices.ContainsFunc(l.uplinks, func(uplink stake.Index) bool { return r.state(uplink) == health.Responsive }) {
+		return
+	}
+	relay := l.full[0]
+	if l.full = l.full[1:]; r.core.IsRelay(relay) {
+		r.insistAt(relay)
 	}
 }
 
-// insist takes up to count of the relays that were full as uplinks, and asks them to serve this leaf regardless. It
-// stays within mostUplinks.
-func (r *Router) insist(count int) {
-	l, request := r.leaf, r.sync(false)
+// insistAt takes a relay that was full as an uplink, and asks it to serve this leaf regardless.
+func (r *Router) insistAt(relay stake.Index) {
+	request := r.sync(false)
 	request.Insists = true
-	for ; count > 0 && len(l.full) > 0 && len(l.uplinks) < r.mostUplinks(); count-- {
-		relay := l.full[0]
-		if l.full = l.full[1:]; r.core.IsRelay(relay) {
-			r.takeUplink(relay, request)
-		}
-	}
+	r.takeUplink(relay, request)
+	r.keepToMostUplinks()
 }

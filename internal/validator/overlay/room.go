@@ -50,11 +50,15 @@ func (r *Router) mayInsist(leaf stake.Index) bool {
 // isEntitled reports whether a leaf is entitled to a relay in a table. This validator is one of the two, and peer is the other.
 // A leaf gets twice as many relays as it ever has uplinks, since half of them may be faulty or down.
 func (r *Router) isEntitled(network *chain.Network, relay, peer stake.Index) bool {
-	return termsOf(network).Entitle(relay, func() entitlement.Draw { return r.drawWith(peer) })
+	leaf := peer
+	if peer == relay {
+		leaf = r.self
+	}
+	return termsOf(network, leaf).Entitle(relay, func() entitlement.Draw { return r.drawWith(peer) })
 }
 
-func termsOf(network *chain.Network) entitlement.Terms {
-	return entitlement.Terms{Duties: network.Duties(), Relays: len(network.Relays()), Each: 2 * (int(network.Parameters.Uplinks) + spareUplinks)}
+func termsOf(network *chain.Network, leaf stake.Index) entitlement.Terms {
+	return entitlement.Terms{Duties: network.Duties(), Relays: len(network.Relays()), Each: 2 * (network.UplinksOf(leaf) + spareUplinks)}
 }
 
 // admit serves a leaf from now on, if the leaf is entitled to this relay or there is room for a guest. If a change

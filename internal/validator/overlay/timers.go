@@ -67,6 +67,14 @@ func (r *Router) collectorWait() time.Duration {
 	return consensus.CollectorWait(max(r.core.LeastTimeout(), r.crowdedTimeout(), r.core.CrowdedWait()))
 }
 
+// beatGap (200 ms) is the least time between two beats of repairs. Leaves' votes are known that long before they are
+// due at the anchors, so a beat never makes an appeal late.
+func (r *Router) beatGap() time.Duration { return r.collectorWait() / 2 }
+
+// recallWait (1.6 s) is how long a round may lack leaves' votes before a full relay calls back those that it turned
+// away. The other relays' appeals and first repeats have come by then.
+func (r *Router) recallWait() time.Duration { return r.overdueWait() + r.collectorWait() }
+
 // standingTime (1.2 s) is how long a standing question lasts: see anchors.go. A relay that is still waiting asks
 // again before then. It asks less often as a stall goes on, so this time grows by backOff too.
 func (r *Router) standingTime() time.Duration { return r.backOff(2 * r.timeout()) }
