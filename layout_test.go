@@ -40,7 +40,7 @@ const layers = `
 
 	validator/engine
 	validator/overlay
-	validator/overlay/entitlement validator/overlay/quota validator/overlay/votes
+	validator/overlay/beat validator/overlay/entitlement validator/overlay/quota validator/overlay/votes
 	validator/consensus validator/signing
 
 	ledgernode/observer

@@ -85,6 +85,7 @@ func (m *metrics) watchStanding(f *front, self stake.Index, evidence func() []ch
 	m.gauge("clock_jumped", "1 while the machine's clock has jumped, and this node keeps to the old time.", nil, func() uint64 { return oneIf(f.clock.Jump() != "") })
 	m.gauge("evidence", "Validators caught breaking a signing rule.", nil, func() uint64 { return uint64(len(evidence())) })
 	m.gauge("own_stake", "This validator's stake in the latest table.", nil, func() uint64 { return f.history.Current().Table.Of(self) })
+	m.gauge("slack", "The stake whose ledger nodes may be down or slow while 30% of stake is away.", nil, func() uint64 { return f.history.Current().LedgerSlack() })
 	proposal := func() *v1.Proposal { return f.status().Proposal }
 	m.gauge("proposed_epoch", "The epoch that the proposed change would make, or 0.", nil, func() uint64 { return uint64(proposal().GetEpoch()) })
 	m.gauge("proposed_version", "The protocol version of that epoch, or 0.", nil, func() uint64 { return uint64(proposal().GetVersion()) })

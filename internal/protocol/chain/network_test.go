@@ -253,3 +253,20 @@ func TestTheStandInsForManyAnchorsDoubleUntilItIsTheAnchorsTurn(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSlackIsWhatCheckCanSpareBesideAnOutage(t *testing.T) {
+	for validators, want := range map[int][2]float64{2000: {0.07, 0.084}, 500: {0.033, 0.04}} {
+		network := chaintest.New(t, must.Get(stake.Generate("solana", validators, 1)), func(file *genesis.File) { file.Parameters = genesis.ParametersFor(validators) })
+		table, slack := network.Table, network.LedgerSlack()
+		if share := float64(slack) / float64(table.Total()); share < want[0] || share > want[1] {
+			t.Errorf("%d validators have a slack of %.3f", validators, share)
+		}
+		left := table.Sum(stake.SetOf(network.Relays()...)) - table.Total()*3/10 - slack
+		if needed := network.Threshold(chain.Statement{Kind: chain.Check, Height: 1}).Old; left != needed {
+			t.Errorf("that leaves %d, and Check needs %d", left, needed)
+		}
+		if largest := table.Largest()[0]; network.IsIndispensable(largest) != (validators == 500) {
+			t.Errorf("the largest of %d has %d, and the slack is %d", validators, table.Of(largest), slack)
+		}
+	}
+}

@@ -88,6 +88,8 @@ type Engine struct {
 	config Config
 	// hasBeenFull says that this relay has warned of having too many leaves, so that it warns only once.
 	hasBeenFull bool
+	// indispensable says that it has warned of having more stake than the slack.
+	indispensable bool
 	// network is that of the genesis. It can check the proofs of every known epoch.
 	network *chain.Network
 	membership

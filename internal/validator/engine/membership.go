@@ -173,10 +173,20 @@ func (e *Engine) applyRoster(now time.Time) {
 		e.config.Log.Info(e.whyIdle())
 	}
 	e.stale = e.stale || wasIdle
+	e.warnIfIndispensable()
 	e.config.Transport.Update(e.roster.Directory(e.self, e.keys))
 	e.keepLinks()
 	e.lookForKeys()
 	e.tellTable(now)
+}
+
+// warnIfIndispensable warns at a start, and when a change makes it so.
+func (e *Engine) warnIfIndispensable() {
+	network, was := e.config.History.Current(), e.indispensable
+	if e.indispensable = network.IsIndispensable(e.self); e.indispensable && !was {
+		e.config.Log.Warn("this relay has more stake than the network's slack: with 30% of stake away, transfers may stop if its ledger node fails",
+			"stake", network.Table.Of(e.self), "slack", network.LedgerSlack())
+	}
 }
 
 func (e *Engine) whyIdle() string {
