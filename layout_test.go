@@ -40,8 +40,10 @@ const layers = `
 
 	validator/engine
 	validator/overlay
-	validator/overlay/beat validator/overlay/entitlement validator/overlay/quota validator/overlay/votes
+	validator/overlay/uplinks
+	validator/overlay/beat validator/overlay/nonces validator/overlay/entitlement validator/overlay/quota validator/overlay/votes
 	validator/consensus validator/signing
+	validator/clocks validator/waits
 
 	ledgernode/observer
 	ledgernode
@@ -183,7 +185,7 @@ func TestWhatStandsApartFromTheNodePullsInNoneOfIt(t *testing.T) {
 		"receipt":                      formats,
 		"client":                       append([]string{"internal/protocol/access", "internal/protocol/frugal", "internal/storage/filelock"}, formats...),
 		"internal/lab/audit":           append([]string{"internal/lab/bench/record", "internal/csvfile", "internal/devnet/workload"}, formats...),
-		"internal/validator/consensus": append([]string{"internal/machine/timer", "internal/link/condition", "internal/link/forest", "internal/link"}, formats...),
+		"internal/validator/consensus": append([]string{"internal/validator/clocks", "internal/validator/waits", "internal/machine/timer", "internal/link/condition", "internal/link/forest", "internal/link"}, formats...),
 		"internal/ledger":              formats,
 	} {
 		for _, reached := range graph.reach(t, name) {

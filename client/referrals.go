@@ -68,7 +68,7 @@ func (c *Client) refer(s *submission, it *item, reason instruction.Reason, shown
 	}
 	in, ours := it.instruction(), it.dispute
 	reader, has := it.reader(&in)
-	if !has || c.simulation != nil {
+	if !has {
 		it.dispute.deadEnd = errNeedsKey
 		return
 	}
@@ -86,7 +86,11 @@ func (c *Client) refer(s *submission, it *item, reason instruction.Reason, shown
 		c.deliver(answers)
 	}
 	it.dispute.inquiring = true
-	c.refs.inquire(reader, q)
+	if c.simulation == nil {
+		c.refs.inquire(reader, q)
+	} else {
+		c.inquireSimulated(q)
+	}
 }
 
 // onFindings answers an item, has it signed again, or leaves it to the relays.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
@@ -25,6 +26,8 @@ type Simulation struct {
 	Dial func(node Node, link SimulatedLink) SimulatedStream
 	// Handovers returns, at once, the handovers after an epoch, as any node would give them.
 	Handovers func(after uint32) *v1.ListHandoversResponse
+	// History stands in for reading the sender's history. It gives the compact receipt of what has used an instruction's ref, or nil.
+	History func(in *instruction.Instruction, found func(compact []byte))
 }
 
 // A SimulatedStream carries a link's requests.
@@ -65,6 +68,16 @@ func (c *Client) dialSimulated(ctx context.Context, l *link, now time.Time) {
 		l.simulated.Close()
 	}
 	l.ping(now)
+}
+
+func (c *Client) inquireSimulated(q *inquiry) {
+	c.simulation.History(&q.in, func(compact []byte) {
+		var err error
+		if compact != nil {
+			q.found, err = c.receipts.Verify(compact)
+		}
+		q.report(err)
+	})
 }
 
 // Connected gives the key that the node has shown in its handshake.

@@ -22,6 +22,8 @@ type Pair struct {
 	// Waits are those of the rows that it settled, and Answered is when the last of them had its receipt.
 	Waits    Waits
 	Answered time.Duration
+	// Ages are how long those rows had waited when it was proposed.
+	Ages Waits
 }
 
 var pairSteps = [...]struct {
@@ -61,12 +63,14 @@ func (p *playing) pairOf(won chain.Statement) Pair {
 		}
 	}
 	for row, f := range p.rows.fates {
-		if f.height == won.Height {
-			pair.Waits = append(pair.Waits, f.answeredAt-p.zero-p.Workload.Transfers[row].WaitsUntil().Duration())
+		// A later row with that height is a retry.
+		if due := p.Workload.Transfers[row].WaitsUntil().Duration(); f.height == won.Height && due <= pair.Reached[0] {
+			pair.Waits, pair.Ages = append(pair.Waits, f.answeredAt-p.zero-due), append(pair.Ages, pair.Reached[0]-due)
 			pair.Answered = max(pair.Answered, f.answeredAt-p.zero)
 		}
 	}
 	slices.Sort(pair.Waits)
+	slices.Sort(pair.Ages)
 	return pair
 }
 
@@ -76,7 +80,7 @@ func (p *Prediction) WritePairs(out io.Writer) {
 	for _, step := range pairSteps {
 		fmt.Fprintf(out, "%9s", step.name)
 	}
-	fmt.Fprintf(out, "%9s%8s%7s%7s\n", "receipts", "rows", "p99", "worst")
+	fmt.Fprintf(out, "%9s%8s%9s%9s%7s\n", "receipts", "rows", "p99 age", "p99 wait", "worst")
 	for _, pair := range p.Pairs {
 		var line strings.Builder
 		proposed := pair.Reached[0]
@@ -89,7 +93,7 @@ func (p *Prediction) WritePairs(out io.Writer) {
 			}
 		}
 		if len(pair.Waits) > 0 {
-			fmt.Fprintf(&line, "%8d%7.2f%7.2f", len(pair.Waits), pair.Waits.Quantile(0.99).Seconds(), pair.Waits.Quantile(1).Seconds())
+			fmt.Fprintf(&line, "%8d%9.2f%9.2f%7.2f", len(pair.Waits), pair.Ages.Quantile(0.99).Seconds(), pair.Waits.Quantile(0.99).Seconds(), pair.Waits.Quantile(1).Seconds())
 		}
 		fmt.Fprintln(out, line.String())
 	}

@@ -3,7 +3,9 @@ package api
 import (
 	"cmp"
 	"context"
+	"slices"
 
+	"github.com/tidewater-clearing/tidewater/instruction"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -43,4 +45,15 @@ func (s *Session) Close() {
 	s.desk.end(nil)
 	s.server.waiting.leave(s.desk)
 	s.desk.takeNotices()
+}
+
+// FirstUse returns the newest receipt of whatever has used an instruction's ref, or nil. It is how the simulator's desks
+// read their histories, and asks for no token.
+func (s *Server) FirstUse(in *instruction.Instruction) []byte {
+	place := s.backend.Ledger.CheckRef(in).Place
+	if place.Height == 0 {
+		return nil
+	}
+	first := s.finalStatus(nameOf(in), place, nil)
+	return slices.Concat(first.Receipt, first.StepReceipt)
 }

@@ -10,6 +10,18 @@ import (
 // A Seed determines a draw.
 type Seed [sha256.Size]byte
 
+// Seeds gives one seed after another, none of which reveals First or any other.
+type Seeds struct {
+	First Seed
+	count uint64
+}
+
+// Next returns a seed that has not been given before.
+func (s *Seeds) Next() Seed {
+	s.count++
+	return sha256.Sum256(binary.BigEndian.AppendUint64(s.First[:], s.count))
+}
+
 // draws is a stream of numbers that any language can reproduce: SHA-256 of the
 // seed and a counter, cut into big-endian 64-bit words.
 type draws struct {

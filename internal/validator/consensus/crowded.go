@@ -19,7 +19,7 @@ import (
 // probably just waiting for ledger nodes, which would get even less of the cores if a dozen rivals were voted on.
 func (c *Core) awaitsCheck() bool {
 	h := c.height
-	return slices.ContainsFunc(h.candidates, c.isBacked) && !c.clock.Due(h.firstBackedAt.Add(c.timers.crowdedWait()))
+	return slices.ContainsFunc(h.candidates, c.isBacked) && !c.clock.Due(h.firstBackedAt.Add(c.waits.Crowded()))
 }
 
 // A pause is a time in which nobody proposes. It ends when its wait runs out, or sooner if a candidate is refused.
@@ -30,7 +30,7 @@ type pause struct {
 }
 
 func (c *Core) notePause() {
-	p, lasts := &c.height.pause, c.timers.isCrowded() && (c.awaitsCheck() || c.isRatifying())
+	p, lasts := &c.height.pause, c.waits.IsCrowded() && (c.awaitsCheck() || c.isRatifying())
 	if lasts || p.lasts {
 		*p = pause{lasts, c.clock.Now}
 	}
@@ -44,7 +44,7 @@ func (h *height) ticketsBeginAt() time.Time { return timer.Later(h.pacemaker.ope
 // their number doubles. Twins count as one, and a candidate that has had its timeout during a pause counts for nothing.
 func (c *Core) timeoutsBehind(isAhead func(*offer) bool) int {
 	h, waiting := c.height, map[uint32]bool{}
-	hadItsTurn := func(o *offer) bool { return o.chosen && h.ticketsBeginAt().Sub(o.backedAt) >= c.timers.timeout }
+	hadItsTurn := func(o *offer) bool { return o.chosen && h.ticketsBeginAt().Sub(o.backedAt) >= c.waits.Timeout() }
 	for _, candidate := range h.candidates {
 		if isAhead(candidate) && !slices.ContainsFunc(h.candidates.at(candidate.Iteration), hadItsTurn) {
 			waiting[candidate.Iteration] = true

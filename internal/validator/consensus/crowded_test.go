@@ -10,7 +10,7 @@ import (
 // newCrowdedCore returns a relay whose crowded wait is 2.4 s. It backed a candidate 0.6 s ago, and emergency mode opens now.
 func newCrowdedCore(t *testing.T, backed uint32) *testCore {
 	c := newTestCore(t, aRelay)
-	c.SlowDown(20)
+	c.waits.SlowDown(20)
 	c.height.pacemaker.open = emergency
 	c.show(backed)
 	c.height.candidates[0].arrivedAt = time.Time{}
@@ -46,7 +46,7 @@ func (c *testCore) winTicket() time.Duration {
 	c.height.ticket = &chain.Ticket{Proposer: c.self}
 	for ; ; c.height.ticket.Signature[0]++ {
 		if iteration, won := c.network.TicketIteration(c.height.ticket, 0); won && iteration > 200 {
-			return c.timers.ticketWait(c.network.TicketRank(iteration))
+			return c.waits.Ticket(c.network.TicketRank(iteration))
 		}
 	}
 }

@@ -34,7 +34,7 @@ func (c *Core) runsAhead(block *chain.Block) bool {
 }
 
 func (c *Core) latestTolerated() uint64 {
-	return uint64(max(0, c.keptTime().Add(c.network.Parameters.ClockTolerance.Duration()).UnixMilli()))
+	return uint64(max(0, c.clocks.Kept().Add(c.network.Parameters.ClockTolerance.Duration()).UnixMilli()))
 }
 
 // isEarly reports whether this validator must wait before it ratifies a block, because the block's time is ahead.
@@ -49,7 +49,7 @@ func (c *Core) isEarly(block *chain.Block) bool {
 		return false
 	}
 	c.clock.After(time.Duration(block.Time-tolerated) * time.Millisecond)
-	return !c.clock.Due(c.height.transfersRatifiedAt.Add(c.timers.interval))
+	return !c.clock.Due(c.height.transfersRatifiedAt.Add(c.waits.Interval()))
 }
 
 // isBackdated reports whether a block is dated in a day that had ended before the block arrived. Such a block may
@@ -63,7 +63,7 @@ func (c *Core) isBackdated(offer *offer) bool {
 // reviewDates gives the blocks that a wrong clock made look backdated another chance, once that clock has been set right
 // or corrected. They arrived before now, so they are no newer than now can be.
 func (c *Core) reviewDates() {
-	latest := c.Time().Latest
+	latest := c.clocks.Time().Latest
 	for _, offers := range []offers{c.height.candidates, c.height.validated} {
 		for _, offer := range offers {
 			if latest.Before(offer.sentBy) {
@@ -86,9 +86,9 @@ func (c *Core) startOfDay(at time.Time) int64 {
 // And a block is dated as late as its instructions need, as far as the clock allows. The odd iterations that yield to
 // slow clocks keep to the timetable even then, so that some block can win.
 func (c *Core) blockTime(iteration uint32, selection *link.Selection) uint64 {
-	now := c.Time().Earliest
+	now := c.clocks.Time().Earliest
 	latest := now.UnixMilli()
-	overdue := latest - c.timers.interval.Milliseconds()
+	overdue := latest - c.waits.Interval().Milliseconds()
 	if selection.Full {
 		latest = overdue
 	}
@@ -131,5 +131,5 @@ func (c *Core) isOddTicket(iteration uint32) bool {
 // mayHaveStalled reports whether a height has lasted longer than it can with a quorum. It is also true if this
 // validator didn't see the height begin, and so can't tell.
 func (c *Core) mayHaveStalled(h *height) bool {
-	return h.beganUnseen || c.clock.Now.Sub(h.enteredAt) > c.timers.interval+c.timers.stallTime()
+	return h.beganUnseen || c.clock.Now.Sub(h.enteredAt) > c.waits.Interval()+c.waits.Stall()
 }

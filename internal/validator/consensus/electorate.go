@@ -75,11 +75,7 @@ func (c *Core) seat(names electorateNames) {
 		c.network = e.latest
 	}
 	c.electorates.names = names
-	if c.network.Parameters != c.timers.parameters {
-		c.timers = newTimers(c.network.Parameters)
-	}
-	c.timers.relays = len(c.network.Relays())
-	c.timers.stretch()
+	c.waits.Follow(c.network.Parameters, len(c.network.Relays()))
 }
 
 // add takes in the electorates that are known, and that no handover has left behind.

@@ -66,7 +66,7 @@ func (c *Core) newHeight(number uint64) *height {
 	return &height{
 		number: number, electorate: c.childElectorate(), enteredAt: c.clock.Now, untimely: math.MaxUint32,
 		inheritance: inheritance{transfersRatifiedAt: c.clock.Now, beganUnseen: number > 1},
-		pacemaker:   pacemaker{clock: c.clock, timers: &c.timers, opening: c.clock.Now},
+		pacemaker:   pacemaker{clock: c.clock, waits: &c.waits, opening: c.clock.Now},
 	}
 }
 
@@ -75,7 +75,7 @@ func (h *height) restart(electorate chain.Electorate) {
 	p := h.pacemaker
 	*h = height{
 		number: h.number, electorate: electorate, enteredAt: h.enteredAt, inheritance: h.inheritance, attested: h.attested, untimely: h.untimely,
-		pacemaker: pacemaker{clock: p.clock, timers: p.timers, opening: p.opening},
+		pacemaker: pacemaker{clock: p.clock, waits: p.waits, opening: p.opening},
 	}
 }
 
@@ -95,10 +95,10 @@ func (c *Core) moveToTip() {
 	}
 	stalled := c.mayHaveStalled(left)
 	if winner := left.validated.find(tip.Block); winner != nil && winner.voted() {
-		c.timers.observeRound(c.clock.Now.Sub(winner.votedAt))
+		c.waits.ObserveRound(c.clock.Now.Sub(winner.votedAt))
 	}
 	if left.pacemaker.contested {
-		c.timers.observeHeight(c.network.IsEmergency(tip.Iteration), c.clock.Now.Sub(left.pacemaker.opening))
+		c.waits.ObserveHeight(c.network.IsEmergency(tip.Iteration), c.clock.Now.Sub(left.pacemaker.opening))
 	}
 	if !chain.IsClosing(left.number) { // Any relay with a ticket can have a block refused that the winner would have beaten anyway.
 		c.refusesDates = left.untimely <= tip.Iteration
@@ -123,18 +123,18 @@ func (h *height) inherit(left *height, stalled bool) {
 
 // nextSlot returns when the next block of transfers is due: one block interval after the time in the
 // tip. So all validators follow the same timetable, which we call the grid. But a proposer could date
-// its block ahead to keep desks waiting. So a slot is never more than an interval and maxSlip after
+// its block ahead to keep desks waiting. So a slot is never more than an interval and waits.Slip after
 // the last one.
 func (c *Core) nextSlot() time.Time {
 	now, h := c.clock.Now, c.height
-	slot := h.enteredAt.Add(c.timers.interval)
+	slot := h.enteredAt.Add(c.waits.Interval())
 	if tip := c.forest.TipBlock(); tip != nil {
 		// This goes by the clock that dates blocks, or every height would open at once while that clock is the earlier.
 		// Adding to now keeps now's monotonic clock reading, if it has one.
-		slot = timer.Earlier(slot, now.Add(time.UnixMilli(int64(tip.Time)).Add(c.timers.interval).Sub(c.Time().Earliest)))
+		slot = timer.Earlier(slot, now.Add(time.UnixMilli(int64(tip.Time)).Add(c.waits.Interval()).Sub(c.clocks.Time().Earliest)))
 	}
 	if !h.lastSlot.IsZero() {
-		slot = timer.Earlier(slot, h.lastSlot.Add(c.timers.interval+c.timers.maxSlip()))
+		slot = timer.Earlier(slot, h.lastSlot.Add(c.waits.Interval()+c.waits.Slip()))
 	}
 	return timer.Later(h.enteredAt, slot)
 }
@@ -158,7 +158,7 @@ func (c *Core) keepPace() {
 	if p.open == 0 && c.awaitsSeal() {
 		request = c.isSealSpoilt()
 	} else {
-		request = p.advance(outlook{heldUntil: h.ratifying.lastAt.Add(c.timers.timeout), isHopeless: c.isHopeless}) || c.isCutShort()
+		request = p.advance(outlook{heldUntil: h.ratifying.lastAt.Add(c.waits.Timeout()), isHopeless: c.isHopeless}) || c.isCutShort()
 	}
 	if h.givenUp = h.givenUp || request; request && !h.requested {
 		h.requested = c.vote(chain.RequestFor(h.electorate, h.number, p.emergencyIteration()))
@@ -174,7 +174,7 @@ func (c *Core) awaitsSeal() bool {
 }
 
 // isSealSpoilt reports whether to give up on the tip's seal. Validators send Seal along with Attest if the rules
-// allow, so the sign is an Attest certificate that no Seal certificate follows within sealWait. While there is
+// allow, so the sign is an Attest certificate that no Seal certificate follows within waits.Seal. While there is
 // neither certificate, the network is probably only slow, and an empty block would slow it further.
 //
 // But that wait has an end too, since the tip may never be attested. The Lock rule bars those who ratified a child of
@@ -182,12 +182,12 @@ func (c *Core) awaitsSeal() bool {
 func (c *Core) isSealSpoilt() bool {
 	h := c.height
 	if c.forest.Needs(c.forest.Tip().As(chain.Attest)) {
-		return c.clock.Due(h.enteredAt.Add(c.timers.attestationWait()))
+		return c.clock.Due(h.enteredAt.Add(c.waits.Attestation()))
 	}
 	if h.unsealedAt.IsZero() {
 		h.unsealedAt = c.clock.Now
 	}
-	return c.clock.Due(timer.Later(h.unsealedAt.Add(c.timers.sealWait()), h.enteredAt.Add(c.timers.sealRound())))
+	return c.clock.Due(timer.Later(h.unsealedAt.Add(c.waits.Seal()), h.enteredAt.Add(c.waits.SealRound())))
 }
 
 // isHopeless reports whether a sequential iteration may be given up before its timeout, because its candidate was
@@ -201,5 +201,5 @@ func (c *Core) isHopeless(iteration uint32) bool {
 	if candidates := h.candidates.at(iteration); len(candidates) > 0 {
 		return slices.ContainsFunc(candidates, func(candidate *offer) bool { return candidate.refused })
 	}
-	return !h.beganUnseen && c.hints.SkipProposer(h.number, iteration) || c.clock.Due(h.pacemaker.openedAt.Add(c.timers.proposerWait()))
+	return !h.beganUnseen && c.hints.SkipProposer(h.number, iteration) || c.clock.Due(h.pacemaker.openedAt.Add(c.waits.Proposer()))
 }

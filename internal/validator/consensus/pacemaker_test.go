@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/validator/waits"
 )
 
 const ms = time.Millisecond
@@ -18,7 +19,9 @@ var start = time.Unix(1_000_000, 0)
 func newPacemaker() *pacemaker {
 	parameters := genesis.DefaultParameters()
 	parameters.SequentialIterations, parameters.IterationTimeout, parameters.EmergencyWait = 2, 600, 400
-	return &pacemaker{clock: &timer.Clock{Now: start}, timers: new(newTimers(parameters)), opening: start.Add(100 * ms)}
+	table := new(waits.Table)
+	table.Follow(parameters, 4)
+	return &pacemaker{clock: &timer.Clock{Now: start}, waits: table, opening: start.Add(100 * ms)}
 }
 
 // An opening says that so many iterations were open from some time on.

@@ -51,5 +51,5 @@ func (c *Core) isCutShort() bool {
 		return false
 	}
 	judged := c.hints.Preselected() || h.untimely < math.MaxUint32 || slices.ContainsFunc(h.candidates, func(o *offer) bool { return o.checked })
-	return c.mayHaveStalled(h) || judged && c.clock.Due(p.openedAt.Add(c.timers.timeout+c.timers.emergencyWait))
+	return c.mayHaveStalled(h) || judged && c.clock.Due(p.openedAt.Add(c.waits.ShortestRequest()))
 }

@@ -31,7 +31,7 @@ func (t *turns) take(iteration uint32, now time.Time) {
 
 // chooseCandidates backs the candidates whose turn it is. To back a candidate is to show it to its committee and vote
 // on it. One candidate of each sequential iteration is backed. In emergency mode the lowest is backed, once any lower
-// candidate would have arrived, and after favouriteTime so are all the others: on a crowded machine, a few at a time.
+// candidate would have arrived, and after waits.Favourite so are all the others: on a crowded machine, a few at a time.
 func (c *Core) chooseCandidates() {
 	h := c.height
 	for _, candidate := range h.candidates {
@@ -64,7 +64,7 @@ func (c *Core) mayBack(candidate *offer) bool {
 		return false
 	case c.hasFavouriteTicket(): // A sequential candidate that arrives this late waits too.
 		behind := c.timeoutsBehind(func(o *offer) bool { return o.Ticket != nil && o.Iteration < candidate.Iteration && !o.refused })
-		return c.clock.Due(h.ticketsBeginAt().Add(c.timers.favouriteTime(behind))) && !c.awaitsCheck()
+		return c.clock.Due(h.ticketsBeginAt().Add(c.waits.Favourite(behind))) && !c.awaitsCheck()
 	case candidate.Ticket == nil:
 		return true
 	}
@@ -74,7 +74,7 @@ func (c *Core) mayBack(candidate *offer) bool {
 			first = timer.Earlier(first, other.arrivedAt)
 		}
 	}
-	return c.clock.Due(first.Add(c.timers.lowestTicketWait()))
+	return c.clock.Due(first.Add(c.waits.LowestTicket()))
 }
 
 // hasFavouriteTicket reports whether a candidate of emergency mode is backed, and not known to be unfit.
@@ -88,7 +88,7 @@ func (c *Core) isBacked(o *offer) bool {
 
 // isRatifying reports whether a validated block was chosen less than a timeout ago. That block will probably win.
 func (c *Core) isRatifying() bool {
-	return !c.clock.Due(c.height.ratifying.lastAt.Add(c.timers.timeout))
+	return !c.clock.Due(c.height.ratifying.lastAt.Add(c.waits.Timeout()))
 }
 
 // chooseValidated picks the validated blocks whose turn it is.
@@ -98,7 +98,7 @@ func (c *Core) chooseValidated() {
 		if !block.chosen && block.Parent == c.forest.TipHash() && (c.hints.Preselected() || c.mayRatify(block)) {
 			block.chosen = true
 			h.ratifying.take(block.Iteration, c.clock.Now)
-			c.clock.After(c.timers.timeout)
+			c.clock.After(c.waits.Timeout())
 			c.effects.Validated = append(c.effects.Validated, Shown{block.Block, block.from})
 		}
 	}

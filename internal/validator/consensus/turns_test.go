@@ -126,7 +126,7 @@ func TestATicketIsExcusedOnlyByAWaveThatRanOutHere(t *testing.T) {
 func TestOnACrowdedMachineTheLowestTicketHasLongerToItselfUnlessItIsUnfit(t *testing.T) {
 	for slowdown, wait := range map[float64]time.Duration{8: 700 * ms, 10: 1200 * ms, 1000: 2400 * ms} {
 		c := newTestCore(t, aRelay)
-		c.SlowDown(slowdown)
+		c.waits.SlowDown(slowdown)
 		c.height.pacemaker.open, c.height.pacemaker.openedAt = emergency, c.clock.Now
 		c.playCandidates(t, turn{arrive: iterations{30, 50, 70}}, turn{after: 100 * ms, want: iterations{30}})
 		c.height.candidates[0].refused = true

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
@@ -26,8 +28,7 @@ type absences struct {
 
 type absence struct {
 	away, loggedAway bool
-	// paidAt is when the peer will have its whole burst again.
-	paidAt time.Time
+	goings           *rate.Limiter
 }
 
 func (a *absences) note(now time.Time, peer stake.Index, away bool, log func(peer stake.Index, away bool)) {
@@ -38,13 +39,13 @@ func (a *absences) note(now time.Time, peer stake.Index, away bool, log func(pee
 	if a.peers == nil {
 		a.peers = map[stake.Index]absence{}
 	}
-	switch allowedAt := known.paidAt.Add(-(absenceBurst - 1) * absenceGap); {
+	if known.goings == nil {
+		known.goings = rate.NewLimiter(rate.Every(absenceGap), absenceBurst)
+	}
+	switch {
 	case away == known.loggedAway:
-	case away && now.Before(allowedAt):
-		a.due = timer.FirstDeadline(a.due, allowedAt)
-	case away:
-		known.paidAt = timer.Later(known.paidAt, now).Add(absenceGap)
-		fallthrough
+	case away && !known.goings.AllowN(now, 1):
+		a.due = timer.FirstDeadline(a.due, now.Add(absenceGap))
 	default:
 		known.loggedAway = away
 		log(peer, away)

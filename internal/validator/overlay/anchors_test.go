@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
@@ -51,6 +52,37 @@ func TestAQuestionStandsOnlyForAWhile(t *testing.T) {
 	}
 }
 
+// The bound on a round rests on that.
+func TestAnAnchorThatHasAskedGetsTheCertificateInPlaceOfAnAppeal(t *testing.T) {
+	c := newCluster(t, func(file *genesis.File) { file.Parameters.Collectors = 1 })
+	c.mustPlay("a relay votes", "await all attested 4.* within=20s\ndrop ratify 5.0\nawait all signs ratify 5.0")
+	ratify, anchor := c.blockNamed("5.0").Statement(chain.Ratify), c.Anchors()[0]
+	relay := c.validators[relayC].router
+	if relay.collects(ratify, nil) {
+		relay = c.validators[relayD].router
+	}
+	relay.Receive(c.now, anchor, &Sync{Progress: relay.core.Progress(), Standing: true})
+	tells := func(effects Effects) bool {
+		return slices.ContainsFunc(slices.Concat(effects.Send, effects.SendAfterSave), func(sent Envelope) bool {
+			return slices.Contains(sent.To, anchor) && slices.Contains(statementsIn(sent.Message), ratify)
+		})
+	}
+	atOnce := tells(relay.Receive(c.now, relayC+relayD-relay.self, &Certified{c.Certify(ratify)}))
+	if inTime := tells(relay.Tick(c.now.Add(relay.waits.Collectors()))); atOnce || !inTime {
+		t.Errorf("it told the anchor at once: %t, and by the time of an appeal: %t", atOnce, inTime)
+	}
+}
+
+func TestNobodyIsShownACandidateThatItHas(t *testing.T) {
+	c := newCluster(t)
+	c.mustPlay("no Check comes", "await all attested 4.* within=20s\ndrop check 5.*\ndrop request\nawait all signs validate 5.0\nrun 3s")
+	for _, p := range c.sentBy(relayA, 5*time.Second) {
+		if _, is := p.message.(*Candidate); is {
+			t.Fatalf("a shows %s %v again", nameOf(p.to), statementsIn(p.message))
+		}
+	}
+}
+
 func TestALeafAnswersAnUplinkOnlySoOften(t *testing.T) {
 	c := newCluster(t)
 	c.mustPlay("start", "await all attested 4.* within=20s")
@@ -84,11 +116,11 @@ func TestALeafsEarlyVoteCountsThoughLiarsHaveCrowdedTheTallies(t *testing.T) {
 	}
 	ratify := c.blockNamed("5.0").Statement(chain.Ratify)
 	relay.Receive(c.now, leafE, &Votes{Statement: ratify, Ballots: []Ballot{{Signer: leafE, Signature: c.Vote(ratify, leafE).Signature}}})
-	if relay.relay.byStatement[ratify] != nil {
+	if relay.relay.tallies.byStatement[ratify] != nil {
 		t.Fatal("there was room for it")
 	}
 	c.mustPlay("c hears", "heal validate 5.0 to=c\nawait c signs ratify 5.0")
-	if !relay.relay.byStatement[ratify].Signers().Has(leafE) {
+	if !relay.relay.tallies.byStatement[ratify].Signers().Has(leafE) {
 		t.Error("it is lost")
 	}
 }
@@ -103,8 +135,8 @@ func TestALeafsVoteThatComesInTimeLeavesBeforeTheShortestWaitForCollectors(t *te
 		signer := leafE + stake.Index(leaf)
 		relay.Receive(c.now, signer, &Votes{Statement: ratify, Ballots: []Ballot{{Signer: signer, Signature: c.Vote(ratify, signer).Signature}}})
 	}
-	if c.sentBy(relayA, 46*time.Millisecond); len(relay.relay.byStatement[ratify].checked) != 3 {
-		t.Errorf("only %d votes have left", len(relay.relay.byStatement[ratify].checked))
+	if c.sentBy(relayA, 46*time.Millisecond); len(relay.relay.tallies.byStatement[ratify].checked) != 3 {
+		t.Errorf("only %d votes have left", len(relay.relay.tallies.byStatement[ratify].checked))
 	}
 }
 

@@ -51,21 +51,21 @@ func (r *Router) Successor() *Router {
 		return nil
 	}
 	config := r.config
-	config.Seed = r.draws.next()
+	config.Seed = r.seeds.Next()
 	return newRouter(config, r.core, r.clock)
 }
 
 func (r *Router) fitsRole() bool { return r.core.IsRelay(r.self) == (r.relay != nil) }
 
 // reportReady has a collector tell every relay the sum of a tally's Ready votes, and again whenever more have come.
-// It usually waits rollWait for late votes. On a fast chain it doesn't wait, since a proposer can use the sum only
+// It usually waits waits.Roll for late votes. On a fast chain it doesn't wait, since a proposer can use the sum only
 // within three heights.
 func (r *Router) reportReady(t *tally) {
 	if t.Signers().Len() <= t.reported || !r.core.Knows(t.statement) {
 		return
 	}
 	if t.reportAt.IsZero() {
-		t.reportAt = r.clock.Now.Add(r.rollWait())
+		t.reportAt = r.clock.Now.Add(r.waits.Roll())
 	}
 	height := r.core.Attempt().Height
 	urgent := height >= t.statement.Height+2 && height > t.reportedIn
@@ -88,9 +88,9 @@ func (r *Router) reportReady(t *tally) {
 }
 
 // receiveReady takes a sum of Ready votes. It verifies the sum only if that is news, and at most once in
-// lazyBundleWait for each sender.
+// waits.LazyBundle for each sender.
 func (r *Router) receiveReady(from stake.Index, votes *chain.Certificate) error {
-	if r.clock.Now.Sub(r.changes.readyAt[from]) < r.lazyBundleWait() || !r.core.NeedsReady(votes) {
+	if r.clock.Now.Sub(r.changes.readyAt[from]) < r.waits.LazyBundle() || !r.core.NeedsReady(votes) {
 		return nil
 	}
 	r.changes.readyAt[from] = r.clock.Now
@@ -108,6 +108,6 @@ func (r *Router) showReady() {
 	if votes != nil && votes != r.changes.readyShown && votes.Height+1 < attempt.Height && r.core.Progress().Sealed+1 == attempt.Height &&
 		!chain.IsClosing(attempt.Height) {
 		r.changes.readyShown = votes
-		r.send(&Roll{votes}, r.relay.subscribers...)
+		r.send(&Roll{votes}, r.relay.subscribers.list...)
 	}
 }

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"slices"
 	"strconv"
@@ -184,7 +185,7 @@ func TestARelayThatRepeatsItsSyncKeepsItsNonceWithTheOthers(t *testing.T) {
 	for _, sent := range []chain.Nonce{nonce, {}} {
 		carrier.carryOut(carrier.router.Receive(c.now, relayB, &Sync{Progress: carrier.router.core.Progress(), Returning: true, Nonce: sent}))
 	}
-	if carrier.router.relay.waiting[relayB] != nonce {
+	if carrier.router.relay.nonces.List(0, chain.Nonce{}, cmp.Compare).Digest != chain.NoncesHash([]chain.Nonce{{}, nonce}) {
 		t.Error("the nonce is forgotten")
 	}
 }
@@ -195,14 +196,14 @@ func TestARelayThatBecomesALeafStillRepeatsItsVotes(t *testing.T) {
 	c.mustPlay("e has voted as a relay", "await all attested 4.* within=20s\nstop f\nchange e=30 f=90\nawait e becomes a relay\n"+
 		"drop ratify 9.0\nawait e signs ratify 9.0 within=10s\nrun 100ms")
 	demoted := *c.validators[leafE].router
-	demoted.relay, demoted.leaf = nil, new(leaf) // A new router has nothing of the last but its core.
+	demoted.relay = nil // A new router has nothing of the last but its core.
 	repeats := func(envelope Envelope) bool {
 		votes, are := envelope.Message.(*Votes)
 		return are && votes.Statement.Kind == chain.Ratify
 	}
-	demoted.followRelays()
+	demoted.becomeLeaf()
 	demoted.takeEffects()
-	demoted.resendAsLeaf(1)
+	demoted.leaf.uplinks.Repeat(1)
 	if !slices.ContainsFunc(demoted.takeEffects().Send, repeats) {
 		t.Error("its Ratify is not sent again")
 	}
@@ -227,7 +228,7 @@ func TestValidatorsThatGetNewRoutersGoOnVotingAndLeaveTheirUplinks(t *testing.T)
 			t.Errorf("%s has its old router, or sits out", nameOf(promoted))
 		}
 		for _, uplink := range c.validators[relayB : relayD+1] {
-			if uplink.router.relay.served.Has(promoted) {
+			if uplink.router.relay.subscribers.has(promoted) {
 				t.Errorf("%s still serves %s as a leaf", nameOf(uplink.self), nameOf(promoted))
 			}
 		}

@@ -27,7 +27,7 @@ func (h hints) SkipProposer(height uint64, iteration uint32) bool {
 	if proposer == h.self {
 		return !h.core.MayPropose()
 	}
-	if attempt.Opening.Sub(attempt.EnteredAt) <= 2*h.checkInLead() {
+	if attempt.Opening.Sub(attempt.EnteredAt) <= 2*h.waits.CheckInLead() {
 		height--
 	}
 	return h.relay.checkIns[proposer] < height || h.state(proposer) >= health.Broken
@@ -42,7 +42,7 @@ func (r *Router) checkIn() {
 	if r.relay.checkIns[r.self] >= reached || !r.isProposer(reached|1) || !r.core.MayPropose() {
 		return
 	}
-	if chain.IsClosing(reached) || r.clock.Due(attempt.Opening.Add(-r.checkInLead())) {
+	if chain.IsClosing(reached) || r.clock.Due(attempt.Opening.Add(-r.waits.CheckInLead())) {
 		r.relay.checkIns[r.self] = reached
 		r.broadcast(&CheckIn{reached})
 	}

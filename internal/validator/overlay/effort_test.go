@@ -81,10 +81,10 @@ func TestACrowdOfRelaysOpensFewTallies(t *testing.T) {
 					relay.Receive(now, from, message)
 				}
 			}
-			if count := len(relay.relay.tallies); count > most {
+			if count := len(relay.relay.tallies.all); count > most {
 				t.Errorf("%d tallies of made-up %s votes, each from %d relays", count, kind, together)
 			}
-			if relay.relay.byStatement[request] == nil {
+			if relay.relay.tallies.byStatement[request] == nil {
 				t.Error("a vote that matters was withdrawn")
 			}
 		}
@@ -121,21 +121,21 @@ func stuffedAmong(t *testing.T, relays int, real bool) *Router {
 }
 
 func TestARelayKeepsFewMadeUpBallots(t *testing.T) {
-	if kept := stuffedRelay(t, false).relay.ballotsFrom(1); kept == 0 || kept > manyBallots {
+	if kept := stuffedRelay(t, false).relay.tallies.ballotsFrom(1); kept == 0 || kept > manyBallots {
 		t.Errorf("it keeps %d", kept)
 	}
 }
 
 // A long stall can leave a relay with that many blocks of one height.
 func TestARelayKeepsFewMadeUpBallotsForRealBlocks(t *testing.T) {
-	if kept := stuffedRelay(t, true).relay.ballotsFrom(1); kept == 0 || kept > manyBallots {
+	if kept := stuffedRelay(t, true).relay.tallies.ballotsFrom(1); kept == 0 || kept > manyBallots {
 		t.Errorf("it keeps %d", kept)
 	}
 }
 
 // Each of 22 relays has 54 leaves as a rule.
 func TestARelayWithManyLeavesHasRoomForMoreBallots(t *testing.T) {
-	if kept := stuffedAmong(t, 22, true).relay.ballotsFrom(1); kept <= manyBallots || kept > 2*54*maxTalliesPerPeer {
+	if kept := stuffedAmong(t, 22, true).relay.tallies.ballotsFrom(1); kept <= manyBallots || kept > 2*54*maxTalliesPerPeer {
 		t.Errorf("it keeps %d", kept)
 	}
 }
@@ -143,7 +143,7 @@ func TestARelayWithManyLeavesHasRoomForMoreBallots(t *testing.T) {
 // Each search goes through a tally, so 1,800 ballots in one message would take milliseconds.
 func TestNoVoteIsLookedForOnceNoAccusationWouldBeChecked(t *testing.T) {
 	relay := stuffedRelay(t, false)
-	for _, rival := range relay.relay.tallies {
+	for _, rival := range relay.relay.tallies.all {
 		rival.Tally, rival.suspect = nil, true // so that a search panics
 	}
 	relay.relay.accusations = maxAccusations

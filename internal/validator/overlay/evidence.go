@@ -28,7 +28,7 @@ func (r *Router) noteSuspects(t *tally) {
 // findSuspect returns a signer of a tally that has not been accused, and a conflicting tally in which it has a vote too.
 // It goes by sets of signers alone, since one message may have thousands of made-up ballots.
 func (r *Router) findSuspect(t *tally) (suspect stake.Index, rival *tally, found bool) {
-	for _, rival := range r.relay.tallies {
+	for _, rival := range r.relay.tallies.all {
 		if _, broken := chain.Breach(t.statement, rival.statement); !broken {
 			continue
 		}
@@ -45,11 +45,11 @@ func (r *Router) findSuspect(t *tally) (suspect stake.Index, rival *tally, found
 // seekEvidence checks the suspects' votes, and rests after each that is false.
 func (r *Router) seekEvidence() {
 	for r.relay.accusations < maxAccusations {
-		place := slices.IndexFunc(r.relay.tallies, func(t *tally) bool { return t.suspect })
+		place := slices.IndexFunc(r.relay.tallies.all, func(t *tally) bool { return t.suspect })
 		if place < 0 || !r.mayCheckLeaves() {
 			return
 		}
-		t := r.relay.tallies[place]
+		t := r.relay.tallies.all[place]
 		suspect, rival, found := r.findSuspect(t)
 		if t.suspect = found; found {
 			r.checkSuspect(suspect, rival, t)

@@ -50,7 +50,7 @@ func (r *Router) requestBlocks() {
 			r.send(request, r.holders(w.block)...)
 		}
 		w.attempts++
-		w.askAt = r.clock.After(r.askAgainWait(w.attempts))
+		w.askAt = r.clock.After(r.waits.AskAgain(w.attempts))
 	}
 }
 
@@ -59,12 +59,12 @@ func (r *Router) requestBlocks() {
 // last, and stall the closing height.
 func (r *Router) holders(block chain.Hash) []stake.Index {
 	if r.leaf != nil {
-		return r.leaf.uplinks
+		return r.leaf.uplinks.List()
 	}
 	table, signers := r.network().Table, r.core.Signers(block)
 	// During a change, a relay of the new table may have no stake to be drawn by.
 	relays := slices.DeleteFunc(slices.Clone(r.network().Relays()), func(relay stake.Index) bool { return table.Of(relay) == 0 })
-	relays = table.Order(r.draws.next(), relays)
+	relays = table.Order(r.seeds.Next(), relays)
 	first := min(askAnyone, len(relays))
 	others := slices.DeleteFunc(relays[first:], func(relay stake.Index) bool { return !signers.Has(relay) })
 	return relays[:first+min(askSigners, len(others))]

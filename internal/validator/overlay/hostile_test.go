@@ -376,12 +376,12 @@ func TestACrowdOfLeavesOpensFewTallies(t *testing.T) {
 			relay.Receive(now, leaf, &Votes{Statement: madeUp, Ballots: []Ballot{{Signer: leaf}}})
 		}
 	}
-	if count := len(relay.relay.tallies); count > manyTallies {
+	if count := len(relay.relay.tallies.all); count > manyTallies {
 		t.Errorf("%d tallies", count)
 	}
 	request := chain.RequestFor(0, 1, network.EmergencyIteration(0))
 	relay.Receive(now, relays, &Votes{Statement: request, Ballots: []Ballot{{Signer: relays}}})
-	if relay.relay.byStatement[request] == nil {
+	if relay.relay.tallies.byStatement[request] == nil {
 		t.Error("a vote that matters found no room")
 	}
 }
@@ -415,7 +415,7 @@ func TestKeysThatCancelAcrossTwoRelaysFrameNeither(t *testing.T) {
 	collector.Receive(c.now, relayC, &Votes{Statement: statement, Ballots: []Ballot{opposite}})
 	collector.count(relayA, &Votes{Statement: statement, Ballots: []Ballot{{Signer: relayA, Signature: c.Vote(statement, relayA).Signature}}})
 	collector.Receive(c.now, relayD, &Votes{Statement: statement, Ballots: []Ballot{{Signer: relayD, Signature: first.Signature}}})
-	collector.addUp(collector.relay.byStatement[statement])
+	collector.addUp(collector.relay.tallies.byStatement[statement])
 	if offences := collector.takeEffects().Offences; len(offences) != 1 || offences[0].Peer != relayD {
 		t.Errorf("blamed %v", offences)
 	}

@@ -54,7 +54,9 @@ func TestPeersThatKeepAskingForHandoversDoNotKeepALeafFromTheChange(t *testing.T
 	c := newCluster(t)
 	c.mustPlay("the chain runs", "await all attested 4.* within=20s")
 	for _, relay := range c.validators[:leafE] {
-		relay.router.allowances.allBulk = c.now.Add(time.Hour)
+		for range 1000 {
+			relay.router.allowances.allBulk.ReserveN(c.now, bulkInAll)
+		}
 	}
 	c.mustPlay("the common allowance is always drawn", "change a=30\nawait ef signs ready within=6s")
 }

@@ -7,9 +7,10 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/overlay/nonces"
 )
 
-// A poll of the clocks tells a validator with a wrong clock the time: see consensus/timekeeper.go.
+// A poll of the clocks tells a validator with a wrong clock the time: see package clocks.
 //
 //	TimeQuery   whoever doubts its clock -> the pollsters that it is connected to
 //	Poll        a pollster that disagrees with it -> every relay -> its leaves
@@ -50,15 +51,18 @@ type shownPoll struct {
 
 // askTime sends the core's question, if it has one.
 func (r *Router) askTime() {
-	nonce, due := r.core.AskTime()
+	if !r.core.Connected() {
+		return
+	}
+	nonce, due := r.core.Clocks().Ask(r.core.DatedTip(), r.core.Attempt().Height|1)
 	if !due {
 		return
 	}
 	pollsters := r.core.Latest().Pollsters(r.core.Attempt().Height | 1)
 	if r.leaf != nil {
-		pollsters = slices.DeleteFunc(slices.Clone(pollsters), func(relay stake.Index) bool { return !slices.Contains(r.leaf.uplinks, relay) })
+		pollsters = slices.DeleteFunc(slices.Clone(pollsters), func(relay stake.Index) bool { return !r.leaf.uplinks.Has(relay) })
 	}
-	query := &TimeQuery{nonce, r.core.Time()}
+	query := &TimeQuery{nonce, r.core.Clocks().Time()}
 	r.send(query, pollsters...)
 	if r.relay != nil && slices.Contains(pollsters, r.self) { // It may be the only relay whose machine's clock is right.
 		r.receiveTimeQuery(r.self, query)
@@ -66,7 +70,7 @@ func (r *Router) askTime() {
 }
 
 func (r *Router) receiveTimeQuery(from stake.Index, query *TimeQuery) {
-	if r.core.NeedsPoll(query.Span) {
+	if r.core.Clocks().NeedsPoll(query.Span, r.core.DatedTip()) {
 		r.relay.queries[from] = query.Nonce
 		r.takePolls()
 	}
@@ -76,7 +80,7 @@ func (r *Router) receiveTimeQuery(from stake.Index, query *TimeQuery) {
 func (r *Router) takePolls() {
 	s := r.relay
 	if r.isPollDue(&s.answer, len(s.queries) > 0) {
-		askers := slices.SortedFunc(maps.Keys(s.queries), r.largestFirst)[:min(len(s.queries), maxBundled)]
+		askers := slices.SortedFunc(maps.Keys(s.queries), r.largestFirst)[:min(len(s.queries), nonces.MaxListed)]
 		s.answer = ownPoll{recipients: askers}
 		for _, asker := range askers {
 			s.answer.taken.Nonces = append(s.answer.taken.Nonces, s.queries[asker])
@@ -84,13 +88,13 @@ func (r *Router) takePolls() {
 		clear(s.queries)
 		r.startPoll(&s.answer.taken, false)
 	}
-	if r.isPollDue(&s.objection, r.core.Objects()) {
+	if r.isPollDue(&s.objection, r.core.Clocks().Objects(r.core.DatedTip())) {
 		s.objection = ownPoll{recipients: r.core.Relays()}
 		r.startPoll(&s.objection.taken, true)
 	}
 }
 
-// isPollDue reports whether a poll has been wanted for pollWait in a turn of this relay's that has had none of its kind.
+// isPollDue reports whether a poll has been wanted for waits.Poll in a turn of this relay's that has had none of its kind.
 func (r *Router) isPollDue(last *ownPoll, wanted bool) bool {
 	height := r.core.Attempt().Height | 1
 	if !wanted || last.taken.Poll.Height == height || !slices.Contains(r.core.Latest().Pollsters(height), r.self) {
@@ -98,7 +102,7 @@ func (r *Router) isPollDue(last *ownPoll, wanted bool) bool {
 		return false
 	}
 	if last.nextAt.IsZero() {
-		last.nextAt = r.clock.Now.Add(r.pollWait())
+		last.nextAt = r.clock.Now.Add(r.waits.Poll())
 	}
 	return r.clock.Due(last.nextAt)
 }
@@ -107,7 +111,7 @@ func (r *Router) isPollDue(last *ownPoll, wanted bool) bool {
 func (r *Router) startPoll(proof *chain.TimeProof, objects bool) {
 	proof.Poll = chain.Poll{
 		Pollster: r.self, Electorate: r.core.Latest().Electorate, Height: r.core.Attempt().Height | 1,
-		Time: uint64(r.core.PollTime().UnixMilli()), Objects: objects, Nonces: chain.NoncesHash(proof.Nonces),
+		Time: uint64(r.core.Clocks().PollTime().UnixMilli()), Objects: objects, Nonces: chain.NoncesHash(proof.Nonces),
 	}
 	poll := &Poll{proof.Poll}
 	r.broadcast(poll)
@@ -125,7 +129,7 @@ func (r *Router) receivePoll(from stake.Index, poll *Poll) {
 		return shown.from == from && shown.objects == poll.Objects &&
 			shown.statement.Height == statement.Height && shown.statement.Iteration == statement.Iteration
 	})
-	isRouted := r.relay != nil && from == poll.Pollster || r.leaf != nil && slices.Contains(r.leaf.uplinks, from)
+	isRouted := r.relay != nil && from == poll.Pollster || r.leaf != nil && r.leaf.uplinks.Has(from)
 	if isRepeat || !isRouted || poll.Electorate != network.Electorate || !r.isTimely(statement) || !network.Votable(statement) ||
 		!slices.Contains(network.Pollsters(poll.Height), poll.Pollster) {
 		return
@@ -133,7 +137,7 @@ func (r *Router) receivePoll(from stake.Index, poll *Poll) {
 	r.polls = append(r.polls, shownPoll{from: from, statement: statement, objects: poll.Objects})
 	vote, signed := r.core.AnswerPoll(&poll.Poll)
 	if r.relay != nil {
-		r.send(poll, r.relay.subscribers...)
+		r.send(poll, r.relay.subscribers.list...)
 	}
 	if signed && r.relay != nil {
 		r.sendOwnVote(vote)
@@ -153,7 +157,7 @@ func (r *Router) reportPoll(own *ownPoll) {
 	if len(own.recipients) == 0 {
 		return
 	}
-	t := r.relay.byStatement[own.taken.Poll.Statement()]
+	t := r.relay.tallies.byStatement[own.taken.Poll.Statement()]
 	if t == nil || !t.HasQuorum() && (own.taken.Certificate != nil || !t.Weight().Reaches(t.network.OverAThird(t.statement))) {
 		return
 	}
@@ -182,7 +186,11 @@ func (r *Router) receiveTimeProof(from stake.Index, message *TimeProof) (news bo
 			return false, err
 		}
 		r.polls[place].upheld = true
-		r.send(message, r.relay.subscribers...)
+		r.send(message, r.relay.subscribers.list...)
 	}
-	return r.core.AddTimeProof(proof)
+	network, active := r.core.Active(proof.Poll.Electorate)
+	if !active {
+		return false, nil
+	}
+	return r.core.Clocks().AddProof(network, proof)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
-	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/clocks"
 )
 
 // pollsAnswered counts the Timely votes that a validator has signed.
@@ -75,7 +75,7 @@ func TestAClockThatIsSlewedRightAfterAPollIsTakenForRight(t *testing.T) {
 		}
 		b.jump, b.lost, b.slewed = 0, 0, -wrongBy
 		b.router.Tick(b.kept())
-		if taken := b.router.core.Time(); !taken.Earliest.Equal(c.now) || !taken.Latest.Equal(c.now) {
+		if taken := b.router.core.Clocks().Time(); !taken.Earliest.Equal(c.now) || !taken.Latest.Equal(c.now) {
 			t.Errorf("it was wrong by %v, and is taken to be wrong by %v", wrongBy, c.now.Sub(taken.Latest))
 		}
 	}
@@ -93,7 +93,7 @@ func TestTheChainsTimeWaitsForFastClocksThatAreSetRightAfterAPoll(t *testing.T) 
 		v.jump += 3 * time.Second // Any reason to ask will do.
 		proof := v.proofOf(c.now.Add(time.Hour))
 		v.jump -= 3 * time.Second
-		v.router.core.AddTimeProof(proof)
+		v.router.core.Clocks().AddProof(v.router.network(), proof)
 		v.setClock(0)
 	}
 	reached := c.now.Sub(c.start) + time.Hour
@@ -111,9 +111,9 @@ func TestAPollThatAnsweredAMachinesOriginalProvesNothingToItsCopy(t *testing.T) 
 		c.validators[relayB].jump = jump
 	}
 	core := resumed.validators[relayB].router.core
-	core.AskTime()
-	if news, _ := core.AddTimeProof(original.validators[relayB].proofOf(original.now)); news {
-		t.Errorf("it takes the time to be %v", core.Time().Latest)
+	core.Clocks().Ask(core.DatedTip(), core.Attempt().Height|1)
+	if news, _ := core.Clocks().AddProof(core.Network(), original.validators[relayB].proofOf(original.now)); news {
+		t.Errorf("it takes the time to be %v", core.Clocks().Time().Latest)
 	}
 }
 
@@ -165,7 +165,7 @@ func TestRightClocksThatFastOnesOutvotedCountAgainOnceTheyHoldAThird(t *testing.
 			c.validators[third].jump, c.validators[third].lost = 0, 0
 			c.mustPlay("right", fmt.Sprintf("stop %s\nstart %[1]s\nrun 10s", nameOf(third)))
 			for _, right := range []stake.Index{relayB, leafE} {
-				if fast := c.validators[right].router.core.Time().Latest.Sub(c.now); fast != 0 {
+				if fast := c.validators[right].router.core.Clocks().Time().Latest.Sub(c.now); fast != 0 {
 					t.Errorf("the time of %s is still %v fast", nameOf(right), fast)
 				}
 			}
@@ -226,8 +226,8 @@ func TestAnObjectionUndoesACorrectionOnlyIfAThirdOfStakeContradictsIt(t *testing
 		b.jump -= 2 * time.Second
 		proof.Poll.Objects = true
 		proof.Certificate = c.Certify(proof.Poll.Statement(), test.signers...)
-		b.router.core.AddTimeProof(proof)
-		taken := b.router.core.Time()
+		b.router.core.Clocks().AddProof(b.router.network(), proof)
+		taken := b.router.core.Clocks().Time()
 		if !taken.Earliest.Equal(c.now) || (taken.Latest.Sub(c.now)-test.latest).Abs() > 2*time.Second {
 			t.Errorf("with %s, it takes the time to be %v to %v later", name, taken.Earliest.Sub(c.now), taken.Latest.Sub(c.now))
 		}
@@ -245,10 +245,10 @@ func TestAnObjectionSetsNoClockBack(t *testing.T) {
 	b.jump -= 2 * time.Second
 	proof.Poll.Objects = true
 	proof.Certificate = c.Certify(proof.Poll.Statement(), relayA, relayC)
-	if news, err := b.router.core.AddTimeProof(proof); !news {
+	if news, err := b.router.core.Clocks().AddProof(b.router.network(), proof); !news {
 		t.Fatalf("the objection was not heard: %v", err)
 	}
-	if slow := c.now.Sub(b.router.core.Time().Earliest); slow > 2*time.Second {
+	if slow := c.now.Sub(b.router.core.Clocks().Time().Earliest); slow > 2*time.Second {
 		t.Errorf("its time is %v slow", slow)
 	}
 }
@@ -277,8 +277,8 @@ func TestASlowClockStaysCorrectedUnlessAThirdOfStakeShowsAnEarlierTime(t *testin
 		if test.late {
 			c.mustPlay("late", "run 10s")
 		}
-		b.router.core.AddTimeProof(proof)
-		if slow := c.now.Sub(b.router.core.Time().Earliest); (slow - test.slow).Abs() > 3*time.Second {
+		b.router.core.Clocks().AddProof(b.router.network(), proof)
+		if slow := c.now.Sub(b.router.core.Clocks().Time().Earliest); (slow - test.slow).Abs() > 3*time.Second {
 			t.Errorf("with %s, its time is %v slow", name, slow)
 		}
 	}
@@ -309,7 +309,7 @@ func TestAThirdOfStakeWhoseClocksShowALaterDayIsNotOutvoted(t *testing.T) {
 	c := newCluster(t)
 	c.validators[relayB].jump, c.validators[relayC].jump = 48*time.Hour, 48*time.Hour
 	c.mustPlay("poll", "run 10s")
-	if late := c.validators[relayB].router.core.Time().Latest.Sub(c.now); late != 48*time.Hour || c.validators[relayA].pollsAnswered() == 0 {
+	if late := c.validators[relayB].router.core.Clocks().Time().Latest.Sub(c.now); late != 48*time.Hour || c.validators[relayA].pollsAnswered() == 0 {
 		t.Errorf("after %d polls, it takes the time to be at most %v later", c.validators[relayA].pollsAnswered(), late)
 	}
 }
@@ -323,11 +323,11 @@ func TestAJumpIsFollowedIfAThirdOfStakeShowsTheNewTime(t *testing.T) {
 		c.mustPlay("start", "await all attested 2.*")
 		b := c.validators[relayB]
 		b.jump = time.Minute
-		b.router.core.AddTimeProof(b.proofOf(c.now.Add(time.Minute), test.signers...))
-		if followed := b.router.core.Time().Earliest.After(c.now); followed != test.followed {
+		b.router.core.Clocks().AddProof(b.router.network(), b.proofOf(c.now.Add(time.Minute), test.signers...))
+		if followed := b.router.core.Clocks().Time().Earliest.After(c.now); followed != test.followed {
 			t.Errorf("with %s, followed: %t", name, followed)
 		}
-		if b.jump = time.Hour; b.router.core.Time().Earliest.After(c.now) {
+		if b.jump = time.Hour; b.router.core.Clocks().Time().Earliest.After(c.now) {
 			t.Errorf("with %s, it follows the next jump too", name)
 		}
 	}
@@ -342,7 +342,7 @@ func TestAnObjectionDoesNotBearOutAJump(t *testing.T) {
 	proof := b.proofOf(c.now.Add(b.jump))
 	proof.Poll.Objects = true
 	proof.Certificate = c.Certify(proof.Poll.Statement())
-	if b.router.core.AddTimeProof(proof); b.router.core.Time().Earliest.After(c.now) {
+	if b.router.core.Clocks().AddProof(b.router.network(), proof); b.router.core.Clocks().Time().Earliest.After(c.now) {
 		t.Error("it follows the jump")
 	}
 }
@@ -363,7 +363,7 @@ func TestANeededClockThatIsPutRightAfterAPauseStopsNoTransfer(t *testing.T) {
 
 // proofOf has the validator ask for a poll, and returns one that the signers, or else all, have voted for.
 func (v *validator) proofOf(polled time.Time, signers ...stake.Index) *chain.TimeProof {
-	nonce, _ := v.router.core.AskTime()
+	nonce, _ := v.router.core.Clocks().Ask(v.router.core.DatedTip(), v.router.core.Attempt().Height|1)
 	proof := &chain.TimeProof{Nonces: []chain.Nonce{nonce}}
 	proof.Poll = chain.Poll{Height: 3, Time: uint64(polled.UnixMilli()), Nonces: chain.NoncesHash(proof.Nonces)}
 	proof.Certificate = v.Certify(proof.Poll.Statement(), signers...)
@@ -390,10 +390,10 @@ func TestAFalseProofOfTheTimeIsRefused(t *testing.T) {
 		proof := b.proofOf(c.now)
 		sound := *proof
 		falsify(c, proof)
-		if news, _ := b.router.core.AddTimeProof(proof); news {
+		if news, _ := b.router.core.Clocks().AddProof(b.router.network(), proof); news {
 			t.Errorf("it takes one that is %s", name)
 		}
-		if news, err := b.router.core.AddTimeProof(&sound); !news {
+		if news, err := b.router.core.Clocks().AddProof(b.router.network(), &sound); !news {
 			t.Errorf("it refuses a true one: %v", err)
 		}
 	}
@@ -410,11 +410,11 @@ func TestRightClocksTakeNoPollsThoughBlocksAreOld(t *testing.T) {
 // For 10 s, f keeps saying that its clock is wrong, and d keeps polling in everyone's name.
 func TestFalseQueriesAndPollsCostFewVotes(t *testing.T) {
 	a := newAttacker(t, 5)
-	uplinks := a.validators[leafE].router.leaf.uplinks
+	uplinks := a.validators[leafE].router.leaf.uplinks.List()
 	for n := range 500 {
 		tomorrow := a.now.Add(24 * time.Hour)
 		for _, relay := range []stake.Index{relayA, relayB, relayC} {
-			a.strike(leafF, relay, (&TimeQuery{chain.Nonce{byte(n)}, consensus.Span{Earliest: tomorrow, Latest: tomorrow}}).Append(nil))
+			a.strike(leafF, relay, (&TimeQuery{chain.Nonce{byte(n)}, clocks.Span{Earliest: tomorrow, Latest: tomorrow}}).Append(nil))
 		}
 		poll := &Poll{chain.Poll{Pollster: a.signer(), Height: a.height(), Time: uint64(a.now.UnixMilli()), Nonces: chain.Hash{byte(n)}}}
 		a.strike(relayD, relayA, poll.Append(nil))
@@ -441,8 +441,8 @@ func TestAJumpThatAPollBearsOutIsPassedOnAsACorrection(t *testing.T) {
 	c.mustPlay("pause", "stop b\nrun 1m")
 	b.router, b.lost = paused, time.Minute
 	c.mustPlay("pause", "transfer\nrun 10s")
-	if status := b.router.Status(); status.Corrected || status.Correction != b.router.core.Time() {
-		t.Errorf("it goes by %v, and passes on %v", b.router.core.Time(), status.Correction)
+	if status := b.router.Status(); status.Corrected || status.Correction != b.router.core.Clocks().Time() {
+		t.Errorf("it goes by %v, and passes on %v", b.router.core.Clocks().Time(), status.Correction)
 	}
 }
 

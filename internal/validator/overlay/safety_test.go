@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+	"github.com/tidewater-clearing/tidewater/internal/validator/waits"
 )
 
 // The first seal after a long unsealed run reaches everyone while they execute their
@@ -288,7 +289,7 @@ func TestARelayVouchesAgainForTheBlockThatIsRatified(t *testing.T) {
 	c.mustPlay("begin", "await all attested 4.0 within=20s\nhold ratify 5.*\ndrop execute\nawait abcd signs execute 6.0\nrun 50ms")
 	for relay := range c.group("abcd").All() {
 		state := c.validators[relay].router.relay
-		state.withdraw(relay, slices.Clone(state.touched[relay])...)
+		state.tallies.withdraw(relay, slices.Clone(state.tallies.touched[relay])...)
 	}
 	c.mustPlay("its Ratify votes turn up", "heal\nawait all final 5.0 within=3s")
 }
@@ -431,7 +432,7 @@ func TestMadeUpVotesThatComeFirstHideNoEvidence(t *testing.T) {
 	for n := range byte(2) {
 		relay.Receive(now, relayB, votesOf(consensus.Vote{Vote: network.Vote(ratify(n), leafF)}))
 	}
-	first, second := relay.Tick(now), relay.Tick(now.Add(forgeryRest))
+	first, second := relay.Tick(now), relay.Tick(now.Add(waits.ForgeryRest))
 	if len(first.Offences) != 1 || first.Offences[0].Peer != relayD || len(second.Offences) > 0 || len(second.Evidence) != 1 {
 		t.Fatalf("the offences are %v and %v, and the evidence is %v", first.Offences, second.Offences, second.Evidence)
 	}

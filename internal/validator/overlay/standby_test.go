@@ -12,7 +12,7 @@ func TestLeavesAttestationsOfAProposedBlockAreCheckedOnlyIfItsCertificateIsLate(
 	c.mustPlay("begin", "await all attested 4.0 within=20s\nhold seal 5.0 from=abcd\nhold ratify 6.0\nawait all signs seal 5.0\nrun 300ms")
 	forwarded := func() (leaves int) {
 		for _, relay := range []stake.Index{relayA, relayB, relayC, relayD} {
-			leaves += len(c.validators[relay].router.relay.byStatement[c.blockNamed("5.0").Statement(chain.Seal)].checked) - 1
+			leaves += len(c.validators[relay].router.relay.tallies.byStatement[c.blockNamed("5.0").Statement(chain.Seal)].checked) - 1
 		}
 		return leaves
 	}

@@ -92,9 +92,9 @@ func (r *Router) receiveVotes(from stake.Index, votes *Votes) (quorum bool, err 
 // are entitled to it would have about four times the usual number, and so keep its parts in the last 48.
 func (r *Router) trimParts(source stake.Index, network *chain.Network) {
 	s, room := r.relay, max(manyBallots, 2*network.LeavesOf(source)*maxTalliesPerPeer)
-	for s.ballotsFrom(source) > room {
-		unknown := slices.IndexFunc(s.touched[source], func(t *tally) bool { return !r.isReal(t) })
-		s.withdraw(source, s.touched[source][max(0, unknown)])
+	for s.tallies.ballotsFrom(source) > room {
+		unknown := slices.IndexFunc(s.tallies.touched[source], func(t *tally) bool { return !r.isReal(t) })
+		s.tallies.withdraw(source, s.tallies.touched[source][max(0, unknown)])
 	}
 }
 
@@ -115,7 +115,7 @@ func (r *Router) count(from stake.Index, votes *Votes) (quorum bool) {
 	t.header = votes.Header
 	r.openPart(t, from)
 	hadQuorum, signers := t.HasQuorum(), t.Signers().Len()
-	answersFor := from == r.self || r.relay.served.Has(from) && !t.network.IsRelay(from) && t.network.IsRelay(r.self)
+	answersFor := from == r.self || r.relay.subscribers.has(from) && !t.network.IsRelay(from) && t.network.IsRelay(r.self)
 	for _, ballot := range votes.Ballots {
 		if r.addBallot(t, from, ballot) && answersFor {
 			r.enqueue(t, ballot)
@@ -145,7 +145,7 @@ func (r *Router) countLeafVote(leaf stake.Index, vote *Votes) (quorum bool) {
 	s, statement := r.relay, vote.Statement
 	switch {
 	case statement.Kind.NeedsLedger():
-	case len(s.tallies) < manyTallies || s.byStatement[statement] != nil || r.core.Knows(statement):
+	case len(s.tallies.all) < manyTallies || s.tallies.byStatement[statement] != nil || r.core.Knows(statement):
 		return r.count(leaf, vote)
 	default:
 		s.setAside[leaf] = appendBounded(s.setAside[leaf], maxSetAside-1, vote)
@@ -182,13 +182,13 @@ func (r *Router) addBallot(t *tally, from stake.Index, ballot Ballot) bool {
 
 func (r *Router) tallyOf(statement chain.Statement) *tally {
 	s := r.relay
-	if t := s.byStatement[statement]; t != nil {
+	if t := s.tallies.byStatement[statement]; t != nil {
 		return t
 	}
 	network := r.electorateOf(statement)
 	t := &tally{Tally: votes.NewTally(statement, network), statement: statement, network: network}
 	r.weigh(t)
-	s.tallies, s.byStatement[statement] = append(s.tallies, t), t
+	s.tallies.add(t)
 	return t
 }
 
@@ -198,25 +198,18 @@ func (r *Router) openPart(t *tally, source stake.Index) {
 	if !t.Open(source) {
 		return
 	}
-	s.touched[source] = append(s.touched[source], t)
-	if len(s.tallies) > manyTallies {
+	s.tallies.touched[source] = append(s.tallies.touched[source], t)
+	if len(s.tallies.all) > manyTallies {
 		r.withdrawUnknown(source)
 	}
-	if len(s.touched[source]) > maxTalliesPerPeer {
-		s.withdraw(source, s.touched[source][0])
+	if len(s.tallies.touched[source]) > maxTalliesPerPeer {
+		s.tallies.withdraw(source, s.tallies.touched[source][0])
 	}
 }
 
 func (r *Router) withdrawUnknown(source stake.Index) {
-	unknown := slices.DeleteFunc(slices.Clone(r.relay.touched[source]), r.isReal)
-	r.relay.withdraw(source, unknown[:max(0, len(unknown)-maxUnknown)]...)
-}
-
-func (s *relay) ballotsFrom(source stake.Index) (count int) {
-	for _, t := range s.touched[source] {
-		count += len(t.SentBy(source))
-	}
-	return count
+	unknown := slices.DeleteFunc(slices.Clone(r.relay.tallies.touched[source]), r.isReal)
+	r.relay.tallies.withdraw(source, unknown[:max(0, len(unknown)-maxUnknown)]...)
 }
 
 // isReal reports whether a tally's statement is known here not to be made up.
@@ -228,37 +221,8 @@ func (r *Router) isReal(t *tally) bool {
 	return len(t.SentBy(r.self)) > 0 || r.core.Knows(statement)
 }
 
-// withdraw removes a peer's parts from some tallies, and drops the tallies that are then empty.
-func (s *relay) withdraw(source stake.Index, tallies ...*tally) {
-	for _, t := range tallies {
-		t.Remove(source)
-		s.touched[source] = without(s.touched[source], t)
-		if t.IsEmpty() {
-			delete(s.byStatement, t.statement)
-			s.tallies = without(s.tallies, t)
-		}
-	}
-}
-
-func without(tallies []*tally, t *tally) []*tally {
-	place := slices.Index(tallies, t)
-	return slices.Delete(tallies, place, place+1)
-}
-
-func (s *relay) dropTallies(drop func(*tally) bool) {
-	for _, t := range s.tallies {
-		if drop(t) {
-			delete(s.byStatement, t.statement)
-		}
-	}
-	s.tallies = slices.DeleteFunc(s.tallies, drop)
-	for source, touched := range s.touched {
-		s.touched[source] = slices.DeleteFunc(touched, drop)
-	}
-}
-
 // expel bans a peer that sent a wrong signature, and discards all its votes.
 func (r *Router) expel(source stake.Index) {
 	r.ban(source, "a vote with a wrong signature")
-	r.relay.withdraw(source, slices.Clone(r.relay.touched[source])...)
+	r.relay.tallies.withdraw(source, slices.Clone(r.relay.tallies.touched[source])...)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -62,6 +63,14 @@ type Terms struct {
 	Relays int
 	// Each is how many relays a leaf is entitled to, on average.
 	Each int
+}
+
+// SpareUplinks is how many more uplinks than usual a leaf may take when it is stuck.
+const SpareUplinks = 4
+
+// TermsFor returns a leaf's terms. It gets twice as many relays as it ever has uplinks, since half of them may be faulty or down.
+func TermsFor(network *chain.Network, leaf stake.Index) Terms {
+	return Terms{Duties: network.Duties(), Relays: len(network.Relays()), Each: 2 * (network.UplinksOf(leaf) + SpareUplinks)}
 }
 
 // openFrom is the duty from which a relay is open to every leaf. A lesser one is open to a share of them in proportion to its duty.

@@ -1,15 +1,5 @@
-package consensus
-
-import (
-	"crypto/sha256"
-	"encoding/binary"
-	"slices"
-	"time"
-
-	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
-	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
-)
-
+// Package clocks tells a validator between which times the true time is, whatever its own clock shows.
+//
 // A validator refuses blocks by its own clock. So one with a wrong clock would stop every transfer as soon as an outage
 // made the quorum need it. Nor may it just believe the others then: its clock may be the one that keeps a sale out of a
 // day that has ended.
@@ -32,6 +22,21 @@ import (
 // were fast: a pollster whose machine's clock is earlier polls for that time, and over a third undoes the askers' other bound.
 //
 // Validators answer polls by their clocks as they are, and never as corrected, so errors don't add up.
+package clocks
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+)
+
+// maxError is how wrong a clock may be before it is worth a poll. No poll could prove much less.
+const maxError = 2 * chain.PollSlack
 
 // drift is the most that a monotonic clock is taken to gain or lose: one part in so many, or 9 s a day.
 const drift = 10_000
@@ -44,12 +49,12 @@ func (s Span) clamp(at time.Time) time.Time {
 	return timer.Later(s.Earliest, timer.Earlier(at, s.Latest))
 }
 
-func (s Span) isWide() bool { return s.Latest.Sub(s.Earliest) > maxClockError }
+func (s Span) isWide() bool { return s.Latest.Sub(s.Earliest) > maxError }
 
 // endOfTime is later than any clock can show.
 var endOfTime = time.Unix(1<<40, 0)
 
-// A reading is both of a validator's clocks at one moment. kept is the core's, which leaves out a jump that is in
+// A reading is both of a validator's clocks at one moment. kept is the validator's own, which leaves out a jump that is in
 // doubt, and measures how much time passes. machine is the wall clock as it is. slewed is how far a time
 // daemon has moved both, in all, by changing their pace.
 type reading struct {
@@ -68,8 +73,12 @@ func (r reading) stepSince(earlier reading) time.Duration {
 	return (r.machine.Sub(earlier.machine) - r.kept.Sub(earlier.kept)).Abs()
 }
 
-// A timekeeper holds what polls have proved of the time. The zero value knows nothing.
-type timekeeper struct {
+// A Keeper reads a validator's clocks, and holds what polls have proved of the time.
+type Keeper struct {
+	clock       *timer.Clock
+	machineTime func() (time.Time, time.Duration)
+	secret      stake.Seed
+
 	// questions are the last two that were asked, since the answer to one may cross the next. The newest is last.
 	questions []question
 	// proven is where the true time was at the reading provenAt.
@@ -78,6 +87,25 @@ type timekeeper struct {
 	// borneOutAt is a reading whose jump a poll has shown to be right.
 	borneOutAt reading
 }
+
+// NewKeeper returns a Keeper that knows only its own clocks. machineTime reads the machine's clock, whose jumps the
+// other may leave out, and says how far it has been slewed. If it is nil, the two are the same.
+func NewKeeper(clock *timer.Clock, machineTime func() (now time.Time, slewed time.Duration), secret stake.Seed) *Keeper {
+	return &Keeper{clock: clock, machineTime: machineTime, secret: secret}
+}
+
+// A Tip is the best ratified block, with which a clock is compared.
+type Tip struct {
+	// Block is nil until it has arrived.
+	*chain.Block
+	// RatifiedAt is when it was first seen ratified.
+	RatifiedAt time.Time
+	Network    *chain.Network
+}
+
+func (t Tip) wasVotedOn() bool { return t.Block != nil && t.Height > t.Network.Origin.Height }
+
+func (t Tip) date() time.Time { return time.UnixMilli(int64(t.Time)) }
 
 type question struct {
 	nonce chain.Nonce
@@ -92,7 +120,7 @@ type question struct {
 // Nothing is known once the clock has been set. It may have been put right after a pause, which the monotonic clock
 // doesn't count, or together with the clocks that were polled. A clock that is slewed right takes the monotonic clock
 // with it, so that widens the bounds.
-func (k *timekeeper) bounds(now reading) Span {
+func (k *Keeper) bounds(now reading) Span {
 	passed, step := now.kept.Sub(k.provenAt.kept), now.stepSince(k.provenAt)
 	if k.provenAt.kept.IsZero() || step > chain.PollSlack {
 		return Span{Latest: endOfTime}
@@ -102,7 +130,7 @@ func (k *timekeeper) bounds(now reading) Span {
 }
 
 // own returns a reading without its old time, if the jump from that has been borne out. It measures no passing of time.
-func (k *timekeeper) own(now reading) reading {
+func (k *Keeper) own(now reading) reading {
 	if !k.borneOutAt.kept.IsZero() && now.stepSince(k.borneOutAt) <= chain.PollSlack {
 		now.kept = now.machine
 	}
@@ -110,26 +138,27 @@ func (k *timekeeper) own(now reading) reading {
 }
 
 // corrects reports whether either time of a reading is proven wrong.
-func (k *timekeeper) corrects(now reading) bool {
+func (k *Keeper) corrects(now reading) bool {
 	own, proven := k.own(now).span(), k.bounds(now)
 	return own.Earliest.Before(proven.Earliest) || own.Latest.After(proven.Latest)
 }
 
-// correction returns where a poll shows the true time to be, if it shows either time of a reading to be wrong. Otherwise
-// it returns the zero Span.
-func (k *timekeeper) correction(now reading) Span {
+// Correction returns where a poll shows the true time to be, if it has corrected the clock or borne out its jump.
+// Otherwise it returns the zero Span.
+func (k *Keeper) Correction() (_ Span, corrected bool) {
+	now := k.read()
 	switch own := k.own(now).span(); {
 	case k.corrects(now):
-		return k.bounds(now)
-	case now.span().isWide() && !own.isWide(): // The jump has been borne out.
-		return own
+		return k.bounds(now), true
+	case now.span().isWide() && !own.isWide():
+		return own, false
 	}
-	return Span{}
+	return Span{}, false
 }
 
 // ask draws a nonce, unless one has been drawn for this height and the clock has not been set since. The clock goes
 // into it, since a machine that is resumed from a snapshot has the same secret as its original.
-func (k *timekeeper) ask(now reading, height uint64, secret []byte) (nonce chain.Nonce, due bool) {
+func (k *Keeper) ask(now reading, height uint64) (nonce chain.Nonce, due bool) {
 	var last question
 	if len(k.questions) > 0 {
 		last = k.questions[len(k.questions)-1]
@@ -137,8 +166,8 @@ func (k *timekeeper) ask(now reading, height uint64, secret []byte) (nonce chain
 	if last.height == height && now.stepSince(last.at) <= chain.PollSlack {
 		return nonce, false
 	}
-	digest := sha256.Sum256(slices.Concat([]byte("tidewater/question"), secret, binary.BigEndian.AppendUint64(last.nonce[:], uint64(now.machine.UnixNano()))))
-	k.questions = appendBounded(k.questions, 1, question{nonce: chain.Nonce(digest[:]), height: height, at: now})
+	digest := sha256.Sum256(slices.Concat([]byte("tidewater/question"), k.secret[:], binary.BigEndian.AppendUint64(last.nonce[:], uint64(now.machine.UnixNano()))))
+	k.questions = append(k.questions[max(0, len(k.questions)-1):], question{nonce: chain.Nonce(digest[:]), height: height, at: now})
 	return chain.Nonce(digest[:]), true
 }
 
@@ -151,7 +180,7 @@ func spanOf(polled time.Time, asked, now reading) Span {
 //
 // A faulty pollster can make the bounds wide by being slow, so the old ones are kept where they are narrower. But if
 // the two contradict each other, some assumption has failed since the old ones were proved, and only the new count.
-func (k *timekeeper) learn(proven Span, asked reading) {
+func (k *Keeper) learn(proven Span, asked reading) {
 	old := k.bounds(asked)
 	if both := (Span{timer.Later(old.Earliest, proven.Earliest), timer.Earlier(old.Latest, proven.Latest)}); !both.Earliest.After(both.Latest) {
 		proven = both
@@ -159,92 +188,93 @@ func (k *timekeeper) learn(proven Span, asked reading) {
 	k.proven, k.provenAt = proven, asked
 }
 
-func (c *Core) readClocks() reading {
-	if c.machineTime == nil {
-		return reading{kept: c.clock.Now, machine: c.clock.Now.Round(0)}
+func (k *Keeper) read() reading {
+	if k.machineTime == nil {
+		return reading{kept: k.clock.Now, machine: k.clock.Now.Round(0)}
 	}
-	machine, slewed := c.machineTime()
-	return reading{c.clock.Now, machine.Round(0), slewed}
+	machine, slewed := k.machineTime()
+	return reading{k.clock.Now, machine.Round(0), slewed}
 }
 
 // Time returns the earliest and the latest that this validator takes the true time to be. They are the same, unless a
 // jump of its clock is in doubt. A block is dated and paced by the earlier, and is backdated by the later.
-func (c *Core) Time() Span {
-	now := c.readClocks()
-	own, proven := c.timekeeper.own(now).span(), c.timekeeper.bounds(now)
+func (k *Keeper) Time() Span {
+	now := k.read()
+	own, proven := k.own(now).span(), k.bounds(now)
 	return Span{proven.clamp(own.Earliest), proven.clamp(own.Latest)}
 }
 
-// keptTime returns the core's own time, corrected likewise. It says which blocks are ahead.
-func (c *Core) keptTime() time.Time {
-	now := c.readClocks()
-	return c.timekeeper.bounds(now).clamp(c.timekeeper.own(now).kept.Round(0))
+// Kept returns the validator's own time, corrected likewise. It says which blocks are ahead.
+func (k *Keeper) Kept() time.Time {
+	now := k.read()
+	return k.bounds(now).clamp(k.own(now).kept.Round(0))
 }
 
-// AskTime returns a nonce for a poll, if this validator has reason to doubt its clock. It does so once for each block
-// of transfers, and at once when the clock is set.
-func (c *Core) AskTime() (nonce chain.Nonce, due bool) {
-	now := c.readClocks()
-	if !c.Connected() || !c.doubtsClock(now) {
+// Ask returns a nonce for a poll, if the validator has reason to doubt its clock. It does so once for each height that
+// it is given, and at once when the clock is set.
+func (k *Keeper) Ask(tip Tip, height uint64) (nonce chain.Nonce, due bool) {
+	now := k.read()
+	if !k.doubts(now, tip) {
 		return nonce, false
 	}
-	return c.timekeeper.ask(now, c.height.number|1, c.secret[:])
+	return k.ask(now, height)
 }
 
-// doubtsClock reports whether the clock has jumped, needs correcting, or didn't fit the tip when that was ratified.
+// doubts reports whether the clock has jumped, needs correcting, or didn't fit the tip when that was ratified.
 // The last is often a false alarm, since a block may just be old.
-func (c *Core) doubtsClock(now reading) bool {
-	tip := c.forest.TipBlock()
-	if c.timekeeper.own(now).span().isWide() || c.timekeeper.corrects(now) {
+func (k *Keeper) doubts(now reading, tip Tip) bool {
+	if k.own(now).span().isWide() || k.corrects(now) {
 		return true
 	}
-	if tip == nil || tip.Height == c.network.Origin.Height {
+	if !tip.wasVotedOn() {
 		return false
 	}
-	age := c.tipRatifiedAt(now).Sub(time.UnixMilli(int64(tip.Time)))
-	return age < -maxClockError || age > c.timers.interval+maxClockError
+	age := now.machineAt(tip.RatifiedAt).Sub(tip.date())
+	return age < -maxError || age > tip.Network.Parameters.BlockInterval.Duration()+maxError
 }
 
-// tipRatifiedAt returns when the tip was ratified, by the machine's clock as it is now.
-func (c *Core) tipRatifiedAt(now reading) time.Time {
-	return now.machine.Add(-now.kept.Sub(c.height.enteredAt))
-}
+// machineAt returns an earlier moment by the machine's clock as it is now.
+func (r reading) machineAt(kept time.Time) time.Time { return r.machine.Add(-r.kept.Sub(kept)) }
 
-// isTipBackdated reports whether a quorum has ratified a block of a day that had ended by the machine's clock.
+// isBackdated reports whether a quorum has ratified a block of a day that had ended by the machine's clock.
 // It is a false alarm after a stall over a day's end, until a block has a proposer again.
-func (c *Core) isTipBackdated(now reading) bool {
-	tip := c.forest.TipBlock()
-	return tip != nil && tip.Height > c.network.Origin.Height && c.doubtsClock(now) && int64(tip.Time) < c.startOfDay(c.tipRatifiedAt(now).Add(-maxClockError))
+func (k *Keeper) isBackdated(now reading, tip Tip) bool {
+	if !tip.wasVotedOn() || !k.doubts(now, tip) {
+		return false
+	}
+	calendar := tip.Network.Genesis.Calendar()
+	return calendar.DateAt(int64(tip.Time)) < calendar.DateAt(now.machineAt(tip.RatifiedAt).Add(-maxError).UnixMilli())
 }
 
 // PollTime returns the time for the poll with which this validator answers queries.
-func (c *Core) PollTime() time.Time {
-	machine, earliest := c.readClocks().machine, c.Time().Earliest
-	if machine.Sub(earliest).Abs() > maxClockError {
+func (k *Keeper) PollTime() time.Time {
+	machine, earliest := k.read().machine, k.Time().Earliest
+	if machine.Sub(earliest).Abs() > maxError {
 		return machine
 	}
 	return earliest
 }
 
 // Objects reports whether this validator has reason to object, in a poll for the same time.
-func (c *Core) Objects() bool {
-	now := c.readClocks()
-	if ahead := now.machine.Sub(c.Time().Earliest); ahead.Abs() > maxClockError {
+func (k *Keeper) Objects(tip Tip) bool {
+	now := k.read()
+	if ahead := now.machine.Sub(k.Time().Earliest); ahead.Abs() > maxError {
 		return ahead > 0
 	}
-	return c.isTipBackdated(now)
+	return k.isBackdated(now, tip)
 }
 
 // NeedsPoll reports whether a poll would correct a peer that takes the time to be in a span, or would test this validator's own correction.
 // A message that is slow to arrive makes its sender's clock look slow, so for that the tip must agree.
-func (c *Core) NeedsPoll(theirs Span) bool {
-	own, tip := c.Time(), c.forest.TipBlock()
-	return c.readClocks().machine.Sub(own.Earliest).Abs() > maxClockError || theirs.isWide() || theirs.Latest.Sub(own.Latest) > maxClockError ||
-		tip != nil && timer.Earlier(own.Earliest, time.UnixMilli(int64(tip.Time))).Sub(theirs.Earliest) > maxClockError
+func (k *Keeper) NeedsPoll(theirs Span, tip Tip) bool {
+	own := k.Time()
+	return k.read().machine.Sub(own.Earliest).Abs() > maxError || theirs.isWide() || theirs.Latest.Sub(own.Latest) > maxError ||
+		tip.Block != nil && timer.Earlier(own.Earliest, tip.date()).Sub(theirs.Earliest) > maxError
 }
 
-// agrees reports whether both times of a reading are near a poll's. For an objection, the machine's must have reached it.
-func (r reading) agrees(poll *chain.Poll) bool {
+// Agrees reports whether both of the validator's clocks are near a poll's. For an objection, the machine's must have reached it.
+func (k *Keeper) Agrees(poll *chain.Poll) bool {
+	r := k.read()
 	own, polled := r.span(), time.UnixMilli(int64(poll.Time))
 	if poll.Objects {
 		return polled.Sub(r.machine) <= chain.PollSlack
@@ -252,33 +282,17 @@ func (r reading) agrees(poll *chain.Poll) bool {
 	return polled.Sub(own.Earliest) <= chain.PollSlack && own.Latest.Sub(polled) <= chain.PollSlack
 }
 
-// AnswerPoll signs Timely if this validator's clock agrees. No signing rule concerns that vote, so one that may not sign
-// yet gives it too.
-func (c *Core) AnswerPoll(poll *chain.Poll) (vote Vote, signed bool) {
-	signer := c.signerFor(poll.Electorate)
-	if c.fork != nil || signer == nil || !c.readClocks().agrees(poll) {
-		return vote, false
+// AddProof takes the result of a poll of an electorate, if that is an objection, or answers a question of this Keeper's.
+func (k *Keeper) AddProof(network *chain.Network, proof *chain.TimeProof) (news bool, err error) {
+	if proof.Poll.Objects {
+		return k.addObjection(network, proof)
 	}
-	statement := poll.Statement()
-	return Vote{Vote: chain.Vote{Statement: statement, Signer: c.self, Signature: signer.Sign(c.network.Message(statement))}}, true
-}
-
-// AddTimeProof takes the result of a poll, if that is an objection, or answers a question of this validator's.
-func (c *Core) AddTimeProof(proof *chain.TimeProof) (news bool, err error) {
-	network, active := c.Active(proof.Poll.Electorate)
-	switch {
-	case !active:
-		return false, nil
-	case proof.Poll.Objects:
-		return c.addObjection(network, proof)
-	}
-	return c.addAnswer(network, proof)
+	return k.addAnswer(network, proof)
 }
 
 // addObjection drops an upper bound that over a third of the machines' clocks have passed, and any answer that is still to come.
-func (c *Core) addObjection(network *chain.Network, proof *chain.TimeProof) (news bool, err error) {
-	k := &c.timekeeper
-	if !k.isPassedBy(&proof.Poll, c.readClocks()) {
+func (k *Keeper) addObjection(network *chain.Network, proof *chain.TimeProof) (news bool, err error) {
+	if !k.isPassedBy(&proof.Poll, k.read()) {
 		return false, nil
 	}
 	if err := proof.Verify(network); err != nil {
@@ -289,13 +303,12 @@ func (c *Core) addObjection(network *chain.Network, proof *chain.TimeProof) (new
 	return true, nil
 }
 
-func (c *Core) addAnswer(network *chain.Network, proof *chain.TimeProof) (news bool, err error) {
-	k := &c.timekeeper
+func (k *Keeper) addAnswer(network *chain.Network, proof *chain.TimeProof) (news bool, err error) {
 	place := slices.IndexFunc(k.questions, func(q question) bool { return !q.answered && slices.Contains(proof.Nonces, q.nonce) })
 	if place < 0 {
 		return false, nil
 	}
-	asked, now := k.questions[place].at, c.readClocks()
+	asked, now := k.questions[place].at, k.read()
 	polled := spanOf(time.UnixMilli(int64(proof.Poll.Time)), asked, now)
 	isLater, isEarlier := k.isPassedBy(&proof.Poll, now), k.bounds(now).Earliest.Sub(polled.Latest) > now.kept.Sub(asked.kept)
 	bearsOut := k.own(asked).span().isWide() && polled.clamp(asked.machine).Equal(asked.machine)
@@ -323,14 +336,14 @@ func (c *Core) addAnswer(network *chain.Network, proof *chain.TimeProof) (news b
 }
 
 // isPassedBy reports whether the clocks of a poll's signers are beyond the upper bound.
-func (k *timekeeper) isPassedBy(poll *chain.Poll, now reading) bool {
+func (k *Keeper) isPassedBy(poll *chain.Poll, now reading) bool {
 	return time.UnixMilli(int64(poll.Time)).Sub(k.bounds(now).Latest) > chain.PollSlack
 }
 
-func (k *timekeeper) dropUpperBound() { k.proven.Latest = endOfTime }
+func (k *Keeper) dropUpperBound() { k.proven.Latest = endOfTime }
 
 // close takes no more answers to so many of the oldest questions.
-func (k *timekeeper) close(count int) {
+func (k *Keeper) close(count int) {
 	for i := range count {
 		k.questions[i].answered = true
 	}

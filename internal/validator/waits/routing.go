@@ -1,0 +1,103 @@
+package waits
+
+import "time"
+
+// ForgeryRest is how long a relay checks no leaf's signature after a leaf has cost it a failed check. It is two
+// pairings' time, which leaves half of the relay's time for its own votes.
+const ForgeryRest = 4 * time.Millisecond
+
+// Bundle (10 ms) is how long a relay gathers its leaves' votes, so that one packet and one pairing check serve many.
+func (t *Table) Bundle() time.Duration { return t.patience / 60 }
+
+// BundleGap (80 ms, and 160 after the third bundle) is the least time between two bundles for one statement. Each costs a
+// collector a packet from every relay, and the later ones hold few votes that another uplink hasn't sent already.
+func (t *Table) BundleGap(sent int) time.Duration {
+	return t.patience * 2 / 15 << min(sent/3, 1)
+}
+
+// LeafTrip (160 ms) is how long after a relay's own vote its leaves' votes may come, for the bound on a round to
+// hold. Votes that come in that time are sent on within LastBundle (200 ms) of the relay's own, whatever
+// BundleGap says.
+func (t *Table) LeafTrip() time.Duration   { return t.patience * 4 / 15 }
+func (t *Table) LastBundle() time.Duration { return t.patience / 3 }
+
+// LazyBundle (150 ms) is how long a relay gathers its leaves' votes when no desk is waiting for them. It is at
+// most a quarter of a block interval, since Ready votes go stale in little more than an interval.
+func (t *Table) LazyBundle() time.Duration { return min(t.patience, t.Interval()) / 4 }
+
+// Standby (400 ms) is how long a relay holds back its leaves' attestations of a proposed block, which no receipt
+// needs. Unless much stake is away, the relays' own votes have made the certificate by then, and the leaves' votes
+// are never checked or sent.
+func (t *Table) Standby() time.Duration { return t.Answer() }
+
+// Answer (400 ms) is how long those upstream have to answer a vote: two round trips and some slack.
+func (t *Table) Answer() time.Duration { return t.patience * 2 / 3 }
+
+// Collectors (400 ms) is how long the collectors have, before votes go to the anchors too.
+func (t *Table) Collectors() time.Duration { return t.collectors }
+
+// BeatGap (200 ms) is the least time between two beats of repairs. Leaves' votes are known that long before they are
+// due at the anchors, so a beat never makes an appeal late.
+func (t *Table) BeatGap() time.Duration { return t.Collectors() / 2 }
+
+// Recall (1.6 s) is how long a round may lack leaves' votes before a full relay calls back those that it turned
+// away. The other relays' appeals and first repeats have come by then.
+func (t *Table) Recall() time.Duration { return t.Overdue() + t.Collectors() }
+
+// Question (600 ms, and more in an old height) is the least time between the standing questions of a relay's appeals.
+func (t *Table) Question(age time.Duration) time.Duration { return t.backOff(t.patience, age) }
+
+// Standing (1.2 s, likewise) is how long a standing question lasts. A relay that is still waiting asks again before then.
+func (t *Table) Standing(age time.Duration) time.Duration { return t.backOff(2*t.patience, age) }
+
+// FirstAnswer (900 ms) is for an uplink that may have to be connected first.
+func (t *Table) FirstAnswer() time.Duration { return t.patience * 3 / 2 }
+
+// CheckInLead (200 ms) is how long before the opening a proposer checks in: one trip and some slack.
+func (t *Table) CheckInLead() time.Duration { return t.timeout / 3 }
+
+// Roll (400 ms) is how long after a quorum the late votes have, before the roll is reported.
+func (t *Table) Roll() time.Duration { return t.patience * 2 / 3 }
+
+// Poll (250 ms) is how long a pollster gathers queries, so that one poll answers all whose clocks jump together.
+func (t *Table) Poll() time.Duration { return t.Interval() / 8 }
+
+// AskAgain (200 ms, then longer) is how long a missing block is waited for, after so many requests.
+func (t *Table) AskAgain(attempts int) time.Duration {
+	return t.patience / 3 * time.Duration(min(attempts, 5))
+}
+
+// Overdue (1.2 s) is how long after a height's opening something must have been lost.
+func (t *Table) Overdue() time.Duration {
+	return t.patience + max(t.patience, t.crowded)
+}
+
+// Greeting (1 s) is how often a validator that has just started repeats itself.
+func (t *Table) Greeting() time.Duration { return t.patience * 5 / 3 }
+
+// Repeat (1 s, and more in an old height) is how often a validator repeats itself in a stall.
+func (t *Table) Repeat(age time.Duration) time.Duration { return t.backOff(t.Greeting(), age) }
+
+// backOff stretches the wait before anything is repeated: not at all in a height's first 2 s, and threefold from 6 s on.
+// A height that lasts that long has lost its quorum, or its busiest relays are overloaded, and repeats make that worse.
+func (t *Table) backOff(wait, age time.Duration) time.Duration {
+	const most = 3
+	return scale(wait, min(max(float64(age)/float64(2*t.Greeting()), 1), most))
+}
+
+// AnswerGap (900 ms) is the least time between a relay's full answers to one peer. No honest peer asks more often for
+// long.
+func (t *Table) AnswerGap() time.Duration { return t.Greeting() * 9 / 10 }
+
+// KeepAlive (4 s) is the longest that a leaf stays quiet. Even a leaf that isn't voting must speak, or its
+// uplinks would stop serving it.
+func (t *Table) KeepAlive() time.Duration { return 2 * t.Interval() }
+
+// Subscription (10 s) is how long a relay serves a leaf that it no longer hears from.
+func (t *Table) Subscription() time.Duration { return 5 * max(t.Interval(), t.Greeting()) }
+
+// Calling (up to 4 s) is the time over which that many leaves spread their calls to one relay. A hundred
+// handshakes a second take a seventh of a slow core.
+func (t *Table) Calling(leaves int) time.Duration {
+	return min(time.Duration(leaves)*10*time.Millisecond, 2*t.Interval())
+}
