@@ -115,13 +115,14 @@ func newWaitsCommand(name, short string, measure func(sim.Study, uint64) (sim.Me
 
 func newAttacksCommand() *cobra.Command {
 	var only string
-	var changes bool
+	var changes, clients bool
 	command := newWaitsCommand("attacks", "Measure the wait for transfers while stake attacks", func(study sim.Study, seed uint64) (sim.Measurement, error) {
-		study.Strategy, study.Changes = only, changes
+		study.Strategy, study.Changes, study.Clients = only, changes, clients
 		return study.Attack(seed)
 	})
 	command.Long = "Successive seeds take these strategies in turn:\n\n  " + strings.Join(sim.Strategies(), "\n  ")
 	command.Flags().StringVar(&only, "strategy", "", "try only this strategy")
+	command.Flags().BoolVar(&clients, "clients", true, "send by the production client, unless the table changes; otherwise straight to honest relays")
 	command.Flags().BoolVar(&changes, "changes", false, "have the operators change the stake table throughout")
 	return command
 }

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/node"
 	"github.com/tidewater-clearing/tidewater/internal/node/config"
 	"github.com/tidewater-clearing/tidewater/internal/storage/datadir"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 )
 
@@ -89,6 +91,21 @@ func (v *validator) moveLedgerNode() *validator {
 	return machine
 }
 
+// addStandby gives a stopped validator a second machine like the first, with an empty disk and ports of its own.
+func (v *validator) addStandby(first *validator) *validator {
+	const anyPort = "127.0.0.1:0"
+	free, err := net.Listen("tcp", anyPort)
+	v.check(err)
+	v.home.Ledger.Standby = free.Addr().String()
+	v.check(free.Close())
+	standby := &validator{network: v.network, number: v.number, home: first.home}
+	standby.home.Listen.API = anyPort
+	standby.home.Ledger = config.Ledger{Data: v.TempDir(), Peer: anyPort, Link: v.home.Ledger.Standby, LinkKey: v.home.Ledger.LinkKey}
+	standby.run(node.ServeLedgerNodes)
+	v.Cleanup(standby.stop)
+	return standby
+}
+
 // The validator is the whole network, so every receipt needs that ledger node.
 func TestALedgerNodeOnAnotherMachineServesOnlyWhileItsValidatorIsLinked(t *testing.T) {
 	n := startNetwork(t, 1)
@@ -110,4 +127,24 @@ func TestALedgerNodeOnAnotherMachineServesOnlyWhileItsValidatorIsLinked(t *testi
 	}
 	v.start()
 	n.transfer("after the validator's")
+}
+
+// Every Check needs the first validator's ledger node, once the last validator has gone.
+func TestAStandbyTakesOverFromALedgerNodeWhoseMachineIsLost(t *testing.T) {
+	testkit.Slow(t)
+	n := startNetwork(t, 4)
+	v := n.validators[0]
+	v.stop()
+	machine := v.moveLedgerNode()
+	standby := v.addStandby(machine)
+	v.start()
+	n.transfer("before")
+	n.validators[3].stop()
+	n.transfer("with the first machine")
+
+	machine.stop()
+	n.transfer("with the standby")
+	machine.run(node.ServeLedgerNodes)
+	standby.stop()
+	n.transfer("with the first machine again")
 }

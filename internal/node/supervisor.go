@@ -42,6 +42,8 @@ type supervisor struct {
 	// starts counts the ledger nodes that have been started, or dialled with success.
 	starts atomic.Uint64
 	loops  watchdog.LoopGuard
+	// standbysTurn says that the next link is to the standby machine.
+	standbysTurn bool
 }
 
 func (s *supervisor) note(relay bool) {
@@ -196,15 +198,22 @@ func (s *supervisor) startChild(ctx context.Context, end *os.File) (_ *os.Proces
 	return command.Process, command.Wait, err
 }
 
+// linkRemote calls the ledger node's machine. If there is a standby, the two take turns.
 func (s *supervisor) linkRemote(ctx context.Context, relay bool) error {
 	key, err := config.ReadLinkKey(s.Home.Ledger.LinkKey)
 	if err != nil {
 		return err
 	}
-	stream, err := socket.Dial(ctx, s.Home.Ledger.Link, key.Network.Ed25519())
-	if err != nil {
-		return fmt.Errorf("ledger.link: %w", err)
+	field, address := "ledger.link", s.Home.Ledger.Link
+	if s.standbysTurn {
+		field, address = "ledger.standby", s.Home.Ledger.Standby
 	}
+	s.standbysTurn = !s.standbysTurn && s.Home.Ledger.Standby != ""
+	stream, err := socket.Dial(ctx, address, key.Network.Ed25519())
+	if err != nil {
+		return fmt.Errorf("%s: %w", field, err)
+	}
+	s.log.Info("linked to a ledger node", "at", field)
 	return s.link(ctx, stream, relay)
 }
 

@@ -339,7 +339,7 @@ var mutants = []mutant{
 
 	// The way of the votes.
 	{"votes never go to the anchors", overlay + "/anchors.go",
-		`r.sendToAnchors(t, t.checked[t.anchored:])`, `t.anchored = len(t.checked)`, []string{overlay}},
+		`r.sendToAnchors(t, t.checked[t.anchored:], false)`, `t.anchored = len(t.checked)`, []string{overlay}},
 	{"an anchor asks only the other anchors", overlay + "/anchors.go",
 		`slices.Contains(asked, r.self)`, `false`, []string{overlay}},
 	{"a peer is shown the candidates that it has", overlay + "/sync.go",

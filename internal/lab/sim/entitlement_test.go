@@ -75,9 +75,9 @@ func TestARelayServesOnlyAFewOfTheLeavesThatVoteEverywhere(t *testing.T) {
 }
 
 func TestAQuorumGetsTheVoteOfALeafWhoseRelaysAreAllDown(t *testing.T) {
-	w := unstarted(t, withRelays(manyRelays), amongManyRelays(999)...)
+	w := unstarted(t, withRelays(manyRelays), amongManyRelays(100, 500)...)
 	w.warmUp()
-	// That leaves 43 relays and the leaf, and 43 relays alone have just under two-thirds.
+	// That leaves 43 relays and the first leaf, and 43 relays alone have just under two-thirds.
 	down := w.relaysOf(w.machines[manyRelays])
 	for relay := stake.Index(0); down.Len() < 21; relay++ {
 		down.Add(relay)
@@ -85,6 +85,7 @@ func TestAQuorumGetsTheVoteOfALeafWhoseRelaysAreAllDown(t *testing.T) {
 	if down.Len() > 21 {
 		t.Fatalf("the leaf is entitled to %d relays", down.Len())
 	}
+	down.Add(manyRelays + 1)
 	w.drop(down, true)
 	w.run(time.Second)
 	expectTransfer(t, w, 30*time.Second)

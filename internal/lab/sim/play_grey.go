@@ -14,6 +14,8 @@ type ailments struct {
 	stutters int
 	// packetLoss applies to all its links.
 	packetLoss float64
+	// lostLink is a machine that it can't reach, or nil.
+	lostLink *machine
 	// clockOffset is how wrong its clock is. A running node doesn't follow a jump, so it takes effect at the next start.
 	// followedOffset is the part that has.
 	clockOffset, followedOffset time.Duration
@@ -25,10 +27,11 @@ type ailments struct {
 const usualSync = 2 * time.Millisecond
 
 // stutter plays both slow and stutter, as the bench does: by stopping the machine's processes over and over.
-func (m *machine) stutter(fault workload.Fault) {
+func (m *machine) stutter(fault workload.Fault) { m.stutterBy(fault.Duty()) }
+
+func (m *machine) stutterBy(stopped, running time.Duration) {
 	m.stutters++
 	w, own := m.world, m.stutters
-	stopped, running := fault.Duty()
 	var stop func()
 	stop = func() {
 		if m.stutters != own {
@@ -66,9 +69,7 @@ func playFlood(w *world, fault workload.Fault) {
 		w.at(w.play.zero+at.Duration(), func() {
 			for ; made < fault.Rate*int(at+step-fault.At)/1000; made++ {
 				member := fault.Members[made%len(fault.Members)]
-				row := workload.Transfer{At: at, Ref: fmt.Sprintf("flood-%d-%09d", fault.At, made), Terms: workload.Terms{
-					Kind: workload.FOP, From: workload.Account{Member: member}, To: workload.Account{Member: member, Number: 1}, ISIN: "US0378331005", Quantity: 1,
-				}}
+				row := smallTransfer(member, at, fmt.Sprintf("flood-%d-%09d", fault.At, made))
 				_ = rows.submit(rows.clients[member], rows.instruction(&row), func(*receipt.Ending, error) {}, nil) // Nobody awaits it.
 			}
 		})

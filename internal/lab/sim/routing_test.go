@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
-	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/overlay"
 )
 
@@ -123,9 +122,6 @@ func TestLeavesWhoseUplinksKeepBackOnlyTheSealsFindOtherUplinks(t *testing.T) {
 
 // These two leaves are the last whose turn comes to give up their oldest uplinks.
 func TestLeavesThatAloneAreShownTheSealsHoldUpNoTransfer(t *testing.T) {
-	if openbug.Fails(t, 245, "not within 10s: a transfer is confirmed") {
-		return
-	}
 	expectTransferInTheShadow(t, 32, 33, adversary.SealFor(32, 33))
 }
 

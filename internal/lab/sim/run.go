@@ -55,6 +55,9 @@ type Options struct {
 	// Forgetful makes the ledger remember few refs, and has desks send refs in no order, voids and reservations. It is
 	// off by default, as Changes is. Turn it on after work on refs. See journal/refs-once.md.
 	Forgetful bool
+	// Grey adds validators that are slow or freeze for moments, lose packets, or lose one link. It is off by default, so
+	// that the seeds which tests name keep their meaning. Turn it on after work on routing. See journal/work-budget.md.
+	Grey bool
 	// Rivals adds the loss of a validator's directory alone, and ends with delays that get rival blocks ratified.
 	// Without bug 2's fix, 4 of its first 30 seeds stop for good. It is off by default, as Changes is. Turn it on after
 	// work on the waits of consensus. See journal/bugs/bug-2-closing-block-never-attested.md.
@@ -156,6 +159,9 @@ func (w *world) trouble() {
 	var kinds []fault
 	for range 2 + w.random.IntN(5) {
 		kinds = append(kinds, pick(w.random, faults...))
+	}
+	if w.Grey {
+		kinds = append(kinds, greyFaults...)
 	}
 	for len(kinds) < 10 && w.Liars {
 		kinds = append(kinds, pick(w.random, stormFaults...))

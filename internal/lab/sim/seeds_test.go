@@ -61,6 +61,11 @@ func TestForgettingRefsAmongTheFaultsBreaksNoPromise(t *testing.T) {
 	}
 }
 
+func TestValidatorsThatAreUnwellAmongTheFaultsBreakNoPromise(t *testing.T) {
+	_, err := Each(0, 30, Options{Grey: true}.Run)
+	must.Succeed(t, err)
+}
+
 // About one seed in eight ends on a closing block that can't be attested, with a bare quorum.
 func TestRivalClosingBlocksBeforeAnOutageBreakNoPromise(t *testing.T) {
 	_, err := Each(0, 30, Options{Rivals: true}.Run)

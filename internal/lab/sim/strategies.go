@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/adversary"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 )
 
@@ -18,7 +19,7 @@ var strategies = []strategy{
 	{"false-roll", coming(adversary.FirstProposer, adversary.SmallestCollector), tactics{adversary.WithholdVotes, adversary.LieInRolls, adversary.LieInHints, adversary.Backdate}, nil},
 	{"mute-collectors", coming(adversary.AllCollectors), tactics{adversary.WithholdVotes}, nil},
 	{"slow-collectors", coming(adversary.AllCollectors), tactics{adversary.WithholdVotes, adversary.CollectSlowly}, nil},
-	{"capture-uplinks", coming(adversary.AllCollectors), tactics{adversary.OutrunUplinks}, nil},
+	{"capture-uplinks", coming(adversary.FirstProposer, sealCollectors), tactics{adversary.OutrunUplinks}, nil},
 
 	// Attacks as proposers.
 	{"never-propose", coming(adversary.AllProposers), tactics{adversary.WithholdVotes, adversary.ProposeNothing}, nil},
@@ -148,6 +149,11 @@ func largestLeaves(w *world) []stake.Index {
 // those roles for as many heights in a row as it can afford.
 func coming(roles ...adversary.Role) recruiter {
 	return first(func(w *world) []stake.Index { return append(inTurn(roles...)(w), smallestRelays(w)...) })
+}
+
+// sealCollectors are those that are drawn to collect the seal of a height's closing block.
+func sealCollectors(network *chain.Network, height uint64) []stake.Index {
+	return network.CollectorsOf(chain.Statement{Kind: chain.Seal, Height: height + 1})
 }
 
 // shadowRecruits recruits the next block's collectors, and then the first proposer and smallest collector of each

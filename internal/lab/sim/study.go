@@ -34,6 +34,8 @@ type Study struct {
 	// It is off by default, so that a wait is the attack's alone. Turn it on after work on changes of the table. See
 	// journal/joint-quorums.md.
 	Changes bool
+	// Clients has an attack's transfers sent by the production client. That is not possible while the table changes.
+	Clients bool
 	// Trace, if not nil, is told what happens, and with Messages every message.
 	Trace    io.Writer
 	Messages bool

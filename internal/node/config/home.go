@@ -90,6 +90,11 @@ type Ledger struct {
 	// that key out of reach of all that desks talk to. See journal/two-processes.md.
 	Link    string `toml:"link"`
 	LinkKey string `toml:"link_key"`
+	// Standby is like Link, for a second machine. The validator turns to it when the link to the first ends or can't be
+	// made, and back again likewise. So a lost machine costs the time to catch up, and not the time to call an operator.
+	// It is off by default, because it takes a third machine. Set it on a relay that has more stake than the network's
+	// slack. See journal/slack.md.
+	Standby string `toml:"standby"`
 }
 
 // IsRemote reports whether the ledger node is on a machine of its own.
@@ -210,6 +215,8 @@ func (h Home) validate() error {
 		checkAddress("ledger.peer", h.Ledger.Peer),
 		checkLoopback("ledger.admin", h.Ledger.Admin),
 		checkOptionalAddress("ledger.link", h.Ledger.Link),
+		checkOptionalAddress("ledger.standby", h.Ledger.Standby),
+		demand(h.Ledger.IsRemote() || h.Ledger.Standby == "", "ledger.standby: give ledger.link too"),
 		demand(h.Ledger.IsRemote() == (h.Ledger.LinkKey != ""), "ledger: give both link and link_key, or neither"),
 		demand((h.TLS.Certificate == "") == (h.TLS.Key == ""), "tls: give both certificate and key, or neither"),
 		demand(h.History.Archive || h.History.KeepBlocks >= MinKeepBlocks, "history.keep_blocks: must be at least %d", MinKeepBlocks),

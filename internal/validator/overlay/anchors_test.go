@@ -218,7 +218,7 @@ func TestTheStandInsOfAFlatTableAreNotKnownBeforeTheLastClosingBlock(t *testing.
 		config := consensus.Config{Self: network.Relays()[0], History: network.History, Keyring: network.Keyring}
 		relay := New(Config{Config: config, Health: new(health.View)}, now)
 		relay.Receive(now, network.Relays()[1], &Certified{network.Certify(chain.Statement{Kind: chain.Ratify, Height: 2, Block: closing})})
-		relay.ask()
+		relay.ask(relay.anchors(false))
 		return stake.SetOf(relay.takeEffects().Send[0].To...)
 	}
 	first, second := askedAfter(chain.Hash{1}), askedAfter(chain.Hash{2})

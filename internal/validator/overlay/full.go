@@ -20,6 +20,11 @@ import (
 // anchor, and so sees whose votes are missing. So it is the relay that calls leaves back: only those whose votes a
 // quorum lacks, and at a rate that it can bear. A leaf insists on being served only if nobody else answers it.
 //
+// Stake also makes such a relay a collector of most rounds, and an anchor. So trouble would bring most work to the very
+// machine that everyone is waiting for. It therefore tells the other relays too that it is full, and they spare it:
+// others collect and take appeals in its place, and it gets only every second repeat. A faulty relay gains nothing by
+// saying so, since it could as well be silent.
+//
 // The bound on a round of votes holds for machines that keep up with their messages, and such machines never turn a
 // leaf away.
 
@@ -43,6 +48,26 @@ func (r *Router) isFull() bool {
 
 func (r *Router) hasRoomFor(leaf stake.Index) bool {
 	return !r.isFull() || r.relay.subscribers.has(leaf)
+}
+
+func (r *Router) askToBeSpared() {
+	if s := r.relay; r.isFull() && r.clock.Now.Sub(s.fullAt[r.self]) >= r.waits.Spared()/3 {
+		s.fullAt[r.self] = r.clock.Now
+		r.broadcast(new(Full))
+	}
+}
+
+func (r *Router) receiveFull(from stake.Index) (news bool) {
+	if r.leaf != nil {
+		return r.leaf.uplinks.TurnedAway(from)
+	}
+	r.relay.fullAt[from] = r.clock.Now
+	return false
+}
+
+func (r *Router) isSpared(relay stake.Index) bool {
+	at, said := r.relay.fullAt[relay]
+	return said && r.clock.Now.Sub(at) < r.waits.Spared()
 }
 
 func (r *Router) turnAway(leaf stake.Index) {

@@ -96,6 +96,9 @@ func (t *Table) KeepAlive() time.Duration { return 2 * t.Interval() }
 // Subscription (10 s) is how long a relay serves a leaf that it no longer hears from.
 func (t *Table) Subscription() time.Duration { return 5 * max(t.Interval(), t.Greeting()) }
 
+// Spared (30 s) is for how long others do a relay's collecting, after it has said that it is full.
+func (t *Table) Spared() time.Duration { return 15 * t.Interval() }
+
 // Calling (up to 4 s) is the time over which that many leaves spread their calls to one relay. A hundred
 // handshakes a second take a seventh of a slow core.
 func (t *Table) Calling(leaves int) time.Duration {

@@ -1,0 +1,78 @@
+package overlay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-clearing/tidewater/genesis"
+	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
+)
+
+// amongRelays returns one of 40 relays, and a statement that it doesn't collect.
+func amongRelays(t *testing.T) (*Router, chain.Statement) {
+	network := chaintest.New(t, slices.Repeat([]uint64{1}, 40), func(file *genesis.File) { file.Parameters.MinimumRelays = 40 })
+	order := network.Collectors(1)
+	config := consensus.Config{Self: order[len(order)-1], History: network.History, Keyring: network.Keyring}
+	relay := New(Config{Config: config, Health: new(health.View)}, time.UnixMilli(int64(network.Genesis.Time)))
+	return relay, chain.Statement{Kind: chain.Ratify, Height: 1}
+}
+
+func TestACollectorThatSeemsAbsentGetsASubstituteAndTheVotesToo(t *testing.T) {
+	relay, ratify := amongRelays(t)
+	drawn := relay.network().CollectorsOf(ratify)
+	if got := relay.collectors(ratify, nil); !slices.Equal(got, drawn) {
+		t.Fatalf("votes go to %v, and %v are drawn", got, drawn)
+	}
+	others := slices.DeleteFunc(slices.Clone(relay.core.Relays()), func(other stake.Index) bool { return other == drawn[0] })
+	relay.joinRoll(&chain.Certificate{Signers: stake.SetOf(others...)})
+	relay.Disconnected(relay.clock.Now, drawn[1])
+	if got := relay.collectors(ratify, nil); len(got) != 4 || !stake.SetOf(got...).HasAll(stake.SetOf(drawn...)) {
+		t.Errorf("votes go to %v, and %v are drawn", got, drawn)
+	}
+}
+
+func TestAFullRelayIsSparedForAWhileUnlessAllAreFull(t *testing.T) {
+	relay, ratify := amongRelays(t)
+	network := relay.network()
+	full := slices.DeleteFunc(slices.Concat(network.CollectorsOf(ratify), network.Anchors()), func(other stake.Index) bool { return other == relay.self })
+	sayFull := func(relays []stake.Index) {
+		for _, other := range relays {
+			relay.Receive(relay.clock.Now, other, new(Full))
+		}
+	}
+	burdened := func() stake.Set {
+		return stake.SetOf(append(relay.collectors(ratify, nil), relay.anchors(false)...)...)
+	}
+	if sayFull(full); slices.ContainsFunc(full, burdened().Has) || burdened().Len() < fitAnchors {
+		t.Errorf("%v are full, and votes go to %v", full, slices.Collect(burdened().All()))
+	}
+	if relay.clock.Now = relay.clock.Now.Add(time.Minute); !burdened().HasAll(stake.SetOf(full...)) {
+		t.Error("they are still spared a minute later")
+	}
+	if sayFull(network.Relays()); !burdened().HasAll(stake.SetOf(full...)) {
+		t.Error("they are spared although nobody can take their place")
+	}
+}
+
+func TestTheProposerIsSentALaterRoundsVotesOnlyIfTheCollectorsAreSlow(t *testing.T) {
+	c := newCluster(t, func(file *genesis.File) { file.Parameters.Collectors = 1 })
+	c.mustPlay("all vote", "await all attested 4.* within=20s\nhold ratify 5.0\nawait all signs ratify 5.0\nrun 150ms")
+	ratify, proposer := c.blockNamed("5.0").Statement(chain.Ratify), c.Proposer(5, 0)
+	senders := func() (relays stake.Set) {
+		for _, p := range c.held {
+			if p.to == proposer && c.IsRelay(p.from) && !slices.Contains(c.CollectorsOf(ratify), p.from) {
+				relays.Add(p.from)
+			}
+		}
+		return relays
+	}
+	early := senders()
+	if c.mustPlay("no certificate comes", "run 51ms"); early.Len() > 0 || senders().Len() < 2 {
+		t.Errorf("[%s] sent it their votes at once, and [%s] by the last bundle", namesOf(early), namesOf(senders()))
+	}
+}
