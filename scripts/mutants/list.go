@@ -368,7 +368,7 @@ var mutants = []mutant{
 		`r.broadcast(&Validated{kept.Outline()})`, ``, []string{overlay}},
 	{"a premature vote is carried", overlay + "/forward.go",
 		` && r.core.StandsBehind(statement)`, ``, []string{overlay}},
-	{"an emergency block has only the public collectors", overlay + "/forward.go",
+	{"an emergency block has only the public collectors", overlay + "/collectors.go",
 		`hash = r.core.Tip().Block`, ``, []string{overlay}},
 	{"whom a relay asks for a block is public", overlay + "/fetch.go",
 		`r.seeds.Next()`, `stake.Seed{}`, []string{overlay}},

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"maps"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/link"
 	"github.com/tidewater-clearing/tidewater/internal/link/forest"
@@ -17,7 +18,7 @@ type ledgerNode struct {
 	// has executed.
 	final, executed uint64
 	// executions are the ledger node's results for the blocks of the last few heights.
-	executions map[chain.Hash]link.Executed
+	executions map[chain.Hash]execution
 	want       link.Want
 	// canvassedFor is the last turn to propose for which the ledger node was told to canvass.
 	canvassedFor forest.Place
@@ -25,6 +26,11 @@ type ledgerNode struct {
 	// until that is used.
 	asked     chain.Hash
 	selection *link.Selection
+}
+
+type execution struct {
+	link.Executed
+	heardAt time.Time
 }
 
 // Hear takes a report from the validator's own ledger node.
@@ -39,8 +45,8 @@ func (c *Core) Hear(report link.Report) {
 		}
 	case link.Executed:
 		l.executed = max(l.executed, report.Height)
-		l.executions[report.Block] = report
-		maps.DeleteFunc(l.executions, func(_ chain.Hash, old link.Executed) bool { return old.Height+keptExecutions < l.executed })
+		l.executions[report.Block] = execution{report, c.clock.Now}
+		maps.DeleteFunc(l.executions, func(_ chain.Hash, old execution) bool { return old.Height+keptExecutions < l.executed })
 	case link.Verdict:
 		if candidate := c.height.candidates.find(report.Candidate); candidate != nil {
 			candidate.fit, candidate.refused = report.Fit, candidate.refused || !report.Fit
@@ -62,7 +68,7 @@ const keptExecutions = 4
 // link starts afresh with a ledger node that has just connected. That node may know nothing above its final block, so
 // it is sent the newest certificates and the later blocks.
 func (c *Core) link() {
-	c.ledger = ledgerNode{linked: true, final: c.ledger.final, executions: map[chain.Hash]link.Executed{}}
+	c.ledger = ledgerNode{linked: true, final: c.ledger.final, executions: map[chain.Hash]execution{}}
 	for _, certificate := range []*chain.Certificate{c.forest.Seal(), c.forest.Attested(), c.forest.Tip()} {
 		if certificate != nil {
 			c.tell(link.Certified{Certificate: certificate, From: c.source})

@@ -77,6 +77,9 @@ func (t *Table) Request() time.Duration {
 // ShortestRequest (2.1 s) is Request without any doubling.
 func (t *Table) ShortestRequest() time.Duration { return t.timeout + t.emergency }
 
+// LateResults (1.2 s) is how long after its ledger node has executed the tip a relay signs no Check for an emergency block.
+func (t *Table) LateResults() time.Duration { return 2 * t.timeout }
+
 // Readmission is how long the chain must stand still before a validator that has just
 // started falls back on its signing record. A moving chain makes a height in less.
 func (t *Table) Readmission() time.Duration { return t.Interval() + t.timeout }
