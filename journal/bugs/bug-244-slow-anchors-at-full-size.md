@@ -1,6 +1,6 @@
 # Bug 244: on 2,000 simulated validators, the chain collapsed when the largest 100 were lost
 
-**Known issue.** At full size on two-core machines, losing the largest validators just before a burst can overload a few large relays on the slowest machines, and transfers then all but stop. The simulator showed this on one seed of two, and on neither at `cf174e89`. No answer was wrong. Give the machines of large relays a third core, which was enough there.
+**Mended later:** [work-budget](../work-budget.md) has the cause and the fix. The rest of this entry is from before that.
 
 **Found by.** A developer, in the simulator's runs of the five workloads.
 

@@ -1,6 +1,6 @@
 # Bug 245: nothing becomes final while attackers carry some leaves' votes, and keep back the seals
 
-**Known issue.** Attackers with 30% of stake may happen to be all the uplinks of leaves that the honest validators need for a quorum, as in 2 of 96 simulated attacks on 40 equal validators. If they show the seals to those leaves alone, nothing is final elsewhere until one of the leaves draws an honest uplink. Each draws once in 32 s. No answer is wrong. Restart the leaves, which then draw other uplinks.
+**Mended later,** by [uplinks by stake](../work-budget.md#the-rules). The rest of this entry is from before that.
 
 **Found by.** A developer's run of new seeds. It is not new: of the seeds 7300401 to 7300448, one shows it, and another one did at `cf174e89`.
 

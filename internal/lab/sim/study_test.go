@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
@@ -34,6 +35,12 @@ func TestEveryOutageKeepsThePromisedWait(t *testing.T) {
 
 func TestEveryAttackKeepsThePromisedWait(t *testing.T) {
 	tryEveryAttack(t, smallStudy(t, 24), 2, map[string]string{falseReady: "started a change early"})
+}
+
+func TestEveryAttackOnTheDefaultsKeepsThePromisedWaitOfTheProductionClient(t *testing.T) {
+	study := smallStudy(t, 32)
+	study.Parameters, study.Clients = genesis.ParametersFor(len(study.Stakes)), true
+	tryEveryAttack(t, study, 1, nil)
 }
 
 // Where a few validators hold most of the stake, an adversary can seldom afford two proposers in a
@@ -163,9 +170,9 @@ func TestARetiredRelayLeavesThoughItSkipsAHeight(t *testing.T) {
 }
 
 // These seeds once cut off each relay just as the desk turned to it.
-func TestAStudysDeskKeepsThePromisedWaitThoughItsRelaysAreCutOffInTurn(t *testing.T) {
+func TestTheClientKeepsThePromisedWaitThoughItsRelaysAreCutOffInTurn(t *testing.T) {
 	t.Parallel()
-	study := Study{Stakes: must.Get(stake.Generate("equal", 40, 0)), Parameters: withRelays(8), Share: 0.3, Strategy: "flicker"}
+	study := Study{Stakes: must.Get(stake.Generate("equal", 40, 0)), Parameters: withRelays(8), Share: 0.3, Strategy: "flicker", Clients: true}
 	for _, seed := range []uint64{56, 208, 265} {
 		if worst := must.Get(study.Attack(seed)).Waits.Quantile(1); worst >= promisedWait {
 			t.Errorf("with seed %d a transfer waited %v", seed, worst)

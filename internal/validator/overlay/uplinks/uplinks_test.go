@@ -50,7 +50,7 @@ func (l *testLeaf) pass() {
 }
 
 func TestALargeLeafHasMoreUplinks(t *testing.T) {
-	if small, large := newTestLeaf(t, smallLeaf).List(), newTestLeaf(t, largeLeaf).List(); len(small) != 4 || len(large) != 9 {
+	if small, large := newTestLeaf(t, smallLeaf).List(), newTestLeaf(t, largeLeaf).List(); len(small) != 4 || len(large) != 12 {
 		t.Errorf("they have %v and %v", small, large)
 	}
 }

@@ -1,0 +1,24 @@
+# More slack for ledger nodes (bugs 83, 105)
+
+**The problem.** With relays of 30% of stake away, ledger nodes of another 3.3% could stop all transfers. [The limit](limit-ledger-nodes-that-fail.md) shows that only more relays, or fewer copies of a block, can change that.
+
+| Option | Slack on the bench's 2,000 | Why not, or why |
+|---|---|---|
+| Store blocks apart from the ledger nodes | 7.5% | Votes would wait for data again, and the process with the vote key would carry every batch. Not built |
+| 80% and 256 relays for every network | 7.4% | A small network often shares one machine, and [already has too few cores](bugs/bug-77-collapse-on-crowded-machines.md) for its ledger nodes |
+| Cap the reserve at a share of the validators, in the rule that chooses relays | about 7% | The TypeScript client has that rule too, and old networks' relays would change |
+| **80% and 256 relays for a network that is founded with 1,000 validators or more** | 7.4% | Chosen. It is only a default, and the genesis holds the figures |
+
+It costs 58 more ledger nodes, which is 29% more of their work on the same machines. `--parameter relay_stake_percent=75` gives the old number.
+
+## A relay with more stake than the slack
+
+No threshold helps where one relay holds 8.9%. Such a relay logs a warning, and can name a standby machine.
+
+| Option | Why not, or why |
+|---|---|
+| Two live ledger nodes, and the first verdict counts | A slow one would cost nothing. But peers keep one link for each validator, and address batches to it. Each would need a second identity. Not built |
+| A standby that follows as an observer, and is promoted | It would be current when it is needed. But a process can't change its role, and it needs a permit. Not built |
+| **A standby that waits, and catches up when it is called** | Chosen: ten lines, and no change to the protocol |
+
+So the standby covers a machine that is lost, at the price of up to 10 s to notice and the time to catch up. **It doesn't cover a ledger node that is slow or hangs,** since the link then stays up.

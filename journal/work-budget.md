@@ -1,0 +1,40 @@
+# Trouble must make no more work (bugs 244, 245, 78)
+
+**The problem.** On a steep table of 2,000 validators, the simulator collapsed when the largest 30% of stake was lost before a burst. Every certificate then needs a few large relays, and stake also makes those the anchors, the usual collectors and everyone's uplinks.
+A late Check brought rivals, appeals and repeats. At their third repeat all leaves insisted at those same relays, whose ledger nodes got what was left of two cores. The median machine was a third busy.
+
+All figures here are simulated, one run each, with three clients. The case is seconds 146 to 170 of `tail-stampede`, with 238 relays.
+
+| | Seed 1, slowness 1.8 | Seed 2, slowness 2.2 | The busiest validator, each second |
+|---|---|---|---|
+| Before | collapse | collapse | |
+| Recall, paced rivals, one beat, no candidate shown twice, one uplink for each repeat | 3,329 rows late | 24,194 late | 1,000 packets and 1.2 to 1.6 MB in, 0.40 to 0.44 core |
+| **And full relays spared, substitutes, and a proposer that collects late** | none late, worst 7.7 s | none late, worst 9.5 s | 500 to 700 packets and 0.4 to 0.6 MB in, 0.28 core |
+
+Each run takes seven minutes, so the rules of one row were not measured apart. At 2.2 the slowest needed machine is still full, now with executing.
+
+## The rules
+
+**Who decides that a leaf comes back.** A leaf can't tell uplinks that drop its votes (78) from a slow height (244).
+
+| Option | Why not, or why |
+|---|---|
+| Nobody insists | Mends 244, and reopens 78 |
+| A relay takes twice its places at most | In the prototype, over 16 s at a slowness of 2.2 |
+| **The full relay calls back the leaves whose votes it lacks** | Chosen. It is an anchor, so it has the tally. One that is merely behind lacks the relays' votes too, and calls nobody |
+
+**One beat.** The prototype held each link's repairs for up to `W`, which added `W` to the bound on a round, and had anchors ask only 16 relays, which made the bound a matter of chance. We kept the bound instead. Beats are `W/2` apart and send early, never late. A relay owes an anchor its votes or the certificate, and not both.
+The price: if its appeal is lost and it then gets the certificate, the anchor hears of that only when it asks again.
+
+**No candidate twice.** The prototype remembered what had crossed each link. Eight bytes in the Sync do that with no state.
+
+**Paced rivals.** Faulty relays with the two lowest tickets now cost a timeout more, and with the four lowest an empty block.
+
+**Sparing.** We had expected the first row to be enough, as it was in the prototype. It bounds the work, but still aims all of it at the machines that everyone waits for. A full relay is outside the bound's assumptions anyway, so sparing it gives up nothing that was promised.
+We thought of ending the sparing whenever a spared relay makes a certificate first. But the relay whose vote comes last always does.
+
+**Uplinks by stake (245).** One more uplink for each doubling makes a capture by chance rare enough. But the test's attacker knows the leaves' secret draws, and could still afford two leaves of eight uplinks. With two more for each doubling it can't. No leaf of either full-size table has over 0.2%.
+
+## The judge
+
+Every simulated run holds each honest validator to a leaky bucket of packets and one of checks. With the rates in [the protocol](../docs/protocol.md#the-budget), the fullest in about 1,000 random seeds and 219 attacks were 8 packets and 22 checks for each peer. The buckets hold 16 and 40.
