@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/machine/timer"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/health"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
@@ -23,7 +24,7 @@ type testLeaf struct {
 }
 
 func newTestLeaf(t *testing.T, self stake.Index) *testLeaf {
-	network := chaintest.New(t, append(slices.Repeat([]uint64{1000}, relays), 1, 700))
+	network := chaintest.New(t, append(slices.Repeat([]uint64{1000}, relays), 1, 700), func(file *genesis.File) { file.Parameters.MinimumRelays = relays })
 	l := new(testLeaf)
 	l.Config = Config{
 		Self: self, Health: new(health.View), Clock: &timer.Clock{Now: time.Unix(1000, 0)}, Waits: new(waits.Table), Seeds: new(stake.Seeds),
