@@ -44,7 +44,7 @@ func (x *execution) run() {
 	x.forgetRefs()
 	x.runClockTo(state.BlockBegins)
 	x.followHeader()
-	for first, lot := range x.ledger.preparer.Lots(x.block.Bodies) {
+	for first, lot := range x.ledger.preparer.Lots(x.block.Bodies, x.block.Beside) {
 		if first > 0 && x.block.Emitted != nil {
 			x.block.Emitted(x.Leaves)
 		}

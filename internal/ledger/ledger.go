@@ -1,4 +1,4 @@
-// Package ledger turns blocks of instructions into outcomes. It is deterministic, reads no clock
+// Package ledger turns blocks of instructions into outcomes. It is deterministic, starts no goroutine, reads no clock
 // and knows nothing of consensus. docs/ledger.md states its rules.
 //
 // # Speculation
@@ -79,6 +79,8 @@ type Block struct {
 	Bodies [][]byte
 	// Emitted, unless it is nil, is shown the leaves so far now and then in a large block. They never change afterwards.
 	Emitted func([]Leaf)
+	// Beside, unless it is nil, starts some work on another core. That changes how soon a block is executed, and no result.
+	Beside func(work func())
 	// Starts is the number of the change that the block's header starts, or zero. Retires says that the header ends the
 	// running change, by retiring the old stake table.
 	Starts  uint32

@@ -104,7 +104,9 @@ type Config struct {
 	Transport peer.Links
 	Jobs      job.Runner
 	Listener  Listener
-	Log       *slog.Logger
+	// Beside is as in ledger.Block.
+	Beside func(work func())
+	Log    *slog.Logger
 	// Congested, if not nil, is as in mempool.Config.
 	Congested func() stake.Set
 
@@ -193,7 +195,8 @@ func (n *Node) openLedger() (err error) {
 		return err
 	}
 	settings := replica.Config{
-		Store: n.store, Network: n.network, Versions: c.Versions, Seed: n.seedFor("replica"),
+		Beside: n.config.Beside,
+		Store:  n.store, Network: n.network, Versions: c.Versions, Seed: n.seedFor("replica"),
 		Limits: c.Limits, NewVerifier: c.NewVerifier, Mistakes: c.Mistakes, ReplayAll: c.Observer,
 	}
 	switch opening, err := c.Files.Open(c.Opening); {

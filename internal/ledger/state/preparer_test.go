@@ -15,7 +15,7 @@ func TestNoLotIsOverwrittenWhileItIsInUse(t *testing.T) {
 		for i := range bodies {
 			bodies[i] = (&instruction.Instruction{Kind: instruction.Void, Ref: strconv.Itoa(i)}).AppendBody(nil)
 		}
-		for first, lot := range preparer.Lots(bodies) {
+		for first, lot := range preparer.Lots(bodies, func(work func()) { go work() }) {
 			for i := range lot {
 				runtime.Gosched()
 				if seen++; lot[i].Ref != strconv.Itoa(first+i) {

@@ -49,6 +49,8 @@ type Config struct {
 	Mistakes Mistakes
 	// ReplayAll makes Open replay every stored block, however many. It is for a node that can't skip to a checkpoint.
 	ReplayAll bool
+	// Beside is as in ledger.Block.
+	Beside func(work func())
 	// NewVerifier, if not nil, stands in for instruction.NewVerifier.
 	NewVerifier func(instruction.KeySource) Verifier
 }
@@ -64,7 +66,7 @@ type Verifier interface {
 // up before it answers. It leaves a long replay to catching up too, which can skip to
 // a peer's checkpoint: the node answers nothing until Open has returned. If sound data can't be used, Open fails and deletes nothing.
 func Open(config Config) (*Replica, error) {
-	r := &Replica{store: config.Store, network: config.Network, limits: config.Limits, mistakes: config.Mistakes, withoutOpening: config.Opening == nil}
+	r := &Replica{store: config.Store, network: config.Network, limits: config.Limits, mistakes: config.Mistakes, beside: config.Beside, withoutOpening: config.Opening == nil}
 	r.saveTurn, r.versions = rand.New(rand.NewChaCha8(config.Seed)).Float64(), config.Versions
 	if r.versions == nil {
 		r.versions = versions.Released()

@@ -38,7 +38,7 @@ func openRecording(b *testing.B) recording {
 	saved := must.Get(store.Open(disk.OS{}, filepath.Join(*recordedNetwork, "validators", "0", "ledger"), store.Options{}))
 	b.Cleanup(func() { opening.Close(); saved.Close() })
 	network := must.Get(epoch.NewHistory(file, chain.BLS())).First()
-	return recording{&Replica{store: saved}, Config{Network: network, Opening: io.NewSectionReader(opening, 0, must.Get(opening.Stat()).Size())}}
+	return recording{&Replica{store: saved}, Config{Network: network, Beside: inGoroutine, Opening: io.NewSectionReader(opening, 0, must.Get(opening.Stat()).Size())}}
 }
 
 // BenchmarkRecorded measures what every ledger node does for the instructions of a real run, and fails if any result differs

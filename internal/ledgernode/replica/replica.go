@@ -6,7 +6,7 @@
 // wins, the ledger is taken back to the common ancestor and the other blocks run.
 // Readers only ever see final blocks, and only once they are on disk.
 //
-// The replica has no clock, and no goroutine that outlives a call. Execute, Finalize, Replay and Import wait for
+// The replica has no goroutines and no clock. Execute, Finalize, Replay and Import wait for
 // the disk, and belong in the Ledger lane. StartUpkeep hands out the rest of its work as jobs.
 package replica
 
@@ -49,6 +49,7 @@ type Replica struct {
 	versions       versions.Set
 	mistakes       Mistakes
 	verifier       Verifier
+	beside         func(work func())
 	view           atomic.Pointer[view]
 	preview        atomic.Pointer[Preview]
 	archive        archive
@@ -189,8 +190,8 @@ func (r *Replica) apply(e *execution) error {
 	}
 	block.Hurried = !chain.IsClosing(e.block.Height) || r.network.IsEmergency(e.block.Iteration)
 	seed := r.applied[len(r.applied)-1].commitment.saltSeed(e.block.Batches)
-	tree := newTreeBuilder(seed)
-	block.Emitted = tree.follow
+	tree := newTreeBuilder(seed, r.beside)
+	block.Emitted, block.Beside = tree.follow, r.beside
 	effects := r.ledger.Apply(block)
 	e.outcomes = tree.finish(effects.Leaves)
 	version := effects.Succession.Epoch.Version

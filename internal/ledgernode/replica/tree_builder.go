@@ -11,20 +11,26 @@ import (
 // the block's results, and this hashing is a sixth of the time that those take.
 type treeBuilder struct {
 	outcomes *Outcomes
-	// grown has the block's leaves so far. It is nil, and no goroutine runs, until the block has proved to be large.
+	beside   func(work func())
+	// grown has the block's leaves so far. It is nil until the block has proved to be large.
 	grown   chan []ledger.Leaf
 	hashing sync.WaitGroup
 }
 
-func newTreeBuilder(seed saltSeed) *treeBuilder {
-	return &treeBuilder{outcomes: &Outcomes{Excerpt: Excerpt{seed: seed}}}
+func newTreeBuilder(seed saltSeed, beside func(func())) *treeBuilder {
+	return &treeBuilder{outcomes: &Outcomes{Excerpt: Excerpt{seed: seed}}, beside: beside}
 }
 
 // follow is a ledger.Block's Emitted. It never waits, since a later call has these leaves too.
 func (b *treeBuilder) follow(leaves []ledger.Leaf) {
+	if b.beside == nil {
+		return
+	}
 	if b.grown == nil {
 		b.grown = make(chan []ledger.Leaf, 1)
-		b.hashing.Go(func() {
+		b.hashing.Add(1)
+		b.beside(func() {
+			defer b.hashing.Done()
 			for leaves := range b.grown {
 				b.extend(leaves[:len(leaves)-len(leaves)%groupSize])
 			}

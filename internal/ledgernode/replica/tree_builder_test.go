@@ -11,10 +11,12 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
+func inGoroutine(work func()) { go work() }
+
 func TestATreeThatIsBuiltAsItGrowsIsThePlainOne(t *testing.T) {
 	for _, count := range []int{1, groupSize, groupSize + 1, 5*groupSize - 3, 3000} {
 		seed := saltSeed{1}
-		builder := newTreeBuilder(seed)
+		builder := newTreeBuilder(seed, inGoroutine)
 		var leaves []ledger.Leaf
 		var hashes, shown []merkle.Hash
 		var indexes []int
