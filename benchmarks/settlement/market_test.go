@@ -29,6 +29,8 @@ type market struct {
 	*ledger.Ledger
 	now    int64
 	height uint64
+	// keys has the version with which each member signs, if that is not its first.
+	keys map[uint64]uint64
 	// took is the time that all blocks have taken. longest is that of the longest with instructions, and without.
 	took    time.Duration
 	longest [2]time.Duration
@@ -63,7 +65,7 @@ func (m *market) draft(instructions []instruction.Instruction) []ledger.Block {
 	bodies, all := make([][]byte, len(instructions)), make([]byte, 0, usualSize*len(instructions))
 	for i, in := range instructions {
 		in.Checked, in.Expiry = m.height, m.now
-		body := ledgertest.Body(in, nil)
+		body := ledgertest.Body(in, m.keys)
 		all = append(all, body...)
 		bodies[i] = all[len(all)-len(body):]
 	}

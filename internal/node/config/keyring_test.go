@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/tidewater-clearing/tidewater/internal/keyfile"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -39,5 +41,19 @@ func TestANewKeyBelongsToTheOwnerOfTheLast(t *testing.T) {
 	must.Succeed(t, err)
 	if got := must.Get(os.Stat(added)).Sys().(*syscall.Stat_t).Uid; int(got) != owner {
 		t.Errorf("the validator's user is %d, and its new key belongs to %d", owner, got)
+	}
+}
+
+func TestANewKeyGetsThePassphraseOfTheLast(t *testing.T) {
+	testkit.Slow(t)
+	dir := t.TempDir()
+	t.Setenv("CREDENTIALS_DIRECTORY", dir)
+	must.Succeed(t, os.WriteFile(filepath.Join(dir, keyfile.PassphraseCredential), []byte("neap tide\n"), 0o400))
+	path, first := filepath.Join(t.TempDir(), "validator.key"), ValidatorKey{Vote: NewSeed(), Network: NewSeed()}
+	must.Succeed(t, WriteKey(first, path, "neap tide"))
+	second, file, err := AddValidatorKey(path, 3)
+	must.Succeed(t, err)
+	if !keyfile.IsEncrypted(must.Get(os.ReadFile(file))) || !slices.Equal(must.Get(ReadKeyring(path)), []ValidatorKey{first, second}) {
+		t.Error("the new key is plain, or the keyring is not the two")
 	}
 }
