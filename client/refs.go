@@ -21,7 +21,7 @@ const randomBytes = 16
 
 // NewRef makes up a ref: ~, a final height, a dot and 22 random characters. No block up to that height can have used it,
 // and any client can tell that from the ref. So it goes through without the member's history, and never needs an archive.
-// Keep the ref until you have its answer, to send it again.
+// Keep the ref until you have its answer, to send it again. For a user, pass it through Signer.OwnRef.
 func (c *Client) NewRef(ctx context.Context) (string, error) {
 	height, err := c.recentHeight(ctx)
 	if err != nil {
@@ -82,6 +82,7 @@ func (c *Client) Void(ctx context.Context, signer instruction.Signer, ref string
 	if cancel.Ref, err = c.NewRef(ctx); err != nil {
 		return nil, err
 	}
+	cancel.Ref = signer.OwnRef(cancel.Ref)
 	switch answer, err := c.Instruct(ctx, &cancel, signer); {
 	case err != nil:
 		return nil, err
@@ -101,7 +102,7 @@ func (c *Client) Reserve(ctx context.Context, signer instruction.Signer, in *ins
 	if err != nil {
 		return err
 	}
-	reserve := instruction.Instruction{Kind: instruction.Reserve, By: signer.Member, Ref: ref, Target: in.Ref, Until: in.Expiry}
+	reserve := instruction.Instruction{Kind: instruction.Reserve, By: signer.Member, Ref: signer.OwnRef(ref), Target: in.Ref, Until: in.Expiry}
 	if sender := in.Sender(); sender != signer.Member {
 		reserve.TargetSender = &sender
 	}

@@ -93,6 +93,21 @@ func (in *Instruction) Approval(height uint64, by Signer) Instruction {
 	return approval
 }
 
+// HasOwnApprovalRef reports whether an Approve's ref is one of those for its terms and its signer, at whatever height.
+func (in *Instruction) HasOwnApprovalRef() bool {
+	return strings.HasSuffix(in.Ref, strings.TrimPrefix(ApprovalRef(in.TermsHash, 0, in.Signatures[0].KeyVersion), "~0"))
+}
+
+// OwnRef returns a made-up ref as this signer may use it. For a user it then ends in the user's number, so a user that
+// is held to a prefix can't use up the refs that others make up, some of which can be guessed.
+func (s Signer) OwnRef(madeUp string) string {
+	const digits = 6
+	if s.KeyVersion < FirstUser {
+		return madeUp
+	}
+	return fmt.Sprintf("%s%0*x", madeUp[:max(len(madeUp)-digits, 0)], digits, s.KeyVersion)
+}
+
 func isApprovalRef(ref string) bool {
 	return len(ref) > approvalDigits && ref[0] == '~' && strings.HasSuffix(ref[:len(ref)-approvalDigits], approvalMark)
 }

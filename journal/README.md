@@ -105,6 +105,8 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [iso20022](iso20022.md) | Which fields to honour, accept or refuse; BICs; and a gateway that can be killed at any point |
 | [api-limits](api-limits.md) | One bound on the memory of all calls, and pages of one height |
 | [authorisations](authorisations.md) | Proving who signed, after the keys have been replaced |
+| [keys](keys.md) | Encrypted key files, the HSM, and keeping the vote key from the ledger node |
+| [users](users.md) | Users and four eyes, the ways round a limit, and what they cost |
 | [joint-quorums](joint-quorums.md) | Changing the stake table without a pause |
 | [handovers](handovers.md) | Receipts that outlive the table that signed them |
 | [integrators](integrators.md) | Fields beside the bytes, BLS without cgo, and OpenAPI |

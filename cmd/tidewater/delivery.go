@@ -39,6 +39,7 @@ func (d *delivery) send(command *cobra.Command, in instruction.Instruction, sign
 		again, err := "run the same command again", c.Ready(ctx)
 		if err == nil && in.Ref == "" {
 			in.Ref, err = c.NewRef(ctx)
+			in.Ref = signers[0].OwnRef(in.Ref)
 			again += fmt.Sprintf(" with --ref '%s'", in.Ref)
 		}
 		if err != nil {

@@ -75,6 +75,7 @@ func (s *submission) run(command *cobra.Command, in instruction.Instruction) err
 	}
 	if in.Ref == "" {
 		err = s.ifOnline(command, func(ctx context.Context, c *client.Client) (err error) { in.Ref, err = c.NewRef(ctx); return err })
+		in.Ref = signers[0].OwnRef(in.Ref)
 		if in.Checked = client.MadeUpAt(in.Ref); err != nil {
 			return fmt.Errorf("give a --ref, since to make one up takes the network: %w", err)
 		}

@@ -74,9 +74,16 @@ func printTrades(output io.Writer, member uint64, open client.OpenTrades) error 
 			amount = instruction.FormatAmount(in.Currency, in.Amount)
 		}
 		fmt.Fprintf(table, "%s\t%s\t%v\t%v\t%s\t%s\t%s\t%s\t%s\n", awaited(member, t), printable(in.Ref),
-			in.From, in.To, in.ISIN, quantity, in.Currency, amount, formatTime(t.Lapse))
+			accountIfAny(in.From), accountIfAny(in.To), in.ISIN, quantity, in.Currency, amount, formatTime(t.Lapse))
 	}
 	return table.Flush()
+}
+
+func accountIfAny(account instruction.Account) string {
+	if account.ID == "" {
+		return ""
+	}
+	return account.String()
 }
 
 // awaited says what a trade waits for, and from whom.

@@ -110,6 +110,7 @@ func TestAFirmsDayWithUsersAndItsRootInAnHSM(t *testing.T) {
 	f.run("deliver --key anna.key --ref A-6"+sale, "step unmatched")
 	f.run("receive --key members/4.key --ref R-1"+sale, "step awaiting date")
 	f.run("deliver --key anna.key --ref A-7"+sale, "step unmatched")
+	f.run("hold --key anna.key --target A-7", "outcome settled")
 	f.run("deliver --key ben.key --ref B-3"+sale, "step unmatched")
 	f.run(annaPays+"--amount 500 --ref A-8", "step awaiting approval")
 	f.run("user list --key anna.key", "USD=100.00/150.00 bonds=50/50", "no ben")
@@ -142,6 +143,8 @@ func TestTwoOfThreeRootsAddAUserOffline(t *testing.T) {
 
 	f.run(add + f.run("keygen user --member 2 --plain --out anna.key") + " --name anna --role instruct --accounts 1,2 --prefix A --limit USD=5 --until 2999-01-01 --ref U-2 --draft add.draft" + offline)
 	f.run("cosign add.draft --submit --no-wait --receipt add.json", "step awaiting approval")
+	f.run("trades --key third.key", "approval of this ADD_USER U-2", "no 0/")
+	f.run("statement --from today --to today --key third.key", "ADD_USER", "awaiting approval")
 	f.run("positions --key anna.key", fails, "is unknown")
 	f.run("approve U-2 --step add.json --draft ok.draft --key "+second+offline, "name anna", "USD=5.00/5.00")
 	f.run("cosign ok.draft --submit", "outcome settled")

@@ -88,7 +88,10 @@ func (s *script) replayAtOtherBudgets() {
 		p.Limits.Budget = budget
 		for i, block := range s.blocks {
 			p.upset(i%2 == 0)
+			p.Apply(block)
+			p.Undo()
 			p.apply(block)
+			p.checkPages()
 		}
 		p.catchUp()
 		for _, name := range slices.Concat(slices.Sorted(maps.Keys(s.play.fates)), slices.Sorted(maps.Keys(p.fates))) {

@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
+	"reflect"
 	"strconv"
 	"strings"
 
@@ -20,10 +22,13 @@ func (s *script) findTarget(in *instruction.Instruction, keyVersion uint64) {
 	if target, found := s.sent[in.Target]; found && in.Kind == instruction.Approve {
 		target.Amount += uint64(in.TermsHash[0])
 		target.Expiry = in.Expiry
-		*in = target.Approval(target.height, instruction.Signer{Member: in.By, KeyVersion: keyVersion})
+		*in = target.Approval(target.height, instruction.Signer{Member: in.By, KeyVersion: cmp.Or(in.Version, keyVersion)})
 		in.Checked = 0
 	} else if found && target.Sender() != in.By && target.Kind == instruction.DVP {
 		in.TargetSender = new(target.Sender())
+	}
+	if in.Ref == "~own" {
+		in.Ref = instruction.Signer{KeyVersion: keyVersion}.OwnRef("~own-123456")
 	}
 	if _, found := s.sent[in.Ref]; !found {
 		s.sent[in.Ref] = sent{*in, s.play.tip().Height + 1}
@@ -87,4 +92,17 @@ func setRights(r *instruction.Rights, name, value string) (known bool) {
 		return false
 	}
 	return true
+}
+
+// checkPages lists a member's open instructions a few at a time, across trades, payouts and what awaits approval.
+func (p *play) checkPages() {
+	_, want := p.OpenTrades(1)
+	var got []OpenTrade
+	for listing, more := (Listing{Member: 1, Limit: 2}), true; more; {
+		page := must.Get(p.ListOpenTrades(listing))
+		got, listing.Token, more = append(got, page.Items...), page.Next, page.Next != nil
+	}
+	if !reflect.DeepEqual(got, want) {
+		p.Fatalf("the pages have %d open instructions, of %d", len(got), len(want))
+	}
 }

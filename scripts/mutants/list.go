@@ -866,6 +866,8 @@ var mutants = []mutant{
 		`in.Concerns(token.Member) && `, ``, []string{api}},
 	{"a user reads a colleague's receipt by guessing its terms", replica + "/admission.go",
 		`view.ShowsAccountOf(in)`, `view.Shows(in)`, []string{api}},
+	{"a key uses up the ref of another's approval", ledger + "/users/register.go",
+		`!in.HasOwnApprovalRef()`, `false`, []string{ledger}},
 	{"a user approves its own instruction", ledger + "/users/approve.go",
 		`approver != signer && `, ``, []string{ledger}},
 	{"an approval need not sign the terms", ledger + "/users/approve.go",

@@ -14,12 +14,12 @@ const MaxUsers = 4096
 // Add is AddUser.
 func (x *Run) Add(p *state.Prepared) instruction.Outcome {
 	r, number := x.register, p.Key.UserNumber()
-	f, user := r.firm(p.By), r.Find(p.By, number)
+	user := r.Find(p.By, number)
 	isSame := func(own state.MemberKey) bool { return own.Key == p.Key }
 	switch namesake := r.names.Get(nameKey(p.By, p.Rights.Name)); {
 	case namesake != 0 && namesake != number, user != nil && (user.Key != p.Key || user.RevokedAt != 0), slices.ContainsFunc(x.Members.Find(p.By).Keys, isSame):
 		return instruction.UserTaken
-	case user == nil && f.added >= MaxUsers:
+	case user == nil && r.heads(p.By).added >= MaxUsers:
 		return instruction.LimitReached
 	case user == nil:
 		user = &User{MemberKey: state.MemberKey{Key: p.Key, Origin: p.OwnKey, Height: x.Height}, Rights: p.Rights}
@@ -36,15 +36,21 @@ func (x *Run) Add(p *state.Prepared) instruction.Outcome {
 
 // insert adds a user, and all that follows from it.
 func (r *Register) insert(member uint64, user *User) {
-	f := r.firm(member)
 	r.users.Put([2]uint64{member, user.Key.UserNumber()}, user)
-	if f.added++; user.RevokedAt == 0 {
+	r.countHeads(member, headcount{added: 1})
+	if user.RevokedAt == 0 {
 		r.names.Put(nameKey(member, user.Name), user.Key.UserNumber())
 		if user.Role == instruction.Root {
-			f.rootUsers++
+			r.countHeads(member, headcount{roots: 1})
 		}
 	}
-	r.firms.Put([1]uint64{member}, f)
+}
+
+func (r *Register) heads(member uint64) headcount { return r.headcounts.Get([1]uint64{member}) }
+
+func (r *Register) countHeads(member uint64, change headcount) {
+	old := r.heads(member)
+	r.headcounts.Put([1]uint64{member}, headcount{old.added + change.added, old.roots + change.roots})
 }
 
 func nameKey(member uint64, name string) [2]uint64 {
@@ -59,7 +65,7 @@ func (r *Register) HasKey(member uint64, key instruction.Key) bool {
 
 // roots counts a member's root keys.
 func (x *Run) roots(member uint64) int {
-	count := x.register.firm(member).rootUsers
+	count := x.register.heads(member).roots
 	if x.isRoot(member, x.ownVersion(member)) {
 		count++
 	}
@@ -91,17 +97,17 @@ func (x *Run) Revoke(member, version uint64) instruction.Outcome {
 
 func (x *Run) revoke(member, version uint64) {
 	r := x.register
-	f := r.firm(member)
 	if user := r.Find(member, version); user == nil {
+		f := r.firm(member)
 		f.revokedVersion, f.revokedAt = version, x.Height
+		r.firms.Put([1]uint64{member}, f)
 	} else {
 		x.own(member, user).RevokedAt = x.Height
 		r.names.Remove(nameKey(member, user.Name))
 		if user.Role == instruction.Root {
-			f.rootUsers--
+			r.countHeads(member, headcount{roots: -1})
 		}
 	}
-	r.firms.Put([1]uint64{member}, f)
 	x.cancelSigned(member, version, version)
 	x.rest.StopSignedWith(member, version)
 }

@@ -18,8 +18,10 @@ import (
 // A Register is the users of all members after one block. The zero value has none. It never changes once its block has
 // been executed, and later blocks' registers share its memory.
 type Register struct {
-	// firms has, by their ids, only the members that have ever had a user or a policy.
-	firms btree.Tree[[1]uint64, firm]
+	// firms has, by their ids, only the members that have set a policy or revoked their own key. So the others
+	// cost next to nothing.
+	firms      btree.Tree[[1]uint64, firm]
+	headcounts btree.Tree[[1]uint64, headcount]
 	// users is by member and number.
 	users btree.Tree[[2]uint64, *User]
 	// names has the numbers of the users that are not revoked, by nameKey.
@@ -30,12 +32,13 @@ type Register struct {
 // A firm is what the register knows of one member.
 type firm struct {
 	policy instruction.Policy
-	// added counts its users, and rootUsers those that are roots and not revoked.
-	added, rootUsers int
 	// revokedVersion is the last version of the member's own key that a RevokeUser has named, and revokedAt the height
 	// at which it did, or 0.
 	revokedVersion, revokedAt uint64
 }
+
+// A headcount is how many users a member has ever added, and how many are roots and not revoked.
+type headcount struct{ added, roots int }
 
 // A User is a key that a member has added. It is kept when it is revoked, since old signatures must still be checked.
 type User struct {
@@ -120,18 +123,21 @@ func (r *Register) Authorise(in *instruction.Instruction, now int64) error {
 		switch {
 		case err != nil:
 			return err
+		case in.Kind == instruction.Approve && !in.HasOwnApprovalRef(): // Or a stolen root could use up the others' approvals.
+			return instruction.SignerNotPermitted.At("ref", "is not the one for this key's approval of these terms")
 		case rights == ownKeysRights:
 		case rights.Role < leastRole(in, i):
 			return fault(instruction.SignerNotPermitted, s.Member, s.KeyVersion, fmt.Sprintf("has the role %v, which may not sign this %v", rights.Role, in.Kind))
-		case i == 0 && !strings.HasPrefix(in.Ref, rights.Prefix) && !isMadeUp(in.Ref):
+		case i == 0 && in.Kind != instruction.Approve && !strings.HasPrefix(in.Ref, rights.Prefix) && !hasMadeUpRef(in):
 			return instruction.SignerNotPermitted.At("ref", "this user's refs must begin with %q", rights.Prefix)
 		}
 	}
 	return nil
 }
 
-// isMadeUp reports whether a ref is of the kind that clients make up, which nobody can guess.
-func isMadeUp(ref string) bool { return strings.HasPrefix(ref, "~") }
+func hasMadeUpRef(in *instruction.Instruction) bool {
+	return strings.HasPrefix(in.Ref, "~") && in.Ref == instruction.Signer{KeyVersion: in.Signatures[0].KeyVersion}.OwnRef(in.Ref)
+}
 
 // leastRole returns the role that it takes to be one of an instruction's signers. A kind that is not named here takes the
 // member's own key, as the operators' kinds do.
@@ -149,7 +155,7 @@ func leastRole(in *instruction.Instruction, signer int) instruction.UserRole {
 	case instruction.Approve:
 		return instruction.Approver
 	case instruction.RevokeUser:
-		if in.Version == in.Signatures[0].KeyVersion && isMadeUp(in.Ref) {
+		if in.Version == in.Signatures[0].KeyVersion && hasMadeUpRef(in) {
 			return instruction.Reader
 		}
 		return instruction.Root

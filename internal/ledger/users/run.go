@@ -27,7 +27,7 @@ type Run struct {
 
 // Begin starts a block. It also returns the block's own register, which it goes on to change.
 func Begin(u *state.Update, parent *Register, rest Rest) (*Run, *Register) {
-	own := &Register{firms: parent.firms.Fork(), users: parent.users.Fork(), names: parent.names.Fork(), queue: parent.queue.fork()}
+	own := &Register{firms: parent.firms.Fork(), headcounts: parent.headcounts.Fork(), users: parent.users.Fork(), names: parent.names.Fork(), queue: parent.queue.fork()}
 	return &Run{Update: u, register: own, rest: rest, today: u.Calendar.DateAt(u.Time)}, own
 }
 
@@ -44,7 +44,7 @@ func (x *Run) own(member uint64, user *User) *User {
 // Admit judges an instruction that has passed Authorise and has used its ref. Unless the instruction is to be carried
 // out now, it is stopped: with a refusal, or with Reported if it awaits approval.
 func (x *Run) Admit(p *state.Prepared, body []byte) (_ instruction.Outcome, stopped bool) {
-	if x.register.firms.Len() == 0 {
+	if x.register.firms.Len() == 0 && !slices.ContainsFunc(p.Signatures, func(s instruction.Signature) bool { return s.KeyVersion >= instruction.FirstUser }) {
 		return state.Unrefused, false
 	}
 	terms := x.termsAtStake(&p.Instruction)

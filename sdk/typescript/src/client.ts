@@ -94,9 +94,11 @@ export class Client {
     }
   }
 
-  /** newRef makes up a ref that never needs an archive: ~, a final height, a dot and 22 random characters. Keep it until you have its answer. */
-  async newRef(signal = AbortSignal.timeout(defaultWaitMs)): Promise<string> {
-    return `~${await this.nodes.recentHeight(signal)}.${toBase64URL(randomBytes(16))}`;
+  /** newRef makes up a ref that never needs an archive: ~, a final height, a dot and 22 random characters. Keep it until you have its answer.
+   * A user that is held to a prefix must give its signer, since its made-up refs end in its number. */
+  async newRef(signal = AbortSignal.timeout(defaultWaitMs), user?: Signer): Promise<string> {
+    const number = user?.keyVersion.toString(16).padStart(6, "0") ?? "";
+    return `~${await this.nodes.recentHeight(signal)}.${toBase64URL(randomBytes(16)).slice(number.length)}${number}`;
   }
 
   /** feed gives the signer's history page by page, each proven to be true and to leave nothing out. It looks for an archive if it must. */
