@@ -112,6 +112,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [integrators](integrators.md) | Fields beside the bytes, BLS without cgo, and OpenAPI |
 | [salts](salts.md) | Keeping a published hash from confirming a guess at a trade |
 | [console](console.md) | The console and the TypeScript client |
+| [typescript-client](typescript-client.md) | The TypeScript client in format 2 |
 
 ## Bugs
 
@@ -308,7 +309,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [187](bugs/bug-187-a-due-part-has-no-claim.md) | netting gives a lesser trade what a due trade in parts would have had | mended |
 | [188](bugs/bug-188-settled-after-its-give-up.md) | a postponed trade settles after its give-up time | mended |
 | [189](bugs/bug-189-no-reserve-behind-retries.md) | a trade that is postponed for a backlog of retries loses its bonds to a lesser one | mended |
-| [190](bugs/bug-190-typescript-asks-about-every-open-trade.md) | the TypeScript client is late if it follows many thousands of open trades | **open** |
+| [190](bugs/bug-190-typescript-asks-about-every-open-trade.md) | the TypeScript client is late if it follows many thousands of open trades without a key | **open** |
 | [191](bugs/bug-191-no-amendment-without-credible-nodes.md) | no amendment was sent unless a third of stake could be reached | mended |
 | [192](bugs/bug-192-judged-by-the-epoch-that-it-made.md) | an amendment in force was said to lack signatures | mended |
 | [193](bugs/bug-193-retracted-and-made-anew.md) | a second machine made a retracted amendment anew, and called it no new one | mended |
@@ -349,7 +350,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [228](bugs/bug-228-the-only-address-had-gone.md) | after a lost disk, a validator knew only the address of one that had gone | **open** |
 | [229](bugs/bug-229-rotate-keys-without-the-founders.md) | `rotate-keys` found no node once the founders had gone | mended |
 | [230](bugs/bug-230-amending-behind-a-waiting-list.md) | the commands can't amend the table behind a waiting list of other operators | **open** |
-| [231](bugs/bug-231-typescript-shared-call-in-an-outage.md) | in an outage, the TypeScript client's shared calls can make an ending late | **open** |
+| [231](bugs/bug-231-typescript-shared-call-in-an-outage.md) | in an outage, the TypeScript client's shared calls can make an ending late | mended |
 | [232](bugs/bug-232-giving-way-to-a-held-back-trade.md) | fed retries hold up a funded dated trade for far more than 64 cycles | **open** |
 | [233](bugs/bug-233-held-back-to-a-wrong-ending.md) | a trade that is held back for a hopeless one lapses, or has another refused | **open** |
 | [234](bugs/bug-234-joining-by-every-founder.md) | a newcomer that joined by every founder trusted them all, and asked them slowly | mended |

@@ -21,3 +21,5 @@ We then had a shared call ask again by itself, up to five times, about the trade
 It takes a call that gives only what is new, as the Go client's stream does. Even then one thread verifies only about 3,000 receipts a second.
 
 **Test.** sdk/typescript/test/following.test.ts has one that is expected to fail.
+
+**Later.** [Mended](../typescript-client.md#open-trades) for a caller that gives its key.

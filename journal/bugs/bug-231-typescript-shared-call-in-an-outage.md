@@ -12,3 +12,5 @@ In a second round, after the fix for bug 223, no block was over 2 s late, and so
 **Fix.** None, and we tried none. A shorter wait would have the client ask about every trade more often, which makes [bug 190](bug-190-typescript-asks-about-every-open-trade.md) worse. Both take a call that gives only what is new, as the Go client's stream does.
 
 **Test.** sdk/typescript/test/following.test.ts has one that is expected to fail.
+
+**Later.** [Mended](../typescript-client.md#open-trades), and that test now passes.

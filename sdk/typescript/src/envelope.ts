@@ -10,7 +10,11 @@ import { join, list, saltSize, u8, varint } from "./wire.js";
 const maxLoad = 500_000;
 const maxCount = 4096;
 
-const executionCost = ({ terms: { kind, schedule } }: Body): number => (kind === "CANCEL" ? 500 : !schedule && (kind === "FOP" || kind === "DVP" || kind === "PAY") ? 0 : 300);
+/** executionCost is in bytes: docs/network.md. */
+function executionCost({ terms }: Body): number {
+  if (!terms.schedule && ["FOP", "DVP", "PAY"].includes(terms.kind)) return 48;
+  return ("from" in terms && "to" in terms) || ["CANCEL", "HOLD", "RELEASE", "VOID", "OPEN"].includes(terms.kind) ? 160 : 1200;
+}
 
 /** seal makes as few envelopes as it can of bodies that all name the same signers, at the same time. The keys are in those signers' order. */
 export async function seal(chainId: Uint8Array, bodies: Body[], keys: Signer[], newSeed = (): Uint8Array => randomBytes(saltSize)): Promise<{ bytes: Uint8Array; count: number }[]> {

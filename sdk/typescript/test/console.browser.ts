@@ -249,7 +249,7 @@ test("the console", { timeout: 600_000 }, async (t) => {
 
   await step("explains a stall", async () => {
     await page.click("header >> text=Network");
-    devnet.obey("kill 3");
+    devnet.obey("kill 4"); // Validator 3 is the last anchor. Without it, only a collector that happens to be alive counts the stake.
     await shows(page, "[data-condition=emergency] #reason", "the rest run in parallel");
     await shows(page, "#verdict", "Stalled");
     await shows(page, "#reason", "no quorum");

@@ -94,6 +94,12 @@ test("on a real network", { timeout: 180_000 }, async (t) => {
     await assert.rejects(openKeyFile(devnet.read("5.key")), /is encrypted/);
   });
 
+  await t.test("nodes take the fullest envelopes of a costly kind", async () => {
+    const [signer, until] = [devnet.signer(4), BigInt(Date.now() + 5_000)];
+    const endings = await Promise.all(Array.from({ length: 500 }, (_, i) => client.transfer({ kind: "RESERVE", ref: `R-${i}`, by: 4n, target: `draft ${i}`, until }, signer)));
+    assert.equal(new Set(endings.map(({ instruction }) => instruction.terms.ref)).size, 500);
+  });
+
   await t.test("a wrong signature is rejected", async () => {
     const signed = await devnet.sign(trade("T-3", 1n), 1, 2);
     await assert.rejects(client.submit({ ...signed, terms: trade("T-3", 2n) }), Rejected);

@@ -28,7 +28,7 @@ test("two trades are the envelope that docs/encoding.md prints, and many take se
   const sealAll = (all: Terms[]) => seal(chainId, all.map((each) => ({ terms: each, checked: 300n, expiry, signatures })), [signer(5n), signer(2n)], () => new Uint8Array(16).fill(1));
   const [{ bytes }] = await sealAll([terms, { ...terms, ref: "T-2" }]);
   assert.equal(Buffer.from(bytes).toString("hex"), printed.replace(/\s/g, ""));
-  assert.deepEqual((await sealAll(Array(2000).fill({ ...terms, schedule: { wait: true } }))).map(({ count }) => count), [1362, 638]);
+  assert.deepEqual((await sealAll(Array(3000).fill({ ...terms, schedule: { wait: true } }))).map(({ count }) => count), [2202, 798]);
 });
 
 test("every kind's body is encoded as in Go", () => {
