@@ -82,14 +82,18 @@ func (r *Receipt) fileFields() []Field {
 func (r *Receipt) MarshalJSON() ([]byte, error) { return marshalFields(r.fileFields()) }
 
 func marshalFields(fields []Field) ([]byte, error) {
-	var out []byte
-	separator := '{'
+	size := 2
+	for _, field := range fields {
+		size += len(field.Name) + len(field.Value) + len(`,"":""`)
+	}
+	out, separator := make([]byte, 0, size), byte('{')
 	for _, field := range fields {
 		value, err := json.Marshal(field.Value)
 		if err != nil {
 			return nil, err
 		}
-		out, separator = fmt.Appendf(out, "%c%q:%s", separator, field.Name, value), ','
+		out = append(append(out, separator, '"'), field.Name...) // No name needs an escape.
+		out, separator = append(append(out, '"', ':'), value...), ','
 	}
 	return append(out, '}'), nil
 }

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -27,7 +29,8 @@ func printable(text string) string {
 
 // printFields prints names and values in two columns, with amounts in their currency's decimals.
 func printFields(output io.Writer, fields []receipt.Field) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	buffered := bufio.NewWriter(output) // The table writes each cell by itself.
+	table := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
 	currency := asObject(fields)["currency"]
 	for _, field := range fields {
 		if units, err := strconv.ParseUint(field.Value, 10, 64); err == nil && strings.HasSuffix(field.Name, "amount") {
@@ -38,7 +41,7 @@ func printFields(output io.Writer, fields []receipt.Field) error {
 		}
 		fmt.Fprintf(table, "%s\t%s\n", field.Name, printable(field.Value))
 	}
-	return table.Flush()
+	return errors.Join(table.Flush(), buffered.Flush())
 }
 
 func printReceipt(output io.Writer, r *receipt.Receipt, asJSON bool) error {

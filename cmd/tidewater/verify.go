@@ -149,14 +149,15 @@ func (v *verification) verifyFile(command *cobra.Command, path string) error {
 
 // verify returns what a proof proves.
 func (v *verification) verify(data []byte) (_ []receipt.Field, err error) {
-	if receipt.IsStatement(data) {
+	mayBeOther := !receiptfile.OpensAsReceipt(data) // Each test for another kind parses all of it.
+	if mayBeOther && receipt.IsStatement(data) {
 		return v.verifyStatement(data)
 	}
-	if statement.IsProven(data) {
+	if mayBeOther && statement.IsProven(data) {
 		return v.verifyPeriod(data)
 	}
 	var proof interface{ Fields() []receipt.Field }
-	if receipt.IsAuthorisation(data) {
+	if mayBeOther && receipt.IsAuthorisation(data) {
 		proof, err = v.verifier.VerifyAuthorisation(data)
 	} else {
 		proof, err = v.verifier.Verify(data)

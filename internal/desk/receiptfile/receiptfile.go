@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"github.com/tidewater-clearing/tidewater/internal/storage/durable"
 	"github.com/tidewater-clearing/tidewater/internal/storage/filelock"
@@ -25,6 +27,9 @@ const Extension = ".jsonl"
 
 // lineStart opens every line that a Writer writes, of any format.
 const lineStart = `{"format":"tidewater receipt `
+
+// OpensAsReceipt reports whether data begins as a Writer's lines do.
+func OpensAsReceipt(data []byte) bool { return bytes.HasPrefix(data, []byte(lineStart)) }
 
 // A Writer adds receipts to a file. It never removes one, since a node may have pruned it since.
 type Writer struct {
@@ -74,7 +79,7 @@ func (w *Writer) readOn() error {
 			w.note(name, len(line)+1)
 			_, err = w.file.WriteString("\n")
 			return err
-		case err == io.EOF && (bytes.HasPrefix(line, []byte(lineStart)) || bytes.HasPrefix([]byte(lineStart), line)):
+		case err == io.EOF && (OpensAsReceipt(line) || bytes.HasPrefix([]byte(lineStart), line)):
 			return os.Truncate(w.file.Name(), w.whole) // Windows refuses that through a file that is open for appending.
 		default:
 			return fmt.Errorf("line %d is not a receipt", w.lines+1)
@@ -90,13 +95,17 @@ func (w *Writer) note(name [sha256.Size]byte, length int) {
 // leaves out the finality proof, since two nodes may prove one block with different signers.
 func nameOf(line []byte) (name [sha256.Size]byte, isReceipt bool) {
 	var fields struct {
-		Block     string `json:"block_hash"`
+		Height    string `json:"height"`
 		Inclusion string `json:"inclusion"`
 	}
 	if json.Unmarshal(line, &fields) != nil || fields.Inclusion == "" {
 		return name, false
 	}
-	return sha256.Sum256([]byte(fields.Block + fields.Inclusion)), true
+	return nameBy(fields.Height, fields.Inclusion), true
+}
+
+func nameBy(height, inclusion string) [sha256.Size]byte {
+	return sha256.Sum256([]byte(height + " " + inclusion))
 }
 
 // Add writes a receipt, unless the file has it.
@@ -105,7 +114,8 @@ func (w *Writer) Add(r *receipt.Receipt) error {
 	if err != nil {
 		return err
 	}
-	name, _ := nameOf(line)
+	_, inclusion := r.Parts()
+	name := nameBy(strconv.FormatUint(r.Height, 10), hex.EncodeToString(inclusion))
 	return locked(w.file, func() error {
 		if err := w.readOn(); err != nil || w.held[name] {
 			return err

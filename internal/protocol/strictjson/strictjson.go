@@ -52,8 +52,9 @@ func Unmarshal(text []byte, into any) error {
 	return cmp.Or(compare("", given, wanted), checkTypes("", given, reflect.TypeOf(into)))
 }
 
-// escapes matches each escape in a string. Its group is a surrogate that is not one of a pair.
-var escapes = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f]..)|\\.`)
+// escapes matches each escape in a string. Its group is a surrogate that is not one of a pair. It opens with
+// the backslash alone, which lets the search skip to the next one.
+var escapes = regexp.MustCompile(`\\(?i:ud[89ab]..\\ud[c-f]..|(ud[89a-f]..)|.)`)
 
 // CheckText refuses bytes that are not UTF-8, and half of a surrogate pair. The standard decoder reads either as U+FFFD,
 // and a reader in another language as something else.
@@ -63,7 +64,7 @@ func CheckText(text []byte) error {
 	}
 	for _, escape := range escapes.FindAllSubmatch(text, -1) {
 		if escape[1] != nil {
-			return fmt.Errorf("%s is half of a surrogate pair", escape[1])
+			return fmt.Errorf("%s is half of a surrogate pair", escape[0])
 		}
 	}
 	return nil
