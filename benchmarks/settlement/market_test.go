@@ -27,6 +27,7 @@ const (
 // A market is a ledger of 180 members.
 type market struct {
 	*ledger.Ledger
+	file   *genesis.File
 	now    int64
 	height uint64
 	// keys has the version with which each member signs, if that is not its first.
@@ -43,7 +44,7 @@ func openMarket(holdings []ledger.Holding, accounts []ledger.Account, quotas gen
 	file := &genesis.File{Opening: must.Get(ledger.WriteOpening(&opening, holdings, accounts...)), Settlement: quotas}
 	ledgertest.NewMarket(1).Found(file)
 	file.Parameters, file.Validators = genesis.DefaultParameters(), []genesis.Validator{{Stake: 1}}
-	return &market{Ledger: must.Get(ledger.Open(file, &opening, int64(opening.Len()))), now: midnight - hour}
+	return &market{Ledger: must.Get(ledger.Open(file, &opening, int64(opening.Len()))), file: file, now: midnight - hour}
 }
 
 // pair executes the next block of instructions and its closing block, and returns their leaves.

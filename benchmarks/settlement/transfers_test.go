@@ -1,14 +1,17 @@
 package settlement
 
 import (
+	"bytes"
 	"fmt"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 // A manner is how desks instruct their immediate transfers.
@@ -36,6 +39,7 @@ func BenchmarkTransfers(b *testing.B) {
 					}
 				})
 			}
+			b.Run("checkpoint", m.timeCheckpoint)
 		})
 	}
 }
@@ -93,4 +97,23 @@ func (m *market) timeTransfers(b *testing.B, blocks []ledger.Block, transfers in
 	if unsettled != 0 {
 		b.Errorf("%d instructions have not settled", unsettled)
 	}
+}
+
+func (m *market) timeCheckpoint(b *testing.B) {
+	for b.Loop() {
+		var saved bytes.Buffer
+		snapshot, start := m.Snapshot(), time.Now()
+		must.Do(snapshot.Write(&saved))
+		snapshot.Release()
+		b.ReportMetric(time.Since(start).Seconds(), "s-to-write")
+		b.ReportMetric(float64(saved.Len())/1e6, "MB-written")
+
+		before, start := liveBytes(), time.Now()
+		restored, _, err := ledger.Restore(m.file, m.height, &saved, int64(saved.Len()))
+		must.Do(err)
+		b.ReportMetric(time.Since(start).Seconds(), "s-to-restore")
+		b.ReportMetric((liveBytes()-before)/1e6, "MB-live")
+		runtime.KeepAlive([]any{restored, &saved})
+	}
+	b.ReportMetric(0, "ns/op")
 }
