@@ -75,8 +75,5 @@ func ours(d *day) []bool {
 	for number, trade := range d.trades {
 		candidates[number].Trade = trade
 	}
-	effort := netting.EffortFor(len(candidates), true)
-	effort.Value = netting.Budget
-	taken := netting.Choose(candidates, d.balances, effort).Taken
-	return taken
+	return netting.Choose(candidates, d.balances, netting.EffortFor(len(candidates), true)).Taken
 }

@@ -145,14 +145,15 @@ func (d *day) holdings() (holdings []ledger.Holding) {
 }
 
 // BenchmarkDay reports how many seconds of blocks it takes until every trade has had an outcome, and the share of the value
-// that has settled three cycles later. It fails if that is below the least that we accept.
+// that has settled three cycles later. It fails if that is below the least that we accept:
+// journal/settlement-clock.md says where those figures are from.
 func BenchmarkDay(b *testing.B) {
 	for _, test := range []struct {
 		trades int
 		shape  shape
 		least  float64
 	}{
-		{100_000, funded, 100}, {100_000, exact, 100}, {100_000, chains, 91.3}, {100_000, hurried, 91.3}, {100_000, mixed, 41.0},
+		{100_000, funded, 100}, {100_000, exact, 100}, {100_000, chains, 91.2}, {100_000, hurried, 91.2}, {100_000, mixed, 41.0},
 		{500_000, funded, 100}, {500_000, chains, 86}, {500_000, mixed, 41.0},
 		{1_000_000, funded, 100}, {1_000_000, exact, 100}, {1_000_000, payments, 100}, {1_000_000, chains, 87.0}, {1_000_000, mixed, 46.8},
 		{2_000_000, chains, 86.2},

@@ -62,9 +62,9 @@ func EffortFor(trades int, thorough bool) Effort {
 	const stepsPerTrade, prioritySteps, furtherSteps = 1000, 8_000_000, 1_000_000
 	paid := stepsPerTrade * trades
 	if thorough {
-		return Effort{paid, prioritySteps, furtherSteps}
+		return Effort{min(paid, Budget), prioritySteps, furtherSteps}
 	}
-	return Effort{paid, min(paid, prioritySteps), min(paid, furtherSteps)}
+	return Effort{min(paid, Budget), min(paid, prioritySteps), min(paid, furtherSteps)}
 }
 
 // A Choice says, for each candidate, whether it is to settle, and whether it was put off for the sake of those with

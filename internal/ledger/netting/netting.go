@@ -32,8 +32,8 @@ type Leg struct {
 // A Trade settles both of its legs or neither. No position is used for both securities and cash.
 type Trade struct{ Securities, Cash Leg }
 
-// Budget is enough steps for 20,000 trades. They take at most about 0.2 s.
-const Budget = 20_000_000
+// Budget is the most steps that the ledger gives Select. They take about 0.15 s, and twice as many gain at most 0.2% of value.
+const Budget = 10_000_000
 
 // MaxTrades is the most that Select considers. It keeps sums of values from overflowing.
 const MaxTrades = 1 << 17
