@@ -138,7 +138,7 @@ func (x *Run) admitNext() bool {
 		x.prefetchDue()
 	}
 	if t := dated.trade; !x.stopUnlessLive(t) {
-		x.Charge(state.AdmitWork)
+		x.Charge(state.AdmitWork + t.surcharge())
 		x.register.admitted = next
 		x.refile(filing{t, false}, filing{t, true})
 		x.register.stir(t.lacks(), t.priority)

@@ -104,6 +104,7 @@ func (x *Run) end(old *trade, outcome instruction.Outcome) {
 // report writes an outcome for each of a changed trade's instructions. If the trade is still open, a copy of it takes
 // the place of old, which is nil for a new trade. Copying only then keeps a trade that ends at once off the heap.
 func (x *Run) report(old, t *trade, outcome instruction.Outcome, progress instruction.Progress) {
+	x.Charge(2 * t.surcharge())
 	shared := x.Said(progress)
 	for i := range t.instructions() {
 		open := &t.sides[i]
@@ -122,6 +123,13 @@ func (x *Run) report(old, t *trade, outcome instruction.Outcome, progress instru
 	if t.request != nil {
 		x.answerRequest(*t.request, outcome)
 	}
+}
+
+func (t *trade) surcharge() int {
+	if t.borrowed {
+		return state.SpareRoomWork
+	}
+	return 0
 }
 
 // answerRequest ends a Cancel that was waiting for the other side's, now that its trade has ended. The Cancel has
