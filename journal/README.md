@@ -34,6 +34,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [throughput](throughput.md) | What limited the rate, before every relay batched |
 | [cometbft](cometbft.md) | Making the comparison fair |
 | [lifecycle](lifecycle.md) | A million trades that wait, at a bounded cost to each block |
+| [settlement-clock](settlement-clock.md) | A backlog that only delays: the property, large days, hostile members and the night |
 | [netting](netting.md) | Which waiting trades settle together, against the linear relaxation |
 | [accounts](accounts.md) | Members' own identifiers at little cost, and keeping dust out |
 | [payouts](payouts.md) | Paying all holders of a bond or none, without a long block |
@@ -42,6 +43,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 |---|---|
 | [bare-batches](bare-batches.md) | Batches without desks' signatures, from when leaves were sent them |
 | [execution](execution.md) | Positions and open trades in memory, a few microseconds a transfer |
+| [flat-tables](flat-tables.md) | A table for each account against packed pages, and matching by a hash |
 | [credible-nodes](credible-nodes.md) | Whose word the client takes when there is no proof |
 | [refusals](refusals.md) | Slowing a flood of refused calls, but not a desk at the same address |
 | [cost](cost.md) | What grows with age, packed positions, and why the ref log had no bound |
@@ -288,7 +290,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [166](bugs/bug-166-amendment-run-again.md) | an amendment that was run again was called rejected, or was made twice | mended |
 | [167](bugs/bug-167-one-line-hides-the-others.md) | one line made `submit` call others unknown, and `--in-order` went on past it | mended |
 | [168](bugs/bug-168-twin-listed-as-failed.md) | a statement listed as failed what had settled as a twin | mended |
-| [169](bugs/bug-169-too-many-sources-to-search.md) | a backlog can delay a stranger that very many trades would pay, and make its other trades lapse | **open** |
+| [169](bugs/bug-169-too-many-sources-to-search.md) | a backlog can delay a stranger that very many trades would pay, and make its other trades lapse | mended |
 | [170](bugs/bug-170-settled-after-its-give-up.md) | a trade that was first sent days after its give-up time settled | mended |
 | [171](bugs/bug-171-the-quicker-observer-was-believed.md) | of a desk's two observers, the one that was cut off gave its old positions | mended |
 | [172](bugs/bug-172-a-backup-without-signatures-crawled.md) | an archive took a backup's blocks at a crawl if they lacked desks' signatures | mended |
@@ -332,15 +334,15 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [210](bugs/bug-210-new-operator-repeats.md) | a new operator who repeated an old amendment was told that it was no operator | mended |
 | [211](bugs/bug-211-draft-of-a-twin.md) | a second machine's draft brings back a retracted amendment | mended |
 | [212](bugs/bug-212-junk-raises-every-relays-odds.md) | junk raises every relay's odds, and one round of submissions then overruns the window | **open** |
-| [213](bugs/bug-213-a-fed-backlog-of-retries.md) | a member that keeps feeding retries holds up a stranger's funded trades | **open** |
+| [213](bugs/bug-213-a-fed-backlog-of-retries.md) | a member that keeps feeding retries holds up a stranger's funded trades | mended |
 | [214](bugs/bug-214-held-back-until-it-lapsed.md) | in a backlog, covered trades were held back until they lapsed, with no try | mended |
 | [215](bugs/bug-215-a-sound-sector-cut-off.md) | a read error that passed cut sound blocks off a bundle | mended |
 | [216](bugs/bug-216-the-spare-index-lost-places.md) | a bundle's spare index lost places | mended |
 | [217](bugs/bug-217-a-forged-block-outlived-its-height.md) | the clients kept a block that a retired table had made up | mended |
 | [218](bugs/bug-218-a-fork-missed-on-slow-calls.md) | an observer took a fork for a lie if calls were slow | mended |
 | [219](bugs/bug-219-a-repair-hid-a-wrong-clock.md) | an archive that was repairing did not report its wrong clock | mended |
-| [220](bugs/bug-220-refused-after-a-search-was-cut-short.md) | a trade is refused because the search for its sources was cut short | **open** |
-| [221](bugs/bug-221-a-held-back-source-among-too-many.md) | a trade with very many sources is refused while one of them is still held back | **open** |
+| [220](bugs/bug-220-refused-after-a-search-was-cut-short.md) | a trade is refused because the search for its sources was cut short | mended |
+| [221](bugs/bug-221-a-held-back-source-among-too-many.md) | a trade with very many sources is refused while one of them is still held back | mended |
 | [222](bugs/bug-222-a-genesis-in-the-future.md) | a genesis that was dated in the future put the chain's time ahead | mended |
 | [223](bugs/bug-223-typescript-among-silent-relays.md) | with open trades, the TypeScript client was late when many relays were silent | mended |
 | [224](bugs/bug-224-a-receipt-replaced-the-log.md) | a receipt for `/dev/stdout` replaced the file that the output went to | mended |
@@ -351,8 +353,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [229](bugs/bug-229-rotate-keys-without-the-founders.md) | `rotate-keys` found no node once the founders had gone | mended |
 | [230](bugs/bug-230-amending-behind-a-waiting-list.md) | the commands can't amend the table behind a waiting list of other operators | **open** |
 | [231](bugs/bug-231-typescript-shared-call-in-an-outage.md) | in an outage, the TypeScript client's shared calls can make an ending late | mended |
-| [232](bugs/bug-232-giving-way-to-a-held-back-trade.md) | fed retries hold up a funded dated trade for far more than 64 cycles | **open** |
-| [233](bugs/bug-233-held-back-to-a-wrong-ending.md) | a trade that is held back for a hopeless one lapses, or has another refused | **open** |
+| [232](bugs/bug-232-giving-way-to-a-held-back-trade.md) | fed retries hold up a funded dated trade for far more than 64 cycles | mended |
+| [233](bugs/bug-233-held-back-to-a-wrong-ending.md) | a trade that is held back for a hopeless one lapses, or has another refused | mended |
 | [234](bugs/bug-234-joining-by-every-founder.md) | a newcomer that joined by every founder trusted them all, and asked them slowly | mended |
 | [235](bugs/bug-235-no-archive-at-the-start.md) | a founder that was set up just at the chain's start was no archive | mended |
 | [236](bugs/bug-236-a-rotation-sent-without-its-keys.md) | a rotation was sent again though its new keys were gone | mended |
@@ -366,7 +368,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [244](bugs/bug-244-slow-anchors-at-full-size.md) | on 2,000 simulated validators, the chain collapsed when the largest 100 were lost | mended |
 | [245](bugs/bug-245-seals-kept-from-captured-leaves.md) | nothing becomes final while attackers carry some leaves' votes, and keep back the seals | mended |
 | [265](bugs/bug-265-multipath-tcp.md) | a listener's sockets ignored their options | fixed |
-| [246](bugs/bug-246-lapsed-between-two-turns.md) | a postponed trade lapses though its cash came in time | **open** |
+| [246](bugs/bug-246-lapsed-between-two-turns.md) | a postponed trade lapses though its cash came in time | mended |
 | [273](bugs/bug-273-a-bare-quorum-and-a-real-desk.md) | a bare quorum with far-apart clocks takes up to 18 s to answer a real desk | **open** |
 
 | What no design can mend | |

@@ -1,6 +1,6 @@
 # What a validator costs as it ages
 
-*Partly superseded by [roles](roles.md): a leaf no longer has a ledger, so what is said of positions and refs applies only to relays. And refs now have [a bound](ref-window.md).*
+*Partly superseded by [roles](roles.md): a leaf no longer has a ledger, so what is said of positions and refs applies only to relays. Packed pages have given way to [flat tables](flat-tables.md), and refs now have [a bound](ref-window.md).*
 
 **The problem.** A 20-minute soak's median memory went from 149 to 191 MB, and 2,000 validators took 29% more than 100. A leaf took
 0.030 core, against an aim of 0.02.

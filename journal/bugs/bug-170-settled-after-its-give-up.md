@@ -1,5 +1,7 @@
 # Bug 170: a trade that was first sent days after its give-up time settled
 
+**Mended** by [the settlement clock](../settlement-clock.md). The ledger itself now lapses what enters after its give-up time. Its case is [a script](../../internal/ledger/testdata/scripts/bug-170). What follows is from before that.
+
 **Found by.** A tester of the clients and connectors, on real processes.
 
 **How it showed.** On a healthy chain, `transfer --give-up` was first sent two days after that date, and settled. So did `submit`, `coupon` and `deliver`. A desk that sent a lost payment again, to get a definite answer, made the payment that it had given up on.

@@ -1,5 +1,7 @@
 # Bug 188: a postponed trade settles after its give-up time
 
+**Mended** by [the settlement clock](../settlement-clock.md). No trade settles on what came after its give-up time. Its case is [a script](../../internal/ledger/testdata/scripts/bug-188). The rules and tests below are gone.
+
 **Found by.** A tester of the fix for [bug 151](bug-151-refused-for-want-of-a-backlog.md), which caused it, on real processes.
 
 **How it showed.** A payment was short when it was postponed, and settled 6.9 s after its give-up time, on cash that came only then. Another settled 98 s after it, in a jam that has since been mended.

@@ -1,6 +1,8 @@
 # Bug 213: a member that keeps feeding retries holds up a stranger's funded trades
 
-**Known issue.** A member can cheaply keep a backlog of retries going. A stranger's dated trade that doesn't wait, and that one of this member's waiting trades could cover, is then not refused for up to 64 cycles, which took 131 s on four validators. If it has priority, the lesser trades from its positions wait with it, though they are funded, and some can lapse or have another's trade refused ([bug 233](bug-233-held-back-to-a-wrong-ending.md)). Hold the uncovered trade to end the delay.
+**Mended** by [the settlement clock](../settlement-clock.md). A member's trades now rest once it has used up its misses. Its case is [a script](../../internal/ledger/testdata/scripts/bug-213). The rules and tests below are gone.
+
+**What happened.** A member can cheaply keep a backlog of retries going. A stranger's dated trade that doesn't wait, and that one of this member's waiting trades could cover, is then not refused for up to 64 cycles, which took 131 s on four validators. If it has priority, the lesser trades from its positions wait with it, though they are funded, and some can lapse or have another's trade refused ([bug 233](bug-233-held-back-to-a-wrong-ending.md)). Hold the uncovered trade to end the delay.
 
 **Found by.** A review of the fixes for bugs [186](bug-186-held-back-for-each-other.md), 188 and 189.
 

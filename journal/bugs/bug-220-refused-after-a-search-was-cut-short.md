@@ -1,6 +1,8 @@
 # Bug 220: a trade is refused because the search for its sources was cut short
 
-**Known issue.** In a backlog of retries, a dated trade with priority that doesn't wait can be refused as short, though one of those retries would have covered it. That takes over 256 trades that could pay it, directly or through others. On a very large day, 8 can be enough. Let such a trade wait, with a give-up time.
+**Mended** by [the settlement clock](../settlement-clock.md). Its case is [a script](../../internal/ledger/testdata/scripts/bug-220). The rules and tests below are gone.
+
+**What happened.** In a backlog of retries, a dated trade with priority that doesn't wait can be refused as short, though one of those retries would have covered it. That takes over 256 trades that could pay it, directly or through others. On a very large day, 8 can be enough. Let such a trade wait, with a give-up time.
 
 **Found by.** A review of the fix for [bug 151](bug-151-refused-for-want-of-a-backlog.md), which traced the seven refusals in its table.
 

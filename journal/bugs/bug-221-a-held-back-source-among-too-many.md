@@ -1,6 +1,8 @@
 # Bug 221: a trade with very many sources is refused while one of them is still held back
 
-**Known issue.** For up to a dozen cycles after a backlog, some trades can still be held back. A dated trade that doesn't wait, and needs what one of those brings, can be refused as short if over 256 trades could pay it, directly or through others. After a very large day, 8 can be enough. Let such a trade wait, with a give-up time.
+**Mended** by [the settlement clock](../settlement-clock.md). Its case is [a script](../../internal/ledger/testdata/scripts/bug-221). The rules and tests below are gone.
+
+**What happened.** For up to a dozen cycles after a backlog, some trades can still be held back. A dated trade that doesn't wait, and needs what one of those brings, can be refused as short if over 256 trades could pay it, directly or through others. After a very large day, 8 can be enough. Let such a trade wait, with a give-up time.
 
 **Found by.** A review of the fix for [bug 220](bug-220-refused-after-a-search-was-cut-short.md). It is what is left of that bug.
 

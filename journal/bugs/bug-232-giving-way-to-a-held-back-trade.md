@@ -1,6 +1,8 @@
 # Bug 232: fed retries hold up a funded dated trade for far more than 64 cycles
 
-**Known issue.** A member that keeps a backlog of retries going can have a waiting DVP with priority, in which it is the buyer, held back for 2,048 blocks. It shows `awaiting securities` meanwhile. The seller's lesser dated trades from that position wait with it for 64 cycles. They wait to the end unless the position also has enough for all its trades of higher priority, even those of later days. Its lesser trades that are already short wait to the end in any case. Hold the DVP to end the delay.
+**Mended** by [the settlement clock](../settlement-clock.md). Its case is [a script](../../internal/ledger/testdata/scripts/bug-232). The rules and tests below are gone.
+
+**What happened.** A member that keeps a backlog of retries going can have a waiting DVP with priority, in which it is the buyer, held back for 2,048 blocks. It shows `awaiting securities` meanwhile. The seller's lesser dated trades from that position wait with it for 64 cycles. They wait to the end unless the position also has enough for all its trades of higher priority, even those of later days. Its lesser trades that are already short wait to the end in any case. Hold the DVP to end the delay.
 
 **Found by.** A tester of the core.
 

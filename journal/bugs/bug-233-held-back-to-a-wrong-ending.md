@@ -1,6 +1,8 @@
 # Bug 233: a trade that is held back for a hopeless one lapses, or has another refused
 
-**Known issue.** A backlog can give trades a wrong ending, for good. While an uncovered trade with priority waits for a backlog, the lesser trades from its positions are held back. A waiting one can then lapse though it was covered in time, and so can a pair that would have netted. In a backlog of retries, a third member's dated trade with priority that needs what one of them brings can be refused as short. Another member can bring this about, as in bugs [169](bug-169-too-many-sources-to-search.md) and [213](bug-213-a-fed-backlog-of-retries.md). Hold the uncovered trade, let trades wait, and give them distant give-up times.
+**Mended** by [the settlement clock](../settlement-clock.md). Its case is [a script](../../internal/ledger/testdata/scripts/bug-233). The rules and tests below are gone.
+
+**What happened.** A backlog can give trades a wrong ending, for good. While an uncovered trade with priority waits for a backlog, the lesser trades from its positions are held back. A waiting one can then lapse though it was covered in time, and so can a pair that would have netted. In a backlog of retries, a third member's dated trade with priority that needs what one of them brings can be refused as short. Another member can bring this about, as in bugs [169](bug-169-too-many-sources-to-search.md) and [213](bug-213-a-fed-backlog-of-retries.md). Hold the uncovered trade, let trades wait, and give them distant give-up times.
 
 **Found by.** A tester of the fix for [bug 220](bug-220-refused-after-a-search-was-cut-short.md), on real processes. That fix widened it. It came with the fixes for bugs [151](bug-151-refused-for-want-of-a-backlog.md) to [188](bug-188-settled-after-its-give-up.md).
 

@@ -1,6 +1,8 @@
 # Bug 246: a postponed trade lapses though its cash came in time
 
-**Known issue.** In a backlog, a dated trade that is short at its turn can lapse although its cash or bonds come before its give-up time, if its next turn comes after that. Nothing moves. On a large day, give trades a minute or more before they give up, and instruct a lapsed one again.
+**Mended** by [the settlement clock](../settlement-clock.md). Its case is [a script](../../internal/ledger/testdata/scripts/bug-246). The rules and tests below are gone.
+
+**What happened.** In a backlog, a dated trade that is short at its turn can lapse although its cash or bonds come before its give-up time, if its next turn comes after that. Nothing moves. On a large day, give trades a minute or more before they give up, and instruct a lapsed one again.
 
 **Found by.** The last check of the promises, on real processes. The fix for [bug 188](bug-188-settled-after-its-give-up.md) caused it.
 

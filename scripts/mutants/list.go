@@ -21,6 +21,7 @@ const (
 	iso20022    = "internal/desk/iso20022"
 	ledger      = "internal/ledger"
 	mempool     = "internal/ledgernode/mempool"
+	naive       = "internal/ledger/naive"
 	node        = "internal/node"
 	observer    = "internal/ledgernode/observer"
 	clocks      = "internal/validator/clocks"
@@ -624,6 +625,32 @@ var mutants = []mutant{
 		`!c.believes(given[at].nodes)`, `false`, []string{client}},
 	{"a relay that sends a backlog's receipts counts as behind", client + "/receipts.go",
 		`l.behindSince = now`, ``, []string{client}},
+
+	// The settlement clock.
+	{"the clock spends cash from its future", ledger + "/state/agenda.go",
+		`return held - u.leadOf(at.Figure()).unspent`, `return held`, []string{naive}},
+	{"the clock sees later accounts and consent", ledger + "/state/agenda.go",
+		`return present - int(u.leadOf(f).net)`, `return present`, []string{naive}},
+	{"a trade that overtakes the clock is refused as short", ledger + "/trades/steps.go",
+		`case x.Overtaking && !t.immediate:`, `case false:`, []string{naive}},
+	{"a credit on the agenda wakes nothing", ledger + "/clock.go",
+		`e.IsCredit() {`, `false {`, []string{naive}},
+	{"a backlog's trade misses a record time", ledger + "/payouts/record.go",
+		`recorded+after-before`, `recorded`, []string{ledger}},
+	{"a payout is recorded before the clock reaches it", ledger + "/payouts/record.go",
+		` && !(p.deferred && x.OnClock)`, ``, []string{naive}},
+	{"a payout overtakes the clock", ledger + "/payouts/payouts.go",
+		`deferred: x.Overtaking`, `deferred: false`, []string{naive}},
+	{"an undone block's credits stay ahead of the clock", ledger + "/state/state.go",
+		`s.leads = leadsOf(parent.Agenda)`, ``, []string{naive}},
+	{"a trade that a stall passes gets no last call", ledger + "/clock.go",
+		`call < e.Value {`, `call < 0 {`, []string{naive}},
+	{"a window that doesn't fit is skipped", ledger + "/trades/moment.go",
+		`case !x.findWindow():`, `case !x.findWindow() || !x.Budget.Admits(x.expectedWindowWork()):`, []string{naive}},
+	{"netting comes before priority", ledger + "/trades/moment.go",
+		`return x.retryNext(instruction.High) || x.stepNetting()`, `return x.stepNetting()`, []string{naive}},
+	{"an emergency block's closing block has a whole budget", replica + "/replica.go",
+		` || r.network.IsEmergency(e.block.Iteration)`, ``, []string{replica}},
 
 	// The ledger.
 	{"a retry within unfinalized blocks settles again", ledger + "/refs.go",
