@@ -117,7 +117,7 @@ func (n *Node) assess() Status {
 		status.Condition = condition.Retired
 	case !n.caughtUp:
 		status.Condition = condition.CatchingUp
-	case cmp.Or(status.gap, status.unsigned) != store.Gap{} && (status.Condition == condition.Healthy || status.Condition == condition.Emergency):
+	case n.mayLackHistory() && (status.Condition == condition.Healthy || status.Condition == condition.Emergency):
 		status.Condition = condition.Repairing
 	}
 	return status
@@ -166,6 +166,8 @@ func (n *Node) unreachedInStall() (u unreached) {
 func (s Status) repairs() string {
 	if s.gap != (store.Gap{}) {
 		return fmt.Sprintf("blocks %d to %d of the archive are damaged or missing, and it is asking its peers for them", s.gap.First, s.gap.Last)
+	} else if s.unsigned == (store.Gap{}) {
+		return "the archive is indexing the refs of its blocks"
 	}
 	return fmt.Sprintf("blocks %d to %d of the archive may lack desks' signatures, or be an unchecked copy: it is reading them, and asking its peers for what they lack", s.unsigned.First, s.unsigned.Last)
 }
