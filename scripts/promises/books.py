@@ -11,7 +11,7 @@ from office import MEMBERS
 from record import Record, Verdict
 
 TOPICS = "commands", "send-again", "void", "dates", "holds", "parts", "priority", "cancellation", "record-times", "repayments", "large-payout"
-TOPICS += "messages", "verified", "revocation", "offices", "notices", "retraction", "conviction"
+TOPICS += "messages", "verified", "revocation", "offices", "notices", "retraction", "conviction", "users"
 Positions = dict[tuple[str, str], int]
 
 

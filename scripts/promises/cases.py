@@ -7,11 +7,12 @@ import governance_stories
 import mishaps
 import payout_stories
 import trade_stories
+import user_stories
 from mishaps import DAY_MS, Faults, Mishap, Table, at_start, midnight, orphan
 from schedule import at
 from story import Plot
 
-STORIES = *payout_stories.PLOTS, *gateway_stories.PLOTS, *governance_stories.PLOTS, *trade_stories.PLOTS
+STORIES = *payout_stories.PLOTS, *gateway_stories.PLOTS, *governance_stories.PLOTS, *user_stories.PLOTS, *trade_stories.PLOTS
 
 
 @dataclass(frozen=True)

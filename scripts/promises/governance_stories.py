@@ -27,7 +27,7 @@ def announce_coupon(s: Story, member: int) -> str:
 
 def revocation(s: Story) -> None:
     old, new = admit_seller(s)
-    s.office.make_key(new, old, version=1)
+    s.office.make_key(new, f"member --member {old} --version 1")
     announce_coupon(s, old)
     s.match()
     s.instruct(old, ref=s.ref("unmatched"))
@@ -64,7 +64,7 @@ def dismissal(s: Story) -> None:
 def notice(s: Story) -> None:
     """A member objects to a new key while it is suspended."""
     member, new = admit_seller(s)
-    key = f"--member {member} --version 1 --public-key {s.office.make_key(new, member, version=1)}"
+    key = f"--member {member} --version 1 --public-key {s.office.make_key(new, f'member --member {member} --version 1')}"
     s.stock(2)
     s.do(OPERATOR, f"announce-key {key}", "settled", "notices")
     s.do(OPERATOR, f"restore-key {key}", "the notice has not run out", "notices")

@@ -67,13 +67,13 @@ class Office:
         for name in "genesis.json", "addresses.csv":
             shutil.copy(self.data / name, self.home / str(desk))
 
-    def make_key(self, desk: int, member: int, version: int = 0) -> str:
+    def make_key(self, desk: int, flags: str) -> str:
         self.furnish(desk)
-        words = f"keygen member --member {member} --version {version} --out {desk}/key"
+        words = f"keygen {flags} --out {desk}/key"
         return subprocess.check_output([self.program, *words.split()], text=True, cwd=self.home, stderr=subprocess.DEVNULL).strip()
 
     def admit(self, member: int, accounts: Iterable[int]) -> None:
-        self.insist(OPERATOR, f"admit --ref ADMIT-{member} --member {member} --public-key {self.make_key(member, member)}")
+        self.insist(OPERATOR, f"admit --ref ADMIT-{member} --member {member} --public-key {self.make_key(member, f'member --member {member}')}")
         self.submit(member, f"open-{member}", "ref,kind,to_member,to_account,unsolicited", [f"OPEN-{account:06d},OPEN,{member},{account},true" for account in accounts])
 
     def found(self) -> None:

@@ -1,0 +1,41 @@
+"""Stories of a member's users, from docs/users.md."""
+from collections import Counter
+
+from governance_stories import admit_seller
+from notes import ms_of, spawn
+from office import BOND, book, join
+from story import Story
+
+
+def add_user(s: Story, desk: int, rights: str) -> int:
+    s.do(s.seller, f"user add --name user{desk} --public-key {s.office.make_key(desk, f'user --member {s.seller}')} {rights}", "settled", "users")
+    return desk
+
+
+def four_eyes(s: Story) -> None:
+    """Three transfers race for a daily limit that has room for one. Then an approval races the revocation of the user whom it is for."""
+    member, _ = admit_seller(s)
+    clerk, chief = add_user(s, member + 10_000, "--role approve --limit bonds=100 --daily-limit bonds=150"), add_user(s, member + 20_000, "--role approve")
+    s.stock(1000)
+    firsts = []
+    join(spawn(lambda: firsts.append(s.do(clerk, f"transfer {s.bonds} 100 --no-wait"))) for _ in range(3))
+    days = [(s.office.day(ms_of(first["block_time"])), first.get("outcome")) for first in firsts]
+    s.expect("users", "those that settled alone on each day", {day: 1 for day, _ in days}, Counter(day for day, outcome in days if outcome == "settled"))
+    for ref in (first["ref"] for first in firsts if "step" in first):
+        s.office.run(clerk, f"approve {ref}", 3)
+        s.reaches("users", member, ref, step="awaiting approval")
+        while s.office.insist(member, f"status {ref}")["status"] == "open":
+            s.office.run(chief, f"approve {ref}")
+        s.expect("users", "once approved", "settled", s.ending(member, ref)["outcome"])
+    s.do(clerk, f"transfer {s.bonds} 101 --no-wait", "awaiting approval", "users", s.trade)
+    rival = spawn(s.office.run, chief, f"approve {s.trade}")
+    revoked = s.do(member, f"user revoke --name user{clerk}", "settled", "users")
+    rival.join()
+    ending = s.ending(member)
+    s.expect("users", f"it is {ending['outcome']} by the revocation", True, ending["outcome"] in ("settled", "cancelled") and int(ending["height"]) <= int(revoked["height"]))
+    s.office.run(clerk, f"transfer {s.bonds} 1 --ref {s.ref('revoked')}", 3)
+    s.do(member, "void", "cancelled", "users", s.ref("revoked"))
+    book(s.source, s.target, BOND, 300 + 101 * (ending["outcome"] == "settled"))
+
+
+PLOTS = (four_eyes,)
