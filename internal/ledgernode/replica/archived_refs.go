@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/tidewater-clearing/tidewater/internal/ledger"
@@ -70,6 +71,7 @@ func (r *Replica) archiveSomeRefs() error {
 		} else if err != nil {
 			return err
 		}
+		entries = slices.Grow(entries, outcomes.Len())
 		for _, ref := range refsIn(outcomes) {
 			if placeOf(ref).compare(progress.last) > 0 {
 				entries = append(entries, refindex.Entry{Key: ref.Key, Height: ref.Height, Leaf: ref.Leaf})

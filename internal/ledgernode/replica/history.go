@@ -50,7 +50,7 @@ func (r *Replica) extendHistories(e *execution, clock int64) {
 	c := &e.commitment
 	c.roots.clockBefore, c.roots.clock = c.roots.clock, uint64(clock)
 	if e.outcomes.Len() > 0 {
-		c.past.heads, e.cuts = r.cutter.Extend(c.past.heads, e.outcomes.forCutter(&e.block.Header, c.roots.clockBefore, e.refs))
+		c.past.heads, e.cuts = r.cutter.Extend(c.past.heads, e.outcomes.forCutter(&e.block.Header, c.roots.clockBefore, e.outcomes.refs))
 		c.past.secret, c.past.headsTree = c.running, c.past.heads.Tree(c.running)
 		c.roots.heads = c.past.headsTree.Root()
 	}

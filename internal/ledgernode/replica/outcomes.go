@@ -37,7 +37,11 @@ type group struct {
 }
 
 // Outcomes is an Excerpt that has every leaf of its block.
-type Outcomes struct{ Excerpt }
+type Outcomes struct {
+	Excerpt
+	// refs is the block's Effects.Refs, or nil if the block was read back: see refsIn.
+	refs []ledger.Ref
+}
 
 func (e *Excerpt) newGroup(at int, leaves []ledger.Leaf) group {
 	hashes := make([]merkle.Hash, len(leaves))

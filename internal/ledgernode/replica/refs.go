@@ -111,6 +111,10 @@ func (r *Replica) indexedPlaces(view *view, key ledger.RefKey) (found []Place) {
 
 // refsIn returns what the ledger gave as Effects.Refs when it executed a block.
 func refsIn(outcomes *Outcomes) (found []ledger.Ref) {
+	if outcomes.refs != nil {
+		return outcomes.refs
+	}
+	found = make([]ledger.Ref, 0, outcomes.Len())
 	for index := range outcomes.Len() {
 		if leaf := outcomes.leaf(index); leaf.IsFirstOrLast() {
 			found = append(found, ledger.Ref{Key: instruction.KeyOfRef(instruction.NameOf(leaf.Body)), Height: outcomes.Final.Height, Leaf: uint32(index)})

@@ -102,7 +102,6 @@ type execution struct {
 
 	outcomes   *Outcomes
 	record     []byte // without its summary
-	refs       []ledger.Ref
 	cuts       []histories.Cut
 	commitment commitment
 }
@@ -178,7 +177,7 @@ func (r *Replica) undoTo(length int) {
 		}
 		top.commitment.booksTakenAt(top.block.Height).release()
 		r.ledger.Undo()
-		top.outcomes, top.record, top.refs, top.cuts, top.commitment = nil, nil, nil, nil, commitment{}
+		top.outcomes, top.record, top.cuts, top.commitment = nil, nil, nil, commitment{}
 		r.applied = slices.Delete(r.applied, len(r.applied)-1, len(r.applied))
 	}
 }
@@ -201,7 +200,7 @@ func (r *Replica) apply(e *execution) error {
 	e.commitment, e.succession = r.applied[len(r.applied)-1].commitment, effects.Succession
 	e.record = encodeRecord(e.outcomes, e.batches)
 	e.commitment.record = recordDigest(hashParts(e.record))
-	e.refs, e.commitment.usedRefs = effects.Refs, effects.UsedRefs
+	e.outcomes.refs, e.commitment.usedRefs = effects.Refs, effects.UsedRefs
 	e.results.Outcomes, e.results.Change = e.outcomes.crown.Root(), effects.Succession.ChangeHash()
 	e.commitment.extend(seed, e.results.Outcomes, effects.Positions)
 	if covers := r.versions[version].AlsoCovers; covers != nil {
@@ -326,14 +325,14 @@ func (r *Replica) save(finals []chain.FinalBlock) error {
 }
 
 func (r *Replica) commit(e *execution, final chain.FinalBlock, from provenance) error {
-	r.places.Add(e.refs)
+	r.places.Add(e.outcomes.refs)
 	r.ledger.Commit()
 	e.outcomes.Final = final
 	r.shelves.entries.Append(e.commitment.past.heads, e.cuts)
 	r.publish(final, e)
 	r.scheduleBooks(e.commitment.booksTakenAt(final.Height))
 	r.scheduleCheckpoint(e, final, from != live)
-	e.batches, e.outcomes, e.record, e.refs, e.cuts = nil, nil, nil, nil, nil
+	e.batches, e.outcomes, e.record, e.cuts = nil, nil, nil, nil
 	r.applied = slices.Delete(r.applied, 0, 1)
 	return nil
 }
