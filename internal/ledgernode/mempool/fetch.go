@@ -75,6 +75,9 @@ func (p *Pool) Fetch(now time.Time, block *chain.Block, from stake.Index) {
 	if block.Height <= p.chain.final || p.Holds(block) != chain.Missing {
 		return
 	}
+	if !p.intake.gatherUntil.IsZero() {
+		p.startChecks()
+	}
 	if from == p.config.Self || !slices.Contains(p.others, from) {
 		from = nobody
 	}

@@ -18,6 +18,8 @@ const (
 	// verificationSize is the load of waiting batches that is checked together, in one verification. Signatures are
 	// cheaper in bulk, so a relay that has fallen behind checks faster than one that keeps up.
 	verificationSize = MaxSize
+	// busyEnvelopes is how many envelopes must be in memory for it to be worth gathering checks.
+	busyEnvelopes = 256
 	// maxVerifications bounds the checks under way, and so how long a batch that a vote needs waits behind others.
 	maxVerifications = 4
 	// checkCost is about what one signature takes, for the simulator.
@@ -38,6 +40,8 @@ type intake struct {
 	timedUpTo time.Time
 	// resumeAt is when to see again whether the relay is catching up, or zero if no batch waits for that.
 	resumeAt time.Time
+	// gatherUntil is when the waiting batches stop waiting for others, or zero: see gathersChecks.
+	gatherUntil time.Time
 	// uncheckedBytes is the load of the batches that wait for a check or are being checked. While checking is what
 	// holds a network back, that is most of the backlog.
 	uncheckedBytes int
@@ -278,9 +282,30 @@ func (p *Pool) turns() map[chain.Hash]int {
 	return turns
 }
 
+// gathersChecks reports whether the waiting batches should wait a moment for others. A signature takes a third less time
+// among hundreds than among ten, and a busy network's batchers all cut at about the same times. Nothing waits that a
+// vote or this relay's own proposal may need.
+func (p *Pool) gathersChecks() bool {
+	in := &p.intake
+	if in.gatherUntil.IsZero() {
+		in.gatherUntil = p.now.Add(gatherTime)
+	}
+	isBusy := len(p.held.index) >= busyEnvelopes
+	isNeeded := p.cutter.proposer == p.config.Self || p.now.Before(p.canvass.endsAt) ||
+		slices.ContainsFunc(in.waiting, func(a *arrival) bool { return a.namedAt > p.chain.final })
+	if !isBusy || isNeeded || len(in.waiting) == 0 || in.uncheckedBytes >= verificationSize || !p.now.Before(in.gatherUntil) {
+		in.gatherUntil = time.Time{}
+	}
+	return !in.gatherUntil.IsZero()
+}
+
 func (p *Pool) startChecks() {
 	in := &p.intake
 	if p.putsOffChecks() {
+		in.gatherUntil = time.Time{}
+		return
+	}
+	if p.gathersChecks() {
 		return
 	}
 	if in.uncheckedBytes > verificationSize && in.verifications < maxVerifications {

@@ -17,6 +17,8 @@ const (
 	// aimMargin is how early the last batch should reach the proposer, which has yet to
 	// check it, and may think that the height opens a little sooner.
 	aimMargin = 30 * time.Millisecond
+	// gatherTime is the longest that a batch waits for others to be checked with.
+	gatherTime = 25 * time.Millisecond
 	// inventoryInterval is how often a relay lists the batches that it wants others to have,
 	// unless a new batch makes it do so sooner.
 	inventoryInterval = 500 * time.Millisecond

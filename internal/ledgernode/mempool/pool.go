@@ -272,7 +272,7 @@ func (p *Pool) Tick(now time.Time) {
 	if p.AwaitsOffers() && timer.HasPassed(p.canvass.endsAt, p.now) {
 		p.endCanvass()
 	}
-	if timer.HasPassed(p.intake.resumeAt, p.now) {
+	if timer.HasPassed(timer.FirstDeadline(p.intake.resumeAt, p.intake.gatherUntil), p.now) {
 		p.startChecks()
 	}
 	if timer.HasPassed(p.outflow.resumeAt, p.now) {
@@ -283,7 +283,7 @@ func (p *Pool) Tick(now time.Time) {
 
 // Deadline returns when Tick must next be called, or zero if nothing is planned.
 func (p *Pool) Deadline() time.Time {
-	deadline := timer.FirstDeadline(p.cutter.cutAt, p.inventory.sendAt, p.inventory.announceAt, p.intake.resumeAt, p.outflow.resumeAt)
+	deadline := timer.FirstDeadline(p.cutter.cutAt, p.inventory.sendAt, p.inventory.announceAt, p.intake.gatherUntil, p.intake.resumeAt, p.outflow.resumeAt)
 	if p.AwaitsOffers() {
 		deadline = timer.FirstDeadline(deadline, p.canvass.askAgainAt, p.canvass.endsAt)
 	}
