@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -84,13 +85,32 @@ const netted, proceeds instruction.Outcome = 0, 2
 
 func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
 	seen := runTrials(t, state.StandardLimits)
+	t.Run("users", func(t *testing.T) { maps.Copy(seen, runTrials(t, state.StandardLimits, withUsers)) })
 	for _, outcome := range append(instruction.Outcomes(), netted, proceeds) {
-		if outcome >= instruction.TermsDiffer && outcome <= instruction.TooFewRoots || outcome == instruction.AwaitingApproval {
-			continue // The naive ledger has no users.
-		}
 		if expected := outcome <= instruction.BeingRepaid || !outcome.Ended(); expected && seen[outcome] == 0 && outcome != instruction.RefUsed && outcome != instruction.TooManyOpen && outcome != instruction.LimitReached {
 			t.Errorf("the trials never produced %q", outcome)
 		}
+	}
+}
+
+func withUsers(s *ledgertest.Source) { s.Staff = new(ledgertest.Staff) }
+
+func staffOf(state *naive.Ledger) *ledgertest.Staff {
+	staff := &ledgertest.Staff{Keys: map[uint64][]instruction.Key{}}
+	for id := range state.Members {
+		staff.Keys[id] = state.UsersKeys(id)
+	}
+	for _, w := range state.Waiting {
+		staff.Awaiting = append(staff.Awaiting, ledgertest.Sent{Instruction: w.Instruction, Height: w.Height})
+	}
+	return staff
+}
+
+func TestAgreesWithNaiveLedgerOnUsersWhoseRefsAreForgotten(t *testing.T) {
+	parameters := genesis.DefaultParameters()
+	parameters.RefsKept = 64
+	if seen := runTrialsWith(t, state.StandardLimits, parameters, withUsers); seen[instruction.AwaitingApproval] == 0 {
+		t.Errorf("nothing ever awaited approval: %v", seen)
 	}
 }
 
@@ -226,7 +246,9 @@ func (r *trial) apply() {
 		versions[id] = member.KeyVersion
 	}
 	block := Block{Time: 1_000_000 + 2000*int64(parent.height)}
-	r.source.Height = parent.height + 1
+	if r.source.Height = parent.height + 1; r.source.Staff != nil {
+		r.source.Staff = staffOf(parent.naive)
+	}
 	block.Bodies = r.source.Block([]int{10, 40, 40, 306}[r.source.IntN(4)], block.Time, versions)
 	want, effects := parent.naive.After(block.Time, block.Bodies), r.ledger.Apply(block)
 	var got []naive.Leaf

@@ -87,6 +87,8 @@ type Source struct {
 	Crowded bool
 	// Unordered adds refs that don't rise, and Void and Reserve.
 	Unordered bool
+	// Staff, if not nil, adds users. Set it afresh for each block, and Height too.
+	Staff *Staff
 	// Height, if not 0, is that of the block. Unordered then draws values of Checked near it, true or not.
 	Height  uint64
 	earlier []instruction.Instruction
@@ -115,6 +117,10 @@ func (s *Source) Block(size int, now int64, versions map[uint64]uint64) (bodies 
 		if s.Unordered {
 			in = s.unordered(in, now)
 		}
+		signers := versions
+		if s.Staff != nil {
+			in, signers = s.staffed(in, now)
+		}
 		s.earlier = append(s.earlier, in)
 		var others []uint64
 		if in.Kind.ByOperators() && s.IntN(8) > 0 {
@@ -125,11 +131,11 @@ func (s *Source) Block(size int, now int64, versions map[uint64]uint64) (bodies 
 		}
 		switch s.IntN(50) {
 		case 0:
-			bodies = append(bodies, Body(in, versions, others...)[1:])
+			bodies = append(bodies, Body(in, signers, others...)[1:])
 		case 1:
 			bodies = append(bodies, Body(in, nil, others...))
 		default:
-			bodies = append(bodies, Body(in, versions, others...))
+			bodies = append(bodies, Body(in, signers, others...))
 		}
 	}
 	return bodies

@@ -23,6 +23,12 @@ func (n *Ledger) govern(in instruction.Instruction, now int64) instruction.Outco
 	switch in.Kind {
 	case instruction.Amend, instruction.Petition:
 		return n.amend(in, now)
+	case instruction.AddUser:
+		return n.addUser(in)
+	case instruction.SetPolicy:
+		return n.setPolicy(in)
+	case instruction.RevokeUser:
+		return n.revokeUser(keyName{in.By, in.Version})
 	case instruction.Retract:
 		return n.Amendments.retract(in.Serial)
 	case instruction.Appoint, instruction.Dismiss, instruction.Assign:
@@ -44,11 +50,16 @@ func (n *Ledger) govern(in instruction.Instruction, now int64) instruction.Outco
 		if now <= pending.until {
 			return instruction.TooSoon
 		}
-		return n.giveKey(in.Subject, in.Key)
+		outcome := n.giveKey(in.Subject, in.Key)
+		if outcome == instruction.Settled {
+			n.dropRoots(in.Subject)
+		}
+		return outcome
 	case instruction.ReplaceKey, instruction.RevokeKey:
 		outcome := n.giveKey(in.By, in.Key)
 		if outcome == instruction.Settled && in.Kind == instruction.RevokeKey {
-			n.disownAllOf(in.By)
+			n.disownUsers(in.By)
+			n.disown(in.By, func(open instruction.Instruction) bool { return open.IsSignedBy(in.By) })
 			n.Amendments.disown(in.By)
 		}
 		return outcome
@@ -63,7 +74,7 @@ func (n *Ledger) giveKey(id uint64, key instruction.Key) instruction.Outcome {
 	if int(member.KeyVersion) == n.limits.KeyVersions {
 		return instruction.LimitReached
 	}
-	if slices.Contains(had, key) {
+	if slices.Contains(had, key) || n.users[asUser(id, key)].key == key {
 		return instruction.NotPermitted
 	}
 	n.Members[id], n.pastKeys[id] = member, had

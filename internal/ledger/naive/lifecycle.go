@@ -307,5 +307,10 @@ func (n *Ledger) OpenTrades(member uint64) (listed []OpenTrade) {
 			listed = append(listed, OpenTrade{Body: p.AppendBody(nil), Step: p.step, Lapse: p.lapse})
 		}
 	}
+	for _, w := range n.Waiting {
+		if w.Sender() == member || w.IsSignedBy(member) && !w.Kind.IsPayout() {
+			listed = append(listed, OpenTrade{Body: w.AppendBody(nil), Step: instruction.AwaitingApproval, Lapse: w.Expiry})
+		}
+	}
 	return listed
 }

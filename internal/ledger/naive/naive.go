@@ -30,6 +30,7 @@ type Ledger struct {
 	pastKeys  map[uint64][]instruction.Key
 	refs      refs
 	lifecycle
+	staff
 	payouts    []*payout // oldest first
 	notices    map[uint64]notice
 	Amendments PendingAmendments
@@ -95,7 +96,7 @@ func firstOrNobody(members []uint64) uint64 {
 // After returns the state that follows a block with this time and these bodies.
 func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 	n = &Ledger{maps.Clone(n.Members), nil, n.roles, n.limits, maps.Clone(n.accounts), maps.Clone(n.positions), maps.Clone(n.owners), maps.Clone(n.made),
-		maps.Clone(n.extraRoom), maps.Clone(n.pastKeys), n.refs.after(now, n.Amendments.Epoch.Parameters, len(n.Members)), n.lifecycle.clone(now), n.payouts, n.notices, n.Amendments}
+		maps.Clone(n.extraRoom), maps.Clone(n.pastKeys), n.refs.after(now, n.Amendments.Epoch.Parameters, len(n.Members)), n.lifecycle.clone(now), n.staff.clone(), n.payouts, n.notices, n.Amendments}
 	n.copyPayouts()
 	n.lastCalls()
 	n.followHeader(now)
@@ -106,6 +107,7 @@ func (n *Ledger) After(now int64, bodies [][]byte) *Ledger {
 			n.take(in, now)
 		}
 	}
+	n.expireWaiters()
 	n.passOnRevocations()
 	n.endBlock(len(bodies) == 0)
 	n.Amendments.propose(n.now)
@@ -119,10 +121,13 @@ func (n *Ledger) authorised(in instruction.Instruction) bool {
 	if in.Kind == instruction.Petition {
 		return n.Amendments.mayPetition(in)
 	}
+	if !n.maySign(in) {
+		return false
+	}
 	var counted uint32
 	for _, signature := range in.Signatures {
 		m, known := n.Members[signature.Member]
-		if !known || m.KeyVersion != signature.KeyVersion {
+		if !known {
 			return false
 		}
 		if in.Kind.ByOperators() && (m.Suspended || !slices.Contains(n.roles.Operators, m.ID)) {
@@ -144,6 +149,8 @@ func (n *Ledger) decide(in instruction.Instruction, now int64) instruction.Outco
 	switch {
 	case in.Kind.IsPayout():
 		return n.announce(in)
+	case in.Kind == instruction.Approve:
+		return n.approve(in)
 	case in.Kind >= instruction.Amend || in.Kind == instruction.ReplaceKey:
 		return n.govern(in, now)
 	case (in.Kind == instruction.Issue || in.Kind == instruction.Redeem) && !slices.Contains(n.roles.Issuers, in.By),

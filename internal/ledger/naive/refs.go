@@ -45,6 +45,11 @@ type name struct {
 
 func nameOf(in instruction.Instruction) name { return name{in.Sender(), in.Ref} }
 
+func targetOf(in instruction.Instruction) (target name) {
+	target.member, target.ref = in.TargetName()
+	return target
+}
+
 // shared puts all petitioners' refs under one sender, unranked.
 func (n name) shared() name {
 	if instruction.IsPetitioner(n.member) {
@@ -118,7 +123,8 @@ func (r *refs) bar(ref name) (bar uint64) {
 func (n *Ledger) isUsed(ref name) bool {
 	p, text := n.refs.senders[ref.shared().member], ref.shared().ref
 	return slices.Contains(p.newest, text) || slices.ContainsFunc(p.full, func(one page) bool { return slices.Contains(one.refs, text) }) ||
-		slices.ContainsFunc(n.openInstructions(), func(open instruction.Instruction) bool { return nameOf(open) == ref })
+		slices.ContainsFunc(n.openInstructions(), func(open instruction.Instruction) bool { return nameOf(open) == ref }) ||
+		slices.ContainsFunc(n.Waiting, func(w Waiter) bool { return nameOf(w.Instruction) == ref })
 }
 
 func (r *refs) use(ref name, parameters genesis.Parameters) {
@@ -148,13 +154,12 @@ func (n *Ledger) take(in instruction.Instruction, now int64) {
 	case in.Kind == instruction.Reserve:
 		n.addLeaf(in, n.reserveRef(in, now))
 	default:
-		n.carryOut(in, now)
+		n.judge(in)
 	}
 }
 
 func (n *Ledger) reserveRef(in instruction.Instruction, now int64) instruction.Outcome {
-	var target name
-	target.member, target.ref = in.TargetName()
+	target := targetOf(in)
 	if _, known := n.Members[target.member]; !known {
 		return instruction.UnknownMember
 	}

@@ -12,6 +12,9 @@ func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
 	isTarget := func(side instruction.Instruction) bool { return side.Sender() == sender && side.Ref == ref }
 	i := slices.IndexFunc(n.trades, func(t *trade) bool { return slices.ContainsFunc(t.sides, isTarget) && t.sidesOf(in.By) != 0 })
 	switch {
+	case in.Kind == instruction.Cancel && n.mayTurnDown(in):
+		n.cancelWaiters(isTarget)
+		return instruction.Settled
 	case in.Kind == instruction.Cancel && sender == in.By && n.endPayouts(instruction.Cancelled, func(p *payout) bool { return isTarget(p.Instruction) }):
 		return instruction.Settled
 	case i < 0 && in.Kind == instruction.Cancel:
@@ -64,11 +67,14 @@ func (n *Ledger) answerRequest(t *trade, ending instruction.Outcome) {
 	}
 }
 
-func (n *Ledger) disownAllOf(member uint64) {
-	n.endPayouts(instruction.Cancelled, func(p *payout) bool { return p.IsSignedBy(member) })
+// disown stops the payouts and trades that have a signature which a member has revoked.
+func (n *Ledger) disown(member uint64, isSigned func(instruction.Instruction) bool) {
+	n.endPayouts(instruction.Cancelled, func(p *payout) bool { return isSigned(p.Instruction) })
 	n.revokers[member] = true
 	for _, t := range n.trades {
-		t.revoked |= t.sidesOf(member)
+		if slices.ContainsFunc(t.sides, isSigned) || t.request != nil && isSigned(*t.request) {
+			t.revoked |= t.sidesOf(member)
+		}
 	}
 }
 

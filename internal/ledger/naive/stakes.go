@@ -1,0 +1,169 @@
+package naive
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+)
+
+// A stake is what one signer answers for in an instruction.
+type stake struct {
+	accounts    []string
+	allAccounts bool
+	// gives is by asset. tolerance is what it adds to the day's total beyond that.
+	gives, tolerance map[string]uint64
+	isFreeDelivery   bool
+}
+
+// A total is what a user has given under one limit on one day.
+type total struct {
+	user  keyName
+	asset string
+	day   instruction.Date
+}
+
+func (n *Ledger) stakeOf(k keyName, in instruction.Instruction) stake {
+	s := stake{gives: map[string]uint64{}, tolerance: map[string]uint64{}}
+	signFor := func(account instruction.Account, asset string, amount uint64) {
+		if account.Member == k.member {
+			s.accounts = append(s.accounts, account.ID)
+		}
+		if account.Member == k.member && amount > 0 {
+			s.gives[asset] = amount
+		}
+	}
+	switch in.Kind {
+	case instruction.FOP, instruction.Deliver, instruction.DeliverFree:
+		signFor(in.From, in.ISIN, in.Quantity)
+		s.isFreeDelivery = in.Kind != instruction.Deliver && in.From.Member == k.member && in.To.Member != k.member
+	case instruction.Pay:
+		signFor(in.From, in.Currency, in.Amount)
+	case instruction.Receive:
+		signFor(in.To, in.Currency, in.Amount)
+		if tolerance := n.file.Settlement.Tolerance(in.Currency); in.Schedule.Dated() {
+			s.tolerance[in.Currency] = max(tolerance.Small, tolerance.Large)
+		}
+	case instruction.ReceiveFree, instruction.Open:
+		signFor(in.To, "", 0)
+	case instruction.DVP:
+		signFor(in.From, in.ISIN, in.Quantity)
+		signFor(in.To, in.Currency, in.Amount)
+	case instruction.Issue, instruction.Fund, instruction.Redeem, instruction.Withdraw:
+		s.accounts, s.allAccounts = []string{in.From.ID}, in.By == k.member
+		s.gives[in.ISIN+in.Currency] = in.Quantity + in.Amount
+	case instruction.Coupon, instruction.Repay:
+		if s.allAccounts = true; in.Sender() == k.member {
+			s.gives[in.Currency] = math.MaxInt64
+		}
+	case instruction.Hold, instruction.Cancel, instruction.Release:
+		return n.stakeInRequest(k, in)
+	}
+	return s
+}
+
+func (n *Ledger) stakeInRequest(k keyName, request instruction.Instruction) stake {
+	open := n.openInstructions()
+	i := slices.IndexFunc(open, func(in instruction.Instruction) bool { return nameOf(in) == targetOf(request) })
+	if i < 0 || open[i].Kind == instruction.Cancel {
+		return stake{}
+	}
+	own := open[i]
+	if other, oneSided := own.Kind.OtherSide(); oneSided && own.Sender() != k.member {
+		own.Kind = other
+	}
+	s := n.stakeOf(k, own)
+	if request.Kind != instruction.Release || k.hasSigned(open[i]) || own.Kind.IsPayout() {
+		return stake{accounts: s.accounts, allAccounts: s.allAccounts}
+	}
+	return s
+}
+
+func (n *Ledger) hasAccounts(k keyName, in instruction.Instruction) bool {
+	patterns, s := n.users[k].Accounts, n.stakeOf(k, in)
+	lacks := func(account string) bool {
+		return !slices.ContainsFunc(patterns, func(pattern string) bool {
+			return pattern == account || strings.HasSuffix(pattern, "*") && strings.HasPrefix(account, pattern[:len(pattern)-1])
+		})
+	}
+	return len(patterns) == 0 || !s.allAccounts && !slices.ContainsFunc(s.accounts, lacks)
+}
+
+func (n *Ledger) allHaveAccounts(in instruction.Instruction) bool {
+	return !slices.ContainsFunc(signersOf(in), func(k keyName) bool { return k.isUser() && !n.hasAccounts(k, in) })
+}
+
+// judge refuses an instruction, has it await approval, or carries it out.
+func (n *Ledger) judge(in instruction.Instruction) {
+	switch {
+	case n.allHaveAccounts(in):
+		var lacking []keyName
+		for _, k := range signersOf(in) {
+			if !n.actAlone(k, in) {
+				lacking = append(lacking, k)
+			}
+		}
+		if lacking == nil {
+			n.carryOut(in, n.now)
+		} else {
+			n.await(in, lacking)
+		}
+	case in.Kind == instruction.Hold || in.Kind == instruction.Release:
+		n.addLeaf(in, instruction.NotOpen)
+	case in.Kind == instruction.Cancel:
+		n.addLeaf(in, instruction.NothingToCancel)
+	default:
+		n.addLeaf(in, instruction.NotPermitted)
+	}
+}
+
+// actAlone reports whether a signer needs no approval, and if so adds to its totals.
+func (n *Ledger) actAlone(k keyName, in instruction.Instruction) bool {
+	if n.signsAsRoot(k) && n.rootsNeeded(k.member) == 1 {
+		return true
+	}
+	switch s := n.stakeOf(k, in); {
+	case n.signsAsRoot(k) && in.Kind == instruction.RevokeUser:
+		return n.roleOf(keyName{in.By, in.Version}) != instruction.Root
+	case n.signsAsRoot(k):
+		return len(s.gives) == 0 && !slices.Contains([]instruction.Kind{instruction.AddUser, instruction.SetPolicy, instruction.ReplaceKey, instruction.RevokeKey}, in.Kind)
+	case s.isFreeDelivery && n.policies[k.member].ApproveFreeDeliveries:
+		return false
+	default:
+		return n.users[k].Unlimited || n.giveWithinLimits(k, s)
+	}
+}
+
+func (n *Ledger) signsAsRoot(k keyName) bool {
+	return !k.isUser() || n.users[k].Role == instruction.Root
+}
+
+func (n *Ledger) giveWithinLimits(k keyName, s stake) bool {
+	given := maps.Clone(n.given)
+	for asset, amount := range s.gives {
+		limit := n.users[k].limitNamed(asset)
+		if len(asset) > 3 {
+			limit = cmp.Or(limit, n.users[k].limitNamed("bonds"))
+		}
+		if limit == nil {
+			return false
+		}
+		today := total{k, limit.Asset, n.file.Calendar().DateAt(n.now)}
+		if amount > limit.Each || given[today]+amount > limit.Daily {
+			return false
+		}
+		given[today] += amount + s.tolerance[asset]
+	}
+	n.given = given
+	return true
+}
+
+func (u user) limitNamed(asset string) *instruction.Limit {
+	if i := slices.IndexFunc(u.Limits, func(limit instruction.Limit) bool { return limit.Asset == asset }); i >= 0 {
+		return &u.Limits[i]
+	}
+	return nil
+}
