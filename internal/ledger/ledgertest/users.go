@@ -2,6 +2,7 @@ package ledgertest
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -37,9 +38,19 @@ func (s *Source) staffed(in instruction.Instruction, now int64) (_ instruction.I
 		return s.answering(pick(s, s.Staff.Awaiting), blank, signers), signers
 	case choice < 54 && len(s.earlier) > 0:
 		in = s.requestAbout(s.recentTrade(), blank.Ref)
-		in.Kind, in.Expiry = pick(s, []instruction.Kind{instruction.Hold, instruction.Release, instruction.Release}), blank.Expiry
+		in.Kind, in.Expiry = pick(s, []instruction.Kind{instruction.Hold, instruction.Release, instruction.Release, instruction.Cancel}), blank.Expiry
+	case choice == 99:
+		in = blank
+		in.Kind, in.By, in.Subject = pick(s, []instruction.Kind{instruction.AnnounceKey, instruction.RestoreKey}), 0, 2
+		in.Key, in.Version = s.nextKey(in.Subject), 1+s.versions[in.Subject]
 	}
-	if in.Kind != instruction.Approve && s.IntN(8) == 0 {
+	if (in.Kind.ByOperators() || in.Kind == instruction.Repay) && s.IntN(4) > 0 {
+		issuer := signers[in.Sender()]
+		if maps.Copy(signers, s.versions); in.Kind == instruction.Repay {
+			signers[in.Sender()] = issuer
+		}
+	}
+	if s.IntN(8) == 0 {
 		in.Ref = fmt.Sprintf("~%d.%06x", len(s.earlier), s.mostly(signers[in.Sender()], s.keyOf(in.Sender())))
 	}
 	if s.IntN(32) == 0 { // It may be answered in its own block, or though it awaits nothing.
