@@ -17,6 +17,7 @@ Figures are processor µs a transfer, parsing and collection included, from `Ben
 | Prefetching the other side, and room for a block's leaves | 12.3 | 10.5 | Kept |
 | Strides of 64 or 32 instructions, in place of 256 | 3.1 cosigned | 2.8, 2.6 | 32 kept |
 | Prefetching a window's trades, two runs side by side | 21.9, 17.4 a due trade | 19.3, 16.1 | Kept |
+| A cheaper hash of the terms, more room in the index by ref, and sizing the undo log ahead, two runs side by side | 10.7, 9.7 matched | 10.2, 10.1 | Dropped |
 | Huge pages for the whole heap | 2.8 cosigned, 11.2 matched | 2.8, 9.7 | Dropped: Go has no way to ask for them |
 
 The packed pages that the tables replace took a dozen steps of bisection, and a split moved the member's whole index, which is why a large book was slow.

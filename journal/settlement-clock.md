@@ -83,5 +83,8 @@ Four validators and the desks shared four cores, with 500,000 dated trades. Ever
 | Envelopes, one whole budget a pair, and new counts | 1,500 | 12 | 57 s | 57,819 | 66 s |
 | Paced resending too, on five cores | 1,500 | 12 | 16 s | 8,157 | about 21 s |
 | **Smaller slices too** | 1,500 | 12 | 7.1 s | 0 | 43 s |
+| The same at full size, on another seed | 5,000 | 180 | 41 s | 387,952 | 93 s |
+
+At full size the four cores were full before the fault, and execution got a fifth of one. So that run shows only that the endings are right.
 
 On the ledger alone (`BenchmarkNight`), two million trades all end as their workload says, in 106 s of blocks and 41 s of a core.
