@@ -371,6 +371,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [265](bugs/bug-265-multipath-tcp.md) | a listener's sockets ignored their options | fixed |
 | [246](bugs/bug-246-lapsed-between-two-turns.md) | a postponed trade lapses though its cash came in time | mended |
 | [273](bugs/bug-273-a-bare-quorum-and-a-real-desk.md) | a bare quorum with far-apart clocks takes up to 18 s to answer a real desk | **open** |
+| [274](bugs/bug-274-repeated-requests.md) | repeated releases lifted a later hold; a gateway without its state applies a repeated hold | **open** |
 
 | What no design can mend | |
 |---|---|

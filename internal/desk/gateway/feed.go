@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -38,6 +39,9 @@ func (g *Gateway) findFinal(ctx context.Context) (trouble error) {
 	}
 	if trouble == nil {
 		g.final = final
+		if g.Progress.ReplayedFrom != 0 {
+			g.Progress.ReplayEnd = cmp.Or(g.Progress.ReplayEnd, final.Height+1)
+		}
 	}
 	return trouble
 }

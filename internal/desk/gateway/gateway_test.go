@@ -69,7 +69,7 @@ func (o *office) expectHeldUntil(released string) {
 	if got := o.summary(); strings.Contains(got, "sese.025") {
 		o.Fatalf("it has settled:\n%s", got)
 	}
-	o.send("z", o.request(hold, released, "true<", "false<"))
+	o.send("z", o.release(released, withID("Z")...))
 	o.settle()
 	if got := o.summary(); !strings.Contains(got, "sese.025") {
 		o.Fatalf("it never settles:\n%s", got)

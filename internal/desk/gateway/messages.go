@@ -54,7 +54,8 @@ func (g *Gateway) takeInstruction(a arrival) (trouble error) {
 	case a.overtakes && isTwoSided(&in):
 		return errWait
 	}
-	g.enter(a, new(entry), &in)
+	// During a replay this may be a repeat, which takes the first one's outcomes for its own.
+	g.enter(a, &entry{Released: g.Progress.Cursor.Height < g.Progress.ReplayEnd}, &in)
 	return nil
 }
 

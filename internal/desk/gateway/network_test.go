@@ -38,6 +38,8 @@ type network struct {
 	// down fails every question, and turnAway every submission.
 	down     bool
 	turnAway error
+	// feedIsDown fails only the reading of histories.
+	feedIsDown bool
 	// needArchive are the refs of which the nodes in reach can say nothing.
 	needArchive []string
 	// unlisted are left out of the open trades, so that they get no entry.
@@ -131,6 +133,9 @@ func (n *network) useOf(sender uint64, ref string) *receipt.Receipt {
 }
 
 func (n *network) Feed(_ context.Context, signer instruction.Signer, request client.FeedRequest, each func(*receipt.FeedPage) error) error {
+	if n.feedIsDown {
+		return errDown
+	}
 	all, from, head := n.histories[signer.Member], request.From, n.blocks[len(n.blocks)-1]
 	passed := func(o receipt.FeedOutcome) bool {
 		return o.Number < from.Number || o.Height < from.Height || o.Time < from.Time

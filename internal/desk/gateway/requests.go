@@ -20,8 +20,12 @@ import (
 // A release's ref is that alone, and so the ledger refuses a repeat, whatever the gateway has lost. But such a ref may need
 // the member's history, for which a hold must never wait. So the ref of a hold or a cancellation has a recent height too,
 // as client.NewRef's has, and it is the gateway that refuses a repeat, by the fingerprints that it has sent or read.
+//
+// Releases without an id all have the same one, since nothing tells a second from a repeat of the first.
 
-var repeatsRequest = faultOf("REFE", "This message repeats the BizMsgIdr of an earlier request, which is unaffected.")
+var repeatsRequest = faultOf("REFE", "This repeats an earlier request, which is unaffected. If it is new, give it a header with a new BizMsgIdr.")
+
+var mayRepeatRelease = faultOf("REFE", "This may repeat an earlier release, and would then lift a later hold. If it is new, send it without the mark of a possible duplicate.")
 
 // fingerprint names a request by its message's id, its place in that message, and its trade's ref.
 func fingerprint(id string, index int, target string) string {
@@ -33,8 +37,8 @@ func fingerprintIn(ref string) string { return ref[strings.LastIndexAny(ref, "~.
 
 func (g *Gateway) refOfRequest(a arrival, index int, in *instruction.Instruction) string {
 	names := a.Names()
-	if len(names) > 0 && in.Kind == instruction.Release {
-		return "~" + fingerprint(names[0], index, in.Target)
+	if in.Kind == instruction.Release {
+		return "~" + fingerprint(cmp.Or(names...), index, in.Target)
 	}
 	names = append(names, fmt.Sprint(g.Progress.ID, " ", a.number))
 	return fmt.Sprintf("~%d.%s", max(g.final.Height+1, g.Progress.Cursor.Height)-1, fingerprint(names[0], index, in.Target))
@@ -114,7 +118,7 @@ func (g *Gateway) takeRequest(a arrival, index int, request iso20022.Request, t 
 	case t.outcome.Ended(), t.terms == nil && in.Kind != instruction.Hold:
 		g.reply(a.label, a.Answer(index, instruction.NotOpen, t.outcome))
 	case a.PossibleDuplicate && in.Kind == instruction.Release && t.mayHaveBeenReleased:
-		g.reject(a, index, faultOf("REFE", "This may repeat an earlier release, and would then lift a later hold. If it is new, send it without the mark of a possible duplicate."))
+		g.reject(a, index, mayRepeatRelease)
 	default:
 		g.enter(a, &entry{Request: index, Target: id}, &in)
 		g.noteRequest(&in)

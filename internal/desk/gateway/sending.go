@@ -129,6 +129,9 @@ func (g *Gateway) refuseRepeat(e *entry, first *receipt.Receipt) {
 		case first.Outcome.Ended():
 			g.reply(request.Label, request.source().Answer(request.Request, instruction.NotOpen, first.Outcome))
 			g.withdraw(request)
+		case request.instruction().Kind == instruction.Release && request.source().PossibleDuplicate:
+			g.reject(arrival{Message: request.source(), label: request.Label}, request.Request, mayRepeatRelease)
+			g.withdraw(request)
 		case !isSame && request.instruction().Kind != instruction.Hold:
 			g.reject(arrival{Message: request.source(), label: request.Label}, request.Request,
 				faultOf("OTHR", "The TxId is that of an earlier trade, with other terms than you last gave. If you mean that trade, send this again."))

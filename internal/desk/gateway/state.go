@@ -48,6 +48,8 @@ type progress struct {
 	Serial uint64
 	// ReplayedFrom is the Options.ReplayFrom of the first start.
 	ReplayedFrom instruction.Date `json:",omitzero"`
+	// ReplayEnd is the first height that was not yet final when a replay began.
+	ReplayEnd uint64 `json:",omitzero"`
 	// PeriodStart is the end of the last day that has had its statement, or the time of the first start.
 	PeriodStart int64
 	// HalfMatched is the name of an entry whose match has been noted, while that of its other side is still to be.
@@ -70,7 +72,7 @@ type entry struct {
 	Outcome instruction.Outcome
 	// Target is the TxId that a request is about.
 	Target string `json:",omitzero"`
-	// Requests are the fingerprints of those about a trade, and Released says that one of them is a release.
+	// Requests are the fingerprints of those about a trade, and Released says that it may have been released.
 	Requests []string `json:",omitzero"`
 	Released bool     `json:",omitzero"`
 	// MatchedWith is the ref of a trade's other side, if that is known to be the member's too.
