@@ -33,6 +33,12 @@ A refused instruction still counts towards the day. To give it back would mean f
 - An `APPROVE` under the wrong ref was refused, and so used that ref. A stolen root could have used up the other roots' approvals of its own revoking. It now gets no outcome.
 - Any ref that began with `~` was open to every user, as unguessable. The gateway's are hashes of message ids. A user's made-up refs now end in its number.
 
+A review by someone who had not written the rules, on running networks, found these:
+
+- An offline approval was turned away with `CHECK_HISTORY` once the ledger had forgotten the refs of its time, and signing again could not help. To reserve each root's ref would have drawn on a quota that any user can fill. The waiting instruction now vouches for those refs.
+- A release that waited, was overtaken by a confirmed hold and was then approved, let the trade settle. A hold now cancels it. An approver also saw only the ref of what it was releasing.
+- An operator's own key could still approve amendments after its roots had revoked it.
+
 ## Cost
 
 All on two cores of a busy machine, by turns.

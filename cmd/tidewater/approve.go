@@ -68,6 +68,9 @@ func (a *approving) approve(command *cobra.Command, ref string) error {
 	case in.IsSignedWith(signer.Member, signer.KeyVersion):
 		return errors.New("this key has instructed it, so another must approve it")
 	}
+	if err := a.showReleased(command, signer, &step.Instruction); err != nil {
+		return err
+	}
 	if err := a.confirm(command, &step.Instruction); err != nil {
 		return fmt.Errorf("nothing was signed: %w", err)
 	}
@@ -87,9 +90,13 @@ func (a *approving) findStep(command *cobra.Command, signer instruction.Signer, 
 	if a.step != "" {
 		return a.readReceipt(a.step)
 	}
-	err = a.run(command, func(ctx context.Context, c *client.Client) error {
-		if a.sender != signer.Member {
-			proof, err := c.Authorisation(ctx, signer, a.sender, ref)
+	return a.newestReceipt(command, signer, a.sender, ref)
+}
+
+func (d *desk) newestReceipt(command *cobra.Command, signer instruction.Signer, sender uint64, ref string) (step *receipt.Receipt, err error) {
+	err = d.run(command, func(ctx context.Context, c *client.Client) error {
+		if sender != signer.Member {
+			proof, err := c.Authorisation(ctx, signer, sender, ref)
 			if err == nil {
 				step = proof.Receipt
 			}
@@ -131,4 +138,22 @@ func (a *approving) confirm(command *cobra.Command, in *instruction.Instruction)
 		return errors.New("you did not type yes")
 	}
 	return nil
+}
+
+// showReleased prints the trade that a Release would let go, since its own terms say only the ref.
+func (a *approving) showReleased(command *cobra.Command, signer instruction.Signer, release *instruction.Instruction) error {
+	if release.Kind != instruction.Release {
+		return nil
+	}
+	if a.step != "" {
+		command.PrintErrln("This releases a trade that can't be shown without the network. Verify that trade's receipt first.")
+		return nil
+	}
+	sender, ref := release.TargetName()
+	trade, err := a.newestReceipt(command, signer, sender, ref)
+	if err != nil {
+		return fmt.Errorf("the trade that it releases: %w", err)
+	}
+	command.PrintErrf("It releases this trade, which is %v:\n", trade.Outcome)
+	return printFields(command.ErrOrStderr(), append(receipt.Describe(&trade.Instruction), receipt.Field{}))
 }

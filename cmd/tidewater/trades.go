@@ -105,6 +105,9 @@ func awaited(member uint64, t client.OpenTrade) (text string) {
 	switch {
 	case t.Step == instruction.AwaitingApproval:
 		text = fmt.Sprint("approval of this ", in.Kind)
+		if in.Target != "" {
+			text += " of " + printable(in.Target)
+		}
 	case t.Step == instruction.Unmatched && in.Kind.Receives():
 		text = who(instruction.FromSide) + " to deliver"
 	case t.Step == instruction.Unmatched:

@@ -134,13 +134,15 @@ One root is always enough to revoke a user that is no root, and any user may rev
 revoke the member's own key: give its version as --user.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if name != "" {
-				if in.Version, err = s.findUser(command, name); err != nil {
+			key := in.Key
+			if in.Key = (instruction.Key{}); key != in.Key {
+				in.Version = key.UserNumber()
+			}
+			// Another user may have the key's number, so the whole key is looked up unless this may be offline.
+			if name != "" || key != in.Key && s.draft == "" && !s.signOnly {
+				if in.Version, err = s.findUser(command, name, key); err != nil {
 					return err
 				}
-			}
-			if command.Flags().Changed("public-key") {
-				in.Version, in.Key = in.Key.UserNumber(), instruction.Key{}
 			}
 			return s.run(command, in)
 		},

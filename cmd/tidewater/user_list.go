@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -53,13 +54,13 @@ func printUsers(output io.Writer, all client.Users, asJSON bool) error {
 	return printFields(output, fields)
 }
 
-// findUser asks the network for the number of the user with a name.
-func (s *submission) findUser(command *cobra.Command, name string) (number uint64, _ error) {
+// findUser asks the network for the number of the user with a name or a key.
+func (s *submission) findUser(command *cobra.Command, name string, key instruction.Key) (number uint64, _ error) {
 	err := (&memberDesk{s.desk, s.keys[0]}).run(command, func(ctx context.Context, c *client.Client, signer instruction.Signer) error {
 		all, err := c.Users(ctx, signer)
-		at := slices.IndexFunc(all.Users, func(user client.User) bool { return user.Name == name })
+		at := slices.IndexFunc(all.Users, func(user client.User) bool { return user.Name == name || user.Key == key })
 		if at < 0 {
-			return cmp.Or(err, fmt.Errorf("--name: there is no user %q, or it has been revoked already", name))
+			return cmp.Or(err, errors.New("there is no such user, or it has been revoked already"))
 		}
 		number = all.Users[at].Key.UserNumber()
 		return nil

@@ -24,7 +24,7 @@ func openFirm(t *testing.T) *firm {
 	testkit.Slow(t)
 	t.Parallel()
 	f := &firm{t, t.TempDir(), softhsm.New(t)}
-	startDevnet(t, f.dir, "--validators 4 --block-interval 500ms --round-trips 0s")
+	startDevnet(t, f.dir, "--validators 4 --block-interval 500ms --round-trips 0s --parameter refs_kept=64")
 	clitest.WriteText(t, f.dir, "passphrase", "slack water\n")
 	clitest.WriteText(t, f.dir, "profile.toml", "key = 'reports.key'\npassphrase-file = 'passphrase'\n")
 	return f
@@ -111,6 +111,10 @@ func TestAFirmsDayWithUsersAndItsRootInAnHSM(t *testing.T) {
 	f.run("receive --key members/4.key --ref R-1"+sale, "step awaiting date")
 	f.run("deliver --key anna.key --ref A-7"+sale, "step unmatched")
 	f.run("hold --key anna.key --target A-7", "outcome settled")
+	f.run(pay+"--key ben.key --from 2/CLIENT-1 --amount 77 --ref B-4 --hold --no-wait", "step on hold")
+	f.run("release --target B-4 --ref G-1 --no-wait --key "+machine, "step awaiting approval")
+	f.run("trades --key anna.key", "approval of this RELEASE of B-4")
+	f.run("approve G-1 --key anna.key", "amount 77.00", "outcome settled")
 	f.run("deliver --key ben.key --ref B-3"+sale, "step unmatched")
 	f.run(annaPays+"--amount 500 --ref A-8", "step awaiting approval")
 	f.run("user list --key anna.key", "USD=100.00/150.00 bonds=50/50", "no ben")
@@ -147,6 +151,12 @@ func TestTwoOfThreeRootsAddAUserOffline(t *testing.T) {
 	f.run("statement --from today --to today --key third.key", "ADD_USER", "awaiting approval")
 	f.run("positions --key anna.key", fails, "is unknown")
 	f.run("approve U-2 --step add.json --draft ok.draft --key "+second+offline, "name anna", "USD=5.00/5.00")
+	rush := "ref,kind\n" // The ledger forgets the refs of the approval's time.
+	for i := range 200 {
+		rush += fmt.Sprintf("V-%d,VOID\n", i)
+	}
+	clitest.WriteText(t, f.dir, "rush.csv", rush)
+	f.run("submit rush.csv --key third.key", fails, "200 refused")
 	f.run("cosign ok.draft --submit", "outcome settled")
 	f.run("pay --key anna.key --from 2/1 --to 4/1 --currency USD --amount 5 --ref A-1", "outcome settled")
 	f.run("authorisation A-1 --key third.key", "signer_1_name anna", "no approver")

@@ -16,6 +16,8 @@ import (
 
 	"filippo.io/age"
 	"filippo.io/age/armor"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 const (
@@ -31,7 +33,7 @@ const (
 // ErrWrongPassphrase means that a file is encrypted under another passphrase.
 var ErrWrongPassphrase = errors.New("wrong passphrase")
 
-// Read returns what a key file holds, as it is. It fails if other users have access to the file.
+// Read returns what a key file holds, plain or not. It fails if other users have access to the file.
 func Read(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -45,7 +47,11 @@ func Read(path string) ([]byte, error) {
 	if err := CheckPrivate(path, info); err != nil {
 		return nil, err
 	}
-	return io.ReadAll(io.LimitReader(file, maxSize))
+	return readText(file)
+}
+
+func readText(file *os.File) ([]byte, error) {
+	return io.ReadAll(transform.NewReader(io.LimitReader(file, maxSize), unicode.BOMOverride(transform.Nop)))
 }
 
 // CheckPrivate fails if a file's mode gives other users access. Windows and systemd guard files with access lists, so

@@ -9,8 +9,6 @@ import (
 	"strings"
 
 	"golang.org/x/term"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
 // credentialsVariable names the directory in which systemd puts a unit's credentials.
@@ -33,7 +31,7 @@ func ReadSecret(path string) (_ string, err error) {
 		}
 		defer file.Close()
 	}
-	text, err := io.ReadAll(transform.NewReader(io.LimitReader(file, maxSize), unicode.BOMOverride(transform.Nop)))
+	text, err := readText(file)
 	line, _, _ := strings.Cut(string(text), "\n")
 	if line = strings.TrimSuffix(line, "\r"); err == nil && line == "" {
 		err = fmt.Errorf("%s: the first line is empty", file.Name())

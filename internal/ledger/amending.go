@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/amendments"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/codec"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/ledger/users"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 )
 
@@ -36,7 +37,10 @@ func (m *Membership) Governance() Governance {
 
 // presentMembers shows package amendments the members. It follows a pointer to them, since a block that changes them
 // replaces them with a copy.
-type presentMembers struct{ at **state.Members }
+type presentMembers struct {
+	at    **state.Members
+	users *users.Register
+}
 
 func (p presentMembers) IsOperator(id uint64) bool {
 	return slices.Contains((*p.at).Roles.Operators, id)
@@ -44,7 +48,7 @@ func (p presentMembers) IsOperator(id uint64) bool {
 func (p presentMembers) IsSuspended(id uint64) bool { return (*p.at).Find(id).Suspended }
 
 func (p presentMembers) IsPresentKey(id uint64, key genesis.Key) bool {
-	return (*p.at).IsPresentKey(id, key)
+	return (*p.at).IsPresentKey(id, key) && p.users.RevokedAt(id, uint64(len((*p.at).Find(id).Keys)-1)) == 0
 }
 
 // authorise checks that an instruction's signers may speak for it. For a validator's petition, that
@@ -58,7 +62,7 @@ func (r *registry) authorise(in *instruction.Instruction) error {
 
 // followHeader starts the proposed change, or retires the old table and its operators, if the block's header says so.
 func (x *execution) followHeader() {
-	x.amending = amendments.Block{Pending: x.amendments, Members: presentMembers{&x.Members}, Scheme: x.ledger.Scheme, Height: x.Height, Time: x.block.Time}
+	x.amending = amendments.Block{Pending: x.amendments, Members: presentMembers{&x.Members, x.users}, Scheme: x.ledger.Scheme, Height: x.Height, Time: x.block.Time}
 	retired := x.amending.FollowHeader(x.block.Starts, x.block.Retires)
 	x.amendments = x.amending.Pending
 	if retired {
@@ -75,7 +79,7 @@ func (x *execution) proposeChange() {
 
 // checkAmendment is the admission check of an instruction that carries one.
 func (m *Membership) checkAmendment(in *instruction.Instruction) error {
-	return m.admission.Check(amendments.Block{Pending: m.amendments, Members: presentMembers{&m.members}, Scheme: *m.scheme, Time: m.time}, in)
+	return m.admission.Check(amendments.Block{Pending: m.amendments, Members: presentMembers{&m.members, m.users}, Scheme: *m.scheme, Time: m.time}, in)
 }
 
 func decodeAmendments(d *codec.Decoder) *amendments.Pending {

@@ -124,6 +124,17 @@ func TestRevokingAKeyRetractsTheAmendmentsThatItApproved(t *testing.T) {
 	}
 }
 
+func TestAnOperatorsKeyGovernsNoMoreOnceItsRootsHaveRevokedIt(t *testing.T) {
+	c := newCouncil(t, 4)
+	c.expect(instruction.Settled, c.setStake(0, 98))
+	c.expect(instruction.Settled, instruction.Instruction{Kind: instruction.AddUser, By: 1, Key: keyOfUser("rob"), Rights: &instruction.Rights{Name: "rob", Role: instruction.Root}})
+	c.expect(instruction.Settled, instruction.Instruction{Kind: instruction.RevokeUser, By: 1})
+	if g := c.Membership().Governance(); len(g.Waiting) > 0 || g.Next != nil {
+		t.Errorf("what it approved still waits, or is proposed")
+	}
+	c.expect(instruction.AmendmentRefused, c.setStake(0, 99))
+}
+
 func TestRevokingAKeyWithdrawsItsRequestToCancel(t *testing.T) {
 	trade := instruction.Instruction{Kind: instruction.DVP, From: accountZero(2), To: accountZero(77), ISIN: tradedBond, Quantity: 9, Currency: "USD", Amount: 1, Schedule: waits}
 	for revoker, want := range map[uint64]struct{ revoking, agreeing []instruction.Outcome }{

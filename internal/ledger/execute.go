@@ -88,7 +88,11 @@ func (x *execution) decide(p *state.Prepared, body []byte) instruction.Outcome {
 		}
 		return x.trading.Cancel(p, body)
 	case instruction.Hold, instruction.Release:
-		return x.trading.SetHeld(p)
+		outcome := x.trading.SetHeld(p)
+		if p.Kind == instruction.Hold && outcome == instruction.Settled {
+			x.vetting.CancelReleases(p.By, x.register.Synonyms(&p.Instruction))
+		}
+		return outcome
 	case instruction.Issue, instruction.Fund:
 		return x.Create(p)
 	case instruction.Redeem, instruction.Withdraw:

@@ -16,6 +16,7 @@ import (
 type Membership struct {
 	members    *state.Members
 	users      *users.Register
+	openTerms  func(RefKey) []byte
 	amendments *amendments.Pending
 	clock      Clock
 	height     uint64
@@ -29,7 +30,8 @@ func (l *Ledger) Membership() *Membership { return l.membership.Load() }
 
 func (l *Ledger) publishMembership(final *layer) {
 	l.membership.Store(&Membership{
-		members: final.Members, users: final.users, amendments: final.amendments, clock: final.describeClock(), height: final.Height, time: final.Time, scheme: &l.Scheme,
+		members: final.Members, users: final.users, openTerms: new(final.registry).OpenTerms,
+		amendments: final.amendments, clock: final.describeClock(), height: final.Height, time: final.Time, scheme: &l.Scheme,
 	})
 }
 

@@ -24,10 +24,13 @@ func (x *execution) execute(p *state.Prepared, index int) {
 	if p.IsAheadOf(x.block.Time, x.amendments.Epoch.Parameters.ClockTolerance.Duration()) {
 		return
 	}
-	if x.checkRef(p.Name(), p.Checked, x.Height) != nil {
+	if x.checkRef(p.Name(), x.checkedOf(&p.Instruction), x.Height) != nil {
 		return
 	}
 	x.refs.Use(p.Name())
+	if p.Kind == instruction.Approve {
+		x.vetting.NoteUse(&p.Instruction)
+	}
 	leaf := Leaf{Body: x.block.Bodies[index], Source: int32(index)}
 	x.Source = leaf.Source
 	switch {

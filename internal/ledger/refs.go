@@ -32,6 +32,13 @@ func (r *registry) checkRef(name refs.Name, checked, height uint64) error {
 	return nil
 }
 
+func (r *registry) checkedOf(in *instruction.Instruction) uint64 {
+	if r.users.VouchesFor(in) {
+		return max(in.Checked, r.refs.Horizon(in.By))
+	}
+	return in.Checked
+}
+
 func (r *registry) isUsed(name refs.Name) bool {
 	return r.refs.Has(name) || r.openUnder(name.Key) != nil
 }
@@ -58,6 +65,9 @@ const CheckedLead = 4
 func (f FinalRefs) Check(name refs.Name, checked uint64) error {
 	return f.state.checkRef(name, checked, f.Height+CheckedLead+1)
 }
+
+// CheckedOf returns the Checked by which to judge an instruction: its own, or a higher one that the ledger vouches for.
+func (f FinalRefs) CheckedOf(in *instruction.Instruction) uint64 { return f.state.checkedOf(in) }
 
 // IsUsed reports whether the ledger remembers a use of a ref.
 func (f FinalRefs) IsUsed(name refs.Name) bool { return f.state.isUsed(name) }

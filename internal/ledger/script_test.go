@@ -66,7 +66,11 @@ func (s *script) run(t *testing.T, command *datadriven.TestData) string {
 func foundingOf(t *testing.T, command datadriven.TestData) func() *depository {
 	return func() *depository {
 		holdings, accounts := parseOpening(command.Input)
-		d := foundDepository(t, holdings, accounts, func(*genesis.File) {})
+		d := foundDepository(t, holdings, accounts, func(file *genesis.File) {
+			if command.HasArg("forgetful") {
+				file.Parameters.RefsKept = 64
+			}
+		})
 		l := &d.Limits
 		l.Budget = math.MaxInt
 		for name, limit := range map[string]*int{"budget": &l.Budget, "window": &l.Window, "work": &l.Work, "misses": &l.Misses, "places": &l.Places,

@@ -24,7 +24,7 @@ func (s *script) findTarget(in *instruction.Instruction, keyVersion uint64) {
 		target.Expiry = in.Expiry
 		*in = target.Approval(target.height, instruction.Signer{Member: in.By, KeyVersion: cmp.Or(in.Version, keyVersion)})
 		in.Checked = 0
-	} else if found && target.Sender() != in.By && target.Kind == instruction.DVP {
+	} else if found && target.Sender() != in.By && (target.Kind == instruction.DVP || in.Kind == instruction.Release) {
 		in.TargetSender = new(target.Sender())
 	}
 	if in.Ref == "~own" {

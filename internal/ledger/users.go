@@ -9,8 +9,8 @@ import (
 )
 
 // OpenTerms implements users.Rest.
-func (x *execution) OpenTerms(key RefKey) []byte {
-	if open := cmp.Or(x.payouts.OpenUnder(key), x.register.OpenUnder(key)); open != nil {
+func (r *registry) OpenTerms(key RefKey) []byte {
+	if open := cmp.Or(r.payouts.OpenUnder(key), r.register.OpenUnder(key)); open != nil {
 		return open.Body
 	}
 	return nil
@@ -31,6 +31,10 @@ func (x *execution) CarryOut(body []byte) {
 func (x *execution) StopSignedWith(member, version uint64) {
 	x.paying.CancelSignedWith(member, version)
 	x.trading.DisownSignedWith(member, version)
+	if version < instruction.FirstUser {
+		x.amending.RetractOutdatedLists()
+		x.amending.Disown(member)
+	}
 }
 
 // View returns what a key may read at a time, or why it may read nothing.
@@ -38,7 +42,7 @@ func (m *Membership) View(member, version uint64, now int64) (View, error) {
 	if err := m.members.CheckKey(member, version); err != nil {
 		return View{}, err
 	}
-	return m.users.View(member, version, max(now, m.time))
+	return m.users.View(member, version, max(now, m.time), m.openTerms)
 }
 
 // Users yields all the users that a member has ever had. They must not be changed.

@@ -895,6 +895,8 @@ var mutants = []mutant{
 		`view.ShowsAccountOf(in)`, `view.Shows(in)`, []string{api}},
 	{"a key uses up the ref of another's approval", ledger + "/users/register.go",
 		`!in.HasOwnApprovalRef()`, `false`, []string{ledger}},
+	{"a waiting instruction vouches for a ref that is used", ledger + "/users/vouch.go",
+		` || slices.Contains(w.tried, [2]uint64{in.By, version})`, ``, []string{ledger}},
 	{"a user approves its own instruction", ledger + "/users/approve.go",
 		`approver != signer && `, ``, []string{ledger}},
 	{"an approval need not sign the terms", ledger + "/users/approve.go",

@@ -53,12 +53,16 @@ func (m *Message) statusOfRequest(outcome, target instruction.Outcome) *element 
 		return reasons("PdgCxl", awaitingConsent)
 	case outcome == instruction.AlreadyRequested:
 		return reasons("Dnd", Fault{"OTHR", "You have already asked to cancel the trade, and that request stands."})
+	case outcome == instruction.Cancelled && m.Kind == ModificationRequest:
+		return reasons("Dnd", Fault{"OTHR", "The release was withdrawn before it was approved, by a later hold, by a user, or because its key was revoked."})
 	case outcome == instruction.Cancelled:
 		return reasons("Dnd", Fault{"OTHR", "Your key has been revoked, which withdrew this request. It has not cancelled the trade."})
 	case tooLate && target == instruction.Settled:
 		return reasons("Dnd", Fault{"DSET", "The instruction has already settled."})
 	case tooLate && target.Refused():
 		return reasons("Dnd", Fault{"DCAN", "The instruction has already ended without settling."})
+	case outcome == instruction.NotOpen && target == instruction.AwaitingApproval:
+		return reasons("Dnd", Fault{"OTHR", "The instruction awaits approval. It can be cancelled, but not yet held or released."})
 	case tooLate:
 		return reasons("Rjctd", Fault{"NRGN", "You have no open instruction with that reference."})
 	}

@@ -211,7 +211,7 @@ func (n *Ledger) screen(sender uint64, amendment *epoch.Amendment) instruction.O
 		}
 	case *epoch.ReplaceOperatorKey:
 		operator, _ := n.Amendments.base().Operator(terms.Member)
-		refused = sender != terms.Member || n.Members[sender].Key != instruction.Key(terms.Key) || operator.Key == terms.Key
+		refused = sender != terms.Member || n.Members[sender].Key != instruction.Key(terms.Key) || operator.Key == terms.Key || n.revoked[n.ownKey(sender)]
 		for _, waiting := range n.Amendments.Waiting {
 			other, replaces := waiting.Terms.(*epoch.ReplaceOperatorKey)
 			noRoom = noRoom || replaces && other.Member == sender
@@ -235,7 +235,7 @@ func (n *Ledger) screen(sender uint64, amendment *epoch.Amendment) instruction.O
 func (n *Ledger) inGoodStanding(amendment *epoch.Amendment) bool {
 	good := func(id uint64, key genesis.Key) bool {
 		member, known := n.Members[id]
-		return known && !member.Suspended && member.Key == instruction.Key(key)
+		return known && !member.Suspended && member.Key == instruction.Key(key) && !n.revoked[n.ownKey(id)]
 	}
 	for _, approval := range amendment.Approvals {
 		if operator, _ := n.Amendments.base().JudgeOf(amendment, n.Amendments.Waiting).Operator(approval.Member); !good(approval.Member, operator.Key) {

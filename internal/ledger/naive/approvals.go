@@ -90,7 +90,7 @@ func (n *Ledger) retractReplacedKeys() {
 	for _, amendment := range a.inTrack(table) {
 		if list, is := amendment.Terms.(*epoch.SetOperators); is {
 			for _, named := range list.Operators {
-				if sitting, _ := a.base().Operator(named.Member); named.Key != sitting.Key && instruction.Key(named.Key) != n.Members[named.Member].Key {
+				if sitting, _ := a.base().Operator(named.Member); named.Key != sitting.Key && (instruction.Key(named.Key) != n.Members[named.Member].Key || n.revoked[n.ownKey(named.Member)]) {
 					a.takeBack(amendment)
 				}
 			}

@@ -142,10 +142,13 @@ func (r *refs) use(ref name, parameters genesis.Parameters) {
 // take gives an instruction its leaf, if it is to have one.
 func (n *Ledger) take(in instruction.Instruction, now int64) {
 	parameters := n.Amendments.Epoch.Parameters
-	if in.IsAheadOf(now, parameters.ClockTolerance.Duration()) || in.Checked >= n.refs.height || n.isUsed(nameOf(in)) || in.Checked < n.refs.bar(nameOf(in)) {
+	if in.IsAheadOf(now, parameters.ClockTolerance.Duration()) || in.Checked >= n.refs.height || n.isUsed(nameOf(in)) || in.Checked < n.refs.bar(nameOf(in)) && n.voucherFor(in) == nil {
 		return
 	}
 	n.refs.use(nameOf(in), parameters)
+	if w := n.voucherFor(in); w != nil {
+		w.tried = append(slices.Clip(w.tried), signersOf(in)[0])
+	}
 	switch {
 	case now > in.Expiry:
 		n.addLeaf(in, instruction.Expired)

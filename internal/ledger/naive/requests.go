@@ -40,6 +40,12 @@ func (n *Ledger) request(in instruction.Instruction) instruction.Outcome {
 		outcome, moved := n.advance(t, true)
 		n.report(t, outcome, moved)
 	}
+	n.cancelWaiters(func(release instruction.Instruction) bool {
+		isReleased := func(side instruction.Instruction) bool {
+			return nameOf(side) == targetOf(release) && (isTarget(side) || side.From.Member != side.To.Member)
+		}
+		return in.Kind == instruction.Hold && release.Kind == instruction.Release && release.By == in.By && slices.ContainsFunc(t.sides, isReleased)
+	})
 	return instruction.Settled
 }
 

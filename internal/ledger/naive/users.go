@@ -167,6 +167,10 @@ func (n *Ledger) revoke(k keyName) {
 	n.revoked[k] = true
 	n.cancelWaiters(k.hasSigned)
 	n.disown(k.member, k.hasSigned)
+	if !k.isUser() {
+		n.retractReplacedKeys()
+		n.Amendments.disown(k.member)
+	}
 }
 
 // disownUsers is what a REVOKE_KEY does first.

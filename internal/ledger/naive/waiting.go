@@ -16,7 +16,7 @@ type Waiter struct {
 	instruction.Instruction
 	Height uint64
 	// lacking are the signers that could not act alone.
-	lacking, approvers []keyName
+	lacking, approvers, tried []keyName
 }
 
 func (n *Ledger) waiters(is func(instruction.Instruction) bool) []Waiter {
@@ -118,4 +118,15 @@ func (n *Ledger) expireWaiters() {
 	late := n.waiters(func(in instruction.Instruction) bool { return n.now > in.Expiry })
 	slices.SortStableFunc(late, func(a, b Waiter) int { return cmp.Compare(a.Expiry, b.Expiry) })
 	n.endWaiters(late[:min(len(late), n.limits.Work)], instruction.Expired)
+}
+
+// voucherFor returns the waiter that knows an approval's ref to be new, or nil.
+func (n *Ledger) voucherFor(in instruction.Instruction) *Waiter {
+	for i, w := range n.Waiting {
+		if in.Kind == instruction.Approve && nameOf(w.Instruction) == targetOf(in) && w.IsSignedBy(in.By) && in.TermsHash == sha256.Sum256(w.AppendTerms(nil)) &&
+			in.Ref == fmt.Sprintf("~%d.!%s", w.Height, approvalHash(in)) && len(w.tried) < 64 && !slices.Contains(w.tried, signersOf(in)[0]) {
+			return &n.Waiting[i]
+		}
+	}
+	return nil
 }

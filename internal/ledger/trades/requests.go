@@ -1,6 +1,8 @@
 package trades
 
 import (
+	"iter"
+
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
 )
@@ -130,4 +132,17 @@ func (x *Run) passOnRevocation(member uint32) bool {
 	}
 	r.shares[member].revoking = 0
 	return false
+}
+
+// Synonyms yields a request's target, and the other side's ref too if that names the same hold. It does in a trade that
+// two members have matched.
+func (r *Register) Synonyms(request *instruction.Instruction) iter.Seq[instruction.RefKey] {
+	return func(yield func(instruction.RefKey) bool) {
+		key := instruction.KeyOfRef(request.TargetName())
+		if t, _ := r.find(key); t != nil && t.matched && t.members[0] != t.members[1] {
+			_ = yield(t.sides[0].Newest.Key) && yield(t.sides[1].Newest.Key)
+		} else {
+			yield(key)
+		}
+	}
 }

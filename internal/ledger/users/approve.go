@@ -1,6 +1,8 @@
 package users
 
 import (
+	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
@@ -146,5 +148,27 @@ func (x *Run) EndExpired() {
 			return
 		}
 		x.end(w, instruction.Expired)
+	}
+}
+
+// CancelReleases follows a member's Hold of the trade that has these refs. An earlier Release must not lift that hold by
+// being approved after it.
+func (x *Run) CancelReleases(member uint64, trade iter.Seq[instruction.RefKey]) {
+	if x.register.releases.Len() == 0 {
+		return
+	}
+	var overtaken []*waiter
+	for ref := range trade {
+		target := wordsOf(ref)
+		for key, w := range x.register.releases.From([4]uint64{member, target[0], target[1]}) {
+			if [3]uint64(key[:]) != [3]uint64{member, target[0], target[1]} {
+				break
+			}
+			overtaken = append(overtaken, w)
+		}
+	}
+	slices.SortFunc(overtaken, func(a, b *waiter) int { return cmp.Compare(a.number, b.number) })
+	for _, w := range overtaken {
+		x.end(w, instruction.Cancelled)
 	}
 }

@@ -75,6 +75,10 @@ func encodeWaiter(e codec.Encoder, w *waiter) {
 		e.Numbers(c.member, c.signer, uint64(len(c.approvers)))
 		e.Numbers(c.approvers...)
 	}
+	e.Number(len(w.tried))
+	for _, key := range w.tried {
+		e.Numbers(key[:]...)
+	}
 }
 
 func (r *Register) decodeWaiter(d *codec.Decoder, members *state.Members) *waiter {
@@ -95,6 +99,9 @@ func (r *Register) decodeWaiter(d *codec.Decoder, members *state.Members) *waite
 			d.Fail("an instruction awaits the approval of one who has not signed it")
 		}
 		w.lacking = append(w.lacking, c)
+	}
+	for range d.Count(maxTried) {
+		w.tried = append(w.tried, [2]uint64{d.Number(), d.Number()})
 	}
 	return w
 }

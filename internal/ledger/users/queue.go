@@ -16,6 +16,8 @@ type waiter struct {
 	// number orders waiters by their arrival.
 	number  uint64
 	lacking []consent
+	// tried has the member and the version of each key that has used its approval's ref, up to maxTried.
+	tried [][2]uint64
 }
 
 // A consent is that of one member that has signed.
@@ -32,6 +34,8 @@ type queue struct {
 	// version in between.
 	byExpiry, byMember btree.Tree[[2]uint64, *waiter]
 	byKey              btree.Tree[[3]uint64, *waiter]
+	// releases has the waiting releases, by their sender, their target's key and their number.
+	releases btree.Tree[[4]uint64, *waiter]
 	// sent counts the waiters by their sender and its key's version, and under allKeys by their sender alone.
 	sent     btree.Tree[[2]uint64, int]
 	numbered uint64
@@ -40,16 +44,24 @@ type queue struct {
 const allKeys = math.MaxUint64
 
 func (q *queue) fork() queue {
-	return queue{q.byRef.Fork(), q.byExpiry.Fork(), q.byMember.Fork(), q.byKey.Fork(), q.sent.Fork(), q.numbered}
+	return queue{q.byRef.Fork(), q.byExpiry.Fork(), q.byMember.Fork(), q.byKey.Fork(), q.releases.Fork(), q.sent.Fork(), q.numbered}
 }
 
 func wordsOf(key instruction.RefKey) [2]uint64 {
 	return [2]uint64{binary.BigEndian.Uint64(key[:]), binary.BigEndian.Uint64(key[8:])}
 }
 
+func (w *waiter) releaseKey() [4]uint64 {
+	target := wordsOf(instruction.KeyOfRef(w.terms.TargetName()))
+	return [4]uint64{w.terms.By, target[0], target[1], w.number}
+}
+
 // file puts a waiter in every index, in place of any earlier copy.
 func (q *queue) file(w *waiter) {
 	q.byRef.Put(wordsOf(w.Newest.Key), w)
+	if w.terms.Kind == instruction.Release {
+		q.releases.Put(w.releaseKey(), w)
+	}
 	q.byExpiry.Put([2]uint64{uint64(w.terms.Expiry), w.number}, w)
 	for _, s := range w.terms.Signatures {
 		if !w.terms.Kind.IsPayout() || s.Member == w.terms.Sender() { // A payout is listed only for its issuer.
@@ -66,6 +78,9 @@ func (q *queue) add(w *waiter) {
 
 func (q *queue) remove(w *waiter) {
 	q.byRef.Remove(wordsOf(w.Newest.Key))
+	if w.terms.Kind == instruction.Release {
+		q.releases.Remove(w.releaseKey())
+	}
 	q.byExpiry.Remove([2]uint64{uint64(w.terms.Expiry), w.number})
 	for _, s := range w.terms.Signatures {
 		q.byMember.Remove([2]uint64{s.Member, w.number})

@@ -13,7 +13,7 @@ type Rest interface {
 	OpenTerms(instruction.RefKey) []byte
 	// CarryOut executes an instruction that has been approved, and writes its outcome.
 	CarryOut(body []byte)
-	// StopSignedWith stops the trades and payouts that a key has signed.
+	// StopSignedWith stops the trades, payouts and amendments that a key has signed.
 	StopSignedWith(member, version uint64)
 }
 

@@ -6,12 +6,13 @@ import "github.com/tidewater-clearing/tidewater/instruction"
 type View struct {
 	member, version uint64
 	rights          *instruction.Rights
+	openTerms       func(instruction.RefKey) []byte
 }
 
-// View is like Rights.
-func (r *Register) View(member, version uint64, now int64) (View, error) {
+// View is like Rights. openTerms is as in Rest.
+func (r *Register) View(member, version uint64, now int64, openTerms func(instruction.RefKey) []byte) (View, error) {
 	rights, err := r.Rights(member, version, now)
-	return View{member, version, rights}, err
+	return View{member, version, rights, openTerms}, err
 }
 
 // ShowsAll reports whether the key may read all that its member may.
@@ -24,7 +25,16 @@ func (v View) ShowsAccount(account instruction.Account) bool {
 
 // Shows reports whether the key may read the outcomes of an instruction that concerns its member.
 func (v View) Shows(in *instruction.Instruction) bool {
-	return v.ShowsAccountOf(in) || v.rights != nil && in.IsSignedWith(v.member, v.version)
+	return v.ShowsAccountOf(in) || v.rights != nil && (in.IsSignedWith(v.member, v.version) || v.showsWhatItReleases(in))
+}
+
+// showsWhatItReleases lets a user see a Release that it may have to approve.
+func (v View) showsWhatItReleases(in *instruction.Instruction) bool {
+	if in.Kind != instruction.Release {
+		return false
+	}
+	trade := v.openTerms(instruction.KeyOfRef(in.TargetName()))
+	return trade != nil && v.ShowsAccountOf(parsed(trade))
 }
 
 // ShowsAccountOf is Shows for a copy that has not been executed, which the key may have signed only as a guess.

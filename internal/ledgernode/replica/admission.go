@@ -58,14 +58,14 @@ func (r *Replica) CheckSignatures(envelopes []*instruction.Envelope) []error {
 // It is quick whatever the instruction, so it may be called before the signatures are checked.
 func (r *Replica) IsPlainlyNew(in *instruction.Instruction) bool {
 	view := r.view.Load()
-	return in.Amendment == "" && view.members.CheckParties(in) == nil && view.refs.Check(nameOf(in), in.Checked) == nil
+	return in.Amendment == "" && view.members.CheckParties(in) == nil && view.refs.Check(nameOf(in), view.refs.CheckedOf(in)) == nil
 }
 
 // CheckParties rejects an instruction that names a stranger, lacks authority, or has an amendment that would be refused.
 // It lets a retry through even if its signers have since been suspended or replaced their keys, so that it gets its receipt.
 func (r *Replica) CheckParties(in *instruction.Instruction) error {
 	view := r.view.Load()
-	if in.Amendment != "" && view.members.Authorise(in) == nil && view.refs.Check(nameOf(in), in.Checked) != nil {
+	if in.Amendment != "" && view.members.Authorise(in) == nil && view.refs.Check(nameOf(in), view.refs.CheckedOf(in)) != nil {
 		return nil // It may be a retry, which would be called a repeat of itself. CheckRef deals with it.
 	}
 	rejection := view.members.CheckParties(in)
@@ -91,7 +91,7 @@ type Verdict struct {
 // CheckRef is the last part of Check. It may read an old block for a ref that has been used.
 func (r *Replica) CheckRef(in *instruction.Instruction) Verdict {
 	view, name := r.view.Load(), nameOf(in)
-	verdict := Verdict{Rejection: view.refs.Check(name, in.Checked)}
+	verdict := Verdict{Rejection: view.refs.Check(name, view.refs.CheckedOf(in))}
 	if verdict.Rejection == nil {
 		return verdict
 	}
@@ -121,7 +121,7 @@ func (r *Replica) IsDoneWith(in *instruction.Instruction) bool {
 	if fault := view.members.Authorise(in); fault != nil && !errors.Is(fault, instruction.ErrUnknownKey) {
 		return true
 	}
-	return view.refs.Check(nameOf(in), min(in.Checked, view.final.Height)) != nil
+	return view.refs.Check(nameOf(in), min(view.refs.CheckedOf(in), view.final.Height)) != nil
 }
 
 // mayRead reports whether the keys that signed an instruction may read the outcomes of a body with the same terms.
