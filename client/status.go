@@ -176,9 +176,11 @@ func (t *statusTally) result() (Status, error) {
 // moment to answer.
 func (c *Client) askForStatuses(ctx context.Context, signer instruction.Signer, refs []string, hear func([]nodeStatus) (enough bool)) {
 	var mutex sync.Mutex
-	over := false
+	c.mutex.Lock()
+	over, patience := false, max(listingPatience, c.replicationTime())
+	c.mutex.Unlock()
 	_, _ = firstAnswer(ctx, c, queryTimeout, func(ctx context.Context, n *Connection) (none struct{}, _ error) {
-		ctx, cancel := context.WithTimeout(ctx, listingPatience)
+		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		said, err := n.statuses(ctx, signer, refs, 0)
 		mutex.Lock()

@@ -287,3 +287,17 @@ func TestAQuietMemberDoesNotWaitBehindOthersFiles(t *testing.T) {
 		l.working = false
 	}
 }
+
+func TestAfterItsOwnBacklogABusyMemberSendsNoSparesForAWhile(t *testing.T) {
+	c := offlineClient()
+	s := c.addFor(t, 1, 1)
+	busy, now := c.addFor(t, 1, quietLimit), time.Now()
+	c.abandon(nil, busy, func(*item) error { return ErrClosed })
+	c.links[0].unreplicated, c.links[1].unreplicated = 0, 0
+	c.reviewAndReplicate(s, now)
+	for spares, after := range []time.Duration{congestionMemory / 2, congestionMemory} {
+		if c.reviewAndReplicate(s, now.Add(after)); len(s.copies) != 1+spares {
+			t.Errorf("after %v it has %d copies", after, len(s.copies))
+		}
+	}
+}

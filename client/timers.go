@@ -25,6 +25,8 @@ const (
 	// from the others. A relay that doesn't even acknowledge the submission is given half as long. The upper bound
 	// keeps slow relays from raising the usual time without end.
 	minReplicationTime, maxReplicationTime = 700 * time.Millisecond, 2 * time.Second
+	// congestionMemory is as long as a full block can take on relays that are short of cores.
+	congestionMemory = 10 * time.Second
 	// lagMargin is how late a relay may be with a block's receipts, beyond its round trip, once another relay has shown
 	// that the block is final. Relays learn of a seal within about 150 ms of each other.
 	lagMargin = 300 * time.Millisecond
