@@ -35,6 +35,8 @@ type frontier struct {
 	learnedAt, madeAt time.Time
 	// backlog is how long the oldest unanswered copy at the best relay had waited at madeAt, if that is over passMargin.
 	backlog time.Duration
+	// gap is the time between the last two blocks, up to answerTimeout.
+	gap time.Duration
 	// answeredAt is when the last receipt came.
 	answeredAt time.Time
 }
@@ -49,7 +51,7 @@ func (c *Client) noteBlock(block *receipt.Block, now time.Time) {
 		return
 	}
 	age := max(decisionTime, min(now.Sub(time.UnixMilli(int64(block.Time))), now.Sub(f.learnedAt)))
-	f.madeAt = now.Add(-age)
+	f.madeAt, f.gap = now.Add(-age), min(now.Sub(f.learnedAt), answerTimeout)
 	f.blockTime, f.learnedAt, f.blocks = block.Time, now, f.blocks+1
 	for _, s := range c.queue {
 		for len(s.copies) > 0 && f.blocks-s.copies[0].blocks > maxBlocks {
@@ -95,6 +97,9 @@ func (c *Client) findPassedOver(now time.Time) {
 	// happened to get 50 ms before the block would excuse a relay that had been sitting on a submission for 600 ms.
 	if c.frontier.backlog <= passMargin {
 		c.frontier.backlog = 0
+	}
+	if c.congested { // Full relays hold several blocks' worth, though one may happen to hold nothing of ours.
+		c.frontier.backlog = max(c.frontier.backlog, c.frontier.gap)
 	}
 	for _, l := range c.links {
 		if l.height >= c.final {
