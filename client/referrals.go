@@ -40,7 +40,7 @@ func (it *item) mayBeAnotherCopys(r *receipt.Receipt) bool {
 func (c *Client) onDoubt(answers []answer, l *link, shown claim) []answer {
 	s, it, r := shown.submission, shown.item, shown.receipt
 	isFirst := it.dispute == nil || !it.dispute.rejecters.Has(l.validator)
-	s.noteRejection(l, it, saidUsed, c.frontier.blocks)
+	c.noteRejection(l, s, it, saidUsed)
 	it.dispute.saidOpen = it.dispute.saidOpen || !r.Outcome.Ended()
 	c.refer(s, it, instruction.Used, r)
 	if !isFirst || it.dispute.deadEnd != errNeedsKey || it.mayBeAnotherCopys(r) || r.Height <= c.refs.migratedAt || l.connection.hasOldKey() {

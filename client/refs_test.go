@@ -187,8 +187,14 @@ func TestRefsInNoOrderAreTurnedAwayOnlyUntilTheKeysAreRead(t *testing.T) {
 	chain.Run(testInterval / 2)
 	var turnedAway, fromTheStart atomic.Int64
 	node := startLiar(t, chain, 0, lie{
-		response: func(response *v1.SettleResponse) {
-			turnedAway.Add(int64(len(response.GetAcknowledgement().GetRejections())))
+		perStream: func(l *lie) {
+			counted := map[uint64]bool{} // The same copy is sent again if reading the keys takes long.
+			l.response = func(response *v1.SettleResponse) {
+				if said := response.GetAcknowledgement(); len(said.GetRejections()) > 0 && !counted[said.Submission] {
+					counted[said.Submission] = true
+					turnedAway.Add(1)
+				}
+			}
 		},
 		feed: func(request *v1.FeedRequest) error {
 			if request.FromNumber == 0 {

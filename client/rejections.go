@@ -18,8 +18,9 @@ import (
 // tell the desk "undecided". To stop too soon costs the desk another try, and never a wrong answer.
 
 // holderPatience is for how many blocks after the last rejection a relay that has not rejected an item may still get it
-// through. Without a bound, one silent relay would hold back every such answer.
-const holderPatience = 4
+// through. Without a bound, one silent relay would hold back every such answer. It has lastChance at least, however
+// quickly blocks come, and so has a relay that is slow or behind.
+const holderPatience, lastChance = 4, 8 * time.Second
 
 // A dispute is what has been said against one item, and how far the client has come with that.
 type dispute struct {
@@ -28,6 +29,7 @@ type dispute struct {
 	rejections []unprovenRejection
 	rejecters  stake.Set
 	rejectedAt int
+	beganAt    time.Time
 	// saidOpen says that some node has called the instruction open, but could give no receipt because it has pruned the
 	// newest step.
 	saidOpen bool
@@ -111,11 +113,17 @@ func (c *Client) isNoAnswer(it *item, reason instruction.Reason, height uint64) 
 func (c *Client) reject(l *link, s *submission, it *item, fault *v1.FieldError) {
 	held := s.copyAt(l)
 	counted := held != nil && !held.rejected
-	s.noteRejection(l, it, fault, c.frontier.blocks)
+	c.noteRejection(l, s, it, fault)
 	if reason := instruction.Reason(fault.GetReason()); needsHistory(reason) {
 		if c.refer(s, it, reason, nil); counted && it.dispute.inquiring {
 			held.rejected, held.referred = false, true
 		}
+	}
+}
+
+func (c *Client) noteRejection(l *link, s *submission, it *item, fault *v1.FieldError) {
+	if s.noteRejection(l, it, fault, c.frontier.blocks); it.dispute.beganAt.IsZero() {
+		it.dispute.beganAt = c.now()
 	}
 }
 
@@ -189,7 +197,7 @@ func (c *Client) verdict(s *submission, it *item, now time.Time) error {
 	commonest := slices.MaxFunc(it.dispute.rejections, func(a, b unprovenRejection) int { return a.nodes.Len() - b.nodes.Len() })
 	var cause error
 	switch reason := commonest.reason(); {
-	case !c.isRejectedByPool(s, it, reason), needsHistory(reason) && it.dispute.inquiring:
+	case !c.isRejectedByPool(s, it, reason, now), needsHistory(reason) && it.dispute.inquiring:
 		return nil
 	case it.dispute.saidOpen && reason == instruction.Used:
 		return errStepPruned
@@ -217,7 +225,7 @@ var errSignApart = errors.New("one of the envelope's keys is wrong")
 // isRejectedByPool reports whether at least half of a full pool has rejected an item, and the rest have had their chance.
 // So an outage that leaves only a few liars in reach makes the desk wait, as it would without them. A relay whose reason
 // the client can overcome doesn't count towards another's reason, which may be a lie.
-func (c *Client) isRejectedByPool(s *submission, it *item, reason instruction.Reason) bool {
+func (c *Client) isRejectedByPool(s *submission, it *item, reason instruction.Reason, now time.Time) bool {
 	relays, agreeing := 0, 0
 	for _, r := range it.dispute.rejections {
 		if needsHistory(r.reason()) == needsHistory(reason) && isEarly(r.reason()) == isEarly(reason) {
@@ -229,11 +237,12 @@ func (c *Client) isRejectedByPool(s *submission, it *item, reason instruction.Re
 			relays++
 		}
 	}
+	hadChance := now.Sub(it.dispute.beganAt) > lastChance
 	mayTakeIt := func(l *link) bool {
-		hasFailed := it.dispute.rejecters.Has(l.validator) || s.deferred.Has(l.validator) || s.failedBy.Has(l.validator)
-		return !l.isWitness() && (l.isFirstTry() || l.working && !hasFailed)
+		isDoingWell := l.working && !s.deferred.Has(l.validator) && !s.failedBy.Has(l.validator)
+		return !l.isWitness() && (l.isFirstTry() || l.serving && !it.dispute.rejecters.Has(l.validator) && (isDoingWell || !hadChance))
 	}
-	return 2*agreeing >= relays && (c.frontier.blocks-it.dispute.rejectedAt > holderPatience || !slices.ContainsFunc(c.links, mayTakeIt))
+	return 2*agreeing >= relays && (hadChance && c.frontier.blocks-it.dispute.rejectedAt > holderPatience || !slices.ContainsFunc(c.links, mayTakeIt))
 }
 
 // hasUntried reports whether some working relay of the pool has never been sent a submission.

@@ -37,7 +37,7 @@ var deskMutants = []mutant{
 	{"desk: a cosigner's wrong key fails its whole envelope", "client/rejections.go",
 		` && it.envelope.mixed && `, ` && false && `, []string{client}},
 	{"desk: one node's rejection ends the trying", "client/rejections.go",
-		`!c.isRejectedByPool(s, it, reason), `, ``, []string{client}},
+		`!c.isRejectedByPool(s, it, reason, now), `, ``, []string{client}},
 	{"desk: a rejection from below what is verified counts", "client/rejections.go",
 		`height < min(it.floor, c.floor())`, `false`, []string{client}},
 	{"desk: what has had a step is called undecided", "client/rejections.go",
