@@ -250,9 +250,10 @@ func TestAnAnswerOfEmptyElementsIsNotDecoded(t *testing.T) {
 }
 
 // listOf has a node list so many pages of a megabyte, and count those that it sends.
-func listOf(pages int, sent *atomic.Int32) lie {
+// listOf notes the most pages that it has sent of one listing, which is what the client must hold at once.
+func listOf(pages int, longest *atomic.Int32) lie {
 	return lie{positions: func(request *v1.ListPositionsRequest) *v1.ListPositionsResponse {
-		sent.Add(1)
+		longest.Store(max(longest.Load(), int32(len(request.PageToken)+1)))
 		page := &v1.ListPositionsResponse{Height: 99, Positions: []*v1.Position{{Account: strings.Repeat("a", 1<<20), Asset: "EUR"}}}
 		if len(request.PageToken)+1 < pages {
 			page.NextPageToken = append(request.PageToken, 0)
@@ -272,7 +273,7 @@ func TestAListingIsKeptOnlyIfCredibleNodesSayThatItIsSoLong(t *testing.T) {
 	if statement := must.Get(c.Positions(testContext(t), payer)); len(statement.Positions) != pages {
 		t.Errorf("got %d positions", len(statement.Positions))
 	}
-	if most := int32((1+4)*firstAllowance>>20 + 2); lied.Load() > most {
+	if most := int32(4*firstAllowance>>20 + 1); lied.Load() > most {
 		t.Errorf("the client read %d MiB from the liar, and not just %d", lied.Load(), most)
 	}
 }
