@@ -21,6 +21,10 @@ const (
 	deskRelays = 16
 	// minBatchers is the fewest relays that roomFor assumes to be making batches at once.
 	minBatchers = 4
+	// calmBatchers is the most that it assumes while the window is under half full. Members are very uneven, so a relay
+	// that has a large member's envelope is no sample of 200 others, and would refuse half of those with blocks to spare.
+	// The price is that a flood which begins everywhere at once overshoots the window by more, though not the intake.
+	calmBatchers = 64
 	// maxOutstanding bounds the bytes of the envelopes that were submitted here and are in no final block yet.
 	// Each time that an envelope is submitted, it counts for submissionOverhead more than its size.
 	maxOutstanding     = 128 << 20
@@ -150,6 +154,9 @@ func (p *Pool) roomFor(more int) room {
 	r.part = all.lottery.draw(p.now, p.random, known >= r.window/2)
 	if p.held.owned[p.config.Self] == 0 {
 		r.batchers = max(r.batchers, float64(len(p.others))/2) // A flood may be beginning everywhere at once.
+	}
+	if known < r.window/2 {
+		r.batchers = min(r.batchers, calmBatchers)
 	}
 	own := p.held.waitingBytes[quota{source: p.config.Self}]
 	if own+all.queued.total >= p.allowance()/2 || p.isHeldToLane() {

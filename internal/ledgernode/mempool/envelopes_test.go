@@ -1,6 +1,13 @@
 package mempool
 
-import "testing"
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
+	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
+)
 
 func TestABusyRelayChecksBatchesTogetherUnlessABlockWaits(t *testing.T) {
 	w := newStalledWorld(t, 4)
@@ -52,5 +59,47 @@ func TestARelayThatReplaysLargeEnvelopesWithoutPauseIsLeftUnread(t *testing.T) {
 	w.run(10 * second)
 	if read := int(victim.pool.Stats().ReceivedBytes); read > victim.pool.limits.block || len(victim.unread) != 1 {
 		t.Errorf("it read %d KB, and left %d relays unread", read>>10, len(victim.unread))
+	}
+}
+
+// heavyEnvelope has about this load, in a few instructions of a costly kind, so that it is quick to make and to open.
+func (w *world) heavyEnvelope(member uint64, load int) (envelope *transfer, inside []*transfer) {
+	inside = w.makeUpMany(member, max(2, load/1200))
+	for _, one := range inside {
+		in := must.Get(instruction.Decode(one.encoded))
+		one.encoded = (&instruction.Instruction{Kind: instruction.Object, Ref: in.Ref, Expiry: 1, By: member, Signatures: in.Signatures}).Encode()
+	}
+	return w.enclose(inside...), inside
+}
+
+// The load is that of 45,000 transfers a second. A desk that is refused takes a tenth of a second to try another relay.
+func TestLargeMembersAmongManyRelaysAreSeldomRefusedWhileBlocksHaveRoom(t *testing.T) {
+	testkit.Slow(t)
+	const perSecond, gathering = 11 << 20, 500 * ms
+	w, random := newWorld(t, 200), rand.New(rand.NewPCG(1, 1))
+	var offered, refused int
+	var send func(e *transfer, to **node)
+	send = func(e *transfer, to **node) {
+		if (*to).submit(e); e.refused {
+			refused, *to = refused+len(e.encoded), w.relays[random.IntN(len(w.relays))]
+			w.after(100*ms, func() { send(e, to) })
+		}
+	}
+	for member := range uint64(members) {
+		relay := w.relays[random.IntN(len(w.relays))]
+		w.every(gathering, 6*second, func() {
+			for left := perSecond / 2 / 6 / (1 + int(member)); left > 0; left -= 480 << 10 {
+				e, _ := w.heavyEnvelope(member, min(left, 480<<10))
+				offered += len(e.encoded)
+				send(e, &relay)
+			}
+		})
+	}
+	w.run(2 * second)
+	offered, refused = 0, 0
+	early := len(w.transfers)
+	w.run(7 * second)
+	if w.expectWithin(w.interval()+slack, w.transfers[early:], inBlock); refused > offered/4 {
+		t.Errorf("%d of %d bytes were refused", refused, offered)
 	}
 }
