@@ -67,10 +67,14 @@ func (e *equation) add(key *verifyingKey, message, signature []byte) bool {
 	return true
 }
 
+var basePoint = sync.OnceValue(func() *curve.ExpandedEdwardsPoint {
+	return curve.NewExpandedEdwardsPoint(curve.ED25519_BASEPOINT_POINT)
+})
+
 func (e *equation) holds() bool {
 	var sum curve.EdwardsPoint
-	scalars, points := append(pointersTo(e.weights), &e.base), append(pointersTo(e.nonces), curve.ED25519_BASEPOINT_POINT)
-	return sum.ExpandedMultiscalarMulVartime(pointersTo(e.factors), e.keys, scalars, points).IsSmallOrder()
+	factors, keys := append(pointersTo(e.factors), &e.base), append(e.keys, basePoint())
+	return sum.ExpandedMultiscalarMulVartime(factors, keys, pointersTo(e.weights), pointersTo(e.nonces)).IsSmallOrder()
 }
 
 func pointersTo[T any](values []T) []*T {
