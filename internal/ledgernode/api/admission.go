@@ -51,10 +51,10 @@ func (s *Server) admit(ctx context.Context, sent *submission) error {
 // envelopes that may be retries: a desk whose relay lags asks another relay for the receipts, and must get them
 // however full that relay is.
 func (s *Server) hasNoRoomForNew(ctx context.Context, sent *submission) bool {
-	final := s.backend.Ledger.FinalRefs()
 	fresh := slices.DeleteFunc(sent.sound(), func(a *arrival) bool {
 		var in instruction.Instruction
 		for i, body := range a.sealed.Bodies {
+			final := s.backend.Ledger.FinalRefs()
 			if sent.wants(a.first+i) && (in.ParseBody(body) != nil || final.Check(nameOf(&in).keyed(), final.CheckedOf(&in)) == nil) {
 				return false
 			}
