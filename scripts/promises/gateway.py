@@ -43,13 +43,14 @@ class Gateway:
         # Without the date it would report nothing from before the first life that lasts long enough to make its state.
         command = f"iso20022 gateway {self.member}/gateway --replay-from {self.office.date(self.office.first_ms)}"
         while True:
+            is_last = self.is_spared
             with open(self.directory.with_suffix(".log"), "a") as log:
                 process = self.office.start(self.member, command, log.fileno())
-            end, is_full = time.monotonic() + draw.choice([0.3, 3, 8, 20]) * draw.uniform(0.3, 1), draw.random() < 0.2 and not self.is_spared
+            end, is_full = time.monotonic() + draw.choice([0.3, 3, 8, 20]) * draw.uniform(0.3, 1), draw.random() < 0.2 and not is_last
             if is_full:
                 with contextlib.suppress(OSError):
                     fill_disk(process.pid, max((path.stat().st_size for path in self.directory.glob("state/*")), default=0) + draw.randrange(3000))
-            while (time.monotonic() < end or self.is_spared and not is_full) and process.poll() is None:
+            while (is_last or time.monotonic() < end and not self.is_spared) and process.poll() is None:
                 self.office.sleep(0.05)
             self.office.sleep(0)
             note("gateway-life", member=self.member, ended_by_itself=None if is_full else process.poll())

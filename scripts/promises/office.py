@@ -70,7 +70,8 @@ class Office:
     def make_key(self, desk: int, flags: str) -> str:
         self.furnish(desk)
         words = f"keygen {flags} --out {desk}/key"
-        return subprocess.check_output([self.program, *words.split()], text=True, cwd=self.home, stderr=subprocess.DEVNULL).strip()
+        # With no terminal it asks for no passphrase. Release 0.1 has no flag for that.
+        return subprocess.check_output([self.program, *words.split()], input="", text=True, cwd=self.home, stderr=subprocess.DEVNULL, start_new_session=True).strip()
 
     def admit(self, member: int, accounts: Iterable[int]) -> None:
         self.insist(OPERATOR, f"admit --ref ADMIT-{member} --member {member} --public-key {self.make_key(member, f'member --member {member}')}")
@@ -110,7 +111,7 @@ class Office:
         command, _, flags = words.partition(" --")
         key = "" if command == "governance" else f"--key {desk}/key"
         arguments = f"{command} --genesis {desk}/genesis.json {key} {flags and '--' + flags}".split()
-        process = subprocess.Popen([self.program, *arguments], stdout=output, stderr=output, text=True, cwd=self.home, env=os.environ | {"XDG_CACHE_HOME": str(cache)})
+        process = subprocess.Popen([self.program, *arguments], stdin=subprocess.DEVNULL, stdout=output, stderr=output, text=True, cwd=self.home, env=os.environ | {"XDG_CACHE_HOME": str(cache)})
         self.processes.add(process)
         return process
 

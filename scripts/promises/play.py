@@ -26,7 +26,7 @@ from api import read_addresses
 from cases import CASES, Case
 from notes import note, spawn, wait_for
 from office import MEMBERS, Office
-from read_back import Nodes
+from read_back import RETURN_SECONDS, Nodes
 from record import Record
 from signer import Signer
 from story import Clerks
@@ -92,11 +92,17 @@ def running(output: str, errors: str, *command: str | Path) -> Iterator[subproce
                 process.kill()
 
 
+def expect_running(name: str, process: subprocess.Popen) -> None:
+    if process.poll() is not None:
+        sys.exit(f"the {name} has failed: see {name}.log")
+
+
 def play(case: Case, programs: Path, seed: int, stack: contextlib.ExitStack) -> None:
     data, tidewater, started, stopped = Path("data").resolve(), programs / "tidewater", Path("out/records/host0-0/run.json"), threading.Event()
     network = "--workload", "workload", "--data", data, "--seed", str(seed), *case.network.split()
     stack.callback(stopped.set)
-    probe = stack.enter_context(running("polls.jsonl", "probe.log", sys.executable, SCRIPTS / "probe.py", data, "--tidewater", tidewater))
+    probing = "polls.jsonl", "probe.log", sys.executable, SCRIPTS / "probe.py", data, "--tidewater", tidewater
+    probe = stack.enter_context(running(*probing))
     bench = stack.enter_context(running("bench.log", "bench.log", programs / "tidelab", "bench", "--out", "out", f"--clients={case.clients}", *network))
     if not wait_for(lambda: bench.poll() is not None or started.exists() and started.stat().st_size, START_SECONDS) or not started.exists():
         sys.exit("the bench did not start: see bench.log")
@@ -110,9 +116,17 @@ def play(case: Case, programs: Path, seed: int, stack: contextlib.ExitStack) -> 
         clerks = Clerks(office, case.told_once, case.stories, seed, run["start_unix_ms"] + 1000 * (case.seconds - LAST_STORY_SECONDS), CLERKS)
     bench.wait()
     note("bench-ended", audit=[verdict for verdict in json.loads(Path("out/report.json").read_text())["audit"]["verdicts"] if verdict["kind"] == "safety"], status=bench.returncode)
+    expect_running("probe", probe)
+    probe.terminate()
     if not case.can_restart:
         return
     devnet = stack.enter_context(running("devnet.log", "devnet.log", tidewater, "devnet", *network))
+    wait_for(lambda: devnet.poll() is not None or "Running" in Path("devnet.log").read_text(), RETURN_SECONDS)
+    expect_running("devnet", devnet)
+    # If another network has taken the ports meanwhile, the nodes now have other addresses.
+    stack.enter_context(running(*probing, "--no-issuer"))
+    if clerks:
+        clerks.follow_nodes()
     nodes, keys = Nodes(read_addresses(data)), [data / f"members/{member}.key" for member in (*SAMPLED_MEMBERS, canaries.MEMBER)]
     if nodes.await_receipt(Signer(keys[-1], run["chain_id"]), canaries.BOND) and clerks:
         clerks.finish(DESKS_SECONDS)
@@ -122,9 +136,6 @@ def play(case: Case, programs: Path, seed: int, stack: contextlib.ExitStack) -> 
     nodes.read_chain()
     nodes.read_feeds(Signer(key, run["chain_id"]) for key in keys)
     nodes.find_archives(Signer(keys[0], run["chain_id"]))
-    for name, process in ("probe", probe), ("devnet", devnet):
-        if process.poll() is not None:
-            sys.exit(f"the {name} has failed: see {name}.log")
 
 
 def main() -> None:

@@ -38,7 +38,7 @@ class Desk:
         return self.data / f"members/{member}.key"
 
     def make_key(self, member):
-        return subprocess.check_output([self.program, "keygen", "member", "--member", str(member), "--out", self.key(member)], text=True).strip()
+        return subprocess.check_output([self.program, "keygen", "member", "--plain", "--member", str(member), "--out", self.key(member)], text=True).strip()
 
     def run(self, *arguments, member=0):
         files = ["--genesis", self.data / "genesis.json", "--handovers", self.data / "probe-handovers.json", "--key", self.key(member)]
@@ -132,7 +132,7 @@ def main():
         addresses[OBSERVER] = observer.address
         spawn(observer.suffer)
         atexit.register(lambda: observer.process.kill())
-        signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
     public_key = None if desk.key(canaries.MEMBER).exists() else desk.make_key(canaries.MEMBER)
     while not (chain_id := next(filter(None, (Api(address).call("GetNetwork").get("chainId") for address in addresses.values())), None)):
         time.sleep(canaries.POLL_SECONDS)

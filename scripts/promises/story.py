@@ -1,6 +1,8 @@
 """What the desks' stories are told with. A story has accounts of its own, so the documents say what each answer must be."""
 import itertools
+import os
 import random
+import shutil
 from collections.abc import Callable, Sequence
 
 from gateway import Gateway
@@ -86,9 +88,14 @@ class Clerks:
         self.gateways: dict[int, Gateway] = {}
         self.working = spawn(self.work, count)
 
-    def finish(self, seconds: float) -> None:
+    def follow_nodes(self) -> None:
+        """Gives the desks the nodes' present addresses, and starts each gateway's last life."""
+        for path in self.office.home.glob("*/addresses.csv"):
+            os.replace(shutil.copy(self.office.data / path.name, path.with_suffix(".new")), path)
         for gateway in self.gateways.values():
             gateway.is_spared = True
+
+    def finish(self, seconds: float) -> None:
         self.working.join(seconds)
         self.office.finish(seconds)
 
