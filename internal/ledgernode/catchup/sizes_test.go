@@ -47,11 +47,12 @@ func scheduled(count, padding int, due int64) (encoded [][]byte) {
 	return encoded
 }
 
-// dueTogether adds blocks of trades that all settle in the block after them, whose record then holds their bodies. It returns that height.
+// dueTogether adds blocks of trades that all settle in the next closing block, whose record then holds their bodies. It returns that height.
 func (c *cluster) dueTogether(trades, padding int) uint64 {
 	encoded := scheduled(trades, padding, int64(c.author.Replica.Final().Time)+3*int64(c.network.Parameters.BlockInterval))
 	c.extend(encoded[:trades/2])
 	c.extend(encoded[trades/2:])
+	c.extend(nil)
 	c.extend(nil)
 	return uint64(len(c.finals))
 }
