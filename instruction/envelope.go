@@ -5,6 +5,8 @@ import (
 	"fmt"
 )
 
+var errWrongSeal = invalid("instruction", "is malformed: it must end with one signature for each signer, and no path")
+
 // An Envelope is one whose instructions have been read and found valid. A Verifier has yet to check its signatures.
 type Envelope struct {
 	Sealed
@@ -61,7 +63,7 @@ func (s Sealed) Open(visit func(index int, in *Instruction)) (*Envelope, error) 
 		}
 	}
 	if len(s.Seal) != seedSizeFor(len(s.Bodies))+len(e.consents)*ed25519.SignatureSize {
-		return nil, ErrMalformed
+		return nil, errWrongSeal
 	}
 	e.finish(e.seed(), s.Bodies)
 	return e, nil
