@@ -121,7 +121,7 @@ func (s *Set) Tend(height, sealed uint64, stalled bool) {
 // followSeal runs when one uplink has delivered a closing block's seal. It gives the other uplinks a while to be
 // heard from, and every rotateEvery times it gives up the oldest uplink.
 func (s *Set) followSeal() {
-	s.Expect(s.Waits.Answer(), without(s.list, func(uplink stake.Index) bool { return s.Clock.Now.Sub(s.Health.HeardAt(uplink)) < s.Waits.Bundle() })...)
+	s.Expect(s.Waits.Quiet()+s.Waits.Answer(), without(s.list, func(uplink stake.Index) bool { return s.Clock.Now.Sub(s.Health.HeardAt(uplink)) < s.Waits.Bundle() })...)
 	s.shed = nil
 	if (s.pair+uint64(s.Self))%rotateEvery == 0 && len(s.list) < len(s.latest.Relays()) && len(s.list) > 1 {
 		s.shed, s.list, s.full = s.list[:1], s.list[1:], nil
