@@ -125,6 +125,10 @@ func describeNetwork(network *v1.GetNetworkResponse) (fields []receipt.Field) {
 	} else {
 		add("stake present", "%.1f%% (a quorum is over 66.7%%)", 100*float64(network.StakePresent)/float64(network.StakeTotal))
 	}
+	add("slack", "ledger nodes with %.1f%% of stake may fail while 30%% is away", 100*float64(network.Slack)/float64(max(network.StakeTotal, 1)))
+	if network.Indispensable {
+		add("advice", "this relay has more stake than the slack, so give its ledger node a standby")
+	}
 	for _, block := range []*v1.Block{network.Attested, network.Final} {
 		if block != nil {
 			add(inWords(block.Stage, "STAGE_"), "height %d, iteration %d, %s", block.Height, block.Iteration, block.Hash)

@@ -226,6 +226,7 @@ func (s *Server) GetNetwork(context.Context, *v1.GetNetworkRequest) (*v1.GetNetw
 		ChainId: network.ID.String(), Validator: uint32(s.backend.Self), ObserverOf: s.backend.ObserverOf,
 		Condition: status.Condition, Reason: status.Reason, Voting: status.Voting,
 		StakePresent: status.StakePresent, StakeTotal: network.Table.Total(),
+		Slack: network.LedgerSlack(), Indispensable: s.backend.ObserverOf == nil && network.IsIndispensable(s.backend.Self),
 		Epoch: network.Electorate.Epoch(), Joint: network.Electorate.IsJoint(), Version: network.Version, SupportedVersions: status.Versions,
 		Relay: s.backend.Ledger != nil && s.backend.ObserverOf == nil, Proposal: status.Proposal,
 	}

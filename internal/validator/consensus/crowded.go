@@ -41,16 +41,17 @@ func (c *Core) notePause() {
 func (h *height) ticketsBeginAt() time.Time { return timer.Later(h.pacemaker.openedAt, h.pause.until) }
 
 // timeoutsBehind is how many timeouts a candidate leaves to those that are ahead of it. That grows by one whenever
-// their number doubles. Twins count as one, and a candidate that has had its timeout during a pause counts for nothing.
+// their number doubles. Twins count as one. A candidate counts for nothing if it has had its timeout during a pause, or
+// has been refused here, which shows that it isn't merely slow.
 func (c *Core) timeoutsBehind(isAhead func(*offer) bool) int {
 	h, waiting := c.height, map[uint32]bool{}
 	hadItsTurn := func(o *offer) bool { return o.chosen && h.ticketsBeginAt().Sub(o.backedAt) >= c.waits.Timeout() }
 	for _, candidate := range h.candidates {
-		if isAhead(candidate) && !slices.ContainsFunc(h.candidates.at(candidate.Iteration), hadItsTurn) {
+		if isAhead(candidate) && !candidate.refused && !slices.ContainsFunc(h.candidates.at(candidate.Iteration), hadItsTurn) {
 			waiting[candidate.Iteration] = true
 		}
 	}
-	if h.pause.until.IsZero() && len(waiting) == 0 { // A lower candidate that comes late leaves the favourite its timeout.
+	if h.pause.until.IsZero() && len(waiting) == 0 { // The favourite still has its timeout.
 		return 1
 	}
 	return bits.Len(uint(len(waiting)))

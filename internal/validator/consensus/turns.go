@@ -63,7 +63,7 @@ func (c *Core) mayBack(candidate *offer) bool {
 	case candidate.Iteration >= h.pacemaker.open || c.isRatifying():
 		return false
 	case c.hasFavouriteTicket(): // A sequential candidate that arrives this late waits too.
-		behind := c.timeoutsBehind(func(o *offer) bool { return o.Ticket != nil && o.Iteration < candidate.Iteration && !o.refused })
+		behind := c.timeoutsBehind(func(o *offer) bool { return o.Ticket != nil && o.Iteration < candidate.Iteration })
 		return c.clock.Due(h.ticketsBeginAt().Add(c.waits.Favourite(behind))) && !c.awaitsCheck()
 	case candidate.Ticket == nil:
 		return true

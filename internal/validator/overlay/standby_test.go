@@ -24,3 +24,7 @@ func TestLeavesAttestationsOfAProposedBlockAreCheckedOnlyIfItsCertificateIsLate(
 		t.Error("none was forwarded, though the certificate is late")
 	}
 }
+
+func TestLeavesHearOfAPairsSealsTogetherAndAfterTheReceipts(t *testing.T) {
+	newCluster(t).mustPlay("a pair", "await all attested 4.* within=20s\nawait abcd final 5.0\nrun 300ms\nrefute ef attested 5.0\nawait ef final 5.0 within=50ms")
+}
