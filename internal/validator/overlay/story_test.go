@@ -32,7 +32,7 @@ func TestStories(t *testing.T) {
 						favour(file, larger.Vals[0])
 					}
 				})
-				c.mustPlay(scene.Pos, "await all attested 4.* within=20s\nrun 100ms")
+				c.mustPlay(scene.Pos, "await all attested 4.* within=20s")
 				c.diary = diary{}
 			}
 			c.TB = t
