@@ -38,3 +38,8 @@ We thought of ending the sparing whenever a spared relay makes a certificate fir
 ## The judge
 
 Every simulated run holds each honest validator to a leaky bucket of packets and one of checks. With the rates in [the protocol](../docs/protocol.md#the-budget), the fullest in about 1,000 random seeds and 219 attacks were 8 packets and 22 checks for each peer. The buckets hold 16 and 40.
+
+## Leaves hear of a seal after the desks
+
+A seal made every leaf check a certificate in the very moment when the relays on the same machines were making receipts. No leaf needs it before the next block, so relays now pass it on a sixth of an interval later.
+Simulated on 2,000 validators with 256 relays at a slowness of 1.8, one run each: the p99 while the holders of roles were paused fell from 4.00 to 3.83 s, and that of a healthy block from 3.18 to 2.92 s.
