@@ -47,7 +47,11 @@ func startClient(t testing.TB, options Options) *Client {
 // warmClient returns once its pool is full.
 func warmClient(t testing.TB, chain *apitest.Chain, nodes []Node) *Client {
 	c := startClient(t, Options{Genesis: chain.Genesis, Nodes: nodes})
-	eventually(t, "the client is warm", func() bool { return len(c.workingRelays()) >= min(len(c.candidates), poolSize) })
+	eventually(t, "the client is warm", func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return count(c.links, func(l *link) bool { return l.working }) >= min(len(c.candidates), poolSize)
+	})
 	return c
 }
 

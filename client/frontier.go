@@ -98,9 +98,7 @@ func (c *Client) findPassedOver(now time.Time) {
 	if c.frontier.backlog <= passMargin {
 		c.frontier.backlog = 0
 	}
-	if c.congested { // Full relays hold several blocks' worth, though one may happen to hold nothing of ours.
-		c.frontier.backlog = max(c.frontier.backlog, c.frontier.gap)
-	}
+	c.frontier.backlog = max(c.frontier.backlog, c.leastBacklog(&c.frontier))
 	for _, l := range c.links {
 		if l.height >= c.final {
 			l.passedOver = c.frontier.passed(l.clearedTo)

@@ -27,6 +27,8 @@ const (
 	minReplicationTime, maxReplicationTime = 700 * time.Millisecond, 2 * time.Second
 	// congestionMemory is as long as a full block can take on relays that are short of cores.
 	congestionMemory = 10 * time.Second
+	// lateBlockTime is how late a block must be for the network to count as slow.
+	lateBlockTime = time.Second
 	// lagMargin is how late a relay may be with a block's receipts, beyond its round trip, once another relay has shown
 	// that the block is final. Relays learn of a seal within about 150 ms of each other.
 	lagMargin = 300 * time.Millisecond

@@ -134,6 +134,7 @@ func TestNoBreachOfHTTP2HidesUnreadAnswers(t *testing.T) {
 				w.Write(make([]byte, 8<<10))
 			})), make(pipeListener)
 			go server.Serve(limit(listener, newLimiter(maxConnections), nil))
+			defer time.Sleep(idleTimeout) // Time stands still once the test has returned, and something may be waiting to pay.
 			defer server.Close()
 			for range 24 {
 				caller, socket := net.Pipe()

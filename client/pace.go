@@ -1,0 +1,54 @@
+package client
+
+import "time"
+
+// A pace says how quick the network is at present, and so how patient to be with a relay.
+//
+// A copy that reaches a relay before the first relay's batch does is put in a batch again, which goes to every relay. So
+// on a network that is slow because it is full, impatience makes it slower still.
+type pace struct {
+	// usualReplication is the smoothed time from sending a first copy to hearing that it is replicated.
+	usualReplication time.Duration
+	// congested says that the relays have had no room for a busy member within congestionMemory, last at backloggedAt.
+	congested    bool
+	backloggedAt time.Time
+	// lateness is how much later than the block interval the last block came, or the next is already.
+	lateness time.Duration
+}
+
+func (p *pace) review(f *frontier, interval time.Duration, now time.Time) {
+	p.congested = now.Sub(p.backloggedAt) < congestionMemory
+	if f.blocks > 1 {
+		p.lateness = max(f.gap, now.Sub(f.learnedAt)) - interval
+	}
+}
+
+// noteReplication takes a sample. A member sends only a few envelopes for each block, so slow ones must tell soon.
+func (p *pace) noteReplication(took time.Duration) {
+	change := min(took, maxReplicationTime) - p.usualReplication
+	p.usualReplication += max(change/4, change/16)
+}
+
+// replicationTime is how long a relay is given to replicate a submission.
+func (p *pace) replicationTime() time.Duration {
+	if p.congested {
+		return answerTimeout
+	}
+	return min(max(p.usualReplication*5/2, minReplicationTime), maxReplicationTime)
+}
+
+// isSlow reports whether batches may take so long to spread that a spare copy would do harm.
+func (p *pace) isSlow() bool {
+	return p.congested || p.usualReplication > passMargin || p.lateness > lateBlockTime
+}
+
+// leastBacklog is what the best relay is taken to have waiting, though it may happen to hold nothing of ours.
+func (p *pace) leastBacklog(f *frontier) time.Duration {
+	switch {
+	case p.congested:
+		return f.gap
+	case p.usualReplication > passMargin:
+		return max(p.usualReplication/2, min(p.lateness, f.gap))
+	}
+	return 0
+}
