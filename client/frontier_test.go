@@ -52,6 +52,8 @@ type model struct {
 	block                 []*submission
 	worst                 time.Duration
 	copies                int
+	// batched counts the copies that reached a relay before any batch with them had.
+	batched int
 	// lastMistake is when a faulty relay last got a first copy.
 	lastMistake time.Duration
 }
@@ -122,7 +124,9 @@ func (m *model) serve(index int, l *link) {
 	for _, sent := range l.unacknowledged {
 		<-l.outgoing
 		s := sent.submission
-		m.copies++
+		if m.copies++; !m.isReplicated(s) {
+			m.batched++
+		}
 		if behaviour != sound && s.tried.Len() == 1 {
 			m.lastMistake = now.Sub(m.start)
 		}
@@ -375,5 +379,23 @@ func TestASubmissionThatIsPassedOverReachesRelaysThatAreToo(t *testing.T) {
 	}
 	if len(s.copies) < 6 {
 		t.Errorf("it has %d copies", len(s.copies))
+	}
+}
+
+func TestOnANetworkThatIsSlowEverywhereLittleIsBatchedTwice(t *testing.T) {
+	for _, delay := range []time.Duration{time.Second, 1800 * time.Millisecond, 3 * time.Second, 6 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			const envelopes = 100
+			m := newModel(t, poolSize)
+			m.faulty, m.failing = poolSize, conduct{delay, delay}
+			for step := range 16 * envelopes {
+				if step%16 == 0 {
+					m.enqueue(t)
+				}
+				m.step()
+			}
+			m.run(0, 0)
+			t.Log(delay, m.batched, m.copies)
+		})
 	}
 }

@@ -23,10 +23,17 @@ func (p *pace) review(f *frontier, interval time.Duration, now time.Time) {
 	}
 }
 
-// noteReplication takes a sample. A member sends only a few envelopes for each block, so slow ones must tell soon.
-func (p *pace) noteReplication(took time.Duration) {
-	change := min(took, maxReplicationTime) - p.usualReplication
-	p.usualReplication += max(change/4, change/16)
+// noteReplication takes a sample. One relay's delay counts for little, unless it is borne out: blocks are late too, or
+// a second relay has done no better. A member sends only a few envelopes for each block, so that must tell soon.
+func (p *pace) noteReplication(took time.Duration, isBorneOut bool) {
+	switch change := min(took, maxReplicationTime) - p.usualReplication; {
+	case change < 0:
+		p.usualReplication += change / 16
+	case isBorneOut:
+		p.usualReplication += change / 4
+	default:
+		p.usualReplication += change / 32
+	}
 }
 
 // replicationTime is how long a relay is given to replicate a submission.
@@ -39,7 +46,7 @@ func (p *pace) replicationTime() time.Duration {
 
 // isSlow reports whether batches may take so long to spread that a spare copy would do harm.
 func (p *pace) isSlow() bool {
-	return p.congested || p.usualReplication > passMargin || p.lateness > lateBlockTime
+	return p.congested || p.usualReplication > minReplicationTime || p.lateness > lateBlockTime
 }
 
 // leastBacklog is what the best relay is taken to have waiting, though it may happen to hold nothing of ours.
@@ -47,7 +54,7 @@ func (p *pace) leastBacklog(f *frontier) time.Duration {
 	switch {
 	case p.congested:
 		return f.gap
-	case p.usualReplication > passMargin:
+	case p.usualReplication > minReplicationTime:
 		return max(p.usualReplication/2, min(p.lateness, f.gap))
 	}
 	return 0
