@@ -134,7 +134,7 @@ func (m *model) serve(index int, l *link) {
 			m.proposable[s] = now.Add(behaviour.does)
 		}
 	}
-	l.unacknowledged = nil
+	l.unacknowledged, l.heardAt = nil, now.Add(time.Millisecond)
 	for _, s := range m.queue {
 		if held := s.copyAt(l); held != nil && !held.replicated() && (m.isReplicated(s) || now.Sub(held.sent) >= behaviour.says) {
 			m.onReplicated(l, s.number)
@@ -395,7 +395,9 @@ func TestOnANetworkThatIsSlowEverywhereLittleIsBatchedTwice(t *testing.T) {
 				m.step()
 			}
 			m.run(0, 0)
-			t.Log(delay, m.batched, m.copies)
+			if m.batched > 2*envelopes {
+				t.Errorf("if batches take %v to spread, %d envelopes are batched %d times", delay, envelopes, m.batched)
+			}
 		})
 	}
 }

@@ -23,13 +23,18 @@ func (p *pace) review(f *frontier, interval time.Duration, now time.Time) {
 	}
 }
 
-// noteReplication takes a sample. One relay's delay counts for little, unless it is borne out: blocks are late too, or
-// a second relay has done no better. A member sends only a few envelopes for each block, so that must tell soon.
-func (p *pace) noteReplication(took time.Duration, isBorneOut bool) {
-	switch change := min(took, maxReplicationTime) - p.usualReplication; {
+// noteReplication takes a sample. One relay's delay counts for little, unless blocks are late too, or other relays have
+// done no better. A member sends only a few envelopes for each block, so that must tell soon. It takes several slow relays
+// to raise the usual time beyond maxReplicationTime.
+func (p *pace) noteReplication(took time.Duration, othersLate int) {
+	most := max(maxReplicationTime, p.usualReplication)
+	if othersLate >= 2 {
+		most = answerTimeout
+	}
+	switch change := min(took, most) - p.usualReplication; {
 	case change < 0:
-		p.usualReplication += change / 16
-	case isBorneOut:
+		p.usualReplication += change / 8
+	case othersLate > 0 || p.lateness > lagMargin:
 		p.usualReplication += change / 4
 	default:
 		p.usualReplication += change / 32
@@ -41,7 +46,7 @@ func (p *pace) replicationTime() time.Duration {
 	if p.congested {
 		return answerTimeout
 	}
-	return min(max(p.usualReplication*5/2, minReplicationTime), maxReplicationTime)
+	return min(max(p.usualReplication*5/2, minReplicationTime), max(maxReplicationTime, p.usualReplication*3/2))
 }
 
 // isSlow reports whether batches may take so long to spread that a spare copy would do harm.

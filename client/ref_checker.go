@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -90,6 +91,15 @@ func (r *refChecker) keysOf(member uint64) *usedKeys {
 		}
 	}
 	return r.keys[member]
+}
+
+func (r *refChecker) awaitStop() {
+	r.mutex.Lock()
+	all := slices.Collect(maps.Values(r.keys))
+	r.mutex.Unlock()
+	for _, keys := range all {
+		keys.awaitStop()
+	}
 }
 
 // needsEntry reports whether a receipt counts only once the member's history bears it out. The keys of a retired table may

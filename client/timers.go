@@ -23,7 +23,7 @@ const (
 	// A relay is given two and a half times the usual time to replicate a submission, within these bounds. The lower
 	// bound covers the wait for its next batch and a round trip, and is what a desk loses to a relay that is cut off
 	// from the others. A relay that doesn't even acknowledge the submission is given half as long. The upper bound
-	// keeps slow relays from raising the usual time without end.
+	// keeps one slow relay from raising the usual time without end: see pace.
 	minReplicationTime, maxReplicationTime = 700 * time.Millisecond, 2 * time.Second
 	// congestionMemory is as long as a full block can take on relays that are short of cores.
 	congestionMemory = 10 * time.Second

@@ -262,8 +262,8 @@ func listOf(pages int, longest *atomic.Int32) lie {
 	}}
 }
 
+// It moves 80 MiB, and so doesn't share the cores with the other tests.
 func TestAListingIsKeptOnlyIfCredibleNodesSayThatItIsSoLong(t *testing.T) {
-	t.Parallel()
 	const pages = 10
 	chain := startPaid(t, 4)
 	var honest, lied atomic.Int32

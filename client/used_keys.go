@@ -71,6 +71,18 @@ func (k *usedKeys) await(ctx context.Context, signer instruction.Signer, height 
 	return nil
 }
 
+// awaitStop is for a client that has been closed. It returns once nothing writes to the cache's file any more.
+func (k *usedKeys) awaitStop() {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for k.reading != nil {
+		changed := k.changed
+		k.mutex.Unlock()
+		<-changed
+		k.mutex.Lock()
+	}
+}
+
 func (k *usedKeys) leave() {
 	if k.waiting--; k.waiting == 0 && k.reading != nil && !k.reading.caughtUp {
 		k.reading.stop()
@@ -98,6 +110,9 @@ func (k *usedKeys) start(signer instruction.Signer) {
 
 // read is all that changes the cache, and runs once at a time.
 func (k *usedKeys) read(ctx context.Context, signer instruction.Signer) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 	if k.cache == nil {
 		cache := keycache.Open(k.path)
 		k.mutex.Lock()
