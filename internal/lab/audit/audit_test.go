@@ -88,6 +88,8 @@ var doctorings = []struct {
 		s.reportAgain(s.reported(3, record.Attested, 4), 9_000, func(r *record.Observation) { r.BlockHash[1]++; r.Iteration = 1 })
 	}},
 
+	{"a row meets a quota with hardly any open", "outcomes", func(s *soundRun) { s.Answers[rowLapsed].Reason = tooManyOpen }},
+
 	{"a retry is answered by history", "", func(s *soundRun) { s.Answers[rowOfRetry].Place = record.Place{Height: s.Answers[3].Height} }},
 	{"a retry is answered by history, at another height", "retries", func(s *soundRun) { s.Answers[rowOfRetry].Place = record.Place{Height: 3} }},
 	{"a ref is shown used by history", "", func(s *soundRun) { s.Answers[rowOfRefReuse].Place = record.Place{Height: s.Answers[3].Height} }},

@@ -26,8 +26,9 @@ func (r *run) checkOneChain(t *Tally) {
 		if kept.Receipt == nil {
 			continue
 		}
-		if below := r.finals[kept.Height-1]; below != nil && t.fails(below.BlockHash != kept.parent()) {
-			t.example("%s, but the receipt of row %d builds on %.12s", describeReport(below), kept.row, kept.parent().String())
+		height, parent := kept.parent()
+		if below := r.finals[height]; below != nil && t.fails(below.BlockHash != parent) {
+			t.example("%s, but the receipt of row %d builds on %.12s", describeReport(below), kept.row, parent.String())
 		}
 	}
 }

@@ -17,6 +17,7 @@ const (
 	refUsed           = record.RefUsed
 	expired           = "expired"
 	lapsed            = "lapsed"
+	tooManyOpen       = "too many open instructions"
 )
 
 func (r *run) checkRetries(t *Tally) {

@@ -127,16 +127,17 @@ func agree(a, b *record.Answer) bool {
 	return a.Outcome == b.Outcome && (samePlace || a.Reason == refUsed) && (a.Reason == b.Reason || a.Outcome == record.Rejected)
 }
 
-// parent reads the hash of the block's parent, which the proof makes final too.
+// parent reads the height and the hash of the proven block's parent, which the proof makes final too. A receipt by
+// history proves a later block than its outcome's.
 // The offsets are those of docs/receipts.md, in a receipt known to be well formed.
-func (kept keptReceipt) parent() genesis.Hash {
+func (kept keptReceipt) parent() (uint64, genesis.Hash) {
 	const heightAndIteration = 8 + 4
 	rest := kept.Compact()[len("tidewater receipt 1\x00"):]
 	for range 2 { // the proof's length, and its count of headers
 		_, width := binary.Uvarint(rest)
 		rest = rest[width:]
 	}
-	return genesis.Hash(rest[heightAndIteration:])
+	return binary.BigEndian.Uint64(rest) - 1, genesis.Hash(rest[heightAndIteration:])
 }
 
 func (r *run) checkNeverReversed(t *Tally) {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
 )
@@ -35,6 +36,7 @@ func (r *run) replay() *replay {
 	if len(p.doubts) > 0 {
 		p.outcomes.Note = fmt.Sprintf("allowing for %d unanswered instructions, which may have settled", len(p.doubts))
 	}
+	quotas := sync.OnceValue(r.quotas)
 	for index, o := range r.executed {
 		if o.answer.Height <= r.past {
 			continue
@@ -52,7 +54,7 @@ func (r *run) replay() *replay {
 		} else {
 			p.now = o.answer.Answered
 		}
-		p.execute(o, r.mayHaveExpired(o))
+		p.execute(o, r.mayHaveExpired(o) || o.answer.Reason == tooManyOpen && quotas().mayHaveRefused(o))
 	}
 	p.closeSet()
 	p.admitDoubts(never)
@@ -97,8 +99,8 @@ func (p *replay) admitDoubts(dueBy millis) {
 	}
 }
 
-func (p *replay) execute(o *order, expired bool) {
-	if expired {
+func (p *replay) execute(o *order, untried bool) {
+	if untried {
 		return // That doesn't depend on positions.
 	}
 	legs := p.books.legs(o.Terms)
