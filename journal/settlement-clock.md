@@ -67,6 +67,9 @@ Each trade pays for one admission, a few windows and three misses, and unpaid wo
 
 **At the start of a business day, one member can do far more.** It may have 2^20 trades in spare room, and a gridlock of those made the payment 160 s late. We aimed at 4 s. That would leave a member about 25,000 trades, and an honest member's night is larger.
 
+**Equal shares refused the peak day.** Its busiest member has 11,362 unmatched sides at once, against a share of 11,650, and 38,520 if the other sides are 10 s late. One pair then needs 4,271, against 1,456. On real machines 15,419 rows were refused.
+A larger share would lengthen every delay above. So sides that wait only for their match may take 2^15 places of spare room. By the budget's counts, having all of them lapse at once adds 0.3 s for each member. We have not played that.
+
 ## The night on real processes
 
 Four validators and the desks shared four cores, with 500,000 dated trades. Every ending was as the workload said, in every run.

@@ -133,6 +133,9 @@ func (n *Ledger) enter(in instruction.Instruction) instruction.Outcome {
 
 func (n *Ledger) fitsSpareRoom(t *trade) bool {
 	there := n.where(func(other *trade) bool { return other.inSpareRoom })
+	if s := t.terms().Schedule; t.step == instruction.Unmatched && s.Due == 0 && s.GiveUp == 0 && !s.Wait {
+		return len(there) < n.limits.SpareOpen && n.fits(t, true, n.limits.Borrowed/32, n.limits.Borrowed/32/8)
+	}
 	return n.due(t) > n.now && n.file.Calendar().IsEndOfDay(n.due(t)) && len(there) < n.limits.SpareOpen && n.fits(t, true, n.limits.Borrowed, 1<<17)
 }
 

@@ -17,7 +17,7 @@ const (
 	TryWork       = 1000
 )
 
-// SpareRoomWork is added for a trade in spare room, as it is admitted, and twice for each of its outcomes. On a night all
+// SpareRoomWork is added for a dated trade in spare room, as it is admitted, and twice for each outcome. On a night all
 // desks fetch receipts at once, and leave execution only part of a core. Its trades may take longer, and transfers not.
 const SpareRoomWork = 4000
 

@@ -25,7 +25,7 @@ type Limits struct {
 	// SpareOpen is how many trades the network may have open beyond the members' shares, and Borrowed how many
 	// instructions one member may have among them. A few members do most of the trading, and equal shares would refuse
 	// their night. The room is lent only to trades that fall due as a later business day starts. Otherwise a member
-	// could refill it all day, and keep the clock behind.
+	// could refill it all day, and keep the clock behind. But see ImmediateParts.
 	SpareOpen, Borrowed int
 	// Unagreed is how many open trades one member may have that name one other, which has not signed for them. That
 	// other finds them all in its lists.
@@ -72,6 +72,10 @@ const spareOpen, mostBorrowed = 1 << 21, 1 << 20
 
 // UnagreedParts is the number by which Limits.Open is divided to give Limits.Unagreed.
 const UnagreedParts = 8
+
+// ImmediateParts divides Limits.Borrowed for the sides of immediate trades, which wait only for their match and so give
+// the clock little work. At a peak one member has 11,000 of those, and 39,000 if the other sides are 10 s late.
+const ImmediateParts = 32
 
 // LimitsOf returns the standard limits, with a network's own quotas.
 func LimitsOf(file *genesis.File) Limits {

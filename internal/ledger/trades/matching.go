@@ -54,8 +54,15 @@ func (x *Run) Enter(p *state.Prepared, body []byte) instruction.Outcome {
 func (x *Run) findRoom(t *trade) bool {
 	limits, own := x.Limits, x.register.shareOf(t.sides[0].Sender)
 	isWelcome := func(most int) bool { return !t.isUnagreed() || x.queues.unagreed.Get(t.pair()) < most }
-	t.borrowed = t.due > x.Now && x.Calendar.IsEndOfDay(t.due)
-	t.borrowed = t.borrowed && own.borrowed < limits.Borrowed && x.register.borrowed < limits.SpareOpen && isWelcome(limits.Borrowed/state.UnagreedParts)
+	lent := 0
+	switch {
+	case t.due > x.Now && x.Calendar.IsEndOfDay(t.due):
+		lent = limits.Borrowed
+	case t.immediate && t.kind.OneSided():
+		lent = limits.Borrowed / state.ImmediateParts
+	}
+	t.borrowed = true // So isWelcome counts the trades in spare room.
+	t.borrowed = own.borrowed < lent && x.register.borrowed < limits.SpareOpen && isWelcome(lent/state.UnagreedParts)
 	return t.borrowed || own.open < limits.Open && isWelcome(limits.Unagreed)
 }
 

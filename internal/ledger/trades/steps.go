@@ -126,7 +126,7 @@ func (x *Run) report(old, t *trade, outcome instruction.Outcome, progress instru
 }
 
 func (t *trade) surcharge() int {
-	if t.borrowed {
+	if t.borrowed && t.due != 0 {
 		return state.SpareRoomWork
 	}
 	return 0
