@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-clearing/tidewater/instruction"
+	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
@@ -102,4 +103,42 @@ func TestLargeMembersAmongManyRelaysAreSeldomRefusedWhileBlocksHaveRoom(t *testi
 	if w.expectWithin(w.interval()+slack, w.transfers[early:], inBlock); refused > offered/4 {
 		t.Errorf("%d of %d bytes were refused", refused, offered)
 	}
+}
+
+// So many batches wait after three slow seconds among 256 relays. Their load is a third of a block.
+func TestAProposerThatLacksOnlyPlacesRepacksLittle(t *testing.T) {
+	w, size := newStalledWorld(t, 4), 0
+	for i := range 1500 {
+		payload, _ := w.batchOf(w.relays[2], w.enclose(w.makeUpMany(uint64(i%150), 2+1500/(1+i%150))...))
+		w.relays[2].sendTo(payload, w.relays[:2]...)
+		size += len(payload)
+	}
+	w.run(4 * second)
+	before := w.relays[1].pool.Stats().ReceivedBytes
+	_, served := w.expectHonestBlock()
+	if again := int(w.relays[1].pool.Stats().ReceivedBytes - before); again > size/10 || len(served) != len(w.transfers) {
+		t.Errorf("%d of %d bytes were sent again, and the block has %d of %d transfers", again, size, len(served), len(w.transfers))
+	}
+}
+
+// The answers wait in a queue that the kernel can't see, as they do in a virtual machine's tunnel.
+func TestLargeAnswersThatAreSecondsLateAreSeldomAskedForAgain(t *testing.T) {
+	w := newStalledWorld(t, 20)
+	w.encloses = true
+	victim, asked := w.relays[0], 0
+	w.lose = withoutInventories
+	victim.fetch(w.blockOf(1, w.plantMany(30, 2000, w.relays[1], w.relays[2:]...)...), w.relays[2])
+	late := w.plantMany(30, 2000, w.relays[1], w.relays[2:]...)
+	w.run(5 * second)
+	w.lose = func(from, to stake.Index, payload []byte) bool {
+		if m, _ := decodeMessage(payload); from == victim.index && m.kind == kindRequest {
+			asked += len(m.digests)
+		}
+		return to == victim.index
+	}
+	victim.fetch(w.blockOf(1, late...), w.relays[2])
+	if w.run(5 * second); asked > 5*len(late) {
+		t.Errorf("it asked %d times for %d batches", asked, len(late))
+	}
+	t.Log(asked)
 }

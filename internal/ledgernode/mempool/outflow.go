@@ -27,7 +27,7 @@ const (
 )
 
 // outflow is a weighted fair queue. Each requester has a virtual time, which advances by the bytes sent for it
-// divided by its stake. The requester with the lowest virtual time goes next. A requester that was idle starts from
+// divided by its stake. The requester goes next for which that would then be lowest. One that was idle starts from
 // clock, the virtual time of the last that was served.
 type outflow struct {
 	limiter *rate.Limiter
@@ -39,10 +39,12 @@ type outflow struct {
 
 // A backlog is the parcels that wait in one outflow for one requester.
 type backlog struct {
-	asker       *requester
-	parcels     []parcel
-	virtualTime float64
+	asker              *requester
+	parcels            []parcel
+	share, virtualTime float64
 }
+
+func (b *backlog) nextEnd() float64 { return b.virtualTime + float64(b.parcels[0].size)/b.share }
 
 // A parcel is a message that waits in the outflow. A bundle has its payload. A single batch is copied into one only as it
 // leaves.
@@ -68,7 +70,8 @@ func (p *Pool) sendFor(r *requester, added parcel) {
 		return
 	}
 	if len(b.parcels) == 0 {
-		b.asker, b.virtualTime, o.waiting = r, max(b.virtualTime, o.clock), append(o.waiting, b)
+		b.asker, b.share = r, p.stakeShare(r.relay)
+		b.virtualTime, o.waiting = max(b.virtualTime, o.clock), append(o.waiting, b)
 	}
 	added.queuedAt = p.now
 	if b.parcels = append(b.parcels, added); o.resumeAt.IsZero() {
@@ -80,7 +83,7 @@ func (p *Pool) sendFor(r *requester, added parcel) {
 // requester has asked elsewhere.
 func (p *Pool) sendParcels(o *outflow) {
 	for o.resumeAt = (time.Time{}); len(o.waiting) > 0; {
-		b := slices.MinFunc(o.waiting, func(a, b *backlog) int { return cmp.Compare(a.virtualTime, b.virtualTime) })
+		b := slices.MinFunc(o.waiting, func(a, b *backlog) int { return cmp.Compare(a.nextEnd(), b.nextEnd()) })
 		next := b.parcels[0]
 		if p.now.Sub(next.queuedAt) < requestLifetime {
 			if !o.limiter.AllowN(p.now, next.size) {
@@ -88,8 +91,7 @@ func (p *Pool) sendParcels(o *outflow) {
 				return
 			}
 			p.dispatch(b.asker, next)
-			o.clock = b.virtualTime
-			b.virtualTime += float64(next.size) / p.stakeShare(b.asker.relay)
+			o.clock, b.virtualTime = max(o.clock, b.virtualTime), b.nextEnd()
 		}
 		if b.parcels = b.parcels[1:]; len(b.parcels) == 0 {
 			b.parcels, o.waiting = nil, slices.DeleteFunc(o.waiting, func(other *backlog) bool { return other == b })
