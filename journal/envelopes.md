@@ -87,3 +87,15 @@ One block of 13 went to emergency mode there, the first after the start. We coul
 
 Offering more used to settle less because relays parsed and looked up every instruction that they refused, and again each time that it was resent. A refusal now costs a walk over an envelope's lengths. That cause is argued from the code.
 Six slow simulated relays answered 10,700 a second when offered 16,000, and 11,500 when offered 40,000.
+
+## The collapse on real machines
+
+The first peak day on the standard deployment, with 256 relays, collapsed when 30% restarted: 225 settled a second, while single ledger nodes sent 60 to 87 MB/s for a load of 1.5. No simulation had shown it.
+We had scaled the limits in load, and overlooked three that then meant many more bytes.
+
+- **Repacking.** The block's list kept its 1,024 places, which 256 relays fill in three seconds. A block of those was under half full, and so thin. Every proposer of a slow height then repacked the whole backlog, and all relays fetched it again.
+  With 1,500 waiting batches a proposer sent 98% of their bytes again. It now repacks only the smallest, and sends under a tenth.
+- **Repeated requests were counted, not weighed.** With no answer for 5 s, 30 large batches were requested 300 times, and now 157.
+- **Answers could take 64 MiB/s,** which is all that a small VM has, and shared a queue with the bundles whose lateness caused the requests. They now have 16, and a queue of their own.
+
+With all three mended, the same day had no storm. We had no time to run each alone. Blocks of 8 MiB also ended it, but settled only 11,000 a second.
