@@ -29,9 +29,10 @@ check:
 test:
 	@$(STAGES) test-plain test-race test-promises test-typescript test-console test-desks model lint
 
-# All but the tests that are marked with testkit.Slow.
+# All but the tests that are marked with testkit.Slow, and the packages whose tests all run whole networks.
+WHOLE_NETWORKS = ./cmd/... ./examples ./internal/lab/sim ./internal/node ./scripts/faults
 test-quick:
-	$(GO_TEST) -short ./...
+	@$(GO_TEST) -short $(filter-out $(shell go list $(WHOLE_NETWORKS)),$(shell go list ./...))
 
 test-plain:
 	$(GO_TEST) $(WITHOUT_RACE) ./internal/ledgernode/replica

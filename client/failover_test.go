@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -225,6 +226,7 @@ func TestAWholePoolThatFailsIsReplaced(t *testing.T) {
 }
 
 func TestABacklogGoesToRelaysThatComeBackAtTheirOwnPace(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	const backlog = 2 * window
 	chain := apitest.Start(t, 4)
@@ -256,6 +258,7 @@ func TestABacklogGoesToRelaysThatComeBackAtTheirOwnPace(t *testing.T) {
 }
 
 func TestAStallCostsBoundedCopiesAndEndsByItself(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	const nodes, transfers = 6, 10
 	chain := apitest.Start(t, nodes)

@@ -55,6 +55,7 @@ func refsInFeed(t *testing.T, c *Client) (refs []string) {
 
 // Every page that these liars send is true.
 func TestNoTruePagesMakeAFeedSkipOrRepeatAnOutcome(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	network, want := startLong(t)
 	answering := func(member uint64) lie {

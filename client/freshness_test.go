@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -46,6 +47,7 @@ func TestASettledRefIsNotUnknownOnTheWordOfARelayThatIsCutOff(t *testing.T) {
 }
 
 func TestAMemberIsNotDeniedOnTheWordOfARelayThatIsCutOff(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	_, c := startStale(t, lie{any: func(response proto.Message) {
 		if admission, is := response.(*v1.GetAdmissionResponse); is {

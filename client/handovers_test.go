@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/receipt"
 )
@@ -198,6 +199,7 @@ func TestABlockThatARetiredTableMadeUpIsForgottenWithItsHeight(t *testing.T) {
 }
 
 func TestItFetchesEveryPageOfHandoversEvenFromANodeThatIsCatchingUp(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	const changes = 260
 	network := apitest.Start(t, 1)

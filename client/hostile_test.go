@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -343,6 +344,7 @@ func TestNoChangeOfOneFieldByOneRelayChangesAnAnswer(t *testing.T) {
 
 // The chain runs, since a relay that says that it has taken an instruction has some blocks in which to show it.
 func TestNoChangeOfOneFieldByOneRelayChangesARejection(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	chain := apitest.Start(t, 4)
 	chain.Run(testInterval)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/receipt"
@@ -114,6 +115,7 @@ func TestWitnessesAreCalledWhenThePoolHoldsTooLittleStake(t *testing.T) {
 }
 
 func TestWitnessesJoinThePoolWhenItFails(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	chain := apitest.Start(t, poolSize+4, allRelays)
 	c := warmClient(t, chain, nodesOf(chain))

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/frugal"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
@@ -172,6 +173,7 @@ func TestOneLiarCannotCallARefFinalWhileTheOthersFail(t *testing.T) {
 
 // Two relays of seven acknowledge an instruction that they know to be bad, and say that it is replicated.
 func TestTwoLiarsCannotHoldBackARejection(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	chain := apitest.Start(t, 7, allRelays)
 	swallowing := lie{response: func(response *v1.SettleResponse) {
@@ -264,6 +266,7 @@ func listOf(pages int, longest *atomic.Int32) lie {
 
 // It moves 80 MiB, and so doesn't share the cores with the other tests.
 func TestAListingIsKeptOnlyIfCredibleNodesSayThatItIsSoLong(t *testing.T) {
+	testkit.Slow(t)
 	const pages = 10
 	chain := startPaid(t, 4)
 	var honest, lied atomic.Int32

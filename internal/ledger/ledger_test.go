@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/naive"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/state"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -84,6 +85,7 @@ type step struct {
 const netted, proceeds instruction.Outcome = 0, 2
 
 func TestAgreesWithNaiveLedgerThroughForksAndRestarts(t *testing.T) {
+	testkit.Slow(t)
 	seen := runTrials(t, state.StandardLimits)
 	t.Run("users", func(t *testing.T) { maps.Copy(seen, runTrials(t, state.StandardLimits, withUsers)) })
 	for _, outcome := range append(instruction.Outcomes(), netted, proceeds) {
@@ -126,6 +128,7 @@ func TestEveryStateAtTheLimitsSurvivesACheckpoint(t *testing.T) {
 
 // There is room for both of the assets that the opening lacks, but not for one member to make them both.
 func TestAgreesWithNaiveLedgerOnWhoMayMakeAssets(t *testing.T) {
+	testkit.Slow(t)
 	limits := state.StandardLimits
 	limits.AssetsMade, limits.SpareAssets = 1, 0
 	if seen := runTrials(t, limits); seen[instruction.LimitReached] == 0 {
@@ -135,6 +138,7 @@ func TestAgreesWithNaiveLedgerOnWhoMayMakeAssets(t *testing.T) {
 
 // Only the first of the assets that the opening lacks can be made, as a spare one.
 func TestAgreesWithNaiveLedgerOnWhatMembersLeaveOthers(t *testing.T) {
+	testkit.Slow(t)
 	limits := state.StandardLimits
 	limits.Unagreed, limits.AssetsMade, limits.SpareAssets = 2, 0, tightLimits.Assets
 	if seen := runTrials(t, limits); seen[instruction.TooManyOpen] == 0 || seen[instruction.LimitReached] == 0 {

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 )
 
 func TestEveryMutantStillFitsTheCode(t *testing.T) {
@@ -22,6 +24,7 @@ func TestEveryMutantStillFitsTheCode(t *testing.T) {
 }
 
 func TestOnlyATestThatNoticesTheFaultKills(t *testing.T) {
+	testkit.Slow(t)
 	source := tree{root: t.TempDir()}
 	for name, text := range map[string]string{
 		"go.mod":              "module sample",

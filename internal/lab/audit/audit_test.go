@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
 	"github.com/tidewater-clearing/tidewater/internal/lab/bench/record"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 )
 
 func TestASoundRunExercisesAndKeepsEveryPromise(t *testing.T) {
@@ -331,6 +332,7 @@ func (s *soundRun) split(oneWay bool, sides ...[]int) {
 }
 
 func TestDoctoredRecordsBreakExactlyTheirPromises(t *testing.T) {
+	testkit.Slow(t)
 	canFail := map[string]bool{}
 	for _, doctoring := range doctorings {
 		t.Run(doctoring.name, func(t *testing.T) {

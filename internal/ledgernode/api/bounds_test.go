@@ -20,6 +20,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api/apitest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
@@ -84,6 +85,7 @@ func TestADeskIsNotRejectedBecauseTheChainsTimeIsBehind(t *testing.T) {
 
 // A request of a few kilobytes can ask for a thousand receipts.
 func TestUnreadAnswersHoldLittleMemory(t *testing.T) {
+	testkit.Slow(t)
 	const calls, most = 250, 128 << 20
 	d := newDesk(t)
 	d.ctx = t.Context() // The answers can take a slow machine minutes to make, which is not what this is about.

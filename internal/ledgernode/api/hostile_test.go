@@ -20,6 +20,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/api"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/gate/gatetest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
@@ -109,6 +110,7 @@ func sendingALateCertificate(t *testing.T, address string) {
 }
 
 func TestAStrangersConnectionsHoldLittleMemory(t *testing.T) {
+	testkit.Slow(t)
 	for name, c := range map[string]struct {
 		attack
 		connections, mostMiB int
@@ -151,6 +153,7 @@ func TestADeskKeepsItsStreamWhileAStrangerAtItsAddressReadsNoAnswers(t *testing.
 
 // A node must stop its API to exit, to become a relay, and to come back to its validator.
 func TestACallerThatAsksForNewTLSKeysAndReadsNothingCannotKeepTheServerFromStopping(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	listener, key := must.Get(net.Listen("tcp", "127.0.0.1:0")), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	ctx, stop := context.WithCancel(t.Context())
@@ -269,6 +272,7 @@ func TestAPlaceholderTakesLittleMemory(t *testing.T) {
 
 // The calls are over twenty times what a node has room for, so they wait, or are rightly refused.
 func TestNobodyIsHungUpOnForAnHonestBurstOfCalls(t *testing.T) {
+	testkit.Slow(t)
 	d, start := newDesk(t), make(chan struct{})
 	var calls sync.WaitGroup
 	var lost atomic.Int64
@@ -313,6 +317,7 @@ func TestNobodyIsHungUpOnForAnHonestBurstOfHandshakes(t *testing.T) {
 
 // Forgeries take turns with the desk's instructions only as far as they are paid for.
 func TestADeskWaitsForFewOfTheForgeriesFromItsAddress(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	const strangers = 64
 	d := newDesk(t)

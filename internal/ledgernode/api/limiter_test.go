@@ -14,6 +14,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
@@ -92,6 +93,7 @@ func TestARequestOfEmptyElementsIsNotDecoded(t *testing.T) {
 }
 
 func TestUnfinishedRequestsHoldLittleMemory(t *testing.T) {
+	testkit.Slow(t)
 	const calls, size, most = 250, 900 << 10, 256 << 20
 	d := newDesk(t)
 	web := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/p2p/gate"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
 )
 
@@ -160,6 +161,7 @@ func TestNoBreachOfHTTP2HidesUnreadAnswers(t *testing.T) {
 // The caller has the node end half of its streams, breaks the protocol, and resets the other half, which net/http no
 // longer heeds. The handlers of the first half return only then.
 func TestHandlersThatAreSlowToReturnHideNoUnreadAnswers(t *testing.T) {
+	testkit.Slow(t)
 	var faults, resets string
 	for stream := uint32(1); stream < 250; stream += 2 {
 		faults, resets = faults+frameOf(dataFrame, 0, stream, ""), resets+frameOf(resetFrame, 0, stream+250, "\x00\x00\x00\x08")

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/custody"
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 )
 
 // expectArchives lets time pass, and checks how many of the four equal relays the first counts as archives.
@@ -36,6 +37,7 @@ func TestARelaySaysWhenArchivesHoldNoMoreThanAThirdOfStake(t *testing.T) {
 }
 
 func TestAnArchiveCountsOnlyWhileItShowsTheBlocksThatAreDrawn(t *testing.T) {
+	testkit.Slow(t)
 	refuses := func(what kind) func(request, reply message) *message {
 		return func(request, reply message) *message {
 			if request.kind == what {

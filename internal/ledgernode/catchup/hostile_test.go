@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -253,6 +254,7 @@ func bytesOnDisk(n *node) (size int) {
 
 // A proof of finality may have up to 16,384 headers, and any later seal makes a true one.
 func TestAPeerCannotPadTheProofsThatAnArchiveStores(t *testing.T) {
+	testkit.Slow(t)
 	t.Run("the first of a listing", func(t *testing.T) { expectNoPadding(newCluster(t, 4, store.Options{Archive: true}), 600, 599, 0) })
 	t.Run("the second", func(t *testing.T) {
 		expectNoPadding(foundCluster(t, 4, store.Options{Archive: true}, 1024), 100, 90, 1)
@@ -320,6 +322,7 @@ func TestLongProofsAreTakenIfNobodyHasShorterOnes(t *testing.T) {
 // Every peer has another chain, which the table of the genesis has signed. That shows a fork only while the table is in
 // force, since the alarm for a fork halts the validator too.
 func TestARetiredTablesBlockShowsALaggingNodeNoFork(t *testing.T) {
+	testkit.Slow(t)
 	for _, retired := range []bool{false, true} {
 		for _, reached := range []int{3, 200} { // near enough to replay, and so far that a checkpoint is quicker
 			c := newCluster(t, 4, store.Options{Archive: true})

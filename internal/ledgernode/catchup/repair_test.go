@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -175,6 +176,7 @@ func TestARecordJustOverOneAnswerGetsNobodyBanned(t *testing.T) {
 // The only archive is away for nearly all of the time for which relays keep blocks. Every block that it missed is
 // still there when it is back. The chain goes on at one height a second.
 func TestAnArchiveFetchesBlocksBeforeTheOthersPruneThem(t *testing.T) {
+	testkit.Slow(t)
 	const kept, away, before = 1000, 990, 16
 	c := newCluster(t, 4, store.Options{KeepHeights: kept, SegmentSize: 8 << 10})
 	relays, returning := c.nodes[:3], c.nodes[3]
@@ -259,6 +261,7 @@ func TestLostSignaturesAreFetchedAgain(t *testing.T) {
 
 // Nobody has some of the blocks of the archive's gap. A peer has the others, and claims to have them all.
 func TestEveryBlockThatAPeerHasIsFetched(t *testing.T) {
+	testkit.Slow(t)
 	const checkpoint = 400
 	for _, available := range []store.Gap{{First: 1, Last: 300}, {First: 101, Last: 400}, {First: 200, Last: 205}} {
 		t.Run(fmt.Sprint(available), func(t *testing.T) {

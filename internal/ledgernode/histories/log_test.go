@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/history"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -162,6 +163,7 @@ func (r *trial) requireAllFrom(height uint64) {
 }
 
 func TestNoFaultGivesAWrongEntryAndEveryHoleIsFilled(t *testing.T) {
+	testkit.Slow(t)
 	for seed := range uint64(30) {
 		r := newTrial(t, seed)
 		grow, step := func() { r.grow(1+r.random.IntN(6), false) }, func() { must.Succeed(t, r.Upkeep()) }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 )
 
 // offer has desks send so many a second, in submissions of 50. Each desk has one relay, and tries again when it is refused.
@@ -36,6 +37,7 @@ func countInBlocks(transfers []*transfer) int {
 // Each relay can check 1,000 a second, and a block holds 14,000. Without a window, the relays take in all that is
 // offered. Each then proposes its own share of it, which the others have yet to check, and blocks take ever longer.
 func TestAtThreeTimesTheirCapacityRelaysKeepBlocksShortAndServeTheOldest(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	w := newWorld(t, 10, func(f *genesis.File) { f.Parameters.MaxBlockBytes = 8 << 20 })
 	for _, n := range w.relays {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 )
 
 // Two relays of seven send as fast as others take it. A machine that just carries a block in each interval can't bear more.
@@ -55,6 +56,7 @@ func TestAFullBlockMayNotHoldABusyMemberToItsShareForTheSakeOfAFlood(t *testing.
 
 // This is the simulator's attack outlast-canvass, for one height. Each refusal costs the height an iteration.
 func TestMorePrivateBatchesThanAnOfferListsGetNoHonestProposerRefused(t *testing.T) {
+	testkit.Slow(t)
 	for name, number := range map[string]func(judge, batch int) int{
 		"no claims":                      func(int, int) int { return MaxClaims },
 		"a claim on each":                func(_, batch int) int { return batch % MaxClaims },

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 )
 
 // bundleOf makes a message with one new batch, as its batcher would send it to a forwarder.
@@ -27,6 +28,7 @@ func (w *world) wasted() (share float64) {
 }
 
 func TestWhatTheBusiestRelaySendsDoesNotGrowWithTheirNumber(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	busiest := func(relays int) (bytes int) {
 		w := newWorld(t, relays)
@@ -60,6 +62,7 @@ func (w *world) failTwoInFive(fail func(*node)) (sound []*node) {
 }
 
 func TestForwardersThatVanishCostOneFetchOnce(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for at := 2 * second; at < 4*second; at += 330 * ms {
 		w := newWorld(t, 60)

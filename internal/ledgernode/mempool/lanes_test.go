@@ -8,9 +8,11 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 )
 
 func TestARelayThatSendsReplaysWithoutPauseIsLeftUnread(t *testing.T) {
+	testkit.Slow(t)
 	for _, way := range []string{"as its own", "in bundles", "the same again", "unsigned"} {
 		w := newStalledWorld(t, 40, smallBlocks)
 		victim, liar, junk := w.relays[0], w.relays[3], w.settled(1)
@@ -155,6 +157,7 @@ func TestARelayWhoseOldBatchesArriveAfterAPartitionSoonCarriesFreshLoadAgain(t *
 
 // Here the relay still holds the old batches when the partition heals. It may hear of the final blocks only a second later.
 func TestARelayThatWasCutOffWithALargeFileSoonCarriesFreshLoadAgain(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for _, isBehind := range []bool{false, true} {
 		w := newWorld(t, 13, smallBlocks)
@@ -235,6 +238,7 @@ func TestARelayThatGoesOnCopyingWhatWaitsIsLeftUnread(t *testing.T) {
 // A liar gets copies of all that a member gives an honest relay to the judge first, and some have settled by the time that
 // they come from that relay. With 40 relays the judge is now and then its forwarder.
 func TestAnHonestRelayStopsWhenToldAndSoIsNeverLeftUnread(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for _, relays := range []int{24, 40} {
 		for _, forgets := range []bool{false, true} {

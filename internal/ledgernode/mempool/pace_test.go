@@ -1,9 +1,14 @@
 package mempool
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
+)
 
 // The link carries 1,000 transfers a second to all the relays, and desks offer six times that. Later it is mended.
 func TestRelaysThatShareAFullLinkKeepSettlingAndSpeedUpWhenItHasRoom(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	const relays, carried, transferSize, seconds = 10, 1000, 110, 20
 	w := newWorld(t, relays)

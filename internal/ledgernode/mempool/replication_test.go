@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 )
 
 // slack is the way to the farthest proposer, the margin for its check, and the way from it to a quorum.
@@ -48,6 +49,7 @@ func TestTinyNetworks(t *testing.T) {
 }
 
 func TestTheMoreRelaysMakeBatchesTheFewerEachMakes(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	w := newWorld(t, 60, func(f *genesis.File) { f.Parameters.MaxBlockBatches = 300 })
 	w.load(600, 6*second, w.relays...)
@@ -241,6 +243,7 @@ func TestAfterAPowerCutWhatWasStoredIsOrderedOnce(t *testing.T) {
 }
 
 func TestTheSameSeedSendsTheSameMessages(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	trace := func() []byte {
 		w, random := newWorld(t, 9, smallBlocks), rand.New(rand.NewPCG(1, 2))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/instruction"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -139,6 +140,7 @@ func TestAMemberGetsItsShareOfABlockHoweverItsTransfersArePacked(t *testing.T) {
 
 // Each batch has been named by a candidate, so no lane has kept it out. The proposer and the judge get them in different orders.
 func TestAnHonestBlockIsNotRefusedWhateverMixOfBatchesWaits(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for seed := range uint64(16) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/ledger/ledgertest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 )
 
 // flooders are the ten members that world.submit leaves out.
@@ -73,6 +74,7 @@ func (w *world) expectNoRefusals() {
 }
 
 func TestTenMembersThatFloodDelayOnlyThemselves(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	// Copies fill no block, so a flood that all relays share must be larger to do that.
 	for _, flood := range []struct {
@@ -96,6 +98,7 @@ func TestTenMembersThatFloodDelayOnlyThemselves(t *testing.T) {
 }
 
 func TestMembersThatWantMoreShareBlocksByWeight(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	w := newWorld(t, 4, smallBlocks, func(f *genesis.File) { f.Members[170].Weight = 3 })
 	w.flood(flooders[:2], 500, 8*second, false)
@@ -113,6 +116,7 @@ func TestAMemberAloneMayFillBlocks(t *testing.T) {
 }
 
 func TestRelaysThatReplayDelayNobody(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	for _, target := range []string{"one member's old instructions", "everyone's new ones", "tiny batches"} {
 		w := newWorld(t, 7, smallBlocks)
@@ -218,6 +222,7 @@ func TestWhatIsBatchedAgainSharesNoBatchWithWhatIsNew(t *testing.T) {
 
 // A relay hurries to check a batch that has one of its own desks' instructions, and a flooder can be such a desk.
 func TestAFloodIsNotCheckedFirstForBeingSubmittedToo(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	w := newWorld(t, 7, smallBlocks)
 	honest, liars := w.relays[:5], w.relays[5:]
@@ -289,6 +294,7 @@ func TestABacklogDrainsInBlocksWithinTheLimitAndIsSentOnce(t *testing.T) {
 
 // Desks that hear nothing send copies to more relays. If those batched them again, the backlog would feed itself.
 func TestCopiesOfABacklogAreRarelyBatchedAgainByBusyRelays(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	w := newWorld(t, 12, smallBlocks)
 	for _, n := range w.relays {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 )
 
 // settled returns enough of one member's settled transfers to fill a batch.
@@ -45,6 +46,7 @@ func TestARestartLoadsOnlyTheNewestBatchesThatThereIsRoomFor(t *testing.T) {
 }
 
 func TestARestartChargesNoRelayForTheBatchesThatNameIt(t *testing.T) {
+	testkit.Slow(t)
 	t.Parallel()
 	w := newWorld(t, 5, smallBlocks)
 	framed := w.relays[1]

@@ -6,11 +6,13 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
 // The liar sends 60 blocks' worth.
 func TestNoDisguiseGetsReplaysReadWithoutEnd(t *testing.T) {
+	testkit.Slow(t)
 	ways := []string{"as fetched", "as answers", "announced first", "once requested", "final", "with requests forgotten", "in true bundles", "in its own false bundles", "while barred"}
 	for _, way := range ways {
 		w := newStalledWorld(t, 40, smallBlocks)

@@ -40,6 +40,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/versions"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
@@ -369,6 +370,7 @@ func (refusal) Follow(context.Context, *v1.FollowRequest, *connect.ServerStream[
 
 // In a stall the observer asks every relay, and a liar among them must not keep it from answering.
 func TestOneRelaysRefusalDoesNotShutAnObserverOut(t *testing.T) {
+	testkit.Slow(t)
 	w := newWorld(t, 3)
 	honest := append(w.makeChain(forgery{}), &v1.FollowResponse{FinalHeight: length})
 	o := w.start(refusal{}, sending(honest...), sending(honest...))

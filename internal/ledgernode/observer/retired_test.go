@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/wire"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	v1 "github.com/tidewater-clearing/tidewater/proto/tidewater/v1"
 	"github.com/tidewater-clearing/tidewater/proto/tidewater/v1/tidewaterv1connect"
@@ -186,6 +187,7 @@ func TestASurveyAsksAgainARelayWhoseCallHasFailed(t *testing.T) {
 
 // The table retires while the observer's machine is paused, just after a survey.
 func TestAnObserverThatHasBeenAwaySurveysTheRelaysAgain(t *testing.T) {
+	testkit.Slow(t)
 	w, paused := newWorld(t, 2), new(atomic.Int64)
 	w.clock = func() time.Time { return steadytest.Shift(time.Now(), time.Duration(paused.Load())) }
 	genuine := w.makeChain(forgery{})

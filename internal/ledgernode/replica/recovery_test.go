@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -117,6 +118,7 @@ func (v *validator) expectWholeHistory(leader *validator) {
 }
 
 func TestEveryHarmToEveryKindOfFileIsRepaired(t *testing.T) {
+	testkit.Slow(t)
 	w := newWorld(t)
 	leader := w.validator()
 	links := leader.lead(4*testInterval + 3)

@@ -12,12 +12,14 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/ledgernode/store"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/merkle"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 // One validator sees only the final chain. The other also executes forks that
 // lose, runs far ahead of finality, and loses power.
 func TestForksAndPowerLossesChangeNoResult(t *testing.T) {
+	testkit.Slow(t)
 	for seed := range uint64(4) {
 		for _, schedules := range []bool{false, true} {
 			t.Run(fmt.Sprint("seed ", seed, " schedules ", schedules), func(t *testing.T) {

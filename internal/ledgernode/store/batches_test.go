@@ -10,12 +10,14 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
 // In each case a faulty proposer names a batch that the store has seen before, or floods the store, and the power fails
 // before the block is final.
 func TestABatchThatWasVouchedForIsThereAfterARestart(t *testing.T) {
+	testkit.Slow(t)
 	digest, unsigned, signed := chain.Hash{1}, []byte("the batch"), []byte("the batch, signed")
 	finalAt := func(s *Store, height uint64, data []byte) error {
 		final, _, outcomes := sample(height)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/storage/disk"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -212,6 +213,7 @@ func TestPendingBatchesSurviveUntilTheyExpire(t *testing.T) {
 
 // The disk fails at every possible step in turn, and then the power goes.
 func TestNothingConfirmedIsLostWhereverTheDiskFails(t *testing.T) {
+	testkit.Slow(t)
 	options := Options{SegmentSize: 4 << 10, KeepHeights: 5}
 	for steps, failed := 0, true; failed; steps++ {
 		files := disk.NewMemory()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/p2p/gate/gatetest"
 	"github.com/tidewater-clearing/tidewater/internal/p2p/peer"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 )
 
@@ -50,6 +51,7 @@ func TestAPeerThatAsksForNewTLSKeysAndReadsNothingHoldsUpNoSender(t *testing.T) 
 }
 
 func TestTheCallsOfABannedPeerAreForgotten(t *testing.T) {
+	testkit.Slow(t)
 	const calls, most = 1000, 2
 	r := record(t, 2)
 	r.Transports[0].AllowAnyNumberOfCalls(1)

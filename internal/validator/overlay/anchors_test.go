@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain/chaintest"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 )
@@ -159,6 +160,7 @@ func (c *cluster) crowd() {
 }
 
 func TestCrowdedRelaysNeitherAppealNorRepeatWhileRoundsAreMerelySlow(t *testing.T) {
+	testkit.Slow(t)
 	isQuestion := func(p packet) bool { sync, isSync := p.message.(*Sync); return isSync && sync.Standing }
 	for _, crowded := range []bool{false, true} {
 		c := newCluster(t)

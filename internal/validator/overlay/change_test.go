@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/epoch"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/must"
 	"github.com/tidewater-clearing/tidewater/internal/validator/consensus"
 )
@@ -282,6 +283,7 @@ func TestAFalseReadyDoesNotStallTheChain(t *testing.T) {
 // The change makes a relay of e, which is slow to fetch the ledger. The faulty a and f say that they are ready, and fall
 // silent once the others have stopped waiting for e. See journal/limit-slow-new-relays.md.
 func TestAfterAFalseReadyTheChainWaitsOnlyUntilANewRelayHasTheLedger(t *testing.T) {
+	testkit.Slow(t)
 	newCluster(t).mustPlay("a false Ready", `await all attested 4.* within=20s
 		slow e
 		change a=24 b=19 c=19 d=12 e=20 f=6

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/stake"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 	"github.com/tidewater-clearing/tidewater/internal/validator/clocks"
 )
@@ -138,10 +139,12 @@ func TestRightClocksThatAPollOutvotedCountAgainOnceTheyHoldAThird(t *testing.T) 
 }
 
 func TestARelayThatAPollOutvotedCountsAgainThoughNoOtherRelayIsRight(t *testing.T) {
+	testkit.Slow(t)
 	putRightInTurn(t, leafF, "run 6s")
 }
 
 func TestRightClocksThatAPollOutvotedCountAgainThoughTheRestOfTheirThirdIsCutOff(t *testing.T) {
+	testkit.Slow(t)
 	if openbug.Fails(t, 112, "sent after the day's end") {
 		return
 	}

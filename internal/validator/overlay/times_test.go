@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-clearing/tidewater/genesis"
 	"github.com/tidewater-clearing/tidewater/internal/protocol/chain"
+	"github.com/tidewater-clearing/tidewater/internal/testkit"
 	"github.com/tidewater-clearing/tidewater/internal/testkit/openbug"
 )
 
@@ -169,6 +170,7 @@ func TestABlockThatWasSeenBeforeTheDayEndedIsRatifiedAfterIt(t *testing.T) {
 
 // Every block is older than the clock tolerance when it arrives. Only the last of a day is lost for that.
 func TestASlowNetworkCarriesTransfersIntoTheNextDay(t *testing.T) {
+	testkit.Slow(t)
 	c := newClusterWithDays(t, 5*time.Minute)
 	c.mustPlay("slow", "await all attested 4.*\ndelay 3s")
 	for c.now.Sub(c.start) < 7*time.Minute {
