@@ -108,7 +108,7 @@ func (x *execution) decide(p *state.Prepared, body []byte) instruction.Outcome {
 	case instruction.AddUser:
 		return x.vetting.Add(p)
 	case instruction.RevokeUser:
-		return x.vetting.Revoke(p.By, p.Version)
+		return x.revokeUser(p.By, p.Version)
 	case instruction.SetPolicy:
 		return x.vetting.SetPolicy(p.By, p.Policy)
 	case instruction.ReplaceKey:

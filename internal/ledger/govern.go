@@ -40,11 +40,29 @@ func (x *execution) suspend(subject uint64) instruction.Outcome {
 	return instruction.Settled
 }
 
+// revokeUser must leave enough operators too, since only they can replace a member's own key once it is revoked.
+func (x *execution) revokeUser(member, version uint64) instruction.Outcome {
+	needs := func(e *epoch.Epoch) bool {
+		_, sits := e.Operator(member)
+		return sits && !x.canSpare(e, member)
+	}
+	if own, counts := x.ownKey(member); version == own && counts && (needs(x.amendments.Epoch) || x.amendments.Started && needs(x.amendments.Next)) {
+		return instruction.NotPermitted
+	}
+	return x.vetting.Revoke(member, version)
+}
+
+// ownKey returns the version of a member's own key, and whether that has not been revoked.
+func (x *execution) ownKey(member uint64) (version uint64, counts bool) {
+	version = uint64(len(x.Members.Find(member).Keys) - 1)
+	return version, x.users.RevokedAt(member, version) == 0
+}
+
 // canSpare reports whether an epoch's operators in good standing reach its threshold without a member.
 func (x *execution) canSpare(next *epoch.Epoch, subject uint64) bool {
 	var others uint32
 	for _, operator := range next.Operators {
-		if operator.Member != subject && !x.Members.Find(operator.Member).Suspended {
+		if _, counts := x.ownKey(operator.Member); counts && operator.Member != subject && !x.Members.Find(operator.Member).Suspended {
 			others++
 		}
 	}

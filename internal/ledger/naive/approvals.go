@@ -100,13 +100,8 @@ func (n *Ledger) retractReplacedKeys() {
 
 func (n *Ledger) suspend(id uint64) instruction.Outcome {
 	a := &n.Amendments
-	if a.started {
-		able := slices.DeleteFunc(slices.Clone(a.Next.Operators), func(operator epoch.Operator) bool {
-			return operator.Member == id || n.Members[operator.Member].Suspended
-		})
-		if len(able) < int(a.Next.Threshold) {
-			return instruction.NotPermitted
-		}
+	if a.started && n.areTooFewWithout(id, a.Next) {
+		return instruction.NotPermitted
 	}
 	member := n.Members[id]
 	member.Suspended = true
@@ -116,4 +111,18 @@ func (n *Ledger) suspend(id uint64) instruction.Outcome {
 		return is && slices.ContainsFunc(terms.Operators, func(operator epoch.Operator) bool { return operator.Member == id })
 	})...)
 	return instruction.Settled
+}
+
+func (n *Ledger) areTooFewWithout(id uint64, e *epoch.Epoch) bool {
+	able := slices.DeleteFunc(slices.Clone(e.Operators), func(operator epoch.Operator) bool {
+		return operator.Member == id || n.Members[operator.Member].Suspended || n.revoked[n.ownKey(operator.Member)]
+	})
+	return len(able) < int(e.Threshold)
+}
+
+func (n *Ledger) isNeededOperator(id uint64) bool {
+	needs := func(e *epoch.Epoch) bool {
+		return slices.Contains(e.OperatorMembers(), id) && n.areTooFewWithout(id, e)
+	}
+	return needs(n.Amendments.Epoch) || n.Amendments.started && needs(n.Amendments.Next)
 }

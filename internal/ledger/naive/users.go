@@ -156,6 +156,8 @@ func (n *Ledger) revokeUser(k keyName) instruction.Outcome {
 	switch _, known := n.users[k]; {
 	case !known && k != n.ownKey(k.member) || n.revoked[k]:
 		return instruction.NoSuchUser
+	case !k.isUser() && n.isNeededOperator(k.member):
+		return instruction.NotPermitted
 	case n.roleOf(k) == instruction.Root && len(n.rootsOf(k.member))-1 < n.rootsNeeded(k.member):
 		return instruction.TooFewRoots
 	}
