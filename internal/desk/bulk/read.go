@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -104,7 +105,13 @@ type reading struct {
 	refs     map[name]int // the line on which each ref was used
 }
 
+// rounded is what a spreadsheet makes of a ref of twelve digits or more. It would be a new ref, and pay the line again.
+var rounded = regexp.MustCompile(`^\d([.,]\d+)?E\+\d+$`)
+
 func (r *reading) add(number int, fields map[string]string) error {
+	if ref := fields["ref"]; rounded.MatchString(ref) {
+		return fmt.Errorf("ref: %q is a number that a spreadsheet has rounded; import the column as text", ref)
+	}
 	if err := cmp.Or(toMinorUnits(fields), drafts.ResolveDates(fields, r.calendar)); err != nil {
 		return err
 	}
