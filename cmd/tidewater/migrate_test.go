@@ -88,7 +88,7 @@ func TestTheRecordedDevnetAndGatewayAreMigratedAndGoOn(t *testing.T) {
 	// The validator that lost its disk and the observer must both have got this far from the new genesis.
 	height := m.expect("2", "pay --ref after --from 2/1 --to 3/1 --currency USD --amount 1", settledReceipt)["height"]
 	for _, home := range []string{"validators/1", "observers/0"} {
-		m.awaitHeight(must.Get(config.Load(filepath.Join(m.dir, "devnet", home))), must.Get(strconv.ParseUint(height, 10, 64)))
+		m.awaitHeight(must.Get(config.Load(filepath.Join(m.dir, "devnet", home))), must.Get(strconv.ParseUint(height, 10, 64)), home == "validators/1")
 	}
 }
 
@@ -191,7 +191,8 @@ func (m migrated) checkGateway() {
 	clitest.Self.Succeed(m.T, m.dir, "verify --genesis devnet/genesis.json "+proof)
 }
 
-func (m migrated) awaitHeight(home config.Home, height uint64) {
+// awaitHeight also waits for an archive that has lost the old history to say so, since no peer can give it that.
+func (m migrated) awaitHeight(home config.Home, height uint64, needsBundle bool) {
 	file, address := must.Get(genesis.Load(home.Paths.Genesis)), home.Listen.API
 	if home.IsObserver() {
 		address = fmt.Sprintf("%x@%s", [32]byte(must.Get(config.ReadObserverKey(home.Paths.Key)).Public()), address)
@@ -200,6 +201,8 @@ func (m migrated) awaitHeight(home config.Home, height uint64) {
 	defer desk.Close()
 	waitFor(m.T, func() bool {
 		status, err := desk.Network(m.Context())
-		return err == nil && status.Final.GetHeight() >= height
-	}, func() string { return fmt.Sprint(home.Paths.Data, " has not reached height ", height) })
+		return err == nil && status.Final.GetHeight() >= height && strings.Contains(status.Reason, "--bundle") == needsBundle
+	}, func() string {
+		return fmt.Sprint(home.Paths.Data, " is wrong about needing the bundle, or has not reached height ", height)
+	})
 }

@@ -39,7 +39,7 @@ type Status struct {
 
 	// These are for Reason.
 	gap, unsigned, lacking store.Gap
-	seated                 bool
+	seated, lacksInherited bool
 	unreached              unreached
 }
 
@@ -110,6 +110,7 @@ func (n *Node) assess() Status {
 		ArchivedStake: n.catchUp.ArchivedStake(), LacksArchive: n.catchUp.LacksArchive(), unreached: n.unreachedInStall(),
 	}
 	status.gap, status.unsigned = n.firstRepairs()
+	status.lacksInherited = n.replica.LacksInherited()
 	switch {
 	case n.halted():
 		status.Condition = condition.Halted
@@ -134,7 +135,7 @@ func (n *Node) firstRepairs() (gap, unsigned store.Gap) {
 
 // mayLackHistory reports whether this is an archive that is not known to be whole.
 func (n *Node) mayLackHistory() bool {
-	return n.config.Store.Archive && (!n.caughtUp || cmp.Or(n.firstRepairs()) != store.Gap{} || n.replica.IsIndexing())
+	return n.config.Store.Archive && (!n.caughtUp || cmp.Or(n.firstRepairs()) != store.Gap{} || n.replica.IsIndexing() || n.replica.LacksInherited())
 }
 
 // lackingInStall returns the ratified blocks that a relay's ledger has yet to execute while the chain stands still, or
@@ -164,6 +165,9 @@ func (n *Node) unreachedInStall() (u unreached) {
 
 // repairs says what an archive is fetching.
 func (s Status) repairs() string {
+	if s.lacksInherited {
+		return "the archive lacks the history from before the migration, which no peer gives: stop it, move ledger/ aside, set archive = true, and run `tidewater migrate HOME --bundle BUNDLE`"
+	}
 	if s.gap != (store.Gap{}) {
 		return fmt.Sprintf("blocks %d to %d of the archive are damaged or missing, and it is asking its peers for them", s.gap.First, s.gap.Last)
 	} else if s.unsigned == (store.Gap{}) {

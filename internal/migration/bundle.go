@@ -65,7 +65,8 @@ func (b *bundle) givesLedger(h *home) bool { return b.hasLedgerAmong(h, b.networ
 
 // givesArchive reports whether it keeps the whole history too.
 func (b *bundle) givesArchive(h *home) bool {
-	return h.History.Archive && b.givesLedger(h) ||
+	mayBeNewRelay := h.mayHaveRun && !h.Ledger.IsRemote() && exists(b.path(archiveDirectory))
+	return h.History.Archive && (b.givesLedger(h) || mayBeNewRelay) ||
 		h.History.ArchiveByStake && !h.IsObserver() && b.hasLedgerAmong(h, custody.Keepers(b.network.Table))
 }
 

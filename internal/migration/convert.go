@@ -29,7 +29,7 @@ func (s *site) convert(ctx context.Context, b *bundle) (*Report, error) {
 	report := &Report{Genesis: b.genesis, Bundle: b.dir}
 	var refills []refill
 	for _, h := range s.homes {
-		own := s.refillsOf(h, b)
+		own := refillsOf(h, b)
 		refills, report.Homes = append(refills, own...), report.Homes+min(len(own), 1)
 		if h.IsObserver() && !s.isDevnet {
 			report.Permits = append(report.Permits, h.Paths.Permit)
@@ -60,12 +60,13 @@ func (s *site) markDevnet(b *bundle) error {
 	return devnet.MarkFounded(s.dir, b.network.ID)
 }
 
-func (s *site) refillsOf(h *home, b *bundle) (refills []refill) {
+func refillsOf(h *home, b *bundle) (refills []refill) {
 	ledger, isArchive := h.ledger, b.givesArchive(h)
 	if h.IsObserver() {
 		ledger = h.data
-	} else if h.data.isOld() || h.data.isUnused() && len(h.keys) > 0 && s.hasOldGenesis(h) {
-		// A fresh signing record says that the validator has never voted on the new chain, so it must not have been able to.
+	} else if h.data.isOld() {
+		// A fresh signing record says that the validator has never voted on the new chain. Only its old data shows that:
+		// an old genesis file beside an empty disk may have come from a backup.
 		refills = append(refills, refill{h.data, h.beginSigningRecord})
 	}
 	switch {
@@ -75,11 +76,6 @@ func (s *site) refillsOf(h *home, b *bundle) (refills []refill) {
 		refills = append(refills, refill{ledger, func(string) error { return nil }})
 	}
 	return refills
-}
-
-func (s *site) hasOldGenesis(h *home) bool {
-	path, _ := filepath.Abs(h.Paths.Genesis) // It has succeeded before.
-	return s.genesisFiles[path].IsFormat1()
 }
 
 // beginSigningRecord first moves the old record's note away, beside which the new record would look like a stale copy.

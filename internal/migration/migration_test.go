@@ -248,16 +248,23 @@ func TestALeafGetsNoPositionsAndARelayThatHadNoneDoes(t *testing.T) {
 	if opening, err := os.Stat(must.Get(config.Load(relay)).Paths.Opening); err != nil || opening.Mode().Perm() != 0o600 {
 		t.Errorf("the relay has no private opening state: %v", err)
 	}
+	must.Do(os.RemoveAll(leaf + "/ledger"))
+	if must.Get(Run(t.Context(), leaf, bundle, Options{})); !exists(leaf + "/ledger/inherited") {
+		t.Error("one that becomes an archive later can't be given the old history")
+	}
 }
 
 func TestAValidatorThatHasLostItsDiskSinceGetsNoFreshSigningRecord(t *testing.T) {
 	home, bundle := onItsOwn(recordedDevnet(t), "validators/0"), t.TempDir()
 	must.Get(MakeBundle(t.Context(), home, bundle, Options{}))
 	must.Get(Run(t.Context(), home, bundle, Options{}))
-	must.Do(errors.Join(os.RemoveAll(home+"/data"), os.RemoveAll(home+"/ledger")))
-	must.Get(Run(t.Context(), home, bundle, Options{}))
-	if exists(home+"/data/signing") || !exists(home+"/ledger/inherited") {
-		t.Error("it must get the old history back, and nothing else")
+	path := filepath.Join(home, genesisFile)
+	for _, restored := range []string{path, keptPath(path)} {
+		must.Do(errors.Join(os.RemoveAll(home+"/data"), os.RemoveAll(home+"/data.signing-note"), os.RemoveAll(home+"/ledger"), publishCopy(restored, path)))
+		must.Get(Run(t.Context(), home, bundle, Options{}))
+		if exists(home+"/data/signing") || !exists(home+"/ledger/inherited") {
+			t.Errorf("with %s, it must get the old history back, and nothing else", restored)
+		}
 	}
 }
 

@@ -37,6 +37,8 @@ type home struct {
 	// keys are a validator's public vote keys.
 	keys         map[bls.PublicKey]string
 	data, ledger dataDirectory
+	// mayHaveRun means on the new chain, whose first table then no longer says what its keys and its role are.
+	mayHaveRun bool
 }
 
 func openSite(dir string) (*site, error) {
@@ -113,6 +115,9 @@ func (s *site) readGenesisFiles() (err error) {
 		if file := s.genesisFiles[path]; file.IsFormat1() {
 			s.oldGenesis, s.oldGenesisPath = file, path
 		}
+	}
+	for _, h := range s.homes {
+		h.mayHaveRun = s.oldGenesis == nil && !h.data.isOld()
 	}
 	return nil
 }

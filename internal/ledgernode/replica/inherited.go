@@ -56,6 +56,11 @@ func indexInherited(index *refindex.Index, block histories.InheritedBlock) error
 	return err
 }
 
+// LacksInherited reports whether the chain continues another, whose outcomes this node has not been given.
+func (r *Replica) LacksInherited() bool {
+	return r.network.Origin.Height > 0 && r.shelves.inherited.IsEmpty()
+}
+
 // An InheritedUse is an instruction that was signed for the chain which this one continues.
 type InheritedUse struct {
 	instruction.Instruction
