@@ -98,4 +98,4 @@ We had scaled the limits in load, and overlooked three that then meant many more
 - **Repeated requests were counted, not weighed.** With no answer for 5 s, 30 large batches were requested 300 times, and now 157.
 - **Answers could take 64 MiB/s,** which is all that a small VM has, and shared a queue with the bundles whose lateness caused the requests. They now have 16, and a queue of their own.
 
-With all three mended, the same day had no storm. We had no time to run each alone. Blocks of 8 MiB also ended it, but settled only 11,000 a second.
+With all three mended, the same day had no storm, though waits were still 9 to 15 s while the returning nodes caught up. We had no time to run each alone. Blocks of 8 MiB also ended it, but settled only 11,000 a second.
