@@ -93,6 +93,7 @@ func (c *Client) awaitSettlement(s *submission, now time.Time) {
 			held.replicatedAt = now
 		}
 	}
+	s.openedAt = now
 	s.passes, c.awaitingSettlement = 0, append(c.awaitingSettlement, s)
 }
 
@@ -115,6 +116,8 @@ func (c *Client) reviewAwaiting(answers []answer, now time.Time) []answer {
 		s.withdrawDeferred(now)
 		switch {
 		case c.backlogged:
+		case s.isUrgent(now):
+			c.sendCopy(s, now)
 		case len(c.followers(s, now)) == 0:
 			if c.resends > 0 && c.sendCopy(s, now) {
 				c.resends, spare = c.resends-len(s.items), false
@@ -180,6 +183,12 @@ func (c *Client) submitAfresh(s *submission, indexes []uint32) {
 		c.forgetIfDone(s)
 		c.enter(fresh)
 	}
+}
+
+// isUrgent reports whether a submission has only just opened, and no working relay owes its endings. It then waits behind
+// none of the older ones.
+func (s *submission) isUrgent(now time.Time) bool {
+	return now.Sub(s.openedAt) < freshTime && !s.isFollowed()
 }
 
 // isFollowed reports whether a working relay owes the endings of a submission that waits for nothing else. Any further

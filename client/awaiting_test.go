@@ -340,7 +340,7 @@ func TestAwaitGetsAReceiptThoughOtherCallsHaveEveryPlaceForWaiting(t *testing.T)
 }
 
 func TestRelaysThatAreBusyWithADaysTradesKeepThemAndOthersGetThemOneAtATime(t *testing.T) {
-	c, began := offlineClient(), time.Now()
+	c, began := offlineClient(), time.Now().Add(freshTime+time.Second)
 	c.holdOpen(t.Context(), 30)
 	c.crowdOfLinks(3)
 	for _, l := range c.links[:2] {
@@ -354,5 +354,14 @@ func TestRelaysThatAreBusyWithADaysTradesKeepThemAndOthersGetThemOneAtATime(t *t
 		if sent := len(c.links[2].unacknowledged); sent != want {
 			t.Errorf("after %v, the third relay has been sent %d", after, sent)
 		}
+	}
+	c.holdOpen(t.Context(), 1)
+	fresh, now := c.submissions[c.lastNumber], began.Add(answerTimeout)
+	fresh.openedAt, fresh.copies = now, fresh.copies[:2]
+	for range 2 * reviewsPerRound {
+		c.reviewAwaiting(nil, now)
+	}
+	if fresh.copyAt(c.links[2]) == nil {
+		t.Error("trades that have just opened wait behind the old ones")
 	}
 }

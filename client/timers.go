@@ -90,6 +90,8 @@ const (
 	// patiencePerItem is how long a relay that is late keeps its open instructions, for each one that the client has,
 	// up to answerTimeout. A relay that is silent too keeps them a quarter as long.
 	patiencePerItem = 200 * time.Microsecond
+	// freshTime is how long after it opened a trade is likeliest to end, as when its other side is on the way.
+	freshTime = 15 * time.Second
 	// widenTime is how long an open instruction waits for its ending before one more relay gets a copy, while all that
 	// have one may be liars. With liars in 40% of the pool, under one trade in a thousand needs a ninth copy.
 	widenTime = time.Second
