@@ -373,6 +373,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [273](bugs/bug-273-a-bare-quorum-and-a-real-desk.md) | a bare quorum with far-apart clocks takes up to 18 s to answer a real desk | **open** |
 | [274](bugs/bug-274-repeated-requests.md) | repeated releases lifted a later hold; a gateway without its state applies a repeated hold | **open** |
 | [275](bugs/bug-275-after-a-migration.md) | after a migration, an archive without the old history was healthy, and a lost disk could get a fresh signing record | mended |
+| [276](bugs/bug-276-a-hold-behind-a-release.md) | a hold waits behind its trade's release, which needs an archive | **open** |
 
 | What no design can mend | |
 |---|---|

@@ -80,3 +80,18 @@ func TestARepeatedHoldIsRefusedThoughTheStateWasLost(t *testing.T) {
 	o.sendAndSettle("d", o.request(hold, "S", withID("H")...))
 	o.expectLast("sese.031.d REFE")
 }
+
+func TestAHoldDoesNotWaitForAReleaseThatNeedsAnArchive(t *testing.T) {
+	if openbug.Fails(t, 276, "sese.025.a 500") {
+		return
+	}
+	o := inMemory(t)
+	o.sendAndSettle("a", o.sale("S"))
+	o.needArchive = []string{"~" + fingerprint("R", 0, "S")}
+	o.send("b", o.release("S", withID("R")...))
+	o.send("c", o.request(hold, "S"))
+	o.run(6)
+	o.offer(o.purchase("P", 500))
+	o.run(6)
+	o.expectLast("Mtchd PREA")
+}
