@@ -25,6 +25,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [encoding](encoding.md) | Why peers' messages are not protobuf |
 | [failover](failover.md) | How the client avoids waiting on a bad relay |
 | [door](door.md) | Envelopes and shared proofs between a desk and a relay, and what they cost |
+| [sending-again](sending-again.md) | How a client gets the first answer for a ref, and the 10,000 sequences that checked it |
 | [roles](roles.md) | Leaves without a ledger, against every validator with one |
 | [order-first](order-first.md) | Votes that wait for no ledger, against relays that check and execute before they vote |
 | [two-processes](two-processes.md) | The validator and its ledger node as parent and child, and what the second process costs |
