@@ -64,11 +64,11 @@ The peak day then collapsed on the standard deployment, with twice the load in d
 | Sampling those copies, backing off, and no spares when slow | 1.3 | 1.3 | 2.5 | 7.6 |
 | Also letting three slow relays raise the bound, with the model's relays counted as heard | 1.1 | 1.1 | 1.9 | 1.9 |
 
-A first try believed any slow sample at once. One mute relay could then make the client patient, and its worst wait rose from 5.0 s to 6.5.
+A first try believed any slow sample at once. One mute relay could then make the client patient, and its worst wait rose from 4.5 s to 6.5.
 
 ## Not done
 
-- **Fewer copies of open trades.** Each goes to one more relay a second, which about doubles the door's work on a large network. To begin later would let two liars hold an ending back for nearly 10 s.
+- **Fewer copies of open trades.** Each goes to one more relay a second, which we estimate doubles the door's work on a large network. To begin later would let two liars hold an ending back for nearly 10 s.
 - **Sparing a spare copy its hashing,** for about 1.3 µs a row.
 - With 12 relays and 90 clients at 3,000 a second, the API was 30% of a ledger node, and two-thirds of that was for messages and not rows.
 - No run here had the cores for 50,000 a second.
