@@ -63,6 +63,7 @@ In three runs of 64 validators on one 32-core machine, at 3,000 transfers a seco
 | [refs-once](refs-once.md) | Why a ref is used once, for ever, and what that costs |
 | [histories](histories.md) | Proving that a member has missed nothing |
 | [migration](migration.md) | Why format 2 starts from a new genesis |
+| [performance](performance.md) | The measurements of format 1, with [earlier ones](performance/earlier.md), [CometBFT](performance/one-machine.md) and [the fault trials](performance/faults.md) |
 | [full-size](full-size.md) | The four days on 2,000 validators |
 | [statements](statements.md) | Proving a member's positions for about 1% of a relay |
 

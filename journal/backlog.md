@@ -48,7 +48,7 @@ of the signatures' cost at most. And in that run which missed, 17,000 rows that 
 
 The rest of this page is from when leaves executed blocks too.
 
-After a stall, every waiting transfer is owed its receipt within 10 s. Three trials of [`make faults`](../docs/performance/faults.md)
+After a stall, every waiting transfer is owed its receipt within 10 s. Three trials of [`make faults`](performance/faults.md)
 missed that, and so did a power cut on 2,000 validators. We read each block's size and times from the bench's records, and ran `perf`
 over the whole machine while it recovered.
 

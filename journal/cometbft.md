@@ -70,7 +70,7 @@ is mostly our application's.
 ## Again, with the closing block
 
 At `50cec4c` CometBFT's commit came up to 1.6 s before our receipt with 64 healthy validators. At `e262417` the receipt is first at p99 in all
-[six pairs of runs](../docs/performance/one-machine.md#against-cometbft): 2.4 to 2.6 s, healthy or with 30% killed, against 2.7 to 5.7 s healthy and 5.1 to 10.2 s with 30% killed.
+[six pairs of runs](performance/one-machine.md#against-cometbft): 2.4 to 2.6 s, healthy or with 30% killed, against 2.7 to 5.7 s healthy and 5.1 to 10.2 s with 30% killed.
 
 We kept CometBFT's settings, and they served it worse this time. With 64 validators it failed 11, 3 and 7 rounds, and its healthy p99 to commit was 5.14, 2.72 and 3.87 s,
 where it had been 2.80 to 3.65 s. We did not find out why, or try a longer timeout. So the comparison to quote is with its best run, which we lead by 0.2 s when healthy and

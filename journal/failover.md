@@ -135,7 +135,7 @@ So each replacement became a fresh draw by stake, and a relay is judged only onc
   for the whole backlog. We had also tried replacing relays that are passed over, and took that out again, since it only supplied more new ones.
 
 Each rule so far had tried to judge relays better. The one that worked needs no judgement: **every block that passes a submission over earns it four more copies, at any relays.** However wrong the client
-is about its pool, a few blocks reach a sound relay. We made both changes at once, so we can't say how much each gave. [The results](../docs/performance/earlier.md#overlapping-faults) have the same schedule afterwards.
+is about its pool, a few blocks reach a sound relay. We made both changes at once, so we can't say how much each gave. [The results](performance/earlier.md#overlapping-faults) have the same schedule afterwards.
 
 **What is left.** A mute relay still costs the rows that it holds one block, where a killed one costs none, because only a block can expose it. Four copies can all fall on faulty relays that
 have not been tried yet. In a backlog a relay is found out only when its lag is twice the others'. And a desk whose clock is far ahead of the chain's finds out one block later.

@@ -5,7 +5,7 @@
 `make faults` runs each trial on 100 validator processes (8 of them relays) at 3,000 transfers a second, for about
 60 s, with round trips of 80 to 160 ms, and judges it by the bench's report and the audit. `make test` runs it in small.
 
-The newest full run is in [docs/performance/faults.md](../docs/performance/faults.md). At `e5fef66`, 53 of 56 had passed. This page keeps the other runs.
+The newest full run is in [docs/performance/faults.md](performance/faults.md). At `e5fef66`, 53 of 56 had passed. This page keeps the other runs.
 
 In that run, at `a05faf3`, `dark` missed the 10 s promise. Its backlog fills the eight cores, and they had stood idle for 3 s while restarted relays refused submissions. Relays now
 [take them sooner](backlog.md). `dark` then passed at `32272bd` and `a65c09f`, with worst waits of 51.7 and 51.2 s.

@@ -3,7 +3,7 @@
 **The problem.** The workload `tail-stampede` has a steep stake table with a long, flat tail. The largest relay holds 8.9% of stake, the largest 100 hold 67%, and it takes 343 more to reach the relays' 75%. The workload kills 1,600 validators,
 and later starts them all at once, in a burst. `blackout` and `blackouts` cut the power of everything, and bring back only 70%. On small machines all three have broken the promise of 10 s.
 
-**Where it stands.** Nothing since `9b37551` has run on the 122 machines. [On 15 of them](../docs/performance.md#on-15-small-vms), with over twice as many relays to a core, `tail-stampede` still broke the promise. [In the simulator](#the-workloads-in-the-simulator) the first two now have no late row. **`blackouts` still has some, and returns are slower than our targets.**
+**Where it stands.** Nothing since `9b37551` has run on the 122 machines. [On 15 of them](performance.md#on-15-small-vms), with over twice as many relays to a core, `tail-stampede` still broke the promise. [In the simulator](#the-workloads-in-the-simulator) the first two now have no late row. **`blackouts` still has some, and returns are slower than our targets.**
 
 ## What is dear
 

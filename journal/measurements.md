@@ -1,11 +1,11 @@
 # Measurements, from commit to commit
 
-[The documents](../docs/performance.md) give only the newest measurement of each thing. This entry keeps the earlier ones, and the comparisons between commits.
+[The documents](performance.md) give only the newest measurement of each thing. This entry keeps the earlier ones, and the comparisons between commits.
 The reports and CSV files of the runs that the documents no longer cite are under `docs/performance` at `c729de6`.
 
 ## On 2,000 validators
 
-These ran in [the usual setting](../docs/performance/earlier.md#the-setting), one run each. "Before" is the first version, whose figures are from 125 two-core VMs. A busy validator could borrow less from idle ones there,
+These ran in [the usual setting](performance/earlier.md#the-setting), one run each. "Before" is the first version, whose figures are from 125 two-core VMs. A busy validator could borrow less from idle ones there,
 and later runs were pinned to match that. A few runs were built just before their commit was rebased onto others: those of `cef34ee`, `bf17399`, `6bc5cac` and `a65c09f`.
 
 The runs from `056eab7` on were taken on slower VMs, which lost up to a quarter of their time to other tenants. On those, `e674636` had a healthy p99 of 2.86 s and not 2.71, and a relay took 0.20 core and not 0.16.
@@ -91,7 +91,7 @@ The 1,000 simulated attacks at `f5fc935` ran when bans still lasted 30 s. At `67
 
 ## On one machine
 
-These ran on [a machine with 32 cores](../docs/performance/one-machine.md). Waits are in seconds, and every run is shown. No run had a violation.
+These ran on [a machine with 32 cores](performance/one-machine.md). Waits are in seconds, and every run is shown. No run had a violation.
 
 ### 250 validators, before and after
 
@@ -120,7 +120,7 @@ same files, in turn: a million accounts, 50,000 bonds and 3,000 transfers/s. The
 | A leaf receives, KB/s | 145 to 147 | 3.6 |
 
 Mean CPU falls less than a leaf's, because there are more relays now. Both kinds cost more here than
-in [the runs on 2,000 validators](../docs/performance.md), which had other machines, so compare costs only within a table.
+in [the runs on 2,000 validators](performance.md), which had other machines, so compare costs only within a table.
 
 #### Coming back
 

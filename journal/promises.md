@@ -26,7 +26,7 @@ One more alarm was the checker's. Most open bugs have no case in it, and it does
 
 Before that, at `f1d337f8` and with seed 641803, we replayed 12 cases beside two runs of the test suite. Eight kept every promise, one had late dated trades and a late statement, and three collapsed on full cores, with waits of 54 and 97 s or no answer. On a quieter machine those three took 4.2, 5.9 and 8.1 s for an ordinary row, though a validator or a dated trade was still late in each.
 
-[The five workloads](../docs/performance.md#after-the-numbered-bugs) and [the fault trials](../docs/performance/faults.md) were played at `97663f6a`. So were all 54 fuzz targets, for 30 s each, which found nothing.
+[The five workloads](performance.md#after-the-numbered-bugs) and [the fault trials](performance/faults.md) were played at `97663f6a`. So were all 54 fuzz targets, for 30 s each, which found nothing.
 Of over 460 mutants we had time for 115. One survived and one didn't compile, and both are killed now. At `4eeefb1a`, `tidelab sim` passed 2,300 new seeds, 2,200 with `--changes` and 2,100 with `--rivals --forgetful`.
 Of 681 simulated attacks on 40 equal stakes at `97663f6a`, which is nine seeds of each, one had a wait of 10 s: [bug 245](bugs/bug-245-seals-kept-from-captured-leaves.md).
 
@@ -302,7 +302,7 @@ so a stall's backlog counts from when 70% is connected again.
 
 ### On 2,000 validators
 
-These ran in [the usual setting](../docs/performance/earlier.md#the-setting) on `f5fc935`, at 3,000 transfers a second with bursts of 12,000. Every row was answered.
+These ran in [the usual setting](performance/earlier.md#the-setting) on `f5fc935`, at 3,000 transfers a second with bursts of 12,000. Every row was answered.
 
 | Schedule | Rows | p99, s | Worst, s | Late rows | Slowest first vote after a restart, s |
 |---|---|---|---|---|---|
@@ -313,7 +313,7 @@ These ran in [the usual setting](../docs/performance/earlier.md#the-setting) on 
 
 In `mute`, the three cuts that came with a burst gave waits of 17 to 22 s, and the two without one 10 and 15 s.
 Fourteen other runs of that size, on various commits, broke no promise. They include `handover`, `dark`, `mass-return`, `long-absence`, `attacks` and
-[a schedule of 16 faults](../docs/performance/2000/compound-faults.json) that used to fail.
+[a schedule of 16 faults](performance/2000/compound-faults.json) that used to fail.
 
 ### On one machine
 

@@ -84,4 +84,4 @@ Each now gives its room back.
 Run again after that, the same soak broke no promise, but **was not flat within 5%**. Over its last seven minutes, in six stretches, the relay that was never restarted had means of 100 to 127 MB of memory and 136 to 159 MB of disk.
 Between stalls its memory stayed at 92 to 111 MB, and each stall's backlog took it up to as much as 174. Stretches of 70 s are too short to average out those peaks, or the disk's fall at each checkpoint, so this run says little about a trend.
 
-The soak of an hour, with the default window, is in [performance.md](../docs/performance/earlier.md#settlement). It levels off, and still misses the 5%.
+The soak of an hour, with the default window, is in [performance.md](performance/earlier.md#settlement). It levels off, and still misses the 5%.

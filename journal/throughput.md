@@ -48,7 +48,7 @@ Sending no further copies while the client is short of room was tried once, in a
 
 ## The runs
 
-These had 16 validators on 32 cores, [set up as the documents say](../docs/performance/one-machine.md#the-highest-rate).
+These had 16 validators on 32 cores, [set up as the documents say](performance/one-machine.md#the-highest-rate).
 At 50,000/s for a minute, the baseline and `d84191e` ran in turn, three times each:
 
 | Commit | Settled a second | p99 | Worst | Unanswered, of 3 million | Median wait in each quarter of the run | CPU taken by the host |

@@ -27,7 +27,7 @@ type ParameterFlags struct {
 func (p *ParameterFlags) Add(flags *pflag.FlagSet) {
 	flags.DurationVar(&p.blockInterval, "block-interval", genesis.DefaultParameters().BlockInterval.Duration(), "time between blocks of transfers")
 	// --force-emergency gains nothing but a test of the fallback: the busiest validator took 0.092 core and sent 310
-	// KB/s with it, against 0.089 and 281 (docs/performance.md). It is off by default, because every height then has
+	// KB/s with it, against 0.089 and 281 (journal/performance.md). It is off by default, because every height then has
 	// rival candidates. Give it to measure a flood of votes. See journal/leaves.md.
 	flags.BoolVar(&p.forceEmergency, "force-emergency", false, "run every height in emergency mode, with no sequential iterations")
 	flags.StringArrayVar(&p.others, "parameter", nil, "any parameter, by its name in genesis.json, such as committee_seats=128; repeatable")

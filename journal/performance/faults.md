@@ -3,10 +3,10 @@
 `make faults` plays each trial once, on 100 validator processes at 3,000 transfers a second, and audits it. This is the last full run, at `a05faf3`, on one eight-core VM.
 **66 of 67 trials passed,** and none gave a wrong answer. `dark` missed the 10 s promise. `power-cut` missed in two later, partial runs: it resumed after 5.18 and 5.17 s, against a limit of 5.
 Those two trials passed at `8a2c2db`, on eight cores of a larger machine, where `power-cut` resumed after 4.47 s.
-[The journal](../../journal/faults.md) has that run and the earlier ones.
+[The journal](../faults.md) has that run and the earlier ones.
 
 **Since the numbered bugs' fixes, seven cores are too few for three of them.** At `97663f6a` we played 40 trials on seven cores of a busy machine, and left out the 30 random ones and `clocks-at-start-all`. 36 passed, and none gave a wrong answer.
-`forge` failed by [a fault of its judge](../../journal/bugs/bug-239-the-trials-missed-bans.md). These had late rows, because [a reserve](../../journal/bugs/bug-105-crashed-ledger-nodes-in-an-outage.md) gives the network 24 ledger nodes where it had 11. That is [bug 77](../../journal/bugs/bug-77-collapse-on-crowded-machines.md).
+`forge` failed by [a fault of its judge](../bugs/bug-239-the-trials-missed-bans.md). These had late rows, because [a reserve](../bugs/bug-105-crashed-ledger-nodes-in-an-outage.md) gives the network 24 ledger nodes where it had 11. That is [bug 77](../bugs/bug-77-collapse-on-crowded-machines.md).
 
 | Late rows, one run each | `97663f6a` | `8486e930` | The same, with `minimum_relays=8` | `cf174e89` |
 |---|---|---|---|---|

@@ -1,12 +1,12 @@
 # Measurements of earlier designs
 
 These are from before validators and ledger nodes were parted, and mostly from larger machines, which hid what small ones show. [The current figures](../performance.md) replace them.
-We keep them for what has not been measured again, and [the journal](../../journal/measurements.md) has older ones still.
+We keep them for what has not been measured again, and [the journal](../measurements.md) has older ones still.
 
 A transfer's *wait* runs from when the workload says to send it until its desk has verified the receipt. With 2 s blocks, the unluckiest transfer waits 2 s for the next block,
 and then for the votes on that block and on its closing block. *p99* is the wait that only the slowest 1% exceed.
 
-No run gave a desk a wrong outcome. Some broke the promise of a receipt within 10 s: see [where the promises are not kept](../known-issues.md).
+No run gave a desk a wrong outcome. Some broke the promise of a receipt within 10 s: see [where the promises are not kept](../../docs/known-issues.md).
 
 ## The setting
 
@@ -17,7 +17,7 @@ transfers a second, half of them DvP. Every receipt is verified.
 Some runs are *pinned*: each VM is divided into four pairs of cores, and about 16 validators are confined to each pair, so that a busy validator can borrow little from idle ones.
 Their reports count each pair as a machine.
 
-Each result is one run. Its commit links to its report, which has the flags. To repeat one, run this on every machine, as [bench.md](../bench.md#on-many-machines) explains:
+Each result is one run. Its commit links to its report, which has the flags. To repeat one, run this on every machine, as [bench.md](../../docs/bench.md#on-many-machines) explains:
 
     tidelab workload --out load --validators 2000 --accounts 1000000 --bonds 50000 WORKLOAD_FLAGS
     tidelab bench --workload load --out out --data data --hosts hosts.csv --host ROW --start-at TIME BENCH_FLAGS
@@ -36,8 +36,8 @@ This is the main number: the wait of the transfers that are sent from 10 s befor
 | The stake is cut off silently | 3.00 s | 3.35 s | `c5b8fc1` |
 | The coming proposers and collectors are paused | **5.21 s** | **5.84 s** | `c5b8fc1` |
 
-**The fourth outage misses both targets.** Its first block of transfers had no receipts until an emergency block had followed it: [the journal](../../journal/measurements.md#when-30-of-stake-drops) has what we know.
-Since then the validator has gained one check in its API, and lost [a rule that spared the fallback collectors](../../journal/attacks.md#a-repair-that-opened-a-hole).
+**The fourth outage misses both targets.** Its first block of transfers had no receipts until an emergency block had followed it: [the journal](../measurements.md#when-30-of-stake-drops) has what we know.
+Since then the validator has gained one check in its API, and lost [a rule that spared the fallback collectors](../attacks.md#a-repair-that-opened-a-hole).
 
 Here is the same figure for the two earlier versions. Each played one workload on the same VMs, in which the largest validators are killed for good.
 
@@ -70,7 +70,7 @@ The busiest relay sent 12.5 MB/s, and the median one 86 KB/s.
 
 ## Changing the table
 
-A *row* is one transfer of the workload. It is *late* if it waited 10 s with 70% of stake connected, by [the bench's rule](../bench.md#who-is-connected-and-what-is-late). These runs are pinned.
+A *row* is one transfer of the workload. It is *late* if it waited 10 s with 70% of stake connected, by [the bench's rule](../../docs/bench.md#who-is-connected-and-what-is-late). These runs are pinned.
 
 | | p99 | Worst | Late rows | Commit |
 |---|---|---|---|---|
@@ -86,7 +86,7 @@ These ran on one eight-core VM, with 16 validators. The ordinary transfers are 3
 
 | | Target | Reached | Commit |
 |---|---|---|---|
-| 20,000 trades in chains and circles fall due at once; five seeds | 95% of the linear relaxation's value in 20 s | [98.6 to 99.0%](../../journal/netting.md), in 3.9 s at most | `056eab7` |
+| 20,000 trades in chains and circles fall due at once; five seeds | 95% of the linear relaxation's value in 20 s | [98.6 to 99.0%](../netting.md), in 3.9 s at most | `056eab7` |
 | A million trades wait: ordinary transfers' p99, two runs | within 0.3 s | 2.46 and 2.50 s, against 2.39 and 2.40 s. A relay needs 2 GB | `056eab7` |
 | One coupon after another to 100,000 holders: ordinary transfers' p99 | no block late | 2.41 s, against 2.39 s. A coupon takes 10 to 18 s | `67b285b` |
 | An hour of random faults, with 38 stalls and a ten-minute window for refs: a relay's memory and disk over the last half | flat within 5% | **missed:** memory 6.1 and 7.6%, disk 9.5 and 4.4% | `462690c` |
@@ -118,14 +118,14 @@ This is the time from a validator's process starting to its first vote. It inclu
 | 400 leaves return after 10 minutes | the same, within 2 s | 4.0 s, 4.1 s | | 3.03 s | [`cef34ee`](2000/long-absence.json) |
 | 1,848 return, and 20 s later the largest 30% are killed (`handover`, plotted below) | no late row | 5.1 s, 5.2 s | 5.2 s | 3.33 s | [`cef34ee`](2000/handover.json) |
 
-A relay's return takes longer the larger the ledger is. It also takes longer the longer the relay was away, up to the length of the window for refs. The journal has the figures, for [up to 30 million positions](../../journal/catching-up.md) and
-[up to two hours](../../journal/ref-window.md#the-return). In the four outages at `c5b8fc1`, the last relay voted again after 8.07 s.
+A relay's return takes longer the larger the ledger is. It also takes longer the longer the relay was away, up to the length of the window for refs. The journal has the figures, for [up to 30 million positions](../catching-up.md) and
+[up to two hours](../ref-window.md#the-return). In the four outages at `c5b8fc1`, the last relay voted again after 8.07 s.
 
 ![Waits in the scenario handover](handover.png)
 
 ## Overlapping faults
 
-The schedules from `baton` on have bursts of 12,000 transfers a second. [promises.md](../promises.md#a-second-checker) describes them.
+The schedules from `baton` on have bursts of 12,000 transfers a second. [promises.md](../../docs/promises.md#a-second-checker) describes them.
 
 | Schedule | Stalls | p99 | Worst, stalls included | Late rows | Commit |
 |---|---|---|---|---|---|
@@ -149,7 +149,7 @@ These are newer, and add changes of the table and waiting trades (`--lifecycle 0
 ## Under attack
 
 30% of stake misbehaves in one way after another, for a minute each (`--scenario attacks`). The target is a p99 of 6 s and a worst wait of 10 s.
-[bench.md](../bench.md#misbehaviour) describes the attacks.
+[bench.md](../../docs/bench.md#misbehaviour) describes the attacks.
 
 | Attack | p99 | Worst | Commit |
 |---|---|---|---|
@@ -162,4 +162,4 @@ These are newer, and add changes of the table and waiting trades (`--lifecycle 0
 | `stuff` | 4.81 s | 5.34 s | `e99d16a` |
 
 In the simulator, an adversary that knows the schedule attacked 2,000 validators 1,000 times, with 35 strategies in turn (`tidelab sim attacks --seeds 1000`, at `f5fc935`).
-The p99 was 5.97 s and the worst wait 8.22 s. That only just meets the target, and six strategies taken alone have a p99 over 6 s. [The journal](../../journal/attacks.md) has each one.
+The p99 was 5.97 s and the worst wait 8.22 s. That only just meets the target, and six strategies taken alone have a p99 over 6 s. [The journal](../attacks.md) has each one.

@@ -4,8 +4,8 @@ These ran on one virtual machine with 32 AMD EPYC cores and nothing else on it. 
 regions, blocks are 2 s apart, and the desk runs on the same cores. Waits are in seconds, and every run is shown. No run gave a wrong answer.
 The CSV files beside this page are as `scripts/measure` or `scripts/measure-drop` printed them.
 
-The machine holds 250 validators at 3,000 transfers a second, but [not 2,000](../../journal/measurements.md#all-2000-validators-dont-fit).
-[The journal](../../journal/measurements.md#on-one-machine) also compares Tidewater with its own earlier designs.
+The machine holds 250 validators at 3,000 transfers a second, but [not 2,000](../measurements.md#all-2000-validators-dont-fit).
+[The journal](../measurements.md#on-one-machine) also compares Tidewater with its own earlier designs.
 
 ## Against CometBFT
 
@@ -32,7 +32,7 @@ are killed for good 24 s into a 42 s load. "Healthy" is the first 14 s, and "the
 | 64 | 0.045 to 0.046 | 0.23 to 0.25 | 28 | 133 to 137 | 0.05 to 0.06 | 4.0 to 4.7 |
 | 128 | 0.039 to 0.040 | 0.21 | 28 | 135 to 141 | 0.05 to 0.06 | 4.1 |
 
-**Go by CometBFT's best runs.** Its waits vary widely, and most are longer than in [an earlier comparison](../../journal/cometbft.md#before-the-closing-block). At 64 it failed 11, 3 and 7 rounds, so its 700 ms for
+**Go by CometBFT's best runs.** Its waits vary widely, and most are longer than in [an earlier comparison](../cometbft.md#before-the-closing-block). At 64 it failed 11, 3 and 7 rounds, so its 700 ms for
 a proposal was probably too tight in two runs. At 128 it took 27 of the 32 cores. Its best p99 to commit in either comparison is 2.72 s healthy and 5.14 s in a drop at 64,
 and 3.44 and 6.69 s at 128. So with 64 healthy validators Tidewater leads by only 0.2 s, over a stretch of seven blocks. Networks of fewer than 64 are only in the earlier comparison.
 
@@ -51,4 +51,4 @@ There are 16 validators, a million accounts and 50,000 bonds. About 2.5% of rows
 | 50,000 | 48,774 | 4.49 | 4.76, 4.80, 4.66 | 0 |
 
 The wait stayed level for the minute, with 1.7 to 1.8 cores and about 660 MB at a relay. There is little to spare: no higher rate has kept it level, and no run was longer.
-[The journal](../../journal/throughput.md) has the other rates and the bottlenecks.
+[The journal](../throughput.md) has the other rates and the bottlenecks.
