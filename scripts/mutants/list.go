@@ -110,7 +110,7 @@ var mutants = []mutant{
 	{"a repeated hold is sent again", gateway + "/requests.go",
 		`g.requestsAbout(id)`, `g.requestsAbout("")`, []string{gateway}},
 	{"a gateway that has lost its state repeats a release", gateway + "/requests.go",
-		`len(names) > 0 && in.Kind == instruction.Release`, `false`, []string{gateway}},
+		"\tif in.Kind == instruction.Release {\n\t\treturn \"~\"", "\tif false {\n\t\treturn \"~\"", []string{gateway}},
 	{"a possible duplicate of a release is acted on", gateway + "/requests.go",
 		`&& t.mayHaveBeenReleased`, `&& false`, []string{gateway}},
 	{"a repeated TxId is a new instruction", gateway + "/messages.go",
