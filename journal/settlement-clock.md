@@ -21,7 +21,7 @@ The naive ledger was written from the documents alone, and has no budget. The re
 
     go test -tags invariants ./internal/ledger/naive -days 10000
 
-No day of those differed. We planted 16 faults. The 24 days of `make test` caught 13, and 500 days caught all.
+No day of those differed, nor of the next 10,000. A mixed day of 200,000 trades also had the same outcomes at two budgets as with none. We planted 16 faults. The 24 days of `make test` caught 13, and 500 days caught all.
 
 What it doesn't show: the days keep clear of the three exceptions, so a due trade is held or cancelled only once the clock has caught up. Both ledgers share `netting.Choose`.
 The exceptions are read widely. A repayment debits every holder, so a transfer of its bond falls under the first. Reinstating a member, or putting it out of office, goes with suspending it.
