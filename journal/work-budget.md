@@ -13,6 +13,8 @@ All figures here are simulated, one run each, with three clients. The case is se
 
 Each run takes seven minutes, so the rules of one row were not measured apart. At 2.2 the slowest needed machine is still full, now with executing.
 
+Two new seeds, on a later build with 256 relays: at 1.8 no row was late, and the worst wait was 9.1 s. **At 2.2, 16,133 rows were late,** and a pair of heights took 7 s. So 244 stays open.
+
 ## The rules
 
 **Who decides that a leaf comes back.** A leaf can't tell uplinks that drop its votes (78) from a slow height (244).
@@ -38,6 +40,8 @@ We thought of ending the sparing whenever a spared relay makes a certificate fir
 ## The judge
 
 Every simulated run holds each honest validator to a leaky bucket of packets and one of checks. With the rates in [the protocol](../docs/protocol.md#the-budget), the fullest in about 1,000 random seeds and 219 attacks were 8 packets and 22 checks for each peer. The buckets hold 16 and 40.
+
+In 110 attacks on new seeds with the production client (`--validators 40 --stake equal --seed 1000 --seeds 110`), the p99 was 5.6 s and the worst wait 9.4 s. That is too few to close bug 91.
 
 ## Leaves hear of a seal after the desks
 

@@ -1,6 +1,6 @@
 # Bug 244: on 2,000 simulated validators, the chain collapsed when the largest 100 were lost
 
-**Mended later:** [work-budget](../work-budget.md) has the cause and the fix. The rest of this entry is from before that.
+**Known issue.** At a slowness of 2.2, one of two seeds still has late rows. [work-budget](../work-budget.md) has the cause, and the fix for the rest. The rest of this entry is from before that.
 
 **Found by.** A developer, in the simulator's runs of the five workloads.
 
