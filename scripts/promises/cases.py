@@ -50,6 +50,8 @@ def small(faults: Mishap | str, seconds: int, network: str = "", beyond: str = "
 
 
 DAYS, FORGETFUL = "--day 20s", " --parameter refs_kept=2000"
+# Relays prune whole segments of 12 MiB or more, and may keep 1,024 more heights for an archive.
+PRUNING = FORGETFUL + " --keep-blocks 64 --block-interval 200ms --round-trips 0s"
 RANDOM_REFS = "--lifecycle 0.3 --random-refs 0.25 --members 20"
 CHAOS = Case(mishaps.chaos, 18, 200, 140, network="--day 10s --block-interval 600ms --parameter checkpoint_interval=8", stories=STORIES)
 CASES = {
@@ -69,14 +71,14 @@ CASES = {
     "chaos": CHAOS,
     "chaos-forgotten": replace(CHAOS, workload=RANDOM_REFS, network=CHAOS.network + FORGETFUL),
     "horizon": Case("", rate=200, seconds=80, workload=RANDOM_REFS, network=FORGETFUL, reuses=True),
-    "lost-archives": Case(mishaps.lost_archives, 18, 1000, workload=RANDOM_REFS, network=DAYS + FORGETFUL + " --keep-blocks 64 --block-interval 1s", reuses=True, stories=STORIES),
+    "lost-archives": Case(mishaps.lost_archives, 7, 2000, 170, workload="--stake equal --random-refs 0.25 --members 20", network=DAYS + PRUNING, reuses=True, told_once=STORIES),
     "governance": Case(mishaps.culprit, 18, 200, 120, network=DAYS, stories=governance_stories.PLOTS, told_once=[governance_stories.retraction, governance_stories.conviction]),
     "new-version": Case("", rate=200, seconds=110, workload="--scenario rolling-upgrade", can_restart=False),
     # Left alone, the bench would choose a calendar and a quota for a night, and the devnet would take it for another network.
     "night": Case("", 7, 500, workload="--stake equal --scenario night --dated 100000 --accounts 200000 --bonds 10000", network="--day 1h --max-open 200000"),
     "crowd": Case(mishaps.absence, 18, 200, 80, network=DAYS, told_once=[payout_stories.crowd]),
     "long-stall": replace(small(mishaps.long_stall, 190), rate=20),
-    "pruning": Case(mishaps.absence, 18, 1000, 300, workload="--fixed-positions --members 20", network=FORGETFUL + " --keep-blocks 64"),
+    "pruning": Case("", 7, 3000, 300, workload="--stake equal --fixed-positions --members 20", network=PRUNING),
     "sleepers": Case("sleepers", 40),
     "brink": Case("brink"),
     "stale": Case("stale", 48, 300),

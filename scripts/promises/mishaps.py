@@ -209,7 +209,7 @@ def chaos(t: Table) -> Faults:
 def lost_archives(t: Table) -> Faults:
     """Once the others have pruned, the largest validators with just under a third of stake lose their disks."""
     largest = t.some(33.3, t.by_size)
-    return [at(70, "kill", largest), at(110, "restart_empty_disk", largest)]
+    return [at(125, "kill", largest), at(140, "restart_empty_disk", largest)]
 
 
 def long_stall(t: Table) -> Faults:
