@@ -6,7 +6,7 @@ from api import Api
 from notes import Line, note, wait_for
 from signer import Signer
 
-RETURN_SECONDS = 40
+RETURN_SECONDS, REPAIR_SECONDS = 40, 120
 
 
 class Nodes:
@@ -43,7 +43,8 @@ class Nodes:
         note("accused", validators=sorted({line["validator"] for api in self.apis.values() for line in api.call("ListEvidence").get("evidence", [])}))
 
     def find_archives(self, signer: Signer) -> None:
-        """Those that give the first block, and one member's whole history."""
+        """Those that give the first block, and one member's whole history. An archive that has lost its disk first gets time to fetch those."""
+        wait_for(lambda: all(api.call("GetNetwork").get("condition") != "CONDITION_REPAIRING" for api in self.apis.values()), REPAIR_SECONDS)
         has_all = [node for node, api in self.apis.items() if api.call("ListBlocks", fromHeight=1) and api.stream("Feed", signer.token(node), detail="DETAIL_KEYS")]
         note("archives", validators=has_all)
 
