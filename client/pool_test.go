@@ -111,3 +111,19 @@ func TestRelaysAreReplacedOnlyOnceABlockHasPassedMostOfThemOver(t *testing.T) {
 		t.Error("the block had nothing for the desk, and no relay is replaced")
 	}
 }
+
+func TestAClientThatHasBannedEveryRelayWarnsAndTriesThemAgain(t *testing.T) {
+	c, began := offlineClient(), time.Now()
+	c.final = 1
+	c.reviewIsolation(began)
+	for _, l := range c.links {
+		c.noteFailure(l, ErrForged, began)
+	}
+	c.links = nil
+	for _, after := range []time.Duration{answerTimeout / 2, answerTimeout} {
+		now := began.Add(after)
+		if warned := c.reviewIsolation(now) != nil; warned != (after == answerTimeout) || c.candidates[0].redialAt.After(now) == warned {
+			t.Errorf("after %v it has warned: %t, and will dial again in %v", after, warned, c.candidates[0].redialAt.Sub(now))
+		}
+	}
+}

@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tidewater-clearing/tidewater/client"
 	"github.com/tidewater-clearing/tidewater/internal/devnet"
 	"github.com/tidewater-clearing/tidewater/internal/devnet/workload"
@@ -65,6 +67,7 @@ type run struct {
 	// lastEnding is later than lastRow if rows are told to wait.
 	lastEnding workload.Millis
 	display    *display
+	warnings   rate.Sometimes
 
 	network devnet.Network
 	chain   *chain.Network
@@ -92,7 +95,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	w := options.Devnet.Workload
 	r := &run{
 		Options: options, workload: w, rows: len(w.Transfers), holdings: len(w.Holdings), everyMember: w.Members(),
-		lastRow: w.LastRow(), lastEnding: w.LastEnding(), display: newDisplay(options.Progress),
+		lastRow: w.LastRow(), lastEnding: w.LastEnding(), display: newDisplay(options.Progress), warnings: rate.Sometimes{Interval: time.Second},
 	}
 	ctx, r.fail = context.WithCancelCause(ctx)
 	defer r.fail(nil)

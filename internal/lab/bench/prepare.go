@@ -85,7 +85,8 @@ func (r *run) connect() (err error) {
 }
 
 func (r *run) newClient() (*client.Client, error) {
-	return client.New(client.Options{Genesis: r.network.Genesis, Nodes: r.nodes})
+	warn := func(warning error) { r.warnings.Do(func() { r.display.say("a client warns: %v", warning) }) }
+	return client.New(client.Options{Genesis: r.network.Genesis, Nodes: r.nodes, Warn: warn})
 }
 
 func (r *run) disconnect() {
