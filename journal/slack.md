@@ -7,9 +7,10 @@
 | Store blocks apart from the ledger nodes | 7.5% | Votes would wait for data again, and the process with the vote key would carry every batch. Not built |
 | 80% and 256 relays for every network | 7.4% | A small network often shares one machine, and [already has too few cores](bugs/bug-77-collapse-on-crowded-machines.md) for its ledger nodes |
 | Cap the reserve at a share of the validators, in the rule that chooses relays | about 7% | The TypeScript client has that rule too, and old networks' relays would change |
-| **80% and 256 relays for a network that is founded with 1,000 validators or more** | 7.4% | Chosen. It is only a default, and the genesis holds the figures |
+| 80% and 256 relays for a network that is founded with 1,000 validators or more | 7.4% | Our first choice, until real machines tried it |
+| **The same, only where the founders ask for it** | 7.4% | Chosen |
 
-It costs 58 more ledger nodes, which is 29% more of their work on the same machines. `--parameter relay_stake_percent=75` gives the old number.
+It costs 58 more ledger nodes, which is 29% more of their work on the same machines. On the [real peak day](full-size.md), 198 relays gave a p99 of 6.6 s and no late row, and 256 gave 13.2 s and 58,246 late rows. Two earlier pairs of runs ranked them the same way.
 
 ## A relay with more stake than the slack
 

@@ -39,7 +39,7 @@ func TestEveryAttackKeepsThePromisedWait(t *testing.T) {
 
 func TestEveryAttackOnTheDefaultsKeepsThePromisedWaitOfTheProductionClient(t *testing.T) {
 	study := smallStudy(t, 32)
-	study.Parameters, study.Clients = genesis.ParametersFor(len(study.Stakes)), true
+	study.Parameters, study.Clients = genesis.DefaultParameters(), true
 	tryEveryAttack(t, study, 1, nil)
 }
 

@@ -120,12 +120,6 @@ type Charter struct {
 	Weights map[uint64]uint32
 }
 
-// CountValidators returns how many validators the charter's file lists, on which the default parameters depend.
-func (c Charter) CountValidators() (int, error) {
-	validators, err := readValidators(c.Validators)
-	return len(validators), err
-}
-
 // Found checks the charter's CSV files, and writes the network's genesis file and opening state. It returns what
 // it wrote to each.
 func (c Charter) Found(genesisPath, openingPath string) (*genesis.File, Opening, error) {
