@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -227,7 +228,6 @@ func TestAWholePoolThatFailsIsReplaced(t *testing.T) {
 
 func TestABacklogGoesToRelaysThatComeBackAtTheirOwnPace(t *testing.T) {
 	testkit.Slow(t)
-	t.Parallel()
 	const backlog = 2 * window
 	chain := apitest.Start(t, 4)
 	for _, node := range chain.Nodes {
@@ -235,14 +235,16 @@ func TestABacklogGoesToRelaysThatComeBackAtTheirOwnPace(t *testing.T) {
 	}
 	c := startClient(t, Options{Genesis: chain.Genesis, Nodes: nodesOf(chain)})
 	var answers sync.WaitGroup
+	ctx, in := testContext(t), chain.Transfer(0, 1)
 	for i := range backlog {
 		answers.Add(1)
-		must.Do(c.Submit(testContext(t), chain.Transfer(i, 1), func(_ *receipt.Ending, err error) {
+		in.Ref = fmt.Sprint(i)
+		must.Do(c.Submit(ctx, in, func(_ *receipt.Ending, err error) {
 			defer answers.Done()
 			if err != nil {
 				t.Error(err)
 			}
-		}))
+		}, SignWith(payer)))
 	}
 	// This one never replicates anything, so its window stays full.
 	chain.Nodes[0].Fail(apitest.Censoring)

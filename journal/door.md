@@ -71,4 +71,5 @@ A first try believed any slow sample at once. One mute relay could then make the
 - **Fewer copies of open trades.** Each goes to one more relay a second, which we estimate doubles the door's work on a large network. To begin later would let two liars hold an ending back for nearly 10 s.
 - **Sparing a spare copy its hashing,** for about 1.3 µs a row.
 - With 12 relays and 90 clients at 3,000 a second, the API was 30% of a ledger node, and two-thirds of that was for messages and not rows.
-- No run here had the cores for 50,000 a second.
+- **50,000 a second was not held.** One validator and 180 clients shared six cores. They answered about 45,000 a second at best, and under 20,000 after 40 s. Reading old blocks for retries took 28% of the node, since each opening hashes a whole record, and the readers' cache is too small at that rate.
+- For 10 s after its own backlog, a busy member gives a relay that replicates nothing 5 s, and not 0.7.

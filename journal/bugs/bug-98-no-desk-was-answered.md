@@ -1,6 +1,6 @@
 # Bug 98: on one run the chain went on, and no desk was answered
 
-**Known issue.** On one run of an earlier design, desks got no more receipts after a third outage in a row, though blocks went on. We have not found the cause or seen it again. If you do, keep the nodes' logs and `/health`.
+**Known issue.** On two runs, desks got no more receipts after a third outage in a row, though blocks went on. We have not found the cause. If you see it, keep the clients' warnings, the nodes' logs and `/health`.
 
 **Found by.** The review of the limits that our documents admitted.
 
@@ -18,3 +18,15 @@ Bugs 46, 51, 56, 73 and 83 have the same symptom, but the first three need an at
 If it is that, a node's `/health` would now say so, since it fails while only empty emergency blocks are made.
 
 **Test.** `TestDesksAreStillAnsweredAfterTheThirdGroupInTurnHasDroppedOut` plays the schedule on ten validators. It passes, so it is not marked as expected to fail.
+
+## The second time
+
+One of six runs of the peak day on the standard deployment, at `b4dc2ac9`. After the third drop, at 87.5 s, none of 180 clients got a receipt again, not even for block 113, which was final at 88.1 s.
+
+- No relay batched anything, and all were idle. Height 115 took 54 iterations, and empty blocks followed.
+- The clients were not hung: they closed when told to. A new client then read positions at once, and verified receipts of block 113 from the feed.
+
+The best fit is that clients took something of block 113 for a forgery. Each relay greets with its newest block, so all would have been banned for ten minutes within seconds. But the new client accepted that block's stored proof, and reading found no fault in shared proofs or in the sums of keys.
+The same faults on 24 validators at 300 a second had a worst wait of 3.4 s.
+
+A client for which no relay has worked for 5 s now lifts its bans, and passes its last failure to `Options.Warn`. The bench prints that. This is no proven fix.

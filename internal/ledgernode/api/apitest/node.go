@@ -167,7 +167,9 @@ func (n *Node) Submit(envelopes []*instruction.Envelope, replicated func()) erro
 		encoded = append(encoded, e.Encode())
 	}
 	n.AtPool(encoded)
-	n.Submitted.Add(int64(len(encoded)))
+	for _, e := range envelopes {
+		n.Submitted.Add(int64(len(e.Bodies)))
+	}
 	switch n.fault.Load() {
 	case Overloaded:
 		return mempool.ErrOverloaded
