@@ -73,3 +73,4 @@ A first try believed any slow sample at once. One mute relay could then make the
 - With 12 relays and 90 clients at 3,000 a second, the API was 30% of a ledger node, and two-thirds of that was for messages and not rows.
 - **50,000 a second was not held.** One validator and 180 clients shared six cores. They answered about 45,000 a second at best, and under 20,000 after 40 s. Reading old blocks for retries took 28% of the node, since each opening hashes a whole record, and the readers' cache is too small at that rate.
 - For 10 s after its own backlog, a busy member gives a relay that replicates nothing 5 s, and not 0.7.
+- In the run at 50,000, of 6 million rows, the bench reached 9.6 GB, with 3.2 million unanswered. A run that keeps up was not measured.
