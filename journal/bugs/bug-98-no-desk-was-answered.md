@@ -23,10 +23,10 @@ If it is that, a node's `/health` would now say so, since it fails while only em
 
 One of six runs of the peak day on the standard deployment, at `b4dc2ac9`. After the third drop, at 87.5 s, none of 180 clients got a receipt again, not even for block 113, which was final at 88.1 s.
 
-- No relay batched anything, and all were idle. Height 115 took 54 iterations, and empty blocks followed.
+- No relay batched anything, and all were idle. Empty blocks followed at the usual pace.
 - The clients were not hung: they closed when told to. A new client then read positions at once, and verified receipts of block 113 from the feed.
 
-The best fit is that clients took something of block 113 for a forgery. Each relay greets with its newest block, so all would have been banned for ten minutes within seconds. But the new client accepted that block's stored proof, and reading found no fault in shared proofs or in the sums of keys.
+The best fit is that clients took something of block 113 for a forgery. That bans a relay for ten minutes. But 113 was the newest block for only 1.5 s, too briefly for greetings to get every relay banned, and a ban for receipts should have let some new rows through. The new client accepted that block's stored proof, and reading found no fault in shared proofs or in the sums of keys.
 The same faults on 24 validators at 300 a second had a worst wait of 3.4 s.
 
 A client for which no relay has worked for 5 s now lifts its bans, and passes its last failure to `Options.Warn`. The bench prints that. This is no proven fix.
