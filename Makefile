@@ -1,6 +1,6 @@
 # Needs Go and a C compiler; Go fetches everything else.
 
-.PHONY: build faults fuzz mutants demo check test test-quick test-plain test-race test-promises test-typescript test-console test-desks lint lint-go lint-scripts generate model release cometbft
+.PHONY: build faults fuzz mutants demo check test test-quick test-computing test-plain test-race test-promises test-typescript test-console test-desks lint lint-go lint-scripts generate model release cometbft
 
 build:
 	go build -o bin/ ./cmd/...
@@ -9,10 +9,13 @@ demo:
 	go build -o bin/tidewater ./cmd/tidewater
 	@scripts/demo.sh bin/tidewater
 
-# The race detector would find nothing in these, and make them up to ten times slower. The trials
-# only start other processes, and go first since they mostly wait. The rest keep to one goroutine a test.
-WITHOUT_RACE = ./scripts/faults ./scripts/mutants ./internal/lab/sim/... ./internal/lab/audit ./internal/lab/scenario ./internal/desk/iso20022 ./internal/desk/gateway \
-	./internal/ledgernode/catchup ./internal/ledger ./internal/ledgernode/mempool ./internal/validator/overlay
+# These keep to one goroutine a test, and use no real clock. They run at the lowest priority, so that they can't starve
+# the real nodes of other tests.
+COMPUTING = ./internal/lab/sim/... ./internal/lab/audit ./internal/lab/scenario ./internal/desk/iso20022 \
+	./internal/ledgernode/catchup ./internal/ledger ./internal/ledger/naive ./internal/ledger/netting ./internal/ledgernode/mempool ./internal/validator/overlay
+# The race detector would find nothing in those or in these, and make them up to ten times slower.
+WAITING = ./scripts/faults ./scripts/mutants ./internal/desk/gateway
+WITHOUT_RACE = $(COMPUTING) $(WAITING)
 WITH_RACE = $(filter-out $(shell go list $(WITHOUT_RACE)),$(shell go list ./...))
 # Other tests of the replica need the detector, but not this one, which is its longest.
 LONG_AND_SERIAL = TestEveryHarmToEveryKindOfFileIsRepaired
@@ -21,25 +24,29 @@ LONG_AND_SERIAL = TestEveryHarmToEveryKindOfFileIsRepaired
 # simulator takes more than the usual timeout of ten minutes.
 GO_TEST = GOFLAGS=-tags=invariants go test -vet=off -timeout 60m
 # Stages run side by side if there are cores for that. Each prints when it has ended.
-STAGES = $(MAKE) --no-print-directory --keep-going --output-sync=target --jobs=$(shell expr $$(getconf _NPROCESSORS_ONLN) / 4 + 1)
+JOBS = $(shell expr $$(getconf _NPROCESSORS_ONLN) / 4 + 1)
+STAGES = $(MAKE) --no-print-directory --keep-going --output-sync=target --jobs=$(JOBS)
 
 check:
 	@$(STAGES) lint test-quick
 
 test:
-	@$(STAGES) test-plain test-race test-promises test-typescript test-console test-desks model lint
+	@$(STAGES) test-computing test-plain test-race test-promises test-typescript test-console test-desks model lint
 
 # All but the tests that are marked with testkit.Slow, and the packages whose tests all run whole networks.
 WHOLE_NETWORKS = ./cmd/... ./examples ./internal/lab/sim ./internal/node ./scripts/faults
 test-quick:
 	@$(GO_TEST) -short $(filter-out $(shell go list $(WHOLE_NETWORKS)),$(shell go list ./...))
 
+test-computing:
+	nice -n 19 env $(GO_TEST) $(COMPUTING) ./internal/ledgernode/replica
+
 test-plain:
-	$(GO_TEST) $(WITHOUT_RACE) ./internal/ledgernode/replica
+	$(GO_TEST) $(WAITING)
 
 test-race:
 	@echo go test -race, for the other packages
-	@$(GO_TEST) -race -skip $(LONG_AND_SERIAL) $(WITH_RACE)
+	@$(GO_TEST) -race -p $(JOBS) -skip $(LONG_AND_SERIAL) $(WITH_RACE)
 
 # The desk's commands and the Go client, for the systems that no test runs on.
 test-desks:
@@ -95,7 +102,7 @@ release:
 	scripts/release.sh out/release
 
 model:
-	spec/check
+	nice -n 19 spec/check
 
 lint: lint-go lint-scripts
 

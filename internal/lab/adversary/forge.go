@@ -20,16 +20,17 @@ func forgeTransfer(a *Attack) {
 	hoard, done := a.hoardExcept(nil), map[*Agent]bool{} // Every desk may have chosen an accomplice for its relay.
 	a.backsForgers = true
 	a.selects = func(agent *Agent, _ ledgernode.Host, _ []*chain.Block, waiting []chain.Hash) []chain.Hash {
-		if hoard.isEmpty() || done[agent] {
+		if done[agent] {
 			return waiting
 		}
-		transfer, err := instruction.Decode(hoard.oldest())
-		if err != nil {
-			return waiting
+		for _, envelope := range hoard.instructions {
+			if transfer, err := instruction.Decode(envelope); err == nil { // Only one that was signed alone decodes.
+				transfer.Ref, done[agent] = "forged", true
+				agent.played("forged a transfer")
+				return append(waiting, agent.plant(a.accomplices(), transfer.Encode()))
+			}
 		}
-		transfer.Ref, done[agent] = "forged", true
-		agent.played("forged a transfer")
-		return append(waiting, agent.plant(a.accomplices(), transfer.Encode()))
+		return waiting
 	}
 }
 
