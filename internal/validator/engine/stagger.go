@@ -31,6 +31,10 @@ const (
 	// Each second for which the cores stand idle takes idleWorth seconds off a wait. So the crowd comes in about as fast
 	// as there are cores for it, and the longest wait is 7.5 s on a machine that is 85% busy.
 	idleWorth = 20
+	// Among manyRelays or more, the cost of a return comes after the start, as a handshake and a greeting with every
+	// other relay, so a quick start says nothing. There the waits always have their full length, and cores count as
+	// idle only beyond the share keptIdle, which the votes need if they are not to queue.
+	manyRelays, keptIdle = 100, 0.35
 	// StaggerPoll is how often NoteIdle should be called while the status is Staggered.
 	StaggerPoll = 100 * time.Millisecond
 )
@@ -41,24 +45,30 @@ type stagger struct {
 	// has moved on from height.
 	turnAt, neededAt time.Time
 	height           uint64
+	// reserve is the idle time in each StaggerPoll that doesn't shorten the wait.
+	reserve time.Duration
 }
 
 // newStagger draws the wait of a validator that has just started, with that status and slowdown.
 func newStagger(now time.Time, network *chain.Network, self stake.Index, core consensus.Status, slowdown float64, random *rand.Rand) stagger {
 	// A founder has a signing record and no blocks, and its chain can't move yet. One that has lost its disk has neither.
 	founding := core.Ratified == 0 && core.Standing != consensus.WithoutRecord
-	if slowdown <= roomySlowdown || !network.IsRelay(self) || founding {
+	relays := network.Relays()
+	crowding, reserve := min((slowdown-roomySlowdown)/(crowdedSlowdown-roomySlowdown), 1), time.Duration(0)
+	if len(relays) >= manyRelays {
+		crowding, reserve = 1, time.Duration(keptIdle*float64(StaggerPoll))
+	}
+	if crowding <= 0 || !network.IsRelay(self) || founding {
 		return stagger{}
 	}
-	relays := network.Relays()
 	meanStake := float64(network.Table.Sum(stake.SetOf(relays...))) / float64(len(relays))
 	longest := min(float64(usualStagger)*meanStake/float64(network.Table.Of(self)), float64(longestStagger))
-	crowding := min((slowdown-roomySlowdown)/(crowdedSlowdown-roomySlowdown), 1)
 	return stagger{
 		turnAt:   now.Add(time.Duration(random.Float64() * crowding * longest)),
 		neededAt: now.Add(network.Parameters.BlockInterval.Duration()),
 		// After a power cut of everything, peers may be a pair of heights ahead although nothing moves.
-		height: core.Ratified + 2,
+		height:  core.Ratified + 2,
+		reserve: reserve,
 	}
 }
 
@@ -81,7 +91,7 @@ func (s *stagger) isOver() bool { return s.turnAt.IsZero() }
 // NoteIdle says how long the machine's cores have stood idle since the last call, on average.
 func (e *Engine) NoteIdle(now time.Time, idle time.Duration) {
 	if !e.stagger.isOver() {
-		e.stagger.turnAt = e.stagger.turnAt.Add(-idleWorth * idle)
+		e.stagger.turnAt = e.stagger.turnAt.Add(-idleWorth * max(0, idle-e.stagger.reserve))
 		e.settle(now)
 	}
 }
