@@ -24,7 +24,7 @@ class Movement(NamedTuple):
 
 
 def time_of(outcome: Line) -> int:
-    return ms_of(outcome["clock_time"]) if "clock_time" in outcome else outcome["block_ms"]
+    return ms_of(outcome["as_of"]) if "as_of" in outcome else outcome["block_ms"]
 
 
 def legs(outcome: Line) -> list[tuple[str, str, int]]:
