@@ -376,6 +376,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [274](bugs/bug-274-repeated-requests.md) | repeated releases lifted a later hold; a gateway without its state applies a repeated hold | **open** |
 | [275](bugs/bug-275-after-a-migration.md) | after a migration, an archive without the old history was healthy, and a lost disk could get a fresh signing record | mended |
 | [276](bugs/bug-276-a-hold-behind-a-release.md) | a hold waits behind its trade's release, which needs an archive | **open** |
+| [277](bugs/bug-277-a-night-delays-immediate-transfers.md) | on small machines, a night delays immediate transfers | **open** |
 
 | What no design can mend | |
 |---|---|

@@ -16,3 +16,40 @@ A ledger node of format 2 took 0.54 core, at 16,000 rows a second.
 
 Each ledger node there had a core of its own, and served 24 relays' share of the desks. On the standard deployment two of them share two cores with 14 leaves, and every batch must reach 256 relays.
 Does the peak day hold there? Is a return dearer with 256 relays than with 198, as the simulator says? And what is the highest rate?
+
+## The peak day on 122 machines
+
+[The setting](../docs/performance.md#the-setting) is the standard one, with desks of eight cores. Every run is here, in order, and [its report](full-size) has the same number. All but the last have seed 7101.
+
+| | Build | Relays | p99 around the worst fault | Worst wait | Late rows, of 1.84 million |
+|---|---|---|---|---|---|
+| 1 | `aa0a9c07` | 256 | none: it collapsed | 1,165,747 unanswered | 1,308,000 |
+| 2 | The same | 198 | 12.6 s | 16.9 s | 82,303 |
+| 3 | The same, with blocks of 8 MiB | 256 | 68 s | 1,761 unanswered | 878,653 |
+| 4 | **Format 1,** `72bda034` | 198 | none: half waited over 87 s | 831,964 unanswered | 1,346,694 |
+| 5 | `e748a6ca`: less repacking, and repeats limited by their bytes | 256 | 21.4 s | 26.2 s | 354,222 |
+| 6 | `b4dc2ac9`: also fewer copies from clients | 198 | 8.1 s, until **all receipts stopped at 87 s** | 394,298 unanswered | 394,300 |
+| 7 | `dbc2eb89`: also quicker catching up, and archives only by stake | 198 | **6.6 s** | **8.4 s** | **0** |
+| 8 | The same | 256 | 13.2 s | 14.3 s | 58,246 |
+| 9 | `52c74e74`, with seed 90412, which we had not tuned on | 198 | **8.2 s** | **11.6 s** | **4** |
+
+Runs 1 to 6 made every relay an archive, as the bench does unless it is given `--keep-blocks`. So format 1 had the harder setting, and run 2 is the one to compare it with. Run 7 changed two things at once, and we don't know what each gave.
+One machine was lost during run 7, and four in run 9. The audit reports their validators as never having voted again, and no others.
+
+- **Run 1 was a storm of batches.** From the restart on, relays that had never left received 10 to 14 MB/s for a load of 1.5. Over 1,024 batches waited, so every proposer repacked the backlog, and late answers were asked for again. [envelopes.md](envelopes.md) has the fix. Neither one machine nor the simulator had shown it.
+- **Our first guess, that the larger blocks were too large, was half right.** With small ones there was no storm, but the network settled only 11,000 a second.
+- **Clients fed it.** On a slow network each envelope was batched up to ten times: see [door.md](door.md).
+- **Run 6 is [bug 98](bugs/bug-98-no-desk-was-answered.md) again.** We had deleted the nodes' data before we read the report, and so can't say why. Keep it next time.
+- **Runs 3, 4 and 5 refused matched sides** as `too many open instructions`, since their counterparts were late. That was right by the rules, though the audit then called it wrong. The default quotas now lend room to such sides.
+- **256 relays cost more than their slack is worth on these machines.** They double the stake of ledger nodes that may fail in an outage, but also the wait: compare runs 1 and 2, and 8 and 7. So the reserve is off by default.
+- Staggering the returns for longer gave no clear gain in the simulator. It is kept as `1720104b`.
+
+**What is left.** We miss the target of 4.0 and 6.0 s even before the first return. A ledger node takes 0.31 core at 16,700 rows a second, which is 19 µs a row against a computed floor of 5. The kernel and the tunnel took about a quarter of each machine that we sampled.
+Execution runs at a low priority, and took 0.4 s of each second in run 2. The last returning ledger node needed 50 s in run 7, and is needed after 15.
+
+## The other days
+
+[docs/performance.md](../docs/performance.md) has their figures. The night ran on `b4dc2ac9`, with every relay an archive. The ramp and the grey day ran on `52c74e74`, which lacked one and three machines.
+Under overload the ramp settled 16,600 a second, and 38,000 once the load had ended. So turning work away still costs more than half of the capacity.
+
+We did not play the deep book, `tail-stampede`, `split-brain` or `blackout`, or the ramp with 30% away.
