@@ -243,8 +243,8 @@ func (p *Pool) mayBeOwed(h *heldBatch) bool {
 }
 
 // endCanvass broadcasts the rare batches that the canvass brought in, and lets the proposal go ahead. Most relays lack
-// those batches, and are about to be asked to check a candidate that names them. It sends a quarter of a block at
-// most, since a slow height has many proposers. The doubles go first, since the block may have no room for them all.
+// those batches, and are about to be asked to check a candidate that names them. It sends the bytes of a sixteenth of
+// a block at most, since a slow height has many proposers. The doubles go first, since the block may have no room for them all.
 //
 // A batch that relays with half of the relays' stake have offered is one that only the proposer had missed. After a
 // mass return that is the whole backlog, and a slow height has a dozen proposers, which would each send it to everyone.
@@ -255,7 +255,7 @@ func (p *Pool) endCanvass() {
 	for _, double := range p.doubles() {
 		doubles = append(doubles, double[:]...)
 	}
-	table, half, room := p.config.Network.Table, p.limits.relaysStake/2, p.limits.block/4
+	table, half, room := p.config.Network.Table, p.limits.relaysStake/2, p.limits.block/16
 	rare := slices.DeleteFunc(p.held.pending(), func(h *heldBatch) bool {
 		_, wasMissing := p.canvass.claims[h.Digest]
 		holders := p.canvass.holders[h.Digest]

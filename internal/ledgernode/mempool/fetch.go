@@ -146,7 +146,7 @@ func (p *Pool) ask(f *fetch) {
 		}
 	}
 	missing := p.takeStock(f)
-	f.askedAt, f.askAt = p.now, p.now.Add(min(minFetchWait<<min(f.tries/triesPerDoubling, 8)+2*p.lag(), maxFetchWait))
+	f.askedAt, f.askAt = p.now, p.now.Add(min(minFetchWait<<min(f.tries/triesPerDoubling, 8)+2*p.lag()+p.requests.timeFor(len(missing)), maxFetchWait))
 	if len(missing) > 0 && !f.searchedStore {
 		f.searchedStore = true
 		p.searchStore(f, missing)
@@ -167,7 +167,7 @@ func (p *Pool) ask(f *fetch) {
 		f.wanted[digest] = source
 		requests[source] = append(requests[source], digest)
 	}
-	if len(missing) <= fewBatches && f.tries > 0 && !p.isCongested() {
+	if len(missing) <= fewBatches && f.tries > 0 && !p.isCongested() && p.requests.price() == 1 {
 		for _, relay := range fallbacks {
 			requests[relay] = due // More copies of so few cost little.
 		}

@@ -115,6 +115,9 @@ func (p *Pool) receiveSingle(from stake.Index, k kind, data []byte) {
 		p.exceed(from, junkLoad(data))
 		return
 	}
+	if k != kindBatch {
+		p.requests.noteAnswer(batch)
+	}
 	switch fate := p.receiveStraight(from, batch); {
 	case k == kindFetched && p.isAnswer(from, batch):
 	case k == kindBatch:

@@ -12,11 +12,14 @@ import (
 
 // Each relay may ask this one for a block's worth of batches at once, and to forward much more than that. If 150
 // faulty relays did so together, a gigabyte would wait in memory, and on the network link that the validator's votes
-// leave by. So all that a relay sends at others' asking goes at no more than servingRate. When more is asked for,
-// that rate is shared out by the askers' stake.
+// leave by. So answers go at no more than answeringRate, and bundles at servingRate. When more is asked for, each rate is
+// shared out by the askers' stake. Bundles have their own queue, since each that is late makes a whole group ask.
 const (
 	// outflowBurst may leave at once. It takes a line of 1 Gbit/s 67 ms.
 	outflowBurst = 8 << 20
+	// answeringRate is about what a small machine can send and still keep up with the chain. An answer that no block
+	// waits for counts listedWeight times, since every relay that is announced a late batch asks its one batcher.
+	answeringRate, listedWeight = 16 << 20, 4
 	// outflowTick is how soon to go on when the rate has been reached.
 	outflowTick = 5 * time.Millisecond
 	// maxParcels bounds the parcels that wait to be sent for one requester.
@@ -28,10 +31,17 @@ const (
 // clock, the virtual time of the last that was served.
 type outflow struct {
 	limiter *rate.Limiter
-	waiting []*requester
+	waiting []*backlog
 	clock   float64
 	// resumeAt is zero while nothing waits.
 	resumeAt time.Time
+}
+
+// A backlog is the parcels that wait in one outflow for one requester.
+type backlog struct {
+	asker       *requester
+	parcels     []parcel
+	virtualTime float64
 }
 
 // A parcel is a message that waits in the outflow. A bundle has its payload. A single batch is copied into one only as it
@@ -47,37 +57,42 @@ type parcel struct {
 
 // sendFor queues a parcel that r asked for, and sends it now or when r's turn comes.
 func (p *Pool) sendFor(r *requester, added parcel) {
-	o := &p.outflow
-	if len(r.parcels) >= maxParcels {
+	o, b := &p.outflow, &r.answers
+	switch added.kind {
+	case kindBundle:
+		o, b = &p.forwarding, &r.bundles
+	case kindAnswer:
+		added.size *= listedWeight
+	}
+	if len(b.parcels) >= maxParcels {
 		return
 	}
-	if len(r.parcels) == 0 {
-		r.virtualTime, o.waiting = max(r.virtualTime, o.clock), append(o.waiting, r)
+	if len(b.parcels) == 0 {
+		b.asker, b.virtualTime, o.waiting = r, max(b.virtualTime, o.clock), append(o.waiting, b)
 	}
 	added.queuedAt = p.now
-	if r.parcels = append(r.parcels, added); o.resumeAt.IsZero() {
-		p.sendParcels()
+	if b.parcels = append(b.parcels, added); o.resumeAt.IsZero() {
+		p.sendParcels(o)
 	}
 }
 
 // sendParcels sends waiting parcels in turn, until the rate is reached. It drops any that has waited so long that its
 // requester has asked elsewhere.
-func (p *Pool) sendParcels() {
-	o := &p.outflow
+func (p *Pool) sendParcels(o *outflow) {
 	for o.resumeAt = (time.Time{}); len(o.waiting) > 0; {
-		r := slices.MinFunc(o.waiting, func(a, b *requester) int { return cmp.Compare(a.virtualTime, b.virtualTime) })
-		next := r.parcels[0]
+		b := slices.MinFunc(o.waiting, func(a, b *backlog) int { return cmp.Compare(a.virtualTime, b.virtualTime) })
+		next := b.parcels[0]
 		if p.now.Sub(next.queuedAt) < requestLifetime {
 			if !o.limiter.AllowN(p.now, next.size) {
 				o.resumeAt = p.now.Add(outflowTick)
 				return
 			}
-			p.dispatch(r, next)
-			o.clock = r.virtualTime
-			r.virtualTime += float64(next.size) / p.stakeShare(r.relay)
+			p.dispatch(b.asker, next)
+			o.clock = b.virtualTime
+			b.virtualTime += float64(next.size) / p.stakeShare(b.asker.relay)
 		}
-		if r.parcels = r.parcels[1:]; len(r.parcels) == 0 {
-			r.parcels, o.waiting = nil, slices.DeleteFunc(o.waiting, func(other *requester) bool { return other == r })
+		if b.parcels = b.parcels[1:]; len(b.parcels) == 0 {
+			b.parcels, o.waiting = nil, slices.DeleteFunc(o.waiting, func(other *backlog) bool { return other == b })
 		}
 	}
 }

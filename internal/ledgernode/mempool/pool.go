@@ -155,7 +155,8 @@ type Pool struct {
 	requests     requests
 	fetches      []*fetch
 	requesters   map[stake.Index]*requester
-	outflow      outflow
+	// outflow has the answers, and forwarding the bundles.
+	outflow, forwarding outflow
 
 	checking, executing speedometer
 	// turnaround is a moving average of the time from queueing a batch's write to hearing that it is done. The write
@@ -182,7 +183,8 @@ func New(config Config, now time.Time) *Pool {
 		inventory:    inventory{epoch: now},
 		requests:     newRequests(),
 		requesters:   map[stake.Index]*requester{},
-		outflow:      outflow{limiter: rate.NewLimiter(servingRate, outflowBurst)},
+		outflow:      outflow{limiter: rate.NewLimiter(answeringRate, outflowBurst)},
+		forwarding:   outflow{limiter: rate.NewLimiter(servingRate, outflowBurst)},
 	}
 	p.Follow(now, config.Network, config.Network.Relays())
 	p.checking, p.executing = newSpeedometer(p.limits.block/4), newSpeedometer(4*p.limits.block)
@@ -275,15 +277,17 @@ func (p *Pool) Tick(now time.Time) {
 	if timer.HasPassed(timer.FirstDeadline(p.intake.resumeAt, p.intake.gatherUntil), p.now) {
 		p.startChecks()
 	}
-	if timer.HasPassed(p.outflow.resumeAt, p.now) {
-		p.sendParcels()
+	for _, o := range []*outflow{&p.forwarding, &p.outflow} {
+		if timer.HasPassed(o.resumeAt, p.now) {
+			p.sendParcels(o)
+		}
 	}
 	p.askIfDue()
 }
 
 // Deadline returns when Tick must next be called, or zero if nothing is planned.
 func (p *Pool) Deadline() time.Time {
-	deadline := timer.FirstDeadline(p.cutter.cutAt, p.inventory.sendAt, p.inventory.announceAt, p.intake.gatherUntil, p.intake.resumeAt, p.outflow.resumeAt)
+	deadline := timer.FirstDeadline(p.cutter.cutAt, p.inventory.sendAt, p.inventory.announceAt, p.intake.gatherUntil, p.intake.resumeAt, p.outflow.resumeAt, p.forwarding.resumeAt)
 	if p.AwaitsOffers() {
 		deadline = timer.FirstDeadline(deadline, p.canvass.askAgainAt, p.canvass.endsAt)
 	}

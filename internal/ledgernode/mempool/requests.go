@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"cmp"
 	"hash/maphash"
 	"slices"
 	"time"
@@ -19,9 +20,14 @@ import (
 // maxRequestGap. One faulty peer can waste the ration, by listing batches that nobody has. So a block's fetch also
 // earns repeats of its own, for each answer that it reads. The earned repeats cover what faulty hubs withhold, and an
 // overloaded relay that reads no answers earns none.
+//
+// All that counts small batches. While answers are large, a repeat costs as many as their bytes come to, and the gap
+// between requests grows with the time for which a batch has been missing.
 const (
 	// repeatRate is in batches a second, and repeatBurst is how many can be saved up.
 	repeatRate, repeatBurst = 64, 192
+	// smallAnswer is the bytes that one repeat pays for, and answerMemory about how many answers their usual size is a mean of.
+	smallAnswer, answerMemory = 8 << 10, 32
 	// repeatsPerAnswer allows for two tries at hubs of which half are faulty, and leaves some to spare.
 	repeatsPerAnswer = 2
 	// maxRemembered bounds the batches whose requests are remembered. It is several full blocks' worth.
@@ -31,6 +37,8 @@ const (
 type requests struct {
 	of      map[chain.Hash]requested
 	repeats *rate.Limiter
+	// usualSize is a moving average of the sizes of answers.
+	usualSize int
 	// awaited has the answers that blocks and canvasses have asked each relay for since turnedAt, and in the answerTime
 	// before that.
 	awaited  [2]map[stake.Index]*awaited
@@ -50,6 +58,8 @@ type requested struct {
 	madeAt, fetchedAt time.Time
 	// missedAt is when the batch was first found missing while the links were full: see mayBeInLinks.
 	missedAt time.Time
+	// firstAt is when it was first requested.
+	firstAt time.Time
 }
 
 func newRequests() requests {
@@ -107,10 +117,24 @@ func (p *Pool) isAnswer(from stake.Index, batch *Batch) bool {
 	return false
 }
 
-// mayRepeat reports whether a batch that was last requested at that time may be requested again. That uses up one of
-// the ration's repeats, unless the last request was maxRequestGap ago or more, or there was none.
-func (p *Pool) mayRepeat(last time.Time) bool {
-	return p.now.Sub(last) >= maxRequestGap || p.requests.repeats.AllowN(p.now, 1)
+// price is how many repeats one repeated request costs.
+func (r *requests) price() int { return 1 + r.usualSize/smallAnswer }
+
+func (r *requests) noteAnswer(b *Batch) { r.usualSize += (b.Size - r.usualSize) / answerMemory }
+
+// timeFor returns how much longer so many answers may take than small ones would.
+func (r *requests) timeFor(answers int) time.Duration {
+	return time.Duration(answers*(r.price()-1)*smallAnswer) * time.Second / modestRate
+}
+
+// mayRepeat reports whether a batch that was last requested at that time may be requested again. That is paid for from
+// the ration, unless the last request was long enough ago, or there was none.
+func (p *Pool) mayRepeat(digest chain.Hash, last time.Time) bool {
+	r, gap := &p.requests, maxRequestGap
+	if r.price() > 1 {
+		gap = min(max(gap, last.Sub(r.of[digest].firstAt)), mostCongestedGap/2)
+	}
+	return p.now.Sub(last) >= gap || r.repeats.AllowN(p.now, r.price())
 }
 
 // takeTurns returns those of a block's missing batches that may be requested now, and records the time. If several
@@ -120,7 +144,7 @@ func (p *Pool) takeTurns(f *fetch, missing []chain.Hash) (due []chain.Hash) {
 		if p.mayBeInLinks(digest) {
 			continue
 		}
-		if last := p.requests.of[digest].fetchedAt; p.now.Sub(last) >= minFetchWait+2*p.lag() && (p.mayRepeat(last) || f.spendRepeat()) {
+		if last := p.requests.of[digest].fetchedAt; p.now.Sub(last) >= minFetchWait+2*p.lag() && (p.mayRepeat(digest, last) || f.spendRepeats(p.requests.price())) {
 			p.updateRequest(digest, func(r *requested) { r.fetchedAt = p.now })
 			due = append(due, digest)
 		}
@@ -128,12 +152,12 @@ func (p *Pool) takeTurns(f *fetch, missing []chain.Hash) (due []chain.Hash) {
 	return due
 }
 
-// spendRepeat uses up one of the repeats that the fetch has earned. It returns false if there is none.
-func (f *fetch) spendRepeat() bool {
-	if f.repeats == 0 {
+// spendRepeats uses up some of the repeats that the fetch has earned. It returns false if there are too few.
+func (f *fetch) spendRepeats(count int) bool {
+	if f.repeats < count {
 		return false
 	}
-	f.repeats--
+	f.repeats -= count
 	return true
 }
 
@@ -145,13 +169,13 @@ func (p *Pool) mayRequestListed(from stake.Index, digest chain.Hash) bool {
 	if p.now.Sub(last) < minRequestGap+2*p.lag() {
 		return false
 	}
-	return p.mayRepeat(last) || p.random.Uint64N(table.Total()) < table.Of(from)
+	return p.mayRepeat(digest, last) || p.random.Uint64N(table.Total()) < table.Of(from)
 }
 
 // request asks a relay for some batches. Unless wasListed is set, the answers go on no tab, and the caller must await them.
 func (p *Pool) request(from stake.Index, digests []chain.Hash, wasListed bool) {
 	for _, digest := range digests {
-		p.updateRequest(digest, func(r *requested) { r.madeAt = p.now })
+		p.updateRequest(digest, func(r *requested) { r.madeAt, r.firstAt = p.now, cmp.Or(r.firstAt, p.now) })
 	}
 	for some := range slices.Chunk(digests, maxDigests) {
 		p.config.Peers.Send(from, message{kind: kindRequest, digests: some, wasListed: wasListed}.encode())

@@ -166,8 +166,9 @@ func (p *Pool) ration() *selection {
 	if chosen.fill(order) || !chosen.isThin(1) {
 		return chosen
 	}
-	chosen = p.selectDoubles()
-	chosen.repack(order)
+	if chosen = p.selectDoubles(); !chosen.condense(order) {
+		chosen.repack(order, chosen.freshLacking())
+	}
 	chosen.fill(order)
 	return chosen
 }
@@ -226,16 +227,50 @@ func (s *selection) fillLean(batches []*heldBatch) bool {
 			s.addCharged(h, charges)
 		}
 	}
-	s.repack(diluted)
+	s.repack(diluted, s.freshLacking())
 	return s.hasRoomFor(0, 0) && s.fill(diluted)
+}
+
+func (s *selection) freshLacking() int { return int(freshPart*s.pool.limits.capacity()) - s.fresh }
+
+// condense fills a block that lacks only places in its list. It takes the largest batches as they are, and repacks just
+// the smallest. 256 relays fill the list in three seconds, and most of their bytes are in a few batches that every relay
+// has. To repack those too would send the whole backlog round again, once for each candidate of a height that is slow already.
+//
+// It reports false, and takes nothing, if the batches are too full of replays or are all tiny.
+func (s *selection) condense(order []*heldBatch) bool {
+	limits, all := s.pool.limits, s.pool.selectDoubles()
+	var wanted []*heldBatch
+	for _, h := range order {
+		if all.load+h.Load > int(limits.capacity())*7/8 {
+			break
+		}
+		all.add(h)
+		wanted = append(wanted, h)
+	}
+	if len(wanted) < len(order) && all.isThin(1) {
+		return false
+	}
+	slices.SortStableFunc(wanted, func(a, b *heldBatch) int { return b.Load - a.Load })
+	spare, rest := limits.blockBatches/16, 0
+	kept := max(0, min(len(wanted), limits.blockBatches-spare-len(s.taken)))
+	for _, h := range wanted[kept:] {
+		rest += h.Load
+	}
+	if rest > min(all.load/2, spare*MaxSize/2) {
+		return false
+	}
+	s.fill(wanted[:kept])
+	s.repack(wanted[kept:], rest)
+	return true
 }
 
 // repack puts these batches' fresh instructions in new batches, which it takes, and sends to the other relays. They
 // name no batcher, since they are all copies, and would make this relay's own lane look wasteful.
-func (s *selection) repack(from []*heldBatch) {
+func (s *selection) repack(from []*heldBatch, wanted int) {
 	var batches []*Batch
 	load := 0
-	for news := s.newsToRepack(from); len(news) > 0; {
+	for news := s.newsToRepack(from, wanted); len(news) > 0; {
 		count := Fitting(news)
 		batch := s.pool.makeBatch(nobody, news[:count], nil)
 		if load += batch.Load; !s.hasRoomFor(len(batches)+1, load) {
@@ -249,9 +284,9 @@ func (s *selection) repack(from []*heldBatch) {
 }
 
 // newsToRepack returns fresh instructions that the block lacks, from one batch after another, until they make up
-// freshPart. It takes a batch that is well filled as it is, and repacks no petitions.
-func (s *selection) newsToRepack(from []*heldBatch) (news []instruction.Sealed) {
-	wanted, listed := int(freshPart*s.pool.limits.capacity())-s.fresh, map[key]bool{}
+// the wanted load. It takes a batch that is well filled as it is, and repacks no petitions.
+func (s *selection) newsToRepack(from []*heldBatch, wanted int) (news []instruction.Sealed) {
+	listed := map[key]bool{}
 	for _, h := range from {
 		if wanted <= 0 {
 			break

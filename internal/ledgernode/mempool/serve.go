@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -32,9 +33,7 @@ const (
 type requester struct {
 	relay                 stake.Index
 	allowance, forwarding *rate.Limiter
-	// parcels wait for their turn in the outflow, which goes by virtualTime.
-	parcels     []parcel
-	virtualTime float64
+	answers, bundles      backlog
 	// earlyRequests has the batches that the relay asked for before they were held here.
 	earlyRequests map[chain.Hash]earlyRequest
 	// lookingUp says that the disk is being read for it.
@@ -87,7 +86,9 @@ func (p *Pool) answer(to stake.Index, batch *Batch, wasListed bool) {
 	if wasListed {
 		kind = kindAnswer
 	}
-	if r, size := p.requesters[to], 1+batch.Size; r.allowance.AllowN(p.now, size) {
+	r := p.requesters[to]
+	isQueued := slices.ContainsFunc(r.answers.parcels, func(queued parcel) bool { return queued.kind == kind && queued.batches[0] == batch })
+	if size := 1 + batch.Size; !isQueued && r.allowance.AllowN(p.now, size) {
 		p.sendFor(r, parcel{to: to, kind: kind, batches: []*Batch{batch}, size: size})
 	}
 }
